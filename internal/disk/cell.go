@@ -1,0 +1,136 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"path"
+)
+
+// Cell is one small value that is replaced in place with a single sync and no
+// change to file-system metadata, so it still works on a full disk.
+//
+// The file has two slots, written in turn, so a torn write leaves the previous
+// value. Each slot has two copies of its record, so that a flipped bit is not
+// taken for a torn write, which would silently bring back the previous value.
+//
+// A Cell is not safe for concurrent use.
+type Cell struct {
+	file     File
+	copySize int    // bytes of the file for each copy
+	sequence uint64 // of the stored value; its parity picks the slot
+	record   []byte
+	failed   error
+}
+
+const (
+	cellVersion = 1
+	cellPrefix  = 1 + 8 // version, sequence
+	cellCopies  = 2
+	cellSlots   = 2
+)
+
+// OpenCell opens the named cell and returns its value, which is empty at first.
+// A cell that does not exist is made with room for capacity bytes; one with
+// less room than that is enlarged. If no copy is intact the error matches
+// ErrCorrupt, and removing the file starts afresh.
+func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
+	c, value, err := openCell(fs, name)
+	switch {
+	case err == nil && c.capacity() >= capacity:
+		return c, value, nil
+	case err == nil:
+		if err := c.Close(); err != nil {
+			return nil, nil, err
+		}
+	case !errors.Is(err, iofs.ErrNotExist):
+		return nil, nil, err
+	}
+	size := (RecordHeader + cellPrefix + capacity + Align - 1) / Align * Align
+	contents := make([]byte, cellSlots*cellCopies*size)
+	for i := range cellCopies {
+		copy(contents[i*size:], appendCellRecord(nil, 0, value))
+	}
+	if err := replace(fs, name, contents); err != nil {
+		return nil, nil, err
+	}
+	return openCell(fs, name)
+}
+
+func openCell(fs FS, name string) (*Cell, []byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	c := &Cell{file: f}
+	value, err := c.load()
+	if err == nil {
+		err = fs.SyncDir(path.Dir(name))
+	}
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("%s: %w", name, err), f.Close())
+	}
+	return c, value, nil
+}
+
+func (c *Cell) load() (value []byte, err error) {
+	if err := c.file.Sync(); err != nil {
+		return nil, err
+	}
+	contents, err := ReadAll(c.file)
+	if err != nil {
+		return nil, err
+	}
+	c.copySize = len(contents) / (cellSlots * cellCopies)
+	found := false
+	for i := range cellSlots * cellCopies {
+		payload, _, err := ReadRecord(contents[i*c.copySize:][:c.copySize])
+		if err != nil || len(payload) < cellPrefix {
+			continue
+		}
+		if payload[0] != cellVersion {
+			return nil, fmt.Errorf("format version %d is unknown: run the release that wrote it", payload[0])
+		}
+		if sequence := binary.BigEndian.Uint64(payload[1:]); !found || sequence > c.sequence {
+			found, c.sequence, value = true, sequence, payload[cellPrefix:]
+		}
+	}
+	if !found {
+		return nil, ErrCorrupt
+	}
+	return bytes.Clone(value), nil
+}
+
+func appendCellRecord(dst []byte, sequence uint64, value []byte) []byte {
+	prefix := [cellPrefix]byte{cellVersion}
+	binary.BigEndian.PutUint64(prefix[1:], sequence)
+	return AppendRecord(dst, prefix[:], value)
+}
+
+func (c *Cell) capacity() int { return c.copySize - RecordHeader - cellPrefix }
+
+// Store durably replaces the value. After a failed write or sync the cell holds
+// the old value or the new, and refuses to store more until it is reopened.
+func (c *Cell) Store(value []byte) error {
+	if c.failed != nil {
+		return c.failed
+	}
+	if len(value) > c.capacity() {
+		return fmt.Errorf("a value of %d bytes does not fit a cell of %d", len(value), c.capacity())
+	}
+	c.sequence++
+	c.record = appendCellRecord(c.record[:0], c.sequence, value)
+	first := int(c.sequence%cellSlots) * cellCopies
+	for i := first; i < first+cellCopies; i++ {
+		if _, c.failed = c.file.WriteAt(c.record, int64(i*c.copySize)); c.failed != nil {
+			return c.failed
+		}
+	}
+	c.failed = c.file.Sync()
+	return c.failed
+}
+
+// Close releases the file.
+func (c *Cell) Close() error { return c.file.Close() }

@@ -1,0 +1,68 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"path"
+)
+
+// TempSuffix ends the name of a file that is still being written. A crash may
+// leave one behind; the next write of the same name replaces it.
+const TempSuffix = ".tmp"
+
+// WriteFile durably replaces the named file with one record holding data. After
+// a crash or an error the file has its old contents or its new ones.
+func WriteFile(fs FS, name string, data []byte) error {
+	return replace(fs, name, AppendRecord(nil, data))
+}
+
+func replace(fs FS, name string, contents []byte) error {
+	temp := name + TempSuffix
+	f, err := fs.Create(temp)
+	if err != nil {
+		return err
+	}
+	if _, err = f.WriteAt(contents, 0); err == nil {
+		err = f.Sync()
+	}
+	if err = errors.Join(err, f.Close()); err != nil {
+		return errors.Join(err, fs.Remove(temp))
+	}
+	if err := fs.Rename(temp, name); err != nil {
+		return err
+	}
+	return fs.SyncDir(path.Dir(name))
+}
+
+// ReadFile returns what WriteFile stored. The error matches io/fs.ErrNotExist
+// if there is no such file, and ErrCorrupt if it is damaged.
+func ReadFile(fs FS, name string) ([]byte, error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	contents, err := ReadAll(f)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, err
+	}
+	data, rest, err := ReadRecord(contents)
+	if err != nil || len(rest) != 0 {
+		return nil, fmt.Errorf("%s: %w", name, ErrCorrupt)
+	}
+	return data, nil
+}
+
+// ReadAll returns the raw bytes of a file that is not direct.
+func ReadAll(f File) ([]byte, error) {
+	size, err := f.Size()
+	if err != nil {
+		return nil, err
+	}
+	contents := make([]byte, size)
+	n, err := f.ReadAt(contents, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	return contents[:n], nil
+}

@@ -1,0 +1,186 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"slices"
+)
+
+const pageSize = 4096
+
+// inode is a sparse file. A page that is missing or short reads as zeros.
+type inode struct {
+	pages      map[int64][]byte
+	size       int64
+	synced     map[int64][]byte // the durable contents of pages changed since the last sync
+	syncedSize int64
+}
+
+// dirty returns page i, ready to be changed.
+func (n *inode) dirty(i int64) []byte {
+	if n.pages == nil {
+		n.pages = map[int64][]byte{}
+	}
+	if n.synced == nil {
+		n.synced = map[int64][]byte{}
+	}
+	if _, saved := n.synced[i]; !saved {
+		n.synced[i] = n.pages[i]
+		n.pages[i] = slices.Clone(n.pages[i])
+	}
+	return n.pages[i]
+}
+
+func padded(page []byte, length int) []byte {
+	return append(page, make([]byte, max(0, length-len(page)))...)
+}
+
+func (n *inode) write(p []byte, offset int64) {
+	for len(p) > 0 {
+		i, at := offset/pageSize, int(offset%pageSize)
+		count := min(len(p), pageSize-at)
+		page := padded(n.dirty(i), at+count)
+		copy(page[at:], p[:count])
+		n.pages[i] = page
+		p, offset = p[count:], offset+int64(count)
+		n.size = max(n.size, offset)
+	}
+}
+
+func (n *inode) read(p []byte, offset int64) {
+	for len(p) > 0 {
+		page, at := n.pages[offset/pageSize], int(offset%pageSize)
+		count := min(len(p), pageSize-at)
+		copied := copy(p[:count], page[min(at, len(page)):])
+		clear(p[copied:count])
+		p, offset = p[count:], offset+int64(count)
+	}
+}
+
+func (n *inode) truncate(size int64) {
+	for i, page := range n.pages {
+		if keep := max(0, size-i*pageSize); keep < int64(len(page)) {
+			n.pages[i] = n.dirty(i)[:keep]
+		}
+	}
+	n.size = size
+}
+
+func (n *inode) sync() {
+	clear(n.synced)
+	n.syncedSize = n.size
+}
+
+// forget undoes every change since the last sync.
+func (n *inode) forget() {
+	for i, page := range n.synced {
+		n.pages[i] = page
+	}
+	n.size = n.syncedSize
+	n.sync()
+}
+
+type memFile struct {
+	fs     *Mem
+	node   *inode
+	name   string
+	boot   int
+	direct bool
+	closed bool
+}
+
+func (f *memFile) usable() bool { return !f.closed && f.boot == f.fs.boot }
+
+func (f *memFile) do(op Op, run func() error) error {
+	return f.fs.do(op, f.name, func() error {
+		if !f.usable() {
+			return fs.ErrClosed
+		}
+		return run()
+	})
+}
+
+func (f *memFile) accepts(p []byte, offset int64) bool {
+	aligned := offset%Align == 0 && len(p)%Align == 0 && (len(p) == 0 || misalignment(p) == 0)
+	return offset >= 0 && (aligned || !f.direct)
+}
+
+func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {
+	err = f.do(OpRead, func() error {
+		if !f.accepts(p, offset) {
+			return fs.ErrInvalid
+		}
+		n = int(min(int64(len(p)), max(0, f.node.size-offset)))
+		f.node.read(p[:n], offset)
+		return nil
+	})
+	if err == nil && n < len(p) {
+		err = io.EOF
+	}
+	return n, err
+}
+
+func (f *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
+	err = f.do(OpWrite, func() error {
+		if !f.accepts(p, offset) {
+			return fs.ErrInvalid
+		}
+		n = len(p)
+		if f.fs.free == 0 {
+			n = int(min(int64(n), max(0, f.node.size-offset)))
+		}
+		f.node.write(p[:n], offset)
+		if n < len(p) {
+			return ErrFull
+		}
+		return nil
+	})
+	return n, err
+}
+
+func (f *memFile) Sync() error {
+	err := f.do(OpSync, func() error { f.node.sync(); return nil })
+	if err != nil && !errors.Is(err, ErrAfterEffect) {
+		f.fs.mu.Lock()
+		defer f.fs.mu.Unlock()
+		if f.usable() {
+			f.node.forget()
+		}
+	}
+	return err
+}
+
+func (f *memFile) Truncate(size int64) error {
+	return f.do(OpResize, func() error {
+		if size < 0 {
+			return fs.ErrInvalid
+		}
+		f.node.truncate(size)
+		return nil
+	})
+}
+
+func (f *memFile) Preallocate(size int64) error {
+	return f.do(OpResize, func() error {
+		if size > f.node.size && f.fs.free == 0 {
+			return ErrFull
+		}
+		f.node.size = max(f.node.size, size)
+		return nil
+	})
+}
+
+func (f *memFile) DropCache() {}
+
+func (f *memFile) Size() (size int64, err error) {
+	err = f.do(OpSize, func() error { size = f.node.size; return nil })
+	return size, err
+}
+
+func (f *memFile) Close() error {
+	f.fs.mu.Lock()
+	defer f.fs.mu.Unlock()
+	f.closed = true
+	return nil
+}

@@ -1,0 +1,144 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// OS returns the real file system under the directory root.
+func OS(root string) FS { return osFS(root) }
+
+type osFS string
+
+const (
+	fileMode = 0o600
+	dirMode  = 0o700
+)
+
+func (o osFS) in(name string) string { return filepath.Join(string(o), filepath.FromSlash(name)) }
+
+func (o osFS) open(name string, flag int, direct bool) (File, error) {
+	f, err := os.OpenFile(o.in(name), os.O_RDWR|flag, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if direct {
+		// Some file systems have no direct mode. They work all the same, cached.
+		_ = control(f, "bypass cache", bypassCache)
+	}
+	return osFile{f}, nil
+}
+
+func (o osFS) Create(name string) (File, error) { return o.open(name, os.O_CREATE|os.O_TRUNC, false) }
+func (o osFS) Open(name string) (File, error)   { return o.open(name, 0, false) }
+func (o osFS) CreateDirect(name string) (File, error) {
+	return o.open(name, os.O_CREATE|os.O_TRUNC, true)
+}
+func (o osFS) OpenDirect(name string) (File, error) { return o.open(name, 0, true) }
+func (o osFS) Rename(from, to string) error         { return os.Rename(o.in(from), o.in(to)) }
+func (o osFS) Remove(name string) error             { return os.Remove(o.in(name)) }
+func (o osFS) MkdirAll(dir string) error            { return mkdirDurable(o.in(dir)) }
+func (o osFS) SyncDir(dir string) error             { return syncDir(o.in(dir)) }
+
+func (o osFS) List(dir string) ([]string, error) {
+	entries, err := os.ReadDir(o.in(dir))
+	if err != nil {
+		return nil, err
+	}
+	names := make([]string, len(entries))
+	for i, e := range entries {
+		names[i] = e.Name()
+	}
+	return names, nil
+}
+
+func (o osFS) Free() (int64, error) {
+	var st unix.Statfs_t
+	if err := unix.Statfs(o.in("."), &st); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: string(o), Err: err}
+	}
+	return int64(st.Bavail * uint64(st.Bsize)), nil
+}
+
+func mkdirDurable(dir string) error {
+	if st, err := os.Stat(dir); err == nil && st.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(dir)
+	if parent != dir {
+		if err := mkdirDurable(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(dir, dirMode); err != nil {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func syncDir(dir string) error {
+	d, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Sync() error {
+	err := syncData(f.File)
+	if err != nil {
+		// Linux keeps the pages that it failed to write and calls them clean.
+		// A restarted node must read what the disk holds, not those.
+		f.DropCache()
+	}
+	return err
+}
+
+func (f osFile) Size() (int64, error) {
+	st, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return st.Size(), nil
+}
+
+func (f osFile) Preallocate(size int64) error {
+	have, err := f.Size()
+	if err != nil || size <= have {
+		return err
+	}
+	err = control(f.File, "preallocate", func(fd int) error { return allocate(fd, have, size) })
+	if errors.Is(err, errors.ErrUnsupported) {
+		return f.Truncate(size)
+	}
+	return err
+}
+
+// DropCache is advice, so a refusal is not an error.
+func (f osFile) DropCache() { _ = control(f.File, "drop cache", dropCache) }
+
+// control runs a system call on f's descriptor, which it keeps open meanwhile.
+func control(f *os.File, op string, call func(fd int) error) error {
+	conn, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var callErr error
+	if err := conn.Control(func(fd uintptr) {
+		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+			callErr = call(int(fd))
+		}
+	}); err != nil {
+		callErr = err
+	}
+	if callErr != nil {
+		return &fs.PathError{Op: op, Path: f.Name(), Err: callErr}
+	}
+	return nil
+}

@@ -1,0 +1,26 @@
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// syncData relies on os.File.Sync using F_FULLFSYNC, which flushes the drive.
+func syncData(f *os.File) error { return f.Sync() }
+
+func allocate(fd int, from, to int64) error {
+	store := unix.Fstore_t{Flags: unix.F_ALLOCATEALL, Posmode: unix.F_PEOFPOSMODE, Length: to - from}
+	if err := unix.FcntlFstore(uintptr(fd), unix.F_PREALLOCATE, &store); err != nil {
+		return err
+	}
+	return unix.Ftruncate(fd, to)
+}
+
+// dropCache does nothing: macOS has no call for it.
+func dropCache(int) error { return nil }
+
+func bypassCache(fd int) error {
+	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
+	return err
+}
