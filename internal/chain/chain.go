@@ -1,0 +1,165 @@
+// Package chain defines a round as the servers pass it around: its header
+// together with everything that the header commits to by hash, which is all
+// that it takes to build or check the next round.
+//
+// Blocks are immutable. They share their Roots, Cut and Frontier freely.
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Block is a round that may not be certified yet.
+type Block struct {
+	Header   proof.Header
+	Cut      proof.Cut
+	Roots    *proof.Roots
+	Frontier []proof.Hash // behind Header.History: it covers the earlier rounds only
+}
+
+// Genesis returns round 0. time is in Unix milliseconds.
+func Genesis(network proof.Hash, time int64, cut proof.Cut, roots *proof.Roots, leaves uint64) Block {
+	return Block{Cut: cut, Roots: roots, Header: proof.Header{
+		Network: network, Time: time, Root: roots.Root(), Leaves: leaves,
+		History: proof.HistoryRoot(nil), Cut: cut.Hash(),
+	}}
+}
+
+// Child builds the next round, dated no earlier than b. leaves is the new
+// total. next is nil, except to make the child its epoch's last round.
+func (b Block) Child(time int64, cut proof.Cut, roots *proof.Roots, leaves uint64, next *proof.Committee) Block {
+	frontier := proof.ExtendHistory(b.Frontier, b.Header)
+	header := proof.Header{
+		Network: b.Header.Network, Epoch: b.NextEpoch(), Round: b.Header.Round + 1, Time: max(time, b.Header.Time),
+		Previous: b.Header.Hash(), Root: roots.Root(), Leaves: leaves,
+		History: proof.HistoryRoot(frontier), Cut: cut.Hash(),
+	}
+	if next != nil {
+		header.NextCommittee = next.Hash()
+	}
+	return Block{Header: header, Cut: cut, Roots: roots, Frontier: frontier}
+}
+
+// NextEpoch returns the epoch of b's child.
+func (b Block) NextEpoch() uint32 {
+	if b.Header.NextCommittee.IsZero() {
+		return b.Header.Epoch
+	}
+	return b.Header.Epoch + 1
+}
+
+// Check reports a part that is not the one that the header names. It is safe
+// on a block from anyone, and must pass before any other method is used on one.
+func (b Block) Check() error {
+	h := b.Header
+	if err := b.Cut.Check(); err != nil {
+		return fmt.Errorf("round %d: %w", h.Round, err)
+	}
+	switch {
+	case b.Cut.Hash() != h.Cut:
+		return fmt.Errorf("round %d: the cut does not match the header", h.Round)
+	case b.Roots == nil || b.Roots.Root() != h.Root:
+		return fmt.Errorf("round %d: the subtree roots do not match the header", h.Round)
+	case len(b.Frontier) != bits.OnesCount64(h.Round) || proof.HistoryRoot(b.Frontier) != h.History:
+		return fmt.Errorf("round %d: the history frontier does not match the header", h.Round)
+	}
+	return nil
+}
+
+// CheckChild runs Check, and reports why b cannot follow parent, which must
+// itself have passed Check. It does not judge the change of root: witnesses do.
+func (b Block) CheckChild(parent Block) error {
+	if err := b.Check(); err != nil {
+		return err
+	}
+	if err := b.follows(parent); err != nil {
+		return fmt.Errorf("round %d cannot follow round %d: %w", b.Header.Round, parent.Header.Round, err)
+	}
+	return nil
+}
+
+func (b Block) follows(parent Block) error {
+	h, p := b.Header, parent.Header
+	switch {
+	case h.Network != p.Network:
+		return errors.New("it is of another network")
+	case h.Round != p.Round+1 || h.Previous != p.Hash():
+		return errors.New("it names another parent")
+	case h.Epoch != parent.NextEpoch():
+		return fmt.Errorf("it is in epoch %d, want %d", h.Epoch, parent.NextEpoch())
+	case h.Time < p.Time:
+		return errors.New("it is dated earlier")
+	case h.Leaves < p.Leaves:
+		return errors.New("it has fewer leaves")
+	case (h.Leaves == p.Leaves) != (h.Root == p.Root):
+		return errors.New("only one of its root and its leaf count has changed")
+	case h.History != proof.HistoryRoot(proof.ExtendHistory(parent.Frontier, p)):
+		return errors.New("its history is not the parent's extended by the parent")
+	}
+	return cutFollows(b.Cut, parent.Cut)
+}
+
+// cutFollows allows each shard to move forward in its log, and to give the top
+// of its range to new shards. It allows nothing else.
+func cutFollows(cut, parent proof.Cut) error {
+	for _, old := range parent {
+		now, ok := cut.Of(old.Shard)
+		if !ok || now.First != old.First || now.Last > old.Last {
+			return fmt.Errorf("shard %d is gone or has moved", old.Shard)
+		}
+		if now.Term < old.Term || now.Index < old.Index {
+			return fmt.Errorf("shard %d goes back in its log", old.Shard)
+		}
+	}
+	return nil
+}
+
+// Round is a certified block.
+type Round struct {
+	Block
+	Certificate proof.Certificate
+	Next        *proof.Committee // set in an epoch's last round, and only there
+}
+
+// Checkpoint returns what a client needs of the round.
+func (r Round) Checkpoint() proof.Checkpoint {
+	return proof.Checkpoint{Header: r.Header, Certificate: r.Certificate}
+}
+
+// Handover returns the round as a handover, if it is its epoch's last.
+func (r Round) Handover() (proof.Handover, bool) {
+	if r.Next == nil {
+		return proof.Handover{}, false
+	}
+	return proof.Handover{Checkpoint: r.Checkpoint(), Next: *r.Next}, true
+}
+
+// Check is Block.Check, and also matches Next with the header. It does not
+// look at the certificate: Verify does.
+func (r Round) Check() error {
+	var next proof.Hash
+	if r.Next != nil {
+		next = r.Next.Hash()
+	}
+	if next != r.Header.NextCommittee {
+		return fmt.Errorf("round %d: the next committee does not match the header", r.Header.Round)
+	}
+	return r.Block.Check()
+}
+
+// Verify runs Check and verifies the certificate. If the round ends an epoch,
+// v learns the next committee.
+func (r Round) Verify(v *proof.Verifier) error {
+	if err := r.Check(); err != nil {
+		return err
+	}
+	if handover, ok := r.Handover(); ok {
+		return v.Learn(handover)
+	}
+	_, err := v.Verify(r.Checkpoint())
+	return err
+}

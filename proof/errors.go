@@ -1,0 +1,22 @@
+package proof
+
+import (
+	"errors"
+	"fmt"
+)
+
+var (
+	// ErrInvalid marks anything that is malformed or does not verify.
+	ErrInvalid = errors.New("invalid")
+	// ErrUnknownEpoch means that a later committee signed. Fetch the handovers,
+	// pass them to Verifier.Learn and verify again.
+	ErrUnknownEpoch = errors.New("signed in an unknown epoch")
+	// ErrStale means that a true "unspent" answer is older than was asked for.
+	// Ask again, or ask another gateway.
+	ErrStale = errors.New("stale answer")
+)
+
+// invalid returns an ErrInvalid that reads "invalid <thing>: <reason>".
+func invalid(format string, args ...any) error {
+	return fmt.Errorf("%w %s", ErrInvalid, fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,147 @@
+package proof
+
+import (
+	"encoding/hex"
+	"strings"
+)
+
+// The kinds of proof file.
+const (
+	KindState       = "state"
+	KindConsistency = "consistency"
+)
+
+// File is a proof that verifies offline, with only network.json. It holds the
+// binary forms and no claim about what they show, so there is nothing in it
+// for a reader to believe without verifying.
+type File struct {
+	Version   int        `json:"version"`
+	Kind      string     `json:"kind"`
+	Handovers []HexBytes `json:"handovers,omitzero"` // of every epoch before the checkpoint's
+
+	// In a state file.
+	StateID    *Hash    `json:"state_id,omitzero"`
+	Checkpoint HexBytes `json:"checkpoint,omitzero"`
+	Spend      *Spend   `json:"spend,omitzero"` // optional: the request that this answers
+
+	Proof HexBytes `json:"proof"` // a state proof, or a Consistency
+}
+
+// HexBytes are bytes whose text form is hex digits.
+type HexBytes []byte
+
+// MarshalText returns lower-case hex digits.
+func (b HexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b), nil }
+
+// UnmarshalText reads hex digits, in either case, with or without 0x.
+func (b *HexBytes) UnmarshalText(text []byte) (err error) {
+	*b, err = hex.DecodeString(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
+	return err
+}
+
+// StateFile packs a state proof. spend is the request that it answers, or nil
+// after a lookup.
+func (v *Verifier) StateFile(c Checkpoint, id Hash, stateProof []byte, spend *Spend) *File {
+	return &File{
+		Version: Version, Kind: KindState, Handovers: v.packHandovers(c.Epoch),
+		StateID: &id, Checkpoint: c.Append(nil), Spend: spend, Proof: append(HexBytes(nil), stateProof...),
+	}
+}
+
+// ConsistencyFile packs a consistency proof.
+func (v *Verifier) ConsistencyFile(c Consistency) *File {
+	return &File{Version: Version, Kind: KindConsistency, Handovers: v.packHandovers(c.To.Epoch), Proof: c.Append(nil)}
+}
+
+func (v *Verifier) packHandovers(epoch uint32) (packed []HexBytes) {
+	for _, h := range v.Handovers() {
+		if h.Epoch < epoch {
+			packed = append(packed, h.Append(nil))
+		}
+	}
+	return packed
+}
+
+// Encode returns the file's contents.
+func (f *File) Encode() []byte { return encodeJSON(f) }
+
+// ParseFile reads a proof file's contents. It verifies nothing.
+func ParseFile(data []byte) (*File, error) {
+	f := new(File)
+	if err := decodeJSON("proof file", data, f); err != nil {
+		return nil, err
+	}
+	return f, nil
+}
+
+// LoadFile reads a proof file. It verifies nothing.
+func LoadFile(path string) (*File, error) { return load(path, ParseFile) }
+
+// Finding is what a verified proof file shows.
+type Finding struct {
+	Kind       string
+	Checkpoint Checkpoint // the state proof's round, or the later round
+	Answer     Answer     // of a state file
+	Spend      *Spend     // of a state file, if it had one: the owner signed it, for this state
+	From       Header     // of a consistency file: the earlier round
+}
+
+// VerifyFile learns the file's handovers and verifies its proof.
+func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
+	if f.Kind != KindState && f.Kind != KindConsistency {
+		return nil, invalid(`proof file: "kind" is %q, want %q or %q`, f.Kind, KindState, KindConsistency)
+	}
+	if f.Version != Version {
+		return nil, invalid(`proof file: "version" is %d, and this program reads version %d`, f.Version, Version)
+	}
+	for _, packed := range f.Handovers {
+		h, err := ParseHandover(packed)
+		if err != nil {
+			return nil, err
+		}
+		if err := v.Learn(h); err != nil {
+			return nil, err
+		}
+	}
+	if f.Kind == KindState {
+		return v.verifyStateFile(f, fresh)
+	}
+	if f.StateID != nil || f.Checkpoint != nil || f.Spend != nil {
+		return nil, invalid("proof file: a consistency file has a state file's fields")
+	}
+	c, err := ParseConsistency(f.Proof)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.VerifyConsistency(c); err != nil {
+		return nil, err
+	}
+	return &Finding{Kind: KindConsistency, Checkpoint: c.To, From: c.From}, nil
+}
+
+func (v *Verifier) verifyStateFile(f *File, fresh Freshness) (*Finding, error) {
+	if f.StateID == nil {
+		return nil, invalid(`proof file: it has no "state_id"`)
+	}
+	c, err := ParseCheckpoint(f.Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	round, err := v.Verify(c)
+	if err != nil {
+		return nil, err
+	}
+	answer, err := round.State(*f.StateID, f.Proof, fresh)
+	if err != nil {
+		return nil, err
+	}
+	if f.Spend != nil {
+		if f.Spend.StateID() != answer.ID {
+			return nil, invalid("proof file: its spend is of another state")
+		}
+		if err := f.Spend.Verify(c.Network); err != nil {
+			return nil, err
+		}
+	}
+	return &Finding{Kind: KindState, Checkpoint: c, Answer: answer, Spend: f.Spend}, nil
+}

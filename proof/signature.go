@@ -1,0 +1,41 @@
+package proof
+
+import (
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// PublicKey is an Ed25519 public key. Its text form is 64 hex digits.
+type PublicKey [ed25519.PublicKeySize]byte
+
+// Signature is an Ed25519 signature. Its text form is 128 hex digits.
+type Signature [ed25519.SignatureSize]byte
+
+// signatureRule is ZIP-215, under which single and batch checks agree, except
+// that keys of small order are refused: anyone can sign for those.
+var signatureRule = &ed25519.Options{Verify: &ed25519.VerifyOptions{
+	AllowSmallOrderR:   true,
+	AllowNonCanonicalA: true,
+	AllowNonCanonicalR: true,
+}}
+
+// Verify reports whether signature is the key's over message, by the one rule
+// that Keelstone has: ZIP-215, with keys of small order refused.
+func (k PublicKey) Verify(message []byte, signature Signature) bool {
+	return ed25519.VerifyWithOptions(k[:], message, signature[:], signatureRule)
+}
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+
+// MarshalText returns lower-case hex digits.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// UnmarshalText reads hex digits, in either case, with or without 0x.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex(k[:], text) }
+
+// MarshalText returns lower-case hex digits.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText reads hex digits, in either case, with or without 0x.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex(s[:], text) }

@@ -1,0 +1,136 @@
+package proof
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+)
+
+// Verifier checks checkpoints against one network's committees. It is safe for
+// concurrent use.
+type Verifier struct {
+	shape   Shape
+	genesis Header
+	first   Committee
+
+	mu        sync.RWMutex
+	handovers []Handover // handovers[e] ends epoch e. Only appended to
+}
+
+// NewVerifier returns a verifier that trusts network and nothing else.
+func NewVerifier(network *Network) *Verifier { return NewShapedVerifier(network, Standard) }
+
+// NewShapedVerifier is NewVerifier for tests that use a tiny tree.
+func NewShapedVerifier(network *Network, shape Shape) *Verifier {
+	v := &Verifier{shape: shape, genesis: network.Genesis, first: network.Committee}
+	// Network.Check reports a bad handover. Here it only leaves its epoch unknown.
+	_ = v.Learn(network.Handovers...)
+	return v
+}
+
+// Handovers returns every handover learned so far, oldest first.
+func (v *Verifier) Handovers() []Handover {
+	v.mu.RLock()
+	defer v.mu.RUnlock()
+	return slices.Clip(v.handovers)
+}
+
+// Epoch returns the newest epoch whose committee is known.
+func (v *Verifier) Epoch() uint32 { return uint32(len(v.Handovers())) }
+
+// Committee returns an epoch's committee, if it is known.
+func (v *Verifier) Committee(epoch uint32) (Committee, bool) {
+	return v.committee(v.Handovers(), epoch)
+}
+
+func (v *Verifier) committee(handovers []Handover, epoch uint32) (Committee, bool) {
+	switch {
+	case epoch == 0:
+		return v.first, true
+	case uint64(epoch) <= uint64(len(handovers)):
+		return handovers[epoch-1].Next, true
+	}
+	return Committee{}, false
+}
+
+// Learn verifies handovers, oldest first, and trusts the committees that they
+// name. Those already known may be repeated.
+func (v *Verifier) Learn(handovers ...Handover) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, h := range handovers {
+		if h.NextCommittee != h.Next.Hash() {
+			return invalid("handover: round %d does not name this committee", h.Round)
+		}
+		if err := h.Next.Check(); err != nil {
+			return err
+		}
+		if err := v.check(v.handovers, h.Checkpoint); err != nil {
+			return err
+		}
+		if int(h.Epoch) == len(v.handovers) {
+			h.Votes = slices.Clone(h.Votes)
+			v.handovers = append(v.handovers, h)
+		}
+	}
+	return nil
+}
+
+// Verify checks that the committee of the checkpoint's epoch certified it. It
+// costs five signature checks, so keep the result for the round's proofs.
+func (v *Verifier) Verify(c Checkpoint) (*Certified, error) {
+	if err := v.check(v.Handovers(), c); err != nil {
+		return nil, err
+	}
+	c.Votes = slices.Clone(c.Votes)
+	return &Certified{shape: v.shape, checkpoint: c}, nil
+}
+
+func (v *Verifier) check(handovers []Handover, c Checkpoint) error {
+	if c.Network != v.genesis.Network {
+		return invalid("checkpoint: it is from network %s, not %s", c.Network, v.genesis.Network)
+	}
+	if c.Round == 0 {
+		if c.Header != v.genesis || c.Ballot != (Ballot{}) || len(c.Votes) > 0 {
+			return invalid("checkpoint: round 0 is not this network's genesis")
+		}
+		return nil
+	}
+	committee, ok := v.committee(handovers, c.Epoch)
+	if !ok {
+		return fmt.Errorf("round %d is %w (%d): fetch the handovers from epoch %d on", c.Round, ErrUnknownEpoch, c.Epoch, len(handovers))
+	}
+	if !withinEpoch(handovers, c.Header) {
+		return invalid("checkpoint: round %d is not one that the committee of epoch %d may sign", c.Round, c.Epoch)
+	}
+	return c.SignedBy(committee)
+}
+
+// withinEpoch keeps a committee to its own rounds, so that retired keys can
+// neither sign later rounds nor name a second successor.
+func withinEpoch(handovers []Handover, h Header) bool {
+	if h.Epoch > 0 && h.Round <= handovers[h.Epoch-1].Round {
+		return false
+	}
+	if int(h.Epoch) == len(handovers) {
+		return true
+	}
+	last := handovers[h.Epoch].Header
+	return h == last || h.Round < last.Round && h.NextCommittee.IsZero()
+}
+
+// Certified is a round whose certificate has been verified. Only a Verifier
+// makes one. It is immutable and safe for concurrent use.
+type Certified struct {
+	shape      Shape
+	checkpoint Checkpoint
+}
+
+// Round returns the round's number.
+func (c *Certified) Round() uint64 { return c.checkpoint.Round }
+
+// Header returns the round's header.
+func (c *Certified) Header() Header { return c.checkpoint.Header }
+
+// Checkpoint returns the header and its certificate. Do not modify the votes.
+func (c *Certified) Checkpoint() Checkpoint { return c.checkpoint }
