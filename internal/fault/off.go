@@ -1,0 +1,26 @@
+//go:build !faults
+
+// Package fault lets tests make a node lie, stall or die at a named point.
+// Without the faults build tag every function here is a constant, so a normal
+// binary holds none of it.
+package fault
+
+import (
+	"net/http"
+	"time"
+)
+
+// Enabled reports whether this binary has fault controls.
+const Enabled = false
+
+// Point kills the process if the named fault is set.
+func Point(string) {}
+
+// Active reports whether the named fault is set, and uses up one of its times.
+func Active(string) bool { return false }
+
+// Delay returns the duration of the named fault, or zero if it is not set.
+func Delay(string) time.Duration { return 0 }
+
+// Handler serves the controls.
+func Handler() http.Handler { return http.NotFoundHandler() }

@@ -1,0 +1,118 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	Register[Submit](15, Data, roster.Gateway)
+	Register[Lookup](16, Data, roster.Gateway)
+	Register[Answers](17, Data, roster.Aggregator)
+	Register[Status](18, Control, roster.Aggregator, roster.Certifier)
+}
+
+// Submit hands up to MaxEntrySpends unchecked spends to a shard's leader. Data
+// holds one spend for each tag. Each tag gets at most one Accepted and then
+// one final answer, unless messages are lost or the leader dies. Submitting a
+// spend again is always safe.
+type Submit struct {
+	Tags []uint64
+	Bulk
+}
+
+// Lookup asks any ready replica, best the leader, for proofs as of MinRound or
+// later. It waits briefly for that round. Data holds one state ID for each tag,
+// up to MaxEntrySpends. Each tag gets Proof, Refused or Again.
+type Lookup struct {
+	Tags     []uint64
+	MinRound uint64
+	Bulk
+}
+
+// Answers carries answers to a gateway. Data is read with NextAnswer.
+type Answers struct {
+	// Checkpoint is the certified round that every proof in Data is cut from.
+	// It is nil if there are none.
+	Checkpoint *proof.Checkpoint
+	Bulk
+}
+
+// Kind says what an answer means, and what its body holds.
+type Kind uint8
+
+// The kinds of answer.
+const (
+	Accepted Kind = iota + 1 // interim; the body is read with ParseAccepted
+	Bound                    // a state proof: the state is bound to this spend's payload
+	Conflict                 // a state proof: it is bound to another
+	Expired                  // a state proof: unspent, at or after the spend's deadline
+	Proof                    // a state proof, for a lookup
+	Refused                  // this submission logged nothing; the body is one Reason byte
+	Again                    // this submission logged nothing; send it again, to the shard's present leader
+	Unknown                  // it may have been logged; send it again
+)
+
+// Reason says why a request was refused.
+type Reason uint8
+
+// The reasons for a refusal.
+const (
+	Invalid    Reason = iota + 1 // the signature does not verify on this network
+	Overloaded                   // more than can be certified in time, or too many disk reads
+	Full                         // out of memory or disk
+	NoQuorum                     // rounds are paused
+)
+
+// Answer is one record of Answers.Data.
+type Answer struct {
+	Tag  uint64
+	Kind Kind
+	Body []byte
+}
+
+const answerHead = 8 + 1 + 2
+
+// AppendAnswer appends one record.
+func AppendAnswer(dst []byte, tag uint64, kind Kind, body []byte) []byte {
+	dst = append(binary.BigEndian.AppendUint64(dst, tag), byte(kind))
+	return append(binary.BigEndian.AppendUint16(dst, uint16(len(body))), body...)
+}
+
+// NextAnswer returns the first record of data, and the rest.
+func NextAnswer(data []byte) (a Answer, rest []byte, err error) {
+	if len(data) >= answerHead {
+		if end := answerHead + int(binary.BigEndian.Uint16(data[9:])); end <= len(data) {
+			return Answer{binary.BigEndian.Uint64(data), Kind(data[8]), data[answerHead:end:end]}, data[end:], nil
+		}
+	}
+	return Answer{}, nil, errors.New("answer is cut short")
+}
+
+// AcceptedBody returns the body of an Accepted answer.
+func AcceptedBody(at proof.Position, deadline uint64) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, 24), at.Term)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, at.Index), deadline)
+}
+
+// ParseAccepted returns an accepted spend's log position and deadline round.
+func ParseAccepted(body []byte) (at proof.Position, deadline uint64, err error) {
+	if len(body) != 24 {
+		return at, 0, errors.New("accepted answer has the wrong length")
+	}
+	at = proof.Position{Term: binary.BigEndian.Uint64(body), Index: binary.BigEndian.Uint64(body[8:])}
+	return at, binary.BigEndian.Uint64(body[16:]), nil
+}
+
+// Status is sent to every gateway four times a second, and when it changes.
+type Status struct {
+	Ready bool   // caught up and fresh
+	Round uint64 // the newest certified round applied
+	// The rest is about replicas. Of two that claim to lead, the higher Term does.
+	Leader   bool
+	Term     uint64
+	Refusing Reason // why the leader takes no new spends; zero if it does
+}

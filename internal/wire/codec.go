@@ -1,0 +1,122 @@
+// Package wire defines what nodes send each other.
+//
+// A message is a Go struct registered under a kind, with the roles that may
+// send it. It travels as a head (version, kind, CBOR body) and, if it embeds
+// Bulk, raw bytes that no encoder copies.
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/keelstone/internal/roster"
+)
+
+// Version is the first byte of every message.
+const Version = 1
+
+// Bounds on one message.
+const (
+	MaxHead = 4 << 20
+	MaxBulk = 128 << 20
+)
+
+// Lane names one of the connections between two nodes. Order is kept only
+// within a lane.
+type Lane uint8
+
+// The lanes.
+const (
+	Control    Lane = iota // small and urgent: votes, marks, certificates
+	Data                   // a steady flow: spends, log entries, answers
+	Burst                  // a round's witness
+	Background             // copies, audits, old rounds
+	Lanes                  // how many there are
+)
+
+// Bulk is embedded by messages that carry raw bytes.
+type Bulk struct {
+	Data []byte `cbor:"-"`
+}
+
+func (b *Bulk) bulk() *[]byte { return &b.Data }
+
+type bulky interface{ bulk() *[]byte }
+
+type spec struct {
+	kind    byte
+	lane    Lane
+	senders []roster.Role
+	typ     reflect.Type
+}
+
+var (
+	byKind [256]*spec
+	byType = map[reflect.Type]*spec{}
+)
+
+// Register makes *T a message that only senders may send. It is called from init.
+func Register[T any](kind byte, lane Lane, senders ...roster.Role) {
+	if byKind[kind] != nil {
+		panic(fmt.Sprintf("wire: kind %d registered twice", kind))
+	}
+	s := &spec{kind, lane, senders, reflect.TypeFor[T]()}
+	byKind[kind], byType[reflect.TypeFor[*T]()] = s, s
+}
+
+func specOf(m any) *spec {
+	s := byType[reflect.TypeOf(m)]
+	if s == nil {
+		panic(fmt.Sprintf("wire: %T is not a registered message", m))
+	}
+	return s
+}
+
+// LaneOf returns the lane that m travels on.
+func LaneOf(m any) Lane { return specOf(m).lane }
+
+// Encode returns the two parts of m. bulk is m's own slice, not a copy.
+func Encode(m any) (head, bulk []byte, err error) {
+	body, err := cbor.Marshal(m)
+	if err != nil {
+		return nil, nil, fmt.Errorf("encode %T: %w", m, err)
+	}
+	head = append([]byte{Version, specOf(m).kind}, body...)
+	if b, ok := m.(bulky); ok {
+		bulk = *b.bulk()
+	}
+	if len(head) > MaxHead || len(bulk) > MaxBulk {
+		return nil, nil, fmt.Errorf("%T of %d+%d bytes is over the bound", m, len(head), len(bulk))
+	}
+	return head, bulk, nil
+}
+
+// Decode returns the message that a node of the given role sent. The message
+// keeps bulk, but not head.
+func Decode(sender roster.Role, head, bulk []byte) (any, error) {
+	if len(head) < 2 || head[0] != Version || byKind[head[1]] == nil {
+		return nil, errors.New("message of an unknown version or kind")
+	}
+	s := byKind[head[1]]
+	if !slices.Contains(s.senders, sender) {
+		return nil, fmt.Errorf("a %v may not send %v", sender, s.typ)
+	}
+	m := reflect.New(s.typ).Interface()
+	if err := cbor.Unmarshal(head[2:], m); err != nil {
+		return nil, fmt.Errorf("decode %v: %w", s.typ, err)
+	}
+	if b, ok := m.(bulky); ok {
+		*b.bulk() = bulk
+	} else if len(bulk) > 0 {
+		return nil, fmt.Errorf("%v carries no bulk", s.typ)
+	}
+	return m, nil
+}
+
+// Disconnected is delivered by the transport, never sent: a connection with
+// the node it is "from" broke. It is a hint that speeds up failover.
+type Disconnected struct{}

@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	readers := []roster.Role{roster.Aggregator, roster.Gateway, roster.Certifier, roster.Operator}
+	Register[Certified](6, Control, roster.Aggregator)
+	Register[LatestRequest](7, Control, readers...)
+	Register[Latest](8, Control, roster.Certifier, roster.Aggregator)
+	Register[RoundsRequest](9, Control, readers...)
+	Register[Rounds](10, Background, roster.Aggregator)
+	Register[ConsistencyRequest](11, Control, roster.Gateway)
+	Register[Consistency](12, Background, roster.Aggregator)
+	Register[AuditRequest](13, Control, roster.Gateway)
+	Register[AuditPage](14, Background, roster.Aggregator)
+}
+
+// MaxRounds bounds the rounds in one Rounds message.
+const MaxRounds = 128
+
+// Certified announces a round. Receivers verify it.
+type Certified struct {
+	Round chain.Round
+}
+
+// LatestRequest asks a certifier or a replica for its newest certified round.
+type LatestRequest struct {
+	ID uint64
+}
+
+// Latest answers a LatestRequest, with the handovers that lead to its epoch.
+type Latest struct {
+	ID        uint64
+	Round     chain.Round
+	Handovers []proof.Handover
+}
+
+// RoundsRequest asks any replica for up to Count certified rounds, starting at From.
+type RoundsRequest struct {
+	ID    uint64
+	From  uint64
+	Count int
+}
+
+// Rounds answers a RoundsRequest with consecutive rounds, as many as the replica has.
+type Rounds struct {
+	ID     uint64
+	Rounds []chain.Round
+	Latest uint64
+}
+
+// ConsistencyRequest asks any replica for the short proof between two rounds.
+type ConsistencyRequest struct {
+	ID       uint64
+	From, To uint64
+}
+
+// Consistency answers a ConsistencyRequest. If Error is set, another replica may do better.
+type Consistency struct {
+	ID       uint64
+	From, To proof.Checkpoint
+	Path     []proof.Hash
+	Error    string
+}
+
+// AuditRequest asks a replica for one page of the witness from round From to
+// round To, starting at the 16-bit prefix Start, which its shard must own.
+type AuditRequest struct {
+	ID       uint64
+	From, To uint64
+	Start    int
+}
+
+// AuditPage answers an AuditRequest. The audit goes on at Next, and is whole
+// at 65536. If Error is set, another replica or a later try may do better.
+type AuditPage struct {
+	ID    uint64
+	Next  int
+	Error string
+	Bulk
+}

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	Register[Ahead](1, Data, roster.Aggregator)
+	Register[SliceRequest](2, Control, roster.Aggregator)
+	Register[SliceReady](3, Control, roster.Aggregator)
+	Register[SlicePart](4, Burst, roster.Aggregator)
+	Register[SliceNeed](5, Control, roster.Certifier)
+}
+
+// Bounds on log entries and slices.
+const (
+	MaxEntrySpends  = 4096    // spends in one log entry, Submit or Ahead
+	MaxSliceEntries = 1 << 16 // log entries between two cuts
+)
+
+// Ahead streams the spends of one marked log entry to the certifiers, so that
+// their signatures are checked before the round closes. It binds nothing. The
+// shard is the sender's. Data holds whole spends.
+type Ahead struct {
+	Index uint64
+	Bulk
+}
+
+// Step is what a shard needs to know of a round to stand on it.
+type Step struct {
+	Round uint64
+	Cut   proof.Cut
+}
+
+// SliceRequest closes a round: the sequencer asks a shard for its slice.
+// Repeating a request gets the same slice. One that ranks below the newest
+// seen, by (Ballot, Round), is ignored.
+type SliceRequest struct {
+	Ballot proof.Ballot
+	Round  uint64
+	// Steps runs from the sequencer's newest certified round to Round-1.
+	Steps     []Step
+	MaxSpends int
+}
+
+// Split hands the subtrees from First to the end of a shard's range to a new shard.
+type Split struct {
+	Shard uint16
+	First uint8
+}
+
+// SliceReady answers a SliceRequest. A slice that changes no root has no
+// parts, and no certifier needs to hold it.
+type SliceReady struct {
+	Ballot   proof.Ballot
+	Round    uint64
+	Cut      proof.Position
+	Roots    []proof.Hash // the new root of each subtree in the shard's range
+	Inserted uint64
+	Split    *Split
+}
+
+// SlicePart is one independently checkable part of a slice. The parts of one
+// Build cover First..Last exactly. Data is the witness for PartFirst..PartLast.
+type SlicePart struct {
+	Round               uint64
+	Build               uint64 // random; tells attempts at one round apart
+	First, Last         uint8
+	PartFirst, PartLast uint8
+	// Refs names the part's new leaves, in ID order. See AppendRef.
+	Base uint64
+	Refs []byte
+	Bulk
+}
+
+// RefSize is the length of one reference in SlicePart.Refs.
+const RefSize = 4
+
+// AppendRef appends a reference to spend number slot of log entry Base+offset.
+func AppendRef(refs []byte, offset, slot uint16) []byte {
+	return binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(refs, offset), slot)
+}
+
+// Ref returns the log index and slot of the part's i-th new leaf.
+func (p *SlicePart) Ref(i int) (index uint64, slot int) {
+	r := p.Refs[i*RefSize:]
+	return p.Base + uint64(binary.BigEndian.Uint16(r)), int(binary.BigEndian.Uint16(r[2:]))
+}
+
+// SliceNeed asks a shard's leader to send again what a certifier lacks.
+type SliceNeed struct {
+	Entries []uint64 // log indexes, answered with Ahead
+	Round   uint64   // if not zero, answered with every part of that round's slice
+}
+
+// SliceName names the change that a round makes to subtrees first..last.
+func SliceName(round uint64, first, last uint8, oldRoots, newRoots []proof.Hash) proof.Hash {
+	h := sha256.New()
+	h.Write(append(binary.BigEndian.AppendUint64([]byte("keelstone/v1/slice"), round), first, last))
+	for _, roots := range [][]proof.Hash{oldRoots, newRoots} {
+		for i := range roots {
+			h.Write(roots[i][:])
+		}
+	}
+	return proof.Hash(h.Sum(nil))
+}
