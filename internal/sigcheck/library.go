@@ -1,0 +1,42 @@
+package sigcheck
+
+import (
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// libraryBatch bounds one batch equation, and so the number of signatures that
+// the library checks again one by one when one of them is bad.
+const libraryBatch = 256
+
+// zip215 is ZIP-215, except that AllowSmallOrderA stays false.
+var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{
+	AllowSmallOrderR:   true,
+	AllowNonCanonicalA: true,
+	AllowNonCanonicalR: true,
+}}
+
+var libraryVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(libraryBatch) }}
+
+// checkWithLibrary is Spends on any processor.
+func checkWithLibrary(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
+	v := libraryVerifiers.Get().(*ed25519.BatchVerifier)
+	defer libraryVerifiers.Put(v)
+	message := make([]byte, 0, proof.SpendMessageSize)
+	for first := 0; first < len(ok); first += libraryBatch {
+		v.Reset().ForceNoPublicKeyExpansion()
+		for i := first; i < min(first+libraryBatch, len(ok)); i++ {
+			s := spendAt(spends, i)
+			ids[i] = s.StateID()
+			message = proof.AppendSpendMessage(message[:0], network, ids[i], s.Payload())
+			v.AddWithOptions(s[proof.SpendOwnerOffset:proof.SpendSourceOffset], message, s[proof.SpendSignatureOffset:], zip215)
+		}
+		_, signed := v.Verify(nil)
+		for j := range signed {
+			ok[first+j] = signed[j] && spendAt(spends, first+j).CheckFormat() == nil
+		}
+	}
+}
