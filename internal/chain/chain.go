@@ -139,11 +139,14 @@ func (r Round) Handover() (proof.Handover, bool) {
 }
 
 // Check is Block.Check, and also matches Next with the header. It does not
-// look at the certificate: Verify does.
+// check signatures: Verify does.
 func (r Round) Check() error {
 	var next proof.Hash
 	if r.Next != nil {
 		next = r.Next.Hash()
+	}
+	if len(r.Certificate.Votes) > proof.CommitteeSize {
+		return fmt.Errorf("round %d: more votes than certifiers", r.Header.Round)
 	}
 	if next != r.Header.NextCommittee {
 		return fmt.Errorf("round %d: the next committee does not match the header", r.Header.Round)
