@@ -1,0 +1,129 @@
+package roster
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+)
+
+// Bounds on a roster.
+const (
+	MaxNodes      = 2048
+	MaxShards     = 256
+	MaxReplicas   = 7
+	MaxFormerKeys = 64
+)
+
+// Check reports the first way in which the roster is malformed.
+func (r *Roster) Check() error {
+	if len(r.Nodes) > MaxNodes {
+		return fmt.Errorf("roster lists %d nodes; the limit is %d", len(r.Nodes), MaxNodes)
+	}
+	names, keys := map[string]bool{}, map[string]string{}
+	for _, n := range r.Nodes {
+		if err := n.check(); err != nil {
+			return fmt.Errorf("roster entry %q: %w", n.Name, err)
+		}
+		if names[n.Name] {
+			return fmt.Errorf("roster lists %s twice", n.Name)
+		}
+		names[n.Name] = true
+		for _, key := range append([]ed25519.PublicKey{n.Key}, n.FormerKeys...) {
+			if other, used := keys[string(key)]; used {
+				return fmt.Errorf("%s has a key that %s has already used: give each node a new key of its own", n.Name, other)
+			}
+			keys[string(key)] = n.Name
+		}
+	}
+	if err := r.checkGroups(); err != nil {
+		return err
+	}
+	return r.checkSplits()
+}
+
+func (n Node) check() error {
+	switch {
+	case n.Role < Certifier || n.Role > Operator:
+		return errors.New("unknown role")
+	case n.Index < 0, n.Role != Aggregator && n.Shard != 0, n.Name != NewNode(n.Role, n.Shard, n.Index).Name:
+		return errors.New("the name does not match the role and numbers")
+	case len(n.FormerKeys) > MaxFormerKeys:
+		return fmt.Errorf("more than %d former keys", MaxFormerKeys)
+	}
+	for _, key := range append([]ed25519.PublicKey{n.Key}, n.FormerKeys...) {
+		if len(key) != ed25519.PublicKeySize {
+			return errors.New("a key is not 32 bytes long")
+		}
+	}
+	if n.Role == Operator {
+		return nil
+	}
+	_, _, err := net.SplitHostPort(n.Address)
+	return err
+}
+
+func (r *Roster) checkGroups() error {
+	if n := len(r.Certifiers()); n != Seats {
+		return fmt.Errorf("roster lists %d certifiers; a committee has %d", n, Seats)
+	}
+	shards := r.Shards()
+	if len(shards) == 0 || shards[0] != 0 || len(shards) > MaxShards {
+		return fmt.Errorf("roster must list shard 0, and at most %d shards", MaxShards)
+	}
+	groups := [][]Node{r.Certifiers(), r.Gateways()}
+	for _, shard := range shards {
+		replicas := r.Replicas(shard)
+		if len(replicas) > MaxReplicas {
+			return fmt.Errorf("shard %d has more than %d replicas", shard, MaxReplicas)
+		}
+		groups = append(groups, replicas)
+	}
+	for _, group := range groups {
+		for i, n := range group {
+			if n.Index != i {
+				return fmt.Errorf("roster lists %s but not %s", n.Name, NewNode(n.Role, n.Shard, i).Name)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Roster) checkSplits() error {
+	shards := r.Shards()
+	for i, s := range r.Splits {
+		again := slices.ContainsFunc(r.Splits[:i], func(o Split) bool { return o.Shard == s.Shard })
+		if again || s.First == 0 || s.Shard <= s.Parent || !slices.Contains(shards, s.Parent) || !slices.Contains(shards, s.Shard) {
+			return fmt.Errorf("roster has an impossible split of shard %d into shard %d at subtree %d", s.Parent, s.Shard, s.First)
+		}
+	}
+	return nil
+}
+
+// CheckSuccessor reports whether next may replace r. Quorums and old
+// signatures must keep their meaning, so a shard's replicas keep their number,
+// no certifier's or replica's key is forgotten, and splits are only added.
+func (r *Roster) CheckSuccessor(next *Roster) error {
+	if next.Version <= r.Version {
+		return fmt.Errorf("roster version %d is not newer than %d", next.Version, r.Version)
+	}
+	if len(next.Splits) < len(r.Splits) || !slices.Equal(next.Splits[:len(r.Splits)], r.Splits) {
+		return errors.New("a new roster cannot change or drop a split")
+	}
+	for _, shard := range r.Shards() {
+		if len(next.Replicas(shard)) != len(r.Replicas(shard)) {
+			return fmt.Errorf("a new roster cannot change the number of replicas of shard %d", shard)
+		}
+	}
+	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
+		n, _ := next.Node(old.Name)
+		for _, key := range append([]ed25519.PublicKey{old.Key}, old.FormerKeys...) {
+			same := func(k ed25519.PublicKey) bool { return k.Equal(key) }
+			if !same(n.Key) && !slices.ContainsFunc(n.FormerKeys, same) {
+				return fmt.Errorf("a new roster must keep the former keys of %s", old.Name)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+// Package roster says who the nodes of a network are: their names, roles,
+// addresses and keys. The network's operator signs each version, and a node
+// replaces its roster only with a signed one of a higher version.
+//
+// A roster decides who may talk, never what is true: clients trust the
+// committee that certified rounds name, and a certifier votes for a new
+// committee only if its own operator approved it.
+//
+// A Roster is immutable once shared. To change one, start from Next.
+package roster
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Role is the job of a node, and decides which messages it may send.
+type Role uint8
+
+// The roles. The zero Role is no role.
+const (
+	Certifier Role = iota + 1
+	Aggregator
+	Gateway
+	// Operator is the holder of the key that signs rosters. It has no address.
+	Operator
+)
+
+var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Operator: "operator"}
+
+func (r Role) String() string {
+	if r < Certifier || r > Operator {
+		return fmt.Sprintf("role(%d)", uint8(r))
+	}
+	return roleNames[r]
+}
+
+// Seats is the size of the committee.
+const Seats = proof.CommitteeSize
+
+// OperatorName is the name under which the operator talks to nodes.
+const OperatorName = "operator"
+
+// CertifierName names the certifier in a seat.
+func CertifierName(seat int) string { return fmt.Sprintf("certifier-%d", seat) }
+
+// AggregatorName names one replica of a shard.
+func AggregatorName(shard uint16, replica int) string {
+	return fmt.Sprintf("aggregator-%d-%d", shard, replica)
+}
+
+// GatewayName names a gateway.
+func GatewayName(n int) string { return fmt.Sprintf("gateway-%d", n) }
+
+// Node is one member of the network.
+type Node struct {
+	Name string
+	Role Role
+	// Shard is an aggregator's shard, and zero for other roles.
+	Shard uint16
+	// Index is a certifier's seat, an aggregator's replica number or a
+	// gateway's number. Each group counts from zero without gaps.
+	Index int
+	// Address is the host:port at which other nodes reach this one.
+	Address string
+	// Admin is the host:port of its metrics and health checks.
+	Admin string
+	Key   ed25519.PublicKey
+	// FormerKeys are the keys that this name had before it was moved or
+	// replaced. They verify what was signed then, and open no connection.
+	FormerKeys []ed25519.PublicKey
+}
+
+// NewNode returns the node with the name that its role and numbers imply.
+func NewNode(role Role, shard uint16, index int) Node {
+	n := Node{Name: OperatorName, Role: role, Shard: shard, Index: index}
+	switch role {
+	case Certifier:
+		n.Name = CertifierName(index)
+	case Aggregator:
+		n.Name = AggregatorName(shard, index)
+	case Gateway:
+		n.Name = GatewayName(index)
+	}
+	return n
+}
+
+// Members lists the nodes of a new network, without keys or addresses.
+func Members(shards, replicas, gateways int) []Node {
+	var nodes []Node
+	for seat := range Seats {
+		nodes = append(nodes, NewNode(Certifier, 0, seat))
+	}
+	for i := range shards * replicas {
+		nodes = append(nodes, NewNode(Aggregator, uint16(i/replicas), i%replicas))
+	}
+	for i := range gateways {
+		nodes = append(nodes, NewNode(Gateway, 0, i))
+	}
+	return append(nodes, NewNode(Operator, 0, 0))
+}
+
+// Signed reports whether the node's present key or a former one made sig.
+func (n Node) Signed(message, sig []byte) bool {
+	verifies := func(key ed25519.PublicKey) bool {
+		return len(sig) == ed25519.SignatureSize && proof.PublicKey(key).Verify(message, proof.Signature(sig))
+	}
+	return verifies(n.Key) || slices.ContainsFunc(n.FormerKeys, verifies)
+}
+
+// Split asks shard Parent to give the subtrees from First to the end of its
+// range to the new shard Shard. It has happened once a certified cut shows it.
+type Split struct {
+	Parent uint16 `json:"parent"`
+	Shard  uint16 `json:"shard"`
+	First  uint8  `json:"first"`
+}
+
+// Roster is one version of the list of nodes.
+type Roster struct {
+	Version uint64  `json:"version"`
+	Nodes   []Node  `json:"nodes"`
+	Splits  []Split `json:"splits,omitempty"`
+}
+
+// Node finds a node by name.
+func (r *Roster) Node(name string) (Node, bool) {
+	for i := range r.Nodes {
+		if r.Nodes[i].Name == name {
+			return r.Nodes[i], true
+		}
+	}
+	return Node{}, false
+}
+
+// ByKey finds the node whose present key this is.
+func (r *Roster) ByKey(key ed25519.PublicKey) (Node, bool) {
+	for i := range r.Nodes {
+		if r.Nodes[i].Key.Equal(key) {
+			return r.Nodes[i], true
+		}
+	}
+	return Node{}, false
+}
+
+// Certifiers lists the certifiers by seat.
+func (r *Roster) Certifiers() []Node {
+	return r.filter(func(n *Node) bool { return n.Role == Certifier })
+}
+
+// Replicas lists the aggregators of a shard by replica number.
+func (r *Roster) Replicas(shard uint16) []Node {
+	return r.filter(func(n *Node) bool { return n.Role == Aggregator && n.Shard == shard })
+}
+
+// Aggregators lists every aggregator by shard, then replica number.
+func (r *Roster) Aggregators() []Node {
+	return r.filter(func(n *Node) bool { return n.Role == Aggregator })
+}
+
+// Gateways lists the gateways by number.
+func (r *Roster) Gateways() []Node {
+	return r.filter(func(n *Node) bool { return n.Role == Gateway })
+}
+
+// Servers lists every node that runs as a process: all but the operator.
+func (r *Roster) Servers() []Node {
+	return r.filter(func(n *Node) bool { return n.Role != Operator })
+}
+
+// Shards lists the shards that have replicas, in order.
+func (r *Roster) Shards() []uint16 {
+	var shards []uint16
+	for _, n := range r.Aggregators() {
+		shards = append(shards, n.Shard)
+	}
+	return slices.Compact(shards)
+}
+
+// Committee is the committee that the roster asks for. The committee in force
+// is the one that certified rounds name, which may still be the previous one.
+func (r *Roster) Committee() proof.Committee {
+	var c proof.Committee
+	for i := range r.Nodes {
+		if n := &r.Nodes[i]; n.Role == Certifier {
+			copy(c[n.Index][:], n.Key)
+		}
+	}
+	return c
+}
+
+// Rekey gives the named node a new key and keeps the old as a former one. It
+// is for a roster that is not yet shared, and returns the entry for further changes.
+func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
+	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
+	n.FormerKeys, n.Key = append(n.FormerKeys, n.Key), key
+	return n
+}
+
+// Next returns a copy with the next version, for the caller to change.
+func (r *Roster) Next() *Roster {
+	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits)}
+	for i := range next.Nodes {
+		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
+	}
+	return next
+}
+
+func (r *Roster) filter(keep func(*Node) bool) []Node {
+	var nodes []Node
+	for i := range r.Nodes {
+		if keep(&r.Nodes[i]) {
+			nodes = append(nodes, r.Nodes[i])
+		}
+	}
+	slices.SortFunc(nodes, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.Index, b.Index))
+	})
+	return nodes
+}

@@ -1,0 +1,109 @@
+package roster
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// MaxSignedSize bounds a signed roster.
+const MaxSignedSize = 2 << 20
+
+const (
+	formatVersion = 1
+	signingDomain = "keelstone roster v1\x00"
+)
+
+// signedFile is the stored and sent form. The signature covers the domain, the
+// network ID and the roster's JSON without white space.
+type signedFile struct {
+	Format    int             `json:"format"`
+	Roster    json.RawMessage `json:"roster"`
+	Signature proof.HexBytes  `json:"signature"`
+}
+
+// Sign checks the roster and returns its signed form.
+func (r *Roster) Sign(network proof.Hash, operator ed25519.PrivateKey) ([]byte, error) {
+	if err := r.Check(); err != nil {
+		return nil, err
+	}
+	body, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	signature := ed25519.Sign(operator, slices.Concat([]byte(signingDomain), network[:], body))
+	signed, err := json.MarshalIndent(signedFile{formatVersion, body, signature}, "", "  ")
+	return append(signed, '\n'), err
+}
+
+// Open verifies a signed roster and returns it.
+func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roster, error) {
+	if len(signed) > MaxSignedSize {
+		return nil, fmt.Errorf("roster is larger than %d bytes", MaxSignedSize)
+	}
+	var file signedFile
+	if err := json.Unmarshal(signed, &file); err != nil {
+		return nil, fmt.Errorf("not a signed roster: %w", err)
+	}
+	if file.Format != formatVersion {
+		return nil, fmt.Errorf("roster has format %d, and this release reads format %d", file.Format, formatVersion)
+	}
+	var body bytes.Buffer
+	if err := json.Compact(&body, file.Roster); err != nil {
+		return nil, fmt.Errorf("not a signed roster: %w", err)
+	}
+	message := slices.Concat([]byte(signingDomain), network[:], body.Bytes())
+	if len(operator) != ed25519.PublicKeySize || !ed25519.Verify(operator, message, file.Signature) {
+		return nil, errors.New("roster is not signed by this network's operator: it was edited, or belongs to another network")
+	}
+	r := new(Roster)
+	if err := json.Unmarshal(body.Bytes(), r); err != nil {
+		return nil, fmt.Errorf("malformed roster: %w", err)
+	}
+	if err := r.Check(); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+type nodeJSON struct {
+	Name       string           `json:"name"`
+	Role       string           `json:"role"`
+	Shard      uint16           `json:"shard,omitempty"`
+	Index      int              `json:"index"`
+	Address    string           `json:"address,omitempty"`
+	Admin      string           `json:"admin,omitempty"`
+	Key        proof.HexBytes   `json:"key"`
+	FormerKeys []proof.HexBytes `json:"former_keys,omitempty"`
+}
+
+// MarshalJSON writes the role by name and the keys in hex.
+func (n Node) MarshalJSON() ([]byte, error) {
+	j := nodeJSON{n.Name, n.Role.String(), n.Shard, n.Index, n.Address, n.Admin, proof.HexBytes(n.Key), nil}
+	for _, key := range n.FormerKeys {
+		j.FormerKeys = append(j.FormerKeys, proof.HexBytes(key))
+	}
+	return json.Marshal(j)
+}
+
+// UnmarshalJSON reads what MarshalJSON wrote.
+func (n *Node) UnmarshalJSON(data []byte) error {
+	var j nodeJSON
+	if err := json.Unmarshal(data, &j); err != nil {
+		return err
+	}
+	role := slices.Index(roleNames[:], j.Role)
+	if role < int(Certifier) {
+		return fmt.Errorf("unknown role %q", j.Role)
+	}
+	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, ed25519.PublicKey(j.Key), nil}
+	for _, key := range j.FormerKeys {
+		n.FormerKeys = append(n.FormerKeys, ed25519.PublicKey(key))
+	}
+	return nil
+}

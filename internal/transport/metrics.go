@@ -1,0 +1,22 @@
+package transport
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keelstone.example/keelstone/internal/wire"
+)
+
+var laneNames = [wire.Lanes]string{wire.Control: "control", wire.Data: "data", wire.Burst: "burst", wire.Background: "background"}
+
+var (
+	sentBytes     = counter("sent_bytes", "Message bytes written to peers.", "lane")
+	receivedBytes = counter("received_bytes", "Message bytes read from peers.", "lane")
+	dropped       = counter("dropped_messages", "Messages that were never sent.", "lane", "reason")
+	broken        = counter("broken_connections", "Connections with peers that ended.", "lane")
+	rejected      = counter("rejected_connections", "Connections ended for a bad handshake or message.", "reason")
+)
+
+func counter(name, help string, labels ...string) *prometheus.CounterVec {
+	return promauto.NewCounterVec(prometheus.CounterOpts{Name: "keelstone_transport_" + name + "_total", Help: help}, labels)
+}
