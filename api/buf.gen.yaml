@@ -1,0 +1,15 @@
+version: v2
+plugins:
+  - local: protoc-gen-go
+    out: .
+    opt: paths=source_relative
+  - local: protoc-gen-go-vtproto
+    out: .
+    opt:
+      - paths=source_relative
+      - features=marshal+unmarshal_unsafe+size
+  - local: protoc-gen-connect-go
+    out: .
+    opt:
+      - paths=source_relative
+      - simple

@@ -1,0 +1,61 @@
+// Package keelstonev1 holds the messages of keelstone.proto, and the helpers
+// that let both ends of a stream encode and decode them without allocating.
+package keelstonev1
+
+import (
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// Bounds and names that both ends of a connection rely on.
+const (
+	// MaxRequestBytes bounds every message that a gateway reads.
+	MaxRequestBytes = 64 << 10
+	// MaxStreamBytes bounds an ExchangeResponse.
+	MaxStreamBytes = 64 << 10
+	// KeptCheckpoints is how many of the checkpoints last sent on a stream a client must remember.
+	KeptCheckpoints = 4
+	// Subprotocol names Exchange over a WebSocket.
+	Subprotocol = "keelstone.v1"
+	// TokenSubprotocol, followed by an access token, stands in for the
+	// Authorization header, which a browser cannot set on a WebSocket.
+	TokenSubprotocol = "keelstone.token."
+)
+
+// itemsField is the number of the one field of ExchangeRequest and ExchangeResponse.
+const itemsField = 1
+
+// Batch is an encoded ExchangeRequest or ExchangeResponse. Codec passes it through unchanged.
+type Batch []byte
+
+// Append adds a StreamRequest or StreamAnswer.
+func (b Batch) Append(item fastMessage) Batch {
+	size := item.SizeVT()
+	b = protowire.AppendVarint(protowire.AppendTag(b, itemsField, protowire.BytesType), uint64(size))
+	start := len(b)
+	b = slices.Grow(b, size)[:start+size]
+	_, _ = item.MarshalToSizedBufferVT(b[start:]) // fails only on a short buffer
+	return b
+}
+
+var errMalformedBatch = errors.New("stream message is not valid protobuf")
+
+// Next returns the first encoded item, or nil if there is none, and the rest of
+// the batch. It skips fields that a later version may add.
+func (b Batch) Next() (item []byte, rest Batch, err error) {
+	for len(b) > 0 {
+		number, kind, n := protowire.ConsumeField(b)
+		if n < 0 {
+			return nil, nil, errMalformedBatch
+		}
+		if number == itemsField && kind == protowire.BytesType {
+			_, _, head := protowire.ConsumeTag(b)
+			item, _ = protowire.ConsumeBytes(b[head:])
+			return item, b[n:], nil
+		}
+		b = b[n:]
+	}
+	return nil, nil, nil
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// Spend sends a spend and waits for its final outcome. Every outcome, Refused
+// and Unknown too, comes with a nil error: the only error is Result.Err.
+func (c *Client) Spend(ctx context.Context, spend proof.Spend) (Result, error) {
+	return c.spend(ctx, &spend, false)
+}
+
+// Submit is Spend, but returns as soon as the spend is Accepted. Call Spend
+// later for the proof.
+func (c *Client) Submit(ctx context.Context, spend proof.Spend) (Result, error) {
+	return c.spend(ctx, &spend, true)
+}
+
+func (c *Client) spend(ctx context.Context, spend *proof.Spend, returnAccepted bool) (Result, error) {
+	r := request{spend: *spend, id: spend.StateID()}
+	if err := spend.CheckFormat(); err != nil {
+		r.refusal, r.reason = Invalid, err.Error()
+		return r.standing(), nil
+	}
+	message := &pb.SpendRequest{
+		Owner:          spend.Owner().String(),
+		Source:         spend.Source().String(),
+		Payload:        spend.Payload().String(),
+		Signature:      fmt.Sprintf("%x", spend[proof.SpendSignatureOffset:]),
+		ReturnAccepted: returnAccepted,
+	}
+	result := c.call(ctx, &r, returnAccepted, func(ctx context.Context, g *gateway) (*pb.Answer, error) {
+		return g.rpc.Spend(ctx, message)
+	})
+	return result, result.Err
+}
+
+// Lookup proves a state Spent or Unspent, or returns an error. Unspent is as of
+// minRound or later.
+func (c *Client) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (Result, error) {
+	r := request{lookup: true, id: id, minRound: max(minRound, c.rounds.newest.Load())}
+	message := &pb.LookupRequest{StateId: id.String(), MinRound: r.minRound}
+	result := c.call(ctx, &r, false, func(ctx context.Context, g *gateway) (*pb.Answer, error) {
+		return g.rpc.Lookup(ctx, message)
+	})
+	if result.Outcome == Spent || result.Outcome == Unspent || result.Err != nil {
+		return result, result.Err
+	}
+	return result, fmt.Errorf("no proof for state %v: %s", id, result.Reason)
+}
+
+type sendFunc func(context.Context, *gateway) (*pb.Answer, error)
+
+// call tries one gateway after another, and waits each time that all have had a turn.
+func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send sendFunc) (result Result) {
+	r.giveUp = time.Now().Add(c.options.Timeout)
+	if deadline, ok := ctx.Deadline(); ok && deadline.Before(r.giveUp) {
+		r.giveUp = deadline
+	}
+	r.reason = "cancelled before it was sent"
+	for turn, tries := c.current.Load(), 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
+		if v := c.try(ctx, r, c.gateway(turn), send, &result); v == final || (v == interim && returnAccepted) {
+			return result
+		}
+		c.current.CompareAndSwap(turn, turn+1)
+		now := time.Now()
+		if tries%len(c.gateways) != 0 && now.Before(r.giveUp) && r.refusal == 0 {
+			continue
+		}
+		if at, ok := c.nextTry(r, now); !ok || !pause(ctx, at.Sub(now)) {
+			break
+		}
+	}
+	return r.standing()
+}
+
+func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
+	ctx, cancel := context.WithTimeout(ctx, min(c.tryTimeout(), time.Until(r.giveUp)))
+	defer cancel()
+	a, err := send(ctx, g)
+	var evidence *round
+	switch {
+	case err == nil && len(a.Checkpoint) > 0:
+		if evidence, err = c.verifyRound(ctx, g, a.Checkpoint); err != nil {
+			r.lost(err)
+			return retry
+		}
+	case err == nil:
+	case neverSent(err):
+		r.unsent(err)
+		return retry
+	case connect.CodeOf(err) == connect.CodeUnauthenticated:
+		return c.judgeRefusal(r, &pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: err.Error()}, result)
+	default:
+		r.lost(fmt.Errorf("no answer from %s: %w", g.url, err))
+		return retry
+	}
+	return c.judge(r, g, &pb.StreamAnswer{Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure}, evidence, result)
+}

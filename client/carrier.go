@@ -1,0 +1,126 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/gorilla/websocket"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+)
+
+// socketBuffer holds a gateway's usual message, so that it takes one read.
+const socketBuffer = 16<<10 + 64
+
+// errUnauthorized is a gateway's refusal to open a stream.
+var errUnauthorized = errors.New("unauthorized: the gateway does not know this access token")
+
+// carrier moves a stream's messages. One goroutine may send while another
+// receives, and any may close it, which ends both.
+type carrier interface {
+	send(pb.Batch) error
+	// receive returns a message that is valid until the next call.
+	receive() (pb.Batch, error)
+	close()
+}
+
+func (s *shared) dial(ctx context.Context, g *gateway) (carrier, error) {
+	if s.options.Carrier == GRPC {
+		return s.dialGRPC(ctx, g.url)
+	}
+	dialer := websocket.Dialer{
+		NetDialContext:   (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:  s.tls,
+		HandshakeTimeout: 2 * dialTimeout,
+		Subprotocols:     []string{pb.Subprotocol},
+		ReadBufferSize:   socketBuffer,
+	}
+	header := http.Header{}
+	g.authorize(header)
+	url := "ws" + strings.TrimPrefix(g.url, "http") + keelstonev1connect.GatewayExchangeProcedure
+	conn, response, err := dialer.DialContext(ctx, url, header)
+	if response != nil {
+		response.Body.Close()
+		if response.StatusCode == http.StatusUnauthorized {
+			return nil, errUnauthorized
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	conn.SetReadLimit(pb.MaxStreamBytes)
+	return &socketCarrier{conn: conn}, nil
+}
+
+type socketCarrier struct {
+	conn    *websocket.Conn
+	message bytes.Buffer
+}
+
+func (c *socketCarrier) send(b pb.Batch) error {
+	return c.conn.WriteMessage(websocket.BinaryMessage, b)
+}
+
+func (c *socketCarrier) receive() (pb.Batch, error) {
+	_, reader, err := c.conn.NextReader()
+	if err != nil {
+		return nil, err
+	}
+	c.message.Reset()
+	_, err = c.message.ReadFrom(reader)
+	return c.message.Bytes(), err
+}
+
+func (c *socketCarrier) close() { c.conn.Close() }
+
+type grpcCarrier struct {
+	conn    connect.StreamingClientConn
+	stop    func()
+	message pb.Batch
+}
+
+func (s *shared) dialGRPC(ctx context.Context, url string) (carrier, error) {
+	g := s.newGateway(url) // a connection of its own, as a WebSocket has
+	ctx, cancel := context.WithCancel(ctx)
+	rpc := connect.NewClient[pb.Batch, pb.Batch](g, url+keelstonev1connect.GatewayExchangeProcedure, rpcOptions, connect.WithGRPC())
+	conn, err := rpc.CallBidiStream(ctx).Conn()
+	if err != nil {
+		cancel()
+		return nil, err
+	}
+	c := &grpcCarrier{conn: conn, stop: func() {
+		cancel()
+		conn.CloseRequest()
+		conn.CloseResponse()
+		g.transport.CloseIdleConnections()
+	}}
+	// A gateway starts with a heartbeat, so that a refusal shows before anything is sent.
+	timeout := time.AfterFunc(2*dialTimeout, cancel)
+	defer timeout.Stop()
+	_ = conn.Send(nil) // Receive reports the reason
+	if _, err := c.receive(); err != nil {
+		c.close()
+		if connect.CodeOf(err) == connect.CodeUnauthenticated {
+			return nil, errUnauthorized
+		}
+		return nil, err
+	}
+	return c, nil
+}
+
+func (c *grpcCarrier) send(b pb.Batch) error { return c.conn.Send(&b) }
+
+func (c *grpcCarrier) receive() (pb.Batch, error) {
+	c.message = c.message[:0] // an empty message does not reach the codec
+	err := c.conn.Receive(&c.message)
+	return c.message, err
+}
+
+func (c *grpcCarrier) close() { c.stop() }

@@ -1,0 +1,118 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxCheckpoints bounds the verified checkpoints that a client remembers.
+const maxCheckpoints = 64
+
+// round is a verified checkpoint.
+type round struct {
+	*proof.Certified
+	checkpoint proof.Checkpoint
+}
+
+// checkpoints verifies each checkpoint once, however many connections deliver it.
+type checkpoints struct {
+	verifier *proof.Verifier
+	newest   atomic.Uint64 // written under mu
+
+	mu    sync.RWMutex
+	known map[string]*round // by binary form
+}
+
+func newCheckpoints(network *proof.Network) *checkpoints {
+	return &checkpoints{verifier: proof.NewVerifier(network), known: map[string]*round{}}
+}
+
+func (c *checkpoints) verify(encoded []byte) (*round, error) {
+	c.mu.RLock()
+	r := c.known[string(encoded)]
+	c.mu.RUnlock()
+	if r != nil {
+		return r, nil
+	}
+	// The lock is held while verifying, as every stream gets a new round at once.
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r := c.known[string(encoded)]; r != nil {
+		return r, nil
+	}
+	checkpoint, err := proof.ParseCheckpoint(encoded)
+	if err != nil {
+		return nil, err
+	}
+	certified, err := c.verifier.Verify(checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if len(c.known) >= maxCheckpoints {
+		clear(c.known)
+	}
+	r = &round{certified, checkpoint}
+	c.known[string(encoded)] = r
+	c.newest.Store(max(c.newest.Load(), r.Round()))
+	return r, nil
+}
+
+// verifyRound verifies a checkpoint that came from g.
+func (s *shared) verifyRound(ctx context.Context, g *gateway, encoded []byte) (r *round, err error) {
+	err = s.withHandovers(ctx, g, func() (err error) {
+		r, err = s.rounds.verify(encoded)
+		return err
+	})
+	return r, err
+}
+
+// withHandovers runs verify, fetching from g any committee that it lacks.
+func (s *shared) withHandovers(ctx context.Context, g *gateway, verify func() error) error {
+	for {
+		epoch := s.rounds.verifier.Epoch()
+		err := verify()
+		if err == nil {
+			return nil
+		}
+		if !errors.Is(err, proof.ErrUnknownEpoch) {
+			return s.badAnswer(g, err)
+		}
+		if err := s.learn(ctx, g, epoch); err != nil {
+			return err
+		}
+		if s.rounds.verifier.Epoch() == epoch {
+			return s.badAnswer(g, err)
+		}
+	}
+}
+
+func (s *shared) learn(ctx context.Context, g *gateway, epoch uint32) error {
+	ctx, cancel := context.WithTimeout(ctx, s.tryTimeout())
+	defer cancel()
+	response, err := g.rpc.GetHandovers(ctx, &pb.GetHandoversRequest{FromEpoch: epoch})
+	if err != nil {
+		return fmt.Errorf("fetch the new committee: %w", err)
+	}
+	for _, encoded := range response.Handovers {
+		handover, err := proof.ParseHandover(encoded)
+		if err == nil {
+			err = s.rounds.verifier.Learn(handover)
+		}
+		if err != nil {
+			return s.badAnswer(g, err)
+		}
+	}
+	return nil
+}
+
+// badAnswer counts an answer that no honest gateway gives.
+func (s *shared) badAnswer(g *gateway, err error) error {
+	s.wrong.Add(1)
+	return fmt.Errorf("%w: %s: %w", ErrBadAnswer, g.url, err)
+}

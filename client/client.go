@@ -1,0 +1,144 @@
+// Package client is the Go SDK for Keelstone. It trusts the network file and
+// nothing else.
+//
+//	c, err := client.New(network, client.Options{})
+//	result, err := c.Spend(ctx, proof.SignSpend(network.ID, key, source, payload))
+//
+// The invariants:
+//
+//   - Certified, Conflict, Spent, Unspent and a proven Expired come from a proof
+//     for the caller's own state ID, checked against a committee certificate.
+//     What the gateway calls the outcome plays no part.
+//   - Unspent is never older than Options.MaxAge, nor than a round that this
+//     client had verified before it asked.
+//   - A request is retried, across gateways, until Options.Timeout. It is never
+//     reported Refused if one of its tries may have been logged.
+//   - Accepted, Refused and Unknown cannot be proved, and are the gateway's word.
+package client
+
+import (
+	"cmp"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Carrier is the protocol under a Stream.
+type Carrier uint8
+
+// The carriers. Both take the same messages to the same port.
+const (
+	WebSocket Carrier = iota // about half the CPU of GRPC, at both ends
+	GRPC
+)
+
+// Options configure a Client. The zero value suits a wallet.
+type Options struct {
+	// Gateways replaces the URLs in the network file.
+	Gateways []string
+	// Token is an access token, if the gateways ask for one.
+	Token string
+	// RootCAs checks the gateways' TLS certificates. The default is the network
+	// file's CA if it has one, and otherwise the system's.
+	RootCAs *x509.CertPool
+	// Timeout is how long one request is retried: by default 15 s, or three
+	// rounds if that is longer. A context's deadline may shorten it.
+	Timeout time.Duration
+	// MaxAge is the age of the oldest round that may prove a state unspent: by
+	// default 30 s, or ten rounds if that is longer.
+	MaxAge time.Duration
+	// RetryOverloaded also retries the refusals Overloaded and RateLimited.
+	RetryOverloaded bool
+	// Carrier is the protocol under streams.
+	Carrier Carrier
+}
+
+// Client talks to one network. It is safe for concurrent use.
+type Client struct {
+	*shared
+	gateways []*gateway
+	// current counts moves from one gateway to the next.
+	current atomic.Uint32
+}
+
+// shared is what a client has in common with its forks.
+type shared struct {
+	network *proof.Network
+	options Options
+	tls     *tls.Config
+	rounds  *checkpoints
+	wrong   atomic.Uint64
+	spread  atomic.Uint32 // deals forks and streams out among the gateways
+}
+
+// New returns a client. It connects when first used.
+func New(network *proof.Network, o Options) (*Client, error) {
+	if len(o.Gateways) == 0 {
+		o.Gateways = network.Gateways
+	}
+	if len(o.Gateways) == 0 {
+		return nil, errors.New("no gateways: list their URLs in the network file")
+	}
+	o.Gateways = slices.Clone(o.Gateways)
+	for i, address := range o.Gateways {
+		var err error
+		if o.Gateways[i], err = checkURL(address); err != nil {
+			return nil, err
+		}
+	}
+	if o.RootCAs == nil && network.CA != "" {
+		o.RootCAs = x509.NewCertPool()
+		if !o.RootCAs.AppendCertsFromPEM([]byte(network.CA)) {
+			return nil, errors.New("the network file's ca holds no PEM certificate")
+		}
+	}
+	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
+	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
+	s := &shared{
+		network: network,
+		options: o,
+		tls:     &tls.Config{RootCAs: o.RootCAs, MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		rounds:  newCheckpoints(network),
+	}
+	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
+	return s.newClient(), nil
+}
+
+func (s *shared) newClient() *Client {
+	c := &Client{shared: s}
+	for _, url := range s.options.Gateways {
+		c.gateways = append(c.gateways, s.newGateway(url))
+	}
+	c.current.Store(s.spread.Add(1))
+	return c
+}
+
+// Fork returns a client with connections of its own, which starts at the next
+// gateway. The two share what they have verified.
+func (c *Client) Fork() *Client { return c.newClient() }
+
+// Close drops the client's idle connections. Streams are closed on their own.
+func (c *Client) Close() {
+	for _, g := range c.gateways {
+		g.transport.CloseIdleConnections()
+	}
+}
+
+// Verifier returns the client's verifier, which knows every committee that the
+// client has met. Use it to pack a Result into a proof file.
+func (c *Client) Verifier() *proof.Verifier { return c.rounds.verifier }
+
+// Handovers returns the changes of committee that the client has verified.
+func (c *Client) Handovers() []proof.Handover { return c.rounds.verifier.Handovers() }
+
+// WrongAnswers counts the answers that failed verification, here and in forks.
+// Honest gateways never give one.
+func (c *Client) WrongAnswers() uint64 { return c.wrong.Load() }
+
+func (c *Client) gateway(turn uint32) *gateway { return c.gateways[turn%uint32(len(c.gateways))] }

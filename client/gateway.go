@@ -1,0 +1,112 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	idleTimeout = 60 * time.Second
+	// A connection that has been silent for pingAfter, and then answers no ping
+	// for pingTimeout, is dropped.
+	pingAfter   = 10 * time.Second
+	pingTimeout = 5 * time.Second
+	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
+	maxResponseBytes = 4 << 20
+)
+
+// gateway is one client's HTTP/2 connection to one gateway.
+type gateway struct {
+	url       string
+	token     string
+	transport *http.Transport
+	rpc       keelstonev1connect.GatewayClient
+}
+
+func checkURL(address string) (string, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+		return "", fmt.Errorf("gateway %q is not a URL such as https://gateway.example:7400", address)
+	}
+	ip, _ := netip.ParseAddr(u.Hostname())
+	if u.Scheme == "http" && u.Hostname() != "localhost" && !ip.IsLoopback() {
+		return "", fmt.Errorf("gateway %q is not on loopback: use https://", address)
+	}
+	return strings.TrimSuffix(address, "/"), nil
+}
+
+func (s *shared) newGateway(url string) *gateway {
+	protocols := new(http.Protocols)
+	if strings.HasPrefix(url, "https:") {
+		protocols.SetHTTP1(true)
+		protocols.SetHTTP2(true)
+	} else {
+		protocols.SetUnencryptedHTTP2(true)
+	}
+	g := &gateway{url: url, token: s.options.Token, transport: &http.Transport{
+		Protocols:           protocols,
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     s.tls.Clone(),
+		TLSHandshakeTimeout: 2 * dialTimeout,
+		IdleConnTimeout:     idleTimeout,
+		DisableCompression:  true,
+		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
+	}}
+	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
+	return g
+}
+
+// Proofs are hashes, which do not compress.
+var rpcOptions = connect.WithClientOptions(
+	connect.WithCodec(pb.Codec{}),
+	connect.WithReadMaxBytes(maxResponseBytes),
+	connect.WithAcceptCompression("gzip", nil, nil),
+)
+
+// Do sends one HTTP request. It follows no redirect.
+func (g *gateway) Do(r *http.Request) (*http.Response, error) {
+	g.authorize(r.Header)
+	return g.transport.RoundTrip(r)
+}
+
+func (g *gateway) authorize(h http.Header) {
+	if g.token != "" {
+		h.Set("Authorization", "Bearer "+g.token)
+	}
+}
+
+// neverSent reports whether err shows that no byte of a request left this machine.
+func neverSent(err error) bool {
+	var op *net.OpError
+	return errors.As(err, &op) && op.Op == "dial"
+}
+
+// hopeless reports whether err is about the request, so that no gateway will do better.
+func hopeless(err error) bool {
+	code := connect.CodeOf(err)
+	return code == connect.CodeInvalidArgument || code == connect.CodeUnauthenticated
+}
+
+// pause waits, and reports whether ctx is still live.
+func pause(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}

@@ -1,0 +1,194 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+// maxSendBytes is where a message to the gateway is ended. It leaves room for one more request.
+const maxSendBytes = pb.MaxRequestBytes - 512
+
+// link is one connection of a Stream.
+type link struct {
+	shared  *shared
+	gateway *gateway
+	carrier carrier
+	turn    uint32
+	failed  chan error // the first reason to drop it
+
+	// Reviews in a row without a message, and without a proof.
+	silent, barren atomic.Int32
+
+	mu      sync.Mutex
+	unsent  []pb.Batch
+	request pb.StreamRequest
+	wake    chan struct{}
+
+	// The reader's.
+	kept   [pb.KeptCheckpoints]*round // oldest first
+	answer pb.StreamAnswer
+}
+
+func newLink(s *shared, g *gateway, c carrier, turn uint32) *link {
+	return &link{shared: s, gateway: g, carrier: c, turn: turn, failed: make(chan error, 1), wake: make(chan struct{}, 1)}
+}
+
+func (l *link) fail(err error) {
+	select {
+	case l.failed <- err:
+	default:
+	}
+}
+
+type takeFunc func(*gateway, *pb.StreamAnswer, *round) error
+
+// serve moves messages until the connection fails, and returns why. It calls
+// take for each answer, holding judging.
+func (l *link) serve(ctx context.Context, take takeFunc, judging *sync.Mutex) (err error) {
+	var halves sync.WaitGroup
+	stop := make(chan struct{})
+	halves.Go(func() { l.fail(l.write(stop)) })
+	halves.Go(func() { l.fail(l.read(ctx, take, judging)) })
+	select {
+	case err = <-l.failed:
+		err = fmt.Errorf("lost the stream to %s: %w", l.gateway.url, err)
+	case <-ctx.Done():
+		err = ErrClosed
+	}
+	close(stop)
+	l.wakeWriter()
+	l.carrier.close()
+	halves.Wait()
+	return err
+}
+
+// review is called at intervals, and drops a gateway that is silent while
+// requests are waiting, or gives only answers that need retrying.
+func (l *link) review(waiting, retrying bool) {
+	if !waiting {
+		l.silent.Store(0)
+	} else if l.silent.Add(1) > patience {
+		l.fail(errSilent)
+	}
+	if retrying && l.barren.Add(1) > patience {
+		l.fail(errBarren)
+	}
+}
+
+// queue hands a request to the writer.
+func (l *link) queue(p *slot) {
+	l.mu.Lock()
+	idle := len(l.unsent) == 0
+	if n := len(l.unsent); idle || len(l.unsent[n-1]) > maxSendBytes {
+		if n < cap(l.unsent) {
+			l.unsent = l.unsent[:n+1]
+			l.unsent[n] = l.unsent[n][:0]
+		} else {
+			l.unsent = append(l.unsent, nil)
+		}
+	}
+	r := &l.request
+	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend[:], nil, p.minRound
+	if p.lookup {
+		r.Spend, r.StateId = nil, p.id[:]
+	}
+	last := &l.unsent[len(l.unsent)-1]
+	*last = last.Append(r)
+	l.mu.Unlock()
+	if idle {
+		l.wakeWriter()
+	}
+}
+
+func (l *link) wakeWriter() {
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *link) write(stop <-chan struct{}) error {
+	var sending []pb.Batch
+	for range l.wake {
+		select {
+		case <-stop:
+			return ErrClosed
+		default:
+		}
+		l.mu.Lock()
+		sending, l.unsent = l.unsent, sending[:0]
+		l.mu.Unlock()
+		for _, message := range sending {
+			if err := l.carrier.send(message); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (l *link) read(ctx context.Context, take takeFunc, judging *sync.Mutex) error {
+	for {
+		message, err := l.carrier.receive()
+		if err != nil {
+			return err
+		}
+		l.silent.Store(0)
+		judging.Lock()
+		err = l.readAnswers(ctx, message, take)
+		judging.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc) error {
+	for {
+		item, rest, err := message.Next()
+		a := &l.answer
+		if item != nil {
+			*a = pb.StreamAnswer{}
+			err = a.UnmarshalVTUnsafe(item)
+		}
+		if err != nil {
+			return l.shared.badAnswer(l.gateway, err)
+		}
+		if item == nil {
+			return nil
+		}
+		evidence, err := l.evidence(ctx, a)
+		if err != nil {
+			return err
+		}
+		if len(a.Proof) > 0 && l.barren.Load() != 0 {
+			l.barren.Store(0)
+		}
+		if err := take(l.gateway, a, evidence); err != nil {
+			return err
+		}
+		message = rest
+	}
+}
+
+// evidence returns the verified round that an answer refers to, or nil.
+func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (*round, error) {
+	if len(a.Checkpoint) > 0 {
+		r, err := l.shared.verifyRound(ctx, l.gateway, a.Checkpoint)
+		if err != nil {
+			return nil, err
+		}
+		copy(l.kept[:], l.kept[1:])
+		l.kept[len(l.kept)-1] = r
+	}
+	for _, r := range l.kept {
+		if r != nil && r.checkpoint.Round == a.AsOfRound {
+			return r, nil
+		}
+	}
+	return nil, nil
+}

@@ -1,0 +1,218 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+	"unicode"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// Bounds on the wait between tries, whatever a gateway asks for.
+const (
+	minRetryWait = 100 * time.Millisecond
+	maxRetryWait = 2 * time.Second
+)
+
+// maxReasonBytes bounds the text taken from a gateway.
+const maxReasonBytes = 300
+
+// request is one spend or lookup, across all its tries. Single calls and
+// streams share it, and so judge answers by the same rules.
+type request struct {
+	lookup   bool
+	spend    proof.Spend
+	id       proof.Hash
+	minRound uint64
+	giveUp   time.Time
+
+	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
+	maybeLogged bool
+	// The first acceptance. deadline is zero until then.
+	shard    uint16
+	position proof.Position
+	deadline uint64
+
+	// The latest failure, and the latest answer that failed verification.
+	refusal    Refusal
+	reason     string
+	retryAfter time.Duration
+	wrong      error
+}
+
+// verdict says what to do after an answer.
+type verdict uint8
+
+const (
+	retry   verdict = iota // the try is over; make another
+	interim                // accepted; the result is filled in, and another will follow
+	final                  // the result is filled in
+)
+
+// judge takes one answer from g. evidence is the verified round that it refers to, if any.
+func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) verdict {
+	r.noteAcceptance(a.Acceptance)
+	var err error
+	switch {
+	case len(a.Proof) > 0:
+		err = s.readProof(r, a, evidence, result)
+	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
+		err = r.readCut(a.Failure.GetCut(), evidence, result)
+	case a.Outcome == pb.Outcome_OUTCOME_ACCEPTED && r.deadline != 0:
+		*result = r.result(Accepted)
+		return interim
+	case a.Outcome == pb.Outcome_OUTCOME_REFUSED:
+		return s.judgeRefusal(r, a.Failure, result)
+	case a.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
+		r.noteFailure(a.Failure)
+		r.refusal, r.maybeLogged = 0, true
+		return retry
+	default:
+		err = fmt.Errorf("%v comes without its evidence", a.Outcome)
+	}
+	if err == nil {
+		return final
+	}
+	if !errors.Is(err, proof.ErrStale) {
+		err = s.badAnswer(g, err)
+	}
+	r.lost(err)
+	return retry
+}
+
+func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, result *Result) error {
+	if evidence == nil {
+		return errors.New("a proof comes without its checkpoint")
+	}
+	// An expiry is as of the deadline that this answer names: the spend may have
+	// been accepted twice, by way of two gateways.
+	fresh := proof.Freshness{MinRound: max(r.minRound, r.deadline, a.Acceptance.GetDeadline()), MaxAge: s.options.MaxAge}
+	answer, err := evidence.State(r.id, a.Proof, fresh)
+	if err != nil {
+		return err
+	}
+	var outcome Outcome
+	switch {
+	case r.lookup && answer.Spent:
+		outcome = Spent
+	case r.lookup:
+		outcome = Unspent
+	case answer.Spent && answer.Payload == r.spend.Payload():
+		outcome = Certified
+	case answer.Spent:
+		outcome = Conflict
+	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
+		outcome = Expired
+	default:
+		return fmt.Errorf("%v comes with a proof that the state is unspent", a.Outcome)
+	}
+	*result = r.result(outcome)
+	result.Payload, result.Round, result.AsOfRound = answer.Payload, answer.Round, answer.AsOf
+	result.Proof, result.Checkpoint = a.Proof, &evidence.checkpoint
+	if outcome == Expired {
+		result.Reason = "its deadline round was certified without it; send it again"
+	}
+	return nil
+}
+
+// readCut checks an expiry that has no absence proof.
+func (r *request) readCut(shards []*pb.ShardCut, evidence *round, result *Result) error {
+	if evidence == nil || r.deadline == 0 {
+		return errors.New("an expiry comes without its checkpoint or its deadline")
+	}
+	cut := pb.DecodeCut(shards)
+	if cut.Check() != nil || cut.Hash() != evidence.checkpoint.Cut {
+		return errors.New("an expiry comes with a cut that is not its round's")
+	}
+	// Staleness, not a lie: this gateway may know only of another acceptance.
+	if covered, _ := cut.Of(r.shard); evidence.Round() < r.deadline || covered.Index >= r.position.Index {
+		return fmt.Errorf("%w: round %d does not show that the spend expired", proof.ErrStale, evidence.Round())
+	}
+	*result = r.result(Expired)
+	result.Unproven, result.AsOfRound, result.Checkpoint = true, evidence.Round(), &evidence.checkpoint
+	result.Reason = "its shard is down, and the certified cut stops short of it; this is unproven, so send it again"
+	return nil
+}
+
+func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict {
+	r.noteFailure(f)
+	if r.refusal == Invalid && !r.lookup && r.maybeLogged && r.spend.Verify(s.network.ID) != nil {
+		r.maybeLogged = false // no shard logs a forged spend
+	}
+	busy := r.refusal == Overloaded || r.refusal == RateLimited
+	if r.refusal == NoQuorum || (busy && s.options.RetryOverloaded) || (r.maybeLogged && !r.lookup) {
+		return retry
+	}
+	*result = r.standing()
+	return final
+}
+
+func (r *request) noteAcceptance(a *pb.Acceptance) {
+	if a.GetDeadline() != 0 && r.deadline == 0 && !r.lookup {
+		r.shard, r.position, r.deadline = uint16(a.Shard), proof.Position{Term: a.Term, Index: a.Index}, a.Deadline
+		r.maybeLogged = true
+	}
+}
+
+func (r *request) noteFailure(f *pb.Failure) {
+	r.refusal, r.reason = Refusal(f.GetRefusal()), printable(f.GetMessage())
+	r.retryAfter = time.Duration(f.GetRetryAfterMs()) * time.Millisecond
+}
+
+// lost notes a try that was sent, and got no usable answer.
+func (r *request) lost(err error) {
+	r.maybeLogged, r.refusal, r.reason, r.retryAfter = true, 0, printable(err.Error()), 0
+	if errors.Is(err, ErrBadAnswer) {
+		r.wrong = err
+	}
+}
+
+// unsent notes a try that never left. An earlier refusal still stands.
+func (r *request) unsent(err error) {
+	if r.refusal == 0 {
+		r.reason = "no gateway can be reached: " + printable(err.Error())
+	}
+}
+
+// standing returns the outcome that stands if no further try is made.
+func (r *request) standing() Result {
+	result := r.result(Unknown)
+	result.Reason, result.RetryAfter = r.reason, r.retryAfter
+	if r.refusal != 0 && (r.lookup || !r.maybeLogged) {
+		result.Outcome, result.Refusal = Refused, r.refusal
+		return result
+	}
+	if result.Err = r.wrong; r.refusal != 0 {
+		result.Reason = "an earlier try may have got through, and the last was refused: " + r.reason
+	}
+	return result
+}
+
+func (r *request) result(outcome Outcome) Result {
+	return Result{Outcome: outcome, StateID: r.id, Shard: r.shard, Position: r.position, Deadline: r.deadline}
+}
+
+// nextTry returns when to try again, with jitter. It returns false if that try
+// would be cut off by the timeout, which would turn a refusal into Unknown.
+func (s *shared) nextTry(r *request, now time.Time) (time.Time, bool) {
+	wait := min(max(r.retryAfter, minRetryWait), maxRetryWait)
+	at := now.Add(wait + rand.N(wait/4))
+	return at, at.Add(min(time.Second, s.options.Timeout/8)).Before(r.giveUp)
+}
+
+// tryTimeout is how long a single call waits for one gateway before it tries the next.
+func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network.RoundLength }
+
+// printable returns a copy of a gateway's text that is safe to show on a terminal.
+func printable(text string) string {
+	return strings.Clone(strings.Map(func(c rune) rune {
+		if unicode.IsPrint(c) {
+			return c
+		}
+		return ' '
+	}, text[:min(len(text), maxReasonBytes)]))
+}

@@ -1,0 +1,90 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// ErrBadAnswer means that a gateway's answer failed verification, and that no
+// other gateway gave a good one in time.
+var ErrBadAnswer = errors.New("a gateway's answer does not verify")
+
+// Outcome is what became of a request.
+type Outcome uint8
+
+// The outcomes. Neither Refused nor Expired cancels a signature: whoever holds
+// the spend can send it again.
+const (
+	Unknown   Outcome = iota // the spend may have been logged; send the same one again
+	Accepted                 // interim: stored, and to be certified or expired by its Deadline
+	Certified                // the state is bound to this spend's payload
+	Conflict                 // the state is bound to another payload
+	Expired                  // the Deadline round was certified without the spend
+	Refused                  // nothing was logged
+	Spent                    // of a lookup
+	Unspent                  // of a lookup, as of AsOfRound
+)
+
+func (o Outcome) String() string {
+	return nameOf(o, "unknown", "accepted", "certified", "conflict", "expired", "refused", "spent", "unspent")
+}
+
+// Refusal is why a request was Refused.
+type Refusal uint8
+
+// The refusals.
+const (
+	Invalid      = Refusal(pb.Refusal_REFUSAL_INVALID)      // forged, malformed or for another network
+	Overloaded   = Refusal(pb.Refusal_REFUSAL_OVERLOADED)   // more is offered than can be certified in time
+	Full         = Refusal(pb.Refusal_REFUSAL_FULL)         // the shard is out of memory or disk
+	NoQuorum     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM)    // rounds are paused, or the shard is down
+	Unauthorized = Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED) // a valid access token is needed
+	RateLimited  = Refusal(pb.Refusal_REFUSAL_RATE_LIMITED) // over the caller's rate or quota
+)
+
+func (r Refusal) String() string {
+	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited")
+}
+
+func nameOf[T ~uint8](value T, names ...string) string {
+	if int(value) < len(names) {
+		return names[value]
+	}
+	return fmt.Sprint(uint8(value))
+}
+
+// Result is the answer to a spend or a lookup.
+type Result struct {
+	Tag     uint64 // the caller's, on a stream
+	Outcome Outcome
+	StateID proof.Hash
+
+	// The binding, for Certified, Conflict and Spent.
+	Payload proof.Hash
+	Round   uint64
+
+	// The evidence: a state proof against the checkpoint of round AsOfRound.
+	AsOfRound  uint64
+	Proof      []byte
+	Checkpoint *proof.Checkpoint
+
+	// Where the spend was first accepted, whatever the outcome. Deadline is zero if it never was.
+	Shard    uint16
+	Position proof.Position
+	Deadline uint64
+
+	// Unproven marks an Expired that has no absence proof, because the shard is
+	// down. The client has checked only that the certified cut stops short of Position.
+	Unproven bool
+
+	// For Refused and Unknown. Reason is for a person, and may be the gateway's text.
+	Refusal    Refusal
+	Reason     string
+	RetryAfter time.Duration
+	// Err wraps ErrBadAnswer if the outcome is Unknown after an answer that failed verification.
+	Err error
+}
