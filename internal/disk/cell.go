@@ -25,10 +25,12 @@ type Cell struct {
 	failed   error
 }
 
+// CellCopies is how many times Store writes a value.
+const CellCopies = 2
+
 const (
 	cellVersion = 1
 	cellPrefix  = 1 + 8 // version, sequence
-	cellCopies  = 2
 	cellSlots   = 2
 )
 
@@ -39,7 +41,7 @@ const (
 func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	c, value, err := openCell(fs, name)
 	switch {
-	case err == nil && c.capacity() >= capacity:
+	case err == nil && c.Capacity() >= capacity:
 		return c, value, nil
 	case err == nil:
 		if err := c.Close(); err != nil {
@@ -49,8 +51,8 @@ func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 		return nil, nil, err
 	}
 	size := (RecordHeader + cellPrefix + capacity + Align - 1) / Align * Align
-	contents := make([]byte, cellSlots*cellCopies*size)
-	for i := range cellCopies {
+	contents := make([]byte, cellSlots*CellCopies*size)
+	for i := range CellCopies {
 		copy(contents[i*size:], appendCellRecord(nil, 0, value))
 	}
 	if err := replace(fs, name, contents); err != nil {
@@ -83,9 +85,9 @@ func (c *Cell) load() (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.copySize = len(contents) / (cellSlots * cellCopies)
+	c.copySize = len(contents) / (cellSlots * CellCopies)
 	found := false
-	for i := range cellSlots * cellCopies {
+	for i := range cellSlots * CellCopies {
 		payload, _, err := ReadRecord(contents[i*c.copySize:][:c.copySize])
 		if err != nil || len(payload) < cellPrefix {
 			continue
@@ -109,7 +111,8 @@ func appendCellRecord(dst []byte, sequence uint64, value []byte) []byte {
 	return AppendRecord(dst, prefix[:], value)
 }
 
-func (c *Cell) capacity() int { return c.copySize - RecordHeader - cellPrefix }
+// Capacity returns the size of the largest value that the cell can store.
+func (c *Cell) Capacity() int { return c.copySize - RecordHeader - cellPrefix }
 
 // Store durably replaces the value. After a failed write or sync the cell holds
 // the old value or the new, and refuses to store more until it is reopened.
@@ -117,13 +120,13 @@ func (c *Cell) Store(value []byte) error {
 	if c.failed != nil {
 		return c.failed
 	}
-	if len(value) > c.capacity() {
-		return fmt.Errorf("a value of %d bytes does not fit a cell of %d", len(value), c.capacity())
+	if len(value) > c.Capacity() {
+		return fmt.Errorf("a value of %d bytes does not fit a cell of %d", len(value), c.Capacity())
 	}
 	c.sequence++
 	c.record = appendCellRecord(c.record[:0], c.sequence, value)
-	first := int(c.sequence%cellSlots) * cellCopies
-	for i := first; i < first+cellCopies; i++ {
+	first := int(c.sequence%cellSlots) * CellCopies
+	for i := first; i < first+CellCopies; i++ {
 		if _, c.failed = c.file.WriteAt(c.record, int64(i*c.copySize)); c.failed != nil {
 			return c.failed
 		}

@@ -1,0 +1,13 @@
+// Package genesis supplies the leaves of round 0: generated from a seed, or
+// imported from a list of spent states.
+package genesis
+
+import "keelstone.example/keelstone/proof"
+
+// Source is a set of leaves of round 0.
+type Source interface {
+	// Scan visits a subtree's leaves in strict ID order. Each batch is all the
+	// leaves of one or more 16-bit prefixes, and is valid only during the call.
+	// Scans may run concurrently.
+	Scan(subtree uint8, visit func([]proof.Leaf) error) error
+}

@@ -1,0 +1,28 @@
+// Package leafstore keeps the tree's leaves on disk. It is built for uniform
+// keys that are written once, and read back a bucket or a subtree at a time.
+//
+// Each of the 256 subtrees is cut into partitions by 16-bit ID prefix. A
+// partition's leaves are in three disjoint places: a large sorted base run, a
+// small sorted delta run, and a memtable. A bucket read therefore costs at most
+// two disk reads. Every round, a steady share of the memtables is merged into
+// their deltas, and a steady share of the deltas into their bases. The
+// memtables together are a fixed fraction of the store, so the bytes written
+// for an insert do not depend on its size. Leaves that linger in a memtable,
+// as they do under light load, are also copied to a journal.
+//
+// Runs and the journal are lists of equal blocks in one direct-I/O file, and
+// blocks are reused, so steady work changes no file-system metadata. The
+// manifest, a [disk.Cell], names them all and is the only commit point.
+//
+// Invariants:
+//   - A partition at round r holds exactly the leaves in its range with a round
+//     up to r. A subtree's round is the lowest of its partitions'.
+//   - A page is written once, and synced before a manifest names it.
+//   - A block is reused only when neither the stored manifest nor a reader
+//     refers to it.
+//   - A page's checksum covers its run and position, so a stale page in a reused
+//     block is damage like any other. Damage is never returned as data.
+//   - After a failed sync nothing more is written.
+//
+// All methods are safe for concurrent use, and no goroutine outlives a call.
+package leafstore

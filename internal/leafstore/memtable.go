@@ -1,0 +1,94 @@
+package leafstore
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	chunkLeaves = 64
+	chunkBytes  = int64(unsafe.Sizeof(chunk{}))
+)
+
+// memtable is a partition's newest leaves, in round order. It only grows, and
+// nothing in it moves, so a copy of the struct is a snapshot.
+//
+// It has no index. It holds a few thousand leaves, and passing over their
+// two-byte keys costs far less than the disk reads that go with it.
+type memtable struct {
+	chunks []*chunk
+	len    int
+}
+
+type chunk struct {
+	keys   [chunkLeaves]uint16
+	leaves [chunkLeaves]proof.Leaf
+}
+
+// keyOf returns the 16 bits of an ID that follow its subtree.
+func keyOf(head uint64) uint16 { return uint16(head >> 40) }
+
+func (m *memtable) add(leaf *proof.Leaf) {
+	i := m.len % chunkLeaves
+	if i == 0 {
+		m.chunks = append(m.chunks, new(chunk))
+	}
+	c := m.chunks[len(m.chunks)-1]
+	c.keys[i], c.leaves[i] = keyOf(head(leaf)), *leaf
+	m.len++
+}
+
+func (m *memtable) at(i int) *proof.Leaf { return &m.chunks[i/chunkLeaves].leaves[i%chunkLeaves] }
+
+// each visits the selected leaves. The selection lies in the memtable's subtree.
+func (m *memtable) each(sel selection, visit func(i int, leaf *proof.Leaf)) {
+	low := keyOf(sel.low)
+	span := keyOf(sel.high) - low
+	for n, c := range m.chunks {
+		for i, key := range c.keys[:min(chunkLeaves, m.len-n*chunkLeaves)] {
+			if key-low <= span && sel.has(head(&c.leaves[i]), c.leaves[i].Round) {
+				visit(n*chunkLeaves+i, &c.leaves[i])
+			}
+		}
+	}
+}
+
+// source yields the selected leaves in ID order.
+func (m *memtable) source(sc *scratch, sel selection) source {
+	if m.len == 0 {
+		return nil
+	}
+	// Sorting integers, each a fence above an index, settles all but rare ties.
+	sorted := make([]uint64, 0, m.len)
+	m.each(sel, func(i int, leaf *proof.Leaf) { sorted = append(sorted, uint64(fenceOf(head(leaf)))<<32|uint64(i)) })
+	slices.Sort(sorted)
+	for start, end := 0, 1; start < len(sorted); start, end = end, end+1 {
+		for end < len(sorted) && sorted[end]>>32 == sorted[start]>>32 {
+			end++
+		}
+		if end-start > 1 {
+			slices.SortFunc(sorted[start:end], func(a, b uint64) int {
+				return bytes.Compare(m.at(int(uint32(a))).ID[:], m.at(int(uint32(b))).ID[:])
+			})
+		}
+	}
+	return &memtableSource{*m, sorted, sc.batch()}
+}
+
+type memtableSource struct {
+	memtable
+	sorted []uint64
+	out    []proof.Leaf
+}
+
+func (s *memtableSource) next() ([]proof.Leaf, error) {
+	out := s.out[:min(cap(s.out), len(s.sorted))]
+	for i := range out {
+		out[i] = *s.at(int(uint32(s.sorted[i])))
+	}
+	s.sorted = s.sorted[len(out):]
+	return out, nil
+}

@@ -1,0 +1,29 @@
+package leafstore
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: "keelstone_leafstore_" + name, Help: help})
+}
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "keelstone_leafstore_" + name, Help: help})
+}
+
+var (
+	leavesInserted = counter("inserted_total", "Leaves added by rounds.")
+	bytesWritten   = counter("written_bytes_total", "Bytes written to runs, the journal and the manifest.")
+	bucketReads    = counter("bucket_reads_total", "Buckets read.")
+	diskReads      = counter("disk_reads_total", "Disk reads, for buckets, scans and merges.")
+	damageFound    = counter("damage_total", "Times that damaged data was found.")
+	memoryBytes    = gauge("memory_bytes", "Memory held by memtables and page directories.")
+	diskBytes      = gauge("disk_bytes", "Size of the data file.")
+	maintainTime   = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    "keelstone_leafstore_maintain_seconds",
+		Help:    "Time taken by each round's flushes and merges.",
+		Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),
+	})
+)

@@ -1,0 +1,50 @@
+package leafstore
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// Options tune a Store. A zero field takes its default.
+type Options struct {
+	// MemtableShare is how many stored leaves there are for each one in memory.
+	// Bytes written an insert grow with its square root. Default 112.
+	MemtableShare int
+	// MinMemtable and MaxMemtable bound the leaves in memory, at 76 bytes each.
+	// Defaults 131,072 and 3,000,000.
+	MinMemtable, MaxMemtable int
+	// PartitionLeaves is the size at which a partition splits. Default 262,144.
+	PartitionLeaves int
+	// BlockPages is the unit of allocation, in 4 KiB pages. It is fixed when the
+	// store is made. Default and maximum 64.
+	BlockPages int
+	// LagRounds is how long a leaf may stay only in memory. Round trails Head by
+	// at most a quarter more than this. Default 32.
+	LagRounds int
+	// Workers bounds the partitions that Maintain rewrites at once; FillFrom
+	// uses Fillers. With one of each, the bytes stored depend only on the calls
+	// made. Defaults 2 and 8.
+	Workers, Fillers int
+}
+
+// Tiny makes a few hundred leaves exercise every part of the store, on the
+// calling goroutine. It is for tests and simulations.
+var Tiny = Options{MinMemtable: 24, PartitionLeaves: 96, BlockPages: 2, LagRounds: 4, Workers: 1, Fillers: 1}
+
+const maxBlockPages = 64
+
+func (o Options) withDefaults() (Options, error) {
+	o.MemtableShare = cmp.Or(o.MemtableShare, 112)
+	o.MaxMemtable = cmp.Or(o.MaxMemtable, 3_000_000)
+	o.MinMemtable = cmp.Or(o.MinMemtable, min(o.MaxMemtable, 1<<17))
+	o.PartitionLeaves = cmp.Or(o.PartitionLeaves, 1<<18)
+	o.BlockPages = cmp.Or(o.BlockPages, maxBlockPages)
+	o.LagRounds = cmp.Or(o.LagRounds, 32)
+	o.Workers = cmp.Or(o.Workers, 2)
+	o.Fillers = cmp.Or(o.Fillers, 8)
+	if min(o.MemtableShare, o.MinMemtable, o.MaxMemtable, o.PartitionLeaves, o.BlockPages, o.LagRounds, o.Workers, o.Fillers) < 0 ||
+		o.BlockPages > maxBlockPages {
+		return o, fmt.Errorf("leaf store options must be positive, with at most %d pages a block: %+v", maxBlockPages, o)
+	}
+	return o, nil
+}

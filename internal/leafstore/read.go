@@ -1,0 +1,169 @@
+package leafstore
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// view is a reader's snapshot of one partition, whose runs it keeps alive.
+type view struct {
+	partition
+	recent  []proof.Leaf // selected from rounds that are not yet in the memtable
+	sel     selection    // narrowed to the partition
+	scratch scratch
+}
+
+// eachView visits the partitions that a selection in one subtree touches. Each
+// is viewed in its turn, which gives one consistent answer because the leaves
+// of a past round never change.
+func (s *Store) eachView(sel selection, visit func(*view) error) error {
+	for {
+		v, err := s.view(sel)
+		if err != nil {
+			return err
+		}
+		err = visit(v)
+		v.scratch.release()
+		v.base.release(s.space)
+		v.delta.release(s.space)
+		if err != nil || v.sel.high == sel.high {
+			return err
+		}
+		sel.low = v.sel.high + 1
+	}
+}
+
+// view snapshots the partition in which a selection starts.
+func (s *Store) view(sel selection) (*view, error) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t := &s.subtrees[sel.low>>56]
+	if !t.held() || sel.to > t.head {
+		return nil, fmt.Errorf("reading subtree %d at round %d: %w", sel.low>>56, sel.to, ErrNotHeld)
+	}
+	v := &view{partition: *t.parts[t.find(uint16(sel.low>>48))], sel: sel}
+	v.sel.high = min(sel.high, selectPrefixes(v.first, v.last, 0, 0).high)
+	v.base.retain()
+	v.delta.retain()
+	for _, pending := range t.pending {
+		if pending.round > v.round && sel.from <= pending.round && pending.round <= sel.to {
+			leaves := pending.leaves[:upTo(pending.leaves, v.sel.high)]
+			if sel.low > 0 {
+				leaves = leaves[upTo(leaves, sel.low-1):]
+			}
+			v.recent = append(v.recent, leaves...)
+		}
+	}
+	return v, nil
+}
+
+// Read appends to dst, in any order, the leaves with a round up to upTo whose
+// IDs start with the first bits of prefix. Bits is from 8 to 256.
+func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
+	if bits < 8 || bits > 8*hashSize {
+		return dst, fmt.Errorf("cannot read a prefix of %d bits", bits)
+	}
+	bucketReads.Inc()
+	free := uint64(math.MaxUint64) >> bits
+	sel := selection{low: order.Uint64(prefix[:]) &^ free, high: order.Uint64(prefix[:]) | free, to: upTo}
+	start := len(dst)
+	err := s.eachView(sel, func(v *view) error {
+		dst = append(dst, v.recent...)
+		v.mem.each(v.sel, func(_ int, leaf *proof.Leaf) { dst = append(dst, *leaf) })
+		for _, r := range [...]*run{v.delta, v.base} {
+			if err := drain(r.source(s.space, &v.scratch, v.sel), func(batch []proof.Leaf) error {
+				dst = append(dst, batch...)
+				return nil
+			}); err != nil {
+				return blame(prefix[0], err)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return dst[:start], err
+	}
+	if bits > 64 {
+		kept := slices.DeleteFunc(dst[start:], func(l proof.Leaf) bool { return !sharesPrefix(&l.ID, &prefix, bits) })
+		dst = dst[:start+len(kept)]
+	}
+	return dst, nil
+}
+
+func sharesPrefix(a, b *proof.Hash, bits int) bool {
+	whole := bits / 8
+	return bytes.Equal(a[:whole], b[:whole]) && (bits%8 == 0 || (a[whole]^b[whole])>>(8-bits%8) == 0)
+}
+
+// Scan visits a subtree's leaves of the rounds from to to, inclusive, in ID
+// order. Each batch is all the leaves of one 16-bit prefix, and is valid only
+// during the call. An error from visit ends the scan, and is returned as it is.
+func (s *Store) Scan(subtree uint8, from, to uint64, visit func([]proof.Leaf) error) error {
+	first, last := prefixRange(subtree)
+	return s.scan(selectPrefixes(first, last, from, to), visit)
+}
+
+func (s *Store) scan(sel selection, visit func([]proof.Leaf) error) error {
+	var group []proof.Leaf
+	err := s.eachView(sel, func(v *view) error {
+		for src := v.source(s.space); src != nil; {
+			batch, err := src.next()
+			if err != nil || len(batch) == 0 {
+				return blame(v.subtree(), err)
+			}
+			for len(batch) > 0 {
+				prefix := prefixOf(&batch[0])
+				if len(group) > 0 && prefixOf(&group[0]) != prefix {
+					if err := visit(group); err != nil {
+						return err
+					}
+					group = group[:0]
+				}
+				n := throughPrefix(batch, prefix)
+				group, batch = append(group, batch[:n]...), batch[n:]
+			}
+		}
+		return nil
+	})
+	if err != nil || len(group) == 0 {
+		return err
+	}
+	return visit(group)
+}
+
+func (v *view) source(sp *space) source {
+	var recent source
+	if len(v.recent) > 0 {
+		slices.SortFunc(v.recent, func(a, b proof.Leaf) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+		recent = &sliceSource{v.recent}
+	}
+	sc := &v.scratch
+	return merge(sc, recent, v.mem.source(sc, v.sel), v.delta.source(sp, sc, v.sel), v.base.source(sp, sc, v.sel))
+}
+
+var errPageFull = errors.New("the page is full")
+
+// ScanFrom returns one page of a Scan: the leaves of whole 16-bit prefixes from
+// start up to, but not including, next. It exceeds maxLeaves only to finish its
+// first prefix, and stops at the end of start's subtree.
+func (s *Store) ScanFrom(start uint16, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next int, err error) {
+	last := start | 0xff
+	next = int(last) + 1
+	err = s.scan(selectPrefixes(start, last, from, to), func(group []proof.Leaf) error {
+		if len(leaves) > 0 && len(leaves)+len(group) > maxLeaves {
+			next = int(prefixOf(&group[0]))
+			return errPageFull
+		}
+		leaves = append(leaves, group...)
+		return nil
+	})
+	if err != nil && !errors.Is(err, errPageFull) {
+		return nil, int(start), err
+	}
+	return leaves, next, nil
+}

@@ -1,0 +1,114 @@
+package leafstore
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// run is an immutable sorted sequence of leaves: its pages of leaves, then the
+// pages that store its fences. A nil run is empty.
+type run struct {
+	extent
+	leaves, pages      int
+	minRound, maxRound uint64
+	fences             []uint32 // fenceOf the first leaf on each page but the first
+
+	// refs counts the manifest, or the writer before it, and each reader.
+	refs atomic.Int32
+}
+
+const pageFences = (pageSize - checksumSize) / 4
+
+// fenceOf returns the 32 bits of an ID that follow its subtree.
+func fenceOf(head uint64) uint32 { return uint32(head >> 24) }
+
+func (r *run) totalPages() int { return r.pages + (r.pages-1+pageFences-1)/pageFences }
+
+func (r *run) len() int {
+	if r == nil {
+		return 0
+	}
+	return r.leaves
+}
+
+func (r *run) retain() {
+	if r != nil {
+		r.refs.Add(1)
+	}
+}
+
+func (r *run) release(sp *space) {
+	if r != nil && r.refs.Add(-1) == 0 {
+		sp.free(r.blocks)
+	}
+}
+
+func (r *run) loadFences(sp *space) error {
+	var sc scratch
+	defer sc.release()
+	r.fences = make([]uint32, 0, r.pages-1)
+	for page, end := r.pages, r.totalPages(); page < end; {
+		buf, err := sp.read(&r.extent, page, end, sc.pages(smallPages))
+		if err != nil {
+			return err
+		}
+		for p := range slices.Chunk(buf, pageSize) {
+			for at := checksumSize; at < pageSize && len(r.fences) < r.pages-1; at += 4 {
+				r.fences = append(r.fences, order.Uint32(p[at:]))
+			}
+			page++
+		}
+	}
+	return nil
+}
+
+// pageRange returns the pages that may hold a selection in the run's subtree.
+func (r *run) pageRange(sel selection) (first, end int) {
+	low, high := fenceOf(sel.low), fenceOf(sel.high)
+	first = sort.Search(len(r.fences), func(i int) bool { return r.fences[i] >= low })
+	last := sort.Search(len(r.fences), func(i int) bool { return r.fences[i] > high })
+	return first, last + 1
+}
+
+// source yields the selected leaves. The selection lies in the run's subtree.
+func (r *run) source(sp *space, sc *scratch, sel selection) source {
+	if r == nil || r.maxRound < sel.from || r.minRound > sel.to {
+		return nil
+	}
+	first, end := r.pageRange(sel)
+	return &cursor{
+		space: sp, extent: &r.extent, sel: sel, page: first, end: end,
+		buf: sc.pages(min(end-first, sp.blockPages)), out: sc.batch(),
+	}
+}
+
+// cursor decodes a range of pages.
+type cursor struct {
+	space       *space
+	extent      *extent
+	sel         selection
+	page, end   int // still to be read
+	buf, unread []byte
+	out         []proof.Leaf
+}
+
+func (c *cursor) next() (out []proof.Leaf, err error) {
+	for out = c.out; len(out)+maxPageLeaves <= cap(out); c.unread = c.unread[pageSize:] {
+		if len(c.unread) == 0 {
+			if c.page == c.end {
+				break
+			}
+			if c.unread, err = c.space.read(c.extent, c.page, c.end, c.buf); err != nil {
+				return nil, err
+			}
+			c.page += len(c.unread) / pageSize
+		}
+		if out, err = decodePage(out, c.unread, c.sel); err != nil {
+			return nil, err
+		}
+	}
+	return out, nil
+}
