@@ -18,12 +18,20 @@ func WriteFile(fs FS, name string, data []byte) error {
 }
 
 func replace(fs FS, name string, contents []byte) error {
+	return Replace(fs, name, func(f File) error {
+		_, err := f.WriteAt(contents, 0)
+		return err
+	})
+}
+
+// Replace is WriteFile for contents that write puts into an empty file.
+func Replace(fs FS, name string, write func(File) error) error {
 	temp := name + TempSuffix
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err
 	}
-	if _, err = f.WriteAt(contents, 0); err == nil {
+	if err = write(f); err == nil {
 		err = f.Sync()
 	}
 	if err = errors.Join(err, f.Close()); err != nil {
