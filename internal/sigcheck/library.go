@@ -21,7 +21,7 @@ var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{
 
 var libraryVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(libraryBatch) }}
 
-// checkWithLibrary is Spends on any processor.
+// checkWithLibrary is the checker for any processor.
 func checkWithLibrary(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
 	v := libraryVerifiers.Get().(*ed25519.BatchVerifier)
 	defer libraryVerifiers.Put(v)
@@ -30,13 +30,10 @@ func checkWithLibrary(network proof.Hash, spends []byte, ids []proof.Hash, ok []
 		v.Reset().ForceNoPublicKeyExpansion()
 		for i := first; i < min(first+libraryBatch, len(ok)); i++ {
 			s := spendAt(spends, i)
-			ids[i] = s.StateID()
 			message = proof.AppendSpendMessage(message[:0], network, ids[i], s.Payload())
 			v.AddWithOptions(s[proof.SpendOwnerOffset:proof.SpendSourceOffset], message, s[proof.SpendSignatureOffset:], zip215)
 		}
 		_, signed := v.Verify(nil)
-		for j := range signed {
-			ok[first+j] = signed[j] && spendAt(spends, first+j).CheckFormat() == nil
-		}
+		copy(ok[first:], signed)
 	}
 }

@@ -1,0 +1,56 @@
+package sigcheck
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+
+	"keelstone.example/keelstone/proof"
+)
+
+const benchSpends = 16384
+
+var distinctOwners = sync.OnceValue(func() []proof.Spend { return newMaker(8).honest(benchSpends, 0) })
+
+// measure goes round all of spends, so that no batch stays in the processor's
+// caches and the forgeries fall in different places.
+func measure(b *testing.B, spends []proof.Spend, size int) {
+	flat, ids, ok := flatten(spends), make([]proof.Hash, size), make([]bool, size)
+	batches := len(spends) / size
+	Spends(network, flat[:size*proof.SpendSize], ids, ok)
+	b.ReportAllocs()
+	for i := 0; b.Loop(); i++ {
+		Spends(network, flat[i%batches*size*proof.SpendSize:][:size*proof.SpendSize], ids, ok)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(b.N*size), "us/spend")
+}
+
+func BenchmarkSize(b *testing.B) {
+	for _, size := range []int{1, 8, 16, 32, 64, 128, 256, 512, 1024, 2048, 8192} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) { measure(b, distinctOwners(), size) })
+	}
+}
+
+func BenchmarkForged(b *testing.B) {
+	for _, c := range [][2]int{{1024, 1}, {1024, 2}, {1024, 4}, {1024, 8}, {1024, 16}, {1024, 102}, {1024, 1024}, {256, 1}, {256, 3}, {256, 26}, {64, 1}, {64, 6}} {
+		size, bad := c[0], c[1]
+		b.Run(fmt.Sprintf("%d_of_%d", bad, size), func(b *testing.B) {
+			m, spends := newMaker(9), slices.Clone(distinctOwners())
+			for batch := range slices.Chunk(spends, size) {
+				for _, i := range m.Perm(size)[:bad] {
+					batch[i] = forged(batch[i])
+				}
+			}
+			measure(b, spends, size)
+		})
+	}
+}
+
+func BenchmarkBusyOwners(b *testing.B) {
+	for _, percent := range []int{20, 100} {
+		b.Run(fmt.Sprint(percent, "_percent"), func(b *testing.B) {
+			measure(b, newMaker(8).honest(benchSpends, float64(percent)/100), Batch)
+		})
+	}
+}

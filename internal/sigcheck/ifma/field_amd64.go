@@ -1,0 +1,78 @@
+//go:build !purego
+
+package ifma
+
+import "encoding/binary"
+
+const limbMask = 1<<51 - 1
+
+var (
+	zero   element
+	one    = broadcast([5]uint64{1})
+	curveD = broadcast([5]uint64{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
+	// rootOfMinusOne is 2^((p-1)/4).
+	rootOfMinusOne = broadcast([5]uint64{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
+)
+
+func broadcast(limbs [5]uint64) (e element) {
+	for lane := range lanes {
+		e.setLane(lane, limbs)
+	}
+	return e
+}
+
+func (e *element) lane(i int) [5]uint64 {
+	return [5]uint64{e[0][i], e[1][i], e[2][i], e[3][i], e[4][i]}
+}
+
+func (e *element) setLane(i int, l [5]uint64) {
+	e[0][i], e[1][i], e[2][i], e[3][i], e[4][i] = l[0], l[1], l[2], l[3], l[4]
+}
+
+// copyLane is *dst = e.lane(i), without the round trip through the stack.
+func (e *element) copyLane(dst *[5]uint64, i int) {
+	dst[0], dst[1], dst[2], dst[3], dst[4] = e[0][i], e[1][i], e[2][i], e[3][i], e[4][i]
+}
+
+// setBytes reads a lane from the low 255 bits of b, reduced or not.
+func (e *element) setBytes(i int, b *[32]byte) {
+	e[0][i] = binary.LittleEndian.Uint64(b[0:]) & limbMask
+	e[1][i] = binary.LittleEndian.Uint64(b[6:]) >> 3 & limbMask
+	e[2][i] = binary.LittleEndian.Uint64(b[12:]) >> 6 & limbMask
+	e[3][i] = binary.LittleEndian.Uint64(b[19:]) >> 1 & limbMask
+	e[4][i] = binary.LittleEndian.Uint64(b[24:]) >> 12 & limbMask
+}
+
+// equal returns a mask of the lanes in which a = b.
+func equal(a, b *element) uint8 {
+	var difference element
+	sub(&difference, a, b)
+	same, _ := classify(&difference)
+	return same
+}
+
+// power holds the intermediate values of an exponentiation.
+type power struct{ ones5, ones10, ones50, t, u [2]element }
+
+// shiftMul sets out to a^(2^shift) * b, which must not be p.u.
+func (p *power) shiftMul(out, a *[2]element, shift int, b *[2]element) {
+	squarePair(&p.u, a, shift)
+	mul(&out[0], &p.u[0], &b[0])
+	mul(&out[1], &p.u[1], &b[1])
+}
+
+// raise sets out to a^((p-5)/8). The exponent is 250 one bits, a zero and a one.
+func (p *power) raise(out, a *[2]element) {
+	t := &p.t
+	p.shiftMul(t, a, 1, a) // 2 ones
+	p.shiftMul(t, t, 2, t) // 4
+	p.shiftMul(&p.ones5, t, 1, a)
+	p.shiftMul(&p.ones10, &p.ones5, 5, &p.ones5)
+	p.shiftMul(t, &p.ones10, 10, &p.ones10) // 20
+	p.shiftMul(t, t, 20, t)                 // 40
+	p.shiftMul(&p.ones50, t, 10, &p.ones10)
+	p.shiftMul(t, &p.ones50, 50, &p.ones50) // 100
+	p.shiftMul(t, t, 100, t)                // 200
+	p.shiftMul(t, t, 50, &p.ones50)         // 250
+	p.shiftMul(out, t, 2, a)
+}
