@@ -1,0 +1,117 @@
+package certifier
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	wire.Register[Inquiry](55, wire.Control, roster.Certifier)
+	wire.Register[Knowledge](56, wire.Control, roster.Certifier)
+}
+
+const (
+	// peersNeeded make a quorum with the asker. Of any five certifiers that
+	// signed something, it is one or hears from two.
+	peersNeeded  = proof.Quorum - 1
+	inquireEvery = 200 * time.Millisecond
+)
+
+// Inquiry asks a peer for its Knowledge.
+type Inquiry struct {
+	Nonce uint64 // differs at each start, so that an old answer does not count
+	Epoch uint32 // the asker knows the handovers up to it
+}
+
+// Knowledge is all that a certifier can prove to a peer. A liar can only leave
+// things out.
+type Knowledge struct {
+	Nonce     uint64
+	Handovers []proof.Handover
+	Latest    *chain.Round
+	Open      *ballot.Open
+	Lock      *ballot.Prepared
+	Fence     fence.Export
+}
+
+type catchUp struct {
+	nonce    uint64
+	answered ballot.Seats
+	done     bool
+	nextAsk  time.Duration
+}
+
+// askPeers is how a certifier catches up at its start, and later if it finds
+// that it has missed a handover.
+func (c *Certifier) askPeers() {
+	now := c.env.Elapsed()
+	if now < c.catchUp.nextAsk || c.store.closed {
+		return
+	}
+	c.catchUp.nextAsk = now + inquireEvery
+	m := &Inquiry{Nonce: c.catchUp.nonce, Epoch: c.voter.Epoch.Number}
+	for _, peer := range c.env.Roster().Certifiers() {
+		if peer.Name != c.env.Name && (c.catchUp.done || !c.catchUp.answered.Has(peer.Index)) {
+			c.env.Send(peer.Name, m)
+		}
+	}
+}
+
+// onInquiry answers even while starting. Otherwise five certifiers that lost
+// power together would wait for each other for ever.
+func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
+	handovers := c.verifier.Handovers()
+	c.env.Send(from.Name, &Knowledge{
+		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
+		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
+	})
+}
+
+func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
+	if m.Nonce != c.catchUp.nonce || from.Role != roster.Certifier || from.Name == c.env.Name {
+		return
+	}
+	err := c.merge(m)
+	c.store.sync()
+	if err != nil {
+		// It may be honest, with a newer roster. It is asked again.
+		c.env.Log.Debug("ignored what a peer knows", "peer", from.Name, "error", err)
+		return
+	}
+	c.catchUp.answered.Add(from.Index)
+	if !c.catchUp.done && c.catchUp.answered.Len() >= peersNeeded {
+		c.catchUp.done = true
+		c.registry.Activate()
+		c.env.Log.Info("caught up", "round", c.latestRound().Header.Round, "epoch", c.voter.Epoch.Number, "seated", c.seated)
+		c.sendStatus()
+	}
+}
+
+func (c *Certifier) merge(m *Knowledge) error {
+	err := c.verifier.Learn(m.Handovers...)
+	c.followEpoch() // those before a bad one are good
+	if err != nil {
+		return err
+	}
+	if err := c.learnRound(m.Latest); err != nil {
+		return err
+	}
+	c.registry.Merge(m.Fence)
+	if m.Open == nil || m.Open.Epoch < c.voter.Epoch.Number {
+		return nil
+	}
+	if err := c.promise(m.Open); err != nil {
+		return err
+	}
+	out, err := c.voter.Adopt(m.Lock)
+	if out.Changed {
+		c.store.changed()
+	}
+	return err
+}

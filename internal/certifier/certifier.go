@@ -1,0 +1,188 @@
+// Package certifier is one member of the committee. It holds no tree: it checks
+// every owner's signature and every insert from what the shards send it, and
+// votes by the rules of package ballot. It also hosts the registry of claims
+// and marks.
+//
+// Invariants:
+//   - Nothing is signed until the state that it rests on is synced.
+//   - Nothing is signed after a start until four peers have said what they
+//     know. Damaged state is lost state.
+//   - A leaf can only come from a spend whose signature this certifier checked.
+//   - Memory is bounded for each shard, whatever its replicas send.
+package certifier
+
+import (
+	"errors"
+	"runtime"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// MaxClockLead is how far ahead of this certifier's clock a header may be dated.
+	MaxClockLead = 5 * time.Second
+
+	tickEvery   = 50 * time.Millisecond
+	statusEvery = 250 * time.Millisecond
+	maxWorkers  = 16
+)
+
+// Config holds a certifier's settings. The zero Config is the default.
+type Config struct {
+	// Approved reports whether this certifier's operator agrees to hand over to
+	// a committee. If it is nil, the roster's committee is approved.
+	Approved func(proof.Committee) bool
+	// Workers bounds the checks that run at once. The default follows the
+	// number of processors, so a simulation sets it.
+	Workers int
+	// SpendBytes and WitnessBytes bound the memory that one shard can take.
+	SpendBytes, WitnessBytes int
+}
+
+// Certifier is a running certifier. Its methods are called on the loop.
+type Certifier struct {
+	env      loop.Env
+	cfg      Config
+	registry *fence.Registry
+	verifier *proof.Verifier
+	store    *store
+	checker  *checker
+	catchUp  catchUp
+
+	latest *chain.Round // nil until a round after the genesis is known
+	voter  ballot.Voter
+	seated bool              // its key is in the epoch's committee
+	open   *ballot.Open      // proves the voter's promise; nil if there is none
+	held   []*ballot.Prepare // of the promised ballot, by round: they wait for slices or a parent
+}
+
+// Start loads the certifier's state and starts catching up from its peers.
+func Start(env loop.Env, cfg Config) (*Certifier, error) {
+	if cfg.Approved == nil {
+		cfg.Approved = func(next proof.Committee) bool { return next == env.Roster().Committee() }
+	}
+	if cfg.Workers <= 0 {
+		// One processor is left for the loop, so that votes never queue behind checks.
+		cfg.Workers = min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers)
+	}
+	env.Loop = withLies(env.Loop)
+	c := &Certifier{env: env, cfg: cfg, verifier: proof.NewShapedVerifier(env.Network, env.Shape)}
+	c.checker = newChecker(env, cfg, c.onSliceHeld)
+	if err := c.load(); err != nil {
+		return nil, err
+	}
+	var err error
+	if c.registry, err = fence.OpenRegistry(env); err != nil {
+		return nil, errors.Join(err, c.store.close())
+	}
+	c.catchUp.nonce = env.Rand().Uint64()
+	c.askPeers()
+	loop.Every(env, tickEvery, func() {
+		if !c.catchUp.done {
+			c.askPeers()
+		}
+		c.checker.tick()
+	})
+	loop.Every(env, statusEvery, c.sendStatus)
+	return c, nil
+}
+
+// Handle implements loop.Handler.
+func (c *Certifier) Handle(from roster.Node, m any) {
+	if c.store.closed || c.registry.Handle(from, m) || c.lie(from, m) {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Ahead:
+		c.checker.addSpends(from, m)
+	case *wire.SlicePart:
+		c.checker.addPart(from, m)
+	case *ballot.Open:
+		c.onOpen(from, m)
+	case *ballot.Prepare:
+		c.onPrepare(from, m)
+	case *ballot.Commit:
+		c.onCommit(from, m)
+	case *ballot.SliceQuery:
+		c.onSliceQuery(from, m)
+	case *wire.Certified:
+		if err := c.learnRound(&m.Round); errors.Is(err, proof.ErrUnknownEpoch) {
+			c.askPeers()
+		}
+	case *wire.LatestRequest:
+		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.verifier.Handovers()})
+	case *Inquiry:
+		c.onInquiry(from, m)
+	case *Knowledge:
+		c.onKnowledge(from, m)
+	}
+}
+
+// Ready reports whether the certifier votes: it has caught up, and has a seat.
+func (c *Certifier) Ready() bool { return c.catchUp.done && c.seated }
+
+// Status is what the certifier tells the gateways.
+func (c *Certifier) Status() wire.Status {
+	return wire.Status{Ready: c.Ready(), Round: c.latestRound().Header.Round}
+}
+
+// Close stops answering and releases the files. All that was signed is already synced.
+func (c *Certifier) Close() error { return errors.Join(c.registry.Close(), c.store.close()) }
+
+func (c *Certifier) sendStatus() {
+	if !c.store.closed {
+		status := c.Status()
+		loop.Broadcast(c.env, c.env.Roster().Gateways(), &status)
+	}
+}
+
+// latestRound returns the newest certified round. Of the genesis, a certifier
+// knows only the header.
+func (c *Certifier) latestRound() chain.Round {
+	if c.latest == nil {
+		return chain.Round{Block: chain.Block{Header: c.env.Network.Genesis}}
+	}
+	return *c.latest
+}
+
+// learnRound takes a certified round from anyone, if it is new.
+func (c *Certifier) learnRound(round *chain.Round) error {
+	if round == nil || round.Header.Round <= c.latestRound().Header.Round {
+		return nil
+	}
+	if err := round.Verify(c.verifier); err != nil {
+		return err
+	}
+	c.latest = round
+	latestRound.Set(float64(round.Header.Round))
+	c.checker.settle(round.Block)
+	c.followEpoch()
+	return nil
+}
+
+// followEpoch moves on to the newest epoch that the verifier knows, if that is
+// a new one. The old epoch's promise and lock then no longer matter: its last
+// round is certified, and this certifier will never vote in it again.
+func (c *Certifier) followEpoch() {
+	if c.verifier.Epoch() == c.voter.Epoch.Number {
+		return
+	}
+	c.enterEpoch()
+	c.store.handovers = c.verifier.Handovers()
+	c.store.changed()
+	c.env.Log.Info("a new committee is in office", "epoch", c.voter.Epoch.Number, "seated", c.seated)
+}
+
+func (c *Certifier) enterEpoch() {
+	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.verifier.Handovers())}
+	c.open, c.held = nil, nil
+	self, _ := c.env.Roster().Node(c.env.Name)
+	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
+}

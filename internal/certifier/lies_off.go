@@ -1,0 +1,14 @@
+//go:build !faults
+
+package certifier
+
+import (
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+)
+
+// Without the faults build tag a certifier cannot lie.
+
+func withLies(l loop.Loop) loop.Loop { return l }
+
+func (*Certifier) lie(roster.Node, any) bool { return false }

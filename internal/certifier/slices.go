@@ -1,0 +1,284 @@
+package certifier
+
+import (
+	"fmt"
+	"iter"
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/proof/witness"
+)
+
+const (
+	// maxBuilds bounds the slices of one shard that are checked at a time.
+	maxBuilds = ballot.MaxAncestors + 2
+	// partQuiet is how long an overdue slice may go with no part arriving before
+	// it is asked for. Sending one again is costly, so this errs on the long side.
+	partQuiet = 350 * time.Millisecond
+)
+
+// buildID tells a shard's attempts at a slice apart.
+type buildID struct {
+	round, nonce uint64
+	first, last  uint8
+}
+
+// build is a slice whose parts are being checked.
+type build struct {
+	buildID
+	started       time.Duration
+	covered       [proof.Subtrees]bool // by a part that has arrived
+	awaited       int                  // subtrees not covered
+	unchecked     int                  // subtrees not covered by a checked part
+	waiting       []*part              // in no job yet
+	before, after proof.Roots
+	inserted      uint64
+}
+
+// part is a wire.SlicePart that waits for its entries, or for a worker.
+type part struct {
+	*wire.SlicePart
+	uses  []uint16 // the entries that it refers to, as ascending offsets from Base
+	waits []uint16 // the tail of uses that is not known to be checked
+}
+
+func (p *part) size() int { return len(p.Data) + len(p.Refs) + 2*len(p.uses) }
+
+func (p *part) index(offset uint16) uint64 { return p.Base + uint64(offset) }
+
+func newPart(m *wire.SlicePart) *part {
+	var used [wire.MaxSliceEntries / 64]uint64
+	for i := range len(m.Refs) / wire.RefSize {
+		index, _ := m.Ref(i)
+		offset := index - m.Base
+		used[offset/64] |= 1 << (offset % 64)
+	}
+	p := &part{SlicePart: m}
+	for i, word := range used {
+		for ; word != 0; word &= word - 1 {
+			p.uses = append(p.uses, uint16(i*64+bits.TrailingZeros64(word)))
+		}
+	}
+	p.waits = p.uses
+	return p
+}
+
+func wellFormed(m *wire.SlicePart) bool {
+	return m.First <= m.PartFirst && m.PartFirst <= m.PartLast && m.PartLast <= m.Last &&
+		len(m.Refs)%wire.RefSize == 0 && m.Base+wire.MaxSliceEntries > m.Base
+}
+
+func (s *shard) waitingParts() iter.Seq[*part] {
+	return func(yield func(*part) bool) {
+		for _, b := range s.builds {
+			for _, p := range b.waiting {
+				if !yield(p) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// waitsFor reports whether an entry lies among those that a waiting part refers to.
+func (s *shard) waitsFor(index uint64) bool {
+	for p := range s.waitingParts() {
+		if len(p.uses) > 0 && p.index(p.uses[0]) <= index && index <= p.index(p.uses[len(p.uses)-1]) {
+			return true
+		}
+	}
+	return false
+}
+
+// drop forgets a build. Its running jobs finish unheeded.
+func (s *shard) drop(b *build) {
+	for _, p := range b.waiting {
+		s.witnessBytes -= p.size()
+	}
+	b.waiting = nil
+	s.builds = slices.DeleteFunc(s.builds, func(other *build) bool { return other == b })
+}
+
+// build returns the build with this ID, making it if need be, or nil if it has
+// already been checked.
+func (s *shard) build(id buildID, now time.Duration) *build {
+	if i := slices.IndexFunc(s.builds, func(b *build) bool { return b.buildID == id }); i >= 0 {
+		return s.builds[i]
+	}
+	if slices.ContainsFunc(s.held, func(h heldSlice) bool { return h.build == id }) {
+		return nil
+	}
+	if len(s.builds) == maxBuilds {
+		s.drop(s.builds[0])
+	}
+	subtrees := int(id.last-id.first) + 1
+	b := &build{buildID: id, started: now, awaited: subtrees, unchecked: subtrees}
+	s.builds = append(s.builds, b)
+	return b
+}
+
+func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
+	s, now := c.shardOf(from), c.env.Elapsed()
+	if s == nil || !wellFormed(m) || m.Round <= c.settled.Header.Round {
+		return
+	}
+	b := s.build(buildID{m.Round, m.Build, m.First, m.Last}, now)
+	if b == nil {
+		return
+	}
+	s.leader, s.quietSince = from.Name, now
+	covered := b.covered[m.PartFirst : int(m.PartLast)+1]
+	if slices.Contains(covered, true) {
+		return
+	}
+	p := newPart(m)
+	for s.witnessBytes+p.size() > c.cfg.WitnessBytes && s.builds[0] != b {
+		s.drop(s.builds[0])
+	}
+	if s.witnessBytes+p.size() > c.cfg.WitnessBytes {
+		turnedAway.WithLabelValues("witness").Inc()
+		return
+	}
+	for i := range covered {
+		covered[i] = true
+	}
+	b.awaited -= len(covered)
+	b.waiting = append(b.waiting, p)
+	s.witnessBytes += p.size()
+	if !s.hasChecked(p) {
+		s.flush()
+		c.askForEntries(s)
+	}
+	c.pump()
+}
+
+// hasChecked reports whether every entry that p refers to has been checked.
+func (s *shard) hasChecked(p *part) bool {
+	for ; len(p.waits) > 0; p.waits = p.waits[1:] {
+		if e := s.entries[p.index(p.waits[0])]; e == nil || !e.checked() {
+			return false
+		}
+	}
+	return true
+}
+
+// entriesOf returns p's entries by offset, if they are all checked and still here.
+func (s *shard) entriesOf(p *part) ([]*entry, bool) {
+	if !s.hasChecked(p) {
+		return nil, false
+	}
+	if len(p.uses) == 0 {
+		return nil, true
+	}
+	entries := make([]*entry, int(p.uses[len(p.uses)-1])+1)
+	for i, offset := range p.uses {
+		e := s.entries[p.index(offset)]
+		if e == nil || !e.checked() {
+			p.waits = p.uses[i:]
+			return nil, false
+		}
+		entries[offset] = e
+	}
+	return entries, true
+}
+
+// startPart starts checking the oldest part whose spends have been checked.
+func (c *checker) startPart(s *shard) bool {
+	for _, b := range s.builds {
+		for i, p := range b.waiting {
+			entries, ok := s.entriesOf(p)
+			if !ok {
+				continue
+			}
+			b.waiting = slices.Delete(b.waiting, i, i+1)
+			var before, after []proof.Hash
+			var err error
+			c.run(func() { before, after, err = checkPart(c.env.Shape, p.SlicePart, entries) }, func() {
+				s.witnessBytes -= p.size()
+				switch {
+				case !slices.Contains(s.builds, b):
+				case err != nil:
+					c.reject(s, b, p, err)
+				default:
+					c.accept(s, b, p, before, after)
+				}
+			})
+			return true
+		}
+	}
+	return false
+}
+
+var leafBuffers = sync.Pool{New: func() any { return new([]proof.Leaf) }}
+
+// checkPart is a job. It returns the part's subtree roots before and after its inserts.
+func checkPart(shape proof.Shape, m *wire.SlicePart, entries []*entry) (before, after []proof.Hash, err error) {
+	buffer := leafBuffers.Get().(*[]proof.Leaf)
+	defer leafBuffers.Put(buffer)
+	count := len(m.Refs) / wire.RefSize
+	*buffer = slices.Grow((*buffer)[:0], count)
+	leaves := (*buffer)[:count]
+	for i := range leaves {
+		index, slot := m.Ref(i)
+		e := entries[index-m.Base]
+		if slot >= len(e.valid) || !e.valid[slot] {
+			return nil, nil, fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
+		}
+		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
+	}
+	return witness.Check(shape, m.PartFirst, m.PartLast, m.Round, leaves, m.Data)
+}
+
+// reject drops a build that has a bad part, and the entries that the part used:
+// the fault may lie in them, and an honest leader will send them again.
+func (c *checker) reject(s *shard, b *build, p *part, err error) {
+	badSlices.Inc()
+	c.env.Log.Warn("refused a slice", "from", s.leader, "round", b.round, "error", err)
+	s.drop(b)
+	s.discard(func(index uint64) bool {
+		_, used := slices.BinarySearch(p.uses, uint16(index-p.Base))
+		return used && index-p.Base < wire.MaxSliceEntries
+	})
+}
+
+func (c *checker) accept(s *shard, b *build, p *part, before, after []proof.Hash) {
+	copy(b.before[p.PartFirst:], before)
+	copy(b.after[p.PartFirst:], after)
+	b.inserted += uint64(len(p.Refs) / wire.RefSize)
+	if b.unchecked -= int(p.PartLast-p.PartFirst) + 1; b.unchecked > 0 {
+		return
+	}
+	s.drop(b)
+	sliceSeconds.Observe((c.env.Elapsed() - b.started).Seconds())
+	end := int(b.last) + 1
+	name := wire.SliceName(b.round, b.first, b.last, b.before[b.first:end], b.after[b.first:end])
+	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, b.inserted, b.buildID})
+	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name})
+}
+
+// want is called each time the sequencer asks about a slice that is not held.
+// If its parts have stopped coming, the leader is asked for them again.
+func (c *checker) want(leader roster.Node, round uint64) {
+	s, now := c.shardOf(leader), c.env.Elapsed()
+	if s == nil {
+		return
+	}
+	if s.leader = leader.Name; s.wanted != round {
+		s.wanted, s.quietSince = round, now
+	}
+	if now-s.quietSince < partQuiet {
+		return
+	}
+	if slices.ContainsFunc(s.builds, func(b *build) bool { return b.round == round && b.awaited == 0 }) {
+		return // it has all arrived, and is waiting for entries or workers
+	}
+	s.quietSince = now
+	asks.WithLabelValues("parts").Inc()
+	c.env.Send(leader.Name, &wire.SliceNeed{Round: round})
+}

@@ -1,0 +1,215 @@
+package certifier
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/sigcheck"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// entryOverhead is charged for each entry, so that tiny ones are bounded too.
+	entryOverhead = 256
+	// checkedSize is the memory that a spend takes once it is checked.
+	checkedSize = 2*proof.HashSize + 1
+
+	// entryQuiet is how long the stream of entries must have paused before one
+	// beyond its end counts as lost.
+	entryQuiet = 100 * time.Millisecond
+	// askAgain is how long an ask may go with no sign of an answer.
+	askAgain = 400 * time.Millisecond
+	// maxAsk bounds the entries in one SliceNeed.
+	maxAsk = 4096
+)
+
+// binding is what a leaf takes from a spend.
+type binding struct{ id, payload proof.Hash }
+
+// entry is the spends of one log entry. Once checked it never changes, so jobs
+// may read it.
+type entry struct {
+	index    uint64
+	raw      []byte // nil once checked
+	bindings []binding
+	valid    []bool
+}
+
+func (e *entry) checked() bool { return e.raw == nil }
+func (e *entry) size() int     { return entryOverhead + len(e.raw) + len(e.bindings)*checkedSize }
+
+// spendBuffer holds one shard's entries above the settled cut.
+type spendBuffer struct {
+	entries    map[uint64]*entry
+	spendBytes int
+	floor      uint64 // entries up to it are of no use
+	overflowed bool   // an entry has been turned away for lack of room
+
+	queue   []*entry // unchecked, and in no job
+	queued  int      // spends in the queue
+	flushed int      // of those, how many must not wait for a full batch
+
+	highest   uint64 // index received
+	lastEntry time.Duration
+	asked     map[uint64]bool
+	askedAt   time.Duration
+}
+
+func newSpendBuffer() spendBuffer {
+	return spendBuffer{entries: map[uint64]*entry{}, asked: map[uint64]bool{}}
+}
+
+func (b *spendBuffer) flush() { b.flushed = b.queued }
+
+func (b *spendBuffer) setFloor(floor uint64) {
+	if floor > b.floor {
+		b.discard(func(index uint64) bool { return index <= floor })
+	}
+	b.floor = floor
+}
+
+func (b *spendBuffer) discard(unwanted func(index uint64) bool) {
+	maps.DeleteFunc(b.entries, func(index uint64, e *entry) bool {
+		if !unwanted(index) {
+			return false
+		}
+		b.spendBytes -= e.size()
+		return true
+	})
+	b.queue = slices.DeleteFunc(b.queue, func(e *entry) bool {
+		if !unwanted(e.index) {
+			return false
+		}
+		b.queued -= len(e.raw) / proof.SpendSize
+		return true
+	})
+	b.flushed = min(b.flushed, b.queued)
+}
+
+func (c *checker) addSpends(from roster.Node, m *wire.Ahead) {
+	s, count := c.shardOf(from), len(m.Data)/proof.SpendSize
+	if s == nil || count == 0 || count > wire.MaxEntrySpends || len(m.Data)%proof.SpendSize != 0 {
+		return
+	}
+	if m.Index <= s.floor || s.entries[m.Index] != nil {
+		return
+	}
+	e := &entry{index: m.Index, raw: m.Data}
+	if s.spendBytes+e.size() > c.cfg.SpendBytes {
+		turnedAway.WithLabelValues("spends").Inc()
+		s.overflowed = true
+		return
+	}
+	s.entries[e.index], s.queue = e, append(s.queue, e)
+	s.spendBytes += e.size()
+	s.queued += count
+	s.highest, s.lastEntry = max(s.highest, e.index), c.env.Elapsed()
+	if s.asked[e.index] {
+		delete(s.asked, e.index)
+		s.askedAt = s.lastEntry
+	}
+	if len(s.builds) > 0 && s.waitsFor(e.index) {
+		s.flush()
+	}
+	c.pump()
+}
+
+// startBatch starts checking the oldest queued spends, if they make a batch or
+// have been flushed.
+func (c *checker) startBatch(s *shard) bool {
+	if s.queued < sigcheck.Batch && s.flushed == 0 {
+		return false
+	}
+	var batch []entry
+	count := 0
+	for count < sigcheck.Batch && len(batch) < len(s.queue) {
+		batch = append(batch, *s.queue[len(batch)])
+		count += len(batch[len(batch)-1].raw) / proof.SpendSize
+	}
+	taken := slices.Clone(s.queue[:len(batch)])
+	clear(s.queue[:len(batch)])
+	s.queue, s.queued, s.flushed = s.queue[len(batch):], s.queued-count, max(s.flushed-count, 0)
+
+	network := c.env.Network.ID
+	c.run(func() { checkSignatures(network, batch, count) }, func() {
+		for i, e := range taken {
+			if s.entries[e.index] == e { // it may have been discarded meanwhile
+				s.spendBytes += batch[i].size() - e.size()
+				*e = batch[i]
+			}
+		}
+	})
+	return true
+}
+
+type scratch struct {
+	spends []byte
+	ids    []proof.Hash
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// checkSignatures is a job. It turns entries that hold count spends into checked ones.
+func checkSignatures(network proof.Hash, entries []entry, count int) {
+	tmp := scratches.Get().(*scratch)
+	defer scratches.Put(tmp)
+	spends := entries[0].raw
+	if len(entries) > 1 {
+		tmp.spends = tmp.spends[:0]
+		for _, e := range entries {
+			tmp.spends = append(tmp.spends, e.raw...)
+		}
+		spends = tmp.spends
+	}
+	tmp.ids = slices.Grow(tmp.ids[:0], count)[:count]
+	valid := make([]bool, count)
+	sigcheck.Spends(network, spends, tmp.ids, valid)
+	spendsChecked.Add(float64(count))
+
+	ids := tmp.ids
+	for i := range entries {
+		e := &entries[i]
+		n := len(e.raw) / proof.SpendSize
+		e.bindings = make([]binding, n)
+		for slot := range e.bindings {
+			e.bindings[slot] = binding{ids[slot], (*proof.Spend)(e.raw[slot*proof.SpendSize:]).Payload()}
+		}
+		e.raw, e.valid = nil, valid[:n]
+		ids, valid = ids[n:], valid[n:]
+	}
+}
+
+// askForEntries asks the leader for the entries that waiting parts refer to and
+// that seem lost. Entries come in order, so that is one below the highest, or
+// any once the stream has paused.
+func (c *checker) askForEntries(s *shard) {
+	now := c.env.Elapsed()
+	if now-s.askedAt >= askAgain || len(s.asked) > wire.MaxSliceEntries {
+		clear(s.asked)
+	}
+	quiet := now-s.lastEntry >= entryQuiet
+	var lost []uint64
+	for p := range s.waitingParts() {
+		for _, offset := range p.waits {
+			index := p.Base + uint64(offset)
+			if len(lost) < maxAsk && s.entries[index] == nil && !s.asked[index] && index > s.floor && (quiet || index < s.highest) {
+				lost, s.asked[index] = append(lost, index), true
+			}
+		}
+	}
+	if lost == nil {
+		return
+	}
+	if s.overflowed {
+		s.overflowed = false
+		s.discard(func(index uint64) bool { return !s.waitsFor(index) })
+	}
+	slices.Sort(lost)
+	s.askedAt = now
+	asks.WithLabelValues("entries").Inc()
+	c.env.Send(s.leader, &wire.SliceNeed{Entries: lost})
+}

@@ -1,0 +1,195 @@
+package certifier
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	ballotFile    = "ballot"
+	handoversFile = "handovers"
+	storeVersion  = 1
+
+	// ballotCapacity fits a lock, its ancestors and a certified round, with 256 shards.
+	ballotCapacity = 192 << 10
+	// maxWaiting bounds the answers that wait for a sync. Others are dropped,
+	// like lost messages.
+	maxWaiting = 64
+)
+
+// saved is what the ballot file holds.
+type saved struct {
+	Epoch  uint32
+	State  ballot.State
+	Open   *ballot.Open
+	Latest *chain.Round // rides along: no signature waits for it
+}
+
+// store keeps a certifier's state durable, with one sync at a time. Changes
+// made during a sync share the next one.
+type store struct {
+	env      loop.Env
+	cell     *disk.Cell
+	snapshot func() saved
+	// handovers, if set, is written first: the ballot file's epoch depends on it.
+	handovers []proof.Handover
+
+	dirty, syncing, closed bool
+	covered                []func() // wait for the sync in progress
+	waiting                []func() // wait for the one after it
+}
+
+// changed says that the state is no longer what is on disk, or on its way there.
+func (s *store) changed() { s.dirty = true }
+
+// whenSynced runs f once the present state is durable.
+func (s *store) whenSynced(f func()) {
+	switch {
+	case len(s.covered)+len(s.waiting) >= maxWaiting:
+	case s.dirty:
+		s.waiting = append(s.waiting, f)
+		s.sync()
+	case s.syncing:
+		s.covered = append(s.covered, f)
+	default:
+		f()
+	}
+}
+
+// sync starts making the state durable, unless it is or a sync is running.
+func (s *store) sync() {
+	if !s.dirty || s.syncing || s.closed {
+		return
+	}
+	state, handovers, start := s.snapshot(), s.handovers, s.env.Elapsed()
+	s.covered, s.waiting, s.handovers = s.waiting, nil, nil
+	s.dirty, s.syncing = false, true
+	var err error
+	s.env.Go(func() { err = s.write(state, handovers) }, func() { s.synced(err, s.env.Elapsed()-start) })
+}
+
+func (s *store) write(state saved, handovers []proof.Handover) error {
+	fault.Point("certifier.kill.before-sync")
+	if handovers != nil {
+		if err := disk.WriteFile(s.env.FS, handoversFile, encode(handovers)); err != nil {
+			return err
+		}
+	}
+	err := s.cell.Store(encode(state))
+	fault.Point("certifier.kill.after-sync")
+	return err
+}
+
+func (s *store) synced(err error, took time.Duration) {
+	if s.closed {
+		_ = s.cell.Close() // nothing rests on this sync, and nobody is left to tell
+		return
+	}
+	if err != nil {
+		// syncing stays set, so nothing is signed again.
+		s.env.Fail(fmt.Errorf("store the certifier's state (repair the disk, then start the node again): %w", err))
+		return
+	}
+	syncSeconds.Observe(took.Seconds())
+	covered := s.covered
+	s.covered, s.syncing = nil, false
+	s.sync()
+	for _, f := range covered {
+		f()
+	}
+}
+
+func (s *store) close() error {
+	wasClosed := s.closed
+	if s.closed = true; wasClosed || s.syncing {
+		return nil
+	}
+	return s.cell.Close()
+}
+
+func encode(v any) []byte {
+	body, err := cbor.Marshal(v)
+	if err != nil {
+		panic(err) // every field is plain data
+	}
+	return append([]byte{storeVersion}, body...)
+}
+
+func decode(data []byte, v any) error {
+	if len(data) == 0 {
+		return nil
+	}
+	if data[0] != storeVersion {
+		return fmt.Errorf("format version %d is unknown: run the release that wrote it", data[0])
+	}
+	return cbor.Unmarshal(data[1:], v)
+}
+
+// load restores what the disk holds. What is damaged is left out, as if the
+// disk were new.
+func (c *Certifier) load() error {
+	if err := c.loadHandovers(); err != nil {
+		return fmt.Errorf("%s: %w", handoversFile, err)
+	}
+	c.enterEpoch()
+
+	cell, data, err := disk.OpenCell(c.env.FS, ballotFile, ballotCapacity)
+	if errors.Is(err, disk.ErrCorrupt) {
+		c.lost(err)
+		if err = c.env.FS.Remove(ballotFile); err == nil {
+			cell, data, err = disk.OpenCell(c.env.FS, ballotFile, ballotCapacity)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	var state saved
+	if err := decode(data, &state); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
+	}
+	c.store = &store{env: c.env, cell: cell, snapshot: func() saved {
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest}
+	}}
+	if state.Epoch == c.voter.Epoch.Number {
+		c.voter.State, c.open = state.State, state.Open
+	}
+	if err := c.learnRound(state.Latest); err != nil {
+		c.lost(err)
+	}
+	return nil
+}
+
+func (c *Certifier) loadHandovers() error {
+	data, err := disk.ReadFile(c.env.FS, handoversFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, disk.ErrCorrupt):
+		c.lost(err)
+		return nil
+	case err != nil:
+		return err
+	}
+	var handovers []proof.Handover
+	if err := decode(data, &handovers); err != nil {
+		return err
+	}
+	return c.verifier.Learn(handovers...)
+}
+
+func (c *Certifier) lost(err error) {
+	lostState.Inc()
+	c.env.Log.Error("stored state is damaged and will be taken from peers; until a round is certified, "+
+		"this certifier counts as one of the two faults", "error", err)
+}

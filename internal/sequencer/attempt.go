@@ -1,0 +1,208 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// maxBackoff bounds the pause before a ballot, after failures in a row.
+	maxBackoff = time.Second
+	// handoverBackoff keeps a handover that fails from holding up ordinary rounds.
+	handoverBackoff = 30 * time.Second
+)
+
+// attempt is everything that lives and dies with one ballot.
+type attempt struct {
+	open    ballot.Open
+	opened  time.Duration
+	canvass *ballot.Canvass // nil once the base is chosen
+
+	base     *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
+	statuses []ballot.Status  // justify a base from a lower ballot
+	flights  []*flight        // the uncertified rounds, oldest first
+	gather   *gather          // the round after them, if it has closed
+
+	refused ballot.Seats
+	heard   ballot.Seats
+	clocks  [proof.CommitteeSize]int64 // each certifier's clock in ms, less Elapsed
+	approve [proof.CommitteeSize]proof.Hash
+}
+
+// after runs f once d has passed, unless the present attempt has ended by then.
+func (s *Sequencer) after(d time.Duration, f func()) {
+	a := s.attempt
+	s.env.After(d, func() {
+		if s.attempt == a && !s.stopped {
+			f()
+		}
+	})
+}
+
+// persist calls send now, and then every resendEvery for as long as wanted.
+func (s *Sequencer) persist(wanted func() bool, send func()) {
+	if wanted() {
+		s.after(resendEvery, func() { s.persist(wanted, send) })
+		send()
+	}
+}
+
+func (s *Sequencer) open() {
+	s.ballot.Attempt++
+	a := &attempt{
+		open:    ballot.SignOpen(s.epoch, s.ballot, s.cfg.Claim, s.env.Key),
+		opened:  s.env.Elapsed(),
+		canvass: ballot.NewCanvass(s.epoch, s.ballot),
+	}
+	s.attempt, s.due = a, true
+	s.persist(func() bool { return a.canvass != nil }, func() {
+		if s.latest.Next != nil {
+			// A certifier that missed the handover cannot answer in the new epoch.
+			s.sendExcept(a.canvass.Answered, &wire.Certified{Round: s.latest})
+		}
+		s.sendExcept(a.canvass.Answered, &a.open)
+	})
+	s.after(s.timeout(), func() {
+		switch {
+		case a.canvass == nil:
+		case a.canvass.Answered.Quorum():
+			s.env.Log.Error("the certifiers' locks do not continue this replica's history: restore the newest copy of shard 0",
+				"round", s.latest.Header.Round)
+			s.fail("no_base")
+		default:
+			s.fail("no_quorum")
+		}
+	})
+	fault.Point("sequencer.kill.opened")
+}
+
+// heard notes what every reply carries, and reports whether the reply is to
+// the present ballot.
+func (s *Sequencer) heard(from roster.Node, r ballot.Reply) bool {
+	a := s.attempt
+	if a == nil || from.Role != roster.Certifier || r.Epoch != s.epoch.Number || r.Ballot != a.open.Ballot {
+		return false
+	}
+	const farFuture = 1 << 60 // so that no lie can overflow
+	a.heard.Add(from.Index)
+	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
+	a.approve[from.Index] = r.Approves
+	return true
+}
+
+// medianTime is the median of the certifiers' clocks, in Unix milliseconds. At
+// least five have been heard, so it lies between two honest ones.
+func (s *Sequencer) medianTime() int64 {
+	var clocks []int64
+	for seat, clock := range s.attempt.clocks {
+		if s.attempt.heard.Has(seat) {
+			clocks = append(clocks, clock)
+		}
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2] + s.env.Elapsed().Milliseconds()
+}
+
+// successor returns the roster's committee if it is time to hand over to it:
+// it is not the one in office, and five certifiers say that they approve.
+func (s *Sequencer) successor() *proof.Committee {
+	next := s.env.Roster().Committee()
+	if next == s.epoch.Committee || next.Check() != nil || s.env.Elapsed() < s.handoverAfter {
+		return nil
+	}
+	var approving ballot.Seats
+	hash := next.Hash()
+	for seat, approved := range s.attempt.approve {
+		if approved == hash {
+			approving.Add(seat)
+		}
+	}
+	if !approving.Quorum() {
+		return nil
+	}
+	return &next
+}
+
+func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
+	a := s.attempt
+	if a.canvass == nil {
+		return
+	}
+	if err := a.canvass.Add(from.Index, m.Lock, m.Signature); err != nil {
+		s.badReply(from, err)
+		return
+	}
+	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
+	if !ok {
+		return
+	}
+	s.observe("open", a.opened)
+	a.canvass, a.base, a.statuses = nil, base, statuses
+	s.remember(base)
+	s.resume(base)
+	s.closeIfDue()
+}
+
+func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
+	a := s.attempt
+	if m.Beaten == nil {
+		if !a.refused.Has(from.Index) {
+			s.env.Log.Warn("a certifier refused to vote", "certifier", from.Name, "round", m.Round,
+				"reason", m.Reason[:min(len(m.Reason), ballot.MaxReason)])
+		}
+		if a.refused.Add(from.Index); a.refused.Blocking() {
+			s.fail("refused")
+		}
+		return
+	}
+	higher := m.Beaten.Ballot
+	if higher.Compare(a.open.Ballot) <= 0 {
+		return
+	}
+	if err := m.Beaten.Verify(s.epoch, s.env.Roster()); err != nil {
+		s.badReply(from, err)
+		return
+	}
+	// A higher term cannot be outbid: the log is about to stop this sequencer.
+	if higher.Term == s.ballot.Term {
+		s.ballot = higher
+	}
+	s.fail("outbid")
+}
+
+// timeout is how long a round that closes now may take.
+func (s *Sequencer) timeout() time.Duration {
+	timeout := s.cfg.Timeout + s.cfg.Timeout*time.Duration(min(s.failures, 2))/2
+	return max(timeout, s.cfg.CertifyDelay+timeout/2)
+}
+
+// fail ends the attempt and opens another ballot: at once the first time, and
+// after a growing pause when failures follow each other.
+func (s *Sequencer) fail(reason string) {
+	a := s.attempt
+	s.env.Log.Warn("the attempt failed", "reason", reason, "term", s.ballot.Term, "attempt", s.ballot.Attempt,
+		"certified", s.latest.Header.Round, "uncertified", len(a.flights))
+	failures.WithLabelValues(reason).Inc()
+	for _, f := range a.flights {
+		if f.prepared != nil {
+			continue
+		}
+		if f.next != nil {
+			s.handoverAfter = s.env.Elapsed() + handoverBackoff
+		}
+		s.blameMissing(f)
+	}
+	pause := min(time.Duration(s.failures)*resendEvery/2, maxBackoff)
+	if reason == "no_quorum" {
+		pause = 0 // it has just waited, and a returning certifier should not have to
+	}
+	s.attempt = nil
+	s.failures++
+	s.after(pause, s.open)
+}

@@ -1,0 +1,11 @@
+//go:build !faults
+
+package sequencer
+
+import "keelstone.example/keelstone/internal/roster"
+
+// lies is empty without the faults build tag.
+type lies struct{}
+
+func (lies) proposing(*Sequencer, *flight)         {}
+func (lies) overhear(*Sequencer, roster.Node, any) {}

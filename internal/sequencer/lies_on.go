@@ -1,0 +1,69 @@
+//go:build faults
+
+package sequencer
+
+import (
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// lies is a sequencer's second face. Under the fault sequencer.two-roots it
+// proposes a rival for a round, and goes as far with it as the votes allow.
+type lies struct {
+	attempt      *attempt
+	rival        ballot.Prepared
+	prepareVotes *ballot.Tally
+	commitVotes  *ballot.Tally
+}
+
+// proposing shows the even seats a valid rival first, and the odd seats second.
+// The rival inserts nothing, so it needs no slices.
+func (l *lies) proposing(s *Sequencer, f *flight) {
+	if f.slices == nil || f.block.Header.Root == f.parent.Header.Root || !fault.Active("sequencer.two-roots") {
+		return
+	}
+	a, parent := s.attempt, f.parent
+	*l = lies{attempt: a, rival: ballot.Prepared{
+		Ballot: a.open.Ballot, Block: parent.Child(f.block.Header.Time, parent.Cut, parent.Roots, parent.Header.Leaves, nil),
+	}}
+	for _, ancestor := range a.flights {
+		if ancestor.round() < f.round() {
+			l.rival.Ancestors = append(l.rival.Ancestors, ancestor.block)
+		}
+	}
+	l.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, l.rival.Block.Header))
+	const evenSeats = 0b1010101
+	s.sendExcept(evenSeats, s.prepareMessage(f))
+	s.sendExcept(0, s.prepareMessage(&flight{parent: parent, block: l.rival.Block}))
+}
+
+func (l *lies) overhear(s *Sequencer, from roster.Node, m any) {
+	if l.attempt == nil || l.attempt != s.attempt {
+		return
+	}
+	switch m := m.(type) {
+	case *ballot.PrepareVote:
+		_ = l.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}) // votes for the true header fail here
+		if l.prepareVotes.Voted.Quorum() && l.commitVotes == nil {
+			l.rival.Votes = l.prepareVotes.Votes(0)
+			l.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(l.rival.Ballot, &l.rival)...)
+			s.sendExcept(0, &ballot.Commit{Open: l.attempt.open, Prepared: l.rival})
+		}
+	case *ballot.CommitVote:
+		if l.commitVotes == nil {
+			return
+		}
+		_ = l.commitVotes.Add(from.Index, m.Signatures)
+		if l.commitVotes.Voted.Quorum() {
+			certificate := proof.Certificate{Ballot: l.rival.Ballot, Votes: l.commitVotes.Votes(len(l.rival.Ancestors))}
+			for _, n := range s.env.Roster().Servers() {
+				s.env.Send(n.Name, &wire.Certified{Round: chain.Round{Block: l.rival.Block, Certificate: certificate}})
+			}
+			l.attempt = nil
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package sequencer
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	phaseSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "keelstone_sequencer_phase_seconds",
+		Help: "Time in each phase of a round. build (one shard's slice), gather (the header) and total " +
+			"(the certificate) count from the close; open, prepare, mark and commit from their own start.",
+		Buckets: prometheus.ExponentialBucketsRange(0.0005, 10, 30),
+	}, []string{"phase"})
+	failures = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_sequencer_failed_attempts_total", Help: "Ballots given up, by reason.",
+	}, []string{"reason"})
+	leftOut = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_sequencer_shards_left_out_total", Help: "Rounds sealed without a shard's slice.",
+	}, []string{"shard"})
+	badReplies = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_sequencer_bad_replies_total", Help: "Replies that did not verify, by sender.",
+	}, []string{"node"})
+)
+
+func (s *Sequencer) observe(phase string, since time.Duration) {
+	phaseSeconds.WithLabelValues(phase).Observe((s.env.Elapsed() - since).Seconds())
+}
+
+func (s *Sequencer) endPhase(f *flight, phase string) {
+	s.observe(phase, f.since)
+	f.since = s.env.Elapsed()
+}

@@ -1,0 +1,197 @@
+// Package sequencer closes rounds and gets them certified. The leader of shard
+// 0 runs it for as long as it leads.
+//
+// A round is gathered (the shards build slices and five certifiers check them),
+// prepared, marked in shard 0's log, committed and announced. Up to
+// [ballot.MaxAncestors] speculative rounds stand on the oldest uncertified one.
+// When an attempt fails, a new ballot drops all that lies past its base.
+//
+// Two rules tie the sequencer to the log, so that its successor can finish
+// what it started even if certifiers have lost state:
+//   - Commit is sent only once the prepare certificate is marked.
+//   - A round's certificate is logged ahead of any prepare certificate that
+//     leaves that round out of its ancestors, so history never has a hole.
+package sequencer
+
+import (
+	"cmp"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Defaults for Config.
+const (
+	DefaultRoundLength = time.Second
+	DefaultTimeout     = 4 * time.Second
+	DefaultMaxSpends   = 450_000
+)
+
+// resendEvery is how long a request waits for its answer before it is repeated.
+const resendEvery = 200 * time.Millisecond
+
+// Config is what a new leader of shard 0 hands its sequencer.
+type Config struct {
+	// Claim proves that this replica owns its term.
+	Claim fence.Claim
+	// Latest is the newest certified round known, and Handovers lead up to it.
+	Latest    chain.Round
+	Handovers []proof.Handover
+	// Records are all that sequencers passed to Log and that lie in the marked
+	// log after Latest's cut, in order.
+	Records [][]byte
+	// Log appends a record to shard 0's log. While the replica leads, it keeps
+	// records in order and drops none. It calls marked, which is never nil, on
+	// the loop once the record is marked.
+	Log func(record []byte, marked func())
+	// Certified, if set, is given each certified round, in order and on the
+	// loop, in place of a message to this replica.
+	Certified func(chain.Round)
+
+	RoundLength time.Duration
+	// Timeout is how long a round may take from its close to its certificate.
+	// Repeated failures lengthen it, to at most double.
+	Timeout time.Duration
+	// CertifyDelay holds back each certificate until this long after its round closed.
+	CertifyDelay time.Duration
+	// MaxSpends caps one shard's slice. A shard that keeps missing rounds is
+	// asked for less, down to a quarter.
+	MaxSpends int
+}
+
+// Sequencer is one term's sequencer. Its methods are called on the loop.
+type Sequencer struct {
+	env loop.Env
+	cfg Config
+
+	latest   chain.Round
+	epoch    ballot.Epoch
+	best     *ballot.Prepared // the highest-ranked known in this epoch
+	ballot   proof.Ballot     // the last one opened
+	attempt  *attempt         // nil between ballots
+	failures int              // since the last certificate
+	stopped  bool
+
+	due           bool // a tick has passed since the last close
+	paces         map[uint16]*pace
+	handoverAfter time.Duration // a failed handover is not tried again before this
+	lies          lies
+}
+
+// Start opens a ballot and closes the first round at once. The caller has
+// applied an entry of its own term, so Records is complete.
+func Start(env loop.Env, cfg Config) *Sequencer {
+	cfg.RoundLength = cmp.Or(cfg.RoundLength, DefaultRoundLength)
+	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	cfg.MaxSpends = cmp.Or(cfg.MaxSpends, DefaultMaxSpends)
+	s := &Sequencer{env: env, cfg: cfg, paces: map[uint16]*pace{}, ballot: proof.Ballot{Term: cfg.Claim.Term}}
+	recovered, err := s.replay()
+	if err != nil {
+		s.stopped = true
+		env.Fail(err)
+		return s
+	}
+	// The host is not called back before Start has returned.
+	env.After(0, func() {
+		for _, round := range recovered {
+			if !s.stopped {
+				s.announce(round)
+			}
+		}
+		if !s.stopped {
+			s.tick(env.Elapsed())
+			s.open()
+		}
+	})
+	return s
+}
+
+// Stop makes the sequencer ignore all further events.
+func (s *Sequencer) Stop() { s.stopped, s.attempt = true, nil }
+
+// Handle takes a message, and reports whether it was one for a sequencer.
+func (s *Sequencer) Handle(from roster.Node, m any) bool {
+	s.lies.overhear(s, from, m)
+	switch m := m.(type) {
+	case *ballot.Promised:
+		if s.heard(from, m.Reply) {
+			s.onPromised(from, m)
+		}
+	case *ballot.PrepareVote:
+		if s.heard(from, m.Reply) {
+			s.onPrepareVote(from, m)
+		}
+	case *ballot.CommitVote:
+		if s.heard(from, m.Reply) {
+			s.onCommitVote(from, m)
+		}
+	case *ballot.Lacking:
+		if s.heard(from, m.Reply) {
+			s.onLacking(from, m)
+		}
+	case *ballot.Refusal:
+		if s.heard(from, m.Reply) {
+			s.onRefusal(from, m)
+		}
+	case *ballot.SliceHeld:
+		s.onSliceHeld(from, m)
+	case *wire.SliceBuilding:
+		if sl := s.asked(from, m.Ballot, m.Round); sl != nil {
+			sl.building = true
+		}
+	case *wire.SliceReady:
+		s.onSliceReady(from, m)
+	default:
+		return false
+	}
+	return true
+}
+
+// tick marks a round as due, on a fixed grid: a late tick, or a round that
+// could not close on time, does not move the ticks after it.
+func (s *Sequencer) tick(at time.Duration) {
+	if s.stopped {
+		return
+	}
+	now, length := s.env.Elapsed(), s.cfg.RoundLength
+	next := at + (max(now-at, 0)/length+1)*length
+	s.env.After(next-now, func() { s.tick(next) })
+	s.due = true
+	s.closeIfDue()
+}
+
+// announce tells every node of a certified round, aggregators first: they hold
+// the clients' proofs.
+func (s *Sequencer) announce(round chain.Round) {
+	m, nodes := &wire.Certified{Round: round}, s.env.Roster()
+	for _, n := range nodes.Aggregators() {
+		if n.Name != s.env.Name || s.cfg.Certified == nil {
+			s.env.Send(n.Name, m)
+		}
+	}
+	loop.Broadcast(s.env, nodes.Gateways(), m)
+	loop.Broadcast(s.env, nodes.Certifiers(), m)
+	if s.cfg.Certified != nil {
+		s.cfg.Certified(round)
+	}
+}
+
+// sendExcept sends m to the certifiers that are not in done.
+func (s *Sequencer) sendExcept(done ballot.Seats, m any) {
+	for _, n := range s.env.Roster().Certifiers() {
+		if !done.Has(n.Index) {
+			s.env.Send(n.Name, m)
+		}
+	}
+}
+
+func (s *Sequencer) badReply(from roster.Node, err error) {
+	badReplies.WithLabelValues(from.Name).Inc()
+	s.env.Log.Debug("ignored a bad reply", "from", from.Name, "error", err)
+}
