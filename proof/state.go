@@ -52,6 +52,13 @@ func AppendStateProof(dst []byte, shape Shape, id Hash, siblings []Hash, tags []
 	return dst
 }
 
+// StateBucket returns the depth of the bucket that a verified state proof ends
+// at, and the number of leaves in it.
+func StateBucket(stateProof []byte) (depth, count int) {
+	depth = int(stateProof[1])
+	return depth, int(stateProof[2+depth*HashSize])
+}
+
 // Answer is what a state proof shows.
 type Answer struct {
 	ID      Hash

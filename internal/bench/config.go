@@ -1,0 +1,144 @@
+// Package bench puts open-loop load on a network and checks every answer.
+//
+// Planners decide what to send and when, and sign it a little ahead. Pacers
+// send each request at its time, whether or not earlier ones were answered.
+// The client verifies each proof, and a judge compares the answer with what
+// bench itself knows. Tallies count the results.
+//
+// The invariants:
+//
+//   - A wait runs from a request's scheduled time, so a slow sender cannot hide a slow network.
+//   - Every request ends in exactly one tally. One with no proof is an endless wait.
+//   - The seed fixes the schedule and the mix. Keys and states are new on every run.
+//   - Memory is bounded by maxInFlight, however much is offered.
+package bench
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// The default mix, for each fresh spend unless it says otherwise.
+const (
+	retryShare  = 0.02
+	rivalShare  = 0.01
+	lookupShare = 0.3
+
+	oldLookupShare    = 0.1 // of lookups; the rest are half recent, half unspent
+	maxRivals         = 7   // of one hot state
+	meanRivalDelay    = 150 * time.Millisecond
+	maxRetryDelay     = 3 * time.Second
+	busyShare         = 0.2 // of spends come from busyOwners, and of requests use the busiest 1% of connections
+	busyOwners        = 16
+	ratePerConnection = 37.5 // 4,000 terminals at 150,000 a second
+)
+
+// Bounds.
+const (
+	maxInFlight      = 4 << 20 // about 2 GB; 200,000 a second for 20 s
+	maxCallsInFlight = 1 << 18 // each has a goroutine
+	maxRate          = 10e6
+	maxDuration      = 24 * time.Hour
+	maxConnections   = 100_000
+	maxExamples      = 10 // of wrong answers, in a report
+)
+
+// Config describes a run.
+type Config struct {
+	Network  *proof.Network
+	Rate     float64 // fresh spends a second
+	Duration time.Duration
+	Seed     uint64
+	// Connections defaults to one for every 37.5 spends a second, from 4 to 4,000.
+	Connections int
+	CallShare   float64   // of requests sent as single calls; the rest go on streams
+	Start       time.Time // zero: as soon as everything is ready
+
+	Hostile      float64  // share of all spends; they come on top of Rate
+	HostileKinds []string // default: all that the network allows
+	PrefixBits   int      // shared by the kind "prefix"; default 12
+
+	History       io.Writer // gets JSON Lines, if set
+	HistoryProofs bool      // puts each proof in the history
+
+	Progress func(string) // gets a line now and then, if set
+}
+
+// Check reports a setting that is out of range, by its flag's name.
+func (c Config) Check() error {
+	switch {
+	case !(c.Rate > 0 && c.Rate <= maxRate):
+		return fmt.Errorf("--rate must be above 0 and at most %.0f spends a second", maxRate)
+	case c.Duration <= 0 || c.Duration > maxDuration:
+		return errors.New("--duration must be above 0 and at most 24h, such as 30s or 10m")
+	case c.count(c.Rate) == 0:
+		return errors.New("that --rate and --duration would send nothing: raise one")
+	case c.Connections < 0 || c.Connections > maxConnections:
+		return fmt.Errorf("--connections must be from 1 to %d", maxConnections)
+	case !(c.CallShare >= 0 && c.CallShare <= 1):
+		return errors.New("--call-share must be from 0 to 1")
+	case c.Connections == 1 && c.CallShare > 0 && c.CallShare < 1:
+		return errors.New("calls and streams together need --connections 2 or more")
+	case !(c.Hostile >= 0 && c.Hostile <= 0.9):
+		return errors.New("--hostile must be from 0 to 0.9")
+	case c.Hostile == 0 && len(c.HostileKinds) > 0:
+		return errors.New("--hostile-kinds needs --hostile, such as --hostile 0.1")
+	case c.PrefixBits < 0 || c.PrefixBits > 24:
+		return errors.New("--hostile-prefix-bits must be from 1 to 24")
+	}
+	for _, name := range c.HostileKinds {
+		if !slices.Contains(kindNames[firstHostile:], name) {
+			return fmt.Errorf("--hostile-kinds has %q: choose from %v", name, kindNames[firstHostile:])
+		}
+	}
+	return nil
+}
+
+func (c Config) withDefaults() Config {
+	c.Connections = cmp.Or(c.Connections, min(max(int(math.Ceil(c.Rate/ratePerConnection)), 4), 4000))
+	c.PrefixBits = cmp.Or(c.PrefixBits, 12)
+	if c.Progress == nil {
+		c.Progress = func(string) {}
+	}
+	return c
+}
+
+// count returns how many requests a rate comes to over the run.
+func (c Config) count(rate float64) uint64 { return uint64(math.Round(rate * c.Duration.Seconds())) }
+
+// kind says why a request is sent, and so what its answer must be.
+type kind uint8
+
+const (
+	fresh kind = iota // the first spend of a new state
+	rival             // another payload for a state that has just been sent
+	retry             // a fresh spend again
+
+	lookupUnspent // a state that nobody has
+	lookupRecent  // a state whose proof came in the last few seconds
+	lookupOld     // a generated leaf
+
+	forged   // well formed, but not signed
+	replayed // a spend from long enough ago that its proof needs the disk
+	clash    // ground to have the bucket and tag of a generated leaf
+	full     // ground to land in a full bucket
+	prefix   // ground to share its first bits with all the others
+
+	kinds
+	firstHostile = forged
+)
+
+var kindNames = [kinds]string{
+	"fresh", "rival", "retry", "lookup_unspent", "lookup_recent", "lookup_old",
+	"forged", "replayed", "clash", "full", "prefix",
+}
+
+func (k kind) String() string { return kindNames[k] }
+func (k kind) isLookup() bool { return k >= lookupUnspent && k <= lookupOld }

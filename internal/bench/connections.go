@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxOpening bounds the connections being opened, or closed, at once.
+const maxOpening = 64
+
+// connection is a sender and the requests that wait on it. A tag is an index into pending.
+type connection struct {
+	sender
+	number int
+	seen   atomic.Pointer[proof.Checkpoint] // the last one that the judge compared
+
+	mu      sync.Mutex
+	pending []expectation
+	free    []uint32
+}
+
+func (c *connection) hold(e *expectation) (tag uint64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if n := len(c.free); n > 0 {
+		tag, c.free = uint64(c.free[n-1]), c.free[:n-1]
+		c.pending[tag] = *e
+		return tag
+	}
+	c.pending = append(c.pending, *e)
+	return uint64(len(c.pending) - 1)
+}
+
+// recall returns what a tag stands for, and frees the tag after a final result.
+func (c *connection) recall(tag uint64, final bool) expectation {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if final {
+		c.free = append(c.free, uint32(tag))
+	}
+	return c.pending[tag]
+}
+
+// connections are all of a run's: first those for single calls, then the streams.
+type connections struct {
+	all       []*connection
+	callers   int
+	callShare float64
+}
+
+func newConnections(count int, callShare float64) *connections {
+	c := &connections{callers: int(math.Round(float64(count) * callShare)), callShare: callShare}
+	if callShare > 0 && callShare < 1 {
+		c.callers = min(max(c.callers, 1), count-1)
+	}
+	for number := range count {
+		c.all = append(c.all, &connection{number: number})
+	}
+	return c
+}
+
+func (c *connections) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxOpening)
+	for _, conn := range c.all {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			s, err := t.open(ctx, conn.number < c.callers, client.StreamOptions{
+				Interim: interim, MaxPending: maxInFlight,
+				OnResult: func(result *client.Result) { onResult(conn, result) },
+			})
+			if err != nil {
+				return fmt.Errorf("connection %d of %d: %w", conn.number+1, len(c.all), err)
+			}
+			conn.sender = s
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// close returns once every request has had its final result.
+func (c *connections) close() {
+	var group errgroup.Group
+	group.SetLimit(maxOpening)
+	for _, conn := range c.all {
+		if conn.sender != nil {
+			group.Go(func() error { conn.Close(); return nil })
+		}
+	}
+	_ = group.Wait() // no member fails
+}
+
+// pick chooses a connection for one request.
+func (c *connections) pick(rng *rand.Rand) *connection {
+	among := c.all[c.callers:]
+	if rng.Float64() < c.callShare {
+		among = c.all[:c.callers]
+	}
+	if rng.Float64() < busyShare {
+		among = among[:(len(among)+99)/100]
+	}
+	return among[rng.IntN(len(among))]
+}

@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Encode returns the contents of a report file.
+func (r *Report) Encode() ([]byte, error) {
+	data, err := json.Marshal(r)
+	return append(data, '\n'), err
+}
+
+// ParseReport reads what Encode returns.
+func ParseReport(data []byte) (*Report, error) {
+	r := new(Report)
+	if err := json.Unmarshal(data, r); err != nil {
+		return nil, fmt.Errorf("not a file written by bench --report: %w", err)
+	}
+	if r.Version != reportVersion {
+		return nil, fmt.Errorf("not a file written by bench --report, in format version %d", reportVersion)
+	}
+	if len(r.Runs) == 0 || r.Duration <= 0 || r.Duration > maxDuration || len(r.Seconds) < wholeSeconds(r.Duration) {
+		return nil, errors.New("the report is incomplete")
+	}
+	return r, nil
+}
+
+// Merge adds up runs that overlapped on one network, as if one machine had made
+// them. Counts and percentiles are exact. Runs are lined up to the nearest
+// second, which is exact too if they had the same start time.
+func Merge(reports ...*Report) (*Report, error) {
+	if len(reports) == 0 {
+		return nil, errors.New("no reports to merge")
+	}
+	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int { return a.Start.Compare(b.Start) })
+	first := reports[0]
+	sum := &Report{Version: reportVersion, Network: first.Network, Seed: first.Seed, Start: first.Start}
+	for _, r := range reports {
+		offset := r.Start.Sub(first.Start)
+		switch {
+		case r.Network != first.Network:
+			return nil, errors.New("the reports are of different networks")
+		case slices.ContainsFunc(r.Runs, func(run proof.Hash) bool { return slices.Contains(sum.Runs, run) }):
+			return nil, errors.New("one run is in two of the reports")
+		case offset > sum.Duration || offset+r.Duration > maxDuration:
+			return nil, errors.New("the runs did not overlap: give them the same --start")
+		}
+		sum.add(r, offset)
+	}
+	return sum, nil
+}
+
+func (r *Report) add(other *Report, offset time.Duration) {
+	r.Runs = append(r.Runs, other.Runs...)
+	r.Duration = max(r.Duration, offset.Round(time.Second)+other.Duration)
+	r.Interrupted = r.Interrupted || other.Interrupted
+	r.Connections += other.Connections
+	r.CPU += other.CPU
+
+	shift := int(offset.Round(time.Second) / time.Second)
+	r.Seconds = append(r.Seconds, make([]Second, max(shift+len(other.Seconds)-len(r.Seconds), 0))...)
+	for i := range other.Seconds {
+		r.Seconds[shift+i].Fresh.add(&other.Seconds[i].Fresh)
+		r.Seconds[shift+i].Proofs += other.Seconds[i].Proofs
+	}
+	for k := range r.Kinds {
+		r.Kinds[k].add(&other.Kinds[k])
+	}
+	for why, count := range other.Refusals {
+		r.Refusals[why] += count
+	}
+	r.RefusalWait.add(&other.RefusalWait)
+	r.SendLag.add(&other.SendLag)
+	if other.FirstProof != 0 {
+		if first := other.FirstProof + int64(offset); r.FirstProof == 0 || first < r.FirstProof {
+			r.FirstProof = first
+		}
+		r.LastProof = max(r.LastProof, other.LastProof+int64(offset))
+	}
+	r.Unverified += other.Unverified
+	r.Unsent += other.Unsent
+	r.Unground += other.Unground
+	r.Examples = append(r.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(r.Examples))]...)
+}

@@ -1,0 +1,95 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// slowSender is the p99 send lag, in milliseconds, above which bench warns about itself.
+const slowSender = 50
+
+func (w Waits) String() string {
+	ms := func(wait *float64) string {
+		if wait == nil {
+			return "unanswered"
+		}
+		return fmt.Sprintf("%.1f ms", *wait)
+	}
+	return fmt.Sprintf("p50 %s, p99 %s, max %s", ms(w.P50), ms(w.P99), ms(w.Max))
+}
+
+// String lists the outcomes that occurred.
+func (c Counts) String() string {
+	names := [...]string{"offered", "certified", "conflicts", "expired", "refused", "unknown", "wrong", "spent", "unspent"}
+	var parts []string
+	for i, count := range c.fields() {
+		if *count > 0 || i == 0 {
+			parts = append(parts, fmt.Sprintf("%d %s", *count, names[i]))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+func (f Figures) String() string {
+	if f.Offered == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%v; %v", f.Counts, f.Waits)
+}
+
+// String returns a few lines for a person.
+func (s *Summary) String() string {
+	var b strings.Builder
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("spends", "%v", s.Counts)
+	line("rate", "%.0f certified a second, over %.1f s and %d connections", s.Rate, s.Duration, s.Connections)
+	line("wait", "%v", s.Waits)
+	for i, minute := range s.Minutes {
+		if len(s.Minutes) > 1 {
+			line(fmt.Sprint("minute ", i+1), "%v", minute.Waits)
+		}
+	}
+	if w := s.Window; w != nil {
+		line(fmt.Sprintf("%d-%d s", w.From, w.To), "%v", w.Figures)
+	}
+	for _, why := range slices.Sorted(maps.Keys(s.Refusals)) {
+		line("refused", "%d %s", s.Refusals[why], strings.ReplaceAll(why, "_", " "))
+	}
+	if len(s.Refusals) > 0 {
+		line("refused in", "%v", s.RefusalWait)
+	}
+	line("retries", "%v", s.Retries)
+	line("lookups", "%v", s.Lookups)
+	for _, name := range slices.Sorted(maps.Keys(s.Hostile)) {
+		line(name, "%v", s.Hostile[name])
+	}
+	line("bench", "%.2f cores; send lag %v", s.Cores, s.SendLag)
+	line("wrong", "%d", s.Wrong)
+	for _, example := range s.Examples {
+		line("", "%q", example)
+	}
+	for _, note := range s.notes() {
+		line("note", "%s", note)
+	}
+	return b.String()
+}
+
+func (s *Summary) notes() (notes []string) {
+	if s.Interrupted {
+		notes = append(notes, "interrupted: what was still waiting counts as unknown")
+	}
+	if s.SendLag.P99 != nil && *s.SendLag.P99 > slowSender {
+		notes = append(notes, "bench itself sent late, which counts in the waits: give it more CPU, or use several machines")
+	}
+	if s.Unsent > 0 {
+		notes = append(notes, fmt.Sprintf("%d requests were not sent, as too many were waiting; they count as unknown", s.Unsent))
+	}
+	if s.Unground > 0 {
+		notes = append(notes, fmt.Sprintf(`%d of the "full" spends found no full bucket to aim at`, s.Unground))
+	}
+	return notes
+}
