@@ -94,10 +94,10 @@ func (f Freshness) Check(h Header) error {
 }
 
 // State verifies a state proof against this round, and returns what it shows
-// about id. It allocates nothing unless it fails.
+// about id. It allocates nothing for each proof, unless it fails.
 func (c *Certified) State(id Hash, stateProof []byte, fresh Freshness) (Answer, error) {
 	header := &c.checkpoint.Header
-	answer, err := VerifyState(c.shape, header.Root, header.Round, id, stateProof)
+	answer, err := verifyState(c.shape, header.Root, header.Round, &id, stateProof, &c.memo)
 	if err == nil && !answer.Spent {
 		err = fresh.Check(*header)
 	}
@@ -110,11 +110,24 @@ func (c *Certified) State(id Hash, stateProof []byte, fresh Freshness) (Answer, 
 // VerifyState verifies a state proof against a bare root, which the caller
 // must have its own reason to trust. Clients use Certified.State.
 func VerifyState(shape Shape, root Hash, round uint64, id Hash, stateProof []byte) (Answer, error) {
-	answer, hash, siblings, err := readState(shape, round, &id, stateProof)
+	return verifyState(shape, root, round, &id, stateProof, nil)
+}
+
+func verifyState(shape Shape, root Hash, round uint64, id *Hash, stateProof []byte, memo *pathMemo) (Answer, error) {
+	answer, bucket, siblings, err := readState(shape, round, id, stateProof)
 	if err != nil {
 		return Answer{}, err
 	}
-	for depth := len(siblings)/HashSize - 1; depth >= 0; depth-- {
+	if !memo.reaches(root, id, bucket, siblings) {
+		return Answer{}, errWrongRoot
+	}
+	return answer, nil
+}
+
+// climb takes the hash at the end of siblings, and returns the hash at depth
+// top on id's path.
+func climb(id *Hash, hash Hash, siblings []byte, top int) Hash {
+	for depth := len(siblings)/HashSize - 1; depth >= top; depth-- {
 		sibling := (*Hash)(siblings[depth*HashSize:])
 		if id.Bit(depth) == 0 {
 			hash = hashPair(NodeTag, &hash, sibling)
@@ -122,10 +135,7 @@ func VerifyState(shape Shape, root Hash, round uint64, id Hash, stateProof []byt
 			hash = hashPair(NodeTag, sibling, &hash)
 		}
 	}
-	if hash != root {
-		return Answer{}, errWrongRoot
-	}
-	return answer, nil
+	return hash
 }
 
 var errWrongRoot = invalid("state proof: it does not lead to the round's root")

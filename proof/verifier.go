@@ -120,10 +120,11 @@ func withinEpoch(handovers []Handover, h Header) bool {
 }
 
 // Certified is a round whose certificate has been verified. Only a Verifier
-// makes one. It is immutable and safe for concurrent use.
+// makes one. It is safe for concurrent use.
 type Certified struct {
 	shape      Shape
 	checkpoint Checkpoint
+	memo       pathMemo
 }
 
 // Round returns the round's number.
