@@ -1,0 +1,214 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxPooledBytes keeps the memory of one outsized subtree out of the pool.
+const maxPooledBytes = 4 << 20
+
+// builder builds one subtree of a round after another, reusing its memory.
+type builder struct {
+	*fork
+	walker   *insert.Walker
+	writer   witnessWriter
+	recorder recorder
+	layers   stack
+	picks    []uint32
+	witness  []byte
+}
+
+var builders = sync.Pool{New: func() any { return new(builder) }}
+
+func newBuilder(f *fork) *builder {
+	b := builders.Get().(*builder)
+	b.fork, b.walker = f, insert.NewWalker(f.shape)
+	b.walker.Recorder, b.recorder.round = &b.recorder, f.round.number
+	b.writer.shape, b.writer.walker = f.shape, b.walker
+	return b
+}
+
+func (b *builder) release() {
+	b.walker.Release()
+	b.fork, b.walker, b.writer.walker, b.layers = nil, nil, nil, nil
+	if cap(b.witness) <= maxPooledBytes {
+		builders.Put(b)
+	}
+}
+
+// build adds a subtree's candidates. What it returns is valid until the next call.
+func (b *builder) build(subtree uint8) (picks []uint32, witness []byte, err error) {
+	leaves := b.pick(subtree)
+	if len(leaves) > 0 {
+		if leaves, err = b.openBuckets(subtree, leaves); err != nil {
+			return nil, nil, err
+		}
+	}
+	if len(leaves) == 0 {
+		return nil, b.roots[subtree][:], nil
+	}
+	if err := b.writeWitness(subtree, leaves); err != nil {
+		return nil, nil, err
+	}
+	b.round.changes[subtree], err = b.apply(subtree, leaves)
+	return b.picks, b.witness, err
+}
+
+// pick returns the first candidate for each ID of a subtree, in ID order.
+func (b *builder) pick(subtree uint8) []proof.Leaf {
+	start, end := b.starts[subtree], b.starts[int(subtree)+1]
+	order := b.order[start:end]
+	slices.Sort(order)
+	for i := 0; i < len(order); {
+		run := i + 1
+		for run < len(order) && order[run]>>32 == order[i]>>32 {
+			run++
+		}
+		if run > i+1 {
+			slices.SortFunc(order[i:run], func(x, y uint64) int {
+				return cmp.Or(b.candidates[uint32(x)].ID.Compare(b.candidates[uint32(y)].ID), cmp.Compare(x, y))
+			})
+		}
+		i = run
+	}
+	leaves := b.leaves[start:start:end]
+	b.picks = b.picks[:0]
+	for i, entry := range order {
+		c := &b.candidates[uint32(entry)]
+		if i == 0 || entry>>32 != order[i-1]>>32 || c.ID != leaves[len(leaves)-1].ID {
+			leaves = append(leaves, proof.Leaf{ID: c.ID, Payload: c.Payload, Round: b.round.number})
+			b.picks = append(b.picks, uint32(entry))
+		}
+	}
+	return leaves
+}
+
+// openBuckets opens every bucket that the leaves clash with or overflow, and
+// returns the leaves that are not in the tree yet.
+func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf, error) {
+	opened, err := b.survey(subtree, leaves)
+	if err != nil {
+		return nil, err
+	}
+	var unread, clashing []*bucket
+	for _, o := range opened {
+		if !b.openFromMemory(o) {
+			unread = append(unread, o)
+			if o.clash {
+				clashing = append(clashing, o)
+			}
+		}
+	}
+	err = inParallel(len(unread), maxReads, func(i int) error {
+		b.reads <- struct{}{}
+		defer func() { <-b.reads }()
+		return b.openFromDisk(unread[i], forkReads)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A bucket that only splits is checked with the rest of the witness. One
+	// that clashes may turn a leaf away, and then be left out of the witness.
+	if len(clashing) > 0 && len(genuine(b.shape, clashing)) < len(clashing) {
+		return nil, &DamageError{subtree}
+	}
+	b.opened[subtree] = opened
+	return b.dropSpent(opened, leaves), nil
+}
+
+// survey returns the buckets to open, in ID order.
+func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, err error) {
+	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+		return nil, err
+	}
+	defer b.unlock(subtree)
+	for len(leaves) > 0 {
+		id, n := &leaves[0].ID, 1
+		a, r, depth := b.layers.find(id)
+		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, depth) {
+			n++
+		}
+		if clash, split := insert.Opens(b.shape, a.tags(r), leaves[:n]); a.count(r) > 0 && (clash || split) {
+			o := describe(id, a, r, depth)
+			o.clash = clash
+			opened = append(opened, &o)
+		}
+		leaves = leaves[n:]
+	}
+	return opened, nil
+}
+
+// dropSpent removes the leaves that the opened buckets hold, and their picks.
+func (b *builder) dropSpent(opened []*bucket, leaves []proof.Leaf) []proof.Leaf {
+	if !slices.ContainsFunc(opened, func(o *bucket) bool { return o.clash }) {
+		return leaves
+	}
+	kept := 0
+	for i := range leaves {
+		id := &leaves[i].ID
+		for len(opened) > 1 && !insert.Less(id, &opened[1].at.Start) {
+			opened = opened[1:]
+		}
+		if o := opened[0]; !o.clash || !o.at.Holds(id) || !insert.Contains(o.leaves, id) {
+			leaves[kept], b.picks[kept] = leaves[i], b.picks[i]
+			kept++
+		}
+	}
+	b.picks = b.picks[:kept]
+	return leaves[:kept]
+}
+
+func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
+	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+		return err
+	}
+	defer b.unlock(subtree)
+	opened := b.opened[subtree]
+	b.writer.layers, b.writer.open = b.layers, func(at insert.Position) []proof.Leaf {
+		for len(opened) > 0 && opened[0].at != at {
+			opened = opened[1:]
+		}
+		if len(opened) == 0 {
+			return nil // memory changed under us, and apply will find the witness wrong
+		}
+		return opened[0].leaves
+	}
+	b.witness = b.writer.write(b.witness[:0], proof.TopDepth, leaves)
+	return nil
+}
+
+// apply walks the witness as a certifier will, and keeps what changed.
+func (b *builder) apply(subtree uint8, leaves []proof.Leaf) (*change, error) {
+	w, r := b.walker, &b.recorder
+	w.Reset()
+	r.reset(0)
+	r.open = r.open[:0]
+	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, leaves, b.witness)
+	w.Run()
+	if err != nil || *w.Hash(before) != b.roots[subtree] {
+		return nil, &DamageError{subtree}
+	}
+	fill(r.arena, r.blanks, w)
+	c := &change{
+		before: b.roots[subtree], after: *w.Hash(after), layer: layer{cloneArena(r.arena), r.pop()},
+		leaves: leaves, keys: make([]uint32, len(leaves)), previous: make([]proof.Hash, len(leaves)), moved: r.moved,
+	}
+	for i := range leaves {
+		c.keys[i], c.previous[i] = keyOf(&leaves[i].ID), *w.Hash(r.previous[i])
+	}
+	for i := range c.moved {
+		c.moved[i].previous = *w.Hash(r.movedTo[i])
+	}
+	slices.SortFunc(c.moved, compareMoved)
+	for _, o := range b.opened[subtree] {
+		if !o.clash {
+			c.split = append(c.split, o.at)
+		}
+	}
+	return c, nil
+}

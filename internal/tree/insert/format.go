@@ -1,0 +1,98 @@
+package insert
+
+import (
+	"encoding/binary"
+
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// Version is the first byte of a round witness and of an audit page.
+	Version = 1
+
+	// NodeMarker stands where a bucket would have its count.
+	NodeMarker = 0xff
+
+	// The kinds of piece in an audit page.
+	WitnessPiece = 0
+	PlainPiece   = 1
+
+	// PieceHeaderSize covers a piece's depth, kind and number of leaves.
+	PieceHeaderSize = 1 + 1 + 4
+)
+
+// Opens says why adding leaves to a bucket needs the bucket's old leaves: a new
+// tag equals an old one, or the bucket overflows. leaves is not empty.
+func Opens(shape proof.Shape, tags []byte, leaves []proof.Leaf) (clash, split bool) {
+	split = len(tags)/proof.TagSize+len(leaves) > shape.Capacity(leaves[0].ID[0])
+	for i := range leaves {
+		if HasTag(tags, shape.Tag(leaves[i].ID)) {
+			return true, split
+		}
+	}
+	return false, split
+}
+
+// HasTag reports whether a bucket's tags include one. It tests four at a time.
+func HasTag(tags []byte, tag uint16) bool {
+	if len(tags) < 8 {
+		return proof.FindTag(tags, tag)*proof.TagSize < len(tags)
+	}
+	const ones, tops = 0x0001000100010001, 0x8000800080008000
+	want := uint64(tag>>8|tag<<8) * ones
+	x := binary.LittleEndian.Uint64(tags[len(tags)-8:]) ^ want
+	borrows := (x - ones) &^ x
+	for ; len(tags) > 8; tags = tags[8:] {
+		x = binary.LittleEndian.Uint64(tags) ^ want
+		borrows |= (x - ones) &^ x
+	}
+	return borrows&tops != 0
+}
+
+// AppendClosed appends the witness of a bucket that Opens leaves shut.
+func AppendClosed(dst, tags []byte, chain *proof.Hash) []byte {
+	dst = append(append(dst, byte(len(tags)/proof.TagSize)), tags...)
+	if len(tags) > 0 {
+		dst = append(dst, chain[:]...)
+	}
+	return dst
+}
+
+// AppendOpened appends the witness of a bucket with all its leaves, in chain order.
+func AppendOpened(dst, tags []byte, old []proof.Leaf) []byte {
+	return AppendLeaves(append(append(dst, byte(len(tags)/proof.TagSize)), tags...), old)
+}
+
+// AppendPiece starts a piece of an audit page. A WitnessPiece's witness follows.
+func AppendPiece(dst []byte, depth int, kind byte, leaves []proof.Leaf) []byte {
+	dst = binary.BigEndian.AppendUint32(append(dst, byte(depth), kind), uint32(len(leaves)))
+	return AppendLeaves(dst, leaves)
+}
+
+// AppendLeaves appends leaves in full.
+func AppendLeaves(dst []byte, leaves []proof.Leaf) []byte {
+	for i := range leaves {
+		dst = leaves[i].Append(dst)
+	}
+	return dst
+}
+
+// DecodeLeaves appends the whole leaves in b to dst.
+func DecodeLeaves(dst []proof.Leaf, b []byte) []proof.Leaf {
+	for ; len(b) >= proof.LeafSize; b = b[proof.LeafSize:] {
+		dst = append(dst, proof.DecodeLeaf(b))
+	}
+	return dst
+}
+
+// ByAge appends the leaves up to a round to old, and the others to added.
+func ByAge(old, added, leaves []proof.Leaf, round uint64) (_, _ []proof.Leaf) {
+	for i := range leaves {
+		if leaves[i].Round <= round {
+			old = append(old, leaves[i])
+		} else {
+			added = append(added, leaves[i])
+		}
+	}
+	return old, added
+}

@@ -1,0 +1,126 @@
+package tree
+
+import (
+	"encoding/binary"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/proof"
+)
+
+// round is what one round changes. It does not point at its parent, so keeping
+// it keeps no history alive.
+type round struct {
+	number         uint64
+	serial, parent uint64
+	changes        [proof.Subtrees]*change // nil where nothing was inserted
+	clashes        []*bucket               // in ID order; a new leaf's proof starts at the old one
+	folded         atomic.Bool
+}
+
+// maxClashLeaves bounds the clashing buckets that a round keeps, to 4.5 MiB: over
+// ten times what 150,000 random IDs need. Proofs in the others may need a read.
+const maxClashLeaves = 1 << 16
+
+func (r *round) keepClashes(opened []*bucket) {
+	kept := 0
+	for _, b := range opened {
+		if b.clash && kept+b.count <= maxClashLeaves {
+			r.clashes, kept = append(r.clashes, b), kept+b.count
+		}
+	}
+}
+
+// clashOver returns the leaves that the round found at or above a position.
+func (r *round) clashOver(at *insert.Position) []proof.Leaf {
+	i := sort.Search(len(r.clashes), func(i int) bool { return insert.Less(&at.Start, &r.clashes[i].at.Start) })
+	if i == 0 || r.clashes[i-1].at.Depth > at.Depth || !r.clashes[i-1].at.Holds(&at.Start) {
+		return nil
+	}
+	return r.clashes[i-1].leaves
+}
+
+// change is what one round does to one subtree. Only layer ever changes.
+type change struct {
+	before, after proof.Hash
+	layer         layer // zero once folded
+
+	// What proofs of recent leaves need.
+	leaves   []proof.Leaf // in ID order
+	keys     []uint32     // their keyOf, which is far less memory to search
+	previous []proof.Hash // the chain before each
+	moved    []movedLeaf  // in ID order
+
+	split []insert.Position // buckets that are no more
+}
+
+// movedLeaf is a recent leaf whose bucket a later round built again.
+type movedLeaf struct {
+	id, previous proof.Hash
+}
+
+// keyOf returns the 32 bits of an ID that follow its subtree.
+func keyOf(id *proof.Hash) uint32 { return binary.BigEndian.Uint32(id[1:]) }
+
+// under returns the bounds of the leaves at a position.
+func (c *change) under(at *insert.Position) (start, end int) {
+	key := keyOf(&at.Start)
+	start, _ = slices.BinarySearch(c.keys, key)
+	if bits := at.Depth - proof.TopDepth; bits <= 32 {
+		for end = start; end < len(c.keys) && uint64(c.keys[end]^key)>>(32-bits) == 0; {
+			end++
+		}
+		return start, end
+	}
+	start, _ = slices.BinarySearchFunc(c.leaves, at.Start, func(leaf proof.Leaf, id proof.Hash) int { return leaf.ID.Compare(id) })
+	return start, start + at.Count(c.leaves[start:])
+}
+
+// movedChain returns the chain before an earlier round's leaf, if this round moved it.
+func (c *change) movedChain(id *proof.Hash) (proof.Hash, bool) {
+	i, ok := slices.BinarySearchFunc(c.moved, movedLeaf{id: *id}, compareMoved)
+	if !ok {
+		return proof.Hash{}, false
+	}
+	return c.moved[i].previous, true
+}
+
+func compareMoved(a, b movedLeaf) int { return a.id.Compare(b.id) }
+
+// view is one version of the tree: a snapshot, and any rounds built on it.
+type view struct {
+	snapshot *Snapshot
+	rounds   []*round // consecutive, oldest first
+	roots    *proof.Roots
+}
+
+// lock appends a subtree's layers to dst. Unless it fails, they may be read
+// until unlock.
+func (v *view) lock(dst stack, subtree uint8) (stack, error) {
+	s := v.snapshot
+	if subtree < s.first || subtree > s.last {
+		return nil, ErrOutOfRange
+	}
+	b, want := &s.tree.bases[subtree], &v.roots[subtree]
+	b.mu.RLock()
+	for i := len(v.rounds) - 1; i >= 0 && *want != b.hash; i-- {
+		if c := v.rounds[i].changes[subtree]; c != nil {
+			if c.layer.root == absent || c.after != *want {
+				break
+			}
+			dst, want = append(dst, c.layer), &c.before
+		}
+	}
+	if *want == b.hash {
+		return append(dst, b.layer()), nil
+	}
+	b.mu.RUnlock()
+	if s.tree.latest.Load() != s {
+		return nil, ErrStale
+	}
+	return nil, &DamageError{subtree}
+}
+
+func (v *view) unlock(subtree uint8) { v.snapshot.tree.bases[subtree].mu.RUnlock() }

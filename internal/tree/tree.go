@@ -1,0 +1,173 @@
+// Package tree keeps the bucketed sparse Merkle tree in memory: node hashes,
+// and each bucket's tags and chain, in about four bytes a leaf with no pointers.
+// The leaves themselves are in a Source, which is read only to open a bucket.
+//
+// A round goes through three states:
+//
+//	Fork     builds an Overlay, which holds only changes and can make no proof
+//	Certify  makes the overlay a Snapshot, which can
+//	Fold     merges its changes into the base in place, and frees them
+//
+// Invariants:
+//   - A proof is cut from one certified root. A snapshot whose version of a
+//     subtree has been overwritten says ErrStale.
+//   - Every insert goes through package insert, as a certifier's check does.
+//   - Whatever comes from the Source or a peer is checked against the hashes in
+//     memory before it is used, and Fork checks the memory that it builds on
+//     against the parent's root.
+//   - No lock is held while the Source is read.
+//
+// All methods are safe for concurrent use, and no goroutine outlives its call.
+package tree
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// RecentRounds is how many rounds' leaves can be proved without a read.
+const RecentRounds = 5
+
+// Source holds the certified leaves.
+type Source interface {
+	// Read appends the leaves under a prefix with rounds up to upTo, in any order.
+	Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error)
+}
+
+var (
+	// ErrStale means that the tree has moved past a snapshot or an overlay.
+	ErrStale = errors.New("tree: a later round has replaced this one; use the newest snapshot")
+	// ErrNeedsRead means that memory is not enough for a proof.
+	ErrNeedsRead = errors.New("tree: the proof needs a read from disk")
+	// ErrOutOfRange means that an ID belongs to another shard.
+	ErrOutOfRange = errors.New("tree: the state ID is outside this tree's range; ask the shard that owns it")
+)
+
+// DamageError means that a subtree's leaves, its records in memory and its
+// certified root do not all agree.
+type DamageError struct{ Subtree uint8 }
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("tree: subtree %d does not match its certified root; load it again, or copy it from a peer", e.Subtree)
+}
+
+// Tree is a range of subtrees.
+type Tree struct {
+	shape  proof.Shape
+	source Source
+	bases  [proof.Subtrees]base
+	cache  cache
+	reads  chan struct{} // a token for each read that Fork has in flight
+
+	mu      sync.Mutex // for changing latest and pending
+	latest  atomic.Pointer[Snapshot]
+	pending []*round // certified and not yet folded, oldest first
+
+	foldMu sync.Mutex
+}
+
+// New returns an empty tree. Load its subtrees, then call Start.
+func New(shape proof.Shape, source Source) *Tree {
+	t := &Tree{shape: shape, source: source, reads: make(chan struct{}, maxReads)}
+	t.cache.limit = cacheBytes
+	for i := range t.bases {
+		t.bases[i].hash = emptyRoot
+	}
+	return t
+}
+
+// Start declares that subtrees first to last are loaded as of a certified round
+// with these roots. A subtree that is not gives a DamageError when it is used.
+// Start may be called again; overlays made before can then not be certified.
+func (t *Tree) Start(round uint64, first, last uint8, roots *proof.Roots) *Snapshot {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := &Snapshot{tree: t, round: round, first: first, last: last, serial: serials.Add(1), top: newTop(nil, roots)}
+	if old := t.latest.Load(); old != nil && old.round == round && old.first <= first && last <= old.last {
+		s.rounds = old.rounds
+	}
+	t.cache.clear()
+	t.latest.Store(s)
+	return s
+}
+
+// Certify makes an overlay the latest certified round, and does no work for each
+// leaf. The overlay's parent must be the round certified last, and the Source
+// must already hold the overlay's leaves.
+func (t *Tree) Certify(o *Overlay, roots *proof.Roots) (*Snapshot, error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	parent, r := t.latest.Load(), o.own()
+	if parent == nil || r.parent != parent.serial {
+		return nil, fmt.Errorf("certifying round %d, which is not built on the last certified: %w", r.number, ErrStale)
+	}
+	for i := int(parent.first); i <= int(parent.last); i++ {
+		if o.roots[i] != roots[i] {
+			return nil, fmt.Errorf("tree: round %d certifies root %s for subtree %d, but this overlay has %s; build it again from the certified cut",
+				r.number, roots[i], i, o.roots[i])
+		}
+	}
+	s := *parent
+	s.round, s.serial, s.top = r.number, r.serial, newTop(parent.top, roots)
+	s.rounds = slices.DeleteFunc(slices.Concat(parent.rounds, []*round{r}), func(old *round) bool {
+		return old.folded.Load() && !isRecent(old.number, r.number)
+	})
+	t.pending = append(t.pending, r)
+	t.latest.Store(&s)
+	return &s, nil
+}
+
+// Fold merges the certified rounds into the base. Run it as a job after Certify:
+// until then they take memory and slow every walk.
+func (t *Tree) Fold() {
+	t.foldMu.Lock()
+	defer t.foldMu.Unlock()
+	t.mu.Lock()
+	rounds := t.pending
+	t.pending = nil
+	t.mu.Unlock()
+	for _, r := range rounds {
+		for i, c := range r.changes {
+			if c != nil {
+				t.bases[i].fold(c, i)
+				t.cache.remove(c.split)
+			}
+		}
+		r.folded.Store(true)
+	}
+}
+
+// Drop frees a subtree, which is then empty.
+func (t *Tree) Drop(subtree uint8) { t.bases[subtree].replace(contents{hash: emptyRoot}) }
+
+// MemoryBytes returns the size of the base, which is the part that grows with
+// the tree and lies outside Go's heap. It never waits for a Fold.
+func (t *Tree) MemoryBytes() int64 {
+	var total int64
+	for i := range t.bases {
+		total += t.bases[i].size.Load()
+	}
+	return total
+}
+
+// Close frees the tree. Calls that are running or come later fail safely.
+func (t *Tree) Close() {
+	t.mu.Lock()
+	t.latest.Store(nil)
+	t.mu.Unlock()
+	for i := range t.bases {
+		t.bases[i].replace(contents{})
+	}
+	t.cache.clear()
+}
+
+// serials tell apart rounds that have one number, such as an abandoned round
+// and its replacement.
+var serials atomic.Uint64
+
+func isRecent(round, latest uint64) bool { return latest-round < RecentRounds }

@@ -1,0 +1,73 @@
+package tree
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/proof"
+)
+
+// witnessWriter writes the part of a stack that some new leaves touch.
+type witnessWriter struct {
+	shape  proof.Shape
+	walker *insert.Walker // hashes the buckets beside the paths
+	layers stack
+	open   func(at insert.Position) []proof.Leaf // called in ID order
+
+	out    []byte
+	places []place // for each level of the walk, the layers that reach it
+	blanks []blank
+}
+
+// write appends the witness for the layers' root, which is at depth.
+func (w *witnessWriter) write(dst []byte, depth int, leaves []proof.Leaf) []byte {
+	w.out, w.places, w.blanks = dst, w.places[:0], w.blanks[:0]
+	for i := range w.layers {
+		w.places = append(w.places, place{uint32(i), w.layers[i].root})
+	}
+	w.walker.Reset()
+	w.walk(0, depth, leaves)
+	w.walker.Run()
+	fill(w.out, w.blanks, w.walker)
+	dst, w.out, w.layers, w.open = w.out, nil, nil, nil
+	return dst
+}
+
+// walk writes the position that places[top:] describes.
+func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
+	a, r := w.layers[w.places[top].layer].arena, w.places[top].ref
+	switch {
+	case len(leaves) == 0:
+		if !r.isNode() {
+			w.blanks = append(w.blanks, blank{len(w.out), w.walker.Bucket(a.tags(r), w.walker.Known(a.hash(r)))})
+		}
+		n := len(w.out)
+		w.out = slices.Grow(w.out, proof.HashSize)[:n+proof.HashSize]
+		*(*proof.Hash)(w.out[n:]) = *a.hash(r)
+	case r.isNode():
+		w.out = append(w.out, insert.NodeMarker)
+		mid, end := insert.Split(leaves, depth), len(w.places)
+		w.descend(top, end, 0)
+		w.walk(end, depth+1, leaves[:mid])
+		w.descend(top, end, 1)
+		w.walk(end, depth+1, leaves[mid:])
+	default:
+		if clash, split := insert.Opens(w.shape, a.tags(r), leaves); a.count(r) > 0 && (clash || split) {
+			w.out = insert.AppendOpened(w.out, a.tags(r), w.open(insert.At(&leaves[0].ID, depth)))
+		} else {
+			w.out = insert.AppendClosed(w.out, a.tags(r), a.hash(r))
+		}
+	}
+}
+
+// descend puts one child of places[top:end] after them.
+func (w *witnessWriter) descend(top, end int, side byte) {
+	w.places = w.places[:end]
+	for _, p := range w.places[top:end] {
+		if p.ref.isNode() {
+			if child := w.layers[p.layer].arena.child(p.ref, side); child != absent {
+				w.places = append(w.places, place{p.layer, child})
+			}
+		}
+	}
+}
