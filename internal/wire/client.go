@@ -12,7 +12,7 @@ func init() {
 	Register[Submit](15, Data, roster.Gateway)
 	Register[Lookup](16, Data, roster.Gateway)
 	Register[Answers](17, Data, roster.Aggregator)
-	Register[Status](18, Control, roster.Aggregator, roster.Certifier)
+	Register[Status](18, Control, roster.Aggregator, roster.Certifier, roster.Gateway)
 }
 
 // Submit hands up to MaxEntrySpends unchecked spends to a shard's leader. Data
@@ -74,7 +74,8 @@ type Answer struct {
 	Body []byte
 }
 
-const answerHead = 8 + 1 + 2
+// AnswerHead is the length of a record without its body.
+const AnswerHead = 8 + 1 + 2
 
 // AppendAnswer appends one record.
 func AppendAnswer(dst []byte, tag uint64, kind Kind, body []byte) []byte {
@@ -84,9 +85,9 @@ func AppendAnswer(dst []byte, tag uint64, kind Kind, body []byte) []byte {
 
 // NextAnswer returns the first record of data, and the rest.
 func NextAnswer(data []byte) (a Answer, rest []byte, err error) {
-	if len(data) >= answerHead {
-		if end := answerHead + int(binary.BigEndian.Uint16(data[9:])); end <= len(data) {
-			return Answer{binary.BigEndian.Uint64(data), Kind(data[8]), data[answerHead:end:end]}, data[end:], nil
+	if len(data) >= AnswerHead {
+		if end := AnswerHead + int(binary.BigEndian.Uint16(data[9:])); end <= len(data) {
+			return Answer{binary.BigEndian.Uint64(data), Kind(data[8]), data[AnswerHead:end:end]}, data[end:], nil
 		}
 	}
 	return Answer{}, nil, errors.New("answer is cut short")

@@ -61,25 +61,25 @@ type ConsistencyRequest struct {
 
 // Consistency answers a ConsistencyRequest. If Error is set, another replica may do better.
 type Consistency struct {
-	ID       uint64
-	From, To proof.Checkpoint
-	Path     []proof.Hash
-	Error    string
+	ID    uint64
+	Proof proof.Consistency
+	Error string
 }
 
 // AuditRequest asks a replica for one page of the witness from round From to
-// round To, starting at the 16-bit prefix Start, which its shard must own.
+// round To, starting at the ID Start, which its shard must own.
 type AuditRequest struct {
 	ID       uint64
 	From, To uint64
-	Start    int
+	Start    proof.Hash
 }
 
-// AuditPage answers an AuditRequest. The audit goes on at Next, and is whole
-// at 65536. If Error is set, another replica or a later try may do better.
+// AuditPage answers an AuditRequest. The audit goes on at Next, unless it is
+// Done. If Error is set, another replica or a later try may do better.
 type AuditPage struct {
 	ID    uint64
-	Next  int
+	Next  proof.Hash
+	Done  bool
 	Error string
 	Bulk
 }

@@ -13,6 +13,7 @@ func init() {
 	Register[SliceRequest](2, Control, roster.Aggregator)
 	Register[SliceReady](3, Control, roster.Aggregator)
 	Register[SlicePart](4, Burst, roster.Aggregator)
+	Register[SliceBuilding](19, Control, roster.Aggregator)
 	Register[SliceNeed](5, Control, roster.Certifier)
 }
 
@@ -45,6 +46,13 @@ type SliceRequest struct {
 	// Steps runs from the sequencer's newest certified round to Round-1.
 	Steps     []Step
 	MaxSpends int
+}
+
+// SliceBuilding acknowledges a SliceRequest at once, so that the sequencer can
+// tell a slow shard from a dead one.
+type SliceBuilding struct {
+	Ballot proof.Ballot
+	Round  uint64
 }
 
 // Split hands the subtrees from First to the end of a shard's range to a new shard.

@@ -1,0 +1,102 @@
+package aggregator
+
+import (
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// admit logs the spends that are first for their states. A state is free only
+// if it is unspent in the applied snapshot and not pending past that snapshot's
+// cut, so a spend that was screened against an older one is screened again.
+func (a *leader) admit(batch []spend) {
+	if a.deposed() {
+		a.screenAgain(batch...)
+		return
+	}
+	l := a.ledger
+	refusal := a.closed()
+	if refusal == 0 && a.overloaded() {
+		refusal = wire.Overloaded
+	}
+	var out replies
+	var stale []spend
+	e, born := spendsEntry(l.round()+deadlineRounds, len(batch)), a.r.born()
+	for i := range batch {
+		s := &batch[i]
+		first, pending := a.pending[s.id]
+		switch {
+		case s.unspent != l.snap || s.unspent == nil:
+			stale = append(stale, *s)
+		case pending && !first.entry.resolved:
+			a.join(first, s, &out)
+		case s.id[0] > a.last || !born:
+			out.add(s.origin, wire.Again, nil)
+		case refusal != 0:
+			out.refuse(s.origin, refusal)
+		case s.costly && !a.warm(s.id):
+			out.refuse(s.origin, wire.Overloaded)
+		default:
+			a.add(e, s)
+		}
+	}
+	if len(e.leaves) > 0 {
+		a.logSpends(e, &out)
+	}
+	out.send(a.env)
+	if len(stale) > 0 {
+		a.screenAgain(stale...)
+	}
+}
+
+func (a *leader) add(e *entry, s *spend) {
+	a.pending[s.id] = slot{e, len(e.leaves)}
+	e.leaves = append(e.leaves, proof.Leaf{ID: s.id, Payload: s.raw.Payload()})
+	e.data = append(e.data, s.raw[:]...)
+	e.waiters = append(e.waiters, s.ask(wire.Expired))
+	a.gate.waiters++
+	if s.costly {
+		e.costly++
+	}
+}
+
+func (a *leader) logSpends(e *entry, out *replies) {
+	if a.propose(e) {
+		fault.Point("kill.after-propose")
+		admitted.Add(float64(len(e.leaves)))
+		a.gate.backlog += e.weight()
+		a.gate.credit -= float64(e.weight())
+		return
+	}
+	a.forget(e)
+	a.gate.waiters -= len(e.waiters)
+	for _, w := range e.waiters {
+		out.add(w.origin, wire.Again, nil)
+	}
+}
+
+// join makes a spend wait for the entry that is first for its state. A
+// duplicate shares that entry's fate. A rival gets the proof that it lost, or
+// is sent round again if the first expires.
+func (a *leader) join(first slot, s *spend, out *replies) {
+	e := first.entry
+	w := s.ask(wire.Again)
+	if e.leaves[first.index].Payload == w.payload {
+		w.unspent = wire.Expired
+		if e.data == nil {
+			out.add(s.origin, wire.Accepted, wire.AcceptedBody(e.at, e.deadline))
+		}
+	}
+	if a.gate.waiters >= maxWaiters {
+		out.add(s.origin, wire.Unknown, nil)
+		return
+	}
+	e.waiters = append(e.waiters, w)
+	a.gate.waiters++
+}
+
+// warm has a bucket read now, so that closing the round need not wait for it.
+// It reports false if too many reads are waiting.
+func (a *leader) warm(id proof.Hash) bool {
+	return a.r.read(urgent, func(v view, _ *replies) error { return v.snap.Warm(id) }, nil)
+}

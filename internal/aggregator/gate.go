@@ -1,0 +1,62 @@
+package aggregator
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/wire"
+)
+
+const (
+	// deadlineRounds is the promise: certified or expired within ten rounds.
+	deadlineRounds = 10
+	// Admission stops when the oldest waiting entry has this many rounds left.
+	safetyRounds = 4
+
+	defaultMaxRate = 400_000
+	// costlyWeight is what a bucket that must be read and shown adds to a
+	// spend, in ordinary spends. It is the ratio of their witness bytes.
+	costlyWeight = 8
+
+	maxBacklog = 1_200_000 // weight that is logged and not certified
+	maxWaiters = 1_500_000
+)
+
+// gate admits no more than can be certified in time.
+type gate struct {
+	rate     float64 // weight a second, and also the burst
+	credit   float64
+	creditAt time.Duration
+	backlog  int
+	waiters  int
+}
+
+func newGate(rate int, now time.Duration) gate {
+	return gate{rate: float64(rate), credit: float64(rate), creditAt: now}
+}
+
+// closed says why the leader logs no spends at all, or zero if it does.
+func (a *leader) closed() wire.Reason {
+	switch {
+	case !a.r.log.Witnessed() || !a.r.rounds.fresh():
+		return wire.NoQuorum
+	case !a.r.room || a.r.log.Trouble() != nil:
+		return wire.Full
+	}
+	return 0
+}
+
+// overloaded reports whether more spends would come too fast or too late.
+func (a *leader) overloaded() bool {
+	g, now := &a.gate, a.env.Elapsed()
+	g.credit = min(g.rate, g.credit+g.rate*(now-g.creditAt).Seconds())
+	g.creditAt = now
+	if g.credit <= 0 || g.backlog >= maxBacklog || g.waiters >= maxWaiters {
+		return true
+	}
+	for _, e := range a.ledger.tail.entries {
+		if len(e.leaves) > 0 && !e.resolved {
+			return e.deadline <= a.ledger.round()+safetyRounds
+		}
+	}
+	return false
+}

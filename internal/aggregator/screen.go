@@ -1,0 +1,195 @@
+package aggregator
+
+import (
+	"errors"
+	"runtime"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/sigcheck"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// Signatures are cheaper in batches, and every spend waits for its batch.
+	gatherFor    = 4 * time.Millisecond
+	gatherSpends = 1024
+	// maxArrivals bounds the spends being screened. A new leader gets two or
+	// three rounds' worth at once, as the gateways send again what is pending.
+	maxArrivals = 400_000
+)
+
+// spend is a submitted spend on its way to the log.
+type spend struct {
+	origin
+	raw     *proof.Spend
+	id      proof.Hash
+	signed  bool           // its signature is good, and id is set
+	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
+	costly  bool           // its bucket must be read and shown
+}
+
+// arrivals is the queue in front of screening.
+type arrivals struct {
+	spends    []spend
+	screening int // spends in jobs
+	jobs      int
+	timer     bool
+}
+
+func (a *leader) submit(from roster.Node, m *wire.Submit) {
+	q := &a.arrivals
+	switch {
+	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
+		refuseAll(a.env, from, m.Tags, wire.Invalid)
+	case len(q.spends)+q.screening >= maxArrivals || a.overloaded() && a.closed() == 0:
+		refuseAll(a.env, from, m.Tags, wire.Overloaded)
+	default:
+		q.spends = slices.Grow(q.spends, max(len(m.Tags), min(len(q.spends), gatherSpends)))
+		for i, tag := range m.Tags {
+			q.spends = append(q.spends, spend{origin: originOf(from, tag), raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
+		}
+		a.gather(gatherSpends)
+	}
+}
+
+// gather screens the arrivals while there are at least enough, and sees that
+// the rest do not wait long.
+func (a *leader) gather(enough int) {
+	q := &a.arrivals
+	for len(q.spends) >= enough && q.jobs < maxScreeners {
+		n := min(len(q.spends), 2*gatherSpends)
+		batch := q.spends[:n:n]
+		if q.spends = q.spends[n:]; len(q.spends) == 0 {
+			q.spends = nil
+		}
+		a.screen(batch)
+	}
+	if len(q.spends) > 0 && !q.timer {
+		q.timer = true
+		a.env.After(gatherFor, func() {
+			if q.timer = false; !a.deposed() {
+				a.gather(1)
+			}
+		})
+	}
+}
+
+var maxScreeners = max(2, runtime.NumCPU()/2)
+
+// screen checks signatures and looks the states up, in a job. It answers
+// forgeries and spent states there, and hands the rest to admit.
+func (a *leader) screen(batch []spend) {
+	l, q, n := a.ledger, &a.arrivals, len(batch)
+	view := l.view()
+	q.jobs, q.screening = q.jobs+1, q.screening+n
+	var unread []spend
+	l.run(func() error {
+		var out replies
+		batch = checkSignatures(a.env.Network.ID, batch, &out)
+		batch, unread = view.sift(batch, &out)
+		out.send(a.env)
+		return nil
+	}, func(error) {
+		q.jobs, q.screening = q.jobs-1, q.screening-n
+		for _, s := range unread {
+			a.readBucket(s)
+		}
+		a.admit(batch)
+		if !a.deposed() {
+			a.gather(gatherSpends)
+		}
+	})
+}
+
+// checkSignatures returns the spends that their owners signed.
+func checkSignatures(network proof.Hash, batch []spend, out *replies) []spend {
+	flat := make([]byte, 0, len(batch)*proof.SpendSize)
+	for i := range batch {
+		if !batch[i].signed {
+			flat = append(flat, batch[i].raw[:]...)
+		}
+	}
+	ids, ok := make([]proof.Hash, len(flat)/proof.SpendSize), make([]bool, len(flat)/proof.SpendSize)
+	sigcheck.Spends(network, flat, ids, ok)
+	good := batch[:0]
+	for _, s := range batch {
+		if !s.signed {
+			s.id, s.signed, ids, ok = ids[0], ok[0], ids[1:], ok[1:]
+		}
+		if s.signed {
+			good = append(good, s)
+		} else {
+			out.refuse(s.origin, wire.Invalid)
+		}
+	}
+	return good
+}
+
+// sift answers the spends whose states are spent. It returns those that memory
+// shows to be unspent, or that the view is too old for, and those that need a read.
+func (v view) sift(batch []spend, out *replies) (rest, unread []spend) {
+	rest = batch[:0]
+	for _, s := range batch {
+		if !within(v.span, s.id[0]) {
+			out.add(s.origin, wire.Again, nil)
+			continue
+		}
+		clash, full := v.snap.Peek(s.id)
+		s.costly = clash || full
+		if clash && s.unspent != v.snap {
+			spent, err := v.answer(s.ask(0), false, out)
+			if errors.Is(err, tree.ErrNeedsRead) {
+				unread = append(unread, s)
+			}
+			if spent || errors.Is(err, tree.ErrNeedsRead) {
+				continue
+			}
+			if err != nil {
+				rest = append(rest, s)
+				continue
+			}
+		}
+		s.unspent = v.snap
+		rest = append(rest, s)
+	}
+	return rest, unread
+}
+
+// readBucket settles from the disk whether a state with a clashing tag is spent.
+func (a *leader) readBucket(s spend) {
+	var spent bool
+	queued := a.r.read(urgent, func(v view, out *replies) (err error) {
+		if spent, err = v.answer(s.ask(0), true, out); err == nil {
+			s.unspent = v.snap
+		}
+		return err
+	}, func(error) {
+		if !spent {
+			a.screenAgain(s)
+		}
+	})
+	if !queued {
+		var out replies
+		out.refuse(s.origin, wire.Overloaded)
+		out.send(a.env)
+	}
+}
+
+func (a *leader) screenAgain(spends ...spend) {
+	if a.deposed() {
+		var out replies
+		out.addAll(spends, wire.Again, nil)
+		out.send(a.env)
+		return
+	}
+	a.arrivals.spends = append(a.arrivals.spends, spends...)
+	a.gather(gatherSpends)
+}
+
+func (s *spend) ask(unspent wire.Kind) ask {
+	return ask{origin: s.origin, id: s.id, payload: s.raw.Payload(), unspent: unspent}
+}

@@ -1,0 +1,174 @@
+package aggregator
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// A split takes four steps, and each can be repeated after a crash.
+//
+//  1. The roster names the new shard. Its replicas, the heirs, copy their range
+//     and then follow each round by fetching its leaves.
+//  2. Once most heirs keep up, the old shard logs a split entry, and admits
+//     nothing more for that range.
+//  3. The round whose cut passes that entry holds all that was accepted before
+//     it, and names the new shard, whose own log takes over from there.
+//  4. Once most heirs have that round on disk, the old shard drops the range.
+
+// placement finds a shard's range in a cut. It is safe in jobs.
+type placement struct {
+	shard uint16
+	first uint8 // of an heir
+}
+
+func (p placement) span(cut proof.Cut) proof.ShardCut {
+	if span, ok := cut.Of(p.shard); ok {
+		return span
+	}
+	return proof.ShardCut{Shard: p.shard, First: p.first, Last: cut.Owner(p.first).Last}
+}
+
+func (r *Replica) placement() placement {
+	split, _ := r.origin()
+	return placement{r.shard, split.First}
+}
+
+func (r *Replica) spanOf(cut proof.Cut) proof.ShardCut { return r.placement().span(cut) }
+
+// origin returns the split that made this shard, if one did.
+func (r *Replica) origin() (roster.Split, bool) {
+	for _, split := range r.env.Roster().Splits {
+		if split.Shard == r.shard {
+			return split, true
+		}
+	}
+	return roster.Split{}, false
+}
+
+// born reports whether the applied round names this shard.
+func (r *Replica) born() bool { return names(r.ledger.applied, r.shard) }
+
+func names(round chain.Round, shard uint16) bool {
+	_, ok := round.Cut.Of(shard)
+	return ok
+}
+
+// inherit builds the next round from its leaves, which another shard logged.
+func (r *Replica) inherit(next chain.Round) {
+	l := r.ledger
+	var found [proof.Subtrees][]proof.Leaf
+	var wants []*want
+	for s := int(l.span.First); s <= int(l.span.Last); s++ {
+		if next.Roots[s] != l.applied.Roots[s] {
+			wants = append(wants, &want{start: uint16(s) << 8, from: next.Header.Round, to: next.Header.Round,
+				take: func(leaves []proof.Leaf, _ bool) error { found[s] = append(found[s], leaves...); return nil }})
+		}
+	}
+	l.building = true
+	r.transfer(wants, func(err error) {
+		if err != nil {
+			r.env.Fail(err)
+			return
+		}
+		r.fork(new(overlay), func(uint64) ([]proof.Leaf, func(tree.Part)) { return slices.Concat(found[:]...), nil })
+	})
+}
+
+// narrow gives up the subtrees above the applied span. Their leaves stay on
+// disk for the heirs.
+func (r *Replica) narrow(oldLast uint8) {
+	l := r.ledger
+	round, span := l.applied, l.span
+	l.dropOverlays(0)
+	l.building, l.upkeep.flushAll = true, true
+	var snap *tree.Snapshot
+	l.run(func() error {
+		l.tree.Fold()
+		snap = l.tree.Start(round.Header.Round, span.First, span.Last, round.Roots)
+		for s := int(span.Last) + 1; s <= int(oldLast); s++ {
+			l.tree.Drop(uint8(s))
+		}
+		return nil
+	}, func(error) {
+		r.env.Log.Info("shard split", "round", round.Header.Round, "first", span.First, "last", span.Last)
+		if l.building = false; l.loaded() {
+			l.snap = snap
+			r.advance()
+		}
+	})
+}
+
+func (r *Replica) tendSplits() {
+	l := r.ledger
+	if !l.loaded() {
+		return
+	}
+	for _, split := range r.env.Roster().Splits {
+		switch {
+		case split.Shard == r.shard:
+			progress := &wire.Heir{Round: l.round(), Settled: names(l.upkeep.durable, r.shard)}
+			loop.Broadcast(r.env, r.env.Roster().Replicas(split.Parent), progress)
+		case split.Parent != r.shard:
+		case names(l.upkeep.durable, split.Shard):
+			if r.mostHeirs(split, func(h wire.Heir) bool { return h.Settled }) {
+				r.dropRange(split)
+			}
+		case r.leader != nil && r.mostHeirs(split, func(h wire.Heir) bool { return h.Round+maxLag >= l.round() }):
+			r.leader.split(split)
+		}
+	}
+}
+
+func (r *Replica) mostHeirs(split roster.Split, are func(wire.Heir) bool) bool {
+	heirs, n := r.env.Roster().Replicas(split.Shard), 0
+	for _, node := range heirs {
+		if h, ok := r.heirs[node.Name]; ok && are(h) {
+			n++
+		}
+	}
+	return n > len(heirs)/2
+}
+
+// dropRange deletes what the store still holds of a range that was given away.
+func (r *Replica) dropRange(split roster.Split) {
+	l := r.ledger
+	given, _ := l.upkeep.durable.Cut.Of(split.Shard)
+	for _, later := range r.env.Roster().Splits { // the heir may have been split in turn
+		if later.Parent == split.Shard && names(l.upkeep.durable, later.Shard) {
+			span, _ := l.upkeep.durable.Cut.Of(later.Shard)
+			given.Last = max(given.Last, span.Last)
+		}
+	}
+	if l.upkeep.flushing || len(missing(l.store, given)) > int(given.Last-given.First) {
+		return
+	}
+	l.upkeep.flushing = true
+	l.run(func() error {
+		for s := int(given.First); s <= int(given.Last); s++ {
+			if err := l.store.Drop(uint8(s)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(err error) {
+		l.upkeep.flushing = false
+		r.env.Log.Info("dropped the range that another shard took", "shard", split.Shard, "error", err)
+	})
+}
+
+// split logs the entry that gives a range away, if none has yet.
+func (a *leader) split(split roster.Split) {
+	span := a.ledger.span
+	if a.last != span.Last || split.First <= span.First || split.First > span.Last || !a.r.born() {
+		return
+	}
+	if a.propose(splitEntry(wire.Split{Shard: split.Shard, First: split.First})) {
+		a.last = split.First - 1
+	}
+}

@@ -1,0 +1,137 @@
+package aggregator
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	maxWants    = 6 // subtrees in transfer at once
+	pageTimeout = 2 * time.Second
+	pageRetry   = 20 * time.Millisecond // after a peer says that it cannot
+)
+
+// want is one subtree's leaves of some rounds, to be fetched page by page. What
+// a peer sends is believed only once it gives a certified root.
+type want struct {
+	start    uint16 // the next page's prefix
+	from, to uint64
+	take     func(leaves []proof.Leaf, last bool) error // runs in a job
+
+	turn    int    // which source to ask
+	id      uint64 // of the request that is out; 0 if none is
+	askedAt time.Duration
+}
+
+// transfer is a set of wants in progress.
+type transfer struct {
+	sources         func() []roster.Node
+	waiting, active []*want
+	done            func(error)
+	misses          int // requests in a row that got no page
+}
+
+// transfer fetches wants from the shard's other replicas, or from the shard that
+// it was split from. It keeps asking until someone can answer.
+func (r *Replica) transfer(wants []*want, done func(error)) {
+	l := r.ledger
+	l.copy = &transfer{waiting: wants, done: done, sources: func() []roster.Node {
+		split, heir := r.origin()
+		switch {
+		case !heir:
+			return r.peers()
+		case l.loaded():
+			return append(r.env.Roster().Replicas(split.Parent), r.peers()...)
+		}
+		return append(r.peers(), r.env.Roster().Replicas(split.Parent)...)
+	}}
+	l.startWants()
+}
+
+func (l *ledger) startWants() {
+	t := l.copy
+	for len(t.active) < maxWants && len(t.waiting) > 0 {
+		w := t.waiting[0]
+		t.waiting, t.active = t.waiting[1:], append(t.active, w)
+		w.turn = l.source
+		l.ask(w)
+	}
+	if len(t.active) == 0 {
+		l.copy = nil
+		t.done(nil)
+	}
+}
+
+func (l *ledger) ask(w *want) {
+	w.id, w.askedAt = l.env.Rand().Uint64()|1, l.env.Elapsed()
+	if sources := l.copy.sources(); len(sources) > 0 {
+		l.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start, From: w.from, To: w.to})
+	}
+}
+
+// askAnother moves on to the next source.
+func (l *ledger) askAnother(w *want) {
+	if l.copy.misses++; l.copy.misses%1000 == 100 {
+		l.env.Log.Warn("no peer can supply the leaves yet", "subtree", w.start>>8, "round", w.to)
+	}
+	w.turn++
+	l.ask(w)
+}
+
+func (l *ledger) retryPages() {
+	if l.copy == nil {
+		return
+	}
+	for _, w := range l.copy.active {
+		if w.id != 0 && l.env.Elapsed()-w.askedAt > pageTimeout {
+			l.askAnother(w)
+		}
+	}
+}
+
+func (l *ledger) takePage(m *wire.Leaves) {
+	t := l.copy
+	if t == nil {
+		return
+	}
+	i := slices.IndexFunc(t.active, func(w *want) bool { return w.id == m.ID && w.id != 0 })
+	if i < 0 {
+		return
+	}
+	w := t.active[i]
+	w.id = 0
+	if m.Cannot || m.Next <= int(w.start) {
+		l.env.After(pageRetry*time.Duration(1+min(t.misses/maxWants, 20)), func() {
+			if l.copy == t {
+				l.askAnother(w)
+			}
+		})
+		return
+	}
+	l.source, t.misses = w.turn, 0
+	last := m.Next>>8 != int(w.start>>8)
+	l.run(func() error {
+		leaves, err := wire.ParseLeaves(m.Data)
+		if err != nil {
+			return err
+		}
+		return w.take(leaves, last)
+	}, func(err error) {
+		switch {
+		case l.copy != t:
+		case err != nil:
+			l.copy = nil
+			t.done(err)
+		case last:
+			t.active = slices.DeleteFunc(t.active, func(a *want) bool { return a == w })
+			l.startWants()
+		default:
+			w.start = uint16(m.Next)
+			l.ask(w)
+		}
+	})
+}

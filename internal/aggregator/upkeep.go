@@ -1,0 +1,127 @@
+package aggregator
+
+import (
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	maxOwed = 3 // rounds of upkeep that replay may run ahead of
+
+	// What must stay free for a replica to admit more. Rounds in flight, the
+	// log and the runtime live in the memory; the disk takes what is accepted.
+	memoryReserve = 512 << 20
+	diskReserve   = 256 << 20
+)
+
+// upkeep is the work that follows each applied round, off the path to its proofs.
+type upkeep struct {
+	unfolded, unflushed int // rounds
+	folding, flushing   bool
+	diskFull            bool
+	flushAll            bool        // make everything durable, not just a share
+	durable             chain.Round // the tree on disk is whole at this round
+}
+
+func (u *upkeep) behind() bool {
+	return u.unfolded > maxOwed || u.unflushed > maxOwed && !u.diskFull
+}
+
+// maintain folds applied overlays into the tree, writes their leaves' share to
+// disk, and lets the log forget what the disk then holds.
+func (r *Replica) maintain() {
+	l := r.ledger
+	u := &l.upkeep
+	if !l.loaded() {
+		return
+	}
+	if owed := u.unfolded; owed > 0 && !u.folding {
+		u.folding = true
+		l.run(func() error { l.tree.Fold(); return nil }, func(error) {
+			u.folding, u.unfolded = false, u.unfolded-owed
+			r.maintain()
+			r.advance()
+		})
+	}
+	if u.unflushed > 0 && !u.flushing {
+		r.flush()
+	}
+}
+
+func (r *Replica) flush() {
+	l := r.ledger
+	u, span, placement := &l.upkeep, l.span, r.placement()
+	write := l.store.Maintain
+	all := u.flushAll
+	if all {
+		write = l.store.Flush
+	}
+	u.flushing = true
+	var durable chain.Round
+	l.run(func() (err error) {
+		if err = write(); err != nil {
+			return err
+		}
+		fault.Point("kill.after-flush")
+		durable, err = r.durableRound(l, span, placement)
+		return err
+	}, func(err error) {
+		u.flushing, u.diskFull = false, errors.Is(err, disk.ErrFull)
+		if u.diskFull || isNotYet(err) { // tick tries again
+			return
+		}
+		u.unflushed--
+		if err != nil {
+			r.recoverFrom(fmt.Errorf("write leaves: %w", err))
+			return
+		}
+		u.durable, u.flushAll = durable, u.flushAll && !all
+		r.log.Compact(r.spanOf(durable.Cut).Position)
+		r.maintain()
+		r.advance()
+	})
+}
+
+// durableRound runs in a job. It returns the newest round up to which the
+// store holds all that the shard owned, given that it holds span at all.
+func (r *Replica) durableRound(l *ledger, span proof.ShardCut, p placement) (chain.Round, error) {
+	lowest := ^uint64(0)
+	for s := int(span.First); s <= int(span.Last); s++ {
+		round, _ := l.store.Round(uint8(s))
+		lowest = min(lowest, round)
+	}
+	// A range given away counts until the round that gave it away is on disk.
+	for s := int(span.Last) + 1; s < proof.Subtrees; s++ {
+		if round, held := l.store.Round(uint8(s)); held && round < lowest {
+			then, err := r.rounds.history.Get(round)
+			if err != nil {
+				return then, err
+			}
+			if within(p.span(then.Cut), uint8(s)) {
+				lowest = round
+			}
+		}
+	}
+	return r.rounds.history.Get(lowest)
+}
+
+// hasRoom reports whether memory and disk allow more leaves.
+func (r *Replica) hasRoom() bool {
+	l := r.ledger
+	if !l.loaded() {
+		return false
+	}
+	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
+	memoryBytes.Set(float64(memory))
+	if limit := r.cfg.MemoryCap; limit > 0 && memory > limit-min(memoryReserve, limit/2) {
+		return false
+	}
+	free, err := r.env.FS.Free()
+	freeBytes.Set(float64(free))
+	return err == nil && free > diskReserve && !l.upkeep.diskFull
+}

@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"errors"
+	"slices"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	Register[LeavesRequest](20, Control, roster.Aggregator)
+	Register[Leaves](21, Background, roster.Aggregator)
+	Register[Buckets](22, Background, roster.Aggregator)
+	Register[Heir](23, Control, roster.Aggregator)
+}
+
+// LeavesRequest asks a replica for one page of a subtree's leaves of rounds
+// From to To, starting at the 16-bit prefix Start.
+type LeavesRequest struct {
+	ID       uint64
+	Start    uint16
+	From, To uint64
+}
+
+// Leaves answers a LeavesRequest. Data is read with ParseLeaves. The subtree
+// goes on at the prefix Next, unless that starts the next subtree.
+type Leaves struct {
+	ID     uint64
+	Next   int
+	Cannot bool // ask another replica
+	Bulk
+}
+
+// Buckets hands a follower the buckets that its leader read to build a round,
+// which saves it reading them again. It checks them against its own tree.
+type Buckets struct {
+	Round uint64
+	Bulk
+}
+
+// Heir tells a shard that is being split how far a replica of the new shard is.
+type Heir struct {
+	Round   uint64 // applied
+	Settled bool   // the round that split the shard is on its disk
+}
+
+// AppendLeaves appends the form that ParseLeaves reads.
+func AppendLeaves(dst []byte, leaves []proof.Leaf) []byte {
+	dst = slices.Grow(dst, len(leaves)*proof.LeafSize)
+	for i := range leaves {
+		dst = leaves[i].Append(dst)
+	}
+	return dst
+}
+
+// ParseLeaves reads what AppendLeaves wrote.
+func ParseLeaves(data []byte) ([]proof.Leaf, error) {
+	if len(data)%proof.LeafSize != 0 {
+		return nil, errors.New("leaves are cut short")
+	}
+	leaves := make([]proof.Leaf, len(data)/proof.LeafSize)
+	for i := range leaves {
+		leaves[i] = proof.DecodeLeaf(data[i*proof.LeafSize:])
+	}
+	return leaves, nil
+}
