@@ -32,9 +32,6 @@ type Ref uint32
 // Zero is the hash of all zeros, with which a chain starts.
 const Zero Ref = 0
 
-// spare takes the results of lanes that had no work.
-const spare Ref = 1
-
 // pair asks for hashes[out] = H(tag, hashes[left], hashes[right]).
 type pair struct{ out, left, right Ref }
 
@@ -63,7 +60,7 @@ type Plan struct {
 
 // Reset forgets every Ref.
 func (p *Plan) Reset() {
-	p.hashes = append(p.hashes[:0], proof.Hash{}, proof.Hash{})
+	p.hashes = append(p.hashes[:0], proof.Hash{}, proof.Hash{}) // Zero, and a spare for idle lanes
 	p.forgetWork()
 }
 
