@@ -1,0 +1,116 @@
+package gateway
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func (d *dispatcher) takeAnswers(b answerBatch) {
+	for data := b.data; len(data) > 0; {
+		a, rest, err := wire.NextAnswer(data)
+		if err != nil {
+			return // the rest count as lost
+		}
+		data = rest
+		switch r, try := d.table.find(a.Tag); {
+		case r == nil:
+		case try == probeTry:
+			d.takeProbe(r, a, b.evidence)
+		default:
+			d.takeAnswer(r, a, b.evidence, try == r.try && r.path != 0)
+		}
+	}
+}
+
+// takeAnswer acts on the answer to one try. What a proof or an acceptance says
+// is true whichever try it answers. The rest count only for the present one.
+func (d *dispatcher) takeAnswer(r *request, a wire.Answer, evidence *round, present bool) {
+	proved := reply{evidence: evidence, proof: a.Body}
+	switch {
+	case a.Kind == wire.Accepted && !r.lookup:
+		d.accept(r, a.Body)
+	case a.Kind == wire.Bound && evidence != nil:
+		proved.outcome = pb.Outcome_OUTCOME_CERTIFIED
+		d.finish(r, proved, d.holdFor(r, evidence))
+	case a.Kind == wire.Conflict && evidence != nil:
+		proved.outcome = pb.Outcome_OUTCOME_CONFLICT
+		d.finish(r, proved, d.timing.briefHold)
+	case a.Kind == wire.Proof && evidence != nil && r.lookup:
+		proved.outcome = pb.Outcome_OUTCOME_PROOF
+		d.finish(r, proved, 0)
+	case !present:
+	case a.Kind == wire.Expired && evidence != nil:
+		proved.outcome = pb.Outcome_OUTCOME_EXPIRED
+		d.finish(r, proved, d.timing.briefHold)
+	case a.Kind == wire.Refused && len(a.Body) == 1:
+		d.takeRefusal(r, wire.Reason(a.Body[0]))
+	case a.Kind == wire.Again:
+		d.endTry(r, sweepEvery)
+	default:
+		r.maybeLogged = true
+		d.endTry(r, sweepEvery)
+	}
+}
+
+func (d *dispatcher) endTry(r *request, retryAfter time.Duration) {
+	r.path, d.table.due[r.slot] = 0, d.now+retryAfter
+}
+
+// accept keeps the first acceptance, as its deadline is the one promised.
+func (d *dispatcher) accept(r *request, body []byte) {
+	position, deadline, err := wire.ParseAccepted(body)
+	r.maybeLogged = true
+	if err != nil || deadline == 0 || r.accepted.deadline != 0 {
+		return
+	}
+	r.accepted = acceptance{r.shard, position, deadline}
+	notice := reply{outcome: pb.Outcome_OUTCOME_ACCEPTED, accepted: r.accepted}
+	d.table.sinks[r.slot].deliver(r.clientTag, notice, d.now, d.timing.longHold)
+}
+
+func (d *dispatcher) takeRefusal(r *request, reason wire.Reason) {
+	// No try of a forged spend can have been logged.
+	if r.lookup || !r.maybeLogged || (reason == wire.Invalid && r.accepted.deadline == 0) {
+		d.finish(r, refused(shardRefusal(reason)), d.timing.briefHold)
+	} else {
+		d.endTry(r, 2*recheckEvery)
+	}
+}
+
+// takeProbe reads the proof of what became of an accepted spend.
+func (d *dispatcher) takeProbe(r *request, a wire.Answer, evidence *round) {
+	if a.Kind != wire.Proof || evidence == nil {
+		r.probedAt = 0
+		return
+	}
+	proved := reply{evidence: evidence, proof: a.Body}
+	switch state, err := evidence.State(r.id, a.Body, proof.Freshness{MinRound: r.accepted.deadline}); {
+	case err != nil:
+		return
+	case !state.Spent:
+		proved.outcome = pb.Outcome_OUTCOME_EXPIRED
+	case state.Payload == r.spend.Payload():
+		proved.outcome = pb.Outcome_OUTCOME_CERTIFIED
+	default:
+		proved.outcome = pb.Outcome_OUTCOME_CONFLICT
+	}
+	d.finish(r, proved, d.timing.briefHold/4)
+}
+
+// holdFor returns how long a proof may wait to share a write. A round's proofs
+// arrive oldest spend first. Each may wait for half of its lead over the oldest,
+// so a busy stream needs a few writes a round, and its longest wait does not grow.
+func (d *dispatcher) holdFor(r *request, evidence *round) time.Duration {
+	if r.accepted.deadline == 0 {
+		return d.timing.briefHold // a repeat of a spend that was certified before
+	}
+	rt, waited := d.owners[r.id[0]], d.now-r.born
+	if round := evidence.Round(); round > rt.proofRound {
+		rt.proofRound, rt.longestWait = round, 0
+	}
+	rt.longestWait = max(rt.longestWait, waited)
+	return min((rt.longestWait-waited)/2, d.timing.longHold)
+}

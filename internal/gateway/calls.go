@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"context"
+	"encoding"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+func (s service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, error) {
+	var (
+		owner           proof.PublicKey
+		source, payload proof.Hash
+		signature       proof.Signature
+	)
+	err := errors.Join(parseField("owner", r.Owner, &owner), parseField("source", r.Source, &source),
+		parseField("payload", r.Payload, &payload), parseField("signature", r.Signature, &signature))
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	o := order{spend: proof.NewSpend(owner, source, payload, signature), id: proof.StateID(owner, source)}
+	return s.call(ctx, &o, r.ReturnAccepted)
+}
+
+func (s service) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
+	o := order{lookup: true, minRound: r.MinRound}
+	if err := parseField("state_id", r.StateId, &o.id); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return s.call(ctx, &o, false)
+}
+
+func parseField(name, text string, into encoding.TextUnmarshaler) error {
+	if text == "" {
+		return fmt.Errorf("%s is missing", name)
+	}
+	if err := into.UnmarshalText([]byte(text)); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+// call is the sink of a single call.
+type call struct {
+	ctx            context.Context
+	returnAccepted bool
+	replies        chan reply
+}
+
+func (c *call) gone() bool { return c.ctx.Err() != nil }
+
+func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
+	if r.outcome != pb.Outcome_OUTCOME_ACCEPTED || c.returnAccepted {
+		select {
+		case c.replies <- r:
+		default: // the call has returned with the first
+		}
+	}
+}
+
+func (s service) call(ctx context.Context, o *order, returnAccepted bool) (*pb.Answer, error) {
+	o.born = clock()
+	c := &call{ctx, returnAccepted, make(chan reply, 1)}
+	why := visitOf(ctx).caller.admit(!o.lookup, o.born)
+	if why == nil && !s.dispatcher.submit(o, c) {
+		why = overloaded
+	}
+	if why != nil {
+		countFinal(refused(why), o.lookup, 0)
+		return spellOut(o.id, refused(why))
+	}
+	select {
+	case r := <-c.replies:
+		return spellOut(o.id, r)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// spellOut makes the answer to a single call, with what its proof shows in readable form.
+func spellOut(id proof.Hash, r reply) (*pb.Answer, error) {
+	a := &pb.Answer{Outcome: r.outcome, StateId: id.String(), Acceptance: r.accepted.encode(new(pb.Acceptance)), Failure: r.failure, Proof: r.proof}
+	if r.evidence != nil {
+		a.AsOfRound, a.Checkpoint = new(r.evidence.Round()), r.evidence.encoded
+	}
+	if r.proof == nil {
+		return a, nil
+	}
+	state, err := r.evidence.State(id, r.proof, proof.Freshness{})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("a replica's proof does not verify; send the request again: %w", err))
+	}
+	if state.Spent {
+		a.Payload, a.Round = state.Payload.String(), new(state.Round)
+	}
+	if r.outcome == pb.Outcome_OUTCOME_PROOF {
+		a.Outcome = pb.Outcome_OUTCOME_UNSPENT
+		if state.Spent {
+			a.Outcome = pb.Outcome_OUTCOME_SPENT
+		}
+	}
+	return a, nil
+}

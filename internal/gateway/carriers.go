@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/gorilla/websocket"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+var upgrader = websocket.Upgrader{
+	HandshakeTimeout: writeTimeout,
+	Subprotocols:     []string{pb.Subprotocol},
+	// Any page may be a wallet. No cookie is used, so a page has no rights but its own token's.
+	CheckOrigin: func(*http.Request) bool { return true },
+}
+
+// serveSocket serves Exchange over a WebSocket.
+func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
+	conn, err := upgrader.Upgrade(w, r, nil)
+	if err != nil {
+		return // Upgrade has replied
+	}
+	c := &socketCarrier{conn: conn}
+	defer conn.Close()
+	conn.SetReadLimit(pb.MaxRequestBytes)
+	var malformed *malformedError
+	if err := g.exchange(c, visitOf(r.Context()).caller); errors.As(err, &malformed) {
+		goodbye := websocket.FormatCloseMessage(websocket.CloseUnsupportedData, "each message must be a binary ExchangeRequest")
+		_ = conn.WriteControl(websocket.CloseMessage, goodbye, time.Now().Add(time.Second)) // the connection ends either way
+	}
+}
+
+type socketCarrier struct {
+	conn    *websocket.Conn
+	message bytes.Buffer
+}
+
+func (c *socketCarrier) receive() (pb.Batch, error) {
+	kind, reader, err := c.conn.NextReader()
+	if err != nil {
+		return nil, err
+	}
+	if kind != websocket.BinaryMessage {
+		return nil, &malformedError{errors.New("a text message")}
+	}
+	c.message.Reset()
+	_, err = c.message.ReadFrom(reader)
+	return c.message.Bytes(), err
+}
+
+func (c *socketCarrier) send(b pb.Batch) error {
+	return c.conn.WriteMessage(websocket.BinaryMessage, b)
+}
+
+func (c *socketCarrier) abort() {
+	conn := c.conn.NetConn()
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn() // closing TLS itself writes, and so may block
+	}
+	// A deadline in the past ends reads and writes without waiting for them, as Close would.
+	_ = conn.SetDeadline(longAgo)
+}
+
+var longAgo = time.Unix(1, 0)
+
+// serveGRPC serves Exchange over gRPC, or Connect's own streaming protocol.
+func (g *Gateway) serveGRPC(ctx context.Context, stream *connect.BidiStream[pb.Batch, pb.Batch]) error {
+	v := visitOf(ctx)
+	err := g.exchange(&grpcCarrier{conn: stream.Conn(), control: v.control}, v.caller)
+	var malformed *malformedError
+	switch {
+	case errors.As(err, &malformed) && connect.CodeOf(malformed.error) != connect.CodeUnknown:
+		return malformed.error
+	case malformed != nil:
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, errCutOff):
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
+}
+
+type grpcCarrier struct {
+	conn    connect.StreamingHandlerConn
+	control *http.ResponseController
+	message pb.Batch
+}
+
+func (c *grpcCarrier) receive() (pb.Batch, error) {
+	c.message = c.message[:0] // an empty message does not reach the codec
+	err := c.conn.Receive(&c.message)
+	if code := connect.CodeOf(err); !errors.Is(err, io.EOF) && (code == connect.CodeResourceExhausted || code == connect.CodeInvalidArgument) {
+		err = &malformedError{err}
+	}
+	return c.message, err
+}
+
+func (c *grpcCarrier) send(b pb.Batch) error { return c.conn.Send(&b) }
+
+func (c *grpcCarrier) abort() {
+	// These fail only if the stream has already ended.
+	_ = c.control.SetReadDeadline(longAgo)
+	_ = c.control.SetWriteDeadline(longAgo)
+}

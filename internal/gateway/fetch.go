@@ -1,0 +1,93 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"keelstone.example/keelstone/internal/roster"
+)
+
+// replies matches the replicas' replies to the calls that wait for them.
+type replies struct {
+	mu      sync.Mutex
+	lastID  uint64
+	waiting map[uint64]chan any
+}
+
+func newReplies() *replies { return &replies{lastID: rand.Uint64(), waiting: map[uint64]chan any{}} }
+
+// expect returns a request ID and where its reply will come, or nil if too many are waiting.
+func (r *replies) expect() (uint64, chan any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.waiting) >= maxFetches {
+		return 0, nil
+	}
+	r.lastID++
+	r.waiting[r.lastID] = make(chan any, 1)
+	return r.lastID, r.waiting[r.lastID]
+}
+
+// deliver hands over a reply, if one is still expected. A nil one ends the wait.
+func (r *replies) deliver(id uint64, m any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if reply, ok := r.waiting[id]; ok {
+		reply <- m
+		delete(r.waiting, id)
+	}
+}
+
+var errBusy = connect.NewError(connect.CodeResourceExhausted, errors.New(overloaded.Message))
+
+// fetch asks one replica after another, until check passes a reply.
+func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+	failure := errors.New("none is up")
+	for _, replica := range replicas {
+		id, arrived := g.replies.expect()
+		if arrived == nil {
+			return errBusy
+		}
+		g.sender.Send(replica.node.Name, request(id))
+		var m any
+		select {
+		case m = <-arrived:
+		case <-time.After(timeout):
+		case <-ctx.Done():
+		}
+		g.replies.deliver(id, nil)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		if reply, ok := m.(*Reply); !ok {
+			failure = fmt.Errorf("%s is silent", replica.node.Name)
+		} else if failure = check(reply); failure == nil {
+			return nil
+		}
+	}
+	return connect.NewError(connect.CodeUnavailable, fmt.Errorf("no replica can answer; try again shortly: %w", failure))
+}
+
+// maxAsked bounds the replicas that one fetch tries.
+const maxAsked = 5
+
+// archives returns the replicas to ask about a round: those that have applied
+// it first and, to spare the leaders, followers before them.
+func (g *Gateway) archives(round uint64, keep func(roster.Node) bool) []report {
+	replicas := g.health.live(func(r *report) bool { return r.node.Role == roster.Aggregator && keep(r.node) })
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	slices.SortStableFunc(replicas, func(a, b report) int {
+		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader))
+	})
+	return replicas[:min(len(replicas), maxAsked)]
+}
+
+func anyShard(roster.Node) bool { return true }

@@ -1,0 +1,251 @@
+// Package gateway holds clients' connections, and routes their requests to the
+// shards. It stores nothing, and nobody needs to trust it.
+//
+// A request goes from a handler (calls.go, session.go) to the dispatcher, one
+// goroutine that owns every pending request. That batches it to its shard
+// (route.go), acts on the answer (answers.go) or on the lack of one (retry.go),
+// and hands the outcome back through a sink.
+//
+// The invariants:
+//
+//   - A request gets at most one accepted notice, then exactly one final answer,
+//     unless its client has gone.
+//   - A spend is refused only if the shard said of every try that it logged nothing.
+//   - An accepted spend is answered when its deadline round is certified, if not
+//     before, even if its shard is down.
+//   - Only verified checkpoints are served, and only a certified cut routes.
+//   - The dispatcher never waits for a client. One that does not read is cut off.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Config configures a Gateway.
+type Config struct {
+	Name    string
+	Network *proof.Network
+	// Roster returns the newest roster. It is called from many goroutines.
+	Roster func() *roster.Roster
+	Log    *slog.Logger
+	// CertFile and KeyFile hold the PEM certificate chain and key for clients'
+	// TLS, which is required off loopback. They are reloaded when they change.
+	CertFile, KeyFile string
+	// TokensFile holds the access policy, and is reloaded when it changes. Until
+	// it exists, a gateway on loopback has no rate limits, and any other has
+	// DefaultAnonymous.
+	TokensFile string
+	// Explorer, if not nil, serves every path outside the API.
+	Explorer http.Handler
+}
+
+// Sender sends a message to a node. It never blocks, and may lose the message.
+type Sender interface {
+	Send(to string, m any)
+}
+
+// Gateway is one gateway. It is safe for concurrent use.
+type Gateway struct {
+	config     Config
+	sender     Sender
+	timing     timing
+	ledger     *ledger
+	health     *health
+	replies    *replies
+	access     *access
+	keyPair    *keyPair // nil without TLS
+	dispatcher *dispatcher
+	sessions   sessions
+	audits     chan struct{} // holds a token for each running audit
+	server     *http.Server
+
+	closing    context.Context // ends when Shutdown begins
+	beginClose context.CancelFunc
+	stop       context.CancelFunc
+	background sync.WaitGroup
+}
+
+// New starts a gateway. Pass it the messages from other nodes with Handle, and
+// its clients with Serve. End it with Shutdown.
+func New(config Config, sender Sender) (*Gateway, error) {
+	if config.Log == nil {
+		config.Log = slog.Default()
+	}
+	g := &Gateway{
+		config:  config,
+		sender:  sender,
+		timing:  timingFor(config.Network.RoundLength),
+		health:  newHealth(),
+		replies: newReplies(),
+		audits:  make(chan struct{}, maxAudits),
+	}
+	var err error
+	if g.ledger, err = newLedger(config.Network, g.timing.pausedAfter); err != nil {
+		return nil, err
+	}
+	if g.access, err = newAccess(config.TokensFile); err != nil {
+		return nil, err
+	}
+	if config.CertFile != "" || config.KeyFile != "" {
+		if g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile); err != nil {
+			return nil, err
+		}
+	}
+	g.closing, g.beginClose = context.WithCancel(context.Background())
+	g.server = g.newServer()
+	life, stop := context.WithCancel(context.Background())
+	g.stop = stop
+	g.dispatcher = newDispatcher(g, life.Done())
+	g.background.Go(g.dispatcher.run)
+	g.background.Go(func() { g.keepHouse(life) })
+	return g, nil
+}
+
+// Handle takes a message from another node, and keeps its bytes.
+func (g *Gateway) Handle(from roster.Node, m any) {
+	var err error
+	switch m := m.(type) {
+	case *wire.Answers:
+		err = g.handleAnswers(m)
+	case *wire.Status:
+		g.health.report(from, *m)
+		g.dispatcher.nudge()
+	case *wire.Disconnected:
+		g.health.lose(from.Name)
+		g.dispatcher.nudge()
+	case *wire.Certified:
+		err = g.ledger.learn(m.Round, nil)
+		g.dispatcher.nudge()
+	case *wire.Latest:
+		err = g.ledger.learn(m.Round, m.Handovers)
+		g.dispatcher.nudge()
+	case *wire.Rounds:
+		g.replies.deliver(m.ID, m)
+	case *wire.Consistency:
+		g.replies.deliver(m.ID, m)
+	case *wire.AuditPage:
+		g.replies.deliver(m.ID, m)
+	}
+	if errors.Is(err, proof.ErrUnknownEpoch) {
+		g.sender.Send(from.Name, &wire.LatestRequest{})
+	} else if err != nil {
+		g.config.Log.Warn("ignored a round that does not verify", "from", from.Name, "error", err)
+	}
+}
+
+func (g *Gateway) handleAnswers(m *wire.Answers) (err error) {
+	var evidence *round
+	if m.Checkpoint != nil {
+		// Without it the proofs count as lost, and are asked for again.
+		evidence, err = g.ledger.verify(*m.Checkpoint)
+	}
+	g.dispatcher.post(answerBatch{m.Data, evidence})
+	return err
+}
+
+// Ready reports whether rounds are being certified and some shard takes spends.
+func (g *Gateway) Ready() bool {
+	tip := g.ledger.tip()
+	if g.closing.Err() != nil || g.ledger.paused() {
+		return false
+	}
+	for _, shard := range tip.cut {
+		if leader := g.health.leader(shard.Shard); leader.name != "" && leader.refusing != wire.NoQuorum {
+			return true
+		}
+	}
+	return false
+}
+
+// Serve takes clients from l until Shutdown, and then returns nil.
+func (g *Gateway) Serve(l net.Listener) (err error) {
+	address, _ := l.Addr().(*net.TCPAddr)
+	loopback := address != nil && address.IP.IsLoopback()
+	if !loopback {
+		g.access.goPublic()
+	}
+	switch {
+	case g.keyPair != nil:
+		err = g.server.ServeTLS(l, "", "")
+	case loopback:
+		err = g.server.Serve(l)
+	default:
+		l.Close()
+		return fmt.Errorf("%v is not a loopback address, so clients need TLS: give the gateway a certificate and its key", l.Addr())
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Shutdown ends the streams, whose clients then move to another gateway, and
+// lets single calls finish until ctx ends. Keep calling Handle until it returns.
+func (g *Gateway) Shutdown(ctx context.Context) error {
+	g.beginClose()
+	g.sessions.closeAll()
+	err := g.server.Shutdown(ctx)
+	if err != nil {
+		err = g.server.Close() // the callers that were cut off retry elsewhere
+	}
+	g.stop()
+	g.background.Wait()
+	return err
+}
+
+// keepHouse does everything that runs on a slow timer.
+func (g *Gateway) keepHouse(ctx context.Context) {
+	ticker := time.NewTicker(statusEvery)
+	defer ticker.Stop()
+	for tick := 0; ctx.Err() == nil; tick++ {
+		g.catchUp(tick)
+		status := &wire.Status{Ready: g.Ready(), Round: g.ledger.tip().newest.Round()}
+		for _, peer := range g.config.Roster().Gateways() {
+			if peer.Name != g.config.Name {
+				g.sender.Send(peer.Name, status)
+			}
+		}
+		if tick%int(time.Second/statusEvery) == 0 {
+			g.sessions.closeStuck()
+			g.reloadFiles()
+		}
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+		}
+	}
+}
+
+// catchUp fetches the newest round if its announcement was missed.
+func (g *Gateway) catchUp(tick int) {
+	tip := g.ledger.tip()
+	if ahead := g.health.ahead(tip.cutRound()); len(ahead) > 0 {
+		g.sender.Send(ahead[tick%len(ahead)], &wire.LatestRequest{})
+	} else if tip.cut == nil {
+		for _, certifier := range g.config.Roster().Certifiers() {
+			g.sender.Send(certifier.Name, &wire.LatestRequest{})
+		}
+	}
+}
+
+func (g *Gateway) reloadFiles() {
+	if err := g.access.reload(); err != nil {
+		g.config.Log.Error("keeping the previous access policy", "error", err)
+	}
+	if g.keyPair != nil {
+		if err := g.keyPair.reload(); err != nil {
+			g.config.Log.Error("keeping the previous TLS certificate", "error", err)
+		}
+	}
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import "time"
+
+// Bounds on what a gateway holds. docs/api.md lists them for clients.
+const (
+	maxConnections        = 1 << 16
+	maxAddressConnections = maxConnections / 4
+	maxConnectionCalls    = 1024 // at once, on one HTTP/2 connection
+	maxHeaderBytes        = 16 << 10
+	maxStreams            = 1 << 15 // of every kind
+	maxAudits             = 8
+	maxFetches            = 256 // old rounds and consistency proofs being asked of replicas
+
+	maxPending       = 1 << 21 // requests without a final answer
+	maxStreamPending = 1 << 15
+
+	// A stream is cut off when more than maxStreamBacklog bytes wait for its
+	// client, or more than fairBacklog while all streams hold over maxBacklog.
+	maxStreamBacklog = 64 << 20
+	fairBacklog      = 256 << 10
+	maxBacklog       = 512 << 20
+
+	maxAnswerBatches = 1024 // waiting for the dispatcher; the transport then waits
+	keptRounds       = 256
+)
+
+// Times that do not depend on the length of a round.
+const (
+	batchWait   = 2 * time.Millisecond // a request waits this long for batch-mates
+	statusEvery = 250 * time.Millisecond
+	downAfter   = 1500 * time.Millisecond // a node is down after this long without a status
+	// electionWait is how long spends are held for a shard that has no leader.
+	electionWait = 4 * time.Second
+	// resendAfter is how long a try may go unanswered before it counts as lost.
+	resendAfter = 2 * time.Second
+	// expiryWait is how long the absence proof of an expired spend is waited for.
+	expiryWait = 750 * time.Millisecond
+
+	heartbeatEvery     = time.Second // on a stream that is owed answers
+	idleHeartbeatEvery = 25 * time.Second
+	readTimeout        = 10 * time.Second // for a TLS handshake, or a whole single call
+	writeTimeout       = 10 * time.Second // for one message of a stream
+	idleTimeout        = 2 * time.Minute  // for a connection with no call
+)
+
+// timing holds the times that grow with the length of a round.
+type timing struct {
+	pausedAfter time.Duration // without a new round
+	// How long a request may stay pending.
+	lookupLife, unacceptedLife, acceptedLife time.Duration
+	// How long an answer may wait to share a write with others on a busy stream.
+	briefHold, longHold time.Duration
+}
+
+func timingFor(round time.Duration) timing {
+	return timing{
+		pausedAfter:    max(5*time.Second, 5*round),
+		lookupLife:     electionWait + round,
+		unacceptedLife: max(10*time.Second, 3*round),
+		acceptedLife:   max(30*time.Second, 15*round),
+		briefHold:      min(round/20, 50*time.Millisecond),
+		longHold:       min(round/5, 200*time.Millisecond),
+	}
+}
+
+// instant is a time on the monotonic clock. Unlike a time.Time, it holds no pointer.
+type instant = time.Duration
+
+var processStart = time.Now()
+
+// clock is never zero, which leaves zero to mean "not yet".
+func clock() instant { return time.Since(processStart) + 1 }

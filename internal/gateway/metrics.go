@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+var (
+	newestRound       = gauge("round", "The newest certified round that the gateway knows.")
+	pendingRequests   = gauge("pending_requests", "Spends and lookups without a final answer.")
+	openConnections   = gauge("connections", "Open HTTP connections, not counting WebSockets.")
+	openStreams       = gauge("streams", "Open streams of every kind.")
+	resentTotal       = counter("resent_total", "Requests sent to a shard again.")
+	cutOffTotal       = counter("cut_off_total", "Streams closed because their client did not read.")
+	streamWritesTotal = counter("stream_writes_total", "Messages written to Exchange streams.")
+
+	spendsTotal   = counters("spends_total", "Spends, by final outcome.", "outcome", pb.Outcome_name)
+	lookupsTotal  = counters("lookups_total", "Lookups, by outcome.", "outcome", pb.Outcome_name)
+	refusalsTotal = counters("refusals_total", "Refused spends and lookups, by reason.", "reason", pb.Refusal_name)
+
+	waitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name:    metricPrefix + "wait_seconds",
+		Help:    "Time from a spend's arrival until the gateway has the proof that it is certified.",
+		Buckets: []float64{.1, .25, .5, .75, 1, 1.1, 1.2, 1.3, 1.5, 2, 2.5, 3, 5, 10},
+	})
+)
+
+const metricPrefix = "keelstone_gateway_"
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help})
+}
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: metricPrefix + name, Help: help})
+}
+
+// counters returns a counter for each value of an enum, labelled with its name less the prefix.
+func counters(name, help, label string, enum map[int32]string) []prometheus.Counter {
+	vector := promauto.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + name, Help: help}, []string{label})
+	byValue := make([]prometheus.Counter, len(enum))
+	for value := 1; value < len(enum); value++ {
+		_, text, _ := strings.Cut(enum[int32(value)], "_")
+		byValue[value] = vector.WithLabelValues(strings.ToLower(text))
+	}
+	return byValue
+}
+
+func countFinal(r reply, lookup bool, waited time.Duration) {
+	if lookup {
+		lookupsTotal[r.outcome].Inc()
+	} else {
+		spendsTotal[r.outcome].Inc()
+	}
+	switch r.outcome {
+	case pb.Outcome_OUTCOME_REFUSED:
+		refusalsTotal[r.failure.Refusal].Inc()
+	case pb.Outcome_OUTCOME_CERTIFIED:
+		waitSeconds.Observe(waited.Seconds())
+	}
+}

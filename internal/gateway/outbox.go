@@ -1,0 +1,171 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+// chunkSize is the usual size of a stream's message.
+const chunkSize = 16 << 10
+
+var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSize)) }}
+
+// outbox is the sink of a stream. Answers are encoded straight into the
+// messages that the stream's writer will send.
+type outbox struct {
+	owed   atomic.Int32 // requests without a final answer
+	closed atomic.Bool  // written under mu
+	// timer wakes the writer.
+	timer *time.Timer
+	// allBacklog counts the bytes of every stream's chunks.
+	allBacklog *atomic.Int64
+
+	mu         sync.Mutex
+	abort      func() // makes the stream's reads and writes fail
+	chunks     []*pb.Batch
+	backlog    int     // bytes of chunks, and of those being written
+	due        instant // when timer fires
+	sentRounds [pb.KeptCheckpoints]*round
+	answer     pb.StreamAnswer
+	acceptance pb.Acceptance
+}
+
+func newOutbox(abort func(), allBacklog *atomic.Int64) *outbox {
+	// The first message is a heartbeat, which tells the client that the stream is open.
+	return &outbox{abort: abort, allBacklog: allBacklog, timer: time.NewTimer(0)}
+}
+
+func (o *outbox) gone() bool { return o.closed.Load() }
+
+// expect notes a request that will get a final answer, and returns how many are owed.
+func (o *outbox) expect(now instant) int32 {
+	owed := o.owed.Add(1)
+	if owed == 1 {
+		o.mu.Lock()
+		o.wakeBy(now, heartbeatEvery)
+		o.mu.Unlock()
+	}
+	return owed
+}
+
+func (o *outbox) deliver(tag uint64, r reply, now instant, hold time.Duration) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed.Load() {
+		return
+	}
+	a := &o.answer
+	*a = pb.StreamAnswer{Tag: tag, Outcome: r.outcome, Proof: r.proof, Failure: r.failure}
+	if r.outcome == pb.Outcome_OUTCOME_ACCEPTED || r.outcome == pb.Outcome_OUTCOME_EXPIRED {
+		a.Acceptance = r.accepted.encode(&o.acceptance)
+	}
+	if r.evidence != nil {
+		a.AsOfRound = r.evidence.Round()
+		if !slices.Contains(o.sentRounds[:], r.evidence) {
+			copy(o.sentRounds[:], o.sentRounds[1:])
+			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.evidence, r.evidence.encoded
+		}
+	}
+	o.append(a)
+	a.Proof = nil
+
+	others := o.owed.Load() - 1
+	if r.outcome != pb.Outcome_OUTCOME_ACCEPTED {
+		others = o.owed.Add(-1)
+	}
+	if others == 0 || len(o.chunks) > 1 {
+		hold = 0 // there is nothing to share a write with, or no room for it
+	}
+	o.wakeBy(now, hold)
+}
+
+func (o *outbox) append(a *pb.StreamAnswer) {
+	// Enough for all but an unproven expiry's cut, which then grows the chunk.
+	need := len(a.Proof) + len(a.Checkpoint) + 256
+	if n := len(o.chunks); n == 0 || len(*o.chunks[n-1])+need > chunkSize {
+		o.backlog += chunkSize
+		all := o.allBacklog.Add(chunkSize)
+		o.chunks = append(o.chunks, chunkPool.Get().(*pb.Batch))
+		if o.backlog > maxStreamBacklog || (all > maxBacklog && o.backlog > fairBacklog) {
+			cutOffTotal.Inc()
+			o.closeLocked()
+		}
+	}
+	last := o.chunks[len(o.chunks)-1]
+	*last = last.Append(a)
+}
+
+// wakeBy makes the writer run within wait. The caller holds mu.
+func (o *outbox) wakeBy(now instant, wait time.Duration) {
+	if now+wait < o.due {
+		o.due = now + wait
+		o.timer.Reset(wait)
+	}
+}
+
+// take swaps the waiting chunks for an empty list, and schedules the next
+// heartbeat. settled means that no answer is owed beyond them.
+func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	chunks, o.chunks = o.chunks, empty
+	wait := heartbeatEvery
+	if settled = o.owed.Load() == 0; settled {
+		wait = idleHeartbeatEvery
+	}
+	if !o.closed.Load() {
+		o.due = never
+		o.wakeBy(clock(), wait)
+	}
+	return chunks, settled
+}
+
+// release takes back chunks that have been written, or never will be.
+func (o *outbox) release(chunks []*pb.Batch) {
+	for i, chunk := range chunks {
+		*chunk = (*chunk)[:0]
+		chunkPool.Put(chunk)
+		chunks[i] = nil
+	}
+	o.allBacklog.Add(int64(-chunkSize * len(chunks)))
+	o.mu.Lock()
+	o.backlog -= chunkSize * len(chunks)
+	o.mu.Unlock()
+}
+
+// flush wakes the writer now.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wakeBy(clock(), 0)
+}
+
+// close cuts the stream off. It never blocks.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closeLocked()
+}
+
+func (o *outbox) closeLocked() {
+	if !o.closed.Swap(true) {
+		o.abort()
+		o.due = 0
+		o.timer.Reset(0)
+	}
+}
+
+// retire ends the outbox without cutting the stream off. abort is not called afterwards.
+func (o *outbox) retire() {
+	o.mu.Lock()
+	o.closed.Store(true)
+	o.timer.Stop()
+	chunks := o.chunks
+	o.chunks = nil
+	o.mu.Unlock()
+	o.release(chunks)
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// order is what a client asked for.
+type order struct {
+	lookup    bool
+	spend     proof.Spend
+	id        proof.Hash
+	minRound  uint64
+	clientTag uint64
+	born      instant
+}
+
+// acceptance is a spend's place in a shard's log. deadline is zero if it has none.
+type acceptance struct {
+	shard    uint16
+	position proof.Position
+	deadline uint64
+}
+
+func (a acceptance) encode(into *pb.Acceptance) *pb.Acceptance {
+	if a.deadline == 0 {
+		return nil
+	}
+	into.Shard, into.Term, into.Index, into.Deadline = uint32(a.shard), a.position.Term, a.position.Index, a.deadline
+	return into
+}
+
+// reply is an outcome, as a sink gets it.
+type reply struct {
+	outcome  pb.Outcome
+	accepted acceptance
+	evidence *round
+	proof    []byte
+	failure  *pb.Failure // shared, and never modified
+}
+
+// sink is where a request's replies go: a stream, or a single call.
+type sink interface {
+	// deliver never blocks. The reply may wait for up to hold to share a write.
+	deliver(clientTag uint64, r reply, now instant, hold time.Duration)
+	// gone reports that nobody is listening any more.
+	gone() bool
+}
+
+// request is a pending order. It holds no pointers, so the collector skips the table.
+type request struct {
+	order
+	accepted acceptance
+	slot     uint32
+	serial   uint32 // tells it from the slot's earlier requests
+	try      uint8  // tells its present try from earlier ones; never probeTry
+
+	shard  uint16 // of the present try
+	path   uint32 // the pipe.path that the present try took; zero if that try is over
+	sentAt instant
+	// maybeLogged is set once a try has ended without the shard's word that it logged nothing.
+	maybeLogged bool
+	// settledAt is when a certified round first decided an accepted spend.
+	settledAt, probedAt instant
+}
+
+// probeTry marks the lookup that asks what became of an accepted spend.
+const probeTry = 0
+
+// tag names a try to the shards: serial(32) try(8) slot(24).
+func (r *request) tag(try uint8) uint64 {
+	return uint64(r.serial)<<32 | uint64(try)<<slotBits | uint64(r.slot)
+}
+
+const (
+	slotBits = 24
+	pageSize = 1 << 12
+	never    = instant(math.MaxInt64)
+)
+
+// table holds the pending requests. It grows a page at a time, up to maxPending.
+type table struct {
+	pages []*[pageSize]request
+	// By slot. A free slot has no sink, and is due never.
+	sinks []sink
+	due   []instant // when the request next needs attention
+	free  []uint32
+	// serial starts anywhere, so that answers owed to this gateway's previous run match nothing.
+	serial uint32
+}
+
+func newTable() table { return table{serial: rand.Uint32()} }
+
+func (t *table) at(slot uint32) *request { return &t.pages[slot/pageSize][slot%pageSize] }
+
+func (t *table) add(o *order, to sink) *request {
+	if len(t.free) == 0 {
+		if len(t.sinks)%pageSize == 0 {
+			t.pages = append(t.pages, new([pageSize]request))
+		}
+		t.free = append(t.free, uint32(len(t.sinks)))
+		t.sinks, t.due = append(t.sinks, nil), append(t.due, never)
+	}
+	slot := t.free[len(t.free)-1]
+	t.free = t.free[:len(t.free)-1]
+	t.serial++
+	r := t.at(slot)
+	*r = request{order: *o, slot: slot, serial: t.serial}
+	t.sinks[slot] = to
+	return r
+}
+
+// find returns the pending request that a tag names, or nil, and which of its tries.
+func (t *table) find(tag uint64) (r *request, try uint8) {
+	slot := uint32(tag) % (1 << slotBits)
+	if int(slot) >= len(t.sinks) || t.sinks[slot] == nil || t.at(slot).serial != uint32(tag>>32) {
+		return nil, 0
+	}
+	return t.at(slot), uint8(tag >> slotBits)
+}
+
+func (t *table) remove(r *request) {
+	t.sinks[r.slot], t.due[r.slot] = nil, never
+	t.free = append(t.free, r.slot)
+}

@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+const (
+	sweepEvery = 50 * time.Millisecond
+	// A sweep pauses for sweepPause after sweepBurst requests, so that resending
+	// everything to a new leader neither overflows the transport nor holds up answers.
+	sweepBurst = 1 << 13
+	sweepPause = 2 * time.Millisecond
+	// recheckEvery is how often a request is looked at while it waits for something else.
+	recheckEvery = 250 * time.Millisecond
+)
+
+// sweep attends to the requests that are due. When all is well it finds none.
+func (d *dispatcher) sweep() {
+	if d.sweepAt == 0 {
+		d.reroute() // nodes also go down by falling silent
+		pendingRequests.Set(float64(d.pending.Load()))
+	}
+	attended := 0
+	for n, due := 0, d.table.due; n < len(due); n++ {
+		slot := (d.sweepAt + n) % len(due)
+		if due[slot] > d.now {
+			continue
+		}
+		if attended++; attended > sweepBurst {
+			d.sweepAt = slot
+			d.sweepDue.Reset(sweepPause)
+			return
+		}
+		if r := d.table.at(uint32(slot)); d.table.sinks[slot].gone() {
+			d.forget(r)
+		} else {
+			d.attend(r)
+		}
+	}
+	d.sweepAt = 0
+	d.sweepDue.Reset(sweepEvery)
+}
+
+// attend does whatever a request needs now: sends it, sends it again, gives up
+// on it, or nothing. It is safe to call at any time.
+func (d *dispatcher) attend(r *request) {
+	rt := d.owners[r.id[0]]
+	d.table.due[r.slot] = d.now + recheckEvery
+	switch {
+	case r.lookup:
+		d.attendLookup(r, rt)
+	case r.accepted.deadline != 0:
+		d.attendAccepted(r, rt)
+	default:
+		d.attendUnaccepted(r, rt)
+	}
+}
+
+// keepSent sends a request unless a try is under way that may yet be answered.
+func (d *dispatcher) keepSent(r *request, rt *route, p *pipe) {
+	if !p.open() {
+		return
+	}
+	if r.path != p.path || d.now-r.sentAt >= resendAfter {
+		d.send(r, rt)
+	}
+	d.table.due[r.slot] = r.sentAt + resendAfter
+}
+
+func (d *dispatcher) attendLookup(r *request, rt *route) {
+	early := r.minRound > d.ledger.tip().newest.Round()
+	late := d.now-r.born > d.timing.lookupLife
+	switch {
+	case early && late:
+		d.finish(r, refused(notYet), 0)
+	case early:
+		// Its batch-mates must not wait with it. The round is usually a moment away.
+		d.table.due[r.slot] = d.now
+	case late || (!rt.lookups.open() && d.leaderless(rt)):
+		d.finish(r, refused(shardDown), d.timing.briefHold)
+	default:
+		d.keepSent(r, rt, &rt.lookups)
+	}
+}
+
+// leaderless reports that a shard has been without a leader for longer than an election takes.
+func (d *dispatcher) leaderless(rt *route) bool {
+	return !rt.spends.open() && d.now-rt.leaderSeen > electionWait
+}
+
+func (d *dispatcher) attendUnaccepted(r *request, rt *route) {
+	switch {
+	case d.now-r.born > d.timing.unacceptedLife || d.leaderless(rt):
+		d.giveUp(r, shardDown)
+	case r.try == probeTry && rt.spends.to.refusing == wire.Overloaded:
+		d.giveUp(r, overloaded)
+	default:
+		d.keepSent(r, rt, &rt.spends)
+	}
+}
+
+// giveUp refuses a spend if it is certain that nothing was logged.
+func (d *dispatcher) giveUp(r *request, why *pb.Failure) {
+	final := refused(why)
+	if r.maybeLogged || r.path != 0 {
+		final = reply{outcome: pb.Outcome_OUTCOME_UNKNOWN, failure: noAnswer}
+	}
+	d.finish(r, final, d.timing.briefHold)
+}
+
+// attendAccepted leaves a spend with the leader that has it, until a certified
+// round has decided it. If no answer follows, it asks with a lookup, which
+// unlike the spend itself cannot be admitted afresh.
+func (d *dispatcher) attendAccepted(r *request, rt *route) {
+	cut, _ := d.tip.cut.Of(r.accepted.shard)
+	covered := cut.Index >= r.accepted.position.Index
+	passed := d.tip.cutRound() >= r.accepted.deadline
+	if r.settledAt == 0 && (covered || passed) {
+		r.settledAt = d.now
+	}
+	orphaned := r.path != rt.spends.path
+	switch {
+	case passed && !covered && (!rt.lookups.open() || d.now-r.settledAt >= expiryWait):
+		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.cut)}
+		d.finish(r, reply{outcome: pb.Outcome_OUTCOME_EXPIRED, evidence: d.tip.cutOf, failure: why}, d.timing.briefHold)
+	case d.now-r.born > d.timing.acceptedLife:
+		d.giveUp(r, nil)
+	case passed || (covered && (orphaned || d.now-r.settledAt >= resendAfter)):
+		d.probe(r, rt)
+	case orphaned && rt.spends.open():
+		d.send(r, rt)
+	}
+}
+
+func (d *dispatcher) probe(r *request, rt *route) {
+	if rt.lookups.open() && (r.probedAt == 0 || d.now-r.probedAt >= resendAfter) {
+		r.probedAt = d.now
+		d.push(rt, &rt.lookups, r.tag(probeTry), r.id[:])
+	}
+}

@@ -1,0 +1,194 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	fetchTimeout     = 2 * time.Second
+	auditPageTimeout = 20 * time.Second
+	// maxHandovers bounds one GetHandoversResponse. A client asks again for the rest.
+	maxHandovers = 256
+)
+
+func (s service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Round, error) {
+	if r.Round == nil {
+		return pb.EncodeRound(s.freshTip(ctx).newest.Checkpoint()), nil
+	}
+	if err := s.checkRange(ctx, 0, *r.Round); err != nil {
+		return nil, err
+	}
+	rounds, err := s.rounds(ctx, *r.Round, 1)
+	if err != nil {
+		return nil, err
+	}
+	return rounds[0], nil
+}
+
+// checkRange reports rounds that are out of order, or not certified yet.
+func (s service) checkRange(ctx context.Context, from, to uint64) error {
+	if from > to {
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("from (%d) must not be after to (%d)", from, to))
+	}
+	if to > s.ledger.tip().newest.Round() {
+		if newest := s.freshTip(ctx).newest.Round(); to > newest {
+			return connect.NewError(connect.CodeNotFound, fmt.Errorf("round %d is not certified yet; the newest is %d", to, newest))
+		}
+	}
+	return nil
+}
+
+// rounds returns from 1 to count consecutive rounds.
+func (s service) rounds(ctx context.Context, from uint64, count int) (rounds []*pb.Round, err error) {
+	if r := s.ledger.kept(from); r != nil {
+		return []*pb.Round{pb.EncodeRound(r.Checkpoint())}, nil
+	}
+	request := func(id uint64) any { return &wire.RoundsRequest{ID: id, From: from, Count: count} }
+	err = fetch(ctx, s.Gateway, s.archives(from, anyShard), fetchTimeout, request, func(reply *wire.Rounds) error {
+		for i, announced := range reply.Rounds {
+			r, err := s.ledger.verify(announced.Checkpoint())
+			if err != nil || r.Round() != from+uint64(i) {
+				break
+			}
+			rounds = append(rounds, pb.EncodeRound(r.Checkpoint()))
+		}
+		if len(rounds) == 0 {
+			return fmt.Errorf("it lacks round %d", from)
+		}
+		return nil
+	})
+	return rounds, err
+}
+
+func (s service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, stream *connect.ServerStream[pb.Round]) error {
+	ctx, cancel := s.untilShutdown(ctx)
+	defer cancel()
+	next := r.GetFrom()
+	if r.From == nil {
+		next = s.freshTip(ctx).newest.Round()
+	}
+	for {
+		newest := s.awaitRound(ctx, next).newest.Round()
+		if ctx.Err() != nil {
+			return connect.NewError(connect.CodeUnavailable, errCutOff)
+		}
+		rounds, err := s.rounds(ctx, next, int(min(newest-next+1, wire.MaxRounds)))
+		if err != nil {
+			return err
+		}
+		for _, round := range rounds {
+			if err := sendInTime(ctx, stream, round); err != nil {
+				return err
+			}
+		}
+		next += uint64(len(rounds))
+	}
+}
+
+func (g *Gateway) untilShutdown(ctx context.Context) (context.Context, func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	stop := context.AfterFunc(g.closing, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
+	}
+}
+
+// sendInTime sends a message, or fails if the client does not read it.
+func sendInTime[T any](ctx context.Context, stream *connect.ServerStream[T], m *T) error {
+	control := visitOf(ctx).control
+	return errors.Join(control.SetWriteDeadline(time.Now().Add(writeTimeout)), stream.Send(m), control.SetWriteDeadline(time.Time{}))
+}
+
+func (s service) GetHandovers(_ context.Context, r *pb.GetHandoversRequest) (*pb.GetHandoversResponse, error) {
+	response := &pb.GetHandoversResponse{}
+	for _, h := range s.ledger.verifier.Handovers() {
+		if h.Epoch >= r.FromEpoch && len(response.Handovers) < maxHandovers {
+			response.Handovers = append(response.Handovers, h.Append(nil))
+		}
+	}
+	return response, nil
+}
+
+func (s service) Consistency(ctx context.Context, r *pb.ConsistencyRequest) (*pb.ConsistencyResponse, error) {
+	if err := s.checkRange(ctx, r.From, r.To); err != nil {
+		return nil, err
+	}
+	var c proof.Consistency
+	request := func(id uint64) any { return &wire.ConsistencyRequest{ID: id, From: r.From, To: r.To} }
+	err := fetch(ctx, s.Gateway, s.archives(r.To, anyShard), fetchTimeout, request, func(reply *wire.Consistency) error {
+		if reply.Error != "" {
+			return errors.New(reply.Error)
+		}
+		c = reply.Proof
+		if c.From.Round != r.From || c.To.Round != r.To {
+			return errors.New("its proof is about other rounds")
+		}
+		to, err := s.ledger.verify(c.To)
+		if err != nil {
+			return err
+		}
+		c.To = to.Checkpoint()
+		return to.Descends(c.From, c.Path)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ConsistencyResponse{From: r.From, To: r.To, FromRoot: c.From.Root.String(), ToRoot: c.To.Root.String(), Proof: c.Append(nil)}, nil
+}
+
+func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.ServerStream[pb.AuditResponse]) error {
+	var cursor proof.Hash
+	if r.Cursor != "" {
+		if err := parseField("cursor", r.Cursor, &cursor); err != nil {
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		}
+	}
+	if err := s.checkRange(ctx, r.From, r.To); err != nil {
+		return err
+	}
+	select {
+	case s.audits <- struct{}{}:
+		defer func() { <-s.audits }()
+	default:
+		return errBusy
+	}
+	ctx, cancel := s.untilShutdown(ctx)
+	defer cancel()
+	for {
+		page, err := s.auditPage(ctx, r, cursor)
+		if err != nil {
+			return err
+		}
+		if err := sendInTime(ctx, stream, &pb.AuditResponse{Page: page.Data}); err != nil || page.Done {
+			return err
+		}
+		cursor = page.Next
+	}
+}
+
+func (s service) auditPage(ctx context.Context, r *pb.AuditRequest, cursor proof.Hash) (page *wire.AuditPage, err error) {
+	cut := s.ledger.tip().cut
+	owns := func(n roster.Node) bool { return cut != nil && n.Shard == cut.Owner(cursor[0]).Shard }
+	request := func(id uint64) any { return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor} }
+	err = fetch(ctx, s.Gateway, s.archives(r.To, owns), auditPageTimeout, request, func(reply *wire.AuditPage) error {
+		if page = reply; page.Error != "" {
+			return errors.New(page.Error)
+		}
+		if !page.Done && page.Next.Compare(cursor) <= 0 {
+			return errors.New("its page covers nothing")
+		}
+		return nil
+	})
+	return page, err
+}

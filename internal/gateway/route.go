@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// route is the way to one shard.
+type route struct {
+	shard           uint16
+	spends, lookups pipe
+	leaderSeen      instant // when it last had a leader
+
+	// The longest that a spend has waited for a proof from the newest round to give any.
+	proofRound  uint64
+	longestWait time.Duration
+}
+
+// pipe batches one kind of request to one replica.
+type pipe struct {
+	to target // its name is empty while there is nobody to send to
+	// path changes whenever what was sent before may have been lost. No two pipes share one.
+	path uint32
+	last target // the last that was not empty
+	tags []uint64
+	data []byte
+}
+
+func (p *pipe) open() bool { return p.to.name != "" }
+
+// reroute follows the newest cut and the replicas' statuses. If anything has
+// moved, every request gets attention at once.
+func (d *dispatcher) reroute() {
+	d.tip = d.ledger.tip()
+	moved := false
+	for _, shard := range d.tip.cut {
+		rt := d.routes[shard.Shard]
+		if rt == nil {
+			rt = &route{shard: shard.Shard, leaderSeen: d.now}
+			d.routes[shard.Shard] = rt
+		}
+		for i := int(shard.First); i <= int(shard.Last); i++ {
+			moved = moved || d.owners[i] != rt
+			d.owners[i] = rt
+		}
+		moved = d.aim(&rt.spends, d.health.leader(rt.shard)) || moved
+		moved = d.aim(&rt.lookups, d.health.reader(rt.shard)) || moved
+		if rt.spends.open() {
+			rt.leaderSeen = d.now
+		}
+	}
+	if moved {
+		for slot, due := range d.table.due {
+			if due != never {
+				d.table.due[slot] = d.now
+			}
+		}
+		d.sweepDue.Reset(0)
+	}
+}
+
+// aim points a pipe, which is empty, at a replica. It reports whether requests are waiting for that.
+func (d *dispatcher) aim(p *pipe, to target) (moved bool) {
+	wasOpen := p.open()
+	p.to = to
+	to.refusing = 0
+	// A replica that was only slow to report keeps its path, and is sent nothing twice.
+	if !p.open() || to == p.last {
+		return p.open() && !wasOpen
+	}
+	d.paths++
+	p.last, p.path = to, d.paths
+	return true
+}
+
+// send starts a new try.
+func (d *dispatcher) send(r *request, rt *route) {
+	p, body := &rt.spends, r.spend[:]
+	if r.lookup {
+		p, body = &rt.lookups, r.id[:]
+	}
+	if r.try != probeTry {
+		resentTotal.Inc()
+	}
+	r.maybeLogged = r.maybeLogged || r.path != 0
+	r.try = max(r.try+1, probeTry+1)
+	r.shard, r.path, r.sentAt = rt.shard, p.path, d.now
+	d.push(rt, p, r.tag(r.try), body)
+}
+
+func (d *dispatcher) push(rt *route, p *pipe, tag uint64, body []byte) {
+	p.tags, p.data = append(p.tags, tag), append(p.data, body...)
+	if len(p.tags) == wire.MaxEntrySpends {
+		d.flushRoute(rt)
+	}
+}
+
+func (d *dispatcher) flush() {
+	for _, rt := range d.routes {
+		d.flushRoute(rt)
+	}
+}
+
+func (d *dispatcher) flushRoute(rt *route) {
+	if len(rt.spends.tags) > 0 {
+		tags, bulk := rt.spends.take()
+		d.sender.Send(rt.spends.to.name, &wire.Submit{Tags: tags, Bulk: bulk})
+	}
+	if len(rt.lookups.tags) > 0 {
+		// Asking for the newest round makes a lookup reflect every proof that was given before it.
+		tags, bulk := rt.lookups.take()
+		d.sender.Send(rt.lookups.to.name, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: d.ledger.tip().newest.Round()})
+	}
+}
+
+// take empties the pipe into memory that the transport may keep.
+func (p *pipe) take() ([]uint64, wire.Bulk) {
+	tags, data := slices.Clone(p.tags), slices.Clone(p.data)
+	p.tags, p.data = p.tags[:0], p.data[:0]
+	return tags, wire.Bulk{Data: data}
+}

@@ -1,0 +1,210 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// carrier moves a stream's messages: over a WebSocket, or gRPC.
+type carrier interface {
+	// receive returns a message that is valid until the next call, or io.EOF once
+	// the client has sent its last.
+	receive() (pb.Batch, error)
+	send(pb.Batch) error
+	// abort makes receive and send fail. It never blocks.
+	abort()
+}
+
+// session is one Exchange stream.
+type session struct {
+	*outbox
+	carrier      carrier
+	caller       *caller
+	dispatcher   *dispatcher
+	draining     atomic.Bool  // the client has sent its last request
+	writingSince atomic.Int64 // an instant; zero between writes
+}
+
+var errCutOff = errors.New("the gateway closed the stream; open another and send what is pending again")
+
+// exchange serves a stream until it ends. If that is the client's fault, it
+// returns a *malformedError while the carrier can still report it.
+func (g *Gateway) exchange(c carrier, from *caller) error {
+	s := &session{outbox: newOutbox(c.abort, &g.sessions.backlog), carrier: c, caller: from, dispatcher: g.dispatcher}
+	defer s.retire()
+	if !g.sessions.add(s) {
+		return errCutOff
+	}
+	defer g.sessions.remove(s)
+
+	written := make(chan error, 1)
+	go func() { written <- s.write() }()
+	err := s.read()
+	var malformed *malformedError
+	if errors.Is(err, io.EOF) || errors.As(err, &malformed) {
+		// What was asked before the end still gets its answers.
+		s.draining.Store(true)
+		s.flush()
+	} else {
+		s.close()
+	}
+	if writeErr := <-written; errors.Is(err, io.EOF) {
+		return writeErr
+	}
+	return err
+}
+
+// malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
+type malformedError struct{ error }
+
+func (s *session) read() error {
+	var r pb.StreamRequest
+	for {
+		message, err := s.carrier.receive()
+		if err != nil {
+			return err
+		}
+		now := clock()
+		for len(message) > 0 {
+			var item []byte
+			if item, message, err = message.Next(); item == nil && err == nil {
+				break
+			}
+			if r = (pb.StreamRequest{}); err == nil {
+				err = r.UnmarshalVTUnsafe(item)
+			}
+			if err != nil {
+				return &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
+			}
+			if why := s.admit(&r, now); why != nil {
+				countFinal(refused(why), len(r.StateId) > 0, 0)
+				s.deliver(r.Tag, refused(why), now, s.dispatcher.timing.briefHold)
+			}
+		}
+	}
+}
+
+// admit passes a request to the dispatcher, or says why not.
+func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
+	owed := s.expect(now)
+	o := order{lookup: len(r.StateId) > 0, minRound: r.MinRound, clientTag: r.Tag, born: now}
+	if why := s.caller.admit(!o.lookup, now); why != nil {
+		return why
+	}
+	var err error
+	switch {
+	case !o.lookup:
+		o.spend, err = proof.ParseSpend(r.Spend)
+		o.id = o.spend.StateID()
+	case len(r.StateId) != proof.HashSize || len(r.Spend) > 0:
+		err = errors.New("a lookup needs a state_id of 32 bytes, and no spend")
+	default:
+		o.id = proof.Hash(r.StateId)
+	}
+	if err != nil {
+		return refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
+	}
+	if owed > maxStreamPending || !s.dispatcher.submit(&o, s.outbox) {
+		return overloaded
+	}
+	return nil
+}
+
+var heartbeat = []*pb.Batch{new(pb.Batch)}
+
+func (s *session) write() error {
+	var chunks []*pb.Batch
+	for {
+		<-s.timer.C
+		if s.gone() {
+			return errCutOff
+		}
+		draining := s.draining.Load()
+		var settled bool
+		chunks, settled = s.take(chunks[:0])
+		err := s.send(chunks)
+		s.release(chunks)
+		if err != nil {
+			s.close()
+			return err
+		}
+		if draining && settled {
+			return nil
+		}
+		if settled && s.draining.Load() {
+			s.flush() // take may have put off the wake-up that announced it
+		}
+	}
+}
+
+func (s *session) send(chunks []*pb.Batch) error {
+	if len(chunks) == 0 {
+		chunks = heartbeat
+	}
+	defer s.writingSince.Store(0)
+	for _, chunk := range chunks {
+		s.writingSince.Store(int64(clock()))
+		if err := s.carrier.send(*chunk); err != nil {
+			return err
+		}
+	}
+	streamWritesTotal.Add(float64(len(chunks)))
+	return nil
+}
+
+// sessions are the open Exchange streams.
+type sessions struct {
+	backlog atomic.Int64 // bytes waiting for their clients
+
+	mu     sync.Mutex
+	open   map[*session]struct{}
+	closed bool
+}
+
+func (all *sessions) add(s *session) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.closed {
+		return false
+	}
+	if all.open == nil {
+		all.open = map[*session]struct{}{}
+	}
+	all.open[s] = struct{}{}
+	return true
+}
+
+func (all *sessions) remove(s *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.open, s)
+}
+
+// closeStuck cuts off clients that have stopped reading. One sweep a second is
+// cheaper than a deadline on every write.
+func (all *sessions) closeStuck() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now := clock()
+	for s := range all.open {
+		if since := instant(s.writingSince.Load()); since != 0 && now-since > writeTimeout {
+			cutOffTotal.Inc()
+			s.close()
+		}
+	}
+}
+
+func (all *sessions) closeAll() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.closed = true
+	for s := range all.open {
+		s.close()
+	}
+}

@@ -1,0 +1,200 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Token is one client's right to use a gateway. Each gateway counts on its own,
+// and from zero when it starts.
+type Token struct {
+	Name string `json:"name"`
+	// Hash is the SHA-256 of the secret, which is stored nowhere.
+	Hash proof.Hash `json:"sha256"`
+	// Rate is its requests a second, and Burst how many it may save up.
+	Rate  float64 `json:"rate"`
+	Burst int     `json:"burst"`
+	// Quota is its spends a day.
+	Quota int `json:"quota"`
+	// Streams is how many it may have open.
+	Streams int `json:"streams"`
+}
+
+// Anonymous limits the callers that show no token.
+type Anonymous struct {
+	// Rate, Burst and Streams are for each address, as a Token's.
+	Rate    float64 `json:"rate"`
+	Burst   int     `json:"burst"`
+	Streams int     `json:"streams"`
+	// TotalRate and Quota are for all of them together. With a Quota of zero they can only read.
+	TotalRate float64 `json:"total_rate"`
+	Quota     int     `json:"quota"`
+}
+
+// DefaultAnonymous applies off loopback until there is a tokens file. A new
+// file starts with the same limits, but a Quota of zero.
+var DefaultAnonymous = Anonymous{Rate: 50, Burst: 200, Streams: 16, TotalRate: 5000, Quota: 100_000}
+
+// DefaultTokenRate is the Rate of a token that is added without one.
+const DefaultTokenRate = 100
+
+const (
+	policyVersion = 1
+	secretPrefix  = "kst_"
+	secondsADay   = 24 * 60 * 60
+	maxTokenRate  = 1e7
+)
+
+// policy is the tokens file.
+type policy struct {
+	Version   int       `json:"version"`
+	Anonymous Anonymous `json:"anonymous"`
+	Tokens    []Token   `json:"tokens"`
+}
+
+var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
+
+func parsePolicy(data []byte) (*policy, error) {
+	var p policy
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&p); err != nil {
+		return nil, err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return nil, errors.New("there is text after the closing brace")
+	}
+	return &p, p.check()
+}
+
+func (p *policy) check() error {
+	if p.Version != policyVersion {
+		return fmt.Errorf("version is %d, and must be %d", p.Version, policyVersion)
+	}
+	if a := p.Anonymous; min(a.Rate, a.TotalRate) < 0 || max(a.Rate, a.TotalRate) > maxTokenRate || min(a.Burst, a.Streams, a.Quota) < 0 {
+		return fmt.Errorf("anonymous: no limit may be negative, nor a rate over %g", maxTokenRate)
+	}
+	names, hashes := map[string]bool{}, map[proof.Hash]bool{}
+	for _, t := range p.Tokens {
+		switch {
+		case !tokenName.MatchString(t.Name):
+			return fmt.Errorf("token name %q must be 1 to 64 letters, digits or . _ @ -, starting with a letter or digit", t.Name)
+		case names[t.Name]:
+			return fmt.Errorf("there is already a token named %s; revoke it, or choose another name", t.Name)
+		case t.Hash.IsZero() || hashes[t.Hash]:
+			return fmt.Errorf("token %s needs a sha256 of its own", t.Name)
+		case !(t.Rate > 0 && t.Rate <= maxTokenRate) || t.Burst < 1 || min(t.Quota, t.Streams) < 0:
+			return fmt.Errorf("token %s needs a rate above 0 and up to %g, a burst of at least 1, and no negative limit", t.Name, maxTokenRate)
+		}
+		names[t.Name], hashes[t.Hash] = true, true
+	}
+	return nil
+}
+
+func hashSecret(secret string) proof.Hash { return sha256.Sum256([]byte(secret)) }
+
+// AddToken adds a token to a tokens file, which it creates if need be, and
+// returns its secret. A limit of zero gets a default that suits the rate.
+func AddToken(path string, t Token) (secret string, err error) {
+	secret = secretPrefix + rand.Text()
+	t.Hash = hashSecret(secret)
+	t.Rate = cmp.Or(t.Rate, DefaultTokenRate)
+	t.Burst = cmp.Or(t.Burst, int(2*t.Rate)+1)
+	t.Quota = cmp.Or(t.Quota, int(t.Rate*secondsADay/10)+1)
+	t.Streams = cmp.Or(t.Streams, max(16, int(t.Rate/10)))
+	if err := editPolicy(path, func(p *policy) error {
+		p.Tokens = append(p.Tokens, t)
+		return nil
+	}); err != nil {
+		return "", err
+	}
+	return secret, nil
+}
+
+// RevokeToken removes a token. A running gateway stops honouring it within a
+// second or two, on open streams too.
+func RevokeToken(path, name string) error {
+	return editPolicy(path, func(p *policy) error {
+		i := slices.IndexFunc(p.Tokens, func(t Token) bool { return t.Name == name })
+		if i < 0 {
+			return fmt.Errorf("%s has no token named %q", path, name)
+		}
+		p.Tokens = slices.Delete(p.Tokens, i, i+1)
+		return nil
+	})
+}
+
+// ListTokens returns the tokens in a file, and none if it does not exist.
+func ListTokens(path string) ([]Token, error) {
+	p, err := loadPolicy(path)
+	if err != nil {
+		return nil, err
+	}
+	return p.Tokens, nil
+}
+
+func loadPolicy(path string) (*policy, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		p := &policy{Version: policyVersion, Anonymous: DefaultAnonymous}
+		p.Anonymous.Quota = 0
+		return p, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	p, err := parsePolicy(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return p, nil
+}
+
+// editPolicy replaces the file in one step. Creating the temporary file is also
+// the lock, so that two edits at once cannot undo a revocation.
+func editPolicy(path string, edit func(*policy) error) error {
+	next, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s is being changed; try again, or remove %[1]s.new if an earlier change was interrupted", path)
+	}
+	if err != nil {
+		return err
+	}
+	defer next.Close()
+	if err := errors.Join(writeEdited(next, path, edit), next.Sync()); err != nil {
+		return errors.Join(err, os.Remove(next.Name()))
+	}
+	if err := os.Rename(next.Name(), path); err != nil {
+		return err
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+func writeEdited(to *os.File, path string, edit func(*policy) error) error {
+	p, err := loadPolicy(path)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(edit(p), p.check()); err != nil {
+		return err
+	}
+	encoder := json.NewEncoder(to)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(p)
+}
