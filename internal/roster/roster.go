@@ -14,6 +14,8 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -87,6 +89,20 @@ func NewNode(role Role, shard uint16, index int) Node {
 		n.Name = GatewayName(index)
 	}
 	return n
+}
+
+// ParseName is the inverse of NewNode.
+func ParseName(name string) (Node, bool) {
+	word, numbers, _ := strings.Cut(name, "-")
+	role := Role(max(slices.Index(roleNames[:], word), 0))
+	var shard uint64
+	if first, rest, ok := strings.Cut(numbers, "-"); ok && role == Aggregator {
+		shard, _ = strconv.ParseUint(first, 10, 16)
+		numbers = rest
+	}
+	index, _ := strconv.ParseUint(numbers, 10, 16) // a bad number cannot give the name back
+	n := NewNode(role, uint16(shard), int(index))
+	return n, role != 0 && n.Name == name
 }
 
 // Members lists the nodes of a new network, without keys or addresses.

@@ -42,5 +42,5 @@ func (t *Transport) answer(c *conn) error {
 	if err != nil {
 		return err
 	}
-	return (&frameWriter{w: c.tls}).write(frame{head: t.receiver.Exchange(request.head)})
+	return (&frameWriter{w: c.tls}).write(frame{head: t.receiver.Exchange(c.peer, request.head)})
 }

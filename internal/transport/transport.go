@@ -56,7 +56,7 @@ type Receiver struct {
 	// Otherwise Deliver is called from many goroutines at once.
 	Post func(func())
 	// Exchange, if set, answers a peer's call of Transport.Exchange.
-	Exchange func(request []byte) (reply []byte)
+	Exchange func(from roster.Node, request []byte) (reply []byte)
 }
 
 type linkKey struct {

@@ -72,7 +72,7 @@ func (c *cluster) start(name string) (*Transport, chan delivery) {
 	t, inbox := c.open(c.config(name)), make(chan delivery, 4096)
 	t.Listen(c.listeners[name], Receiver{
 		Deliver:  func(from roster.Node, m any) { inbox <- delivery{from.Name, m} },
-		Exchange: bytes.ToUpper,
+		Exchange: func(_ roster.Node, request []byte) []byte { return bytes.ToUpper(request) },
 	})
 	return t, inbox
 }

@@ -1,0 +1,149 @@
+package main
+
+import (
+	"encoding"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/proof"
+)
+
+// tokenVariable holds an access token, which a flag would show to other users.
+const tokenVariable = "KEELSTONE_TOKEN"
+
+// require marks flags that a command cannot do without.
+func require(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := cmd.MarkFlagRequired(name); err != nil {
+			panic(err)
+		}
+	}
+}
+
+type textual interface {
+	encoding.TextMarshaler
+	encoding.TextUnmarshaler
+}
+
+// textValue is a flag for any type with a text form. Help shows no default for it.
+type textValue struct{ textual }
+
+func (v textValue) Set(s string) error { return v.UnmarshalText([]byte(s)) }
+func (v textValue) Type() string       { return "value" }
+func (v textValue) String() string {
+	if reflect.ValueOf(v.textual).Elem().IsZero() {
+		return ""
+	}
+	text, _ := v.MarshalText()
+	return string(text)
+}
+
+func textFlag(cmd *cobra.Command, value textual, name, usage string) {
+	cmd.Flags().Var(textValue{value}, name, usage)
+}
+
+// networkFlags are the flags of every command that reads network.json.
+type networkFlags struct {
+	path    string
+	options client.Options
+}
+
+// addFile adds --network alone, for a command that works offline.
+func (f *networkFlags) addFile(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.path, "network", "", "the network's public `file`, network.json")
+	require(cmd, "network")
+}
+
+// add adds --network, --gateway, --token and --timeout.
+func (f *networkFlags) add(cmd *cobra.Command) {
+	f.addFile(cmd)
+	cmd.Flags().StringArrayVar(&f.options.Gateways, "gateway", nil, "use this `URL` instead of the network file's gateways (may be repeated)")
+	cmd.Flags().StringVar(&f.options.Token, "token", "", "access `token`, if the gateways ask for one (default $"+tokenVariable+")")
+	cmd.Flags().DurationVar(&f.options.Timeout, "timeout", 15*time.Second, "how long to keep trying, across gateways")
+}
+
+func (f *networkFlags) load() (*proof.Network, error) {
+	path := f.path
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, config.NetworkFile)
+	}
+	network, err := proof.LoadNetwork(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s does not exist; `keelstone init` and `keelstone up` write it", path)
+	}
+	return network, err
+}
+
+// connect loads the network file and returns a client for it.
+func (f *networkFlags) connect() (*proof.Network, *client.Client, error) {
+	if f.options.Timeout <= 0 {
+		return nil, nil, usagef("--timeout must be more than zero")
+	}
+	network, err := f.load()
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.options.Token == "" {
+		f.options.Token = os.Getenv(tokenVariable)
+	}
+	c, err := client.New(network, f.options)
+	return network, c, err
+}
+
+// minMemoryCap leaves an aggregator room to start.
+const minMemoryCap = 64 << 20
+
+// addSettings adds the flags that say how aggregators run.
+func addSettings(cmd *cobra.Command, s *config.Settings) {
+	textFlag(cmd, &s.CertifyDelay, "certify-delay", "hold back each certificate until this `duration` after its round closes")
+	textFlag(cmd, &s.CertifyTimeout, "certify-timeout", "give up an attempt to certify after this `duration` (default 4s)")
+	textFlag(cmd, &s.MemoryCap, "memory-cap", "cap each aggregator at this `size`, such as 2GiB, page cache included (Linux)")
+	textFlag(cmd, &s.LogLevel, "log-level", "the lowest `level` to log: debug, info, warn or error (default info)")
+}
+
+func checkSettings(cmd *cobra.Command, s config.Settings) error {
+	if cmd.Flags().Changed("memory-cap") && s.MemoryCap < minMemoryCap {
+		return usagef("--memory-cap must be at least %dMiB", minMemoryCap>>20)
+	}
+	return nil
+}
+
+// proofOut is the --out flag of the commands that can save their proof.
+type proofOut string
+
+func (o *proofOut) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(o), "out", "", "write the proof to this `file`, for keelstone verify")
+}
+
+// check refuses, before anything is sent, a file that cannot or must not be written.
+func (o proofOut) check() error {
+	if o == "" {
+		return nil
+	}
+	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
+		return fmt.Errorf("cannot write %s: its folder does not exist", o)
+	}
+	if info, err := os.Stat(string(o)); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	if _, err := config.ReadKey(string(o)); err == nil {
+		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
+	}
+	return nil
+}
+
+func (o proofOut) write(file *proof.File) error {
+	if o == "" {
+		return nil
+	}
+	return os.WriteFile(string(o), file.Encode(), 0o644)
+}

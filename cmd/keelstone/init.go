@@ -1,0 +1,148 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() { register(groupRun, newInitCommand) }
+
+// initFlags are the flags of init, which up shares.
+type initFlags struct {
+	setup.Options
+	hostsFile, keysFile string
+}
+
+// initOnlyFlags shape a network once and for all.
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys"}
+
+func (f *initFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.Dir, "dir", "", "the network's `folder`")
+	flags.IntVar(&f.BasePort, "base-port", 0, fmt.Sprintf("the first `port` to use (default: free ports, or %d with --hosts)", setup.DefaultBasePort))
+	flags.IntVar(&f.Shards, "shards", 1, "number of shards")
+	flags.IntVar(&f.Replicas, "replicas", 3, "number of replicas of each shard")
+	flags.IntVar(&f.Gateways, "gateways", 1, "number of gateways")
+	flags.DurationVar(&f.Round, "round", time.Second, "length of a round")
+	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
+	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
+	flags.StringVar(&f.Import, "import", "", "put the spent states in this CSV or JSON Lines `file` in the genesis")
+	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
+	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
+	require(cmd, "dir")
+	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
+	cmd.MarkFlagsMutuallyExclusive("seed", "import")
+}
+
+func (f *initFlags) check() error {
+	if f.Dir == "" {
+		return usagef("--dir is empty")
+	}
+	if err := f.Check(); err != nil {
+		return usageError{err}
+	}
+	return nil
+}
+
+func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error) {
+	if f.hostsFile != "" {
+		if f.Hosts, err = parseFile(f.hostsFile, setup.ParseHosts); err != nil {
+			return nil, err
+		}
+	}
+	if f.keysFile != "" {
+		if f.Committee, err = parseFile(f.keysFile, setup.ParseCommittee); err != nil {
+			return nil, err
+		}
+	}
+	bar := newProgress(cmd)
+	defer bar.clear()
+	f.Progress = bar.step
+	return setup.Init(cmd.Context(), f.Options)
+}
+
+func parseFile[T any](path string, parse func(string) (T, error)) (parsed T, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return parsed, err
+	}
+	if parsed, err = parse(string(text)); err != nil {
+		return parsed, fmt.Errorf("%s: %w", path, err)
+	}
+	return parsed, nil
+}
+
+func newInitCommand() *cobra.Command {
+	var f initFlags
+	cmd := &cobra.Command{
+		Use:   "init --dir D",
+		Short: "Write a new network's files",
+		Long: `Writes the public D/network.json, one self-contained folder for each node, and
+D/operator, whose key can change the network. It never overwrites.
+
+With --hosts, the node folders lie under one folder for each machine. A line of
+that file is a host name, optionally followed by what the machine may run
+(certifier, aggregator, gateway, or a node's name) and by name=ALIAS for each
+further name that its gateways answer to.`,
+		Example: `  keelstone init --dir net
+  keelstone init --dir net --leaves 20000000 --seed 1
+  keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --gateways 8`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.check(); err != nil {
+				return err
+			}
+			if err := checkSettings(cmd, f.Settings); err != nil {
+				return err
+			}
+			operator, err := f.run(cmd)
+			if err != nil {
+				return err
+			}
+			return f.report(cmd, operator)
+		},
+	}
+	f.add(cmd)
+	addSettings(cmd, &f.Settings)
+	return cmd
+}
+
+func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
+	genesis := operator.Network.Genesis
+	result := struct {
+		Root    proof.Hash        `json:"root"`
+		Leaves  uint64            `json:"leaves"`
+		Network string            `json:"network"`
+		Folders map[string]string `json:"folders"`
+	}{genesis.Root, genesis.Leaves, filepath.Join(f.Dir, config.NetworkFile), map[string]string{}}
+	site := setup.NewSite(operator)
+	for _, n := range operator.Roster.Servers() {
+		result.Folders[n.Name] = filepath.Join(f.Dir, site.Path(n))
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, "wrote %s and %d node folders\nroot    %s\nleaves  %s\n",
+		result.Network, len(result.Folders), genesis.Root, count(genesis.Leaves))
+	if f.Committee != nil {
+		fmt.Fprintf(&text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
+	}
+	if site.Spread() {
+		fmt.Fprintf(&text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
+		for _, risk := range setup.Risks(operator.Roster) {
+			warn(cmd, "%s", risk)
+		}
+	} else {
+		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)
+	}
+	return emit(cmd, result, text.String())
+}
+
+func count(n uint64) string { return humanize.Comma(int64(n)) }

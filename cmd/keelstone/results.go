@@ -1,0 +1,87 @@
+package main
+
+import (
+	"fmt"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+// stateResult is what spend and lookup print, and verify after them. Every key
+// is always there, and is null where it does not apply.
+type stateResult struct {
+	Outcome   string      `json:"outcome"`
+	StateID   proof.Hash  `json:"state_id"`
+	Payload   *proof.Hash `json:"payload"`
+	Round     *uint64     `json:"round"`
+	AsOfRound *uint64     `json:"as_of_round"`
+	Reason    *string     `json:"reason"`
+}
+
+func newStateResult(r client.Result) stateResult {
+	result := stateResult{Outcome: r.Outcome.String(), StateID: r.StateID}
+	switch r.Outcome {
+	case client.Certified, client.Conflict, client.Spent:
+		result.Payload, result.Round = &r.Payload, &r.Round
+	}
+	if r.Checkpoint != nil {
+		result.AsOfRound = &r.AsOfRound
+	}
+	if why := reason(r); why != "" {
+		result.Reason = &why
+	}
+	return result
+}
+
+// reason starts a refusal's with its kind, for scripts to match.
+func reason(r client.Result) string {
+	switch {
+	case r.Outcome == client.Refused && r.Reason != "":
+		return r.Refusal.String() + ": " + r.Reason
+	case r.Outcome == client.Refused:
+		return r.Refusal.String()
+	case r.Outcome == client.Conflict:
+		return "the state is bound to another payload"
+	case r.Outcome == client.Expired && r.Unproven:
+		return fmt.Sprintf("round %d was certified without it; this is unproven while its shard is down", r.Deadline)
+	case r.Outcome == client.Expired:
+		return fmt.Sprintf("round %d was certified without it", r.Deadline)
+	}
+	return r.Reason
+}
+
+func (r stateResult) String() string {
+	text := r.Outcome
+	if r.Reason != nil {
+		text += ": " + *r.Reason
+	}
+	text += fmt.Sprintf("\nstate ID  %s\n", r.StateID)
+	if r.Payload != nil {
+		text += fmt.Sprintf("payload   %s\nbound in  round %d\n", r.Payload, *r.Round)
+	}
+	if r.AsOfRound != nil {
+		text += fmt.Sprintf("verified  as of round %d\n", *r.AsOfRound)
+	}
+	return text
+}
+
+// spanResult is what consistency and audit print, and verify after the first.
+type spanResult struct {
+	From     uint64     `json:"from"`
+	To       uint64     `json:"to"`
+	FromRoot proof.Hash `json:"from_root"`
+	ToRoot   proof.Hash `json:"to_root"`
+	Inserted *uint64    `json:"inserted,omitzero"`
+}
+
+func newSpanResult(from, to proof.Header) spanResult {
+	return spanResult{From: from.Round, To: to.Round, FromRoot: from.Root, ToRoot: to.Root}
+}
+
+func (r spanResult) String() string {
+	text := fmt.Sprintf("consistent: round %d descends from round %d", r.To, r.From)
+	if r.Inserted != nil {
+		text = fmt.Sprintf("insert-only: round %d is round %d plus %s leaves", r.To, r.From, count(*r.Inserted))
+	}
+	return fmt.Sprintf("%s\nfrom root  %s\nto root    %s", text, r.FromRoot, r.ToRoot)
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"io"
+	"log/slog"
+	"os"
+	"runtime/debug"
+
+	"gopkg.in/natefinch/lumberjack.v2"
+
+	"keelstone.example/keelstone/internal/config"
+)
+
+// The log is rotated, so that it cannot fill the disk.
+const (
+	maxLogMegabytes = 32
+	maxOldLogs      = 3
+)
+
+// openLog makes the process log JSON lines to the folder's log file.
+func openLog(f *config.Folder, level slog.Level, console io.Writer) *slog.Logger {
+	path := f.Path(config.LogFile)
+	// A panic goes to the log too. A full disk must not stop a node from starting.
+	if crashes, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err == nil {
+		_ = debug.SetCrashOutput(crashes, debug.CrashOptions{})
+		crashes.Close()
+	}
+	options := &slog.HandlerOptions{Level: level}
+	file := &lumberjack.Logger{Filename: path, MaxSize: maxLogMegabytes, MaxBackups: maxOldLogs}
+	handlers := []slog.Handler{slog.NewJSONHandler(file, options)}
+	if console != nil {
+		handlers = append(handlers, slog.NewTextHandler(console, options))
+	}
+	log := slog.New(slog.NewMultiHandler(handlers...)).With("node", f.Name)
+	slog.SetDefault(log)
+	return log
+}

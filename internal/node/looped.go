@@ -1,0 +1,150 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"os"
+	"time"
+
+	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/transport"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// logic is a certifier or an aggregator. Its methods run on the loop.
+type logic interface {
+	loop.Handler
+	Ready() bool
+}
+
+// leader is logic that has a leadership to hand over.
+type leader interface {
+	Leader() bool
+	Handover()
+}
+
+// looped is the service of a role that runs on a loop.
+type looped struct {
+	runner *loop.Runner
+	logic  logic
+	// toOperator takes what the logic sends to the operator, who has no address.
+	toOperator chan any
+}
+
+func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service, transport.Receiver, error) {
+	l := &looped{toOperator: make(chan any, 1)}
+	l.runner = loop.NewRunner(func(to string, m any) {
+		if to != roster.OperatorName {
+			n.transport.Send(to, m)
+			return
+		}
+		select {
+		case l.toOperator <- m:
+		default:
+		}
+	})
+	data := n.folder.Path(config.DataDir)
+	env := loop.Env{
+		Loop: l.runner, Name: n.folder.Name, Key: key, FS: disk.OS(data),
+		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
+	}
+	err := os.MkdirAll(data, 0o700)
+	if err == nil {
+		err = config.SyncDir(n.folder.Dir)
+	}
+	if err == nil {
+		l.logic, err = n.startLogic(env)
+	}
+	if err != nil {
+		return nil, transport.Receiver{}, err
+	}
+	go func() { n.fail(l.runner.Run(life)) }()
+	return l, transport.Receiver{Deliver: l.logic.Handle, Post: l.runner.Post}, nil
+}
+
+func (n *node) startLogic(env loop.Env) (logic, error) {
+	if n.folder.Self().Role == roster.Certifier {
+		return certifier.Start(env, certifier.Config{Approved: n.approves})
+	}
+	leaves, err := n.genesisLeaves()
+	if err != nil {
+		return nil, err
+	}
+	return aggregator.Start(env, aggregator.Config{
+		Genesis:        n.folder.Genesis,
+		Leaves:         leaves,
+		CertifyDelay:   time.Duration(n.settings.CertifyDelay),
+		CertifyTimeout: time.Duration(n.settings.CertifyTimeout),
+		MemoryCap:      int64(n.settings.MemoryCap),
+	})
+}
+
+// approves reports whether this certifier's own operator has agreed to next.
+func (n *node) approves(next proof.Committee) bool {
+	approved, err := n.folder.Approved()
+	if err != nil {
+		n.log.Error("cannot read the approved committee", "error", err)
+	}
+	return err == nil && approved == next
+}
+
+// genesisLeaves returns nil if the replica must copy its leaves from a peer.
+func (n *node) genesisLeaves() (genesis.Source, error) {
+	f := n.folder
+	if config.Exists(f.Path(config.ShareFile)) {
+		return genesis.OpenShare(f.Path(config.ShareFile))
+	}
+	generated := f.Network.Generated
+	if _, founding := f.Genesis.Cut.Of(f.Self().Shard); !founding || generated.Leaves != f.Genesis.Header.Leaves {
+		return nil, nil
+	}
+	return genesis.Generated{Leaves: generated.Leaves, Seed: generated.Seed}, nil
+}
+
+// ask runs question on the loop.
+func (l *looped) ask(ctx context.Context, question func() bool) (bool, error) {
+	answer := make(chan bool, 1)
+	go l.runner.Post(func() { answer <- question() })
+	select {
+	case yes := <-answer:
+		return yes, nil
+	case <-ctx.Done():
+		return false, ctx.Err()
+	}
+}
+
+func (l *looped) ready(ctx context.Context) (bool, error) { return l.ask(ctx, l.logic.Ready) }
+
+func (l *looped) stop(ctx context.Context) {
+	replica, ok := l.logic.(leader)
+	if !ok {
+		return
+	}
+	leading, _ := l.ask(ctx, func() bool {
+		replica.Handover()
+		return replica.Leader()
+	})
+	for leading {
+		time.Sleep(5 * time.Millisecond)
+		leading, _ = l.ask(ctx, replica.Leader)
+	}
+}
+
+// latest asks the logic, in the operator's name, for its newest certified round.
+func (l *looped) latest(ctx context.Context, operator roster.Node) *wire.Latest {
+	go l.runner.Post(func() { l.logic.Handle(operator, &wire.LatestRequest{}) })
+	select {
+	case m := <-l.toOperator:
+		latest, _ := m.(*wire.Latest)
+		return latest
+	case <-ctx.Done():
+		return nil
+	}
+}

@@ -1,0 +1,193 @@
+// Package node runs one node as a process. It joins a role's logic to a real
+// folder, clock and network, and adds what every role needs: the pid file, the
+// log, the memory cap, the admin port, roster updates and a clean shutdown.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/internal/cgroup"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/pidfile"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/transport"
+)
+
+const (
+	// stopPatience bounds a leader's handover, or a gateway's wait for its clients.
+	stopPatience = 3 * time.Second
+	// drainPatience bounds the wait for the last messages to leave.
+	drainPatience = 250 * time.Millisecond
+	// listenPatience outlasts the teardown of a killed predecessor.
+	listenPatience = 2 * time.Second
+)
+
+// ErrRetired means that the roster has given the node's name to another key.
+var ErrRetired = errors.New("this node was moved or replaced, and its folder is retired")
+
+// Options say how to run a node.
+type Options struct {
+	// Settings override those in the folder.
+	Settings config.Settings
+	// Console, if set, gets a readable copy of the log.
+	Console io.Writer
+}
+
+// service is a role's logic, once started.
+type service interface {
+	// ready reports whether the node is caught up and can do its job. It
+	// fails if the node does not answer before ctx ends.
+	ready(ctx context.Context) (bool, error)
+	// stop hands the node's work to others, until ctx ends at the latest.
+	stop(ctx context.Context)
+}
+
+type node struct {
+	folder    *config.Folder
+	settings  config.Settings
+	log       *slog.Logger
+	rosters   *rosters
+	transport *transport.Transport
+	service   service
+	stopping  atomic.Bool
+	// fail ends Run with an error.
+	fail context.CancelCauseFunc
+}
+
+// Run runs the node in dir until ctx ends, when it stops cleanly and returns
+// nil, or until it fails. The process must then exit, as jobs may still be running.
+func Run(ctx context.Context, dir string, o Options) (err error) {
+	n := new(node)
+	if n.folder, err = config.Load(dir); err != nil {
+		return err
+	}
+	if n.folder.Self().Role == roster.Operator {
+		return fmt.Errorf("%s holds the network operator's keys, and is not a node", dir)
+	}
+	if n.settings, err = n.folder.Effective(o.Settings); err != nil {
+		return err
+	}
+	pid, err := pidfile.Acquire(n.folder.Path(config.PIDFile))
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.folder.Name, err)
+	}
+	defer pid.Release()
+	n.log = openLog(n.folder, n.settings.LogLevel, o.Console)
+	n.log.Info("starting", "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
+	if err = n.runCapped(ctx); err != nil {
+		n.log.Error("stopped", "error", err)
+		return fmt.Errorf("%s: %w", n.folder.Name, err)
+	}
+	n.log.Info("stopped")
+	return nil
+}
+
+func (n *node) runCapped(ctx context.Context) error {
+	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
+		return n.run(ctx)
+	}
+	groups, err := cgroup.Own()
+	if err == nil {
+		err = groups.Enter(n.folder.GroupName(), int64(n.settings.MemoryCap))
+	}
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err := groups.Leave(n.folder.GroupName()); err != nil {
+			n.log.Warn("cannot remove the control group", "error", err)
+		}
+	}()
+	return n.run(ctx)
+}
+
+func (n *node) run(ctx context.Context) (err error) {
+	// life outlasts ctx: the node goes on working while it hands over.
+	life, fail := context.WithCancelCause(context.Background())
+	n.fail = fail
+	defer fail(nil)
+	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
+	if n.rosters, err = newRosters(n); err != nil {
+		return err
+	}
+	admin, err := listen(n.folder.AdminListen)
+	if err != nil {
+		return err
+	}
+	if err := n.start(life); err != nil {
+		return err
+	}
+	go n.serveAdmin(admin)
+	go n.rosters.gossip(life)
+	select {
+	case <-life.Done():
+		return context.Cause(life)
+	case <-ctx.Done():
+		n.stop()
+		return nil
+	}
+}
+
+func (n *node) start(life context.Context) error {
+	key, err := n.folder.Key()
+	if err != nil {
+		return err
+	}
+	peers, err := listen(n.folder.Listen)
+	if err != nil {
+		return err
+	}
+	n.transport, err = transport.New(transport.Config{
+		Name: n.folder.Name, Key: key, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
+	})
+	if err != nil {
+		return err
+	}
+	var receiver transport.Receiver
+	if n.folder.Self().Role == roster.Gateway {
+		n.service, receiver, err = n.startGateway()
+	} else {
+		n.service, receiver, err = n.startLoop(life, key)
+	}
+	if err != nil {
+		return err
+	}
+	receiver.Exchange = n.answer
+	n.transport.Listen(peers, receiver)
+	return nil
+}
+
+func (n *node) stop() {
+	n.log.Info("stopping")
+	n.stopping.Store(true)
+	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
+	defer cancel()
+	n.service.stop(ctx)
+	ctx, cancel = context.WithTimeout(context.Background(), drainPatience)
+	defer cancel()
+	n.transport.Drain(ctx)
+}
+
+func listen(address string) (net.Listener, error) {
+	if address == "" {
+		return nil, fmt.Errorf("%s lacks an address to listen on", config.ConfigFile)
+	}
+	for deadline := time.Now().Add(listenPatience); ; time.Sleep(20 * time.Millisecond) {
+		l, err := net.Listen("tcp", address)
+		if !errors.Is(err, syscall.EADDRINUSE) {
+			return l, err
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("another program listens on %s: stop it, or make the network with another --base-port", address)
+		}
+	}
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/gossip"
+	"keelstone.example/keelstone/internal/roster"
+)
+
+const (
+	gossipEvery = time.Second
+	// retireAfter lets a retired node answer the operator before it stops.
+	retireAfter = 100 * time.Millisecond
+)
+
+type signedRoster struct {
+	roster *roster.Roster
+	signed []byte
+}
+
+// rosters holds a node's newest roster. A roster is stored before it is used,
+// so a restart never brings back a key that the node had stopped trusting.
+type rosters struct {
+	node     *node
+	newest   atomic.Pointer[signedRoster]
+	adopting sync.Mutex
+	complain rate.Sometimes
+}
+
+func newRosters(n *node) (*rosters, error) {
+	r := &rosters{node: n, complain: rate.Sometimes{Interval: time.Minute}}
+	if !r.use(n.folder.Roster, n.folder.SignedRoster) {
+		return nil, ErrRetired
+	}
+	return r, nil
+}
+
+func (r *rosters) current() *roster.Roster { return r.newest.Load().roster }
+
+// use reports whether the roster still has a place for this node's key.
+func (r *rosters) use(next *roster.Roster, signed []byte) bool {
+	self, _ := next.Node(r.node.folder.Name)
+	if !bytes.Equal(self.Key, r.node.folder.PublicKey[:]) {
+		return false
+	}
+	r.newest.Store(&signedRoster{next, signed})
+	rosterGauge.Set(float64(next.Version))
+	return true
+}
+
+// offer adopts signed if it is a valid successor.
+func (r *rosters) offer(from string, signed []byte) {
+	if bytes.Equal(signed, r.newest.Load().signed) {
+		return
+	}
+	if err := r.adopt(signed); err != nil {
+		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from, "error", err) })
+	}
+}
+
+func (r *rosters) adopt(signed []byte) error {
+	n := r.node
+	next, err := n.folder.OpenRoster(signed)
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	if err != nil || next.Version <= r.current().Version {
+		return err
+	}
+	if err := r.current().CheckSuccessor(next); err != nil {
+		return err
+	}
+	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
+		return err
+	}
+	n.log.Info("adopted a new roster", "version", next.Version)
+	if !r.use(next, signed) {
+		time.AfterFunc(retireAfter, n.retire)
+	}
+	return nil
+}
+
+// retire stops a node whose name has gone to another key. A leader tries to
+// hand over first, which works while its peers still have the old roster.
+func (n *node) retire() {
+	if !n.stopping.Load() {
+		n.stop()
+		n.fail(ErrRetired)
+	}
+}
+
+// gossip compares rosters with one peer after another until ctx ends, so that
+// a node that was down when one was published still gets it.
+func (r *rosters) gossip(ctx context.Context) {
+	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
+		mine := r.newest.Load()
+		peers := mine.roster.Servers()
+		peer := peers[rand.IntN(len(peers))]
+		if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
+			r.offer(peer.Name, reply.Roster)
+		}
+	}
+}
+
+// answer is the other end of gossip.Call.
+func (n *node) answer(from roster.Node, signed []byte) []byte {
+	n.rosters.offer(from.Name, signed)
+	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
+	if from.Role == roster.Operator {
+		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+		defer cancel()
+		reply.Ready, _ = n.ready(ctx)
+		if l, ok := n.service.(*looped); ok {
+			reply.Latest = l.latest(ctx, from)
+		}
+	}
+	return reply.Encode()
+}
