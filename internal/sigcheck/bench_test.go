@@ -2,6 +2,7 @@ package sigcheck
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -47,10 +48,38 @@ func BenchmarkForged(b *testing.B) {
 	}
 }
 
+// The costliest batches start well, and then have forgeries everywhere.
+func BenchmarkForgedAfterValidStart(b *testing.B) {
+	for _, start := range []int{24, 280, 600} {
+		b.Run(fmt.Sprint(start), func(b *testing.B) {
+			spends := slices.Clone(distinctOwners())
+			for i := range spends {
+				if i%Batch >= start {
+					spends[i] = forged(spends[i])
+				}
+			}
+			measure(b, spends, Batch)
+		})
+	}
+}
+
 func BenchmarkBusyOwners(b *testing.B) {
 	for _, percent := range []int{20, 100} {
 		b.Run(fmt.Sprint(percent, "_percent"), func(b *testing.B) {
 			measure(b, newMaker(8).honest(benchSpends, float64(percent)/100), Batch)
 		})
 	}
+}
+
+// BenchmarkAllCores reports the time of one core, with GOMAXPROCS of them busy.
+func BenchmarkAllCores(b *testing.B) {
+	flat := flatten(distinctOwners())
+	b.ResetTimer()
+	b.RunParallel(func(pb *testing.PB) {
+		ids, ok := make([]proof.Hash, Batch), make([]bool, Batch)
+		for i := 0; pb.Next(); i++ {
+			Spends(network, flat[i*Batch%benchSpends*proof.SpendSize:][:Batch*proof.SpendSize], ids, ok)
+		}
+	})
+	b.ReportMetric(b.Elapsed().Seconds()*1e6*float64(runtime.GOMAXPROCS(0))/float64(b.N*Batch), "us/spend")
 }

@@ -6,7 +6,7 @@
 // spends differently still agree.
 //
 // Processors with AVX-512 IFMA use package ifma, and all others curve25519-voi.
-// GODEBUG=cpu.avx512ifma=off, or building with the purego tag, selects the latter.
+// GODEBUG=cpu.avx512f=off, or building with the purego tag, selects the latter.
 package sigcheck
 
 import "keelstone.example/keelstone/proof"

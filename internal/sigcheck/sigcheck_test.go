@@ -100,7 +100,7 @@ func TestEveryBitMatters(t *testing.T) {
 func TestSizesAndForgedShares(t *testing.T) {
 	m := newMaker(3)
 	pool := m.honest(4100, 0.2)
-	sizes := []int{63, 64, 65, 99, 100, 101, 199, 200, 201, 257, 1000, 2047, 2048, 2049, 4100}
+	sizes := []int{63, 64, 65, 159, 160, 161, 257, 318, 319, 320, 1000, 2047, 2048, 2049, 4100}
 	for n := range 35 {
 		sizes = append(sizes, n)
 	}

@@ -3,8 +3,6 @@
 package sigcheck
 
 import (
-	"sync"
-
 	"keelstone.example/keelstone/internal/sigcheck/ifma"
 	"keelstone.example/keelstone/proof"
 )
@@ -15,11 +13,32 @@ func init() {
 	}
 }
 
-var vectorVerifiers = sync.Pool{New: func() any { return ifma.NewVerifier(proof.SpendMessageSize) }}
+// maxIdle bounds the verifiers kept between calls, at about 2 MB each.
+const maxIdle = 32
+
+// idle holds as many verifiers as have been in use at once. A sync.Pool would
+// keep one for each processor, and make them again after collections.
+var idle = make(chan *ifma.Verifier, maxIdle)
+
+func takeVerifier() *ifma.Verifier {
+	select {
+	case v := <-idle:
+		return v
+	default:
+		return ifma.NewVerifier(proof.SpendMessageSize)
+	}
+}
+
+func returnVerifier(v *ifma.Verifier) {
+	select {
+	case idle <- v:
+	default:
+	}
+}
 
 // checkWithVectors is the checker for processors with AVX-512 IFMA.
 func checkWithVectors(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
-	v := vectorVerifiers.Get().(*ifma.Verifier)
+	v := takeVerifier()
 	var message [proof.SpendMessageSize]byte
 	// Batches are of equal size, because a small last one would cost more a spend.
 	batches := (len(ok) + ifma.MaxBatch - 1) / ifma.MaxBatch
@@ -33,5 +52,5 @@ func checkWithVectors(network proof.Hash, spends []byte, ids []proof.Hash, ok []
 		}
 		v.Verify(ok[first:end])
 	}
-	vectorVerifiers.Put(v) // not deferred: after a panic it may hold half a batch
+	returnVerifier(v) // not deferred: after a panic it may hold half a batch
 }

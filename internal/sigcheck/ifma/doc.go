@@ -20,8 +20,8 @@
 // invalid one in it is zero for at most one value of that one's coefficient. A
 // batch that fails is halved while that pays, and what stays in doubt is checked
 // without coefficients, one signature a lane. So a valid signature is never
-// refused, and since fewer than 2^8 fixed subsets are tested, an invalid one
-// passes with probability under 2^-120.
+// refused. An invalid one is in at most eight of the sums that could be tested,
+// whatever the coefficients, so it passes with probability at most 2^-125.
 //
 // All inputs are public, and running time depends on them.
 //

@@ -6,7 +6,7 @@ import "golang.org/x/sys/cpu"
 
 // Supported reports whether this processor and system can run a Verifier.
 var Supported = cpu.X86.HasAVX512F && cpu.X86.HasAVX512VL && cpu.X86.HasAVX512DQ &&
-	cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA && cpu.X86.HasAVX512VBMI
+	cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA
 
 const (
 	lanes    = 8

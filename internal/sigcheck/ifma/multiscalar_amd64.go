@@ -24,7 +24,7 @@ var (
 )
 
 // wideFrom is the number of terms from which wide windows are cheaper.
-var wideFrom = 200
+const wideFrom = 320
 
 // term is 128 bits of a multiplier, and the row of the point that it multiplies.
 type term struct {
@@ -44,12 +44,12 @@ type multiscalar struct {
 	firstSave [maxTerms + 1]uint16
 	nextSave  [lanes * (maxDigit + 1)]uint16
 
-	lowTerms   [maxTerms]term
-	highTerms  [MaxBatch + 1]term
-	lows, tops int
+	lowTerms    [maxTerms]term
+	highTerms   [MaxBatch + 1]term
+	lows, highs int
 }
 
-func (m *multiscalar) reset() { m.lows, m.tops = 0, 0 }
+func (m *multiscalar) reset() { m.lows, m.highs = 0, 0 }
 
 // addShort adds z times the point at row.
 func (m *multiscalar) addShort(row uint32, z *coefficient) {
@@ -63,16 +63,16 @@ func (m *multiscalar) addShort(row uint32, z *coefficient) {
 func (m *multiscalar) addWide(row uint32, w *wide) {
 	var s scalar
 	s.reduce(w)
-	low, high := &m.lowTerms[m.lows], &m.highTerms[m.tops]
+	low, high := &m.lowTerms[m.lows], &m.highTerms[m.highs]
 	low.row, high.row = row, row
 	s.split(&low.chunks, &high.chunks)
 	m.lows++
-	m.tops++
+	m.highs++
 }
 
 // total sets lane 0 of out to the sum of the terms.
 func (m *multiscalar) total(out *point, rows []row) {
-	m.sumChunks(&m.high, rows, m.highTerms[:m.tops])
+	m.sumChunks(&m.high, rows, m.highTerms[:m.highs])
 	m.sumChunks(&m.low, rows, m.lowTerms[:m.lows])
 
 	// Horner's rule over the sixteen chunks is serial, and fills only one lane.

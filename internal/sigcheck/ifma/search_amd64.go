@@ -2,15 +2,17 @@
 
 package ifma
 
-const maxParts = 64
-
-var (
-	smallPart    = 16
-	denseAt      = 4
-	sampleGroups = 0
+const (
+	// probeSize is how many signatures of a failed batch are checked singly, to
+	// see whether invalid ones are common.
+	probeSize = 3 * lanes
+	// smallPart is the size from which checking singly is cheaper than halving.
+	smallPart = 48
+	// maxParts bounds the parts that a batch is cut into.
+	maxParts = 64
 )
 
-// part is a run of signatures whose sum is not zero, so that one at least is invalid.
+// part is a run of signatures, with the sum of their equations in lane 0.
 type part struct {
 	signatures []signature
 	sum        *point
@@ -27,27 +29,33 @@ func (v *Verifier) judge(signatures []signature, valid []bool) {
 	if whole.accept(valid) {
 		return
 	}
-	if n := sampleGroups * lanes; n > 0 && len(signatures) > 8*n {
-		if v.judgeSingly(signatures[:n], valid) > 1 {
-			v.judgeSingly(signatures[n:], valid)
-			return
-		}
+	probed := min(probeSize, len(signatures))
+	if !v.judgeSingly(signatures[:probed], valid) {
+		v.judgeSingly(signatures[probed:], valid)
+		return
 	}
+	// Valid equations add only torsion, so the others have the same sum.
+	v.search(part{signatures[probed:], whole.sum}, valid)
+}
 
+// search judges a part that holds an invalid signature. It halves the failed
+// parts for as long as a quarter of the halves pass, which pays for their sums.
+// So no placing of forgeries costs much more than checking everything singly.
+func (v *Verifier) search(whole part, valid []bool) {
 	var space [2][maxParts]part
 	failed, next := append(space[0][:0], whole), space[1][:0]
-	for used := 1; len(failed[0].signatures) > smallPart && used+len(failed) <= maxParts; {
+	for parts := 1; len(failed) > 0 && len(failed[0].signatures) > smallPart && parts+len(failed) <= maxParts; {
 		for _, p := range failed {
-			for _, half := range v.halve(p, &v.sums[used]) {
+			for _, half := range v.halve(p, &v.sums[parts]) {
 				if !half.accept(valid) {
 					next = append(next, half)
 				}
 			}
-			used++
+			parts++
 		}
-		dense := len(next) == 2*len(failed) && len(next) >= denseAt
+		halves := 2 * len(failed)
 		failed, next = next, failed[:0]
-		if dense {
+		if halves > 2 && 4*len(failed) > 3*halves {
 			break
 		}
 	}
@@ -77,8 +85,9 @@ func (v *Verifier) halve(p part, space *point) [2]part {
 	return [2]part{{p.signatures[:middle], space}, {p.signatures[middle:], p.sum}}
 }
 
-// judgeSingly checks each signature by its own equation, and returns how many are invalid.
-func (v *Verifier) judgeSingly(signatures []signature, valid []bool) (invalid int) {
+// judgeSingly checks each signature by its own equation, and reports whether all are valid.
+func (v *Verifier) judgeSingly(signatures []signature, valid []bool) bool {
+	all := uint8(allLanes)
 	for ; len(signatures) > 0; signatures = signatures[min(lanes, len(signatures)):] {
 		var group [lanes]*signature
 		for lane := range group {
@@ -87,8 +96,8 @@ func (v *Verifier) judgeSingly(signatures []signature, valid []bool) (invalid in
 		passed := v.singles.check(v.rows[:], &group)
 		for lane := range min(lanes, len(signatures)) {
 			valid[group[lane].index] = passed>>lane&1 == 1
-			invalid += int(^passed >> lane & 1)
 		}
+		all &= passed
 	}
-	return invalid
+	return all == allLanes
 }

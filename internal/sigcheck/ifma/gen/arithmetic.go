@@ -2,7 +2,6 @@ package main
 
 import (
 	"math/bits"
-	"os"
 
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
@@ -69,24 +68,6 @@ func store(dst, e element) element {
 	return dst
 }
 
-// field emits arithmetic, and holds the constants that it keeps in registers.
-type field struct {
-	// Intel cores run 512-bit multiplications and shifts on one port. Where
-	// multiplications fill it, shifts are done as byte selections on the other.
-	selectShifts bool
-	rotate3      VecVirtual
-}
-
-func newField(selectShifts bool) *field {
-	if os.Getenv("SHIFT") != "" {
-		selectShifts = os.Getenv("SHIFT") == "select"
-	}
-	if !selectShifts {
-		return &field{}
-	}
-	return &field{true, broadcast(0x352d251d150d053d)}
-}
-
 func add(a, b element) element {
 	a = load(a)
 	sum := element{max: boundSum(a.max, b.max)}
@@ -112,12 +93,12 @@ func sub(a, b element) element {
 }
 
 // carry moves each limb's bits past 51 into the next limb, all at once.
-func (f *field) carry(e element) element {
-	return f.carryInto(element{limb: [limbs]Op{ZMM(), ZMM(), ZMM(), ZMM(), ZMM()}}, e)
+func carry(e element) element {
+	return carryInto(element{limb: [limbs]Op{ZMM(), ZMM(), ZMM(), ZMM(), ZMM()}}, e)
 }
 
 // carryInto is carry, with the result in out's registers.
-func (f *field) carryInto(out, e element) element {
+func carryInto(out, e element) element {
 	out.max = limbMask + 19*(e.max>>limbBits)
 	for i := range limbs {
 		VPANDQ_BCST(constant(limbMask), e.limb[i], out.limb[i])
@@ -175,13 +156,13 @@ type chain []func()
 
 // sumColumn adds up a column by Horner's rule. Unless wrapped is nil it adds 19
 // times that too, as 16 + 2 + 1, sharing the rule's doublings.
-func (f *field) sumColumn(c column, wrapped Op) (sum VecVirtual, steps chain) {
+func sumColumn(c column, wrapped Op) (sum VecVirtual, steps chain) {
 	sum = ZMM()
 	top := len(c) - 1
 	if wrapped == nil {
 		steps = chain{func() { setZero(sum) }}
 	} else {
-		steps = chain{func() { f.shiftLeftInto(sum, wrapped, 4-top) }}
+		steps = chain{func() { VPSLLQ(U8(4-top), wrapped, sum) }}
 	}
 	empty := wrapped == nil
 	for weight := top; weight >= 0; weight-- {
@@ -199,21 +180,13 @@ func (f *field) sumColumn(c column, wrapped Op) (sum VecVirtual, steps chain) {
 	return sum, steps
 }
 
-func (f *field) shiftLeftInto(dst, x Op, n int) {
-	if f.selectShifts && n == 3 {
-		VPMULTISHIFTQB(x, f.rotate3, dst)
-	} else {
-		VPSLLQ(U8(n), x, dst)
-	}
-}
-
 // product returns a*b before its carry, and the five independent chains that compute it.
-func (f *field) product(a, b element, squaring bool) (element, []chain) {
+func product(a, b element, squaring bool) (element, []chain) {
 	c := columns(a, b, squaring)
 	out, chains := element{max: maxProduct}, make([]chain, limbs)
 	for i := range limbs {
-		wrapped, first := f.sumColumn(c[i+limbs], nil)
-		sum, second := f.sumColumn(c[i], wrapped)
+		wrapped, first := sumColumn(c[i+limbs], nil)
+		sum, second := sumColumn(c[i], wrapped)
 		out.limb[i], chains[i] = sum, append(first, second...)
 	}
 	return out, chains
@@ -233,16 +206,16 @@ func interleave(chains []chain) {
 }
 
 // mul returns a*b before its carry. b may stay in memory.
-func (f *field) mul(a, b element) element {
-	out, chains := f.product(load(a), b, false)
+func mul(a, b element) element {
+	out, chains := product(load(a), b, false)
 	interleave(chains)
 	return out
 }
 
 // square returns a*a before its carry.
-func (f *field) square(a element) element {
+func square(a element) element {
 	a = load(a)
-	out, chains := f.product(a, a, true)
+	out, chains := product(a, a, true)
 	interleave(chains)
 	return out
 }

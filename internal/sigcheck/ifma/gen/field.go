@@ -1,8 +1,6 @@
 package main
 
 import (
-	"os"
-
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
 )
@@ -11,14 +9,13 @@ const binaryOperation = "(out, a, b *[5][8]uint64)"
 
 func fieldKernels() {
 	kernel("mul", binaryOperation, func() {
-		f := newField(true)
-		store(at(pointer("out")), f.carry(f.mul(at(pointer("a")), at(pointer("b")))))
+		store(at(pointer("out")), carry(mul(at(pointer("a")), at(pointer("b")))))
 	})
 	kernel("add", binaryOperation, func() {
-		store(at(pointer("out")), newField(false).carry(add(at(pointer("a")), at(pointer("b")))))
+		store(at(pointer("out")), carry(add(at(pointer("a")), at(pointer("b")))))
 	})
 	kernel("sub", binaryOperation, func() {
-		store(at(pointer("out")), newField(false).carry(sub(at(pointer("a")), at(pointer("b")))))
+		store(at(pointer("out")), carry(sub(at(pointer("a")), at(pointer("b")))))
 	})
 	kernel("squarePair", "(out, a *[2][5][8]uint64, times int)", squarePair)
 	kernel("classify", "(a *[5][8]uint64) (zero, odd uint8)", classify)
@@ -28,21 +25,14 @@ func fieldKernels() {
 // squarePair squares two elements over and over. One alone would leave the
 // multiplier idle during each carry.
 func squarePair() {
-	f := newField(false)
 	out, a := pointer("out"), pointer("a")
 	pair := []element{load(at(a)), load(at(a.Offset(elementSize)))}
 	repeat("times", func() {
-		if os.Getenv("ZIP") != "" {
-			x, cx := f.product(pair[0], pair[0], true)
-			y, cy := f.product(pair[1], pair[1], true)
-			interleave(append(cx, cy...))
-			f.carryInto(pair[0], x)
-			f.carryInto(pair[1], y)
-			return
-		}
-		for _, e := range pair {
-			f.carryInto(e, f.square(e))
-		}
+		x, xChains := product(pair[0], pair[0], true)
+		y, yChains := product(pair[1], pair[1], true)
+		interleave(append(xChains, yChains...))
+		carryInto(pair[0], x)
+		carryInto(pair[1], y)
 	})
 	store(at(out), pair[0])
 	store(at(out.Offset(elementSize)), pair[1])
@@ -50,7 +40,7 @@ func squarePair() {
 
 // classify reports the lanes whose least residue is zero, and those where it is odd.
 func classify() {
-	e := newField(false).carry(load(at(pointer("a"))))
+	e := carry(load(at(pointer("a"))))
 
 	// Now e < 2p, and it is p or more exactly when e + 19 reaches 2^255.
 	over := broadcast(19)

@@ -42,20 +42,20 @@ func pointKernels() {
 }
 
 // butterfly stores a - b and a + b.
-func (f *field) butterfly(difference, sum, a, b element) {
-	store(difference, f.carry(sub(a, b)))
-	store(sum, f.carry(add(a, b)))
+func butterfly(difference, sum, a, b element) {
+	store(difference, carry(sub(a, b)))
+	store(sum, carry(add(a, b)))
 }
 
 // finish stores all of c in out but T, which a doubling does not read.
-func (f *field) finish(out point, c completed) {
-	y, x := f.mul(c.h, c.g), f.mul(c.e, c.f)
-	z := f.mul(c.f, c.g)
-	f.butterfly(out.minus, out.plus, y, x)
-	store(out.z, f.carry(z))
+func finish(out point, c completed) {
+	y, x := mul(c.h, c.g), mul(c.e, c.f)
+	z := mul(c.f, c.g)
+	butterfly(out.minus, out.plus, y, x)
+	store(out.z, carry(z))
 }
 
-func (f *field) finishT(out point, c completed) { store(out.t, f.carry(f.mul(c.e, c.h))) }
+func finishT(out point, c completed) { store(out.t, carry(mul(c.e, c.h))) }
 
 // picked returns the addresses of eight entries of a table.
 func picked(table, picks Mem, size int) (entries [8]Mem) {
@@ -75,7 +75,7 @@ func pickedOne(table, picks Mem, lane, size int) Mem {
 
 // addRows adds an affine point from a table to each lane, in 7 multiplications.
 func addRows() {
-	f, p, rows := newField(true), pointAt(pointer("p")), pointer("rows")
+	p, rows := pointAt(pointer("p")), pointer("rows")
 	space := scratch(pointSize + rowSize*8)
 	c, q := newCompleted(space), space.Offset(pointSize)
 
@@ -95,56 +95,56 @@ func addRows() {
 		PREFETCHT0(row.Offset(vectorSize))
 	}
 
-	a, b := f.mul(p.minus, at(q)), f.mul(p.plus, at(q.Offset(elementSize)))
-	cc := f.mul(p.t, at(q.Offset(2*elementSize)))
-	f.butterfly(c.e, c.h, b, a)
+	a, b := mul(p.minus, at(q)), mul(p.plus, at(q.Offset(elementSize)))
+	cc := mul(p.t, at(q.Offset(2*elementSize)))
+	butterfly(c.e, c.h, b, a)
 	z := load(p.z)
-	f.butterfly(c.f, c.g, add(z, z), cc)
-	f.finish(p, c)
-	f.finishT(p, c)
+	butterfly(c.f, c.g, add(z, z), cc)
+	finish(p, c)
+	finishT(p, c)
 }
 
 // addPoints adds two points in 9 multiplications.
 func addPoints() {
-	f, p, q := newField(true), pointAt(pointer("p")), pointAt(pointer("q"))
+	p, q := pointAt(pointer("p")), pointAt(pointer("q"))
 	c := newCompleted(scratch(pointSize))
 
 	k := element{max: limbMask}
 	for i, l := range twiceD {
 		k.limb[i] = broadcast(l)
 	}
-	kt := f.mul(k, q.t)
-	a := f.mul(p.minus, q.minus)
-	store(c.f, f.carry(kt))
-	b := f.mul(p.plus, q.plus)
-	cc := f.mul(p.t, c.f)
-	f.butterfly(c.e, c.h, b, a)
-	zz := f.mul(p.z, q.z)
-	f.butterfly(c.f, c.g, add(zz, zz), cc)
+	kt := mul(k, q.t)
+	a := mul(p.minus, q.minus)
+	store(c.f, carry(kt))
+	b := mul(p.plus, q.plus)
+	cc := mul(p.t, c.f)
+	butterfly(c.e, c.h, b, a)
+	zz := mul(p.z, q.z)
+	butterfly(c.f, c.g, add(zz, zz), cc)
 
 	out := pointAt(pointer("out"))
-	f.finish(out, c)
-	f.finishT(out, c)
+	finish(out, c)
+	finishT(out, c)
 }
 
 // double doubles a point some number of times. With a = (Y-X)² and b = (Y+X)²:
 // b-a = 2E, b+a = -2H, 2(Y-X)(Y+X) = 2G and 4Z²-2G = -2F. The factors and signs
 // scale all four coordinates alike.
 func double() {
-	f, p := newField(true), pointAt(pointer("p"))
+	p := pointAt(pointer("p"))
 	c := newCompleted(scratch(pointSize))
 	repeat("times", func() {
-		a, b := f.square(p.minus), f.square(p.plus)
-		g := f.mul(p.minus, p.plus)
-		f.butterfly(c.e, c.h, b, a)
-		zz := f.square(p.z)
+		a, b := square(p.minus), square(p.plus)
+		g := mul(p.minus, p.plus)
+		butterfly(c.e, c.h, b, a)
+		zz := square(p.z)
 		g = add(g, g)
-		store(c.g, f.carry(g))
+		store(c.g, carry(g))
 		zz = add(zz, zz)
-		store(c.f, f.carry(sub(add(zz, zz), g)))
-		f.finish(p, c)
+		store(c.f, carry(sub(add(zz, zz), g)))
+		finish(p, c)
 	})
-	f.finishT(p, c)
+	finishT(p, c)
 }
 
 // pickPoints takes each lane from its own entry of a table of points.
