@@ -47,6 +47,7 @@ func (b *base) fold(c *change, subtree int) {
 	defer b.mu.Unlock()
 	if b.hash == c.before { // otherwise it was loaded or dropped since
 		b.reserve(len(c.layer.arena))
+		stack{b.layer(), c.layer}.touch(c.leaves, false)
 		b.root, b.hash = b.merge(b.root, c.layer.arena, c.layer.root), c.after
 		// Subtrees differ in how much garbage they bear, so they do not all compact in one round.
 		if b.garbage > len(b.arena)/1024*(24+subtree/8) {

@@ -127,6 +127,7 @@ func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, 
 		return nil, err
 	}
 	defer b.unlock(subtree)
+	b.layers.touch(leaves, true)
 	for len(leaves) > 0 {
 		id, n := &leaves[0].ID, 1
 		a, r, depth := b.layers.find(id)

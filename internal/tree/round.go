@@ -64,10 +64,23 @@ type movedLeaf struct {
 // keyOf returns the 32 bits of an ID that follow its subtree.
 func keyOf(id *proof.Hash) uint32 { return binary.BigEndian.Uint32(id[1:]) }
 
+// search returns how many keys are less than one. Random IDs lie near where
+// their key suggests, so it looks there first.
+func (c *change) search(key uint32) int {
+	const reach = 32
+	guess := int(uint64(key) * uint64(len(c.keys)) >> 32)
+	low, high := max(guess-reach, 0), min(guess+reach, len(c.keys))
+	if low > 0 && c.keys[low-1] >= key || high < len(c.keys) && c.keys[high] < key {
+		low, high = 0, len(c.keys)
+	}
+	i, _ := slices.BinarySearch(c.keys[low:high], key)
+	return low + i
+}
+
 // under returns the bounds of the leaves at a position.
 func (c *change) under(at *insert.Position) (start, end int) {
 	key := keyOf(&at.Start)
-	start, _ = slices.BinarySearch(c.keys, key)
+	start = c.search(key)
 	if bits := at.Depth - proof.TopDepth; bits <= 32 {
 		for end = start; end < len(c.keys) && uint64(c.keys[end]^key)>>(32-bits) == 0; {
 			end++
@@ -103,20 +116,11 @@ func (v *view) lock(dst stack, subtree uint8) (stack, error) {
 	if subtree < s.first || subtree > s.last {
 		return nil, ErrOutOfRange
 	}
-	b, want := &s.tree.bases[subtree], &v.roots[subtree]
-	b.mu.RLock()
-	for i := len(v.rounds) - 1; i >= 0 && *want != b.hash; i-- {
-		if c := v.rounds[i].changes[subtree]; c != nil {
-			if c.layer.root == absent || c.after != *want {
-				break
-			}
-			dst, want = append(dst, c.layer), &c.before
-		}
+	s.tree.bases[subtree].mu.RLock()
+	if layers, ok := v.layers(dst, subtree); ok {
+		return layers, nil
 	}
-	if *want == b.hash {
-		return append(dst, b.layer()), nil
-	}
-	b.mu.RUnlock()
+	v.unlock(subtree)
 	if s.tree.latest.Load() != s {
 		return nil, ErrStale
 	}
@@ -124,3 +128,20 @@ func (v *view) lock(dst stack, subtree uint8) (stack, error) {
 }
 
 func (v *view) unlock(subtree uint8) { v.snapshot.tree.bases[subtree].mu.RUnlock() }
+
+// layers works back from the view's root to the base, whose lock is held.
+func (v *view) layers(dst stack, subtree uint8) (_ stack, ok bool) {
+	b, want := &v.snapshot.tree.bases[subtree], &v.roots[subtree]
+	for i := len(v.rounds) - 1; *want != b.hash; i-- {
+		if i < 0 {
+			return nil, false
+		}
+		if c := v.rounds[i].changes[subtree]; c != nil {
+			if c.layer.root == absent || c.after != *want {
+				return nil, false
+			}
+			dst, want = append(dst, c.layer), &c.before
+		}
+	}
+	return append(dst, b.layer()), true
+}

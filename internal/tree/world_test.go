@@ -136,6 +136,8 @@ func (w *world) advance(candidates []proof.Leaf) *version {
 
 func (w *world) candidates(n int) []proof.Leaf { return treetest.Candidates(w.rng, w.tip.leaves, n) }
 
+func idOf(leaf *proof.Leaf) *proof.Hash { return &leaf.ID }
+
 // crowd returns fresh leaves under one prefix.
 func crowd(rng *rand.Rand, prefix proof.Hash, bits, n int) []proof.Leaf {
 	leaves := make([]proof.Leaf, n)

@@ -1,0 +1,253 @@
+package tree
+
+import (
+	"encoding/binary"
+	"flag"
+	"math/bits"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/tree/treetest"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/proof/witness"
+)
+
+var (
+	benchLeaves  = flag.Int("leaves", 20_000_000, "leaves in the benchmarks' tree")
+	benchInserts = flag.Int("inserts", 150_000, "inserts in a benchmark's round")
+)
+
+const (
+	syntheticRounds = 1000
+	cellBits        = 24
+)
+
+// synthetic is a leaf store that computes its old leaves, one prefix of cellBits
+// at a time, so that the benchmarks measure the tree and need no disk.
+type synthetic struct {
+	leaves int
+	rounds [][]proof.Leaf // those added since
+}
+
+func (s *synthetic) appendCell(dst []proof.Leaf, cell uint32) []proof.Leaf {
+	var rng rand.PCG
+	rng.Seed(uint64(cell)*0x9e3779b97f4a7c15, uint64(cell))
+	// A binomial count with about the right mean and spread.
+	trials := (8*uint64(s.leaves) + rng.Uint64()>>(64-cellBits)) >> cellBits
+	count := 0
+	for ; trials > 0; trials -= min(trials, 64) {
+		count += bits.OnesCount64(rng.Uint64() & rng.Uint64() & rng.Uint64() >> (64 - min(trials, 64)))
+	}
+	for i := range count {
+		random := rng.Uint64()
+		dst = append(dst, proof.Leaf{Round: random >> 32 % syntheticRounds})
+		id := &dst[len(dst)-1].ID
+		binary.BigEndian.PutUint64(id[:], uint64(cell)<<(64-cellBits)|uint64(uint32(i)*(1<<31/uint32(count)))<<9)
+		binary.BigEndian.PutUint64(id[24:], random)
+	}
+	return dst
+}
+
+func (s *synthetic) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
+	first := binary.BigEndian.Uint32(prefix[:]) >> (32 - cellBits)
+	for i := range uint32(1) << max(0, cellBits-bits) {
+		dst = s.appendCell(dst, first+i)
+	}
+	dst = slices.DeleteFunc(dst, func(leaf proof.Leaf) bool { return bits > cellBits && !leaf.ID.SharesPrefix(&prefix, bits) })
+	for _, leaves := range s.rounds {
+		i, _ := slices.BinarySearchFunc(leaves, prefix, func(leaf proof.Leaf, id proof.Hash) int { return leaf.ID.Compare(id) })
+		for ; i < len(leaves) && leaves[i].ID.SharesPrefix(&prefix, bits) && leaves[i].Round <= upTo; i++ {
+			dst = append(dst, leaves[i])
+		}
+	}
+	return dst, nil
+}
+
+func (s *synthetic) scan(subtree int) Scan {
+	return func(visit func([]proof.Leaf) error) error {
+		var batch []proof.Leaf
+		for cell := uint32(subtree) << 16; cell < uint32(subtree+1)<<16; cell++ {
+			if batch = s.appendCell(batch, cell); cell%256 == 255 {
+				if err := visit(batch); err != nil {
+					return err
+				}
+				batch = batch[:0]
+			}
+		}
+		return nil
+	}
+}
+
+// meter adds up the processor time, wall time and garbage of one step.
+type meter struct {
+	cpu, wall time.Duration
+	bytes     uint64
+}
+
+func (m *meter) run(b *testing.B, step func() error) {
+	sample := func() (time.Duration, uint64) {
+		var usage syscall.Rusage
+		var memory runtime.MemStats
+		runtime.ReadMemStats(&memory)
+		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+			b.Fatal(err)
+		}
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), memory.TotalAlloc
+	}
+	cpu, bytes := sample()
+	start := time.Now()
+	if err := step(); err != nil {
+		b.Fatal(err)
+	}
+	m.wall += time.Since(start)
+	cpuAfter, bytesAfter := sample()
+	m.cpu, m.bytes = m.cpu+cpuAfter-cpu, m.bytes+bytesAfter-bytes
+}
+
+// BenchmarkRound takes a leader through whole rounds, and checks them as a
+// certifier does. Use -benchtime 20x or more, to include compaction.
+func BenchmarkRound(b *testing.B) {
+	store, rng := &synthetic{leaves: *benchLeaves}, rand.New(rand.NewPCG(1, 1))
+	t, roots := New(proof.Standard, store), new(proof.Roots)
+	defer t.Close()
+	if err := inParallel(proof.Subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
+		roots[i], err = t.Load(uint8(i), syntheticRounds, store.scan(i))
+		return err
+	}); err != nil {
+		b.Fatal(err)
+	}
+	s := t.Start(syntheticRounds, 0, 255, roots)
+	loaded := t.MemoryBytes()
+	var admit, fork, replay, check, prove, fold meter
+	var witnessBytes, proofBytes int
+	for b.Loop() {
+		candidates, round := crowd(rng, proof.Hash{}, 0, *benchInserts), s.Round()+1
+		replay.run(b, func() error { _, err := t.Fork(nil, round, candidates, nil); return err })
+		admit.run(b, func() error { return warmAll(s, candidates) })
+		var o *Overlay
+		var parts []Part
+		var mu sync.Mutex
+		fork.run(b, func() (err error) {
+			o, err = t.Fork(nil, round, candidates, func(p Part) { mu.Lock(); parts = append(parts, p); mu.Unlock() })
+			return err
+		})
+		leaves := make([][]proof.Leaf, len(parts))
+		for i, p := range parts {
+			leaves[i], witnessBytes = picked(p, candidates, round), witnessBytes+len(p.Witness)
+		}
+		check.run(b, func() error {
+			return inParallel(len(parts), runtime.GOMAXPROCS(0), func(i int) error {
+				_, _, err := witness.Check(proof.Standard, parts[i].First, parts[i].Last, round, leaves[i], parts[i].Witness)
+				return err
+			})
+		})
+		store.rounds = append(store.rounds, o.Leaves())
+		prove.run(b, func() (err error) {
+			if s, err = t.Certify(o, &o.roots); err != nil {
+				return err
+			}
+			var out []byte
+			for _, leaf := range Proving(s, candidates, idOf) {
+				if out, _, _, err = s.Prove(out[:0], leaf.ID, false); err != nil {
+					return err
+				}
+				proofBytes += len(out)
+			}
+			return nil
+		})
+		fold.run(b, func() error { t.Fold(); return nil })
+	}
+	inserts := float64(b.N * *benchInserts)
+	for name, m := range map[string]meter{"admit": admit, "fork": fork, "replay": replay, "check": check, "prove": prove, "fold": fold} {
+		b.ReportMetric(float64(m.cpu)/inserts, name+"-cpu-ns")
+	}
+	b.ReportMetric(float64(fork.bytes)/inserts, "fork-garbage-B")
+	b.ReportMetric(fork.wall.Seconds()*1000/float64(b.N), "fork-wall-ms")
+	b.ReportMetric(float64(witnessBytes)/inserts, "witness-B")
+	b.ReportMetric(float64(proofBytes)/inserts, "proof-B")
+	b.ReportMetric(float64(loaded)/(1<<20), "loaded-MiB")
+	b.ReportMetric(float64(t.MemoryBytes())/(1<<20), "final-MiB")
+}
+
+func warmAll(s *Snapshot, candidates []proof.Leaf) error {
+	for _, leaf := range Peeking(s, candidates, idOf) {
+		if clash, full := s.Peek(leaf.ID); clash || full {
+			if err := s.Warm(leaf.ID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// oneSubtree returns the batches of subtree 1, and how many leaves they hold.
+func oneSubtree(b *testing.B) (batches [][]proof.Leaf, count int) {
+	if err := (&synthetic{leaves: *benchLeaves}).scan(1)(func(batch []proof.Leaf) error {
+		batches, count = append(batches, slices.Clone(batch)), count+len(batch)
+		return nil
+	}); err != nil {
+		b.Fatal(err)
+	}
+	return batches, count
+}
+
+func BenchmarkLoad(b *testing.B) {
+	batches, count := oneSubtree(b)
+	t := New(proof.Standard, nil)
+	defer t.Close()
+	for b.Loop() {
+		if _, err := t.Load(1, syntheticRounds, func(visit func([]proof.Leaf) error) (err error) {
+			for i := 0; i < len(batches) && err == nil; i++ {
+				err = visit(batches[i])
+			}
+			return err
+		}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/leaf")
+}
+
+// BenchmarkAudit proves and checks the last round of one subtree.
+func BenchmarkAudit(b *testing.B) {
+	batches, count := oneSubtree(b)
+	a := Audit{Shape: proof.Standard, From: syntheticRounds - 2, To: syntheticRounds - 1, Old: &proof.Roots{1: {1}}, New: new(proof.Roots)}
+	all := slices.Concat(batches...)
+	a.Scan = func(start uint16, _, _ uint64, maxLeaves int) ([]proof.Leaf, int, error) {
+		from, _ := slices.BinarySearchFunc(all, int(start), func(leaf proof.Leaf, prefix int) int { return prefixOf(&leaf.ID) - prefix })
+		next, to := int(start), from
+		for ; next < 2*prefixesPerSubtree && to-from < maxLeaves; next++ {
+			to += len(batches[next%prefixesPerSubtree])
+		}
+		return all[from:to], next, nil
+	}
+	for b.Loop() {
+		for auditor := witness.NewAuditor(a.Shape, proof.Header{Round: a.From}, proof.Header{Round: a.To}); !auditor.Done(); {
+			page, _, _, err := a.Page(auditor.Cursor(), 255)
+			if err != nil || auditor.Add(page) != nil {
+				b.Fatal(err, auditor.Add(page))
+			}
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/leaf")
+}
+
+// BenchmarkTinyTree is the life of a tree in a simulation.
+func BenchmarkTinyTree(b *testing.B) {
+	store, roots := new(treetest.Store), proof.EmptyRoots()
+	for b.Loop() {
+		t := New(proof.Standard, store)
+		for i := range proof.Subtrees {
+			if _, err := t.Load(uint8(i), 0, store.Scan(uint8(i), 0, 1)); err != nil {
+				b.Fatal(err)
+			}
+		}
+		t.Start(0, 0, 255, roots)
+		t.Close()
+	}
+}
