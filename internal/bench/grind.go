@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,7 +29,6 @@ func (r *run) grindAhead(ctx context.Context, k kind, count uint64, cost float64
 	if count > maxGround || float64(count)*cost > maxGrindHashes {
 		return nil, fmt.Errorf("%d spends at %.0f hashes each is too much to grind: lower --hostile or --duration", count, cost)
 	}
-	r.Progress(fmt.Sprintf("grinding %d %q spends, at about %.0f hashes each", count, k, cost))
 	owner, sources := newSigner(r.Network.ID).newPair(), make([]proof.Hash, count)
 	var found, used atomic.Uint64
 	var grinders sync.WaitGroup
@@ -44,6 +44,9 @@ func (r *run) grindAhead(ctx context.Context, k kind, count uint64, cost float64
 				}
 			}
 		})
+	}
+	for ; found.Load() < count && ctx.Err() == nil; time.Sleep(watchEvery) {
+		r.Progress(fmt.Sprintf("grinding %q spends, at about %.0f hashes each: %d of %d", k, cost, found.Load(), count))
 	}
 	grinders.Wait()
 	return func(s *signer) maker {

@@ -1,35 +1,12 @@
 package bench
 
 import (
-	"encoding/json"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
 	"keelstone.example/keelstone/proof"
 )
-
-// Encode returns the contents of a report file.
-func (r *Report) Encode() ([]byte, error) {
-	data, err := json.Marshal(r)
-	return append(data, '\n'), err
-}
-
-// ParseReport reads what Encode returns.
-func ParseReport(data []byte) (*Report, error) {
-	r := new(Report)
-	if err := json.Unmarshal(data, r); err != nil {
-		return nil, fmt.Errorf("not a file written by bench --report: %w", err)
-	}
-	if r.Version != reportVersion {
-		return nil, fmt.Errorf("not a file written by bench --report, in format version %d", reportVersion)
-	}
-	if len(r.Runs) == 0 || r.Duration <= 0 || r.Duration > maxDuration || len(r.Seconds) < wholeSeconds(r.Duration) {
-		return nil, errors.New("the report is incomplete")
-	}
-	return r, nil
-}
 
 // Merge adds up runs that overlapped on one network, as if one machine had made
 // them. Counts and percentiles are exact. Runs are lined up to the nearest

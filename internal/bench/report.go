@@ -56,7 +56,7 @@ type Second struct {
 // Report is the raw result of one run, or of several merged. While a run lasts,
 // its counters are used atomically.
 type Report struct {
-	Version     int           `json:"version"`
+	Version     int           `json:"bench_report"`
 	Network     proof.Hash    `json:"network"`
 	Runs        []proof.Hash  `json:"runs"` // random names, so that none is merged twice
 	Seed        uint64        `json:"seed"`
@@ -146,12 +146,12 @@ func (r *Report) recordRefusal(why client.Refusal, wait time.Duration) {
 }
 
 // progress describes a run that is still going.
-func (r *Report) progress(elapsed time.Duration, inFlight int64) string {
+func (r *Report) progress(inFlight int64) string {
 	var c Counts
 	for i := range r.Seconds {
 		c.add(&r.Seconds[i].Fresh.Counts)
 	}
 	c.add(&r.Kinds[rival].Counts)
-	return fmt.Sprintf("%6v  %d offered, %d certified, %d refused, %d expired, %d unknown, %d wrong; %d requests waiting",
-		elapsed, c.Offered, c.Certified, c.Refused, c.Expired, c.Unknown, c.Wrong, inFlight)
+	return fmt.Sprintf("%d offered, %d certified, %d refused, %d expired, %d unknown, %d wrong; %d requests waiting",
+		c.Offered, c.Certified, c.Refused, c.Expired, c.Unknown, c.Wrong, inFlight)
 }

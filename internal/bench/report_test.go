@@ -1,7 +1,11 @@
 package bench
 
 import (
+	"bytes"
+	"encoding/json"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -61,11 +65,12 @@ func randomReports(parts int) (whole *Report, each []*Report) {
 func TestMergedFilesEqualOneRun(t *testing.T) {
 	whole, parts := randomReports(3)
 	for i, part := range parts {
-		data, err := part.Encode()
+		var file bytes.Buffer
+		err := part.Write(&file)
 		if err != nil {
 			t.Fatal(err)
 		}
-		if parts[i], err = ParseReport(data); err != nil {
+		if parts[i], err = ParseReport(file.Bytes()); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -96,10 +101,30 @@ func TestMergeLinesUpAndRefuses(t *testing.T) {
 	}
 }
 
+func TestOutputReplacesOnlyItsOwnKind(t *testing.T) {
+	report, _ := json.Marshal(newReport(Config{Network: &proof.Network{}}))
+	for contents, replaced := range map[string]bool{
+		"": true, string(report): true, `{"event":"start","version":1}`: true,
+		string(new(proof.Network).Encode()): false, "notes": false,
+	} {
+		path := filepath.Join(t.TempDir(), "file")
+		if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f, err := CreateOutput(path)
+		if err == nil {
+			f.Close()
+		}
+		if after, _ := os.ReadFile(path); (err == nil) != replaced || (len(after) == 0) != replaced {
+			t.Errorf("%.30q: %v, and %d bytes are left", contents, err, len(after))
+		}
+	}
+}
+
 func FuzzReport(f *testing.F) {
 	r := newReport(Config{Network: &proof.Network{}, Duration: time.Second})
 	r.record(&expectation{}, &client.Result{Outcome: client.Certified}, time.Millisecond)
-	data, _ := r.Encode()
+	data, _ := json.Marshal(r)
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r, err := ParseReport(data)

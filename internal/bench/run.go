@@ -16,7 +16,7 @@ import (
 
 const (
 	watchEvery     = 20 * time.Millisecond
-	progressEvery  = 5 * time.Second
+	progressEvery  = time.Second
 	interruptGrace = 3 * time.Second // for the answers to what has been sent
 )
 
@@ -146,7 +146,7 @@ func (r *run) load(ctx context.Context, lanes []*lane) {
 		}
 		if r.now() >= shown+progressEvery {
 			shown += progressEvery
-			r.Progress(r.report.progress(shown, r.inFlight.Load()))
+			r.Progress(r.report.progress(r.inFlight.Load()))
 		}
 	}
 	r.connections.close()

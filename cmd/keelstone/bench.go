@@ -1,0 +1,141 @@
+package main
+
+import (
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/bench"
+)
+
+func init() { register(groupUse, newBenchCommand) }
+
+type benchFlags struct {
+	network                    networkFlags
+	config                     bench.Config
+	start, history, report, ca string
+	grpc                       bool
+}
+
+func newBenchCommand() *cobra.Command {
+	var f benchFlags
+	cmd := &cobra.Command{
+		Use:   "bench --network F --rate R --duration T",
+		Short: "Send open-loop load, and verify every answer",
+		Long: `Sends fresh spends at random times, with retries, double-spend races and lookups,
+and times each from when it was due to its verified proof. Exits with 1 if any
+answer is wrong. The spends stay in the tree for ever, so use a test network.`,
+		Example: `  keelstone bench --network net/network.json --rate 20000 --duration 2m`,
+		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.network.add(cmd)
+	flags, c := cmd.Flags(), &f.config
+	flags.Float64Var(&c.Rate, "rate", 0, "fresh `spends` a second")
+	flags.DurationVar(&c.Duration, "duration", 0, "how long to send, such as 30s or 10m")
+	flags.Uint64Var(&c.Seed, "seed", 0, "fixes the schedule and the mix; the states are new on every run (default random)")
+	flags.IntVar(&c.Connections, "connections", 0, "how many to open (default rate/37.5, from 4 to 4000)")
+	flags.Float64Var(&c.CallShare, "call-share", 0, "the `share` of requests sent as single calls, from 0 to 1; the rest go on streams")
+	flags.BoolVar(&f.grpc, "grpc", false, "carry streams over gRPC instead of WebSocket")
+	flags.StringVar(&f.ca, "ca", "", "check the gateways' certificates against this PEM `file` (default the network file's, or the system's)")
+	flags.StringVar(&f.history, "history", "", "write all that is sent and received to this `file`, as JSON Lines")
+	flags.BoolVar(&c.HistoryProofs, "history-proofs", true, "include each proof in the history")
+	flags.Float64Var(&c.Hostile, "hostile", 0, "add hostile spends until they are this `share` of all, such as 0.1")
+	flags.StringSliceVar(&c.HostileKinds, "hostile-kinds", nil, "some of forged,replayed,clash,full,prefix (default all that the network allows)")
+	flags.IntVar(&c.PrefixBits, "hostile-prefix-bits", 12, "leading `bits` that the kind prefix shares; each one doubles the grinding")
+	flags.StringVar(&f.start, "start", "", "start sending at this `time`, in RFC 3339 or Unix seconds")
+	flags.StringVar(&f.report, "report", "", "write the full histograms to this `file`, for keelstone bench merge")
+	require(cmd, "rate", "duration")
+	cmd.AddCommand(newBenchMergeCommand())
+	return cmd
+}
+
+func (f *benchFlags) run(cmd *cobra.Command) (err error) {
+	if err := f.settle(cmd); err != nil {
+		return err
+	}
+	network, c, err := f.network.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	bar := newProgress(cmd)
+	f.config.Network, f.config.Progress = network, bar.show
+	if f.history != "" {
+		history, createErr := bench.CreateOutput(f.history)
+		if createErr != nil {
+			return createErr
+		}
+		defer func() { err = errors.Join(err, history.Close()) }()
+		f.config.History = history
+	}
+	var reportFile *os.File
+	if f.report != "" {
+		if reportFile, err = bench.CreateOutput(f.report); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, reportFile.Close()) }()
+	}
+	report, err := bench.Run(cmd.Context(), c, f.config)
+	bar.clear()
+	if report == nil {
+		return err
+	}
+	if reportFile != nil {
+		err = errors.Join(err, report.Write(reportFile))
+	}
+	return emitSummary(cmd, report.Summary(), err)
+}
+
+// settle checks the flags, and fills in what follows from them.
+func (f *benchFlags) settle(cmd *cobra.Command) error {
+	if err := f.config.Check(); err != nil {
+		return usageError{err}
+	}
+	if cmd.Flags().Changed("connections") && f.config.Connections == 0 {
+		return usagef("--connections must be 1 or more")
+	}
+	if f.history != "" && f.history == f.report {
+		return usagef("--history and --report need different files")
+	}
+	if !cmd.Flags().Changed("seed") {
+		f.config.Seed = uint64(rand.Uint32())
+	}
+	if seconds, err := strconv.ParseInt(f.start, 10, 64); err == nil {
+		f.config.Start = time.Unix(seconds, 0)
+	} else if f.config.Start, err = time.Parse(time.RFC3339, f.start); err != nil && f.start != "" {
+		return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
+	}
+	if f.grpc {
+		f.network.options.Carrier = client.GRPC
+	}
+	if f.ca == "" {
+		return nil
+	}
+	pem, err := os.ReadFile(f.ca)
+	f.network.options.RootCAs = x509.NewCertPool()
+	if err == nil && !f.network.options.RootCAs.AppendCertsFromPEM(pem) {
+		err = fmt.Errorf("%s holds no PEM certificate", f.ca)
+	}
+	return err
+}
+
+// emitSummary prints the figures even if writing a file has failed.
+func emitSummary(cmd *cobra.Command, summary *bench.Summary, failure error) error {
+	if err := emit(cmd, summary, summary.String()); err != nil {
+		return err
+	}
+	if failure != nil {
+		warn(cmd, "%v", failure)
+	}
+	if failure != nil || summary.Wrong > 0 {
+		return exitCode(exitError)
+	}
+	return nil
+}
