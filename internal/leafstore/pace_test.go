@@ -34,7 +34,7 @@ func TestWritesAreSteadyAndMemoryIsBounded(t *testing.T) {
 		for p := range s.partitions() {
 			inMemory += p.mem.len
 		}
-		if limit := int(s.Stats().Leaves) / 112; inMemory > limit {
+		if limit := int(s.Stats().Leaves) / 128; inMemory > limit {
 			t.Fatalf("round %d leaves %d in memory, over %d", round, inMemory, limit)
 		}
 	}

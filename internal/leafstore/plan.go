@@ -36,8 +36,9 @@ func (s *Store) plan(inserted int) []job {
 		f := 2 * float64(budget) / float64(total)
 		s.mergeCredit = pl.merge(s.mergeCredit + float64(inserted)/math.Sqrt(2*f))
 	}
-	// A backlog is worked off at a quarter above the pace.
-	pl.flush(max(budget, pl.inMemory-inserted-inserted/4-budget/256-1))
+	// The budget is for the average over a round, so there must be room for half
+	// of the next. A backlog is worked off at a quarter above the pace.
+	pl.flush(max(budget-min(inserted, budget)/2, pl.inMemory-inserted-inserted/4-budget/256-1))
 	pl.unpin(s.journal.end - 4*budget/minPageLeaves - 2*s.space.blockPages)
 	return pl.jobs
 }

@@ -1,0 +1,108 @@
+// Command storage measures the leaf store and the tree beside Pebble. It is a
+// module of its own so that the product does not depend on Pebble. It runs on
+// Linux, where the kernel counts the bytes that a process reads and writes.
+//
+//	go run . -engine store -leaves 20000000 -rounds 60 -dir /var/tmp
+//
+// Every engine starts from the same generated leaves and gets the same rounds.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"os"
+	"runtime/debug"
+	"time"
+
+	"keelstone.example/keelstone/internal/cgroup"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/proof"
+)
+
+type config struct {
+	engine, dir           string
+	leaves                uint64
+	rounds, batch, window int
+	pace, limit           time.Duration
+	capMiB                int64
+	probe                 bool
+	store                 leafstore.Options
+}
+
+// An engine stores rounds of leaves.
+type engine interface {
+	load(genesis.Generated) error
+	// insert adds a round, sorted by ID. It may keep the slice.
+	insert(round uint64, leaves []proof.Leaf) error
+	// status describes its use of memory and disk.
+	status() string
+	close() error
+}
+
+// A leafReader is an engine that serves the tree's reads.
+type leafReader interface {
+	// settle waits for background work, whose reads would be counted otherwise.
+	settle()
+	readBucket(prefix proof.Hash, bits int, round uint64, dst []proof.Leaf) ([]proof.Leaf, error)
+	scan(subtree uint8, round uint64, visit func([]proof.Leaf) error) error
+}
+
+var engines = map[string]func(config) (engine, error){
+	"store":          openStore,
+	"pebble":         openPebbleLeaves,
+	"tree":           openTree,
+	"classic":        func(c config) (engine, error) { return openClassic(c, true) },
+	"classic-leaves": func(c config) (engine, error) { return openClassic(c, false) },
+}
+
+func main() {
+	var c config
+	flag.StringVar(&c.engine, "engine", "store", "store or pebble (leaves only); tree, classic or classic-leaves (Merkle trees)")
+	flag.StringVar(&c.dir, "dir", os.TempDir(), "where to make, and afterwards remove, a folder of data")
+	flag.Uint64Var(&c.leaves, "leaves", 20_000_000, "leaves to start with")
+	flag.IntVar(&c.rounds, "rounds", 60, "rounds to insert")
+	flag.IntVar(&c.batch, "batch", 150_000, "inserts a round")
+	flag.IntVar(&c.window, "window", 50, "rounds a line of output")
+	flag.DurationVar(&c.pace, "pace", 0, "least time a round")
+	flag.DurationVar(&c.limit, "limit", time.Hour, "start no round after this long")
+	flag.Int64Var(&c.capMiB, "cap", 0, "cap on memory and page cache, in MiB, set by a control group")
+	flag.IntVar(&c.store.MemtableShare, "share", 0, "the leaf store's MemtableShare")
+	flag.IntVar(&c.store.LagRounds, "lag", 0, "the leaf store's LagRounds")
+	flag.BoolVar(&c.probe, "probe", false, "meanwhile, time small synced writes to another file, as a log or a certifier makes")
+	flag.Parse()
+	if err := run(c); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run(c config) (err error) {
+	open, ok := engines[c.engine]
+	if !ok {
+		return fmt.Errorf("there is no engine %q; see -help", c.engine)
+	}
+	if c.capMiB > 0 {
+		parent, ownErr := cgroup.Own()
+		if ownErr != nil {
+			return ownErr
+		}
+		name := fmt.Sprintf("keelstone-storage-%d", os.Getpid())
+		if err := parent.Enter(name, c.capMiB<<20); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, parent.Leave(name)) }()
+		// The rest is for the tree's base or Pebble's caches, which are off the heap.
+		debug.SetMemoryLimit(c.capMiB << 20 * 2 / 5)
+	}
+	if c.dir, err = os.MkdirTemp(c.dir, "storage-"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()
+	e, err := open(c)
+	if err != nil {
+		return err
+	}
+	return errors.Join(measure(c, e), e.close())
+}
