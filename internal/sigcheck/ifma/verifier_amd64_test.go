@@ -84,3 +84,16 @@ func TestCoefficientsAreFreshAndFullWidth(t *testing.T) {
 		t.Errorf("%d distinct words in %d coefficients", len(seen), 2*len(batch))
 	}
 }
+
+// The addition formulas mean nothing off the curve, so one such point in a sum
+// could spoil the verdict on the others.
+func TestPointsOffTheCurveEnterNoSum(t *testing.T) {
+	batch := signedBatch(needIFMA(t), 20)
+	offCurve := [32]byte{2}
+	batch[4].key = offCurve
+	copy(batch[7].signature[:], offCurve[:])
+	kept := NewVerifier(testMessageSize).addAll(batch).prepare()
+	if len(kept) != 18 || slices.ContainsFunc(kept, func(s signature) bool { return s.index == 4 || s.index == 7 }) {
+		t.Errorf("kept %d signatures, want all but numbers 4 and 7", len(kept))
+	}
+}
