@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -36,7 +35,7 @@ func (s *shared) dial(ctx context.Context, g *gateway) (carrier, error) {
 		return s.dialGRPC(ctx, g.url)
 	}
 	dialer := websocket.Dialer{
-		NetDialContext:   (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		NetDialContext:   s.options.Dial,
 		TLSClientConfig:  s.tls,
 		HandshakeTimeout: 2 * dialTimeout,
 		Subprotocols:     []string{pb.Subprotocol},

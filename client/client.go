@@ -18,10 +18,12 @@ package client
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -57,6 +59,8 @@ type Options struct {
 	RetryOverloaded bool
 	// Carrier is the protocol under streams.
 	Carrier Carrier
+	// Dial opens connections, for a program that needs a tunnel. The default is TCP.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 // Client talks to one network. It is safe for concurrent use.
@@ -100,6 +104,9 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
+	if o.Dial == nil {
+		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
+	}
 	s := &shared{
 		network: network,
 		options: o,

@@ -58,7 +58,7 @@ func (s *shared) newGateway(url string) *gateway {
 	}
 	g := &gateway{url: url, token: s.options.Token, transport: &http.Transport{
 		Protocols:           protocols,
-		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		DialContext:         s.options.Dial,
 		TLSClientConfig:     s.tls.Clone(),
 		TLSHandshakeTimeout: 2 * dialTimeout,
 		IdleConnTimeout:     idleTimeout,

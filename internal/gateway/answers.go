@@ -17,6 +17,8 @@ func (d *dispatcher) takeAnswers(b answerBatch) {
 		data = rest
 		switch r, try := d.table.find(a.Tag); {
 		case r == nil:
+		case a.Kind == wire.Accepted && !r.lookup:
+			d.accept(r, b.shard, a.Body)
 		case try == probeTry:
 			d.takeProbe(r, a, b.evidence)
 		default:
@@ -25,13 +27,11 @@ func (d *dispatcher) takeAnswers(b answerBatch) {
 	}
 }
 
-// takeAnswer acts on the answer to one try. What a proof or an acceptance says
-// is true whichever try it answers. The rest count only for the present one.
+// takeAnswer acts on the answer to one try. A binding is true whichever try it
+// answers. The rest count only for the present one.
 func (d *dispatcher) takeAnswer(r *request, a wire.Answer, evidence *round, present bool) {
 	proved := reply{evidence: evidence, proof: a.Body}
 	switch {
-	case a.Kind == wire.Accepted && !r.lookup:
-		d.accept(r, a.Body)
 	case a.Kind == wire.Bound && evidence != nil:
 		proved.outcome = pb.Outcome_OUTCOME_CERTIFIED
 		d.finish(r, proved, d.holdFor(r, evidence))
@@ -60,13 +60,14 @@ func (d *dispatcher) endTry(r *request, retryAfter time.Duration) {
 }
 
 // accept keeps the first acceptance, as its deadline is the one promised.
-func (d *dispatcher) accept(r *request, body []byte) {
+func (d *dispatcher) accept(r *request, shard uint16, body []byte) {
 	position, deadline, err := wire.ParseAccepted(body)
 	r.maybeLogged = true
 	if err != nil || deadline == 0 || r.accepted.deadline != 0 {
 		return
 	}
-	r.accepted = acceptance{r.shard, position, deadline}
+	r.accepted = acceptance{shard, position, deadline}
+	d.table.due[r.slot] = min(d.table.due[r.slot], d.now+d.timing.firstCheck)
 	notice := reply{outcome: pb.Outcome_OUTCOME_ACCEPTED, accepted: r.accepted}
 	d.table.sinks[r.slot].deliver(r.clientTag, notice, d.now, d.timing.longHold)
 }

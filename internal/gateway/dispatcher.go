@@ -43,6 +43,7 @@ type submission struct {
 
 // answerBatch is a wire.Answers with its checkpoint verified.
 type answerBatch struct {
+	shard    uint16
 	data     []byte
 	evidence *round
 }
@@ -53,7 +54,7 @@ func newDispatcher(g *Gateway, stopped <-chan struct{}) *dispatcher {
 		batches:    make(chan answerBatch, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
-		inboxTimer: time.NewTimer(never),
+		inboxTimer: time.NewTimer(batchWait),
 		sweepDue:   time.NewTimer(sweepEvery),
 		tip:        g.ledger.tip(),
 		table:      newTable(),

@@ -117,7 +117,7 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 	var err error
 	switch m := m.(type) {
 	case *wire.Answers:
-		err = g.handleAnswers(m)
+		err = g.handleAnswers(from.Shard, m)
 	case *wire.Status:
 		g.health.report(from, *m)
 		g.dispatcher.nudge()
@@ -144,13 +144,13 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 	}
 }
 
-func (g *Gateway) handleAnswers(m *wire.Answers) (err error) {
+func (g *Gateway) handleAnswers(shard uint16, m *wire.Answers) (err error) {
 	var evidence *round
 	if m.Checkpoint != nil {
 		// Without it the proofs count as lost, and are asked for again.
 		evidence, err = g.ledger.verify(*m.Checkpoint)
 	}
-	g.dispatcher.post(answerBatch{m.Data, evidence})
+	g.dispatcher.post(answerBatch{shard, m.Data, evidence})
 	return err
 }
 
@@ -199,6 +199,7 @@ func (g *Gateway) Shutdown(ctx context.Context) error {
 	if err != nil {
 		err = g.server.Close() // the callers that were cut off retry elsewhere
 	}
+	g.sessions.running.Wait()
 	g.stop()
 	g.background.Wait()
 	return err

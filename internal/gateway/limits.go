@@ -1,6 +1,9 @@
 package gateway
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // Bounds on what a gateway holds. docs/api.md lists them for clients.
 const (
@@ -47,6 +50,7 @@ const (
 // timing holds the times that grow with the length of a round.
 type timing struct {
 	pausedAfter time.Duration // without a new round
+	firstCheck  time.Duration // of an accepted spend's deadline
 	// How long a request may stay pending.
 	lookupLife, unacceptedLife, acceptedLife time.Duration
 	// How long an answer may wait to share a write with others on a busy stream.
@@ -56,6 +60,7 @@ type timing struct {
 func timingFor(round time.Duration) timing {
 	return timing{
 		pausedAfter:    max(5*time.Second, 5*round),
+		firstCheck:     5 * round,
 		lookupLife:     electionWait + round,
 		unacceptedLife: max(10*time.Second, 3*round),
 		acceptedLife:   max(30*time.Second, 15*round),
@@ -66,6 +71,11 @@ func timingFor(round time.Duration) timing {
 
 // instant is a time on the monotonic clock. Unlike a time.Time, it holds no pointer.
 type instant = time.Duration
+
+const (
+	never   = instant(math.MaxInt64)
+	already = instant(math.MinInt64)
+)
 
 var processStart = time.Now()
 

@@ -36,7 +36,7 @@ type outbox struct {
 
 func newOutbox(abort func(), allBacklog *atomic.Int64) *outbox {
 	// The first message is a heartbeat, which tells the client that the stream is open.
-	return &outbox{abort: abort, allBacklog: allBacklog, timer: time.NewTimer(0)}
+	return &outbox{abort: abort, allBacklog: allBacklog, timer: time.NewTimer(0), due: already}
 }
 
 func (o *outbox) gone() bool { return o.closed.Load() }
@@ -154,7 +154,7 @@ func (o *outbox) close() {
 func (o *outbox) closeLocked() {
 	if !o.closed.Swap(true) {
 		o.abort()
-		o.due = 0
+		o.due = already
 		o.timer.Reset(0)
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math"
 	"math/rand/v2"
 	"time"
 
@@ -59,7 +58,6 @@ type request struct {
 	serial   uint32 // tells it from the slot's earlier requests
 	try      uint8  // tells its present try from earlier ones; never probeTry
 
-	shard  uint16 // of the present try
 	path   uint32 // the pipe.path that the present try took; zero if that try is over
 	sentAt instant
 	// maybeLogged is set once a try has ended without the shard's word that it logged nothing.
@@ -79,7 +77,6 @@ func (r *request) tag(try uint8) uint64 {
 const (
 	slotBits = 24
 	pageSize = 1 << 12
-	never    = instant(math.MaxInt64)
 )
 
 // table holds the pending requests. It grows a page at a time, up to maxPending.

@@ -86,7 +86,7 @@ func (d *dispatcher) send(r *request, rt *route) {
 	}
 	r.maybeLogged = r.maybeLogged || r.path != 0
 	r.try = max(r.try+1, probeTry+1)
-	r.shard, r.path, r.sentAt = rt.shard, p.path, d.now
+	r.path, r.sentAt = p.path, d.now
 	d.push(rt, p, r.tag(r.try), body)
 }
 

@@ -162,9 +162,10 @@ func (s *session) send(chunks []*pb.Batch) error {
 type sessions struct {
 	backlog atomic.Int64 // bytes waiting for their clients
 
-	mu     sync.Mutex
-	open   map[*session]struct{}
-	closed bool
+	mu      sync.Mutex
+	open    map[*session]struct{}
+	closed  bool
+	running sync.WaitGroup
 }
 
 func (all *sessions) add(s *session) bool {
@@ -177,6 +178,7 @@ func (all *sessions) add(s *session) bool {
 		all.open = map[*session]struct{}{}
 	}
 	all.open[s] = struct{}{}
+	all.running.Add(1)
 	return true
 }
 
@@ -184,6 +186,7 @@ func (all *sessions) remove(s *session) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	delete(all.open, s)
+	all.running.Done()
 }
 
 // closeStuck cuts off clients that have stopped reading. One sweep a second is

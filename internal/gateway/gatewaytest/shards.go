@@ -1,0 +1,224 @@
+// Package gatewaytest runs real gateways in front of make-believe shards, whose
+// rounds, leaders and faults a test controls. The proofs and certificates are
+// real. Connections are in memory, so a test can run under testing/synctest.
+package gatewaytest
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Shard is one shard's state. Change it inside Network.Do.
+type Shard struct {
+	Leader   int         // a replica number, or NoLeader
+	Term     uint64      // raised by Network.Elect
+	Down     [3]bool     // replicas that are silent
+	Stalled  bool        // rounds leave its cut where it is
+	Refusing wire.Reason // why it takes no new spends
+	Log      []*Entry    // position i+1 is Log[i]
+	waiters  []waiter
+}
+
+// NoLeader is Shard.Leader during an election.
+const NoLeader = -1
+
+// Entry is one logged spend.
+type Entry struct {
+	Spend    proof.Spend
+	Position proof.Position
+	Deadline uint64
+}
+
+type waiter struct {
+	gateway string
+	tag     uint64
+	spend   proof.Spend
+	entry   *Entry
+}
+
+// serve plays the replica that a gateway sent m to. The caller holds mu.
+func (n *Network) serve(gateway string, to roster.Node, m any) {
+	if to.Role == roster.Aggregator && n.Shards[to.Shard].Down[to.Index] {
+		return
+	}
+	reply := func(m any) { n.deliver(to, gateway, m) }
+	switch m := m.(type) {
+	case *wire.Submit:
+		var data []byte
+		for i, tag := range m.Tags {
+			data = n.admit(data, to, waiter{gateway: gateway, tag: tag, spend: proof.Spend(m.Data[i*proof.SpendSize:])})
+		}
+		reply(n.answers(data))
+	case *wire.Lookup:
+		var data []byte
+		for i, tag := range m.Tags {
+			data = wire.AppendAnswer(data, tag, wire.Proof, n.tree.Prove(proof.Hash(m.Data[i*proof.HashSize:])))
+		}
+		reply(n.answers(data))
+	case *wire.LatestRequest:
+		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
+	case *wire.RoundsRequest:
+		rounds := n.Chain.Rounds[m.From:]
+		reply(&wire.Rounds{ID: m.ID, Rounds: rounds[:min(len(rounds), m.Count)]})
+	case *wire.ConsistencyRequest:
+		reply(&wire.Consistency{ID: m.ID, Proof: n.Chain.Consistency(m.From, m.To)})
+	case *wire.AuditRequest:
+		reply(n.auditPage(to.Shard, m))
+	case *wire.Status:
+		from, _ := n.roster.Node(gateway)
+		n.deliver(from, to.Name, m)
+	}
+}
+
+func (n *Network) answers(data []byte) *wire.Answers {
+	return &wire.Answers{Checkpoint: new(n.Chain.Latest().Checkpoint()), Bulk: wire.Bulk{Data: data}}
+}
+
+func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
+	s, id, latest := n.Shards[at.Shard], w.spend.StateID(), n.Chain.Latest()
+	if s.Leader != at.Index || latest.Cut.Owner(id[0]).Shard != at.Shard {
+		return wire.AppendAnswer(data, w.tag, wire.Again, nil)
+	}
+	if w.spend.Verify(n.Chain.Network.ID) != nil {
+		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(wire.Invalid)})
+	}
+	if _, spent := n.bound[id]; spent {
+		return n.appendOutcome(data, w)
+	}
+	if e := n.first[id]; e != nil && e.Deadline > latest.Header.Round {
+		w.entry = e
+	} else if s.Refusing != 0 {
+		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(s.Refusing)})
+	} else {
+		w.entry = &Entry{w.spend, proof.Position{Term: s.Term, Index: uint64(len(s.Log) + 1)}, latest.Header.Round + 10}
+		s.Log, n.first[id] = append(s.Log, w.entry), w.entry
+	}
+	s.waiters = append(s.waiters, w)
+	if w.entry.Spend != w.spend {
+		return data
+	}
+	return wire.AppendAnswer(data, w.tag, wire.Accepted, wire.AcceptedBody(w.entry.Position, w.entry.Deadline))
+}
+
+func (n *Network) appendOutcome(data []byte, w waiter) []byte {
+	id, kind := w.spend.StateID(), wire.Conflict
+	if payload, spent := n.bound[id]; !spent {
+		kind = wire.Expired
+	} else if payload == w.spend.Payload() {
+		kind = wire.Bound
+	}
+	return wire.AppendAnswer(data, w.tag, kind, n.tree.Prove(id))
+}
+
+// Certify certifies a round, announces it and sends its proofs.
+func (n *Network) Certify() { n.Do(func() { n.certify(slices.Clone(n.Chain.Latest().Cut), nil) }) }
+
+// HandOver certifies a round that passes the chain to a new committee.
+func (n *Network) HandOver() {
+	n.Do(func() {
+		n.certify(slices.Clone(n.Chain.Latest().Cut), new(chaintest.NewKeys(n.Chain.Latest().Header.Hash().String())))
+	})
+}
+
+// Split certifies a round that gives the upper half of the last range to the next shard.
+func (n *Network) Split() {
+	n.Do(func() {
+		cut := slices.Clone(n.Chain.Latest().Cut)
+		last := &cut[len(cut)-1]
+		upper := proof.ShardCut{Shard: last.Shard + 1, First: last.First + (last.Last-last.First)/2 + 1, Last: last.Last}
+		last.Last = upper.First - 1
+		n.certify(append(cut, upper), nil)
+	})
+}
+
+func (n *Network) certify(cut proof.Cut, next *chaintest.Keys) {
+	parent := n.Chain.Latest()
+	number := parent.Header.Round + 1
+	for i := range cut {
+		if s := n.Shards[cut[i].Shard]; !s.Stalled {
+			for _, e := range s.Log[cut[i].Index:] {
+				id := e.Spend.StateID()
+				if _, spent := n.bound[id]; !spent && e.Deadline >= number {
+					n.bound[id] = e.Spend.Payload()
+					n.store.Add(proof.Leaf{ID: id, Payload: e.Spend.Payload(), Round: number})
+				}
+				cut[i].Position = e.Position
+			}
+		}
+	}
+	n.tree = chaintest.NewTree(proof.Standard, n.store.All(number))
+	var round chain.Round
+	if next != nil {
+		round.Next = new(next.Committee())
+	}
+	round.Block = parent.Child(time.Now().UnixMilli(), cut, n.tree.Roots(), uint64(len(n.bound)), round.Next)
+	round.Certificate = n.Chain.Keys.Sign(round.Header).Certificate
+	n.Chain.Rounds = append(n.Chain.Rounds, round)
+	if handover, ok := round.Handover(); ok {
+		n.Chain.Keys, n.handovers = *next, append(n.handovers, handover)
+	}
+	n.broadcast(n.roster.Replicas(0)[0], &wire.Certified{Round: round})
+	for _, span := range cut {
+		n.resolve(span.Shard, number)
+	}
+}
+
+// resolve answers the spends that a round has decided.
+func (n *Network) resolve(shard uint16, round uint64) {
+	s := n.Shards[shard]
+	if s.Leader == NoLeader || s.Down[s.Leader] {
+		return
+	}
+	s.waiters = slices.DeleteFunc(s.waiters, func(w waiter) bool {
+		_, spent := n.bound[w.spend.StateID()]
+		decided := spent || w.entry.Deadline <= round
+		if decided {
+			n.deliver(n.roster.Replicas(shard)[s.Leader], w.gateway, n.answers(n.appendOutcome(nil, w)))
+		}
+		return decided
+	})
+}
+
+// Elect gives a shard a new leader, which knows nothing of who was waiting.
+func (n *Network) Elect(shard uint16, leader int) {
+	n.Do(func() {
+		s := n.Shards[shard]
+		s.Leader, s.Term, s.waiters = leader, s.Term+1, nil
+	})
+}
+
+func (n *Network) report() {
+	round := n.Chain.Latest().Header.Round
+	for _, node := range n.roster.Certifiers() {
+		n.broadcast(node, &wire.Status{Ready: true, Round: round})
+	}
+	for _, node := range n.roster.Aggregators() {
+		if s := n.Shards[node.Shard]; !s.Down[node.Index] {
+			status := &wire.Status{Ready: true, Round: round, Term: s.Term}
+			if s.Leader == node.Index {
+				status.Leader, status.Refusing = true, s.Refusing
+			}
+			n.broadcast(node, status)
+		}
+	}
+}
+
+func (n *Network) auditPage(shard uint16, m *wire.AuditRequest) *wire.AuditPage {
+	span, rounds := n.Chain.Latest().Cut.Owner(m.Start[0]), n.Chain.Rounds
+	if span.Shard != shard {
+		return &wire.AuditPage{ID: m.ID, Error: "not this shard's range"}
+	}
+	audit := tree.Audit{Shape: proof.Standard, From: m.From, To: m.To, Old: rounds[m.From].Roots, New: rounds[m.To].Roots, Scan: n.store.Pager(16)}
+	page, next, done, err := audit.Page(m.Start, span.Last)
+	if err != nil {
+		return &wire.AuditPage{ID: m.ID, Error: err.Error()}
+	}
+	return &wire.AuditPage{ID: m.ID, Next: next, Done: done, Bulk: wire.Bulk{Data: page}}
+}
