@@ -22,7 +22,7 @@ const (
 // diskState is the log's dealings with its files.
 type diskState struct {
 	held      []heldAnswer
-	movedAt   time.Duration // when a sync last finished, or there was none to do
+	stuck     int           // ticks for which a sync has been awaited
 	flushAt   time.Duration // when a write may next be tried
 	tidyAt    time.Duration
 	checkAt   time.Duration
@@ -124,13 +124,14 @@ func (l *Log) noRoom(err error, blocking bool) {
 }
 
 func (l *Log) diskStalled() bool {
-	return l.disk.full || l.wal.Backlog() > 0 && l.env.Elapsed()-l.disk.movedAt > stallAfter
+	return l.disk.full || time.Duration(l.disk.stuck)*tick > stallAfter
 }
 
 func (l *Log) tickDisk() {
 	d, now := &l.disk, l.env.Elapsed()
+	d.stuck++
 	if synced := l.wal.Synced(); synced != d.lastSyncs || synced == l.wal.Changes() {
-		d.lastSyncs, d.movedAt = synced, now
+		d.lastSyncs, d.stuck = synced, 0
 	}
 	if d.checking || now < d.checkAt {
 		return

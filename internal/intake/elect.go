@@ -23,6 +23,7 @@ const (
 	claimTime    = 1500 * time.Millisecond // to gather grants, and again for votes
 	graceTime    = 150 * time.Millisecond  // for the last grants of a claim that looks lost
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
+	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
 	patience     = 2 * time.Second         // with rivals that never finish
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
@@ -35,6 +36,8 @@ type election struct {
 	claimed    uint64        // the highest term that a certifier has shown to be taken
 	notBefore  time.Duration // of the next campaign
 	asideUntil time.Duration // when patience with rivals runs out
+	doubtUntil time.Duration // words from this term's leader are not believed before then
+	doubtTerm  uint64
 	campaign   *campaign
 }
 

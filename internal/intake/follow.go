@@ -15,14 +15,19 @@ func (l *Log) peers() []int {
 	return peers
 }
 
-// heardLeader notes a word from the leader of a term. It ends a pre-vote, but
-// not a claim of a later term, which will depose that leader in any case.
-func (l *Log) heardLeader(term, mark uint64) {
-	e := &l.election
-	if term < l.wal.Term() {
+// fromLeader delivers a heartbeat or an append. That ends a pre-vote, but not a
+// claim of a later term, which will depose that leader in any case. Just after
+// a connection broke it proves nothing: it may have been on its way down another.
+func (l *Log) fromLeader(m *pb.Message, mark uint64) {
+	e, term := &l.election, m.GetTerm()
+	if l.deliver(m); term < l.wal.Term() || l.leading != nil {
 		return
 	}
-	e.silence, e.leaderMark = 0, mark
+	if term == e.doubtTerm && l.env.Elapsed() < e.doubtUntil {
+		l.forgetLeader()
+		return
+	}
+	e.silence, e.leaderMark, e.notBefore, e.asideUntil = 0, mark, 0, 0
 	if c := e.campaign; c != nil && c.candidacy == nil && c.ping == 0 {
 		e.campaign = nil
 	}
@@ -34,6 +39,7 @@ func (l *Log) disconnected(peer int) {
 		l.leading.followers[peer].fitUntil = 0
 		l.node.ReportUnreachable(raftID(peer))
 	case peer == l.leader:
+		l.election.doubtTerm, l.election.doubtUntil = l.wal.Term(), l.env.Elapsed()+doubtTime
 		l.loseLeader("disconnected")
 	}
 }
@@ -42,11 +48,15 @@ func (l *Log) disconnected(peer int) {
 // lost the leader, the others ignore it, and the next heartbeat brings it back.
 func (l *Log) loseLeader(why string) {
 	l.env.Log.Info("lost the shard's leader", "leader", l.Leader(), "why", why)
-	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
-	l.drain()
+	l.forgetLeader()
 	if e := &l.election; e.campaign == nil {
 		l.campaignAfter(max(l.stagger(), e.notBefore-l.env.Elapsed()))
 	}
+}
+
+func (l *Log) forgetLeader() {
+	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+	l.drain()
 }
 
 func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {

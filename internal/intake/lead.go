@@ -15,7 +15,7 @@ const (
 	handoverTime = time.Second            // for which a handover holds up proposals
 	drainTime    = 200 * time.Millisecond // of which this much may go on waiting for the last mark
 	fitTime      = 500 * time.Millisecond // for which a follower's word that it could lead counts
-	reliefAfter  = 2 * time.Second        // between a struggling leader's attempts to be replaced
+	reliefTicks  = 20                     // of struggling, before each attempt of a leader to be replaced
 )
 
 // leadState lasts for one term that this replica leads.
@@ -26,7 +26,7 @@ type leadState struct {
 	ticks     int
 
 	handoverEnd time.Duration
-	nextRelief  time.Duration
+	struggling  int // ticks
 	invited     int // the follower last asked to take over
 }
 
@@ -45,10 +45,9 @@ func (l *Log) startLeading() {
 		panic("intake: Raft leads a term that was not granted")
 	}
 	l.leading = &leadState{
-		marker:     fence.NewMarker(l.env, l.election.campaign.tenure.Claim),
-		followers:  make([]follower, len(l.names)),
-		nextRelief: l.env.Elapsed() + reliefAfter,
-		invited:    l.self,
+		marker:    fence.NewMarker(l.env, l.election.campaign.tenure.Claim),
+		followers: make([]follower, len(l.names)),
+		invited:   l.self,
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 }
@@ -198,14 +197,17 @@ func (l *Log) invite(peer int) {
 // seekRelief tries to replace a leader that cannot do the job. If the trouble
 // is the certifiers, the follower's pings fail too and nothing changes.
 func (l *Log) seekRelief() {
-	s, now := l.leading, l.env.Elapsed()
-	if now < s.nextRelief || l.fit() && s.marker.Witnessed() {
+	s := l.leading
+	if l.fit() && s.marker.Witnessed() {
+		s.struggling = 0
 		return
 	}
-	s.nextRelief = now + reliefAfter
+	if s.struggling++; s.struggling%reliefTicks != 0 {
+		return
+	}
 	if !l.fit() {
 		l.Handover()
-	} else if peer := l.successor(); peer != nobody && l.commit == l.wal.Last().Index {
+	} else if peer := l.successor(); peer != nobody {
 		s.invited = peer
 		l.invite(peer)
 	}

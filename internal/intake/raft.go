@@ -168,8 +168,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	m := s.message(peer, l.self)
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		l.heardLeader(s.Term, s.Mark)
-		l.deliver(m)
+		l.fromLeader(m, s.Mark)
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
 		if l.leading == nil || s.Term != l.wal.Term() || l.heardFollower(peer, s) {
 			l.deliver(m)
@@ -193,7 +192,6 @@ func (l *Log) onAppend(peer int, a *Append) {
 	if a.Term == 0 || a.Term == math.MaxUint64 || a.AfterTerm > a.Term || a.After == math.MaxUint64 || a.AfterTerm == 0 && a.After != 0 {
 		return
 	}
-	l.heardLeader(a.Term, a.Mark)
 	if a.EntryTerm != 0 {
 		e := wal.Entry{Position: proof.Position{Term: a.EntryTerm, Index: a.After + 1}, Data: a.Data, Sum: a.Sum}
 		if e.Term < a.AfterTerm || e.Term > a.Term || !l.canStore(e) {
@@ -201,7 +199,7 @@ func (l *Log) onAppend(peer int, a *Append) {
 		}
 		l.incoming = e
 	}
-	l.deliver(a.message(peer, l.self))
+	l.fromLeader(a.message(peer, l.self), a.Mark)
 }
 
 // canStore reports whether Raft may be offered e. One that contradicts the

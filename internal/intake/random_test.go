@@ -59,7 +59,7 @@ func runStorm(t *testing.T, seed uint64) (trace uint64) {
 	s.load()
 	for range 40 {
 		s.fault()
-		s.Run(s.Draw(simloop.Span{Max: []time.Duration{5, 100, 1000}[s.Rand().IntN(3)] * time.Millisecond}))
+		s.Run(s.Draw(simloop.Span{Max: []time.Duration{5 * time.Millisecond, 100 * time.Millisecond, time.Second}[s.Rand().IntN(3)]}))
 	}
 	s.heal()
 	if s.reckless {

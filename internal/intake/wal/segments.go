@@ -14,6 +14,9 @@ const (
 	zeroChunk    = 1 << 20
 )
 
+// maxRetired is how many dead segments are kept for reuse.
+const maxRetired = 3
+
 // segment is one use of one file. Its name, salt and file never change.
 type segment struct {
 	name    string
@@ -78,15 +81,16 @@ func (l *Log) Tidy() *Job {
 	for len(l.segments) > 0 && l.segments[0] != l.tail && l.segments[0].highest <= l.savedBase {
 		l.retired, l.segments = append(l.retired, l.segments[0]), l.segments[1:]
 	}
-	if l.spare != nil && len(l.retired) == 0 {
+	var next *segment
+	keep := maxRetired
+	if l.spare == nil {
+		next, keep = l.nameSpare(), min(keep, len(l.retired)-1)
+	} else if len(l.retired) <= keep {
 		return nil
 	}
-	dead := l.retired
-	l.retired, l.tidying = nil, true
-	var next *segment
-	if l.spare == nil {
-		next = l.nameSpare()
-	}
+	taken := len(l.retired) - max(keep, 0)
+	dead := l.retired[:taken:taken]
+	l.retired, l.tidying = l.retired[taken:], true
 	var err error
 	return &Job{
 		Run: func() { err = l.tidy(dead, next) },
