@@ -85,3 +85,18 @@ func (r spanResult) String() string {
 	}
 	return fmt.Sprintf("%s\nfrom root  %s\nto root    %s", text, r.FromRoot, r.ToRoot)
 }
+
+// forkResult is what verify prints for the evidence of a fork.
+type forkResult struct {
+	Outcome    string          `json:"outcome"`
+	Headers    [2]proof.Header `json:"headers"`
+	SignedBoth []int           `json:"signed_both"`
+}
+
+func (r forkResult) String() string {
+	text := "fork: the evidence is real, and the committee certified two histories\n"
+	for _, h := range r.Headers {
+		text += fmt.Sprintf("round %d  header %s  root %s\n", h.Round, h.Hash(), h.Root)
+	}
+	return text + fmt.Sprint("seats that signed both: ", r.SignedBoth)
+}

@@ -2,11 +2,14 @@ package main
 
 import (
 	"fmt"
+	"io"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/proof/evidence"
 )
 
 func init() { register(groupUse, newVerifyCommand) }
@@ -18,7 +21,8 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify --network F PROOF",
 		Short: "Check a proof file, offline",
 		Long: `Checks a file that spend, lookup or consistency wrote with --out, against nothing
-but the network file, and prints what that command printed.`,
+but the network file, and prints what that command printed. It also checks the
+evidence of a fork from "audit --follow".`,
 		Example: `  keelstone verify --network net/network.json spent.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -26,9 +30,13 @@ but the network file, and prints what that command printed.`,
 			if err != nil {
 				return err
 			}
-			result, err := verifyFile(proof.NewVerifier(n), args[0], fresh)
+			data, err := readProof(args[0])
 			if err != nil {
 				return err
+			}
+			result, err := verifyFile(n, data, fresh)
+			if err != nil {
+				return fmt.Errorf("%s does not verify: %w", args[0], err)
 			}
 			return emit(cmd, result, result.String())
 		},
@@ -39,14 +47,28 @@ but the network file, and prints what that command printed.`,
 	return cmd
 }
 
-func verifyFile(verifier *proof.Verifier, path string, fresh proof.Freshness) (fmt.Stringer, error) {
-	file, err := proof.LoadFile(path)
+// readProof reads a file, or as much of it as shows that it is too large.
+func readProof(path string) ([]byte, error) {
+	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	found, err := verifier.VerifyFile(file, fresh)
+	defer f.Close()
+	return io.ReadAll(io.LimitReader(f, evidence.MaxSize+1))
+}
+
+func verifyFile(network *proof.Network, data []byte, fresh proof.Freshness) (fmt.Stringer, error) {
+	if fork, ok := evidence.Parse(data); ok {
+		rounds, err := fork.Verify(network)
+		return forkResult{evidence.Kind, [2]proof.Header{rounds[0].Header, rounds[1].Header}, evidence.SignedBoth(rounds)}, err
+	}
+	file, err := proof.ParseFile(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s does not verify: %w", path, err)
+		return nil, err
+	}
+	found, err := proof.NewVerifier(network).VerifyFile(file, fresh)
+	if err != nil {
+		return nil, err
 	}
 	if found.Kind == proof.KindConsistency {
 		return newSpanResult(found.From, found.Checkpoint.Header), nil

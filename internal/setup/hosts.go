@@ -91,3 +91,6 @@ func parseHost(words []string) (Host, error) {
 func (h Host) takes(role roster.Role) bool {
 	return len(h.Roles)+len(h.Nodes) == 0 || slices.Contains(h.Roles, role)
 }
+
+// ClientNames lists the names by which clients know the machine, best first.
+func (h Host) ClientNames() []string { return append(slices.Clone(h.Aliases), h.Name) }

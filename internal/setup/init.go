@@ -53,8 +53,8 @@ func (o *Options) Check() error {
 	switch {
 	case o.Shards < 1 || o.Shards > roster.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", roster.MaxShards)
-	case o.Replicas < 1 || o.Replicas > roster.MaxReplicas:
-		return fmt.Errorf("--replicas must be from 1 to %d; 3 survive one loss, and 5 two", roster.MaxReplicas)
+	case o.Replicas < 1 || o.Replicas > roster.MaxReplicas || o.Replicas%2 == 0:
+		return fmt.Errorf("--replicas must be odd, from 1 to %d; 3 survive one loss, and 5 two", roster.MaxReplicas)
 	case o.Gateways < 1 || o.Gateways > MaxGateways:
 		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
 	case o.Round < MinRound || o.Round > MaxRound:
@@ -176,35 +176,23 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 	}
 	if b.Hosts != nil {
 		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
-		if b.hosts, err = place(nodes, b.Hosts, b.Replicas); err == nil {
+		if b.hosts, err = Place(nodes, b.Hosts, b.Replicas); err == nil {
 			operator.Network.CA, err = newAuthority(operator.Dir)
 		}
 	} else if b.BasePort == 0 {
 		b.BasePort, err = FreePorts(b.ports())
 	}
-	b.site.nextPort = b.BasePort + b.Gateways
+	b.site.nextPort = b.BasePort
+	for i := range b.Gateways {
+		name := b.hosts[roster.GatewayName(i)].ClientNames()[0]
+		operator.Network.Gateways = append(operator.Network.Gateways, b.site.ClientURL(name))
+	}
 	for i := 0; i < len(nodes) && err == nil; i++ {
-		n := &nodes[i]
-		if n.Role == roster.Gateway {
-			operator.Network.Gateways = append(operator.Network.Gateways, b.url(*n))
-		}
-		if n.Role != roster.Operator {
+		if n := &nodes[i]; n.Role != roster.Operator {
 			err = b.site.Locate(n, b.hosts[n.Name].Name)
 		}
 	}
 	return err
-}
-
-func (b *builder) url(gateway roster.Node) string {
-	if !b.site.Spread() {
-		return "http://" + address(loopback, b.BasePort+gateway.Index)
-	}
-	return "https://" + address(b.clientNames(gateway)[0], b.BasePort+gateway.Index)
-}
-
-func (b *builder) clientNames(gateway roster.Node) []string {
-	host := b.hosts[gateway.Name]
-	return append(host.Aliases[:len(host.Aliases):len(host.Aliases)], host.Name)
 }
 
 func (b *builder) writeFolders() error {
@@ -213,11 +201,7 @@ func (b *builder) writeFolders() error {
 		return err
 	}
 	for _, n := range operator.Roster.Servers() {
-		f, err := b.site.Write(b.scratch, n, b.BasePort+n.Index)
-		if err == nil && n.Role == roster.Gateway && b.site.Spread() {
-			err = IssueCertificate(operator, f.Dir, b.clientNames(n))
-		}
-		if err != nil {
+		if err := b.site.Write(b.scratch, n, b.hosts[n.Name].ClientNames()); err != nil {
 			return err
 		}
 	}

@@ -16,9 +16,9 @@ type placement struct {
 	on       [][]roster.Node // by host
 }
 
-// place returns each node's host. It keeps the members of a group apart, and
+// Place returns each node's host. It keeps the members of a group apart, and
 // then evens out the load, in which a shard's preferred leader counts most.
-func place(nodes []roster.Node, hosts []Host, replicas int) (map[string]Host, error) {
+func Place(nodes []roster.Node, hosts []Host, replicas int) (map[string]Host, error) {
 	p := placement{hosts, replicas, make([][]roster.Node, len(hosts))}
 	placed := map[string]Host{}
 	for i, h := range hosts {

@@ -18,21 +18,22 @@ const (
 // now. They lie below the range that systems lend to outgoing connections.
 func FreePorts(count int) (int, error) {
 	for range 100 {
-		base := 10000 + 100*rand.IntN(200)
-		free := 0
-		for free < count && portFree(base+free) {
-			free++
-		}
-		if free == count {
+		if base := 10000 + 100*rand.IntN(200); portsFree(base, count) {
 			return base, nil
 		}
 	}
 	return 0, errors.New("found no run of free ports: choose one with --base-port")
 }
 
-func portFree(port int) bool {
-	l, err := net.Listen("tcp", address(loopback, port))
-	return err == nil && l.Close() == nil
+func portsFree(first, count int) bool {
+	for port := first; port < first+count; port++ {
+		l, err := net.Listen("tcp", address(loopback, port))
+		if err != nil {
+			return false
+		}
+		l.Close()
+	}
+	return true
 }
 
 func address(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/roster"
@@ -38,6 +39,15 @@ func NewSite(operator *config.Folder) *Site {
 // under one folder a machine.
 func (s *Site) Spread() bool { return s.Operator.Network.CA != "" }
 
+// ClientURL takes a port for the clients of a gateway that they know by name.
+func (s *Site) ClientURL(name string) string {
+	s.nextPort++
+	if s.Spread() {
+		return "https://" + address(name, s.nextPort-1)
+	}
+	return "http://" + address(loopback, s.nextPort-1)
+}
+
 // Locate gives n two ports of its own on host, which is empty on a local network.
 func (s *Site) Locate(n *roster.Node, host string) error {
 	if s.nextPort+1 > maxPort {
@@ -51,10 +61,10 @@ func (s *Site) Locate(n *roster.Node, host string) error {
 	return nil
 }
 
-// SkipBusyPorts moves a local network on to ports that no other program holds.
-func (s *Site) SkipBusyPorts() {
-	for !s.Spread() && s.nextPort < maxPort && (!portFree(s.nextPort) || !portFree(s.nextPort+1)) {
-		s.nextPort += 2
+// SkipBusyPorts moves a local network on to count ports that no other program holds.
+func (s *Site) SkipBusyPorts(count int) {
+	for !s.Spread() && s.nextPort < maxPort && !portsFree(s.nextPort, count) {
+		s.nextPort++
 	}
 }
 
@@ -72,8 +82,8 @@ func (s *Site) Path(n roster.Node) string {
 	return n.Name
 }
 
-// Write creates n's folder under root. clientPort is for a gateway.
-func (s *Site) Write(root string, n roster.Node, clientPort int) (*config.Folder, error) {
+// Write creates n's folder under root. clientNames are for a gateway's certificate.
+func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
 	listenOn := loopback
 	if s.Spread() {
 		listenOn = ""
@@ -82,21 +92,27 @@ func (s *Site) Write(root string, n roster.Node, clientPort int) (*config.Folder
 	f.Dir, f.Name, f.PublicKey = filepath.Join(root, s.Path(n)), n.Name, proof.PublicKey(n.Key)
 	f.Listen, f.AdminListen = address(listenOn, portOf(n.Address)), address(loopback, portOf(n.Admin))
 	if n.Role == roster.Gateway {
-		f.ClientListen = address(listenOn, clientPort)
+		url := f.Network.Gateways[n.Index]
+		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]
 	}
 	if n.Role != roster.Aggregator {
 		f.Settings = config.Settings{LogLevel: f.LogLevel}
 	}
 	if err := os.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
-		return nil, err
+		return err
 	}
 	if s.Spread() {
 		if err := config.WriteFile(filepath.Join(filepath.Dir(f.Dir), config.NetworkFile), f.Network.Encode(), 0o644); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	if err := f.Create(s.keys[n.Name]); err != nil {
-		return nil, err
+		return err
 	}
-	return &f, config.SyncDir(filepath.Dir(f.Dir))
+	if n.Role == roster.Gateway && s.Spread() {
+		if err := IssueCertificate(s.Operator, f.Dir, clientNames); err != nil {
+			return err
+		}
+	}
+	return config.SyncDir(filepath.Dir(f.Dir))
 }

@@ -1,0 +1,76 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/operator"
+	"keelstone.example/keelstone/internal/setup"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return newGroupCommand("gateway", "Add a gateway, or renew one's TLS certificate", newAddGatewayCommand(), newRenewCommand())
+	})
+}
+
+func newAddGatewayCommand() *cobra.Command {
+	var f operatorFlags
+	var host setup.Host
+	cmd := &cobra.Command{
+		Use:   "add --dir D [--host HOST]",
+		Short: "Add a gateway, while the network runs",
+		Long: `Writes a folder for one more gateway, adds its URL to D/network.json, and waits
+until it is ready. Older copies of network.json keep working.` + rerunHelp,
+		Example: `  keelstone gateway add --dir net --host edge3.internal --name api3.example.org`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkHostNames(host.ClientNames()...); err != nil {
+				return err
+			}
+			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
+				n, err := o.AddGateway(ctx, host)
+				if err != nil {
+					return nil, "", err
+				}
+				url := o.Network.Gateways[n.Index]
+				return map[string]string{"name": n.Name, "url": url, "folder": o.FolderOf(n)}, fmt.Sprintf("%s is ready at %s", n.Name, url), nil
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringVar(&host.Name, "host", "", "its `machine` (not on a local network)")
+	cmd.Flags().StringArrayVar(&host.Aliases, "name", nil, "a further `name` for its certificate; clients use the first (may be repeated)")
+	return cmd
+}
+
+func newRenewCommand() *cobra.Command {
+	var f operatorFlags
+	var name string
+	var aliases []string
+	cmd := &cobra.Command{
+		Use:   "renew --dir D --node NAME",
+		Short: "Issue a gateway a new TLS certificate",
+		Long: `Issues a certificate from the authority in network.json, valid for 825 days. Copy
+it and its key over the running gateway's, which reloads them by itself.`,
+		Example: `  keelstone gateway renew --dir net --node gateway-0 --name api.example.org`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkHostNames(aliases...); err != nil {
+				return err
+			}
+			return f.run(cmd, func(_ context.Context, o *operator.Operator) (any, string, error) {
+				n, names, err := o.RenewGateway(name, aliases)
+				return map[string]any{"name": name, "names": names, "folder": o.FolderOf(n)},
+					fmt.Sprintf("wrote %s and %s in %s, for %s", config.TLSCertFile, config.TLSKeyFile, o.FolderOf(n), strings.Join(names, ", ")), err
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringVar(&name, "node", "", "the gateway's `name`")
+	cmd.Flags().StringArrayVar(&aliases, "name", nil, "a further `name` for the certificate (may be repeated)")
+	require(cmd, "node")
+	return cmd
+}

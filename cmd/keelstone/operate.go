@@ -1,0 +1,91 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/operator"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/setup"
+)
+
+// rerunHelp ends the help of every command that publishes a roster.
+const rerunHelp = `
+
+If it is interrupted or killed, run it again: it carries on where it stopped.`
+
+// operatorFlags are the flags of the commands that use the network operator's key.
+type operatorFlags struct {
+	dir     string
+	timeout time.Duration
+}
+
+func (f *operatorFlags) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.dir, "dir", "", "the `folder` that init wrote, with operator/ in it")
+	cmd.Flags().DurationVar(&f.timeout, "timeout", 0, "stop waiting after this long (default: never)")
+	require(cmd, "dir")
+}
+
+// run opens the operator's folder, does work, and prints its result and text.
+func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *operator.Operator) (any, string, error)) error {
+	o, err := operator.Open(f.dir)
+	if err != nil {
+		return err
+	}
+	ctx := cmd.Context()
+	if f.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, f.timeout)
+		defer cancel()
+	}
+	bar := newProgress(cmd)
+	o.Waiting = bar.show
+	o.Say = func(line string) {
+		bar.clear()
+		say(cmd, "%s", line)
+	}
+	result, text, err := work(ctx, o)
+	bar.clear()
+	if err = errors.Join(err, o.Close()); err != nil {
+		return err
+	}
+	return emit(cmd, result, text)
+}
+
+// checkHostNames checks the names that flags gave. An empty one was not given.
+func checkHostNames(names ...string) error {
+	for _, name := range names {
+		if err := setup.CheckHostName(name); name != "" && err != nil {
+			return usageError{err}
+		}
+	}
+	return nil
+}
+
+// loadFolders loads node folders that must all be of one role.
+func loadFolders(dirs []string, role roster.Role) ([]*config.Folder, error) {
+	var folders []*config.Folder
+	for _, dir := range dirs {
+		f, err := config.Load(dir)
+		if err != nil {
+			return nil, err
+		}
+		if f.Self().Role != role {
+			return nil, fmt.Errorf("%s is not a %v's folder", dir, role)
+		}
+		folders = append(folders, f)
+	}
+	return folders, nil
+}
+
+// newGroupCommand returns a command that only holds others.
+func newGroupCommand(use, short string, subcommands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{Use: use, Short: short, Example: subcommands[0].Example}
+	cmd.AddCommand(subcommands...)
+	return cmd
+}

@@ -1,0 +1,106 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/operator"
+)
+
+func init() {
+	register(groupOperate, func() *cobra.Command {
+		return newGroupCommand("token", "Manage clients' access tokens",
+			newAddTokenCommand(), newListTokensCommand(), newRevokeTokenCommand(), newPublishTokensCommand())
+	})
+}
+
+// withTokens gives cmd its --dir flag, and runs work on the token files there.
+func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string) (result any, text string, err error)) *cobra.Command {
+	dir := cmd.Flags().String("dir", "", "the `folder` that init wrote, or one gateway's")
+	require(cmd, "dir")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		tokens, err := operator.FindTokens(*dir)
+		if err != nil {
+			return err
+		}
+		result, text, err := work(tokens, args)
+		if err != nil {
+			return err
+		}
+		if tokens.Remote && cmd.Name() != "list" {
+			warn(cmd, "this takes effect once %s is copied into each running gateway's folder", tokens.Master)
+		}
+		return emit(cmd, result, text)
+	}
+	return cmd
+}
+
+func newAddTokenCommand() *cobra.Command {
+	var token gateway.Token
+	cmd := &cobra.Command{
+		Use:   "add --dir D NAME",
+		Short: "Make a token, and print its secret once",
+		Long: `Makes a token that every gateway honours, each counting its limits separately.
+Only its hash is stored. From the first token on, callers without one can only read.`,
+		Example: `  keelstone token add --dir net corner-shop --rate 20`,
+		Args:    cobra.ExactArgs(1),
+	}
+	cmd.Flags().Float64Var(&token.Rate, "rate", gateway.DefaultTokenRate, "requests a second")
+	cmd.Flags().IntVar(&token.Burst, "burst", 0, "requests that it may save up (default: two seconds' worth)")
+	cmd.Flags().IntVar(&token.Quota, "quota", 0, "spends a day (default: a tenth of a day at its rate)")
+	cmd.Flags().IntVar(&token.Streams, "streams", 0, "streams that it may have open (default: a tenth of its rate, and at least 16)")
+	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
+		var secret string
+		token.Name = args[0]
+		err := t.Edit(func(path string) (err error) {
+			secret, err = gateway.AddToken(path, token)
+			return err
+		})
+		return map[string]string{"name": token.Name, "token": secret},
+			fmt.Sprintf("%s\nThat is %s's token, which cannot be shown again. Commands take it from --token or $%s.", secret, token.Name, tokenVariable), err
+	})
+}
+
+func newListTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list --dir D", Short: "List the tokens and their limits", Example: `  keelstone token list --dir net`}
+	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
+		tokens, err := gateway.ListTokens(t.Master)
+		var text strings.Builder
+		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+		fmt.Fprintln(table, "NAME\tRATE\tBURST\tQUOTA\tSTREAMS")
+		for _, token := range tokens {
+			fmt.Fprintf(table, "%s\t%g\t%d\t%d\t%d\n", token.Name, token.Rate, token.Burst, token.Quota, token.Streams)
+		}
+		table.Flush()
+		return map[string]any{"tokens": append([]gateway.Token{}, tokens...)}, text.String(), err
+	})
+}
+
+func newRevokeTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "revoke --dir D NAME", Short: "Remove a token, on open streams too",
+		Example: `  keelstone token revoke --dir net corner-shop`, Args: cobra.ExactArgs(1),
+	}
+	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
+		err := t.Edit(func(path string) error { return gateway.RevokeToken(path, args[0]) })
+		return map[string]string{"revoked": args[0]}, "revoked " + args[0], err
+	})
+}
+
+func newPublishTokensCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "publish --dir D", Short: "Copy D/operator/tokens.json to the gateways, after editing it by hand",
+		Example: `  keelstone token publish --dir net`,
+	}
+	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
+		_, err := gateway.ListTokens(t.Master)
+		if err == nil {
+			err = t.Publish()
+		}
+		return map[string]any{"copies": t.Copies}, fmt.Sprintf("copied %s to %d gateways' folders", t.Master, len(t.Copies)), err
+	})
+}

@@ -1,0 +1,109 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// Move gives a replica's name to a new, empty one on host, and waits until that
+// has caught up. To its shard this is a replica that lost its disk, which
+// marks and claims already make safe, so the shard's membership never changes.
+func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, error) {
+	if err := o.checkHosts(host != "", "--host"); err != nil {
+		return roster.Node{}, err
+	}
+	change, err := o.begin(ctx, fmt.Sprintf("move %s to %s", name, host), func(d *draft, s *Survey) error {
+		old, ok := d.roster.Node(name)
+		if !ok || old.Role != roster.Aggregator {
+			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
+		}
+		replicas := d.roster.Replicas(old.Shard)
+		need, ready := len(replicas)/2+1, s.countReady(replicas, name)
+		_, born := s.Latest.Cut.Of(old.Shard)
+		switch {
+		case len(replicas) < 3:
+			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
+		case born && ready < need: // before its split ends, a shard holds nothing of its own
+			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: bring them back first", old.Shard, need, ready)
+		}
+		return d.replace(old, d.site.NewKey(name), host)
+	})
+	if err != nil {
+		return roster.Node{}, err
+	}
+	err = o.await(ctx, name+" to start and catch up", func(s *Survey) bool { return s.Ready[name] })
+	return change.Joining[0], err
+}
+
+// ReplaceCertifier gives a seat to a new key, and waits until the old committee
+// has certified the new one, which it does once five certifiers' operators have
+// approved it. A zero key is made here; an empty host is the seat's present one.
+// It returns the new certifier and the epoch in which it sits.
+func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.PublicKey, host string) (roster.Node, uint32, error) {
+	name := roster.CertifierName(seat)
+	if err := o.checkHosts(host != "" || o.Spread(), "--host"); err != nil {
+		return roster.Node{}, 0, err
+	}
+	change, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
+		if err := o.checkVacancy(s, seat); err != nil {
+			return err
+		}
+		old, _ := d.roster.Node(name)
+		public := ed25519.PublicKey(key[:])
+		if key == (proof.PublicKey{}) {
+			public = d.site.NewKey(name)
+		}
+		return d.replace(old, public, cmp.Or(host, setup.HostOf(old)))
+	})
+	if err != nil {
+		return roster.Node{}, 0, err
+	}
+	n := change.Joining[0]
+	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
+		o.Say("its operator must copy their key to " + keyFile + " before it can start")
+	}
+	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
+		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
+	err = o.await(ctx, "five certifiers to approve the new committee", func(*Survey) bool {
+		return o.committee() == o.Roster.Committee()
+	})
+	return n, o.verifier.Epoch(), err
+}
+
+// committee returns the committee in force, as far as surveys have shown.
+func (o *Operator) committee() proof.Committee {
+	committee, _ := o.verifier.Committee(o.verifier.Epoch())
+	return committee
+}
+
+// checkVacancy reports why rounds might stop if seat were empty. A replaced key
+// is shut out at once, and its successor votes only from the next epoch.
+func (o *Operator) checkVacancy(s *Survey, seat int) error {
+	inForce, asked := o.committee(), o.Roster.Committee()
+	for other := range inForce {
+		if other != seat && inForce[other] != asked[other] {
+			return fmt.Errorf("the replacement of %s is still waiting for approval: finish that first", roster.CertifierName(other))
+		}
+	}
+	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {
+		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: bring them back first", proof.Quorum, ready)
+	}
+	return nil
+}
+
+// replace gives old's name to a node with a new key and new ports on host.
+func (d *draft) replace(old roster.Node, key ed25519.PublicKey, host string) error {
+	n := d.roster.Rekey(old.Name, key)
+	d.site.SkipBusyPorts(2)
+	err := d.site.Locate(n, host)
+	d.Joining, d.Leaving = []roster.Node{*n}, &old
+	return err
+}

@@ -1,0 +1,118 @@
+// Package evidence is the portable proof that a committee certified two
+// histories, which takes at least three lying certifiers. It verifies offline,
+// with only the network file.
+//
+// A file is JSON: {"version": 1, "kind": "fork", "sides": [SIDE, SIDE]}. A side
+// is {"handovers": [HEX...], "checkpoint": HEX}, in the binary forms of package
+// proof. Each side has its own handovers, because the two histories may name
+// different committees. The sides conflict if they are different headers of one
+// round, or if they are of consecutive rounds and the later does not name the
+// earlier as its predecessor.
+package evidence
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Kind is the "kind" of an evidence file.
+const Kind = "fork"
+
+// MaxSize bounds an evidence file.
+const MaxSize = 2 * proof.MaxFileSize
+
+// Side is one certified round, with the handovers that lead to its committee.
+type Side struct {
+	Handovers  []proof.HexBytes `json:"handovers,omitzero"`
+	Checkpoint proof.HexBytes   `json:"checkpoint"`
+}
+
+// Fork is an evidence file.
+type Fork struct {
+	Version int    `json:"version"`
+	Kind    string `json:"kind"`
+	Sides   []Side `json:"sides"`
+}
+
+// NewSide packs a checkpoint with the handovers that its finder knew.
+func NewSide(c proof.Checkpoint, handovers []proof.Handover) Side {
+	side := Side{Checkpoint: c.Append(nil)}
+	for _, h := range handovers[:min(len(handovers), int(c.Epoch))] {
+		side.Handovers = append(side.Handovers, h.Append(nil))
+	}
+	return side
+}
+
+// New packs two sides.
+func New(a, b Side) *Fork { return &Fork{proof.Version, Kind, []Side{a, b}} }
+
+// Conflict reports whether two headers are seen at once not to be of one history.
+func Conflict(a, b proof.Header) bool {
+	if a.Round > b.Round {
+		a, b = b, a
+	}
+	return a.Round == b.Round && a != b || a.Round+1 == b.Round && b.Previous != a.Hash()
+}
+
+// Parse reads an evidence file, and verifies nothing. ok is false for any other file.
+func Parse(data []byte) (f *Fork, ok bool) {
+	f = new(Fork)
+	return f, len(data) <= MaxSize && json.Unmarshal(data, f) == nil && f.Kind == Kind
+}
+
+// Encode returns the file's contents.
+func (f *Fork) Encode() []byte {
+	data, _ := json.MarshalIndent(f, "", "  ") // nothing in a Fork can fail to encode
+	return append(data, '\n')
+}
+
+// Verify returns the two certified rounds, if they do conflict.
+func (f *Fork) Verify(network *proof.Network) (rounds [2]proof.Checkpoint, err error) {
+	if f.Version != proof.Version || f.Kind != Kind || len(f.Sides) != len(rounds) {
+		return rounds, fmt.Errorf("%w evidence: not two sides in version %d", proof.ErrInvalid, proof.Version)
+	}
+	for i, side := range f.Sides {
+		if rounds[i], err = side.verify(*network); err != nil {
+			return rounds, err
+		}
+	}
+	if !Conflict(rounds[0].Header, rounds[1].Header) {
+		return rounds, fmt.Errorf("%w evidence: its two rounds do not conflict", proof.ErrInvalid)
+	}
+	return rounds, nil
+}
+
+func (s Side) verify(network proof.Network) (proof.Checkpoint, error) {
+	network.Handovers = nil // they may be of the other side's history
+	verifier := proof.NewVerifier(&network)
+	for _, encoded := range s.Handovers {
+		h, err := proof.ParseHandover(encoded)
+		if err == nil {
+			err = verifier.Learn(h)
+		}
+		if err != nil {
+			return proof.Checkpoint{}, err
+		}
+	}
+	c, err := proof.ParseCheckpoint(s.Checkpoint)
+	if err == nil {
+		_, err = verifier.Verify(c)
+	}
+	return c, err
+}
+
+// SignedBoth lists the seats whose votes are in both rounds' certificates, if
+// one epoch's committee signed both.
+func SignedBoth(rounds [2]proof.Checkpoint) []int {
+	seats := []int{}
+	for _, a := range rounds[0].Votes {
+		for _, b := range rounds[1].Votes {
+			if a.Signer == b.Signer && rounds[0].Epoch == rounds[1].Epoch {
+				seats = append(seats, int(a.Signer))
+			}
+		}
+	}
+	return seats
+}
