@@ -83,9 +83,10 @@ type SliceQuery struct {
 
 // SliceHeld tells the sequencer that a certifier has checked all of a slice.
 type SliceHeld struct {
-	Shard uint16
-	Round uint64
-	Name  proof.Hash
+	Shard    uint16
+	Round    uint64
+	Name     proof.Hash
+	Inserted uint64
 }
 
 // Reply starts each answer in a ballot.

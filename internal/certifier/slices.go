@@ -259,7 +259,7 @@ func (c *checker) accept(s *shard, b *build, p *part, before, after []proof.Hash
 	end := int(b.last) + 1
 	name := wire.SliceName(b.round, b.first, b.last, b.before[b.first:end], b.after[b.first:end])
 	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, b.inserted, b.buildID})
-	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name})
+	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name, Inserted: b.inserted})
 }
 
 // want is called each time the sequencer asks about a slice that is not held.

@@ -23,8 +23,10 @@ const (
 	entryQuiet = 100 * time.Millisecond
 	// askAgain is how long an ask may go with no sign of an answer.
 	askAgain = 400 * time.Millisecond
-	// maxAsk bounds the entries in one SliceNeed.
-	maxAsk = 4096
+	// A leader sends one certifier at most maxAsk entries again, and ignores
+	// asks that come much faster than askSpacing.
+	maxAsk     = 1024
+	askSpacing = 60 * time.Millisecond
 )
 
 // binding is what a leaf takes from a spend.
@@ -56,7 +58,8 @@ type spendBuffer struct {
 	highest   uint64 // index received
 	lastEntry time.Duration
 	asked     map[uint64]bool
-	askedAt   time.Duration
+	askedAt   time.Duration // or last answered
+	nextAsk   time.Duration
 }
 
 func newSpendBuffer() spendBuffer {
@@ -188,6 +191,9 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 // any once the stream has paused.
 func (c *checker) askForEntries(s *shard) {
 	now := c.env.Elapsed()
+	if now < s.nextAsk {
+		return
+	}
 	if now-s.askedAt >= askAgain || len(s.asked) > wire.MaxSliceEntries {
 		clear(s.asked)
 	}
@@ -209,7 +215,7 @@ func (c *checker) askForEntries(s *shard) {
 		s.discard(func(index uint64) bool { return !s.waitsFor(index) })
 	}
 	slices.Sort(lost)
-	s.askedAt = now
+	s.askedAt, s.nextAsk = now, now+askSpacing
 	asks.WithLabelValues("entries").Inc()
 	c.env.Send(s.leader, &wire.SliceNeed{Entries: lost})
 }

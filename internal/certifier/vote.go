@@ -230,8 +230,8 @@ func (c *Certifier) onSliceQuery(from roster.Node, m *ballot.SliceQuery) {
 	if !c.admit(from, &m.Open) {
 		return
 	}
-	if _, ok := c.checker.holds(m.Shard, m.Name); ok {
-		c.env.Send(from.Name, &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name})
+	if inserted, ok := c.checker.holds(m.Shard, m.Name); ok {
+		c.env.Send(from.Name, &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name, Inserted: inserted})
 	} else if leader, ok := c.env.Roster().Node(m.Leader); ok && leader.Shard == m.Shard {
 		c.checker.want(leader, m.Round)
 	}

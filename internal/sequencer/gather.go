@@ -34,14 +34,14 @@ type slice struct {
 	ready          *wire.SliceReady
 	leader         string
 	name           proof.Hash
-	held           [proof.CommitteeSize]proof.Hash // what each certifier last said it holds
-	in             bool                            // the header may name it
+	held           [proof.CommitteeSize]ballot.SliceHeld // what each certifier last said it holds
+	in             bool                                  // the header may name it
 	took           time.Duration
 }
 
 func (sl *slice) holders() (seats ballot.Seats) {
-	for seat, name := range sl.held {
-		if name == sl.name {
+	for seat, held := range sl.held {
+		if held.Name == sl.name && held.Inserted == sl.ready.Inserted {
 			seats.Add(seat)
 		}
 	}
@@ -170,7 +170,7 @@ func (g *gather) checkReady(sl *slice, old []proof.Hash, m *wire.SliceReady) err
 
 func (s *Sequencer) onSliceHeld(from roster.Node, m *ballot.SliceHeld) {
 	if sl := s.gathering(m.Shard, m.Round); sl != nil && from.Role == roster.Certifier {
-		sl.held[from.Index] = m.Name
+		sl.held[from.Index] = *m
 		s.admit(s.attempt.gather, sl)
 	}
 }
@@ -217,7 +217,7 @@ func (s *Sequencer) seal(g *gather) {
 	roots, leaves := *g.parent.Roots, g.parent.Header.Leaves
 	var cut proof.Cut
 	for _, sl := range g.slices {
-		s.pace(sl.Shard).note(sl)
+		s.pace(sl.Shard).note(s.cfg, sl)
 		if !sl.in {
 			leftOut.WithLabelValues(strconv.Itoa(int(sl.Shard))).Inc()
 			cut = append(cut, sl.ShardCut)

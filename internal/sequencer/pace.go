@@ -6,8 +6,9 @@ const (
 	// minPatience is the least wait for a shard. It leaves time for a request
 	// to be acknowledged from another site.
 	minPatience = 100 * time.Millisecond
-	// longWaitEvery is how often a shard that keeps missing rounds gets a long wait.
-	longWaitEvery = 4
+	// After a long wait, a shard gets no other for slowRest rounds. If it was
+	// late even so, and with the smallest cap, it gets none for stuckRest.
+	slowRest, stuckRest = 3, 15
 	// maxShrink is how many times a shard's cap may be halved.
 	maxShrink = 2
 )
@@ -18,8 +19,9 @@ const (
 // must either hold up every round for a shard that is stuck, or for ever leave
 // out one that has a backlog.
 type pace struct {
-	took   time.Duration // from the close until its last slice was in
-	missed int           // rounds in a row for which it was building, but too late
+	took   time.Duration // from the close until its last slice was in, if under a round
+	missed bool          // it was building for the last round, but too late
+	rest   int           // rounds until it may have a long wait
 	shrink int           // its cap is MaxSpends >> shrink
 	skip   bool          // its slice went missing, so the next round leaves it out
 }
@@ -31,36 +33,39 @@ func (s *Sequencer) pace(shard uint16) *pace {
 	return s.paces[shard]
 }
 
-func (p *pace) longWait() bool { return p.missed%longWaitEvery == 1 }
-
 // patience is how long after the close the shard is waited for, given how long
-// the first shard took.
+// the first shard took: when all are slow, none is late.
 func (p *pace) patience(cfg Config, building bool, first time.Duration) time.Duration {
-	short := max(cfg.RoundLength/10, minPatience)
-	usual := max(cfg.RoundLength/2, 3*minPatience, min(2*p.took, cfg.RoundLength), first+first/2)
+	short, long := max(cfg.RoundLength/10, minPatience), cfg.Timeout/2
 	switch {
 	case !building:
-		return min(short, cfg.Timeout/2)
-	case p.longWait():
-		return cfg.Timeout / 2
-	case p.missed > 0:
-		return min(max(short, first+first/2), cfg.Timeout/2)
+		return short
+	case !p.missed:
+		usual := max(cfg.RoundLength/2, 3*minPatience, min(2*p.took, cfg.RoundLength), first+first/2)
+		return min(usual, max(long, first+short))
+	case p.rest == 0:
+		return long
 	}
-	return min(usual, max(cfg.Timeout/2, first+short))
+	return short
 }
 
 // note records how the shard did in a round that is being sealed.
-func (p *pace) note(sl *slice) {
+func (p *pace) note(cfg Config, sl *slice) {
+	long := sl.building && p.missed && p.rest == 0
+	p.rest = max(p.rest-1, 0)
 	switch {
+	case long && !sl.in && p.shrink == maxShrink:
+		p.rest = stuckRest
+	case long && !sl.in:
+		p.rest, p.shrink = slowRest, maxShrink
+	case long:
+		p.rest = slowRest
 	case sl.in:
-		p.took, p.missed, p.shrink = sl.took, 0, max(p.shrink-1, 0)
-	case sl.building:
-		if p.longWait() {
-			p.askForLess()
-		}
-		p.missed++
-	case !sl.skipped:
-		p.missed = 0 // it is down, and starts afresh when it returns
+		p.shrink = max(p.shrink-1, 0)
+	}
+	p.missed, p.took = sl.building && !sl.in, 0
+	if sl.took < cfg.RoundLength {
+		p.took = sl.took
 	}
 }
 

@@ -67,6 +67,9 @@ func (s *Sequencer) replay() ([]chain.Round, error) {
 		}
 	}
 	s.cfg.Records = nil
+	if last := s.best.Rank().Ballot; last.Term == s.ballot.Term {
+		s.ballot = last // this replica has already sequenced in this term
+	}
 	return rounds, nil
 }
 

@@ -1,0 +1,204 @@
+package sequencer
+
+import (
+	"flag"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+var logFlag = flag.Bool("log", false, "print the nodes' logs")
+
+// net is a simulated network of real certifiers and a real sequencer, with
+// stand-ins for the shards and for shard 0's log. All times are simulated.
+type net struct {
+	*simloop.World
+	t        *testing.T
+	cfg      Config
+	verifier *proof.Verifier
+	approve  func(seat int, next proof.Committee) bool
+
+	shards    []*shard
+	leader    *simloop.Node // of shard 0
+	sequencer *Sequencer
+	term      uint64
+	records   [][]byte      // marked
+	markDelay time.Duration // from Log until marked
+
+	rounds    []chain.Round // every one announced; the genesis is first
+	certified []time.Duration
+	closed    map[uint64]time.Duration // when each round's slices were last asked for afresh
+	hook      func(*simloop.Packet)
+}
+
+func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
+	options := simloop.Options{Shards: shards}
+	if *logFlag {
+		options.Log = os.Stderr
+	}
+	n := &net{World: simloop.New(seed, options), t: t, cfg: cfg, markDelay: 3 * time.Millisecond, closed: map[uint64]time.Duration{}}
+	n.verifier = proof.NewVerifier(n.Network)
+	n.rounds, n.certified = []chain.Round{{Block: n.Genesis}}, []time.Duration{0}
+	n.Latency, n.JobTime = simloop.Span{Min: time.Millisecond, Max: 2 * time.Millisecond}, simloop.Span{Max: time.Millisecond}
+	n.Hook = n.watch
+	for _, c := range n.Roster.Certifiers() {
+		n.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
+			return certifier.Start(env, certifier.Config{Workers: 2, Approved: func(next proof.Committee) bool {
+				return n.approve == nil || n.approve(c.Index, next)
+			}})
+		})
+	}
+	for range shards {
+		n.addShard()
+	}
+	n.Run(300 * time.Millisecond) // the certifiers find each other
+	n.elect()
+	return n
+}
+
+func (n *net) certifier(seat int) *simloop.Node { return n.Node(roster.CertifierName(seat)) }
+
+// watch sees every message. It holds each announced round to the promises.
+func (n *net) watch(p *simloop.Packet) {
+	if m, ok := p.Message.(*wire.Certified); ok {
+		n.announced(m.Round)
+	}
+	if n.hook != nil {
+		n.hook(p)
+	}
+}
+
+func (n *net) announced(round chain.Round) {
+	number := round.Header.Round
+	if number < uint64(len(n.rounds)) {
+		if round.Header != n.rounds[number].Header {
+			n.t.Fatalf("round %d has two headers", number)
+		}
+		return
+	}
+	if err := round.Verify(n.verifier); err != nil {
+		n.t.Fatal(err)
+	}
+	if err := round.CheckChild(n.latest().Block); err != nil {
+		n.t.Fatalf("history has a hole: %v", err)
+	}
+	n.rounds, n.certified = append(n.rounds, round), append(n.certified, n.Elapsed())
+}
+
+func (n *net) latest() chain.Round { return n.rounds[len(n.rounds)-1] }
+func (n *net) round() uint64       { return n.latest().Header.Round }
+
+// elect kills shard 0's leader and starts a sequencer in a new term on the next
+// replica. That replica may not have heard of the last two rounds.
+func (n *net) elect() {
+	if n.leader != nil {
+		n.leader.Kill()
+	}
+	n.term++
+	replica := uint8(n.term % 3)
+	name := roster.AggregatorName(0, int(replica))
+	if n.leader = n.Node(name); n.leader == nil {
+		n.leader = n.AddStopped(name, n.bootLeader)
+	}
+	n.leader.Restart()
+}
+
+func (n *net) bootLeader(env loop.Env) (loop.Handler, error) {
+	cfg, term := n.cfg, n.term
+	cfg.Claim = fence.SignClaim(n.Network.ID, env.Key, 0, term, uint8(term%3), 0)
+	cfg.Latest = n.rounds[max(len(n.rounds)-1-n.Rand().IntN(3), 0)]
+	cfg.Handovers, cfg.Records = n.verifier.Handovers(), slices.Clone(n.records)
+	var unmarked [][]byte
+	var callbacks []func()
+	cfg.Log = func(record []byte, marked func()) {
+		unmarked, callbacks = append(unmarked, record), append(callbacks, marked)
+		env.After(n.markDelay, func() {
+			marked := callbacks[0]
+			n.records, unmarked, callbacks = append(n.records, unmarked[0]), unmarked[1:], callbacks[1:]
+			marked()
+		})
+	}
+	s := Start(env, cfg)
+	n.sequencer, n.shards[0].env = s, env
+	return simloop.HandlerFunc(func(from roster.Node, m any) {
+		if !s.Handle(from, m) {
+			n.shards[0].Handle(from, m)
+		}
+	}), nil
+}
+
+// wantRounds runs until count more rounds are certified.
+func (n *net) wantRounds(count uint64, within time.Duration) {
+	n.t.Helper()
+	target := n.round() + count
+	if !n.RunUntil(within, func() bool { return n.round() >= target }) {
+		n.t.Fatalf("after %v the latest round is %d, want %d (%v)", within, n.round(), target, n.Err())
+	}
+}
+
+func (n *net) wantPause(d time.Duration) {
+	n.t.Helper()
+	before := n.round()
+	if n.Run(d); n.round() != before {
+		n.t.Fatalf("rounds went on from %d to %d", before, n.round())
+	}
+}
+
+// wantAllIn stops the load, and runs until every logged spend is in the tree.
+func (n *net) wantAllIn(within time.Duration) {
+	n.t.Helper()
+	var logged uint64
+	for _, s := range n.shards {
+		s.loaded = false
+		logged += uint64(len(s.log) * entrySpends)
+	}
+	if !n.RunUntil(within, func() bool { return n.latest().Header.Leaves == logged }) || logged == 0 {
+		n.t.Fatalf("round %d has %d leaves, want %d (%v)", n.round(), n.latest().Header.Leaves, logged, n.Err())
+	}
+}
+
+// wait is how long a round took from its close to its certificate.
+func (n *net) wait(round uint64) time.Duration { return n.certified[round] - n.closed[round] }
+
+// includes reports whether a round moved a shard's cut.
+func (n *net) includes(round uint64, shard uint16) bool {
+	now, _ := n.rounds[round].Cut.Of(shard)
+	before, _ := n.rounds[round-1].Cut.Of(shard)
+	return now.Index > before.Index
+}
+
+// untilSent runs until a message of type T is sent, and returns it.
+func untilSent[T any](n *net) (sent *T) {
+	n.t.Helper()
+	previous := n.hook
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*T); ok && sent == nil {
+			sent = m
+		}
+		if previous != nil {
+			previous(p)
+		}
+	}
+	if !n.RunUntil(10*time.Second, func() bool { return sent != nil }) {
+		n.t.Fatalf("no %T was sent", sent)
+	}
+	n.hook = previous
+	return sent
+}
+
+// drop is a hook that loses every message of type T.
+func drop[T any](p *simloop.Packet) {
+	if _, ok := p.Message.(*T); ok {
+		p.Drop = true
+	}
+}

@@ -1,0 +1,221 @@
+package sequencer
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+var seedsFlag = flag.Int("seeds", 12, "how many seeds TestRandomFaults runs")
+
+// steps run a network up to each step of a round.
+var steps = []struct {
+	name  string
+	reach func(*net)
+}{
+	{"closed", func(n *net) { untilSent[wire.SliceRequest](n) }},
+	{"built", func(n *net) { untilSent[wire.SliceReady](n) }},
+	{"proposed", func(n *net) { untilSent[ballot.PrepareVote](n) }},
+	{"marked", func(n *net) { untilSent[ballot.Commit](n) }},
+	{"committing", func(n *net) { untilSent[ballot.CommitVote](n) }},
+	{"certified", func(n *net) {
+		// The test sees the certificate. No node does, and it is not yet marked.
+		n.hook = drop[wire.Certified]
+		untilSent[wire.Certified](n)
+		n.hook = nil
+	}},
+}
+
+func TestANewSequencerCarriesOnAtOnceFromEachStep(t *testing.T) {
+	for _, delay := range []time.Duration{0, 2500 * ms} {
+		for i, step := range steps {
+			t.Run(fmt.Sprint(step.name, "/", delay), func(t *testing.T) {
+				n := newNet(t, uint64(30+i), 2, Config{CertifyDelay: delay})
+				n.wantRounds(2, 5*time.Second)
+				n.Run(100 * ms)
+				step.reach(n)
+				n.elect()
+				logged := uint64(len(n.shards[0].log))
+				// With a delay the pipeline is full, and its rounds leave it together
+				// once the newest may: one Commit certifies them all.
+				if !n.RunUntil(150*ms+2*delay, func() bool { return n.latest().Cut[0].Index >= logged }) {
+					t.Fatalf("the new sequencer has not certified what was waiting: %v", n.Err())
+				}
+				n.wantAllIn(2*time.Second + delay)
+			})
+		}
+	}
+}
+
+// Round 3 is certified by two liars and certifiers 0, 1 and 2. Then 2 goes back
+// to a backup, and the next sequencer hears from nobody who admits to the lock.
+func TestTheLogStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {
+	n := newNet(t, 40, 1, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.Run(100 * ms)
+	backups := map[int]*disk.Mem{}
+	for _, seat := range []int{2, 5, 6} { // the liars lie by forgetting, too
+		backups[seat] = n.certifier(seat).Disk.Clone()
+	}
+	n.Isolate(n.certifier(3).Name, n.certifier(4).Name)
+	steps[len(steps)-1].reach(n)
+
+	n.Heal()
+	n.Isolate(n.certifier(0).Name, n.certifier(1).Name)
+	for seat, backup := range backups {
+		n.certifier(seat).Crash()
+		n.certifier(seat).Disk = backup
+	}
+	for _, seat := range []int{2, 5, 6} {
+		n.certifier(seat).Restart()
+	}
+	n.elect()
+	if lock := untilSent[ballot.Promised](n).Lock; lock.Block.Header.Round != 2 {
+		t.Fatalf("the script is wrong: a certifier is locked on round %d", lock.Block.Header.Round)
+	}
+	n.wantRounds(2, 2*time.Second) // a second header for round 3 would fail the test
+}
+
+func (n *net) replace(seat int) {
+	node := n.certifier(seat)
+	node.Crash()
+	node.Key, node.Disk = n.Rekey(node.Name), disk.NewMem()
+	node.Restart()
+}
+
+func TestTheOldCommitteeCertifiesTheNew(t *testing.T) {
+	n := newNet(t, 41, 2, Config{CertifyDelay: 1500 * ms})
+	n.wantRounds(2, 3*time.Second)
+	n.certifier(6).Crash() // it sleeps through two handovers
+	for epoch := uint32(1); epoch <= 2; epoch++ {
+		n.replace(int(epoch))
+		n.wantRounds(5, 8*time.Second)
+		if got := n.latest().Header.Epoch; got != epoch {
+			t.Fatalf("in epoch %d, want %d", got, epoch)
+		}
+	}
+	// Now both newcomers and the sleeper are needed.
+	n.certifier(6).Restart()
+	n.certifier(0).Crash()
+	n.certifier(3).Crash()
+	n.wantRounds(3, 5*time.Second)
+	n.wantAllIn(4 * time.Second)
+}
+
+func TestAHandoverWaitsForFiveApprovalsAndCostsNoRound(t *testing.T) {
+	n := newNet(t, 42, 1, Config{})
+	approvals := 5 // one is the newcomer's, which has no vote
+	n.approve = func(seat int, _ proof.Committee) bool { return seat < approvals }
+	n.replace(0)
+	n.wantRounds(5, 4500*ms)
+	if n.verifier.Epoch() != 0 || n.sequencer.ballot.Attempt != 1 {
+		t.Fatal("a handover was tried with four approvals")
+	}
+	approvals++
+	n.wantRounds(3, 3500*ms)
+	if n.latest().Header.Epoch != 1 {
+		t.Fatal("no handover")
+	}
+}
+
+func TestAHandoverSurvivesTheSequencerDyingAtEachStep(t *testing.T) {
+	for i, step := range steps {
+		t.Run(step.name, func(t *testing.T) {
+			n := newNet(t, uint64(50+i), 1, Config{})
+			n.wantRounds(1, time.Second)
+			n.Run(100 * ms)
+			n.replace(4)
+			n.wantRounds(1, 2*time.Second) // its votes carry the approvals
+			n.Run(100 * ms)
+			step.reach(n)
+			n.elect()
+			n.wantRounds(3, 2500*ms)
+			if n.latest().Header.Epoch != 1 {
+				t.Fatal("no handover")
+			}
+		})
+	}
+}
+
+// misbehave makes one random fault, within the fault model.
+func (n *net) misbehave() {
+	node := n.certifier(n.Rand().IntN(proof.CommitteeSize))
+	switch n.Rand().IntN(8) {
+	case 0, 1:
+		n.elect()
+	case 2:
+		node.Crash()
+		n.After(n.Draw(simloop.Span{Max: 3 * time.Second}), node.Restart)
+	case 3:
+		node.Pause()
+		n.After(n.Draw(simloop.Span{Max: 3 * time.Second}), node.Resume)
+	case 4:
+		node = n.certifier(n.Rand().IntN(2))
+		node.Crash()
+		node.Disk = disk.NewMem()
+		node.Restart()
+	case 5:
+		n.Cut(n.Nodes()[n.Rand().IntN(len(n.Nodes()))].Name, node.Name)
+	case 6:
+		n.Heal()
+	case 7:
+		if n.verifier.Epoch() == 0 && n.Roster.Committee() == n.Network.Committee {
+			n.replace(1)
+		}
+	}
+}
+
+func randomFaults(t *testing.T, seed uint64) (trace uint64) {
+	n := newNet(t, seed, 1+int(seed%2), Config{CertifyDelay: time.Duration(seed%3) * 1200 * ms})
+	n.hook = func(p *simloop.Packet) {
+		p.Drop = n.Chance(0.03)
+		if n.Chance(0.05) {
+			p.Delay, p.Duplicates = n.Draw(simloop.Span{Max: 1500 * ms}), n.Rand().IntN(2)
+		}
+	}
+	for range 20 {
+		n.Run(n.Draw(simloop.Span{Max: 1200 * ms}))
+		n.misbehave()
+	}
+	n.hook = nil
+	n.Heal()
+	n.wantAllIn(15 * time.Second)
+	n.wantRounds(2, 6*time.Second)
+	if err := n.Err(); err != nil {
+		t.Fatal(err)
+	}
+	return n.Trace()
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := range uint64(*seedsFlag) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if trace := randomFaults(t, seed); seed == 1 && trace != randomFaults(t, seed) {
+				t.Fatal("one seed gave two runs")
+			}
+		})
+	}
+}
+
+func FuzzRecord(f *testing.F) {
+	genesis := simloop.NewCast(1, simloop.Options{}).Genesis
+	f.Add(record{Prepared: &ballot.Prepared{Block: genesis}}.encode())
+	f.Add(record{}.encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r, err := parseRecord(data)
+		if err != nil {
+			return
+		}
+		if again, err := parseRecord(r.encode()); err != nil || string(again.encode()) != string(r.encode()) {
+			t.Fatalf("a record does not survive a round trip: %v", err)
+		}
+	})
+}

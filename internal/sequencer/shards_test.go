@@ -1,0 +1,157 @@
+package sequencer
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestADeadShardDelaysOnlyItself(t *testing.T) {
+	n := newNet(t, 20, 3, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.shards[1].node.Crash()
+	n.wantRounds(12, 13*time.Second)
+	for round := uint64(3); round <= n.round(); round++ {
+		if n.wait(round) > 130*ms || n.includes(round, 1) || !n.includes(round, 2) {
+			t.Fatalf("round %d took %v, with cut %v", round, n.wait(round), n.rounds[round].Cut)
+		}
+	}
+	// It returns with a backlog, and is waited for at once.
+	n.shards[1].buildTime = func(int) time.Duration { return 350 * ms }
+	n.shards[1].node.Restart()
+	n.wantRounds(1, 2*time.Second)
+	if !n.includes(n.round(), 1) {
+		t.Fatal("the returning shard was left out")
+	}
+	n.wantAllIn(2 * time.Second)
+}
+
+func TestAShardThatIsBehindDoesNotStarve(t *testing.T) {
+	n := newNet(t, 21, 2, Config{})
+	n.wantRounds(1, time.Second)
+	n.shards[1].node.Crash()
+	n.wantRounds(4, 5*time.Second)
+	// Each round that it misses makes its next slice slower still.
+	n.shards[1].buildTime = func(spends int) time.Duration { return time.Duration(spends) * 45 * ms }
+	n.shards[1].node.Restart()
+	n.wantRounds(2, 4*time.Second)
+	if n.includes(6, 1) || !n.includes(7, 1) {
+		t.Fatalf("cuts %v then %v, want one miss and then a long wait", n.rounds[6].Cut, n.rounds[7].Cut)
+	}
+	n.wantRounds(4, 5*time.Second)
+	if !n.includes(10, 1) || !n.includes(11, 1) {
+		t.Fatal("it did not stay in")
+	}
+}
+
+func TestABacklogTooLargeForAnyWaitGoesInSmallerSlices(t *testing.T) {
+	n := newNet(t, 22, 2, Config{MaxSpends: 40})
+	n.shards[1].node.Crash()
+	n.wantRounds(10, 11*time.Second)
+	n.shards[1].loaded = false
+	n.shards[1].buildTime = func(spends int) time.Duration { return time.Duration(spends) * 60 * ms }
+	n.shards[1].node.Restart()
+	n.wantAllIn(20 * time.Second)
+}
+
+func TestAStuckShardHoldsUpFewRounds(t *testing.T) {
+	n := newNet(t, 23, 2, Config{})
+	n.shards[1].buildTime = func(int) time.Duration { return time.Hour }
+	n.wantRounds(30, 40*time.Second)
+	held := 0
+	for round := uint64(2); round <= 30; round++ {
+		if n.wait(round) > 130*ms {
+			held++
+		}
+	}
+	if held > 4 {
+		t.Fatalf("%d of 29 rounds were held up", held)
+	}
+}
+
+func TestAShardSlowerThanARoundStillMeetsItsDeadlines(t *testing.T) {
+	n := newNet(t, 27, 2, Config{})
+	n.shards[1].buildTime = func(int) time.Duration { return 1200 * ms }
+	n.wantRounds(30, 31*time.Second)
+	var quick, last uint64
+	for round := uint64(1); round <= 30; round++ {
+		if n.wait(round) <= 130*ms {
+			quick++
+		}
+		if n.includes(round, 1) {
+			last = round
+		}
+		if round-last > 4 {
+			t.Fatalf("left out of rounds %d to %d", last+1, round)
+		}
+	}
+	if quick < 14 {
+		t.Fatalf("only %d of 30 rounds were not held up", quick)
+	}
+}
+
+func TestAShardWhoseSliceWentMissingIsLeftOutOnce(t *testing.T) {
+	n := newNet(t, 24, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	// Shard 1 reaches three honest certifiers. Two liars confirm its slice, and never vote.
+	for _, seat := range []int{3, 4} {
+		n.Cut(n.shards[1].node.Name, n.certifier(seat).Name)
+	}
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*ballot.PrepareVote); ok && m.Ballot.Attempt == 1 && (p.From == n.certifier(5) || p.From == n.certifier(6)) {
+			p.Drop = true
+		}
+	}
+	n.wantRounds(2, 7*time.Second)
+	if n.includes(3, 1) || !n.includes(3, 0) || !n.includes(4, 1) {
+		t.Fatalf("cuts %v then %v", n.rounds[3].Cut, n.rounds[4].Cut)
+	}
+}
+
+func TestABadAnswerFromOneShardSpoilsNoHeader(t *testing.T) {
+	for name, spoil := range map[string]func(*wire.SliceReady){
+		"roots missing":     func(m *wire.SliceReady) { m.Roots = m.Roots[1:] },
+		"cut goes back":     func(m *wire.SliceReady) { m.Cut = proof.Position{} },
+		"no count":          func(m *wire.SliceReady) { m.Inserted = 0 },
+		"wrong count":       func(m *wire.SliceReady) { m.Inserted++ },
+		"unproven root":     func(m *wire.SliceReady) { m.Roots[3][0]++ },
+		"split elsewhere":   func(m *wire.SliceReady) { m.Split = &wire.Split{Shard: 2, First: 7} },
+		"split onto shard0": func(m *wire.SliceReady) { m.Split = &wire.Split{First: 200} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNet(t, 25, 2, Config{})
+			n.wantRounds(2, 2*time.Second)
+			n.hook = func(p *simloop.Packet) {
+				if m, ok := p.Clone().(*wire.SliceReady); ok && p.From == n.shards[1].node {
+					spoil(m)
+					p.Message = m
+				}
+			}
+			n.wantRounds(1, 2*time.Second)
+			if n.includes(3, 1) || !n.includes(3, 0) || n.sequencer.ballot.Attempt != 1 {
+				t.Fatalf("cut %v in attempt %d", n.latest().Cut, n.sequencer.ballot.Attempt)
+			}
+		})
+	}
+}
+
+func TestASplitGivesTheTopOfARangeToANewShard(t *testing.T) {
+	n := newNet(t, 26, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.Split(0, 64)
+	n.shards[0].split = &wire.Split{Shard: 2, First: 64}
+	n.wantRounds(2, 3*time.Second) // the new shard is not up yet
+	if cut := n.latest().Cut; len(cut) != 3 || cut[0].Last != 63 || cut[1] != (proof.ShardCut{Shard: 2, First: 64, Last: 127}) {
+		t.Fatalf("cut %v", cut)
+	}
+	n.addShard()
+	n.wantRounds(2, 3*time.Second)
+	if !n.includes(n.round(), 2) {
+		t.Fatal("the new shard's spends are not certified")
+	}
+	n.wantAllIn(2 * time.Second)
+}
