@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -96,30 +97,37 @@ func (c *contents) move(old ref, size int, kind ref) ref {
 	return makeRef(end, kind)
 }
 
-var compactions = sync.Pool{New: func() any { return new(arena) }}
-
-// compact drops the garbage and puts neighbours in the tree side by side again.
-func (c *contents) compact() {
-	packed := compactions.Get().(*arena)
-	defer compactions.Put(packed)
-	if live := len(c.arena) - c.garbage; cap(*packed) < live {
-		*packed = make(arena, 0, live+live/8)
-	}
-	*packed = (*packed)[:0]
-	c.root, c.garbage = packed.pack(c.arena, c.root), 0
-	c.truncate(copy(c.arena, *packed))
+// packer is the scratch memory of a compaction.
+type packer struct {
+	arena arena
+	nodes []ref // copied, in breadth-first order
 }
 
-// pack appends a record and all under it, in pre-order.
-func (a *arena) pack(from arena, r ref) ref {
-	packed := makeRef(len(*a), r&kindMask)
-	*a = append(*a, from.record(r)...)
-	if r.isNode() {
-		left := a.pack(from, from.child(r, 0))
-		right := a.pack(from, from.child(r, 1))
-		a.setChildren(packed, left, right)
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+// compact drops the garbage and lays the records out level by level, so that
+// siblings share cache lines and the upper levels share pages.
+func (c *contents) compact() {
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	p.arena, p.nodes = slices.Grow(p.arena[:0], len(c.arena)), p.nodes[:0]
+	c.root, c.garbage = p.copy(c.arena, c.root), 0
+	for i := 0; i < len(p.nodes); i++ {
+		node := p.nodes[i] // its children are still the old arena's
+		left := p.copy(c.arena, p.arena.child(node, 0))
+		right := p.copy(c.arena, p.arena.child(node, 1))
+		p.arena.setChildren(node, left, right)
 	}
-	return packed
+	c.truncate(copy(c.arena, p.arena))
+}
+
+func (p *packer) copy(from arena, r ref) ref {
+	copied := makeRef(len(p.arena), r&kindMask)
+	p.arena = append(p.arena, from.record(r)...)
+	if r.isNode() {
+		p.nodes = append(p.nodes, copied)
+	}
+	return copied
 }
 
 // spareArenas holds the arenas of folded changes for the next round's.

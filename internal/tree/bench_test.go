@@ -41,7 +41,8 @@ func (s *synthetic) appendCell(dst []proof.Leaf, cell uint32) []proof.Leaf {
 	trials := (8*uint64(s.leaves) + rng.Uint64()>>(64-cellBits)) >> cellBits
 	count := 0
 	for ; trials > 0; trials -= min(trials, 64) {
-		count += bits.OnesCount64(rng.Uint64() & rng.Uint64() & rng.Uint64() >> (64 - min(trials, 64)))
+		x, y, z := rng.Uint64(), rng.Uint64(), rng.Uint64()
+		count += bits.OnesCount64(x & y & z >> (64 - min(trials, 64)))
 	}
 	for i := range count {
 		random := rng.Uint64()
@@ -127,9 +128,14 @@ func BenchmarkRound(b *testing.B) {
 	var witnessBytes, proofBytes int
 	for b.Loop() {
 		candidates, round := crowd(rng, proof.Hash{}, 0, *benchInserts), s.Round()+1
-		replay.run(b, func() error { _, err := t.Fork(nil, round, candidates, nil); return err })
-		admit.run(b, func() error { return warmAll(s, candidates) })
 		var o *Overlay
+		replay.run(b, func() (err error) { o, err = t.Fork(nil, round, candidates, nil); return err })
+		for _, c := range o.own().changes {
+			if c != nil {
+				recycle(c.layer.arena) // as a follower's Fold would
+			}
+		}
+		admit.run(b, func() error { return warmAll(s, candidates) })
 		var parts []Part
 		var mu sync.Mutex
 		fork.run(b, func() (err error) {

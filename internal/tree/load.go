@@ -115,6 +115,7 @@ func (l *loader) finish() {
 	l.built.hash = l.open[0]
 	if l.keep {
 		l.built.root = l.recorder.pop()
+		l.built.compact()
 	}
 }
 

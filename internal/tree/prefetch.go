@@ -95,34 +95,51 @@ func (s stack) touch(leaves []proof.Leaf, siblings bool) {
 	}
 }
 
+// touchPaths takes one step on every path, then the next. Each step's loads are
+// issued from a loop that does nothing else, so that many are in flight.
 func touchPaths(paths []path, siblings bool) {
-	var sum byte
+	lines := make([]*byte, 0, 8*prefetchPaths)
 	for len(paths) > 0 {
 		going := 0
-		for _, p := range paths {
-			if !p.at.isNode() {
-				sum += p.arena.touchTags(p.at)
-				continue
+		for i := range paths {
+			p := &paths[i]
+			if p.at.isNode() {
+				side := byte(p.bits >> 31)
+				if siblings {
+					lines = p.arena.appendLines(lines, p.arena.child(p.at, 1-side))
+				}
+				p.at, p.bits = p.arena.child(p.at, side), p.bits<<1
+				lines = p.arena.appendLines(lines, p.at)
+				paths[going] = *p
+				going++
 			}
-			side := byte(p.bits >> 31)
-			if siblings {
-				sibling := p.arena.child(p.at, 1-side)
-				sum += p.arena[sibling.offset()] + p.arena.touchTags(sibling)
+			if len(lines) > cap(lines)-8 {
+				lines = loadLines(lines)
 			}
-			paths[going] = path{p.arena, p.arena.child(p.at, side), p.bits << 1}
-			going++
 		}
-		paths = paths[:going]
+		paths, lines = paths[:going], loadLines(lines)
 	}
-	runtime.KeepAlive(sum)
 }
 
-// touchTags loads a bucket of the usual size, or the end of a node, without
-// waiting to learn the record's length.
-func (a arena) touchTags(r ref) byte {
+// appendLines appends addresses that cover a node, or a bucket of the usual size.
+func (a arena) appendLines(lines []*byte, r ref) []*byte {
 	start, last := r.offset(), len(a)-1
-	step := int(r&bucketKind) * cacheLine / int(bucketKind)
-	return a[start+proof.HashSize-1] + a[min(start+step, last)] + a[min(start+2*step, last)]
+	switch r & kindMask {
+	case nodeKind:
+		return append(lines, &a[start], &a[start+nodeSize-1])
+	case bucketKind:
+		return append(lines, &a[start], &a[min(start+cacheLine, last)], &a[min(start+2*cacheLine, last)])
+	}
+	return lines
+}
+
+func loadLines(lines []*byte) []*byte {
+	var sum byte
+	for _, line := range lines {
+		sum += *line
+	}
+	runtime.KeepAlive(sum)
+	return lines[:0]
 }
 
 // touchLeaves loads the round's leaves for some IDs, and the chains before them.

@@ -112,8 +112,11 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, mayRead bool) (out []byte, l
 	v.unlock(id[0])
 
 	needed := b.count - proof.FindTag(tags, shape.Tag(id))
-	var room [4]proof.Leaf
-	tail := slices.Grow(room[:0], needed)[:needed]
+	tail := make([]proof.Leaf, 0, 2)
+	if needed > cap(tail) { // rare, so the usual proof does not pay to clear this much
+		tail = make([]proof.Leaf, 0, proof.MaxCapacity)
+	}
+	tail = tail[:needed]
 	chain, ok := s.recentTail(&b, tail)
 	if !ok {
 		if tail, err = v.open(b, mayRead); err != nil {

@@ -103,12 +103,13 @@ func Roots(shape proof.Shape, leaves []proof.Leaf) *proof.Roots {
 	}
 	roots := new(proof.Roots)
 	for i, group := range groups {
-		roots[i] = hash(shape, shape.Capacity(byte(i)), proof.TopDepth, group)
+		roots[i] = HashAt(shape, shape.Capacity(byte(i)), proof.TopDepth, group)
 	}
 	return roots
 }
 
-func hash(shape proof.Shape, capacity, depth int, leaves []proof.Leaf) proof.Hash {
+// HashAt returns the hash of a position that holds these leaves. It reorders them.
+func HashAt(shape proof.Shape, capacity, depth int, leaves []proof.Leaf) proof.Hash {
 	if len(leaves) <= capacity {
 		slices.SortFunc(leaves, proof.ChainOrder)
 		return proof.BucketHash(Bucket(shape, leaves))
@@ -117,7 +118,7 @@ func hash(shape proof.Shape, capacity, depth int, leaves []proof.Leaf) proof.Has
 	for _, leaf := range leaves {
 		sides[leaf.ID.Bit(depth)] = append(sides[leaf.ID.Bit(depth)], leaf)
 	}
-	return proof.NodeHash(hash(shape, capacity, depth+1, sides[0]), hash(shape, capacity, depth+1, sides[1]))
+	return proof.NodeHash(HashAt(shape, capacity, depth+1, sides[0]), HashAt(shape, capacity, depth+1, sides[1]))
 }
 
 // Bucket returns the tags and chain of leaves in the order given.
