@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/pprof"
 	"strconv"
 	"time"
 
@@ -21,6 +22,7 @@ type benchFlags struct {
 	network                    networkFlags
 	config                     bench.Config
 	start, history, report, ca string
+	profile                    string
 	grpc                       bool
 }
 
@@ -51,6 +53,7 @@ answer is wrong. The spends stay in the tree for ever, so use a test network.`,
 	flags.IntVar(&c.PrefixBits, "hostile-prefix-bits", 12, "leading `bits` that the kind prefix shares; each one doubles the grinding")
 	flags.StringVar(&f.start, "start", "", "start sending at this `time`, in RFC 3339 or Unix seconds")
 	flags.StringVar(&f.report, "report", "", "write the full histograms to this `file`, for keelstone bench merge")
+	flags.StringVar(&f.profile, "cpu-profile", "", "write bench's own CPU profile to this new `file`, for go tool pprof")
 	require(cmd, "rate", "duration")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
@@ -81,6 +84,13 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, reportFile.Close()) }()
+	}
+	if f.profile != "" {
+		stop, err := startProfile(f.profile)
+		if err != nil {
+			return err
+		}
+		defer stop()
 	}
 	report, err := bench.Run(cmd.Context(), c, f.config)
 	bar.clear()
@@ -124,6 +134,17 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 		err = fmt.Errorf("%s holds no PEM certificate", f.ca)
 	}
 	return err
+}
+
+func startProfile(path string) (stop func(), err error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	if err := pprof.StartCPUProfile(file); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return func() { pprof.StopCPUProfile(); file.Close() }, nil
 }
 
 // emitSummary prints the figures even if writing a file has failed.
