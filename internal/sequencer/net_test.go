@@ -33,6 +33,7 @@ type net struct {
 	sequencer *Sequencer
 	term      uint64
 	records   [][]byte      // marked
+	lag       func() int    // how many of the newest rounds a new leader has not heard of
 	markDelay time.Duration // from Log until marked
 
 	rounds    []chain.Round // every one announced; the genesis is first
@@ -50,7 +51,7 @@ func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	n.verifier = proof.NewVerifier(n.Network)
 	n.rounds, n.certified = []chain.Round{{Block: n.Genesis}}, []time.Duration{0}
 	n.Latency, n.JobTime = simloop.Span{Min: time.Millisecond, Max: 2 * time.Millisecond}, simloop.Span{Max: time.Millisecond}
-	n.Hook = n.watch
+	n.Hook, n.lag = n.watch, func() int { return n.Rand().IntN(3) }
 	for _, c := range n.Roster.Certifiers() {
 		n.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
 			return certifier.Start(env, certifier.Config{Workers: 2, Approved: func(next proof.Committee) bool {
@@ -99,7 +100,7 @@ func (n *net) latest() chain.Round { return n.rounds[len(n.rounds)-1] }
 func (n *net) round() uint64       { return n.latest().Header.Round }
 
 // elect kills shard 0's leader and starts a sequencer in a new term on the next
-// replica. That replica may not have heard of the last two rounds.
+// replica.
 func (n *net) elect() {
 	if n.leader != nil {
 		n.leader.Kill()
@@ -116,7 +117,8 @@ func (n *net) elect() {
 func (n *net) bootLeader(env loop.Env) (loop.Handler, error) {
 	cfg, term := n.cfg, n.term
 	cfg.Claim = fence.SignClaim(n.Network.ID, env.Key, 0, term, uint8(term%3), 0)
-	cfg.Latest = n.rounds[max(len(n.rounds)-1-n.Rand().IntN(3), 0)]
+	cfg.Latest = n.rounds[max(len(n.rounds)-1-n.lag(), 0)]
+	cfg.Round = func(number uint64) (chain.Round, error) { return n.rounds[number], nil }
 	cfg.Handovers, cfg.Records = n.verifier.Handovers(), slices.Clone(n.records)
 	var unmarked [][]byte
 	var callbacks []func()

@@ -54,6 +54,24 @@ func TestANewSequencerCarriesOnAtOnceFromEachStep(t *testing.T) {
 	}
 }
 
+// A announces rounds and dies before their certificates are marked. B has heard
+// of them, builds on them and dies. C has not, and nobody can certify them again.
+func TestAnnouncedCertificatesAreLoggedByTheNextSequencer(t *testing.T) {
+	n := newNet(t, 39, 1, Config{})
+	n.hook = func(p *simloop.Packet) { // so that one Commit certifies rounds 1 to 3
+		if m, ok := p.Message.(*ballot.CommitVote); ok && m.Round < 3 {
+			p.Drop = true
+		}
+	}
+	n.wantRounds(3, 3*time.Second)
+	n.lag = func() int { return 0 }
+	n.elect()
+	untilSent[ballot.CommitVote](n)
+	n.lag = func() int { return 3 }
+	n.elect()
+	n.wantRounds(2, time.Second)
+}
+
 // Round 3 is certified by two liars and certifiers 0, 1 and 2. Then 2 goes back
 // to a backup, and the next sequencer hears from nobody who admits to the lock.
 func TestTheLogStopsTwoLiarsAndARestoredCertifierFromForking(t *testing.T) {

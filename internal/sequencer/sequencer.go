@@ -43,6 +43,8 @@ type Config struct {
 	// Latest is the newest certified round known, and Handovers lead up to it.
 	Latest    chain.Round
 	Handovers []proof.Handover
+	// Round returns a certified round shortly before Latest.
+	Round func(number uint64) (chain.Round, error)
 	// Records are all that sequencers passed to Log and that lie in the marked
 	// log after Latest's cut, in order.
 	Records [][]byte
@@ -91,7 +93,7 @@ func Start(env loop.Env, cfg Config) *Sequencer {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxSpends = cmp.Or(cfg.MaxSpends, DefaultMaxSpends)
 	s := &Sequencer{env: env, cfg: cfg, paces: map[uint16]*pace{}, ballot: proof.Ballot{Term: cfg.Claim.Term}}
-	recovered, err := s.replay()
+	recovered, unlogged, err := s.replay()
 	if err != nil {
 		s.stopped = true
 		env.Fail(err)
@@ -99,6 +101,9 @@ func Start(env loop.Env, cfg Config) *Sequencer {
 	}
 	// The host is not called back before Start has returned.
 	env.After(0, func() {
+		if unlogged && !s.stopped {
+			s.logLatest()
+		}
 		for _, round := range recovered {
 			if !s.stopped {
 				s.announce(round)
@@ -160,7 +165,7 @@ func (s *Sequencer) tick(at time.Duration) {
 		return
 	}
 	now, length := s.env.Elapsed(), s.cfg.RoundLength
-	next := at + (max(now-at, 0)/length+1)*length
+	next := now + length - (now-at)%length
 	s.env.After(next-now, func() { s.tick(next) })
 	s.due = true
 	s.closeIfDue()
