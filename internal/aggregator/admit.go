@@ -19,7 +19,7 @@ func (a *leader) admit(batch []spend) {
 	if refusal == 0 && a.overloaded() {
 		refusal = wire.Overloaded
 	}
-	var out replies
+	out := a.r.replies()
 	var stale []spend
 	e, born := spendsEntry(l.round()+deadlineRounds, len(batch)), a.r.born()
 	for i := range batch {
@@ -29,7 +29,7 @@ func (a *leader) admit(batch []spend) {
 		case s.unspent != l.snap || s.unspent == nil:
 			stale = append(stale, *s)
 		case pending && !first.entry.resolved:
-			a.join(first, s, &out)
+			a.join(first, s, out)
 		case s.id[0] > a.last || !born:
 			out.add(s.origin, wire.Again, nil)
 		case refusal != 0:
@@ -41,9 +41,9 @@ func (a *leader) admit(batch []spend) {
 		}
 	}
 	if len(e.leaves) > 0 {
-		a.logSpends(e, &out)
+		a.logSpends(e, out)
 	}
-	out.send(a.env)
+	out.send()
 	if len(stale) > 0 {
 		a.screenAgain(stale...)
 	}
@@ -51,9 +51,9 @@ func (a *leader) admit(batch []spend) {
 
 func (a *leader) add(e *entry, s *spend) {
 	a.pending[s.id] = slot{e, len(e.leaves)}
+	e.waiters = append(e.waiters, waiter{s.tag, s.gateway, uint16(len(e.leaves))})
 	e.leaves = append(e.leaves, proof.Leaf{ID: s.id, Payload: s.raw.Payload()})
 	e.data = append(e.data, s.raw[:]...)
-	e.waiters = append(e.waiters, s.ask(wire.Expired))
 	a.gate.waiters++
 	if s.costly {
 		e.costly++
@@ -69,8 +69,8 @@ func (a *leader) logSpends(e *entry, out *replies) {
 		return
 	}
 	a.forget(e)
-	a.gate.waiters -= len(e.waiters)
-	for _, w := range e.waiters {
+	for _, w := range e.takeAsks() {
+		a.gate.waiters--
 		out.add(w.origin, wire.Again, nil)
 	}
 }
@@ -80,18 +80,19 @@ func (a *leader) logSpends(e *entry, out *replies) {
 // is sent round again if the first expires.
 func (a *leader) join(first slot, s *spend, out *replies) {
 	e := first.entry
-	w := s.ask(wire.Again)
-	if e.leaves[first.index].Payload == w.payload {
-		w.unspent = wire.Expired
-		if e.data == nil {
-			out.add(s.origin, wire.Accepted, wire.AcceptedBody(e.at, e.deadline))
-		}
+	duplicate := e.leaves[first.index].Payload == s.raw.Payload()
+	if duplicate && e.data == nil {
+		out.add(s.origin, wire.Accepted, wire.AcceptedBody(e.at, e.deadline))
 	}
-	if a.gate.waiters >= maxWaiters {
+	switch {
+	case a.gate.waiters >= maxWaiters:
 		out.add(s.origin, wire.Unknown, nil)
 		return
+	case duplicate:
+		e.waiters = append(e.waiters, waiter{s.tag, s.gateway, uint16(first.index)})
+	default:
+		e.rivals = append(e.rivals, s.ask(wire.Again))
 	}
-	e.waiters = append(e.waiters, w)
 	a.gate.waiters++
 }
 

@@ -34,10 +34,31 @@ type entry struct {
 	// The rest is the leader's.
 	data     []byte // until it is marked
 	marked   func()
-	costly   int // leaves whose bucket must be read and shown
-	waiters  []ask
+	costly   int      // leaves whose bucket must be read and shown
+	waiters  []waiter // for its own spends and their duplicates
+	rivals   []ask
 	born     time.Duration
 	resolved bool // certified or expired
+}
+
+// waiter is a request that shares the fate of one of an entry's spends.
+type waiter struct {
+	tag           uint64
+	gateway, slot uint16
+}
+
+func (w waiter) origin() origin { return origin{w.tag, w.gateway} }
+
+// takeAsks removes and returns all who wait for the entry.
+func (e *entry) takeAsks() []ask {
+	asks := make([]ask, 0, len(e.waiters)+len(e.rivals))
+	for _, w := range e.waiters {
+		leaf := &e.leaves[w.slot]
+		asks = append(asks, ask{w.origin(), leaf.ID, leaf.Payload, wire.Expired})
+	}
+	asks = append(asks, e.rivals...)
+	e.waiters, e.rivals = nil, nil
+	return asks
 }
 
 // weight is what the entry costs to certify, in ordinary spends.
@@ -47,7 +68,7 @@ func spendsEntry(deadline uint64, capacity int) *entry {
 	data := append(make([]byte, 0, spendsStart+capacity*proof.SpendSize), entryVersion, kindSpends)
 	return &entry{
 		deadline: deadline, data: binary.BigEndian.AppendUint64(data, deadline),
-		leaves: make([]proof.Leaf, 0, capacity), waiters: make([]ask, 0, capacity+capacity/16),
+		leaves: make([]proof.Leaf, 0, capacity), waiters: make([]waiter, 0, capacity+capacity/16),
 	}
 }
 

@@ -19,6 +19,15 @@ const (
 
 	maxBacklog = 1_200_000 // weight that is logged and not certified
 	maxWaiters = 1_500_000
+
+	// Under a memory cap, what the tree leaves spare pays for the runtime, the
+	// caches and the rounds in flight. So the rate falls as the tree nears the
+	// cap, and then the replica is full.
+	fixedMemory     = 200 << 20
+	memoryPerWeight = 1200
+	minRoom         = 40_000
+
+	diskReserve = 256 << 20 // for what is already accepted
 )
 
 // gate admits no more than can be certified in time.
@@ -39,7 +48,7 @@ func (a *leader) closed() wire.Reason {
 	switch {
 	case !a.r.log.Witnessed() || !a.r.rounds.fresh():
 		return wire.NoQuorum
-	case !a.r.room || a.r.log.Trouble() != nil:
+	case a.r.room == 0 || a.r.log.Trouble() != nil:
 		return wire.Full
 	}
 	return 0
@@ -50,7 +59,7 @@ func (a *leader) overloaded() bool {
 	g, now := &a.gate, a.env.Elapsed()
 	g.credit = min(g.rate, g.credit+g.rate*(now-g.creditAt).Seconds())
 	g.creditAt = now
-	if g.credit <= 0 || g.backlog >= maxBacklog || g.waiters >= maxWaiters {
+	if g.credit <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters {
 		return true
 	}
 	for _, e := range a.ledger.tail.entries {
@@ -59,4 +68,25 @@ func (a *leader) overloaded() bool {
 		}
 	}
 	return false
+}
+
+// measureRoom returns the weight of uncertified spends that the replica can
+// hold, or zero if it is full.
+func (r *Replica) measureRoom() int {
+	l := r.ledger
+	if !l.loaded() {
+		return 0
+	}
+	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
+	free, err := r.env.FS.Free()
+	memoryBytes.Set(float64(memory))
+	freeBytes.Set(float64(free))
+	room := int64(maxBacklog)
+	if limit := r.cfg.MemoryCap; limit > 0 {
+		room = min(room, (limit-min(fixedMemory, limit/3)-memory)/memoryPerWeight)
+	}
+	if room < minRoom || err != nil || free < diskReserve || l.upkeep.diskFull {
+		return 0
+	}
+	return int(room)
 }

@@ -99,7 +99,7 @@ func (r *Replica) takeOver() {
 	if r.shard == 0 {
 		a.sequencer = sequencer.Start(r.env, sequencer.Config{
 			Claim: r.log.Claim(), Latest: l.applied, Handovers: r.rounds.history.Handovers(), Records: records, Log: a.logRecord,
-			Certified:   r.rounds.learn,
+			Certified: r.rounds.learn, Round: r.rounds.history.Get,
 			RoundLength: r.env.Network.RoundLength, Timeout: r.cfg.CertifyTimeout, CertifyDelay: r.cfg.CertifyDelay,
 		})
 	}
@@ -116,17 +116,16 @@ func (r *Replica) stepDown() {
 	if a.sequencer != nil {
 		a.sequencer.Stop()
 	}
-	var out replies
+	out := r.replies()
 	for _, entries := range [][]*entry{a.ledger.tail.entries, a.proposed} {
 		for _, e := range entries {
-			for _, w := range e.waiters {
+			for _, w := range e.takeAsks() {
 				out.add(w.origin, w.unanswered(), nil)
 			}
-			e.waiters = nil
 		}
 	}
-	out.addAll(a.arrivals.spends, wire.Again, nil)
-	out.send(r.env)
+	out.send()
+	r.sendBack(a.arrivals.spends[a.arrivals.head:])
 	for _, o := range a.ledger.overlays {
 		o.slice = nil
 	}
@@ -206,15 +205,12 @@ func (a *leader) confirm(marked uint64) uint64 {
 // accept tells those who wait for a marked entry that their spend is safe.
 func (a *leader) accept(e *entry) {
 	markSeconds.Observe((a.env.Elapsed() - e.born).Seconds())
-	var out replies
+	out := a.r.replies()
 	body := wire.AcceptedBody(e.at, e.deadline)
-	out.reserve(len(e.waiters) * (wire.AnswerHead + len(body)))
-	for i := range e.waiters {
-		if w := &e.waiters[i]; w.unspent == wire.Expired {
-			out.add(w.origin, wire.Accepted, body)
-		}
+	for _, w := range e.waiters {
+		out.add(w.origin(), wire.Accepted, body)
 	}
-	out.send(a.env)
+	out.send()
 }
 
 // resolve answers those who wait for the entries that a round has just passed,
@@ -227,9 +223,8 @@ func (a *leader) resolve(passed []*entry) {
 			}
 			e.resolved = true
 			a.gate.backlog -= e.weight()
-			a.gate.waiters -= len(e.waiters)
-			a.r.deliver(e.waiters, func() { a.forget(e) })
-			e.waiters = nil
+			a.gate.waiters -= len(e.waiters) + len(e.rivals)
+			a.r.deliver(e, func() { a.forget(e) })
 		}
 	}
 	a.wasted = 0

@@ -26,11 +26,11 @@ func (r *Replica) lookup(from roster.Node, m *wire.Lookup) {
 	p, n := &l.prover, len(m.Tags)
 	switch {
 	case n > wire.MaxEntrySpends || len(m.Data) != n*len(proof.Hash{}):
-		refuseAll(r.env, from, m.Tags, wire.Invalid)
+		r.refuseAll(from, m.Tags, wire.Invalid)
 	case !r.caughtUp || !l.loaded():
-		answerAll(r.env, from, m.Tags, wire.Again, nil)
+		r.answerAll(from, m.Tags, wire.Again, nil)
 	case p.lookups+n > maxLookups:
-		refuseAll(r.env, from, m.Tags, wire.Overloaded)
+		r.refuseAll(from, m.Tags, wire.Overloaded)
 	case m.MinRound > l.round() || l.round()+maxLag < r.rounds.heardOf:
 		p.lookups += n
 		p.parked = append(p.parked, parkedLookup{from, m, r.env.Elapsed()})
@@ -54,7 +54,7 @@ func (r *Replica) releaseLookups() {
 
 func (r *Replica) expireLookups() {
 	r.unpark(func(p parkedLookup) bool { return r.env.Elapsed()-p.since > maxParked },
-		func(from roster.Node, m *wire.Lookup) { answerAll(r.env, from, m.Tags, wire.Again, nil) })
+		func(from roster.Node, m *wire.Lookup) { r.answerAll(from, m.Tags, wire.Again, nil) })
 }
 
 func (r *Replica) unpark(due func(parkedLookup) bool, then func(roster.Node, *wire.Lookup)) {

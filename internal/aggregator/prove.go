@@ -14,8 +14,8 @@ const (
 	// have most of a round in hand, so only the first need to hurry, and the
 	// gateways never get a whole round at once.
 	proofInterval = 2 * time.Microsecond
+	paceSlack     = 4 * time.Millisecond
 	maxDeliveries = 4 // jobs at once
-	proofBytes    = 1100
 )
 
 // ask is a request that waits for a state's proof.
@@ -91,14 +91,14 @@ type prover struct {
 }
 
 type delivery struct {
-	asks []ask
-	done func()
+	entry *entry
+	done  func()
 }
 
-// deliver proves asks in their turn, then calls done.
-func (r *Replica) deliver(asks []ask, done func()) {
+// deliver answers those who wait for an entry, in their turn, then calls done.
+func (r *Replica) deliver(e *entry, done func()) {
 	p := &r.ledger.prover
-	p.deliveries = append(p.deliveries, delivery{asks, done})
+	p.deliveries = append(p.deliveries, delivery{e, done})
 	r.pace()
 }
 
@@ -107,16 +107,17 @@ func (r *Replica) pace() {
 	p := &l.prover
 	for len(p.deliveries) > 0 && p.delivering < maxDeliveries && l.loaded() && !p.timer {
 		now := r.env.Elapsed()
-		if p.due > now+5*time.Millisecond {
+		if p.due > now+paceSlack || r.outlet.congested(len(r.env.Roster().Gateways())) {
 			p.timer = true
-			r.after(p.due-now, func() { p.timer = false; r.pace() })
+			r.after(paceSlack, func() { p.timer = false; r.pace() })
 			return
 		}
 		d := p.deliveries[0]
 		p.deliveries[0], p.deliveries = delivery{}, p.deliveries[1:]
-		p.due = max(p.due, now-20*time.Millisecond) + time.Duration(len(d.asks))*proofInterval
+		asks := d.entry.takeAsks()
+		p.due = max(p.due, now-4*paceSlack) + time.Duration(len(asks))*proofInterval
 		p.delivering++
-		r.prove(d.asks, func() {
+		r.prove(asks, func() {
 			p.delivering--
 			r.pace()
 			d.done()
@@ -131,13 +132,13 @@ func (r *Replica) prove(asks []ask, done func()) {
 	if !l.loaded() {
 		return
 	}
-	v, gateways := l.view(), len(r.env.Roster().Gateways())
+	v := l.view()
 	var stale, unread []ask
 	l.run(func() error {
-		out := replies{data: make([][]byte, gateways), expect: len(asks) * proofBytes}
-		defer func() { out.send(r.env) }()
-		for _, a := range asks {
-			switch _, err := v.answer(a, false, &out); {
+		out := r.replies()
+		defer out.send()
+		for _, a := range tree.Proving(v.snap, asks, func(a *ask) *proof.Hash { return &a.id }) {
+			switch _, err := v.answer(a, false, out); {
 			case errors.Is(err, tree.ErrStale):
 				stale = append(stale, a)
 			case errors.Is(err, tree.ErrNeedsRead):
@@ -162,7 +163,7 @@ func (r *Replica) prove(asks []ask, done func()) {
 }
 
 func (r *Replica) proveFromDisk(asks ...ask) {
-	var out replies
+	out := r.replies()
 	for _, a := range asks {
 		priority := urgent
 		if a.unspent == wire.Proof {
@@ -182,5 +183,5 @@ func (r *Replica) proveFromDisk(asks ...ask) {
 			out.add(a.origin, a.unanswered(), nil)
 		}
 	}
-	out.send(r.env)
+	out.send()
 }

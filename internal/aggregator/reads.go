@@ -51,11 +51,11 @@ func (r *Replica) startReaders(p priority) {
 		q.reads[p] = q.reads[p][n:]
 		q.readers[p]++
 		l.run(func() error {
-			var out replies
+			out := r.replies()
 			for i, read := range batch {
-				errs[i] = read.work(v, &out)
+				errs[i] = read.work(v, out)
 			}
-			out.send(r.env)
+			out.send()
 			return nil
 		}, func(error) {
 			q.readers[p]--

@@ -51,11 +51,12 @@ type Replica struct {
 	rounds *rounds
 	ledger *ledger // replaced whole by restore
 	repair repair
+	outlet *outlet
 
 	term     uint64  // in which the log says that we lead; 0 if we do not
 	leader   *leader // set once a leading replica has caught up
 	caughtUp bool    // since it started, it has applied what five certifiers knew of
-	room     bool    // memory and disk allow more leaves
+	room     int     // the weight of uncertified spends that memory and disk allow
 
 	heirs map[string]wire.Heir // by replica name
 }
@@ -70,7 +71,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 		cfg.MaxRate = defaultMaxRate
 	}
 	cfg.Log.Shard = self.Shard
-	r := &Replica{env: env, cfg: cfg, shard: self.Shard, heirs: map[string]wire.Heir{}}
+	r := &Replica{env: env, cfg: cfg, shard: self.Shard, heirs: map[string]wire.Heir{}, outlet: &outlet{loop: env}}
 	r.ledger = &ledger{env: env}
 
 	var err error
@@ -92,7 +93,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 	}
 	switch m := m.(type) {
 	case *wire.Submit:
-		answerAll(r.env, from, m.Tags, wire.Again, nil)
+		r.answerAll(from, m.Tags, wire.Again, nil)
 	case *wire.Lookup:
 		r.lookup(from, m)
 	case *wire.Buckets:
@@ -112,7 +113,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 
 func (r *Replica) tick() {
 	r.rounds.tick()
-	r.room = r.hasRoom()
+	r.room = r.measureRoom()
 	r.ledger.retryPages()
 	r.expireLookups()
 	r.tendSplits()

@@ -1,11 +1,26 @@
 package aggregator
 
 import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
+
+const (
+	chunkSize = 128 << 10 // of one message of answers
+	// Proofs wait while this much is queued for a gateway, unless it has taken
+	// nothing for so long that it would only hold up the others.
+	maxUnsent = 8 << 20
+	stuckFor  = 200 * time.Millisecond
+)
+
+var chunks = sync.Pool{New: func() any { return new([chunkSize]byte) }}
 
 // origin says who asked: a gateway, and its tag for the request.
 type origin struct {
@@ -15,24 +30,51 @@ type origin struct {
 
 func originOf(from roster.Node, tag uint64) origin { return origin{tag, uint16(from.Index)} }
 
-// replies collects answers, to send one message to each gateway. All its
+// outlet is the way to the gateways. Jobs may send through it.
+type outlet struct {
+	loop  loop.Loop
+	links [roster.MaxNodes]struct {
+		queued, written atomic.Int64 // bytes, ever
+		seen            int64        // the loop's: written, when it last changed
+		seenAt          time.Duration
+	}
+}
+
+// congested reports whether one of the gateways is working through a long queue.
+func (o *outlet) congested(gateways int) (congested bool) {
+	now := o.loop.Elapsed()
+	for i := range gateways {
+		link := &o.links[i]
+		written := link.written.Load()
+		if written != link.seen {
+			link.seen, link.seenAt = written, now
+		}
+		congested = congested || link.queued.Load()-written > maxUnsent && now-link.seenAt < stuckFor
+	}
+	return congested
+}
+
+// replies collects answers into messages, for the loop or for one job. All its
 // proofs are from one round.
 type replies struct {
+	outlet     *outlet
 	checkpoint *proof.Checkpoint
-	data       [][]byte // by gateway
-	expect     int      // bytes in all
+	data       [][]byte // by gateway; each is nil or one of chunks
 	counts     [wire.Unknown + 1]int
 	scratch    []byte
 }
 
-func (p *replies) reserve(bytes int) { p.expect = bytes }
+func (r *Replica) replies() *replies { return &replies{outlet: r.outlet} }
 
 func (p *replies) add(to origin, kind wire.Kind, body []byte) {
 	for int(to.gateway) >= len(p.data) {
 		p.data = append(p.data, nil)
 	}
+	if len(p.data[to.gateway])+wire.AnswerHead+len(body) > chunkSize {
+		p.flush(int(to.gateway))
+	}
 	if p.data[to.gateway] == nil {
-		p.data[to.gateway] = make([]byte, 0, p.expect/len(p.data))
+		p.data[to.gateway] = chunks.Get().(*[chunkSize]byte)[:0]
 	}
 	p.data[to.gateway] = wire.AppendAnswer(p.data[to.gateway], to.tag, kind, body)
 	p.counts[kind]++
@@ -40,18 +82,30 @@ func (p *replies) add(to origin, kind wire.Kind, body []byte) {
 
 func (p *replies) refuse(to origin, why wire.Reason) { p.add(to, wire.Refused, []byte{byte(why)}) }
 
-func (p *replies) addAll(spends []spend, kind wire.Kind, body []byte) {
-	for i := range spends {
-		p.add(spends[i].origin, kind, body)
+func (p *replies) flush(gateway int) {
+	data, link := p.data[gateway], &p.outlet.links[gateway]
+	if data == nil {
+		return
 	}
+	p.data[gateway] = nil
+	chunk := (*[chunkSize]byte)(data[:chunkSize])
+	if len(data) < chunkSize/8 { // a queue is bounded by lengths, so a short message must not pin a chunk
+		data = slices.Clone(data)
+		chunks.Put(chunk)
+		chunk = nil
+	}
+	link.queued.Add(int64(len(data)))
+	p.outlet.loop.Send(roster.GatewayName(gateway), &wire.Answers{Checkpoint: p.checkpoint, Bulk: wire.Bulk{Data: data, Sent: func() {
+		link.written.Add(int64(len(data)))
+		if chunk != nil {
+			chunks.Put(chunk)
+		}
+	}}})
 }
 
-// send may be called from a job.
-func (p *replies) send(l loop.Loop) {
-	for gateway, data := range p.data {
-		if len(data) > 0 {
-			l.Send(roster.GatewayName(gateway), &wire.Answers{Checkpoint: p.checkpoint, Bulk: wire.Bulk{Data: data}})
-		}
+func (p *replies) send() {
+	for gateway := range p.data {
+		p.flush(gateway)
 	}
 	for kind, n := range p.counts {
 		if n > 0 {
@@ -60,14 +114,23 @@ func (p *replies) send(l loop.Loop) {
 	}
 }
 
-func answerAll(l loop.Loop, from roster.Node, tags []uint64, kind wire.Kind, body []byte) {
-	var out replies
+func (r *Replica) answerAll(from roster.Node, tags []uint64, kind wire.Kind, body []byte) {
+	out := r.replies()
 	for _, tag := range tags {
 		out.add(originOf(from, tag), kind, body)
 	}
-	out.send(l)
+	out.send()
 }
 
-func refuseAll(l loop.Loop, from roster.Node, tags []uint64, why wire.Reason) {
-	answerAll(l, from, tags, wire.Refused, []byte{byte(why)})
+func (r *Replica) refuseAll(from roster.Node, tags []uint64, why wire.Reason) {
+	r.answerAll(from, tags, wire.Refused, []byte{byte(why)})
+}
+
+// sendBack tells the gateways to submit spends again, to whoever leads.
+func (r *Replica) sendBack(spends []spend) {
+	out := r.replies()
+	for i := range spends {
+		out.add(spends[i].origin, wire.Again, nil)
+	}
+	out.send()
 }

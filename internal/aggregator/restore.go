@@ -228,7 +228,7 @@ func (r *Replica) load(round chain.Round) {
 		l.setApplied(snap, round, span)
 		l.tail, l.upkeep = tail{after: span.Index}, upkeep{durable: round}
 		r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
-		r.room = r.hasRoom()
+		r.room = r.measureRoom()
 		r.log.Restore(span.Position)
 		r.log.SetEligible(!r.repair.leaving)
 		r.advance()

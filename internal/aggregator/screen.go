@@ -2,8 +2,8 @@ package aggregator
 
 import (
 	"errors"
-	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/roster"
@@ -17,6 +17,8 @@ const (
 	// Signatures are cheaper in batches, and every spend waits for its batch.
 	gatherFor    = 4 * time.Millisecond
 	gatherSpends = 1024
+	maxBatch     = 2 * gatherSpends
+	maxScreeners = 8 // jobs at once
 	// maxArrivals bounds the spends being screened. A new leader gets two or
 	// three rounds' worth at once, as the gateways send again what is pending.
 	maxArrivals = 400_000
@@ -34,21 +36,30 @@ type spend struct {
 
 // arrivals is the queue in front of screening.
 type arrivals struct {
-	spends    []spend
+	spends    []spend // from head on
+	head      int
 	screening int // spends in jobs
 	jobs      int
 	timer     bool
+}
+
+func (q *arrivals) len() int { return len(q.spends) - q.head }
+
+// drop removes the first n, and reuses the space once most of it is free.
+func (q *arrivals) drop(n int) {
+	if q.head += n; q.head >= q.len() {
+		q.spends, q.head = slices.Delete(q.spends, 0, q.head), 0
+	}
 }
 
 func (a *leader) submit(from roster.Node, m *wire.Submit) {
 	q := &a.arrivals
 	switch {
 	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
-		refuseAll(a.env, from, m.Tags, wire.Invalid)
-	case len(q.spends)+q.screening >= maxArrivals || a.overloaded() && a.closed() == 0:
-		refuseAll(a.env, from, m.Tags, wire.Overloaded)
+		a.r.refuseAll(from, m.Tags, wire.Invalid)
+	case q.len()+q.screening >= min(maxArrivals, max(a.r.room, minRoom)) || a.overloaded() && a.closed() == 0:
+		a.r.refuseAll(from, m.Tags, wire.Overloaded)
 	default:
-		q.spends = slices.Grow(q.spends, max(len(m.Tags), min(len(q.spends), gatherSpends)))
 		for i, tag := range m.Tags {
 			q.spends = append(q.spends, spend{origin: originOf(from, tag), raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
 		}
@@ -60,15 +71,12 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 // the rest do not wait long.
 func (a *leader) gather(enough int) {
 	q := &a.arrivals
-	for len(q.spends) >= enough && q.jobs < maxScreeners {
-		n := min(len(q.spends), 2*gatherSpends)
-		batch := q.spends[:n:n]
-		if q.spends = q.spends[n:]; len(q.spends) == 0 {
-			q.spends = nil
-		}
-		a.screen(batch)
+	for q.len() >= enough && q.jobs < maxScreeners {
+		n := min(q.len(), maxBatch)
+		a.screen(slices.Clone(q.spends[q.head:][:n]))
+		q.drop(n)
 	}
-	if len(q.spends) > 0 && !q.timer {
+	if q.len() > 0 && !q.timer {
 		q.timer = true
 		a.env.After(gatherFor, func() {
 			if q.timer = false; !a.deposed() {
@@ -78,8 +86,6 @@ func (a *leader) gather(enough int) {
 	}
 }
 
-var maxScreeners = max(2, runtime.NumCPU()/2)
-
 // screen checks signatures and looks the states up, in a job. It answers
 // forgeries and spent states there, and hands the rest to admit.
 func (a *leader) screen(batch []spend) {
@@ -88,10 +94,10 @@ func (a *leader) screen(batch []spend) {
 	q.jobs, q.screening = q.jobs+1, q.screening+n
 	var unread []spend
 	l.run(func() error {
-		var out replies
-		batch = checkSignatures(a.env.Network.ID, batch, &out)
-		batch, unread = view.sift(batch, &out)
-		out.send(a.env)
+		out := a.r.replies()
+		batch = checkSignatures(a.env.Network.ID, batch, out)
+		batch, unread = view.sift(batch, out)
+		out.send()
 		return nil
 	}, func(error) {
 		q.jobs, q.screening = q.jobs-1, q.screening-n
@@ -105,15 +111,25 @@ func (a *leader) screen(batch []spend) {
 	})
 }
 
+type signatureScratch struct {
+	spends [maxBatch * proof.SpendSize]byte
+	ids    [maxBatch]proof.Hash
+	ok     [maxBatch]bool
+}
+
+var signatureScratches = sync.Pool{New: func() any { return new(signatureScratch) }}
+
 // checkSignatures returns the spends that their owners signed.
 func checkSignatures(network proof.Hash, batch []spend, out *replies) []spend {
-	flat := make([]byte, 0, len(batch)*proof.SpendSize)
+	scratch := signatureScratches.Get().(*signatureScratch)
+	defer signatureScratches.Put(scratch)
+	flat := scratch.spends[:0]
 	for i := range batch {
 		if !batch[i].signed {
 			flat = append(flat, batch[i].raw[:]...)
 		}
 	}
-	ids, ok := make([]proof.Hash, len(flat)/proof.SpendSize), make([]bool, len(flat)/proof.SpendSize)
+	ids, ok := scratch.ids[:len(flat)/proof.SpendSize], scratch.ok[:len(flat)/proof.SpendSize]
 	sigcheck.Spends(network, flat, ids, ok)
 	good := batch[:0]
 	for _, s := range batch {
@@ -133,7 +149,7 @@ func checkSignatures(network proof.Hash, batch []spend, out *replies) []spend {
 // shows to be unspent, or that the view is too old for, and those that need a read.
 func (v view) sift(batch []spend, out *replies) (rest, unread []spend) {
 	rest = batch[:0]
-	for _, s := range batch {
+	for _, s := range tree.Peeking(v.snap, batch, func(s *spend) *proof.Hash { return &s.id }) {
 		if !within(v.span, s.id[0]) {
 			out.add(s.origin, wire.Again, nil)
 			continue
@@ -173,17 +189,15 @@ func (a *leader) readBucket(s spend) {
 		}
 	})
 	if !queued {
-		var out replies
+		out := a.r.replies()
 		out.refuse(s.origin, wire.Overloaded)
-		out.send(a.env)
+		out.send()
 	}
 }
 
 func (a *leader) screenAgain(spends ...spend) {
 	if a.deposed() {
-		var out replies
-		out.addAll(spends, wire.Again, nil)
-		out.send(a.env)
+		a.r.sendBack(spends)
 		return
 	}
 	a.arrivals.spends = append(a.arrivals.spends, spends...)

@@ -15,8 +15,9 @@ import (
 )
 
 const (
-	resendEvery = 50 * time.Millisecond // to one certifier, so that a liar cannot drain the shard
-	maxResent   = 1024                  // entries at a time
+	resendEvery  = 50 * time.Millisecond // to one certifier, so that a liar cannot drain the shard
+	maxResent    = 1024                  // entries at a time
+	maxKeptSlice = 50_000                // leaves; a larger slice's witness is freed once the next is asked for
 	// A leader whose slices keep failing may be the cause, through damaged
 	// memory. As a follower it would find that out at the next certified root.
 	maxWasted = 12
@@ -111,6 +112,11 @@ func (a *leader) speculate() {
 	}
 	if a.wasted++; a.wasted%maxWasted == 0 {
 		a.r.log.Handover()
+	}
+	for _, o := range l.overlays { // five certifiers hold these, or no round would stand on them
+		if o.slice != nil && len(o.Leaves()) > maxKeptSlice {
+			o.slice.parts = nil
+		}
 	}
 	fault.Point("kill.before-slice")
 	a.r.build(a.chooseCut(m), &slice{

@@ -10,14 +10,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const (
-	maxOwed = 3 // rounds of upkeep that replay may run ahead of
-
-	// What must stay free for a replica to admit more. Rounds in flight, the
-	// log and the runtime live in the memory; the disk takes what is accepted.
-	memoryReserve = 512 << 20
-	diskReserve   = 256 << 20
-)
+const maxOwed = 3 // rounds of upkeep that replay may run ahead of
 
 // upkeep is the work that follows each applied round, off the path to its proofs.
 type upkeep struct {
@@ -108,20 +101,4 @@ func (r *Replica) durableRound(l *ledger, span proof.ShardCut, p placement) (cha
 		}
 	}
 	return r.rounds.history.Get(lowest)
-}
-
-// hasRoom reports whether memory and disk allow more leaves.
-func (r *Replica) hasRoom() bool {
-	l := r.ledger
-	if !l.loaded() {
-		return false
-	}
-	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
-	memoryBytes.Set(float64(memory))
-	if limit := r.cfg.MemoryCap; limit > 0 && memory > limit-min(memoryReserve, limit/2) {
-		return false
-	}
-	free, err := r.env.FS.Free()
-	freeBytes.Set(float64(free))
-	return err == nil && free > diskReserve && !l.upkeep.diskFull
 }

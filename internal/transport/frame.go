@@ -20,7 +20,10 @@ const maxMinorBulk = 4 << 20
 var errMalformed = errors.New("malformed message")
 
 // frame is an encoded message. The empty frame is a heartbeat.
-type frame struct{ head, bulk []byte }
+type frame struct {
+	head, bulk []byte
+	sent       func() // called when a queue is done with the frame
+}
 
 func (f frame) size() int { return len(f.head) + len(f.bulk) }
 

@@ -8,7 +8,9 @@ import (
 
 // maxQueued bounds the bytes that wait for one peer on each lane. A broadcast
 // shares its bulk, so seven full queues hold little more than one.
-var maxQueued = [wire.Lanes]int{wire.Control: 8 << 20, wire.Data: 64 << 20, wire.Burst: 192 << 20, wire.Background: 32 << 20}
+var maxQueued = [allLanes]int{
+	wire.Control: 8 << 20, wire.Data: 64 << 20, wire.Burst: 96 << 20, secondBurst: 96 << 20, wire.Background: 32 << 20,
+}
 
 // frameOverhead is charged for each queued frame, which bounds their number too.
 const frameOverhead = 256
@@ -48,6 +50,9 @@ func (q *queue) drain(use func(f frame, last bool)) {
 	q.mu.Unlock()
 	for i, f := range frames {
 		use(f, i == len(frames)-1)
+		if f.sent != nil {
+			f.sent()
+		}
 		frames[i] = frame{}
 		q.mu.Lock()
 		q.bytes -= f.size() + frameOverhead
@@ -55,11 +60,11 @@ func (q *queue) drain(use func(f frame, last bool)) {
 	}
 }
 
-// busy reports whether any frame is waiting or being used.
-func (q *queue) busy() bool {
+// size counts the frames that are waiting or being used, in bytes.
+func (q *queue) size() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return q.bytes > 0
+	return q.bytes
 }
 
 func signal(c chan struct{}) {

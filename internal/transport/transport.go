@@ -37,6 +37,13 @@ const (
 	maxRedial    = 200 * time.Millisecond
 )
 
+// The burst lane has a second connection, because one core cannot encrypt and
+// write a round's witness fast enough. Its messages may pass each other.
+const (
+	secondBurst = wire.Lanes
+	allLanes    = wire.Lanes + 1
+)
+
 // Config describes one end of the transport.
 type Config struct {
 	Name    string
@@ -97,21 +104,36 @@ func New(config Config) (*Transport, error) {
 // Send queues m for the named node, which may be this one. The caller must not
 // change m's bulk afterwards, since it is not copied.
 func (t *Transport) Send(to string, m any) {
+	if sent := wire.SentOf(m); !t.enqueue(to, m, sent) && sent != nil {
+		sent()
+	}
+}
+
+func (t *Transport) enqueue(to string, m any, sent func()) bool {
 	lane := wire.LaneOf(m)
 	head, bulk, err := wire.Encode(m)
 	if err != nil {
 		t.config.Log.Error("cannot send a message", "to", to, "error", err)
-		return
+		return false
 	}
 	if t.cutOff("out", to) {
-		return
+		return false
 	}
-	switch l := t.link(linkKey{to, lane}); {
+	l := t.link(linkKey{to, lane})
+	if lane == wire.Burst && l != nil {
+		if other := t.link(linkKey{to, secondBurst}); other != nil && other.queue.size() < l.queue.size() {
+			l = other
+		}
+	}
+	switch {
 	case l == nil:
 		dropped.WithLabelValues(laneNames[lane], "unknown_peer").Inc()
-	case !l.queue.push(frame{head, bulk}):
+	case !l.queue.push(frame{head, bulk, sent}):
 		dropped.WithLabelValues(laneNames[lane], "queue_full").Inc()
+	default:
+		return true
 	}
+	return false
 }
 
 // link finds or starts the link for key. It returns nil if there can be none.
@@ -145,7 +167,7 @@ func (t *Transport) queued() bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for _, l := range t.links {
-		if l.queue.busy() {
+		if l.queue.size() > 0 {
 			return true
 		}
 	}

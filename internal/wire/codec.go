@@ -41,11 +41,22 @@ const (
 // Bulk is embedded by messages that carry raw bytes.
 type Bulk struct {
 	Data []byte `cbor:"-"`
+	// Sent, if set, lets the sender reuse Data and gauge the link. The transport
+	// calls it, from any goroutine, once the message is written or dropped.
+	Sent func() `cbor:"-"`
 }
 
-func (b *Bulk) bulk() *[]byte { return &b.Data }
+func (b *Bulk) bulk() *Bulk { return b }
 
-type bulky interface{ bulk() *[]byte }
+type bulky interface{ bulk() *Bulk }
+
+// SentOf returns what to call once m is written or dropped, or nil.
+func SentOf(m any) func() {
+	if b, ok := m.(bulky); ok {
+		return b.bulk().Sent
+	}
+	return nil
+}
 
 type spec struct {
 	kind    byte
@@ -87,7 +98,7 @@ func Encode(m any) (head, bulk []byte, err error) {
 	}
 	head = append([]byte{Version, specOf(m).kind}, body...)
 	if b, ok := m.(bulky); ok {
-		bulk = *b.bulk()
+		bulk = b.bulk().Data
 	}
 	if len(head) > MaxHead || len(bulk) > MaxBulk {
 		return nil, nil, fmt.Errorf("%T of %d+%d bytes is over the bound", m, len(head), len(bulk))
@@ -110,7 +121,7 @@ func Decode(sender roster.Role, head, bulk []byte) (any, error) {
 		return nil, fmt.Errorf("decode %v: %w", s.typ, err)
 	}
 	if b, ok := m.(bulky); ok {
-		*b.bulk() = bulk
+		b.bulk().Data = bulk
 	} else if len(bulk) > 0 {
 		return nil, fmt.Errorf("%v carries no bulk", s.typ)
 	}
