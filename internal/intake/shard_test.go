@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,7 +21,8 @@ import (
 )
 
 // shard is a simulated shard and committee. It fails its test as soon as two
-// replicas read different entries at one index, or two lead one term.
+// replicas read different entries at one index, one reads an unmarked entry, or
+// two lead one term.
 type shard struct {
 	*simloop.World
 	t          testing.TB
@@ -64,7 +66,22 @@ func bootCertifier(env loop.Env) (loop.Handler, error) {
 		return nil, err
 	}
 	registry.Activate()
-	return simloop.HandlerFunc(func(from roster.Node, m any) { registry.Handle(from, m) }), nil
+	return certifier{registry}, nil
+}
+
+type certifier struct{ *fence.Registry }
+
+func (c certifier) Handle(from roster.Node, m any) { c.Registry.Handle(from, m) }
+
+// noted counts the certifiers that have noted a mark covering p, or would say so.
+func (s *shard) noted(p proof.Position) (count int) {
+	for _, n := range s.certifiers {
+		c, honest := n.Handler.(certifier)
+		if !honest || slices.ContainsFunc(c.Export(), func(r fence.Record) bool { return r.Mark.Position().Compare(p) >= 0 }) {
+			count++
+		}
+	}
+	return count
 }
 
 // replica is a host whose tree is just the position that it has applied.
@@ -122,6 +139,9 @@ func (r *replica) Marked() {
 
 func (s *shard) check(r *replica, e Entry) {
 	if e.Index == uint64(len(s.truth))+1 {
+		if s.noted(e.Position) < proof.Quorum {
+			s.t.Fatalf("%s read %v, which five certifiers have not noted", r.Name, e.Position)
+		}
 		s.truth = append(s.truth, e)
 	}
 	if want := s.truth[e.Index-1]; e.Index != r.applied.Index+1 || e.Position != want.Position || !bytes.Equal(e.Data, want.Data) {

@@ -35,12 +35,12 @@ func appendEntries(l *Log, term uint64, n int) {
 	}
 }
 
-// settle runs jobs until there are none.
+// settle runs jobs until there are none. Tidying goes first, as the order that can do harm.
 func settle(l *Log) error {
 	for {
-		job := l.Flush()
+		job := l.Tidy()
 		if job == nil {
-			job = l.Tidy()
+			job = l.Flush()
 		}
 		if job == nil {
 			return nil
@@ -258,18 +258,25 @@ func TestAnyFlippedBit(t *testing.T) {
 	}
 }
 
-func TestALostBlockEndsTheLogUntilItIsRefilled(t *testing.T) {
+// The lost block held the record that replaced a stale tail. The records in
+// later segments must not be joined on to that tail.
+func TestALostBlockLeavesAnOldLogNeverAMixedOne(t *testing.T) {
 	fs := disk.NewMem()
 	l := open(t, fs, 0)
-	appendEntries(l, 1, 20)
+	appendEntries(l, 1, 15)
+	l.Append(entryAt(2, 7))
+	for range 13 {
+		must(t, settle(l))
+		appendEntries(l, 2, 1)
+	}
 	must(t, settle(l))
 	r := l.record(7)
 	_, err := r.segment.file.WriteAt(disk.AlignedBuffer(disk.Align), r.offset)
 	must(t, err)
-	if l = open(t, fs, 1); l.Last().Index != 6 {
+	if l = open(t, fs, 1); l.Last() != (proof.Position{Term: 1, Index: 15}) {
 		t.Fatalf("the log ends at %v", l.Last())
 	}
-	appendEntries(l, 2, 3)
+	appendEntries(l, 3, 3)
 	must(t, settle(l))
 	want := positions(t, l)
 	if got := positions(t, open(t, fs, 2)); !slices.Equal(got, want) {
