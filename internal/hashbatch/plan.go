@@ -89,7 +89,7 @@ func (p *Plan) Known(h *proof.Hash) Ref {
 func (p *Plan) reserve() Ref {
 	n := len(p.hashes)
 	if n == cap(p.hashes) {
-		p.hashes = slices.Grow(p.hashes, n)
+		p.hashes = slices.Grow(p.hashes, 1)
 	}
 	p.hashes = p.hashes[:n+1]
 	return Ref(n)
@@ -169,7 +169,10 @@ func (m *messages) reset() { m.padded, m.outs = m.padded[:0], m.outs[:0] }
 // add returns room for a message of the given length, with its padding in place.
 func (m *messages) add(out Ref, length, blocks int) []byte {
 	start, size := len(m.padded), blocks*blockSize
-	m.padded = slices.Grow(m.padded, size)[:start+size]
+	if start+size > cap(m.padded) {
+		m.padded = slices.Grow(m.padded, size)
+	}
+	m.padded = m.padded[:start+size]
 	m.outs = append(m.outs, out)
 	b := m.padded[start:]
 	clear(b[length:])

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -10,7 +11,9 @@ import (
 //
 //	node    hash(32) left(4) right(4)
 //	bucket  chain(32) count(1) tags(2 x count), padded to a multiple of 16
+//	tail    chain(32) count(1) added(1) tags(2 x added), padded to a multiple of 8
 //
+// A tail is a bucket that only grew, whose first tags are in the layers below.
 // A bucket's hash is not kept: it would cost a fifth more memory.
 type arena []byte
 
@@ -21,16 +24,19 @@ const (
 	absent     ref = 0 // unchanged: the layer below has it
 	nodeKind   ref = 1
 	bucketKind ref = 2
+	tailKind   ref = 4
 	kindMask   ref = 7
 
 	nodeSize     = proof.HashSize + 2*4
 	bucketHeader = proof.HashSize + 1
+	tailHeader   = bucketHeader + 1
 	bucketStep   = 16 // a bucket moves on one insert in eight
 
 	maxArenaBytes = 1 << 32 // about a billion leaves in one subtree
 )
 
 func (r ref) isNode() bool { return r&nodeKind != 0 }
+func (r ref) isTail() bool { return r&tailKind != 0 }
 func (r ref) offset() int  { return int(r &^ kindMask) }
 
 func makeRef(offset int, kind ref) ref {
@@ -43,6 +49,11 @@ func makeRef(offset int, kind ref) ref {
 func bucketSize(count int) int {
 	return (bucketHeader + count*proof.TagSize + bucketStep - 1) &^ (bucketStep - 1)
 }
+
+func tailSize(tags []byte) int { return (tailHeader + len(tags) + int(kindMask)) &^ int(kindMask) }
+
+// tagRoom holds the tags of any bucket.
+type tagRoom [proof.MaxCapacity * proof.TagSize]byte
 
 // hash is a node's hash or a bucket's chain.
 func (a arena) hash(r ref) *proof.Hash { return (*proof.Hash)(a[r.offset():]) }
@@ -57,11 +68,21 @@ func (a arena) setChildren(r, left, right ref) {
 
 func (a arena) count(r ref) int { return int(a[r.offset()+proof.HashSize]) }
 
+// tags returns the tags that a record holds itself, which are its bucket's last.
 func (a arena) tags(r ref) []byte {
+	if r.isTail() {
+		return a[r.offset()+tailHeader:][:int(a[r.offset()+bucketHeader])*proof.TagSize]
+	}
 	return a[r.offset()+bucketHeader:][:a.count(r)*proof.TagSize]
 }
 
-// record returns all of a record's bytes.
+// setTags gives a bucket a count, and the tags that end it.
+func (a arena) setTags(r ref, count int, last []byte) {
+	a[r.offset()+proof.HashSize] = byte(count)
+	copy(a[r.offset()+bucketHeader+count*proof.TagSize-len(last):], last)
+}
+
+// record returns all the bytes of a node or a bucket.
 func (a arena) record(r ref) []byte {
 	if r.isNode() {
 		return a[r.offset():][:nodeSize]
@@ -92,18 +113,48 @@ type place struct {
 // What lies at a position is what the first layer that reaches it says.
 type stack []layer
 
-// find returns the bucket on an ID's path.
-func (s stack) find(id *proof.Hash) (a arena, bucket ref, depth int) {
+// found is a bucket as a stack has it. It is valid while the stack is locked.
+type found struct {
+	tags  []byte
+	chain *proof.Hash
+	depth int
+}
+
+func (f found) count() int { return len(f.tags) / proof.TagSize }
+
+// find returns the bucket on an ID's path, whose tags it may gather in room.
+func (s stack) find(id *proof.Hash, room *tagRoom) found {
+	places, depth := make([]place, 0, usualLayers), 0
 	for i := range s {
-		a, bucket, depth = s[i].arena, s[i].root, proof.TopDepth
-		for ; bucket.isNode(); depth++ {
-			bucket = a.child(bucket, id.Bit(depth))
+		a, r, d := s[i].arena, s[i].root, proof.TopDepth
+		for ; r.isNode(); d++ {
+			r = a.child(r, id.Bit(d))
 		}
-		if bucket != absent {
+		if r != absent {
+			if places, depth = append(places, place{uint32(i), r}), d; !r.isTail() {
+				break
+			}
+		}
+	}
+	return found{s.tags(places, room), s[places[0].layer].arena.hash(places[0].ref), depth}
+}
+
+// tags returns a bucket's tags, given its records from the top layer down.
+func (s stack) tags(places []place, room *tagRoom) []byte {
+	a, r := s[places[0].layer].arena, places[0].ref
+	if !r.isTail() {
+		return a.tags(r)
+	}
+	tags := room[:a.count(r)*proof.TagSize]
+	for _, p := range places {
+		a = s[p.layer].arena
+		own := a.tags(p.ref)
+		copy(tags[a.count(p.ref)*proof.TagSize-len(own):], own)
+		if !p.ref.isTail() {
 			break
 		}
 	}
-	return a, bucket, depth
+	return tags
 }
 
 // siblings appends the records beside an ID's path, from the top down.
@@ -123,10 +174,27 @@ func (s stack) siblings(dst []place, id *proof.Hash) []place {
 	return dst
 }
 
-func (s stack) hashAt(p place) proof.Hash {
+// siblingHash returns the hash of the record beside an ID's path at a depth.
+func (s stack) siblingHash(p place, id *proof.Hash, depth int) proof.Hash {
 	a := s[p.layer].arena
-	if p.ref.isNode() {
+	switch {
+	case p.ref.isNode():
 		return *a.hash(p.ref)
+	case p.ref.isTail():
+		beside := *id
+		beside[depth/8] ^= 0x80 >> (depth % 8)
+		return proof.BucketHash(s.find(&beside, new(tagRoom)).tags, *a.hash(p.ref))
 	}
 	return proof.BucketHash(a.tags(p.ref), *a.hash(p.ref))
+}
+
+// extend lengthens an arena by n bytes, whatever they hold, and returns their offset.
+// Storing the slice only when it moves spares the collector's write barrier.
+func (a *arena) extend(n int) int {
+	end := len(*a)
+	if end+n > cap(*a) {
+		*a = slices.Grow(*a, n)
+	}
+	*a = (*a)[:end+n]
+	return end
 }

@@ -1,7 +1,6 @@
 package tree
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +15,9 @@ import (
 type base struct {
 	mu sync.RWMutex // also guards change.layer for this subtree
 	contents
-	size atomic.Int64 // len(arena)
+	size    atomic.Int64 // len(arena)
+	offHeap int64        // its share of mappedBytes
+	spare   atomic.Pointer[arena]
 }
 
 type contents struct {
@@ -39,7 +40,24 @@ func (b *base) replace(c contents) {
 	defer b.mu.Unlock()
 	b.free()
 	b.contents = c
-	b.size.Store(int64(len(b.arena)))
+	b.spare.Store(nil)
+	b.account()
+}
+
+// mappedBytes is the memory that all the process's trees hold outside Go's heap.
+var mappedBytes atomic.Int64
+
+// MappedBytes returns how much memory the process's trees hold that the Go
+// runtime does not know of. A subtree counts once it has loaded.
+func MappedBytes() int64 { return mappedBytes.Load() }
+
+func (b *base) account() {
+	size, was := int64(len(b.arena)), b.offHeap
+	b.size.Store(size)
+	if b.offHeap = 0; b.mapped {
+		b.offHeap = size
+	}
+	mappedBytes.Add(b.offHeap - was)
 }
 
 // fold applies a change and takes its memory away.
@@ -47,16 +65,16 @@ func (b *base) fold(c *change, subtree int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.hash == c.before { // otherwise it was loaded or dropped since
-		b.reserve(len(c.layer.arena))
-		stack{b.layer(), c.layer}.touch(c.leaves, false)
+		b.reserve(len(c.layer.arena) + len(c.leaves)*bucketSize(proof.MaxCapacity)) // every tail may move its bucket
+		stack{c.layer, b.layer()}.touch(c.leaves, false)
 		b.root, b.hash = b.merge(b.root, c.layer.arena, c.layer.root), c.after
 		// Subtrees differ in how much garbage they bear, so they do not all compact in one round.
 		if b.garbage > len(b.arena)/1024*(24+subtree/8) {
 			b.compact()
 		}
-		b.size.Store(int64(len(b.arena)))
+		b.account()
 	}
-	recycle(c.layer.arena)
+	b.recycle(c.layer.arena)
 	c.layer = layer{}
 }
 
@@ -67,11 +85,16 @@ func (c *contents) merge(old ref, from arena, changed ref) ref {
 		return old
 	}
 	if !changed.isNode() {
-		record := from.record(changed)
-		if old == absent || len(c.arena.record(old)) != len(record) {
-			old = c.move(old, len(record), bucketKind)
+		count := from.count(changed)
+		if old == absent || len(c.arena.record(old)) != bucketSize(count) {
+			moved := c.move(old, bucketSize(count), bucketKind)
+			if changed.isTail() {
+				copy(c.arena[moved.offset():], c.arena.record(old))
+			}
+			old = moved
 		}
-		copy(c.arena[old.offset():], record)
+		*c.arena.hash(old) = *from.hash(changed)
+		c.arena.setTags(old, count, from.tags(changed))
 		return old
 	}
 	left, right := absent, absent
@@ -110,7 +133,10 @@ var packers = sync.Pool{New: func() any { return new(packer) }}
 func (c *contents) compact() {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
-	p.arena, p.nodes = slices.Grow(p.arena[:0], len(c.arena)), p.nodes[:0]
+	p.arena, p.nodes = p.arena[:0], p.nodes[:0]
+	if cap(p.arena) < len(c.arena) {
+		p.arena = make(arena, 0, len(c.arena)+len(c.arena)/8)
+	}
 	c.root, c.garbage = p.copy(c.arena, c.root), 0
 	for i := 0; i < len(p.nodes); i++ {
 		node := p.nodes[i] // its children are still the old arena's
@@ -130,15 +156,20 @@ func (p *packer) copy(from arena, r ref) ref {
 	return copied
 }
 
-// spareArenas holds the arenas of folded changes for the next round's.
-var spareArenas sync.Pool
+// maxSpareBytes bounds the arena that a subtree keeps for its next change.
+const maxSpareBytes = 512 << 10
 
-func recycle(a arena) { spareArenas.Put(&a) }
+// recycle keeps the arena of a change that nobody can read any more.
+func (b *base) recycle(a arena) {
+	if cap(a) <= maxSpareBytes {
+		b.spare.Store(&a)
+	}
+}
 
-// cloneArena copies records into a spare arena of about the right size.
-func cloneArena(records arena) arena {
-	if a, ok := spareArenas.Get().(*arena); ok && cap(*a) >= len(records) && cap(*a) <= 2*len(records) {
+// clone copies a change's records, into the spare arena if that is about the right size.
+func (b *base) clone(records arena) arena {
+	if a := b.spare.Swap(nil); a != nil && cap(*a) >= len(records) && cap(*a) <= 2*len(records) {
 		return append((*a)[:0], records...)
 	}
-	return append(make(arena, 0, len(records)+len(records)/8), records...)
+	return append(make(arena, 0, len(records)+len(records)/32), records...)
 }

@@ -125,14 +125,15 @@ func BenchmarkRound(b *testing.B) {
 	s := t.Start(syntheticRounds, 0, 255, roots)
 	loaded := t.MemoryBytes()
 	var admit, fork, replay, check, prove, fold meter
-	var witnessBytes, proofBytes int
+	var overlayBytes, witnessBytes, proofBytes int
 	for b.Loop() {
 		candidates, round := crowd(rng, proof.Hash{}, 0, *benchInserts), s.Round()+1
 		var o *Overlay
 		replay.run(b, func() (err error) { o, err = t.Fork(nil, round, candidates, nil); return err })
-		for _, c := range o.own().changes {
+		for i, c := range o.own().changes {
 			if c != nil {
-				recycle(c.layer.arena) // as a follower's Fold would
+				overlayBytes += cap(c.layer.arena)
+				t.bases[i].recycle(c.layer.arena) // as a follower's Fold would
 			}
 		}
 		admit.run(b, func() error { return warmAll(s, candidates) })
@@ -174,6 +175,7 @@ func BenchmarkRound(b *testing.B) {
 	}
 	b.ReportMetric(float64(fork.bytes)/inserts, "fork-garbage-B")
 	b.ReportMetric(fork.wall.Seconds()*1000/float64(b.N), "fork-wall-ms")
+	b.ReportMetric(float64(overlayBytes)/inserts, "overlay-B")
 	b.ReportMetric(float64(witnessBytes)/inserts, "witness-B")
 	b.ReportMetric(float64(proofBytes)/inserts, "proof-B")
 	b.ReportMetric(float64(loaded)/(1<<20), "loaded-MiB")

@@ -3,14 +3,14 @@ package tree
 import (
 	"cmp"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/internal/tree/spare"
 	"keelstone.example/keelstone/proof"
 )
 
 // maxPooledBytes keeps the memory of one outsized subtree out of the pool.
-const maxPooledBytes = 4 << 20
+const maxPooledBytes = 2 << 20
 
 // builder builds one subtree of a round after another, reusing its memory.
 type builder struct {
@@ -19,14 +19,18 @@ type builder struct {
 	writer   witnessWriter
 	recorder recorder
 	layers   stack
-	picks    []uint32
-	witness  []byte
+	room     tagRoom
+	picks    []uint32 // of the current subtree
+
+	// The part so far.
+	partPicks []uint32
+	witness   []byte
 }
 
-var builders = sync.Pool{New: func() any { return new(builder) }}
+var builders spare.List[builder]
 
 func newBuilder(f *fork) *builder {
-	b := builders.Get().(*builder)
+	b := builders.Get()
 	b.fork, b.walker = f, insert.NewWalker(f.shape)
 	b.walker.Recorder, b.recorder.round = &b.recorder, f.round.number
 	b.writer.shape, b.writer.walker = f.shape, b.walker
@@ -41,22 +45,25 @@ func (b *builder) release() {
 	}
 }
 
-// build adds a subtree's candidates. What it returns is valid until the next call.
-func (b *builder) build(subtree uint8) (picks []uint32, witness []byte, err error) {
+// build adds a subtree's candidates to the round, and its witness to the part.
+func (b *builder) build(subtree uint8) (err error) {
 	leaves := b.pick(subtree)
 	if len(leaves) > 0 {
 		if leaves, err = b.openBuckets(subtree, leaves); err != nil {
-			return nil, nil, err
+			return err
 		}
 	}
 	if len(leaves) == 0 {
-		return nil, b.roots[subtree][:], nil
+		b.witness = append(b.witness, b.roots[subtree][:]...)
+		return nil
 	}
+	start := len(b.witness)
 	if err := b.writeWitness(subtree, leaves); err != nil {
-		return nil, nil, err
+		return err
 	}
-	b.round.changes[subtree], err = b.apply(subtree, leaves)
-	return b.picks, b.witness, err
+	b.partPicks = append(b.partPicks, b.picks...)
+	b.round.changes[subtree], err = b.apply(subtree, leaves, b.witness[start:])
+	return err
 }
 
 // pick returns the first candidate for each ID of a subtree, in ID order.
@@ -130,12 +137,12 @@ func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, 
 	b.layers.touch(leaves, true)
 	for len(leaves) > 0 {
 		id, n := &leaves[0].ID, 1
-		a, r, depth := b.layers.find(id)
-		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, depth) {
+		f := b.layers.find(id, &b.room)
+		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, f.depth) {
 			n++
 		}
-		if clash, split := insert.Opens(b.shape, a.tags(r), leaves[:n]); a.count(r) > 0 && (clash || split) {
-			o := describe(id, a, r, depth)
+		if clash, split := insert.Opens(b.shape, f.tags, leaves[:n]); f.count() > 0 && (clash || split) {
+			o := f.describe(id)
 			o.clash = clash
 			opened = append(opened, &o)
 		}
@@ -179,24 +186,24 @@ func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
 		}
 		return opened[0].leaves
 	}
-	b.witness = b.writer.write(b.witness[:0], proof.TopDepth, leaves)
+	b.witness = b.writer.write(b.witness, proof.TopDepth, leaves)
 	return nil
 }
 
 // apply walks the witness as a certifier will, and keeps what changed.
-func (b *builder) apply(subtree uint8, leaves []proof.Leaf) (*change, error) {
+func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*change, error) {
 	w, r := b.walker, &b.recorder
 	w.Reset()
 	r.reset(0)
 	r.open = r.open[:0]
-	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, leaves, b.witness)
+	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, leaves, witness)
 	w.Run()
 	if err != nil || *w.Hash(before) != b.roots[subtree] {
 		return nil, &DamageError{subtree}
 	}
 	fill(r.arena, r.blanks, w)
 	c := &change{
-		before: b.roots[subtree], after: *w.Hash(after), layer: layer{cloneArena(r.arena), r.pop()},
+		before: b.roots[subtree], after: *w.Hash(after), layer: layer{b.bases[subtree].clone(r.arena), r.pop()},
 		leaves: leaves, keys: make([]uint32, len(leaves)), previous: make([]proof.Hash, len(leaves)), moved: r.moved,
 	}
 	for i := range leaves {
@@ -206,10 +213,9 @@ func (b *builder) apply(subtree uint8, leaves []proof.Leaf) (*change, error) {
 		c.moved[i].previous = *w.Hash(r.movedTo[i])
 	}
 	slices.SortFunc(c.moved, compareMoved)
+	c.opened = slices.Grow(c.opened, len(b.opened[subtree]))
 	for _, o := range b.opened[subtree] {
-		if !o.clash {
-			c.split = append(c.split, o.at)
-		}
+		c.opened = append(c.opened, o.at)
 	}
 	return c, nil
 }

@@ -11,7 +11,7 @@ import (
 const (
 	// cacheBytes bounds the opened buckets kept. A round of 150,000 inserts
 	// opens about 16 MiB, and is done with them when it is folded.
-	cacheBytes = 48 << 20
+	cacheBytes = 32 << 20
 
 	entryOverhead = 256
 

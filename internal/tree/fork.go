@@ -20,7 +20,7 @@ const (
 	// PartBytes is the size at which a part ends with the current subtree. A
 	// subtree is never divided, so only the caller's choice of candidates bounds
 	// the largest part.
-	PartBytes = 4 << 20
+	PartBytes = 512 << 10
 
 	maxBuilders          = 16
 	minBuilderCandidates = 128 // fewer are not worth a goroutine
@@ -167,25 +167,15 @@ func (f *fork) shares() (shares [][2]int) {
 func (f *fork) buildShare(first, last int) error {
 	b := newBuilder(f)
 	defer b.release()
-	var part Part
-	for i := first; i <= last; i++ {
-		picks, witness, err := b.build(uint8(i))
-		if err != nil {
-			return err
+	for next := first; next <= last; first = next {
+		b.partPicks, b.witness = b.partPicks[:0], append(b.witness[:0], insert.Version)
+		for ; next <= last && len(b.witness) < PartBytes; next++ {
+			if err := b.build(uint8(next)); err != nil {
+				return err
+			}
 		}
-		if f.emit == nil {
-			continue
-		}
-		if part.Witness == nil {
-			// The first subtree shows about how many bytes an insert takes.
-			left := f.starts[last+1] - f.starts[i]
-			size := min(PartBytes, left*len(witness)/max(len(picks), 1)*9/8) + (last-i+1)*proof.HashSize
-			part = Part{First: uint8(i), Picks: make([]uint32, 0, left), Witness: append(make([]byte, 0, 1+size), insert.Version)}
-		}
-		part.Last, part.Picks, part.Witness = uint8(i), append(part.Picks, picks...), append(part.Witness, witness...)
-		if i == last || len(part.Witness) >= PartBytes {
-			f.emit(part)
-			part = Part{}
+		if f.emit != nil {
+			f.emit(Part{uint8(first), uint8(next - 1), append([]uint32(nil), b.partPicks...), slices.Clone(b.witness)})
 		}
 	}
 	return nil

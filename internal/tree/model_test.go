@@ -98,6 +98,10 @@ func TestLargeSubtree(t *testing.T) {
 	if !compacted || !w.tree.bases[7].mapped || perLeaf > 4.5 {
 		t.Errorf("compacted %v, mapped %v, %.2f bytes a leaf", compacted, w.tree.bases[7].mapped, perLeaf)
 	}
+	mapped := MappedBytes() - w.tree.MemoryBytes()
+	if w.tree.Close(); MappedBytes() != mapped {
+		t.Errorf("%d bytes are mapped after Close, want %d", MappedBytes(), mapped)
+	}
 	w.restart()
 	if root, err := SubtreeRoot(w.shape, w.store.Scan(7, w.tip.round, 100000)); err != nil || root != w.tip.roots[7] {
 		t.Errorf("SubtreeRoot gives %s, %v", root, err)

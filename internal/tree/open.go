@@ -31,8 +31,8 @@ type bucket struct {
 	clash  bool         // it was opened because a new tag equals an old one
 }
 
-func describe(id *proof.Hash, a arena, r ref, depth int) bucket {
-	return bucket{at: insert.At(id, depth), count: a.count(r), chain: *a.hash(r)}
+func (f found) describe(id *proof.Hash) bucket {
+	return bucket{at: insert.At(id, f.depth), count: f.count(), chain: *f.chain}
 }
 
 // openFromMemory tries to open a bucket from the cache and the recent rounds.

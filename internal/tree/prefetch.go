@@ -14,8 +14,9 @@ import (
 // file can change a result.
 
 const (
-	prefetchPaths = 64
-	cacheLine     = 64
+	prefetchIDs = 64
+	maxPaths    = 4 * prefetchIDs // one for each ID and layer
+	cacheLine   = 64
 )
 
 // Peeking yields items, and readies memory for a Peek at each one's ID. That
@@ -31,10 +32,10 @@ func Proving[T any](s *Snapshot, items []T, id func(*T) *proof.Hash) iter.Seq2[i
 
 func prefetching[T any](s *Snapshot, items []T, id func(*T) *proof.Hash, proofs bool) iter.Seq2[int, T] {
 	return func(yield func(int, T) bool) {
-		var ids [prefetchPaths]*proof.Hash
+		var ids [prefetchIDs]*proof.Hash
 		for i := range items {
-			if i%prefetchPaths == 0 && len(items)-i > 1 {
-				n := min(prefetchPaths, len(items)-i)
+			if i%prefetchIDs == 0 && len(items)-i > 1 {
+				n := min(prefetchIDs, len(items)-i)
 				for j := range n {
 					ids[j] = id(&items[i+j])
 				}
@@ -49,15 +50,16 @@ func prefetching[T any](s *Snapshot, items []T, id func(*T) *proof.Hash, proofs 
 
 func (s *Snapshot) prefetch(ids []*proof.Hash, proofs bool) {
 	var held [proof.Subtrees]bool
-	v, paths := s.view(), make([]path, 0, 2*prefetchPaths)
+	v, layers, paths := s.view(), make(stack, 0, maxPaths+usualLayers), make([]path, 0, maxPaths)
 	for _, id := range ids {
 		// Waiting for one lock while holding another could deadlock.
-		if held[id[0]] = held[id[0]] || s.tree.bases[id[0]].mu.TryRLock(); held[id[0]] {
-			layers, _ := v.layers(make(stack, 0, usualLayers), id[0])
-			paths = layers.appendPaths(paths, id)
+		if held[id[0]] = held[id[0]] || s.tree.bases[id[0]].mu.TryRLock(); held[id[0]] && len(layers) < maxPaths {
+			if more, ok := v.layers(layers, id[0]); ok {
+				paths, layers = more.appendPaths(paths, len(layers), id), more
+			}
 		}
 	}
-	touchPaths(paths, proofs)
+	layers.touchPaths(paths, proofs)
 	for _, id := range ids {
 		if held[id[0]] {
 			held[id[0]] = false
@@ -69,82 +71,82 @@ func (s *Snapshot) prefetch(ids []*proof.Hash, proofs bool) {
 	}
 }
 
-// path is a walk in progress through one layer.
+// path is a walk in progress through one layer. Like line it holds no pointer,
+// which would cost a write barrier at every step while the collector runs.
 type path struct {
-	arena arena
-	at    ref
-	bits  uint32 // the turns still to take; a deeper path goes left
+	place
+	bits uint32 // the turns still to take; a deeper path goes left
 }
 
-func (s stack) appendPaths(paths []path, id *proof.Hash) []path {
-	for _, l := range s {
-		paths = append(paths, path{l.arena, l.root, keyOf(id)})
+// line is a byte to load.
+type line struct{ layer, offset uint32 }
+
+// appendPaths starts an ID's path in each layer from first on, as far as there is room.
+func (s stack) appendPaths(paths []path, first int, id *proof.Hash) []path {
+	for i := first; i < len(s) && len(paths) < cap(paths); i++ {
+		paths = append(paths, path{place{uint32(i), s[i].root}, keyOf(id)})
 	}
 	return paths
 }
 
 // touch loads the paths to some leaves of one subtree.
 func (s stack) touch(leaves []proof.Leaf, siblings bool) {
-	paths := make([]path, 0, 4*prefetchPaths)
-	for chunk := range slices.Chunk(leaves, prefetchPaths) {
-		paths = paths[:0]
+	if len(s[len(s)-1].arena) <= maxHeapRegion { // too small to be worth it
+		return
+	}
+	paths := make([]path, 0, maxPaths)
+	for chunk := range slices.Chunk(leaves, prefetchIDs) {
 		for i := range chunk {
-			paths = s.appendPaths(paths, &chunk[i].ID)
+			paths = s.appendPaths(paths, 0, &chunk[i].ID)
 		}
-		touchPaths(paths, siblings)
+		s.touchPaths(paths, siblings)
+		paths = paths[:0]
 	}
 }
 
 // touchPaths takes one step on every path, then the next. Each step's loads are
 // issued from a loop that does nothing else, so that many are in flight.
-func touchPaths(paths []path, siblings bool) {
-	lines := make([]*byte, 0, 8*prefetchPaths)
+func (s stack) touchPaths(paths []path, siblings bool) {
+	lines := make([]line, 0, 2*3*maxPaths)
 	for len(paths) > 0 {
-		going := 0
-		for i := range paths {
-			p := &paths[i]
-			if p.at.isNode() {
-				side := byte(p.bits >> 31)
-				if siblings {
-					lines = p.arena.appendLines(lines, p.arena.child(p.at, 1-side))
-				}
-				p.at, p.bits = p.arena.child(p.at, side), p.bits<<1
-				lines = p.arena.appendLines(lines, p.at)
-				paths[going] = *p
-				going++
+		going := paths[:0]
+		for _, p := range paths {
+			if !p.ref.isNode() {
+				continue
 			}
-			if len(lines) > cap(lines)-8 {
-				lines = loadLines(lines)
+			a, side := s[p.layer].arena, byte(p.bits>>31)
+			if siblings {
+				lines = appendLines(lines, p.layer, a.child(p.ref, 1-side))
+			}
+			p.ref, p.bits = a.child(p.ref, side), p.bits<<1
+			lines, going = appendLines(lines, p.layer, p.ref), append(going, p)
+		}
+		var sum byte
+		for _, l := range lines {
+			if a := s[l.layer].arena; int(l.offset) < len(a) {
+				sum += a[l.offset]
 			}
 		}
-		paths, lines = paths[:going], loadLines(lines)
+		runtime.KeepAlive(sum)
+		paths, lines = going, lines[:0]
 	}
 }
 
-// appendLines appends addresses that cover a node, or a bucket of the usual size.
-func (a arena) appendLines(lines []*byte, r ref) []*byte {
-	start, last := r.offset(), len(a)-1
-	switch r & kindMask {
-	case nodeKind:
-		return append(lines, &a[start], &a[start+nodeSize-1])
+// appendLines covers a node, a tail, or a bucket of the usual size.
+func appendLines(lines []line, layer uint32, r ref) []line {
+	switch start := uint32(r.offset()); r & kindMask {
+	case absent:
+		return lines
 	case bucketKind:
-		return append(lines, &a[start], &a[min(start+cacheLine, last)], &a[min(start+2*cacheLine, last)])
+		return append(lines, line{layer, start}, line{layer, start + cacheLine}, line{layer, start + 2*cacheLine})
+	default:
+		return append(lines, line{layer, start}, line{layer, start + nodeSize - 1})
 	}
-	return lines
-}
-
-func loadLines(lines []*byte) []*byte {
-	var sum byte
-	for _, line := range lines {
-		sum += *line
-	}
-	runtime.KeepAlive(sum)
-	return lines[:0]
 }
 
 // touchLeaves loads the round's leaves for some IDs, and the chains before them.
 func (r *round) touchLeaves(ids []*proof.Hash) {
-	var found [prefetchPaths]int
+	var found [prefetchIDs]int
 	var sum byte
 	for i, id := range ids {
 		if c := r.changes[id[0]]; c != nil {

@@ -1,8 +1,6 @@
 package tree
 
 import (
-	"slices"
-
 	"keelstone.example/keelstone/internal/tree/insert"
 	"keelstone.example/keelstone/proof"
 )
@@ -46,11 +44,16 @@ func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	}
 }
 
-func (r *recorder) Bucket(tags []byte, chain insert.Ref) {
+func (r *recorder) Bucket(tags []byte, kept int, chain insert.Ref) {
 	count := len(tags) / proof.TagSize
-	record := r.add(bucketSize(count), bucketKind, chain)
-	record[proof.HashSize] = byte(count)
-	copy(record[bucketHeader:], tags)
+	if kept == 0 {
+		r.add(bucketSize(count), bucketKind, chain).setTags(0, count, tags)
+		return
+	}
+	tags = tags[kept*proof.TagSize:]
+	record := r.add(tailSize(tags), tailKind, chain)
+	record[proof.HashSize], record[bucketHeader] = byte(count), byte(count-kept)
+	copy(record[tailHeader:], tags)
 }
 
 func (r *recorder) Node(hash insert.Ref) {
@@ -59,8 +62,7 @@ func (r *recorder) Node(hash insert.Ref) {
 }
 
 func (r *recorder) add(size int, kind ref, hash insert.Ref) arena {
-	end := len(r.arena)
-	r.arena = slices.Grow(r.arena, size)[:end+size]
+	end := r.arena.extend(size)
 	r.open = append(r.open, makeRef(r.origin+end, kind))
 	r.blanks = append(r.blanks, blank{end, hash})
 	return r.arena[end:]

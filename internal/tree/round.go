@@ -53,7 +53,7 @@ type change struct {
 	previous []proof.Hash // the chain before each
 	moved    []movedLeaf  // in ID order
 
-	split []insert.Position // buckets that are no more
+	opened []insert.Position // what the cache need not keep after the fold
 }
 
 // movedLeaf is a recent leaf whose bucket a later round built again.

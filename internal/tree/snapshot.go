@@ -65,8 +65,8 @@ func (s *Snapshot) Peek(id proof.Hash) (clash, full bool) {
 		return true, true
 	}
 	defer v.unlock(id[0])
-	a, r, _ := layers.find(&id)
-	return insert.HasTag(a.tags(r), s.tree.shape.Tag(id)), a.count(r) == s.tree.shape.Capacity(id[0])
+	f := layers.find(&id, new(tagRoom))
+	return insert.HasTag(f.tags, s.tree.shape.Tag(id)), f.count() == s.tree.shape.Capacity(id[0])
 }
 
 // Warm reads an ID's bucket, if memory lacks it, and caches it for Fork and Prove.
@@ -91,8 +91,7 @@ func (v *view) bucketOf(id *proof.Hash) (bucket, error) {
 		return bucket{}, err
 	}
 	defer v.unlock(id[0])
-	a, r, depth := layers.find(id)
-	return describe(id, a, r, depth), nil
+	return layers.find(id, new(tagRoom)).describe(id), nil
 }
 
 // Prove appends the proof that a state is spent or unspent as of this round, and
@@ -105,9 +104,9 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, mayRead bool) (out []byte, l
 	if err != nil {
 		return dst, leaf, false, err
 	}
-	a, r, depth := layers.find(&id)
-	b := describe(&id, a, r, depth)
-	tags := append(make([]byte, 0, proof.MaxCapacity*proof.TagSize), a.tags(r)...)
+	var room tagRoom
+	f := layers.find(&id, &room)
+	b, tags := f.describe(&id), append(room[:0], f.tags...)
 	siblings := s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
 	v.unlock(id[0])
 
@@ -135,8 +134,8 @@ func (s *Snapshot) appendSiblings(dst []proof.Hash, layers stack, id *proof.Hash
 	for shift := proof.TopDepth - 1; shift >= 0; shift-- {
 		dst = append(dst, s.top[(proof.Subtrees+int(id[0]))>>shift^1])
 	}
-	for _, p := range layers.siblings(make([]place, 0, usualDepth), id) {
-		dst = append(dst, layers.hashAt(p))
+	for i, p := range layers.siblings(make([]place, 0, usualDepth), id) {
+		dst = append(dst, layers.siblingHash(p, id, proof.TopDepth+i))
 	}
 	return dst
 }

@@ -135,7 +135,7 @@ func (t *Tree) Fold() {
 		for i, c := range r.changes {
 			if c != nil {
 				t.bases[i].fold(c, i)
-				t.cache.remove(c.split)
+				t.cache.remove(c.opened)
 			}
 		}
 		r.folded.Store(true)

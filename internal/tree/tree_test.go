@@ -109,6 +109,7 @@ func TestProvingAllocatesNothing(t *testing.T) {
 	if n := testing.AllocsPerRun(1, func() {
 		for i := range ids {
 			s.Peek(ids[i].ID)
+			s.prefetch([]*proof.Hash{&ids[i].ID}, true)
 			if _, _, spent, err := s.Prove(out, ids[i].ID, false); err != nil || spent != (i < 100) {
 				t.Errorf("leaf %d: %v, %v", i, spent, err)
 			}
@@ -224,8 +225,7 @@ func TestFlippedBitInMemoryIsNotBuiltOn(t *testing.T) {
 	w := standardWorld(t, 1000)
 	w.certify(w.fork(w.tip, crowd(w.rng, proof.Hash{}, 8, 5)))
 	first := w.tip.leaves[0]
-	a, r, _ := stack{w.tree.bases[0].layer()}.find(&first.ID)
-	a.tags(r)[0] ^= 1 // the first leaf now looks unspent
+	stack{w.tree.bases[0].layer()}.find(&first.ID, nil).tags[0] ^= 1 // the first leaf now looks unspent
 	_, err := w.tree.Fork(nil, 2, []proof.Leaf{first}, nil)
 	w.wantDamage(err, 0)
 

@@ -1,8 +1,6 @@
 package tree
 
 import (
-	"slices"
-
 	"keelstone.example/keelstone/internal/tree/insert"
 	"keelstone.example/keelstone/proof"
 )
@@ -14,7 +12,8 @@ type witnessWriter struct {
 	layers stack
 	open   func(at insert.Position) []proof.Leaf // called in ID order
 
-	out    []byte
+	out    arena
+	room   tagRoom
 	places []place // for each level of the walk, the layers that reach it
 	blanks []blank
 }
@@ -39,10 +38,9 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 	switch {
 	case len(leaves) == 0:
 		if !r.isNode() {
-			w.blanks = append(w.blanks, blank{len(w.out), w.walker.Bucket(a.tags(r), w.walker.Known(a.hash(r)))})
+			w.blanks = append(w.blanks, blank{len(w.out), w.walker.Bucket(w.layers.tags(w.places[top:], &w.room), w.walker.Known(a.hash(r)))})
 		}
-		n := len(w.out)
-		w.out = slices.Grow(w.out, proof.HashSize)[:n+proof.HashSize]
+		n := w.out.extend(proof.HashSize)
 		*(*proof.Hash)(w.out[n:]) = *a.hash(r)
 	case r.isNode():
 		w.out = append(w.out, insert.NodeMarker)
@@ -52,10 +50,11 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 		w.descend(top, end, 1)
 		w.walk(end, depth+1, leaves[mid:])
 	default:
-		if clash, split := insert.Opens(w.shape, a.tags(r), leaves); a.count(r) > 0 && (clash || split) {
-			w.out = insert.AppendOpened(w.out, a.tags(r), w.open(insert.At(&leaves[0].ID, depth)))
+		tags := w.layers.tags(w.places[top:], &w.room)
+		if clash, split := insert.Opens(w.shape, tags, leaves); len(tags) > 0 && (clash || split) {
+			w.out = insert.AppendOpened(w.out, tags, w.open(insert.At(&leaves[0].ID, depth)))
 		} else {
-			w.out = insert.AppendClosed(w.out, a.tags(r), a.hash(r))
+			w.out = insert.AppendClosed(w.out, tags, a.hash(r))
 		}
 	}
 }

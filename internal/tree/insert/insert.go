@@ -14,9 +14,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/internal/hashbatch"
+	"keelstone.example/keelstone/internal/tree/spare"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -29,8 +29,9 @@ type Recorder interface {
 	Kept()
 	// Link is a leaf chained onto previous, in the bucket that comes next.
 	Link(leaf *proof.Leaf, previous Ref)
-	// Bucket is a new or changed bucket. tags is valid during the call.
-	Bucket(tags []byte, chain Ref)
+	// Bucket is a new or changed bucket. If kept is not zero, it is the old bucket
+	// of that many leaves, extended. tags is valid during the call.
+	Bucket(tags []byte, kept int, chain Ref)
 	// Node joins the two subtrees reported last.
 	Node(hash Ref)
 }
@@ -43,7 +44,8 @@ type Walker struct {
 	shape    proof.Shape
 	capacity int
 	oldRound uint64 // no leaf of the old tree is later
-	rest     []byte // the unread witness
+	witness  []byte
+	offset   int // of the next byte to read
 	err      error
 
 	tags  [proof.MaxCapacity * proof.TagSize]byte
@@ -58,13 +60,13 @@ type oldLeaf struct {
 }
 
 // maxPooledHashes keeps the memory of one outsized walk out of the pool.
-const maxPooledHashes = 1 << 18
+const maxPooledHashes = 1 << 16
 
-var walkers = sync.Pool{New: func() any { return new(Walker) }}
+var walkers spare.List[Walker]
 
 // NewWalker returns a walker with an empty plan. Release it when done.
 func NewWalker(shape proof.Shape) *Walker {
-	w := walkers.Get().(*Walker)
+	w := walkers.Get()
 	w.shape = shape
 	w.Reset()
 	return w
@@ -72,7 +74,7 @@ func NewWalker(shape proof.Shape) *Walker {
 
 // Release gives the walker's memory to the next user.
 func (w *Walker) Release() {
-	w.Recorder, w.rest = nil, nil
+	w.Recorder, w.witness = nil, nil
 	if w.Size() <= maxPooledHashes {
 		walkers.Put(w)
 	}
@@ -99,9 +101,9 @@ func CheckLeaves(at Position, leaves []proof.Leaf, first, last uint64) error {
 // Walk reads the witness for one position from the front of witness, and adds
 // leaves, whose rounds are all after oldRound.
 func (w *Walker) Walk(at Position, oldRound uint64, leaves []proof.Leaf, witness []byte) (before, after Ref, rest []byte, err error) {
-	w.capacity, w.oldRound, w.rest, w.err = w.shape.Capacity(at.Start[0]), oldRound, witness, nil
+	w.capacity, w.oldRound, w.witness, w.offset, w.err = w.shape.Capacity(at.Start[0]), oldRound, witness, 0, nil
 	before, after = w.walk(at.Depth, leaves)
-	return before, after, w.rest, w.err
+	return before, after, witness[w.offset:], w.err
 }
 
 // Build returns the hash of a position that holds exactly these leaves.
@@ -226,14 +228,16 @@ func (w *Walker) splitOld(old []oldLeaf, depth int) int {
 	return lefts
 }
 
-// extend finishes a bucket by adding new leaves in (round, ID) order.
+// extend finishes a bucket by adding new leaves in (round, ID) order. The plan
+// has already been asked for step links of its chain.
 func (w *Walker) extend(tags []byte, chain Ref, step int, leaves []proof.Leaf) Ref {
 	var room [proof.MaxCapacity]uint8
+	kept := len(tags)/proof.TagSize - step
 	for i, index := range byRound(room[:len(leaves)], leaves) {
 		tags, chain = w.link(tags, chain, step+i, &leaves[index], w.Leaf(&leaves[index]))
 	}
 	if w.Recorder != nil {
-		w.Recorder.Bucket(tags, chain)
+		w.Recorder.Bucket(tags, kept, chain)
 	}
 	return w.Bucket(tags, chain)
 }
@@ -270,13 +274,12 @@ func (w *Walker) Join(depth int, left, right Ref) Ref {
 var zeros [proof.MaxCapacity * proof.TagSize]byte
 
 func (w *Walker) read(n int) []byte {
-	if len(w.rest) < n {
+	if len(w.witness)-w.offset < n {
 		w.fail("it is cut short")
 		return zeros[:n]
 	}
-	b := w.rest[:n]
-	w.rest = w.rest[n:]
-	return b
+	w.offset += n
+	return w.witness[w.offset-n : w.offset]
 }
 
 func (w *Walker) readHash() Ref { return w.Known((*proof.Hash)(w.read(proof.HashSize))) }
