@@ -43,7 +43,7 @@ const (
 
 func openClassic(c config, storeNodes bool) (engine, error) {
 	db, err := openDatabase(c.dir, storeNodes)
-	depth := min(max(16, bits.Len64(c.leaves/16)), maxTopDepth)
+	depth := min(max(16, bits.Len64(c.leaves/32)), maxTopDepth)
 	return &classic{db, storeNodes, depth, make([]proof.Hash, 2<<depth)}, err
 }
 

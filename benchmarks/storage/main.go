@@ -5,6 +5,7 @@
 //	go run . -engine store -leaves 20000000 -rounds 60 -dir /var/tmp
 //
 // Every engine starts from the same generated leaves and gets the same rounds.
+// A run that is killed leaves its storage-* folder behind in -dir.
 package main
 
 import (

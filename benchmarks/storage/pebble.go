@@ -32,8 +32,8 @@ func openDatabase(dir string, pointReads bool) (*database, error) {
 	options := &pebble.Options{
 		FormatMajorVersion:          pebble.FormatNewest,
 		DisableWAL:                  true,
-		CacheSize:                   768 << 20, // memtables are charged to it
-		MemTableSize:                128 << 20,
+		CacheSize:                   512 << 20, // memtables are charged to it
+		MemTableSize:                64 << 20,
 		MemTableStopWritesThreshold: 3,
 		L0CompactionThreshold:       4,
 		L0StopWritesThreshold:       16,

@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"errors"
 	"io"
+	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
@@ -59,8 +60,8 @@ func isHeader(cells []string) bool {
 	return at[stateField] >= 0 && at[payloadField] >= 0 && !slices.ContainsFunc(cells, hashLike.MatchString)
 }
 
-func readCSV(text *meter, separator rune, add func(row) error) error {
-	c, table := newCSVReader(text, separator), table{add: add}
+func readCSV(text *meter, separator rune, table *table) error {
+	c := newCSVReader(text, separator)
 	for {
 		next := text.lineAt(c.InputOffset())
 		cells, err := c.Read()
@@ -82,6 +83,7 @@ func readCSV(text *meter, separator rune, add func(row) error) error {
 // table interprets rows of cells: titles, perhaps a header, then states.
 type table struct {
 	add     func(row) error
+	log     *slog.Logger
 	started bool
 	columns [2]int
 	// doubt is about a row above the start that is a title only if a header
@@ -135,6 +137,8 @@ func (t *table) readPreamble(line uint64, cells []string) error {
 		return lineError(line, "the row has %d hashes; %s", len(hashes), addHeader)
 	case len(hashes) == 2:
 		t.started, t.columns = true, [2]int(hashes)
+		t.log.Warn("the list has no header, so each row's first hash is taken as the state ID; if that is wrong, add a header and import it again",
+			"line", line, "state_id", trim(cells[hashes[0]]), "payload", trim(cells[hashes[1]]))
 		return t.read(line, cells)
 	case t.doubt != nil || isComment(cells):
 	case slices.ContainsFunc(cells, hashLike.MatchString):

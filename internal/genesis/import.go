@@ -2,9 +2,11 @@ package genesis
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -16,6 +18,10 @@ type ImportOptions struct {
 	// Progress, if set, is told how many of the list's bytes have been read.
 	// The total is zero for a pipe.
 	Progress func(read, total int64)
+	// Context, if set, can cancel the import.
+	Context context.Context
+	// Log gets a warning if the list does not say which column is which.
+	Log *slog.Logger
 	// SortLeaves is how many rows are sorted in memory at once, at 72 bytes
 	// each. Default 2,097,152.
 	SortLeaves int
@@ -58,8 +64,9 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	}
 	rows := sorter{dir: filepath.Dir(sharePath), limit: cmp.Or(options.SortLeaves, 1<<21)}
 	defer rows.close()
-	if err = readList(&progressReader{list, 0, info.Size(), options.Progress}, rows.add); err == nil {
-		leaves, err = writeShare(sharePath, 0, 255, rows.distinct)
+	ctx := cmp.Or(options.Context, context.Background())
+	if err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, cmp.Or(options.Log, slog.Default()), rows.add); err == nil {
+		leaves, err = writeShare(sharePath, 0, 255, func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) })
 	}
 	if err != nil {
 		return 0, fmt.Errorf("importing %s: %w", listPath, err)
@@ -70,11 +77,13 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 var errNoRows = errors.New("it lists no spent states; leave out --import to start with none")
 
 // distinct yields each state once, in ID order.
-func (s *sorter) distinct(add func(*proof.Leaf) error) error {
+func (s *sorter) distinct(ctx context.Context, add func(*proof.Leaf) error) error {
 	var first row
 	var leaf proof.Leaf
 	return s.each(func(r *row) error {
 		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
 		case first.line == 0 || r.id != first.id:
 			first, leaf = *r, proof.Leaf{ID: r.id, Payload: r.payload}
 			return add(&leaf)
@@ -87,13 +96,17 @@ func (s *sorter) distinct(add func(*proof.Leaf) error) error {
 }
 
 type progressReader struct {
-	io.Reader
+	ctx         context.Context
+	from        io.Reader
 	read, total int64
 	report      func(read, total int64)
 }
 
 func (p *progressReader) Read(buf []byte) (int, error) {
-	n, err := p.Reader.Read(buf)
+	if err := p.ctx.Err(); err != nil {
+		return 0, err
+	}
+	n, err := p.from.Read(buf)
 	if p.read += int64(n); p.report != nil {
 		p.report(p.read, p.total)
 	}

@@ -2,8 +2,11 @@ package genesis
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,6 +28,8 @@ var expand = strings.NewReplacer(
 	"<b>", two[1].ID.String(), "<q>", two[1].Payload.String(), "<short>", two[0].ID.String()[1:],
 ).Replace
 
+var quiet = slog.New(slog.DiscardHandler)
+
 func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
@@ -37,6 +42,7 @@ func importText(t *testing.T, list string, options ImportOptions) ([]proof.Leaf,
 	t.Helper()
 	in, dir := filepath.Join(t.TempDir(), "list"), t.TempDir()
 	must(t, os.WriteFile(in, []byte(list), 0o600))
+	options.Log = cmp.Or(options.Log, quiet)
 	n, importErr := Import(in, filepath.Join(dir, "share"), options)
 	left, err := os.ReadDir(dir)
 	if must(t, err); len(left) > 1 || (len(left) == 1) != (importErr == nil) {
@@ -116,6 +122,7 @@ var badLists = []struct {
 	{"[{\"state_id\":\"<a>\",\"payload\":\"<p>\"}", 1, "cut short"},
 	{"{\"state_id\":\"<a>\",\"payload\":\"<p>\",\"payload\":\"<q>\"}", 1, "twice"},
 	{"{\"state_id\":12,\"payload\":\"<p>\"}", 1, "must be a string"},
+	{"// export\n{\"state_id\":\"<a>\",\"payload\":\"<p>\"}", 1, "not valid JSON"},
 	{"", 0, "no spent states"},
 	{"state_id,payload\n", 0, "no spent states"},
 	{"PK\x03\x04\x00\x00", 0, "not text"},
@@ -128,6 +135,26 @@ func TestFaultsNameTheirLine(t *testing.T) {
 		errors.As(err, &at)
 		if err == nil || at.Line != c.line || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("%.70q: got %v, want line %d and %q", c.list, err, c.line, c.says)
+		}
+	}
+}
+
+func TestOnlyAGuessedColumnOrderIsWarnedOf(t *testing.T) {
+	for name, warns := range map[string]bool{"bare": true, "header": false, "JSON Lines": false} {
+		var log strings.Builder
+		_, err := importText(t, expand(goodLists[name]), ImportOptions{Log: slog.New(slog.NewTextHandler(&log, nil))})
+		if must(t, err); strings.Contains(log.String(), expand("state_id=<a>")) != warns {
+			t.Errorf("%s: logged %q", name, log.String())
+		}
+	}
+}
+
+func TestACancelledImportLeavesNothing(t *testing.T) {
+	for _, name := range []string{"header", "JSON Lines"} {
+		ctx, cancel := context.WithCancel(t.Context())
+		_, err := importText(t, expand(goodLists[name]), ImportOptions{Context: ctx, Progress: func(int64, int64) { cancel() }})
+		if cancel(); !errors.Is(err, context.Canceled) {
+			t.Errorf("%s: got %v", name, err)
 		}
 	}
 }
@@ -201,7 +228,7 @@ func FuzzList(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, list string) {
 		plain := strings.ToLower(strings.ReplaceAll(list, "\x00", ""))
-		_ = readList(strings.NewReader(list), func(r row) error {
+		_ = readList(strings.NewReader(list), quiet, func(r row) error {
 			// JSON may spell a digit as an escape.
 			if !strings.Contains(plain, `\u`) && (!strings.Contains(plain, r.id.String()) || !strings.Contains(plain, r.payload.String())) || r.line == 0 {
 				t.Fatalf("invented the row %v", r)

@@ -38,7 +38,10 @@ func badJSON(line uint64, err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return lineError(line, "the file is cut short")
 	}
-	return lineError(line, "the row is not valid JSON: %v", err)
+	if _, syntax := errors.AsType[*json.SyntaxError](err); syntax || errors.Is(err, errLongRow) {
+		return lineError(line, "the row is not valid JSON: %v", err)
+	}
+	return err
 }
 
 // readObject reads on from an object's opening brace. It goes key by key

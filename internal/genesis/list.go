@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"regexp"
 	"strings"
 	"unicode"
@@ -25,12 +26,13 @@ const (
 
 var (
 	errLongRow = fmt.Errorf("the row is over %d bytes long; look for a quote that is not closed", maxRowBytes)
-	jsonStart  = regexp.MustCompile(`^\s*(\{|\[\s*[{\]])`)
+	jsonStart  = regexp.MustCompile(`^\s*(\{|\[\s*[{\]])|\n\{\s*"\w`)
 )
 
 // readList gives each row of a list to add.
-func readList(r io.Reader, add func(row) error) error {
-	text := bufio.NewReaderSize(&newlines{from: transform.NewReader(bufio.NewReaderSize(r, sampleBytes), textunicode.BOMOverride(transform.Nop))}, sampleBytes)
+func readList(r io.Reader, log *slog.Logger, add func(row) error) error {
+	decoded := transform.NewReader(bufio.NewReaderSize(r, sampleBytes), textunicode.BOMOverride(transform.Nop))
+	text := bufio.NewReaderSize(&newlines{from: decoded}, sampleBytes)
 	sample, err := text.Peek(sampleBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
@@ -46,7 +48,7 @@ func readList(r io.Reader, add func(row) error) error {
 	case jsonStart.Match(sample):
 		err = readJSON(&meter{from: text}, count)
 	default:
-		err = readCSV(&meter{from: text}, findSeparator(sample), count)
+		err = readCSV(&meter{from: text}, findSeparator(sample), &table{add: count, log: log})
 	}
 	if err == nil && rows == 0 {
 		return errNoRows

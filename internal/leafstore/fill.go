@@ -61,7 +61,12 @@ func (f *Filler) abort(err error) error {
 }
 
 // Abort frees the space of a fill that is not wanted. After Commit it does nothing.
-func (f *Filler) Abort() { _ = f.abort(errFillOver) }
+func (f *Filler) Abort() {
+	if f.err == nil {
+		f.err = errFillOver
+		f.writer.close()
+	}
+}
 
 // Commit makes the leaves readable and durable. If it fails, the subtree still
 // has the rounds it had, and the fill can be started again.
