@@ -4,11 +4,15 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )
+
+// pageTimeout allows for a busy replica, which scans for audits last of all.
+const pageTimeout = 45 * time.Second
 
 // Audit shows that the tree of round To is that of round From plus Inserted leaves.
 type Audit struct {
@@ -28,7 +32,7 @@ func (c *Client) Audit(ctx context.Context, from, to uint64, progress func(done 
 	audit := Audit{From: ends.From, To: ends.To}
 	auditor := witness.NewAuditor(proof.Standard, audit.From, audit.To.Header)
 	var wrong error
-	err = c.persist(ctx, func(ctx context.Context, g *gateway, alive func()) error {
+	err = c.persist(ctx, pageTimeout, func(ctx context.Context, g *gateway, alive func()) error {
 		stream, err := g.rpc.Audit(ctx, &pb.AuditRequest{From: from, To: to, Cursor: auditor.Cursor().String()})
 		if err != nil {
 			return err

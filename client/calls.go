@@ -82,7 +82,13 @@ func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send
 }
 
 func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
-	ctx, cancel := context.WithTimeout(ctx, min(c.tryTimeout(), time.Until(r.giveUp)))
+	patience := c.tryTimeout()
+	if !r.lookup {
+		// Only this gateway knows the spend's deadline, so it gets time to report an
+		// expiry. If it has died, the connection's pings find that out sooner.
+		patience += 7 * c.network.RoundLength
+	}
+	ctx, cancel := context.WithTimeout(ctx, min(patience, time.Until(r.giveUp)))
 	defer cancel()
 	a, err := send(ctx, g)
 	var evidence *round

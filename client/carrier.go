@@ -96,8 +96,7 @@ func (s *shared) dialGRPC(ctx context.Context, url string) (carrier, error) {
 	}
 	c := &grpcCarrier{conn: conn, stop: func() {
 		cancel()
-		conn.CloseRequest()
-		conn.CloseResponse()
+		_, _ = conn.CloseRequest(), conn.CloseResponse() // they can only report the cancellation
 		g.transport.CloseIdleConnections()
 	}}
 	// A gateway starts with a heartbeat, so that a refusal shows before anything is sent.

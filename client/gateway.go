@@ -19,11 +19,11 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	idleTimeout = 60 * time.Second
+	idleTimeout = 30 * time.Second
 	// A connection that has been silent for pingAfter, and then answers no ping
 	// for pingTimeout, is dropped.
-	pingAfter   = 10 * time.Second
-	pingTimeout = 5 * time.Second
+	pingAfter   = 2 * time.Second
+	pingTimeout = 3 * time.Second
 	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
 	maxResponseBytes = 4 << 20
 )

@@ -22,6 +22,8 @@ type link struct {
 
 	// Reviews in a row without a message, and without a proof.
 	silent, barren atomic.Int32
+	// leaving takes no more requests. It is guarded by the stream's mu.
+	leaving bool
 
 	mu      sync.Mutex
 	unsent  []pb.Batch
@@ -74,9 +76,11 @@ func (l *link) review(waiting, retrying bool) {
 	} else if l.silent.Add(1) > patience {
 		l.fail(errSilent)
 	}
-	if retrying && l.barren.Add(1) > patience {
+	if l.leaving {
 		l.fail(errBarren)
 	}
+	// Tries in flight get one more interval, so that a refusal does not turn into Unknown.
+	l.leaving = l.leaving || (retrying && l.barren.Add(1) >= patience)
 }
 
 // queue hands a request to the writer.

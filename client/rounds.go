@@ -90,7 +90,7 @@ func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, er
 }
 
 func (c *Client) getRound(ctx context.Context, number *uint64, check func(*gateway, uint64) error) (checkpoint proof.Checkpoint, err error) {
-	err = c.persist(ctx, func(ctx context.Context, g *gateway, _ func()) error {
+	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number})
 		if err != nil {
 			return err
@@ -109,7 +109,7 @@ func (c *Client) getRound(ctx context.Context, number *uint64, check func(*gatew
 
 // Consistency returns the verified short proof that round to descends from round from.
 func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified proof.Consistency, err error) {
-	err = c.persist(ctx, func(ctx context.Context, g *gateway, _ func()) error {
+	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.Consistency(ctx, &pb.ConsistencyRequest{From: from, To: to})
 		if err != nil {
 			return err
@@ -160,7 +160,7 @@ func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.
 		return errors.Join(errors.New("the gateway stopped sending rounds"), stream.Err())
 	}
 	for {
-		switch err := c.persist(ctx, watch); {
+		switch err := c.persist(ctx, c.tryTimeout(), watch); {
 		case err == nil:
 			return stopped
 		case ctx.Err() != nil:
@@ -172,17 +172,17 @@ func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.
 }
 
 // persist runs try on one gateway after another until it succeeds. It gives up
-// on a gateway after tryTimeout without progress, and altogether after
+// on a gateway after patience without progress, and altogether after
 // Options.Timeout without progress.
-func (c *Client) persist(ctx context.Context, try func(ctx context.Context, g *gateway, progress func()) error) error {
+func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
 	var failure error
 	giveUp, notFound := time.Now().Add(c.options.Timeout), 0
 	for turn := c.current.Load(); ; turn++ {
 		g := c.gateway(turn)
 		tryCtx, cancel := context.WithCancel(ctx)
-		watchdog := time.AfterFunc(c.tryTimeout(), cancel)
+		watchdog := time.AfterFunc(patience, cancel)
 		err := try(tryCtx, g, func() {
-			watchdog.Reset(c.tryTimeout())
+			watchdog.Reset(patience)
 			giveUp, failure = time.Now().Add(c.options.Timeout), nil
 		})
 		watchdog.Stop()

@@ -122,7 +122,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 
 // send queues a try, if there is a connection. The caller holds mu.
 func (s *Stream) send(p *slot) {
-	if s.link != nil {
+	if s.link != nil && !s.link.leaving {
 		p.wireTag += 1 << 32
 		p.inFlight = true
 		s.link.queue(p)

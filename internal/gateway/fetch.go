@@ -46,7 +46,9 @@ func (r *replies) deliver(id uint64, m any) {
 	}
 }
 
-var errBusy = connect.NewError(connect.CodeResourceExhausted, errors.New(overloaded.Message))
+func exhausted(message string) error {
+	return connect.NewError(connect.CodeResourceExhausted, errors.New(message))
+}
 
 // fetch asks one replica after another, until check passes a reply.
 func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
@@ -54,7 +56,7 @@ func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeou
 	for _, replica := range replicas {
 		id, arrived := g.replies.expect()
 		if arrived == nil {
-			return errBusy
+			return exhausted(overloaded.Message)
 		}
 		g.sender.Send(replica.node.Name, request(id))
 		var m any

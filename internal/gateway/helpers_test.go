@@ -47,7 +47,7 @@ func scenario(t *testing.T, test func(*testing.T, *gatewaytest.Network, *termina
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 2, 1)
 		n.Start(0, gateway.Config{})
-		test(t, n, connect(t, n, ""))
+		test(t, n, openTerminal(t, n, ""))
 	})
 }
 
@@ -73,7 +73,7 @@ func dial(t *testing.T, n *gatewaytest.Network, token string) (*websocket.Conn, 
 	return conn, err
 }
 
-func connect(t *testing.T, n *gatewaytest.Network, token string) *terminal {
+func openTerminal(t *testing.T, n *gatewaytest.Network, token string) *terminal {
 	t.Helper()
 	conn, err := dial(t, n, token)
 	if err != nil {

@@ -106,7 +106,7 @@ func (l *ledger) learn(announced chain.Round, handovers []proof.Handover) error 
 	if t := l.tip(); t.cut != nil && announced.Header.Round <= t.cutRound() {
 		return nil
 	}
-	if announced.Header.Network.IsZero() {
+	if announced.Header.Round == 0 && len(announced.Cut) == 0 {
 		return nil // from a certifier that has seen no round yet
 	}
 	if err := errors.Join(announced.Check(), l.verifier.Learn(handovers...)); err != nil {

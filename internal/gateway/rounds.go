@@ -161,7 +161,7 @@ func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.
 	case s.audits <- struct{}{}:
 		defer func() { <-s.audits }()
 	default:
-		return errBusy
+		return exhausted("too many audits are running; try again later")
 	}
 	ctx, cancel := s.untilShutdown(ctx)
 	defer cancel()

@@ -103,12 +103,7 @@ type visitKey struct{}
 
 func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 
-var (
-	errUnknownToken = connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
-	errOverRate     = connect.NewError(connect.CodeResourceExhausted, errors.New(overRate.Message))
-	errManyStreams  = connect.NewError(connect.CodeResourceExhausted, errors.New("too many open streams; close some, or try again later"))
-	errorWriter     = connect.NewErrorWriter()
-)
+var errorWriter = connect.NewErrorWriter()
 
 // guard identifies the caller and applies its limits.
 func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
@@ -118,12 +113,12 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 		var err error
 		switch {
 		case from == nil:
-			err = errUnknownToken
+			err = connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
 		case kind != selfMetered && from.admit(false, clock()) != nil:
-			err = errOverRate
+			err = exhausted(overRate.Message)
 		case kind != streaming:
 		case !g.access.openStream(from):
-			err = errManyStreams
+			err = exhausted("too many open streams; close some, or try again later")
 		default:
 			defer g.access.closeStream(from)
 			err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))

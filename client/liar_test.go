@@ -1,0 +1,185 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+)
+
+// story is a chain in which one state is spent in round 2, and the means to lie about it.
+type story struct {
+	*chaintest.Chain
+	mine, rival, other proof.Spend // rival is the one bound; other is for another state
+	trees              []*chaintest.Tree
+}
+
+func newStory() *story {
+	s := &story{Chain: chaintest.New("story", proof.EmptyRoots(), 0)}
+	sign := func(source, payload byte) proof.Spend {
+		return proof.SignSpend(s.Network.ID, chaintest.Key("owner"), proof.Hash{source}, proof.Hash{payload})
+	}
+	s.mine, s.rival, s.other = sign(1, 1), sign(1, 2), sign(2, 1)
+	empty := chaintest.NewTree(proof.Standard, nil)
+	full := chaintest.NewTree(proof.Standard, []proof.Leaf{
+		{ID: s.rival.StateID(), Payload: s.rival.Payload(), Round: 2}, {ID: s.other.StateID(), Payload: s.other.Payload(), Round: 2},
+	})
+	s.trees = []*chaintest.Tree{empty, empty, full}
+	s.Idle()
+	s.Add(full.Roots(), 2)
+	return s
+}
+
+func (s *story) answer(outcome pb.Outcome, round int, about proof.Spend) *pb.Answer {
+	return &pb.Answer{Outcome: outcome, Checkpoint: s.Rounds[round].Checkpoint().Append(nil), Proof: s.trees[round].Prove(about.StateID())}
+}
+
+// liar gives one answer to everything.
+type liar struct {
+	keelstonev1connect.UnimplementedGatewayHandler
+	story  *story
+	answer *pb.Answer
+}
+
+func (l liar) Spend(context.Context, *pb.SpendRequest) (*pb.Answer, error)   { return l.answer, nil }
+func (l liar) Lookup(context.Context, *pb.LookupRequest) (*pb.Answer, error) { return l.answer, nil }
+
+func (l liar) GetRound(context.Context, *pb.GetRoundRequest) (*pb.Round, error) {
+	return &pb.Round{Checkpoint: l.answer.Checkpoint}, nil
+}
+
+func (l liar) Consistency(context.Context, *pb.ConsistencyRequest) (*pb.ConsistencyResponse, error) {
+	return &pb.ConsistencyResponse{Proof: l.story.Chain.Consistency(0, 1).Append(nil)}, nil
+}
+
+func (s *story) client(t *testing.T, answers ...*pb.Answer) *Client {
+	o := Options{Timeout: time.Second, MaxAge: 100 * 365 * 24 * time.Hour}
+	for _, a := range answers {
+		_, handler := keelstonev1connect.NewGatewayHandler(liar{story: s, answer: a})
+		server := httptest.NewUnstartedServer(handler)
+		server.Config.Protocols = new(http.Protocols)
+		server.Config.Protocols.SetUnencryptedHTTP2(true)
+		server.Start()
+		t.Cleanup(server.Close)
+		o.Gateways = append(o.Gateways, server.URL)
+	}
+	c, err := New(s.Network, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.current.Store(0)
+	t.Cleanup(c.Close)
+	return c
+}
+
+func TestLiesAboutASpendAreCaught(t *testing.T) {
+	s := newStory()
+	const certified, expired = pb.Outcome_OUTCOME_CERTIFIED, pb.Outcome_OUTCOME_EXPIRED
+	withCheckpoint := func(c proof.Checkpoint) *pb.Answer {
+		a := s.answer(certified, 2, s.mine)
+		a.Checkpoint = c.Append(nil)
+		return a
+	}
+	otherCut := &pb.Answer{
+		Outcome: expired, Checkpoint: s.answer(0, 2, s.mine).Checkpoint, Acceptance: &pb.Acceptance{Index: 5, Deadline: 2},
+		Failure: &pb.Failure{Cut: pb.EncodeCut(proof.EvenCut(2))},
+	}
+	for name, lie := range map[string]*pb.Answer{
+		"no proof":              {Outcome: certified},
+		"no checkpoint":         {Outcome: certified, Proof: s.answer(0, 2, s.mine).Proof},
+		"an absence proof":      s.answer(certified, 1, s.mine),
+		"another state's proof": s.answer(certified, 2, s.other),
+		"another round's root":  withCheckpoint(s.Rounds[1].Checkpoint()),
+		"four votes":            withCheckpoint(s.Keys.Sign(s.Rounds[2].Header, 0, 1, 2, 3)),
+		"another committee":     withCheckpoint(chaintest.NewKeys("impostors").Sign(s.Rounds[2].Header)),
+		"a bare expiry":         {Outcome: expired},
+		"a made-up cut":         otherCut,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := s.client(t, lie)
+			if r, err := c.Spend(t.Context(), s.mine); r.Outcome != Unknown || !errors.Is(err, ErrBadAnswer) || c.WrongAnswers() == 0 {
+				t.Fatalf("got %v, %v", r.Outcome, err)
+			}
+			c = s.client(t, lie, s.answer(pb.Outcome_OUTCOME_CONFLICT, 2, s.mine))
+			if r, err := c.Spend(t.Context(), s.mine); r.Outcome != Conflict || err != nil || c.WrongAnswers() != 1 {
+				t.Fatalf("with an honest second gateway: %v, %v, after %d wrong answers", r.Outcome, err, c.WrongAnswers())
+			}
+		})
+	}
+}
+
+func TestTheProofDecidesTheOutcome(t *testing.T) {
+	s := newStory()
+	for outcome := range pb.Outcome_name {
+		a := s.answer(pb.Outcome(outcome), 2, s.mine)
+		a.Payload, a.Round = s.mine.Payload().String(), new(uint64(1))
+		c := s.client(t, a)
+		mine, _ := c.Spend(t.Context(), s.mine)
+		rival, _ := c.Spend(t.Context(), s.rival)
+		found, _ := c.Lookup(t.Context(), s.mine.StateID(), 0)
+		if mine.Outcome != Conflict || rival.Outcome != Certified || found.Outcome != Spent || mine.Payload != s.rival.Payload() || mine.Round != 2 {
+			t.Errorf("called %v, the outcomes are %v, %v and %v", a.Outcome, mine.Outcome, rival.Outcome, found.Outcome)
+		}
+	}
+}
+
+func TestOldTruthsAreNotTaken(t *testing.T) {
+	s := newStory()
+	early := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine)
+	early.Acceptance = &pb.Acceptance{Index: 1, Deadline: 2}
+	c := s.client(t, early)
+	if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != Unknown {
+		t.Errorf("an absence proof from before the deadline gave %v", r.Outcome)
+	}
+	if r, err := c.Lookup(t.Context(), s.mine.StateID(), 2); err == nil {
+		t.Errorf("a proof from before the minimum round gave %v", r.Outcome)
+	}
+	if _, err := c.rounds.verify(s.Rounds[2].Checkpoint().Append(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if r, err := c.Fork().Lookup(t.Context(), s.mine.StateID(), 0); err == nil {
+		t.Errorf("a proof from before a round that the client has seen gave %v", r.Outcome)
+	}
+	if _, err := c.Round(t.Context(), 2); !errors.Is(err, ErrBadAnswer) {
+		t.Errorf("round 1 for round 2: %v", err)
+	}
+	if _, err := c.Consistency(t.Context(), 0, 2); !errors.Is(err, ErrBadAnswer) {
+		t.Errorf("a consistency proof of other rounds: %v", err)
+	}
+}
+
+// FuzzStreamAnswers checks that no message makes a stream believe what the committee did not certify.
+func FuzzStreamAnswers(f *testing.F) {
+	s := newStory()
+	for round := range s.trees {
+		a := s.answer(0, round, s.mine)
+		f.Add([]byte(pb.Batch{}.
+			Append(&pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 1}}).
+			Append(&pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_EXPIRED, AsOfRound: uint64(round), Checkpoint: a.Checkpoint, Proof: a.Proof})))
+	}
+	c, err := New(s.Network, Options{MaxAge: 100 * 365 * 24 * time.Hour})
+	if err != nil {
+		f.Fatal(err)
+	}
+	offline, cancel := context.WithCancel(context.Background())
+	cancel() // so that an unknown epoch is not asked about
+	f.Fuzz(func(t *testing.T, message []byte) {
+		stream := &Stream{client: c, options: StreamOptions{OnResult: func(r *Result) {
+			bound := r.Outcome == Conflict && r.Payload == s.rival.Payload() && r.Round == 2
+			absent := r.Outcome == Expired && (r.Unproven || r.AsOfRound < 2) && r.AsOfRound >= r.Deadline
+			if !bound && !absent && r.Outcome != Refused && r.Outcome != Unknown {
+				t.Fatalf("believed %+v", r)
+			}
+		}}}
+		stream.slots = []*slot{{request: request{spend: s.mine, id: s.mine.StateID()}, inUse: true, inFlight: true}}
+		_ = newLink(c.shared, c.gateways[0], nil, 0).readAnswers(offline, message, stream.take) // most messages are errors
+	})
+}

@@ -1,0 +1,172 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestStreamGivesOneFinalResultARequestUnderFaults(t *testing.T) {
+	for seed := range uint64(6) {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(t, client.Options{Carrier: client.Carrier(seed % 2), Timeout: time.Minute})
+			stream, results := w.openStream(client.StreamOptions{Interim: true})
+			rng, losses := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
+			w.Do(func() {
+				w.Lose = func(_, _ string, m any) bool {
+					_, status := m.(*wire.Status)
+					return !status && losses.IntN(10) == 0
+				}
+			})
+			w.Every(time.Second, w.Certify)
+			const requests, states = 300, 100
+			for tag := range uint64(requests) {
+				spend := w.Spend(tag%states, tag)
+				if err := stream.Spend(tag, &spend); err != nil {
+					t.Fatal(err)
+				}
+				switch rng.IntN(40) {
+				case 0:
+					w.restartGateways()
+				case 1:
+					w.Elect(uint16(rng.IntN(2)), rng.IntN(3))
+				}
+				time.Sleep(time.Duration(rng.IntN(20)) * time.Millisecond)
+			}
+			if err := stream.Drain(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+
+			last, bound, winners := map[uint64]client.Outcome{}, map[proof.Hash]proof.Hash{}, 0
+			for range len(results) {
+				r := <-results
+				if before, seen := last[r.Tag]; seen && (before != client.Accepted || r.Outcome == client.Accepted) {
+					t.Fatalf("seed %d: tag %d got %v after %v", seed, r.Tag, r.Outcome, before)
+				}
+				if last[r.Tag] = r.Outcome; r.Outcome == client.Accepted {
+					continue
+				}
+				if r.Outcome == client.Certified {
+					winners++
+				} else {
+					w.want(r, client.Conflict, 0)
+				}
+				if payload, seen := bound[r.StateID]; seen && payload != r.Payload {
+					t.Fatalf("seed %d: a state has two payloads", seed)
+				}
+				bound[r.StateID] = r.Payload
+			}
+			if len(last) != requests || winners != states {
+				t.Fatalf("seed %d: %d requests were answered, and %d won", seed, len(last), winners)
+			}
+		})
+	}
+}
+
+func TestStreamBacklogAndClose(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		stream, results := w.openStream(client.StreamOptions{MaxPending: 1})
+		spend := w.Spend("voucher", "bob")
+		if first, second := stream.Spend(1, &spend), stream.Lookup(2, proof.Hash{}, 0); first != nil || !errors.Is(second, client.ErrBacklog) {
+			t.Fatalf("got %v, then %v", first, second)
+		}
+		time.Sleep(time.Second)
+		stream.Close()
+		if r := w.want(<-results, client.Unknown, 0); r.Tag != 1 || r.Deadline == 0 || len(results) != 0 {
+			t.Fatalf("closing reported %+v and %d more", r, len(results))
+		}
+		if err := stream.Spend(3, &spend); !errors.Is(err, client.ErrClosed) {
+			t.Fatalf("after closing: %v", err)
+		}
+	})
+}
+
+// mutedConn loses what is sent either way while it is muted.
+type mutedConn struct {
+	net.Conn
+	muted *atomic.Bool
+}
+
+func (c mutedConn) Write(b []byte) (int, error) {
+	if c.muted.Load() {
+		return len(b), nil
+	}
+	return c.Conn.Write(b)
+}
+
+func (c mutedConn) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || !c.muted.Load() {
+			return n, err
+		}
+	}
+}
+
+func TestSilentGatewayIsLeftButASlowRoundIsWaitedFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		var muted [8]atomic.Bool
+		var dials atomic.Int32
+		w.client, _ = client.New(w.Public(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := w.Dial(ctx, network, address)
+			return mutedConn{conn, &muted[dials.Add(1)]}, err
+		}})
+		stream, results := w.openStream(client.StreamOptions{})
+		spend := func(name string, wantDials int32) {
+			t.Helper()
+			time.AfterFunc(8*time.Second, w.Certify)
+			if err := stream.Spend(0, new(w.Spend(name, "bob"))); err != nil {
+				t.Fatal(err)
+			}
+			if w.want(<-results, client.Certified, 0); dials.Load() != wantDials {
+				t.Fatalf("%s: %d connections, want %d", name, dials.Load(), wantDials)
+			}
+		}
+		time.Sleep(time.Minute)
+		spend("slow round", 1)
+		muted[1].Store(true)
+		spend("silent gateway", 2)
+
+		w.Every(time.Second, w.Certify)
+		w.want(w.spend(w.Spend("call", "bob")), client.Certified, 0)
+		muted[3].Store(true)
+		w.want(w.spend(w.Spend("call to a silent gateway", "bob")), client.Certified, 0)
+	})
+}
+
+func TestToken(t *testing.T) {
+	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
+		synctest.Test(t, func(t *testing.T) {
+			path := t.TempDir() + "/tokens.json"
+			secret, err := gateway.AddToken(path, gateway.Token{Name: "shop"})
+			if err != nil {
+				t.Fatal(err)
+			}
+			w := newWorld(t, client.Options{Carrier: carrier, Token: secret})
+			for i := range 2 {
+				w.Stop(i)
+				w.Start(i, gateway.Config{TokensFile: path})
+			}
+			w.Every(time.Second, w.Certify)
+			w.want(w.spend(w.Spend("voucher", "bob")), client.Certified, 0)
+			w.openStream(client.StreamOptions{})
+
+			w.client, _ = client.New(w.Public(), client.Options{Carrier: carrier, Token: "wrong", Dial: w.Dial})
+			w.want(w.spend(w.Spend("another", "bob")), client.Refused, client.Unauthorized)
+			if _, err := w.client.OpenStream(t.Context(), client.StreamOptions{OnResult: func(*client.Result) {}}); err == nil {
+				t.Fatal("opened a stream with a wrong token")
+			}
+		})
+	}
+}

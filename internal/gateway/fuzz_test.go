@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"encoding/json"
+	"io"
+	"reflect"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func FuzzPolicy(f *testing.F) {
+	seed, _ := json.Marshal(policy{policyVersion, DefaultAnonymous, []Token{{Name: "shop", Hash: proof.Hash{1}, Rate: 1, Burst: 1}}})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, err := parsePolicy(data)
+		if err != nil {
+			return
+		}
+		written, _ := json.Marshal(p)
+		if again, err := parsePolicy(written); err != nil || !reflect.DeepEqual(p, again) {
+			t.Fatalf("%+v came back as %+v, %v", p, again, err)
+		}
+	})
+}
+
+// oneMessage is a client that sends one message and then closes its side.
+type oneMessage struct{ message pb.Batch }
+
+func (c *oneMessage) receive() (message pb.Batch, err error) {
+	if message, c.message = c.message, nil; message == nil {
+		err = io.EOF
+	}
+	return message, err
+}
+func (c *oneMessage) send(pb.Batch) error { return nil }
+func (c *oneMessage) abort()              {}
+
+// FuzzExchange gives a stream any message, and its requests any answers. Each
+// request must end up answered once, or still pending.
+func FuzzExchange(f *testing.F) {
+	rounds := chaintest.New("fuzz", proof.EmptyRoots(), 0)
+	spend := proof.SignSpend(rounds.Network.ID, chaintest.Key(1), proof.Hash{}, proof.Hash{})
+	var answers []byte
+	for kind := wire.Unknown; kind >= wire.Accepted; kind-- {
+		answers = wire.AppendAnswer(answers, 1<<32, kind, wire.AcceptedBody(proof.Position{Index: 1}, 10))
+	}
+	f.Add([]byte(pb.Batch{}.Append(&pb.StreamRequest{Tag: 1, Spend: spend[:]}).Append(&pb.StreamRequest{StateId: spend[:32]})), answers)
+	known, err := newLedger(rounds.Network, 0)
+	if err != nil {
+		f.Fatal(err)
+	}
+	f.Fuzz(func(t *testing.T, message, answers []byte) {
+		g := &Gateway{ledger: known, health: newHealth(), timing: timingFor(rounds.Network.RoundLength)}
+		d, from := newDispatcher(g, nil), &caller{}
+		d.now, d.table.serial = clock(), 0
+		from.limits.Store(&limits{})
+		s := &session{outbox: newOutbox(func() {}, &g.sessions.backlog), carrier: &oneMessage{message}, caller: from, dispatcher: d}
+		defer s.retire()
+		readErr := s.read()
+		d.takeInbox()
+		d.takeAnswers(answerBatch{data: answers, evidence: known.tip().newest})
+
+		finals := int(d.pending.Load())
+		if owed := int(s.owed.Load()); owed != finals {
+			t.Fatalf("%d requests are pending, and %d owed", finals, owed)
+		}
+		for _, chunk := range s.chunks {
+			var response pb.ExchangeResponse
+			if err := proto.Unmarshal(*chunk, &response); err != nil {
+				t.Fatal(err)
+			}
+			for _, a := range response.Answers {
+				if a.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+					finals++
+				}
+			}
+		}
+		var request pb.ExchangeRequest
+		if readErr == io.EOF && proto.Unmarshal(message, &request) == nil && finals != len(request.Requests) { //nolint:errorlint // it is never wrapped
+			t.Fatalf("%d requests, and %d answered or pending", len(request.Requests), finals)
+		}
+	})
+}
