@@ -2,8 +2,8 @@ package tree
 
 import (
 	"iter"
-	"runtime"
 	"slices"
+	"unsafe"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -71,15 +71,12 @@ func (s *Snapshot) prefetch(ids []*proof.Hash, proofs bool) {
 	}
 }
 
-// path is a walk in progress through one layer. Like line it holds no pointer,
-// which would cost a write barrier at every step while the collector runs.
+// path is a walk in progress through one layer. It holds no pointer, which
+// would cost a write barrier at every step while the collector runs.
 type path struct {
 	place
 	bits uint32 // the turns still to take; a deeper path goes left
 }
-
-// line is a byte to load.
-type line struct{ layer, offset uint32 }
 
 // appendPaths starts an ID's path in each layer from first on, as far as there is room.
 func (s stack) appendPaths(paths []path, first int, id *proof.Hash) []path {
@@ -104,10 +101,9 @@ func (s stack) touch(leaves []proof.Leaf, siblings bool) {
 	}
 }
 
-// touchPaths takes one step on every path, then the next. Each step's loads are
-// issued from a loop that does nothing else, so that many are in flight.
+// touchPaths takes one step on every path, then the next.
 func (s stack) touchPaths(paths []path, siblings bool) {
-	lines := make([]line, 0, 2*3*maxPaths)
+	lines := make([]uintptr, 0, 2*3*maxPaths)
 	for len(paths) > 0 {
 		going := paths[:0]
 		for _, p := range paths {
@@ -116,48 +112,33 @@ func (s stack) touchPaths(paths []path, siblings bool) {
 			}
 			a, side := s[p.layer].arena, byte(p.bits>>31)
 			if siblings {
-				lines = appendLines(lines, p.layer, a.child(p.ref, 1-side))
+				lines = a.appendLines(lines, a.child(p.ref, 1-side))
 			}
 			p.ref, p.bits = a.child(p.ref, side), p.bits<<1
-			lines, going = appendLines(lines, p.layer, p.ref), append(going, p)
+			lines, going = a.appendLines(lines, p.ref), append(going, p)
 		}
-		var sum byte
-		for _, l := range lines {
-			if a := s[l.layer].arena; int(l.offset) < len(a) {
-				sum += a[l.offset]
-			}
-		}
-		runtime.KeepAlive(sum)
+		hint(lines)
 		paths, lines = going, lines[:0]
 	}
 }
 
 // appendLines covers a node, a tail, or a bucket of the usual size.
-func appendLines(lines []line, layer uint32, r ref) []line {
-	switch start := uint32(r.offset()); r & kindMask {
-	case absent:
-		return lines
-	case bucketKind:
-		return append(lines, line{layer, start}, line{layer, start + cacheLine}, line{layer, start + 2*cacheLine})
-	default:
-		return append(lines, line{layer, start}, line{layer, start + nodeSize - 1})
+func (a arena) appendLines(lines []uintptr, r ref) []uintptr {
+	start := address(unsafe.SliceData(a)) + uintptr(r.offset())
+	if r&bucketKind != 0 {
+		return append(lines, start, start+cacheLine, start+2*cacheLine)
 	}
+	return append(lines, start, start+nodeSize-1)
 }
+
+func address[T any](p *T) uintptr { return uintptr(unsafe.Pointer(p)) }
 
 // touchLeaves loads the round's leaves for some IDs, and the chains before them.
 func (r *round) touchLeaves(ids []*proof.Hash) {
-	var found [prefetchIDs]int
-	var sum byte
-	for i, id := range ids {
+	for _, id := range ids {
 		if c := r.changes[id[0]]; c != nil {
-			found[i] = min(c.search(keyOf(id)), len(c.keys)-1)
+			i := min(c.search(keyOf(id)), len(c.keys)-1)
+			hint([]uintptr{address(&c.leaves[i].ID), address(&c.leaves[i].Round), address(&c.previous[i])})
 		}
 	}
-	for i, id := range ids {
-		if c := r.changes[id[0]]; c != nil {
-			leaf := &c.leaves[found[i]]
-			sum += leaf.ID[0] + byte(leaf.Round) + c.previous[found[i]][0]
-		}
-	}
-	runtime.KeepAlive(sum)
 }
