@@ -85,6 +85,27 @@ func EmptyRoots() *Roots {
 	return roots
 }
 
+// MarshalBinary returns the hashes one after another. It spares an encoder from
+// reflecting over each of their bytes.
+func (r *Roots) MarshalBinary() ([]byte, error) {
+	data := make([]byte, 0, Subtrees*HashSize)
+	for i := range r {
+		data = append(data, r[i][:]...)
+	}
+	return data, nil
+}
+
+// UnmarshalBinary reads what MarshalBinary wrote.
+func (r *Roots) UnmarshalBinary(data []byte) error {
+	if len(data) != Subtrees*HashSize {
+		return invalid("subtree roots: %d bytes, want %d", len(data), Subtrees*HashSize)
+	}
+	for i := range r {
+		r[i] = Hash(data[i*HashSize:])
+	}
+	return nil
+}
+
 // Root returns the root of the whole tree.
 func (r *Roots) Root() Hash {
 	level := *r
