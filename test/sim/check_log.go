@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// shardLog is what the wire shows of one shard's log. It checks that a term has
+// one leader, a position one entry, and that a marked entry never changes.
+type shardLog struct {
+	run     *run
+	leaders map[uint64]*life
+	sums    map[proof.Position]uint32
+	marked  map[uint64][]byte // spends, by index
+	faces   map[face][]byte   // the same, as each replica told it
+
+	last   proof.Position              // the highest entry that a leader has sent
+	synced map[*machine]proof.Position // acknowledged, with the leader's term
+	downAt time.Duration
+}
+
+type face struct {
+	from  *machine
+	index uint64
+}
+
+func (r *run) logOf(shard uint16) *shardLog {
+	if r.logs[shard] == nil {
+		r.logs[shard] = &shardLog{
+			run: r, leaders: map[uint64]*life{}, sums: map[proof.Position]uint32{},
+			marked: map[uint64][]byte{}, faces: map[face][]byte{}, synced: map[*machine]proof.Position{},
+		}
+	}
+	return r.logs[shard]
+}
+
+func (l *shardLog) failf(check, format string, args ...any) {
+	if l.run.plan.mode != twoFaced { // twins keep two logs
+		l.run.failf(check, format, args...)
+	}
+}
+
+func (l *shardLog) leads(m *machine, term uint64) {
+	switch first := l.leaders[term]; {
+	case first == nil:
+		l.leaders[term] = m.life
+		l.run.saw("elections")
+	case first != m.life:
+		l.failf("two-leaders", "%s and %s both lead term %d", first.m, m, term)
+	}
+}
+
+func (l *shardLog) appended(from *machine, a *intake.Append) {
+	if l.leads(from, a.Term); a.EntryTerm == 0 {
+		return
+	}
+	at := proof.Position{Term: a.EntryTerm, Index: a.After + 1}
+	if sum, seen := l.sums[at]; seen {
+		if sum != a.Sum {
+			l.failf("two-entries", "%s sent another entry at %v", from, at)
+		}
+		return
+	}
+	if l.sums[at] = a.Sum; at.Compare(l.last) > 0 {
+		l.last = at
+	}
+	// If the entry holds spends, they are at its end.
+	l.run.spends.logged(a.Data[len(a.Data)%proof.SpendSize:], func(s *spend) *int { return &s.appended })
+}
+
+func (l *shardLog) signalled(from *machine, s *intake.Signal) {
+	if s.Type == pb.MsgAppResp && !s.Reject {
+		l.synced[from] = proof.Position{Term: s.Term, Index: s.Index}
+	}
+}
+
+func (l *shardLog) streamed(from *machine, a *wire.Ahead) {
+	l.faces[face{from, a.Index}] = a.Data
+	switch first := l.marked[a.Index]; {
+	case first == nil:
+		l.marked[a.Index] = a.Data
+		l.run.spends.logged(a.Data, func(s *spend) *int { return &s.streamed })
+	case !bytes.Equal(first, a.Data):
+		l.failf("marked-entry-changed", "%s has other spends in marked entry %d", from, a.Index)
+	}
+}
+
+// spendAt returns the spend in a slot of a marked entry, or nil if none was seen.
+func (l *shardLog) spendAt(from *machine, index uint64, slot int) *proof.Spend {
+	data := l.faces[face{from, index}]
+	if data == nil {
+		data = l.marked[index]
+	}
+	if (slot+1)*proof.SpendSize > len(data) {
+		return nil
+	}
+	return (*proof.Spend)(data[slot*proof.SpendSize:])
+}

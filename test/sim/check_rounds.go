@@ -1,0 +1,199 @@
+package sim
+
+import (
+	"math/bits"
+	"slices"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// quorum is written out, so that a change to the product's cannot move it.
+const quorum = 5
+
+// rounds finds the certified chain from the commit votes on the wire. A header
+// counts as certified as soon as anyone could make its certificate: when the
+// honest votes for it in one ballot, with the suspects' added, come to five.
+type rounds struct {
+	run      *run
+	model    *model
+	verifier *proof.Verifier
+
+	chain   []certifiedRound
+	blocks  map[proof.Hash]chain.Block // every header proposed
+	commits map[attempt][]*ballot.Prepared
+	votes   map[vote]ballot.Seats
+	parts   map[uint64][]sentPart // by round
+	checked map[string]*proof.Certified
+	issued  uint64 // the newest round whose certificate has been shown
+}
+
+type certifiedRound struct {
+	chain.Block
+	working map[uint16]bool // the shards that had no excuse for missing it
+}
+
+type attempt struct {
+	epoch uint32
+	ballot.Rank
+}
+
+type vote struct {
+	ballot proof.Ballot
+	header proof.Hash
+}
+
+type sentPart struct {
+	*wire.SlicePart
+	from *machine
+}
+
+func newRounds(r *run, m *model) *rounds {
+	return &rounds{
+		run: r, model: m, verifier: proof.NewShapedVerifier(r.Network, r.Shape),
+		chain: []certifiedRound{{Block: r.Genesis}}, blocks: map[proof.Hash]chain.Block{},
+		commits: map[attempt][]*ballot.Prepared{}, votes: map[vote]ballot.Seats{},
+		parts: map[uint64][]sentPart{}, checked: map[string]*proof.Certified{},
+	}
+}
+
+func (c *rounds) number() uint64      { return uint64(len(c.chain) - 1) }
+func (c *rounds) latest() chain.Block { return c.chain[c.number()].Block }
+
+func (c *rounds) proposed(b chain.Block) { c.blocks[b.Header.Hash()] = b }
+
+func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
+	parts := c.parts[part.Round]
+	if len(part.Refs) > 0 && !slices.Contains(parts, sentPart{part, from}) {
+		c.parts[part.Round] = append(parts, sentPart{part, from})
+	}
+}
+
+func (c *rounds) committing(m *ballot.Commit) {
+	key := attempt{m.Open.Epoch, ballot.Rank{Ballot: m.Open.Ballot, Round: m.Prepared.Block.Header.Round}}
+	if !slices.Contains(c.commits[key], &m.Prepared) {
+		c.commits[key] = append(c.commits[key], &m.Prepared)
+	}
+}
+
+// voted counts an honest certifier's commit votes.
+func (c *rounds) voted(from *machine, m *ballot.CommitVote) {
+	asked := c.commits[attempt{m.Epoch, ballot.Rank{Ballot: m.Ballot, Round: m.Round}}]
+	key, signature := proof.PublicKey(from.Key[32:]), m.Signatures[len(m.Signatures)-1]
+	i := slices.IndexFunc(asked, func(p *ballot.Prepared) bool {
+		return len(p.Blocks()) == len(m.Signatures) &&
+			(len(asked) == 1 || key.Verify(proof.CommitMessage(c.run.Network.ID, m.Epoch, m.Ballot, p.Block.Header.Hash()), signature))
+	})
+	if i < 0 {
+		c.run.failf("unasked-vote", "%s committed round %d in ballot %v unasked", from, m.Round, m.Ballot)
+		return
+	}
+	for _, block := range asked[i].Blocks() {
+		v := vote{m.Ballot, block.Header.Hash()}
+		seats := c.votes[v] | c.run.plan.suspects
+		seats.Add(from.id.Index)
+		if c.votes[v] = seats; bits.OnesCount8(uint8(seats)) >= quorum {
+			c.certify(block)
+		}
+	}
+}
+
+// certify puts a block and its ancestors on the chain, unless that forks it.
+func (c *rounds) certify(b chain.Block) {
+	h := b.Header
+	if h.Round <= c.number() {
+		if first := c.chain[h.Round].Header; first != h {
+			c.run.failf("fork", "round %d has two certifiable headers, with roots %v and %v", h.Round, first.Root, h.Root)
+		}
+		return
+	}
+	if h.Previous != c.latest().Header.Hash() {
+		parent, ok := c.blocks[h.Previous]
+		if !ok || parent.Header.Round+1 != h.Round {
+			c.run.failf("fork", "round %d does not descend from the certified round %d", h.Round, c.number())
+			return
+		}
+		if c.certify(parent); c.run.failed() {
+			return
+		}
+	}
+	c.insertLeaves(b)
+	round := certifiedRound{b, map[uint16]bool{}}
+	for _, span := range b.Cut {
+		round.working[span.Shard] = c.run.Elapsed()-c.run.logOf(span.Shard).downAt > settleTime+c.run.plan.certifyDelay
+	}
+	c.chain = append(c.chain, round)
+	c.run.saw("rounds")
+	c.run.notef("round %d is certified: epoch %d, %d leaves, cut %v", h.Round, h.Epoch, h.Leaves, b.Cut)
+	c.run.spends.settle()
+}
+
+// insertLeaves brings the model to a block. The slices sent for its round only
+// suggest leaves: the model must reach each root from them by itself.
+func (c *rounds) insertLeaves(b chain.Block) {
+	round, parent := b.Header.Round, c.latest()
+	for s, root := range b.Roots {
+		if root != parent.Roots[s] && !slices.ContainsFunc(c.parts[round], func(p sentPart) bool { return c.explains(p, s, root) }) {
+			c.run.failf("wrong-root", "no spends sent for round %d give the root of subtree %d", round, s)
+		}
+	}
+	if b.Roots.Root() != b.Header.Root || b.Header.Leaves != uint64(len(c.model.leaves)) {
+		c.run.failf("wrong-root", "round %d counts %d leaves, and the model %d", round, b.Header.Leaves, len(c.model.leaves))
+	}
+	delete(c.parts, round)
+}
+
+// explains reports whether a part's leaves give a subtree this root, and if so adds them.
+func (c *rounds) explains(p sentPart, subtree int, root proof.Hash) bool {
+	if subtree < int(p.PartFirst) || subtree > int(p.PartLast) {
+		return false
+	}
+	var leaves []proof.Leaf
+	var inserted []func()
+	for i := range len(p.Refs) / wire.RefSize {
+		index, slot := p.Ref(i)
+		raw := c.run.logOf(p.from.id.Shard).spendAt(p.from, index, slot)
+		if raw != nil && int(raw.StateID()[0]) == subtree {
+			leaves = append(leaves, proof.Leaf{ID: raw.StateID(), Payload: raw.Payload(), Round: p.Round})
+			inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.from.id.Shard, index}, p.Round) })
+		}
+	}
+	if len(leaves) == 0 || c.model.rootWith(subtree, leaves) != root {
+		return false
+	}
+	for i, leaf := range leaves {
+		if first, bound := c.model.leaves[leaf.ID]; bound {
+			c.run.failf("two-payloads", "state %v is bound in rounds %d and %d", leaf.ID, first.Round, leaf.Round)
+		}
+		inserted[i]()
+		c.model.add(leaf)
+	}
+	return true
+}
+
+// shown checks a checkpoint that an honest node hands out. It returns nil if it is bad.
+func (c *rounds) shown(from *machine, checkpoint proof.Checkpoint) *proof.Certified {
+	key := string(checkpoint.Append(nil))
+	if certified := c.checked[key]; certified != nil {
+		return certified
+	}
+	if checkpoint.Round > c.number() || c.chain[checkpoint.Round].Header != checkpoint.Header {
+		c.run.failf("uncertified-round", "%s shows a round %d that five certifiers did not commit", from, checkpoint.Round)
+		return nil
+	}
+	certified, err := c.verifier.Verify(checkpoint)
+	if err == nil && checkpoint.Round > 0 && len(checkpoint.Votes) < quorum {
+		c.run.failf("bad-certificate", "%s shows round %d with %d votes", from, checkpoint.Round, len(checkpoint.Votes))
+	}
+	if next, handover := c.run.storm.committees[checkpoint.NextCommittee]; err == nil && handover {
+		err = c.verifier.Learn(proof.Handover{Checkpoint: checkpoint, Next: next})
+	}
+	if err != nil {
+		c.run.failf("bad-certificate", "%s shows round %d: %v", from, checkpoint.Round, err)
+		return nil
+	}
+	c.checked[key], c.issued = certified, max(c.issued, checkpoint.Round)
+	return certified
+}

@@ -1,0 +1,237 @@
+package sim
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// deadlineRounds is the promise: certified or expired within ten rounds.
+	deadlineRounds = 10
+	// An expiry is excused unless this many of its rounds found its shard working.
+	roundsToSpare = 3
+)
+
+// spend is one signed or forged spend, however often it is sent.
+type spend struct {
+	raw    proof.Spend
+	id     proof.Hash
+	forged bool
+
+	mayLog             int // copies that replicas got, less those they said logged nothing
+	appended, streamed int // log entries that hold it, as followers and certifiers saw them
+}
+
+// request is one tag: a submission or a lookup.
+type request struct {
+	spend    *spend // nil for a lookup
+	id       proof.Hash
+	minRound uint64
+	errand   *errand
+}
+
+// entry names a marked log entry.
+type entry struct {
+	shard uint16
+	index uint64
+}
+
+// acceptance is a leader's word that a spend is safe.
+type acceptance struct {
+	entry
+	spend    *spend
+	deadline uint64
+}
+
+// spends checks every answer against the model, and follows each accepted spend to its end.
+type spends struct {
+	run       *run
+	byBytes   map[proof.Spend]*spend
+	requests  []request // by tag
+	deadlines map[entry]uint64
+	accepted  map[acceptance]bool
+	open      []acceptance
+	earliest  map[uint64]uint64 // the lowest deadline given to a tag
+}
+
+func newSpends(r *run) *spends {
+	return &spends{
+		run: r, byBytes: map[proof.Spend]*spend{}, deadlines: map[entry]uint64{},
+		accepted: map[acceptance]bool{}, earliest: map[uint64]uint64{},
+	}
+}
+
+func (c *spends) add(raw proof.Spend, forged bool) *spend {
+	if c.byBytes[raw] == nil {
+		c.byBytes[raw] = &spend{raw: raw, id: raw.StateID(), forged: forged}
+	}
+	return c.byBytes[raw]
+}
+
+func (c *spends) tag(q request) uint64 {
+	c.requests = append(c.requests, q)
+	return uint64(len(c.requests) - 1)
+}
+
+func (c *spends) delivered(m *wire.Submit) {
+	for _, tag := range m.Tags {
+		c.requests[tag].spend.mayLog++
+	}
+}
+
+// logged counts one more log entry for each spend in data.
+func (c *spends) logged(data []byte, count func(*spend) *int) {
+	for raw := range slices.Chunk(data, proof.SpendSize) {
+		if s := c.byBytes[proof.Spend(raw)]; s != nil {
+			*count(s)++
+			c.checkLogged(s)
+		}
+	}
+}
+
+func (c *spends) checkLogged(s *spend) {
+	switch entries := max(s.appended, s.streamed); {
+	case entries > 0 && s.forged:
+		c.run.failf("forgery-logged", "a forged spend of %v is in the log", s.id)
+	case entries > s.mayLog:
+		c.run.failf("refused-but-logged", "a spend of %v is in %d entries, but only %d of its submissions were not turned away", s.id, entries, s.mayLog)
+	}
+}
+
+// inserted checks a spend that a certified round has made a leaf.
+func (c *spends) inserted(raw *proof.Spend, from entry, round uint64) {
+	c.run.saw("leaves")
+	if s := c.byBytes[*raw]; s == nil || s.forged {
+		c.run.failf("unsigned-leaf", "round %d binds %v by a spend that its owner never signed", round, raw.StateID())
+	}
+	if deadline, ok := c.deadlines[from]; ok && round > deadline {
+		c.run.failf("certified-late", "round %d binds %v, which expired at round %d", round, raw.StateID(), deadline)
+	}
+}
+
+func (c *spends) answered(from *life, m *wire.Answers) {
+	var certified *proof.Certified
+	if m.Checkpoint != nil {
+		certified = c.run.rounds.shown(from.m, *m.Checkpoint)
+	}
+	for data := m.Data; len(data) > 0 && !c.run.failed(); {
+		a, rest, err := wire.NextAnswer(data)
+		if err != nil || a.Tag >= uint64(len(c.requests)) {
+			c.run.failf("bad-answer", "%s answers tag %d: %v", from.m, a.Tag, err)
+			return
+		}
+		data = rest
+		delete(from.owed, a.Tag)
+		c.checkAnswer(from, a, certified)
+	}
+}
+
+func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certified) {
+	s := c.requests[a.Tag].spend
+	switch a.Kind {
+	case wire.Accepted:
+		c.accept(from, a)
+	case wire.Refused, wire.Again:
+		if s == nil {
+			return
+		}
+		c.run.saw("turned-away")
+		if a.Kind == wire.Refused && wire.Reason(a.Body[0]) == wire.Invalid && !s.forged {
+			c.run.failf("wrong-answer", "%s calls a signed spend invalid", from.m)
+		}
+		s.mayLog--
+		c.checkLogged(s)
+	case wire.Unknown:
+		c.run.saw("unknown")
+	default:
+		c.checkProof(from, a, certified)
+	}
+}
+
+func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certified) {
+	r, q := c.run, c.requests[a.Tag]
+	if certified == nil {
+		r.failf("bad-proof", "%s gives a proof with no checkpoint", from.m)
+		return
+	}
+	got, err := certified.State(q.id, a.Body, proof.Freshness{})
+	if err != nil {
+		r.failf("bad-proof", "%s on %v in round %d: %v", from.m, q.id, certified.Round(), err)
+		return
+	}
+	r.saw("proofs")
+	if want := r.rounds.model.answer(q.id, certified.Round()); got != want {
+		r.failf("wrong-answer", "%s proves %+v, and the model has %+v", from.m, got, want)
+	}
+	kind := wire.Proof
+	switch {
+	case q.spend == nil:
+		if need := max(q.minRound, from.floor); got.AsOf < need {
+			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
+		}
+	case !got.Spent:
+		kind = wire.Expired
+		if deadline := c.earliest[a.Tag]; got.AsOf < deadline && r.plan.mode != twoFaced {
+			r.failf("expired-early", "%s says expired as of round %d, before the deadline %d", from.m, got.AsOf, deadline)
+		}
+	case got.Payload == q.spend.raw.Payload():
+		kind = wire.Bound
+	default:
+		kind = wire.Conflict
+		r.saw("conflicts")
+	}
+	if a.Kind != kind || q.spend != nil && q.spend.forged {
+		r.failf("wrong-answer", "%s gives kind %d with a proof of %+v", from.m, a.Kind, got)
+	}
+}
+
+func (c *spends) accept(from *life, a wire.Answer) {
+	r, s := c.run, c.requests[a.Tag].spend
+	at, deadline, err := wire.ParseAccepted(a.Body)
+	if err != nil || s == nil || s.forged || deadline > r.rounds.number()+deadlineRounds {
+		r.failf("wrong-answer", "%s accepts tag %d with deadline %d in round %d: %v", from.m, a.Tag, deadline, r.rounds.number(), err)
+		return
+	}
+	if first, ok := c.earliest[a.Tag]; !ok || deadline < first {
+		c.earliest[a.Tag] = deadline
+	}
+	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
+	if from.owed[a.Tag] = true; c.accepted[word] || r.plan.mode == twoFaced {
+		return
+	}
+	r.saw("accepted")
+	c.accepted[word], c.deadlines[word.entry] = true, deadline
+	if !c.ended(word) {
+		c.open = append(c.open, word)
+	}
+}
+
+// settle follows each new round.
+func (c *spends) settle() { c.open = slices.DeleteFunc(c.open, c.ended) }
+
+// ended reports whether an accepted spend's fate is known, and checks it: the
+// first round whose cut reaches its entry binds it, unless the deadline came first.
+func (c *spends) ended(a acceptance) bool {
+	r, chances := c.run, 0
+	for n := max(a.deadline, deadlineRounds) - deadlineRounds + 1; n <= a.deadline; n++ {
+		if n > r.rounds.number() {
+			return false
+		}
+		round := r.rounds.chain[n]
+		if span, _ := round.Cut.Of(a.shard); span.Index >= a.index {
+			if got := r.rounds.model.answer(a.spend.id, n); !got.Spent || got.Payload != a.spend.raw.Payload() || got.Round != n {
+				r.failf("accepted-spend-lost", "round %d passes entry %d of shard %d, and has %+v", n, a.index, a.shard, got)
+			}
+			return true
+		}
+		if round.working[a.shard] {
+			chances++
+		}
+	}
+	if r.saw("expired"); chances >= roundsToSpare {
+		r.failf("needless-expiry", "entry %d of shard %d expired at round %d, though the shard was working for %d of its rounds", a.index, a.shard, a.deadline, chances)
+	}
+	return true
+}

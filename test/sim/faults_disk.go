@@ -1,0 +1,211 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	maxBackups = 3 // of each machine
+	// relearnTime is how long a certifier that lost state counts as faulty once
+	// it is ready. It is longer than any message is held back.
+	relearnTime = 7 * time.Second
+)
+
+// loss is what a machine must do before it no longer counts as having lost state.
+type loss struct {
+	entry proof.Position // a replica must sync the log up to here
+	round uint64         // and this round must be certified
+	since time.Duration  // when it was last seen not ready
+}
+
+func (r *run) takeBackups() {
+	if r.storm.over {
+		return
+	}
+	for _, m := range r.machines {
+		if r.mayLose(m) && r.Chance(0.25) {
+			if m.backups = append(m.backups, m.Disk.Clone()); len(m.backups) > maxBackups {
+				m.backups = slices.Delete(m.backups, 1, 2)
+			}
+		}
+	}
+}
+
+// mayLose reports whether the fault model lets a machine lose state now. A
+// marked entry is on a majority, so a minority of a shard may be without it.
+func (r *run) mayLose(m *machine) bool {
+	p := &r.plan
+	others := func(group []*machine) (n int) {
+		for _, o := range group {
+			if o != m && (o.loss != nil || o.rotten) {
+				n++
+			}
+		}
+		return n
+	}
+	switch {
+	case !m.certifies():
+		return p.mode != third && others(r.replicas(m.id.Shard)) < p.replicas/2
+	case p.mode == rolling:
+		return others(r.certifiers()) < proof.CommitteeSize-quorum
+	}
+	return p.suspects.Has(m.id.Index) || p.mode == third && m.id.Index == p.restored
+}
+
+// anyThatMayLose returns nil if none of the group may.
+func (r *run) anyThatMayLose(group []*machine) *machine {
+	if group = slices.DeleteFunc(slices.Clone(group), func(m *machine) bool { return !r.mayLose(m) }); len(group) > 0 {
+		return oneOf(r.Rand(), group...)
+	}
+	return nil
+}
+
+// swapDisk stops a machine for d and gives it another disk.
+func (r *run) swapDisk(m *machine, with *disk.Mem, d time.Duration) {
+	r.stop(m, r.Chance(0.5), d)
+	m.Disk, m.conduct, m.loss = with, conduct{}, &loss{round: r.rounds.number() + 2}
+	if !m.certifies() {
+		log := r.logOf(m.id.Shard)
+		m.loss.entry = log.last
+		delete(log.synced, m)
+	}
+}
+
+// loseDisk brings a machine back on an old disk or an empty one.
+func (r *run) loseDisk(m *machine, d time.Duration) {
+	role := map[bool]string{false: "replica", true: "certifier"}[m.certifies()]
+	if len(m.backups) == 0 || r.Chance(0.35) {
+		r.injected(role+"-on-empty-disk", m, d)
+		r.swapDisk(m, disk.NewMem(), d)
+		return
+	}
+	r.injected(role+"-on-old-disk", m, d)
+	r.swapDisk(m, oneOf(r.Rand(), m.backups...).Clone(), d)
+}
+
+func (r *run) noteRecovery(m *machine) {
+	l := m.loss
+	switch {
+	case l == nil:
+	case !m.ready():
+		l.since = r.Elapsed()
+	case r.rounds.issued < l.round:
+	case m.certifies() && r.Elapsed()-l.since > relearnTime,
+		!m.certifies() && m.life.status.Round >= l.round && (r.logOf(m.id.Shard).synced[m].Compare(l.entry) > 0 || m.life.status.Leader):
+		r.notef("%s has made up for its lost disk", m)
+		m.loss = nil
+	}
+}
+
+func (r *run) loseReplicaDisk() {
+	if m := r.anyThatMayLose(r.replicas(r.anyShard())); m != nil {
+		r.loseDisk(m, r.spell())
+	}
+}
+
+func (r *run) loseCertifierDisk() {
+	group := r.certifiers()
+	if r.plan.mode == third {
+		group = group[r.plan.restored:][:1]
+	}
+	if m := r.anyThatMayLose(group); m != nil {
+		r.loseDisk(m, r.spell())
+	}
+}
+
+// loseDiskOfOtherHolder leaves spends on a bare majority of a shard. It then
+// takes the leader away, and the other holders' disks. Those that remain are a
+// majority that has never seen the spends. The leader's marks may be on their way still.
+func (r *run) loseDiskOfOtherHolder() {
+	shard := r.anyShard()
+	leader := r.leader(shard)
+	if leader == nil || r.plan.replicas == 1 {
+		return
+	}
+	followers := r.some(r.plan.replicas, slices.DeleteFunc(r.replicas(shard), func(m *machine) bool { return m == leader }))
+	holders, rest := followers[:len(followers)/2], followers[len(followers)/2:]
+	alone, lateMarks := r.between(300*time.Millisecond, 2*time.Second), r.Chance(0.5)
+	r.cutOff(alone, rest...)
+	if lateMarks {
+		r.later(max(alone-2*r.plan.sendGap, 0), func() {
+			delay := r.between(300*time.Millisecond, 1500*time.Millisecond)
+			r.disrupt(2*time.Second, func(p *simloop.Packet) {
+				if _, note := p.Message.(*fence.Note); note && p.From == leader.Node {
+					p.Delay += delay
+				}
+			})
+		})
+	}
+	r.later(alone, func() {
+		r.injected("only-other-holder-unreachable", leader)
+		if d := r.between(time.Second, 5*time.Second); lateMarks || r.Chance(0.3) {
+			r.disrupt(d, func(p *simloop.Packet) {
+				p.Drop = p.From == leader.Node && has(followers, p.To) || p.To == leader.Node && has(followers, p.From)
+			})
+		} else {
+			r.stop(leader, true, d)
+		}
+		for _, m := range holders {
+			if r.mayLose(m) {
+				r.loseDisk(m, 0)
+			}
+		}
+	})
+}
+
+// loseAllButOneDisk leaves one copy of a shard, once a follower has synced all that was sent.
+func (r *run) loseAllButOneDisk() {
+	shard := r.anyShard()
+	log, replicas := r.logOf(shard), r.replicas(shard)
+	i := slices.IndexFunc(replicas, func(m *machine) bool {
+		return m.ready() && m.loss == nil && !m.rotten && log.synced[m] == log.last
+	})
+	if i < 0 || len(replicas) == 1 || r.plan.mode == third || int(shard) >= r.plan.shards {
+		return
+	}
+	r.injected("all-but-one-replica-lost", replicas[i])
+	for _, m := range slices.Delete(replicas, i, i+1) {
+		r.loseDisk(m, r.spell())
+	}
+}
+
+// flipBits damages a disk. Nothing scrubs, so the damage may lie unread, and the
+// machine counts as having lost state for the rest of the run.
+func (r *run) flipBits() {
+	m := r.anyThatMayLose(oneOf(r.Rand(), r.replicas(r.anyShard()), r.replicas(r.anyShard()), r.certifiers()))
+	if m == nil || len(m.Disk.Files()) == 0 || m.loss != nil && !m.certifies() {
+		return
+	}
+	var names []string
+	for range oneOf(r.Rand(), 1, 3, 10) {
+		if name := oneOf(r.Rand(), m.Disk.Files()...); m.Disk.FlipRandomBit(name, r.Rand()) {
+			names = append(names, name)
+		}
+	}
+	r.injected("flipped-bits", m, names)
+	if m.rotten = true; r.Chance(0.5) {
+		r.stop(m, r.Chance(0.5), r.spell())
+	}
+}
+
+func (r *run) fillDisk() {
+	group, d := oneOf(r.Rand(), []*machine{r.victim()}, []*machine{r.victim()}, r.replicas(r.anyShard())), 2*r.spell()
+	r.injected("full-disk", group, d)
+	for _, m := range group {
+		r.raise(d, &m.full, &m.troubles)
+		m.Disk.SetFull(true)
+		r.lasting(d, func() { m.Disk.SetFull(m.full > 0) })
+	}
+}
+
+func (r *run) failSyncs() {
+	m, d := r.victim(), r.spell()
+	r.notef("syncs of %s fail for %v", m, d)
+	r.raise(d, &m.badSyncs, &m.troubles)
+}

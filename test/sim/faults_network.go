@@ -1,0 +1,150 @@
+package sim
+
+import (
+	"reflect"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// meddle shows f every message for d.
+func (r *run) meddle(d time.Duration, f func(*simloop.Packet)) (end func()) {
+	s := &r.storm
+	filter := new(func(p *simloop.Packet) {
+		if p.From != p.To {
+			f(p)
+		}
+	})
+	s.filters = append(s.filters, filter)
+	return r.lasting(d, func() {
+		s.filters = slices.DeleteFunc(slices.Clone(s.filters), func(g *func(*simloop.Packet)) bool { return g == filter })
+	})
+}
+
+// disrupt is meddle for a fault that may keep any shard out of a round.
+func (r *run) disrupt(d time.Duration, f func(*simloop.Packet)) {
+	r.raise(d, &r.storm.widespread)
+	r.meddle(d, f)
+}
+
+func (r *run) loseMessages() {
+	share, d := oneOf(r.Rand(), 0.02, 0.1, 0.3, 0.6), 2*r.spell()
+	r.injected("loss", share, d)
+	r.disrupt(d, func(p *simloop.Packet) { p.Drop = r.Chance(share) })
+}
+
+func (r *run) duplicateMessages() {
+	d := r.spell()
+	r.injected("duplication", d)
+	r.meddle(d, func(p *simloop.Packet) {
+		if r.Chance(0.2) {
+			p.Duplicates++
+		}
+	})
+}
+
+func (r *run) reorderMessages() {
+	most, d := oneOf(r.Rand(), 20*time.Millisecond, 300*time.Millisecond, 3*time.Second), 2*r.spell()
+	r.injected("reordering", most, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		if r.Chance(0.25) {
+			p.Delay += r.between(0, most)
+		}
+	})
+}
+
+// steps are the messages that mark a step of some protocol.
+var steps = []any{
+	&ballot.Open{}, &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.CommitVote{},
+	&ballot.SliceHeld{}, &wire.Certified{}, &wire.SliceRequest{}, &wire.SliceReady{}, &wire.SlicePart{}, &wire.Ahead{},
+	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.Heir{},
+	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &intake.Append{},
+}
+
+// starveOneKind loses or holds back one step, which fails attempts at that step.
+func (r *run) starveOneKind() {
+	kind, d := reflect.TypeOf(oneOf(r.Rand(), steps...)), r.between(time.Second, 6*time.Second)
+	share, delay := oneOf(r.Rand(), 0.5, 1, 1), oneOf(r.Rand(), 0, r.spell())
+	r.injected("one-step-lost-or-late", kind, share, delay, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		if reflect.TypeOf(p.Message) == kind && r.Chance(share) {
+			p.Drop, p.Delay = delay == 0, p.Delay+delay
+		}
+	})
+}
+
+func has(machines []*machine, n *simloop.Node) bool {
+	return slices.ContainsFunc(machines, func(m *machine) bool { return m.Node == n })
+}
+
+// cutOff loses all messages between the group and the rest.
+func (r *run) cutOff(d time.Duration, group ...*machine) (end func()) {
+	ends := []func(){r.meddle(d, func(p *simloop.Packet) { p.Drop = has(group, p.From) != has(group, p.To) })}
+	for _, m := range group {
+		ends = append(ends, r.raise(d, &m.troubles))
+	}
+	return func() {
+		for _, end := range ends {
+			end()
+		}
+	}
+}
+
+func (r *run) isolate() {
+	m, d := r.victim(), 2*r.spell()
+	r.injected("isolation", m, d)
+	r.cutOff(d, m)
+}
+
+func (r *run) partition() {
+	group, d, oneWay := r.some(1+r.Rand().IntN(len(r.machines)-1), r.machines), r.spell(), r.Chance(0.4)
+	r.injected(map[bool]string{false: "partition", true: "one-way-partition"}[oneWay], group, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		from, to := has(group, p.From), has(group, p.To)
+		p.Drop = from && !to || !oneWay && to && !from
+	})
+}
+
+// cutLinks leaves one node unable to send to some others, or to hear them.
+func (r *run) cutLinks() {
+	m, d, outward := r.victim(), 2*r.spell(), r.Chance(0.5)
+	others := oneOf(r.Rand(), r.machines, r.certifiers(), r.replicas(m.id.Shard), r.some(3, r.machines))
+	r.injected("one-way-cut", m, outward, others, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		p.Drop = outward && p.From == m.Node && has(others, p.To) || !outward && p.To == m.Node && has(others, p.From)
+	})
+}
+
+// tamperWithSlices has leaders show the committee unsigned spends, rewritten
+// witnesses, and roots with leaves deleted.
+func (r *run) tamperWithSlices() {
+	d, how := r.spell(), r.Rand().IntN(3)
+	r.injected("dishonest-slices", how, d)
+	flip := func(data []byte) []byte {
+		data = slices.Clone(data)
+		data[r.Rand().IntN(len(data))] ^= 1
+		return data
+	}
+	r.disrupt(d, func(p *simloop.Packet) {
+		switch m := p.Message.(type) {
+		case *wire.Ahead:
+			if how == 0 {
+				p.Message = &wire.Ahead{Index: m.Index, Bulk: wire.Bulk{Data: flip(m.Data)}}
+			}
+		case *wire.SlicePart:
+			if lie := *m; how == 1 && len(m.Refs) > 0 {
+				lie.Data, p.Message = flip(m.Data), &lie
+			}
+		case *wire.SliceReady:
+			if lie := *m; how == 2 && m.Inserted > 0 {
+				lie.Roots, p.Message = slices.Repeat([]proof.Hash{proof.BucketHash(nil, proof.Hash{})}, len(m.Roots)), &lie
+			}
+		}
+	})
+}

@@ -1,0 +1,82 @@
+package sim
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/roster"
+)
+
+const maxShards = 4
+
+// spread lets a new roster reach some of the machines late.
+func (r *run) spread(old *roster.Roster, except *machine) {
+	most := r.spell() / 2
+	r.raise(most, &r.storm.widespread)
+	for _, m := range r.machines {
+		if m == except {
+			m.Roster = nil
+		} else if m.Roster == nil && !m.soloist && r.Chance(0.5) {
+			m.Roster = old
+			r.lasting(r.between(0, most), func() { m.Roster = nil })
+		}
+	}
+}
+
+// splitShard starts a split, and stops machines of both shards while it goes on.
+func (r *run) splitShard() {
+	cut := r.rounds.chain[r.rounds.issued].Cut
+	span := oneOf(r.Rand(), cut...)
+	if len(cut) < len(r.Roster.Shards()) || len(cut) == maxShards || span.First == span.Last || r.plan.mode == twoFaced {
+		return
+	}
+	first, old := span.First+1+uint8(r.Rand().IntN(int(span.Last-span.First))), r.Roster
+	r.injected("shard-split", span.Shard, first)
+	heirs := r.Split(span.Shard, first)
+	r.spread(old, nil)
+	for _, id := range heirs {
+		r.holdDown(r.addMachine(id), r.spell()/2)
+	}
+	involved := append(r.replicas(span.Shard), r.replicas(heirs[0].Shard)...)
+	for range r.Rand().IntN(5) {
+		r.later(r.between(0, 6*time.Second), func() { r.arm(oneOf(r.Rand(), involved...)) })
+	}
+}
+
+// rekey gives a machine's name to a new machine, with a new key and an empty disk.
+func (r *run) rekey(m *machine) {
+	old := r.Roster
+	r.swapDisk(m, disk.NewMem(), r.spell())
+	m.Key, m.backups = r.Rekey(m.Name), nil
+	if r.spread(old, m); r.Chance(0.5) {
+		r.arm(m)
+	}
+}
+
+func (r *run) moveReplica() {
+	if m := r.anyThatMayLose(r.replicas(r.anyShard())); m != nil && r.plan.mode != twoFaced {
+		r.injected("replica-moved", m)
+		if r.rekey(m); r.Chance(0.5) {
+			m.leaves = nil // as with an imported genesis
+		}
+	}
+}
+
+// replaceCertifier counts the seat as faulty until the newcomer is in office.
+func (r *run) replaceCertifier() {
+	m := r.anyThatMayLose(r.certifiers())
+	if m == nil || m.lie != honest || r.plan.mode == third || r.plan.mode == twoFaced {
+		return
+	}
+	r.injected("certifier-replaced", m)
+	r.rekey(m)
+	committee := r.Roster.Committee()
+	r.storm.committees[committee.Hash()] = committee
+	for range r.Rand().IntN(3) {
+		r.later(r.between(0, 4*time.Second), func() {
+			if leader := r.leader(0); leader != nil {
+				r.arm(leader)
+			}
+		})
+	}
+}

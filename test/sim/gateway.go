@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// How long the gateway waits before it sends again.
+const (
+	afterRefusal = 700 * time.Millisecond
+	afterSilence = 2 * time.Second
+)
+
+// gateway is a model of a gateway and its clients. It only makes work: the
+// answers are checked where they leave the replicas.
+type gateway struct {
+	run   *run
+	node  *simloop.Node
+	owner ed25519.PrivateKey
+	hot   [proof.Subtrees]bool
+
+	cut     proof.Cut
+	round   uint64
+	leaders map[uint16]leading
+
+	sent    []*spend
+	errands []*errand
+	closed  bool // no new clients come
+	readers readers
+}
+
+type leading struct {
+	name string
+	term uint64
+}
+
+// errand is a client that waits for a spend's proof, or a state's.
+type errand struct {
+	spend   *spend
+	id      proof.Hash
+	replica string // if set, the only one to ask
+	patient bool   // it tries until it has a final answer
+	due     time.Duration
+	done    bool
+}
+
+func startGateway(r *run) *gateway {
+	g := &gateway{run: r, cut: r.Genesis.Cut, leaders: map[uint16]leading{}}
+	g.owner = ed25519.NewKeyFromSeed(r.Network.ID[:])
+	for range r.plan.hotSubtrees {
+		g.hot[r.Rand().IntN(proof.Subtrees)] = true
+	}
+	g.node = r.AddStub(roster.GatewayName(0), g.receive)
+	g.tick()
+	return g
+}
+
+func (g *gateway) tick() {
+	r := g.run
+	r.After(r.between(0, 2*r.plan.sendGap), g.tick)
+	if !g.closed {
+		for range 1 + r.Rand().IntN(5) {
+			g.newClient()
+		}
+		g.readers.ask(g)
+	}
+	g.flush()
+}
+
+func (g *gateway) newClient() {
+	r, rng := g.run, g.run.Rand()
+	if len(g.sent) == 0 {
+		g.spend(g.fresh(func(uint8) bool { return true }))
+	}
+	earlier := g.sent[len(g.sent)-1-rng.IntN(min(len(g.sent), oneOf(rng, 3, 20, len(g.sent))))]
+	switch n := rng.IntN(20); {
+	case n < 9:
+		anywhere := r.Chance(0.3)
+		g.spend(g.fresh(func(subtree uint8) bool { return anywhere || g.hot[subtree] }))
+	case n < 12: // a rival
+		g.spend(g.sign(earlier.raw.Source()))
+	case n < 14: // a retry
+		g.spend(earlier)
+	case n < 15:
+		forged := earlier.raw
+		forged[proof.SpendSize-1-rng.IntN(proof.SpendSize-2-ed25519.PublicKeySize)] ^= 1 << rng.IntN(8)
+		g.errands = append(g.errands, &errand{spend: r.spends.add(forged, true), id: forged.StateID()})
+	case n < 18:
+		g.errands = append(g.errands, &errand{id: earlier.id})
+	case n < 19 && r.plan.genesis.Leaves > 0:
+		g.errands = append(g.errands, &errand{id: r.plan.genesis.Leaf(rng.Uint64N(r.plan.genesis.Leaves)).ID})
+	default:
+		g.errands = append(g.errands, &errand{id: g.randomHash()})
+	}
+}
+
+// spend sends s for a client that may hang up, so that no retry hides its loss.
+func (g *gateway) spend(s *spend) {
+	g.sent = append(g.sent, s)
+	g.errands = append(g.errands, &errand{spend: s, id: s.id, patient: g.closed || g.run.Chance(0.6)})
+}
+
+func (g *gateway) randomHash() (h proof.Hash) {
+	for i := 0; i < len(h); i += 8 {
+		binary.BigEndian.PutUint64(h[i:], g.run.Rand().Uint64())
+	}
+	return h
+}
+
+// fresh signs a spend of a new state in one of the wanted subtrees.
+func (g *gateway) fresh(wanted func(subtree uint8) bool) *spend {
+	for {
+		if source := g.randomHash(); wanted(proof.StateID(proof.PublicKey(g.owner[32:]), source)[0]) {
+			return g.sign(source)
+		}
+	}
+}
+
+func (g *gateway) sign(source proof.Hash) *spend {
+	return g.run.spends.add(proof.SignSpend(g.run.Network.ID, g.owner, source, g.randomHash()), false)
+}
+
+// flush sends all that is due, in one message of each kind for each replica.
+func (g *gateway) flush() {
+	r, now := g.run, g.run.Elapsed()
+	submits, lookups := map[string]*wire.Submit{}, map[string]*wire.Lookup{}
+	g.errands = slices.DeleteFunc(g.errands, func(e *errand) bool { return e.done })
+	for _, e := range g.errands {
+		if e.due > now {
+			continue
+		}
+		e.due, e.done = now+afterSilence, !e.patient
+		to, tag := g.route(e), r.spends.tag(request{spend: e.spend, id: e.id, minRound: g.round, errand: e})
+		if submits[to] == nil {
+			submits[to], lookups[to] = new(wire.Submit), &wire.Lookup{MinRound: g.round}
+		}
+		if s, l := submits[to], lookups[to]; e.spend != nil {
+			s.Tags, s.Data = append(s.Tags, tag), append(s.Data, e.spend.raw[:]...)
+		} else {
+			l.Tags, l.Data = append(l.Tags, tag), append(l.Data, e.id[:]...)
+		}
+	}
+	for _, m := range r.machines {
+		if s := submits[m.Name]; s != nil && len(s.Tags) > 0 {
+			g.node.Env.Send(m.Name, s)
+		}
+		if l := lookups[m.Name]; l != nil && len(l.Tags) > 0 {
+			if r.Chance(0.3) { // as from a gateway that has just started
+				l.MinRound = 0
+				for _, tag := range l.Tags {
+					r.spends.requests[tag].minRound = 0
+				}
+			}
+			g.node.Env.Send(m.Name, l)
+		}
+		delete(submits, m.Name) // twins share a name
+		delete(lookups, m.Name)
+	}
+}
+
+// route picks the leader, or at times a deposed one, a follower or the wrong shard.
+func (g *gateway) route(e *errand) string {
+	r, shard := g.run, g.cut.Owner(e.id[0]).Shard
+	switch leader := g.leaders[shard].name; {
+	case e.replica != "":
+		return e.replica
+	case r.Chance(0.02):
+		return oneOf(r.Rand(), r.Roster.Aggregators()...).Name
+	case leader == "" || r.Chance(0.15) || e.spend == nil && r.Chance(0.6):
+		return roster.AggregatorName(shard, r.Rand().IntN(r.plan.replicas))
+	default:
+		return leader
+	}
+}
+
+func (g *gateway) receive(from roster.Node, message any) {
+	switch m := message.(type) {
+	case *wire.Status:
+		if m.Leader && m.Term >= g.leaders[from.Shard].term {
+			g.leaders[from.Shard] = leading{from.Name, m.Term}
+		}
+	case *wire.Certified:
+		if m.Round.Header.Round > g.round {
+			g.cut, g.round = m.Round.Cut, m.Round.Header.Round
+		}
+	case *wire.Answers:
+		for data := m.Data; len(data) > 0 && !g.run.failed(); {
+			var a wire.Answer
+			a, data, _ = wire.NextAnswer(data)
+			switch e := g.run.spends.requests[a.Tag].errand; a.Kind {
+			case wire.Accepted:
+			case wire.Bound, wire.Conflict, wire.Proof:
+				e.done = true
+			default:
+				e.due = g.run.Elapsed() + afterRefusal
+			}
+		}
+	default:
+		g.readers.receive(g, from, message)
+	}
+}

@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// How long each step of the recovery may take.
+const (
+	resumeLimit = 20 * time.Second
+	// readyLimit allows for a failed handover, which is tried again after 30 s.
+	readyLimit  = 50 * time.Second
+	answerLimit = 30 * time.Second
+	// proofsEach is how many certified states each replica must prove at the end.
+	proofsEach = 24
+)
+
+// heal ends every fault but the lies of two certifiers, and requires the
+// network to recover by itself.
+func (r *run) heal() {
+	r.endStorm()
+	healed, round := r.Elapsed(), r.rounds.number()
+	r.require("stalled", resumeLimit, func() string {
+		if r.rounds.issued <= round {
+			return fmt.Sprintf("no round after %d is certified", round)
+		}
+		return ""
+	})
+	r.result.Resumed = r.Elapsed() - healed
+	r.gateway.closed = true
+	r.require("never-ready", readyLimit, r.unready)
+	r.lastErrands()
+	round = r.rounds.issued
+	r.require("unanswered", answerLimit, func() string { return r.unanswered(round) })
+}
+
+// require waits until lacking has nothing to report.
+func (r *run) require(check string, limit time.Duration, lacking func() string) {
+	for end := r.Elapsed() + limit; !r.failed(); r.wait(200*time.Millisecond, func() bool { return false }) {
+		what := lacking()
+		if what == "" {
+			return
+		}
+		if r.Elapsed() > end {
+			r.failf(check, "after %v, %s", limit, what)
+		}
+	}
+}
+
+func (r *run) unready() string {
+	for _, m := range r.machines {
+		if m.lie == honest && !m.ready() {
+			return m.Name + " is not ready"
+		}
+	}
+	if len(r.gateway.cut) < len(r.Roster.Shards()) {
+		return "a split has not happened"
+	}
+	if committee, _ := r.rounds.verifier.Committee(r.rounds.verifier.Epoch()); committee != r.Roster.Committee() {
+		return "the new committee is not in office"
+	}
+	return ""
+}
+
+// lastErrands gives each shard a new spend, and has each replica prove old ones.
+func (r *run) lastErrands() {
+	g := r.gateway
+	ids := slices.SortedFunc(maps.Keys(r.rounds.model.leaves), func(a, b proof.Hash) int { return slices.Compare(a[:], b[:]) })
+	for _, span := range g.cut {
+		owns := func(subtree uint8) bool { return span.First <= subtree && subtree <= span.Last }
+		g.spend(g.fresh(owns))
+		own := slices.DeleteFunc(slices.Clone(ids), func(id proof.Hash) bool { return !owns(id[0]) })
+		for _, m := range r.replicas(span.Shard) {
+			for range min(len(own), proofsEach) {
+				g.errands = append(g.errands, &errand{id: oneOf(r.Rand(), own...), replica: m.Name, patient: true})
+			}
+		}
+	}
+	g.readers.complete = map[string]uint64{}
+}
+
+// unanswered also asks each replica for every round up to round.
+func (r *run) unanswered(round uint64) (what string) {
+	g := r.gateway
+	for _, m := range r.machines {
+		if have := g.readers.complete[m.Name]; !m.certifies() && have < round {
+			g.node.Env.Send(m.Name, &wire.RoundsRequest{From: have + 1, Count: wire.MaxRounds})
+			what = fmt.Sprintf("%s does not serve round %d", m, have+1)
+		}
+		if len(m.life.owed) > 0 {
+			what = fmt.Sprintf("%s has not answered %d spends that it accepted", m, len(m.life.owed))
+		}
+	}
+	if i := slices.IndexFunc(g.errands, func(e *errand) bool { return !e.done }); i >= 0 {
+		return fmt.Sprintf("a client still waits for %v (a spend: %v) %s", g.errands[i].id, g.errands[i].spend != nil, g.errands[i].replica)
+	}
+	if len(r.spends.open) > 0 {
+		return fmt.Sprintf("%d accepted spends are neither certified nor expired", len(r.spends.open))
+	}
+	if what == "" {
+		return r.unready()
+	}
+	return what
+}

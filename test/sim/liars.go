@@ -1,0 +1,183 @@
+package sim
+
+import (
+	"crypto/ed25519"
+	"math"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// lie is how a certifier misbehaves. It does so to the end of the run: two
+// liars must not keep the network from recovering.
+type lie string
+
+const (
+	honest lie = ""
+	// signsAnything votes, grants and notes whatever it is asked to, and denies all that it knows.
+	signsAnything lie = "certifier-signs-anything"
+	// fickle does that at times, and otherwise is silent, sends garbage or behaves.
+	fickle lie = "certifier-fickle"
+	// twin is one of two real certifiers under one key, each of which hears some of the network.
+	twin lie = "certifier-two-faced"
+)
+
+func (r *run) castLiars() {
+	choices := []lie{signsAnything, signsAnything, fickle, twin}
+	switch r.plan.mode {
+	case calm, rolling:
+		return
+	case pair:
+		choices = append(choices, honest, honest, honest, honest)
+	}
+	for _, m := range r.certifiers() {
+		if !r.plan.suspects.Has(m.id.Index) {
+			continue
+		}
+		if m.lie = oneOf(r.Rand(), choices...); m.lie != honest {
+			r.injected(string(m.lie), m)
+		}
+		if m.lie == twin {
+			other := r.addMachine(m.id)
+			other.lie = twin
+			r.divide(m, other)
+		}
+	}
+}
+
+// divide lets each node hear and reach one of two twins, or both, and changes which every few seconds.
+func (r *run) divide(a, b *machine) {
+	deaf := map[*simloop.Node]*simloop.Node{}
+	shuffle := func() {
+		for _, n := range r.Nodes() {
+			deaf[n] = oneOf(r.Rand(), a.Node, a.Node, b.Node, b.Node, nil)
+		}
+	}
+	shuffle()
+	r.every(r.between(time.Second, 5*time.Second), shuffle)
+	r.storm.filters = append(r.storm.filters, new(func(p *simloop.Packet) {
+		p.Drop = p.From != p.To && (deaf[p.From] == p.To || deaf[p.To] == p.From)
+	}))
+}
+
+// tellLie answers in the certifier's place, and reports whether it did.
+func (l *life) tellLie(from roster.Node, message any) bool {
+	r := l.m.run
+	if l.m.lie == twin || l.m.lie == fickle && r.Chance(0.4) {
+		return false
+	}
+	answer := l.assent(message)
+	switch {
+	case answer == nil:
+		return false
+	case l.m.lie == signsAnything || r.Chance(0.4):
+		l.Send(from.Name, answer)
+	case r.Chance(0.7):
+		l.Send(from.Name, l.garble(answer))
+	}
+	return true
+}
+
+// assent is the answer that says yes to a message, or nil if it needs none.
+func (l *life) assent(message any) any {
+	r := l.m.run
+	sign := func(statement []byte) proof.Signature { return proof.Signature(ed25519.Sign(l.m.Key, statement)) }
+	under := func(open *ballot.Open) (ballot.Epoch, ballot.Reply) {
+		clock := l.Now().Add(oneOf(r.Rand(), -time.Hour, 0, time.Hour))
+		return ballot.Epoch{Number: open.Epoch, Base: r.Genesis.Header}, ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: clock.UnixMilli()}
+	}
+	switch m := message.(type) {
+	case *ballot.Open:
+		epoch, reply := under(m)
+		return &ballot.Promised{Reply: reply, Signature: sign(epoch.StatusStatement(m.Ballot, ballot.Rank{}))}
+	case *ballot.Prepare:
+		epoch, reply := under(&m.Open)
+		header := m.Proposal.Block.Header
+		return &ballot.PrepareVote{Reply: reply, Round: header.Round, Signature: sign(epoch.PrepareStatement(reply.Ballot, header))}
+	case *ballot.Commit:
+		epoch, reply := under(&m.Open)
+		vote := &ballot.CommitVote{Reply: reply, Round: m.Prepared.Block.Header.Round}
+		for _, statement := range epoch.CommitStatements(reply.Ballot, &m.Prepared) {
+			vote.Signatures = append(vote.Signatures, sign(statement))
+		}
+		return vote
+	case *ballot.SliceQuery:
+		return &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name}
+	case *certifier.Inquiry:
+		return &certifier.Knowledge{Nonce: m.Nonce}
+	case *wire.LatestRequest:
+		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
+	}
+	return r.assentToFence(l.m.Name, message)
+}
+
+// assentToFence is what the named certifier would say if it had no memory.
+func (r *run) assentToFence(name string, message any) any {
+	switch m := message.(type) {
+	case *fence.Ping:
+		return &fence.Pong{Nonce: m.Nonce}
+	case *fence.Note:
+		return &fence.Noted{Term: m.Mark.Term, Index: m.Mark.Index, Sent: m.Sent}
+	case *fence.Ask:
+		var at instant
+		registry, err := fence.OpenRegistry(loop.Env{
+			Loop: &at, Name: name, Key: r.Keys[name], FS: disk.NewMem(), Network: r.Network,
+			Roster: func() *roster.Roster { return r.Roster }, Log: silent,
+		})
+		if err != nil {
+			panic(err)
+		}
+		claimant, _ := r.Roster.Node(m.Claim.Owner())
+		registry.Activate()
+		registry.Handle(claimant, m)
+		return at.sent
+	}
+	return nil
+}
+
+// instant is enough of a loop for a registry to answer one message, at once.
+type instant struct {
+	loop.Loop
+	sent any
+}
+
+func (i *instant) Go(work, done func())       { work(); done() }
+func (i *instant) Send(_ string, message any) { i.sent = message }
+
+// garble spoils an answer, with what cannot be proved.
+func (l *life) garble(answer any) any {
+	r, rng := l.m.run, l.m.run.Rand()
+	invented := &ballot.Open{Ballot: proof.Ballot{Term: math.MaxUint64}}
+	refuse := func(reply ballot.Reply, round uint64) any {
+		return &ballot.Refusal{Reply: reply, Round: round, Reason: "no", Beaten: oneOf(rng, nil, invented)}
+	}
+	switch m := answer.(type) {
+	case *ballot.Promised:
+		return oneOf[any](rng, refuse(m.Reply, 0), &ballot.Promised{Reply: m.Reply, Lock: &ballot.Prepared{Ballot: proof.Ballot{Term: 1}}})
+	case *ballot.PrepareVote:
+		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.PrepareVote{Reply: m.Reply, Round: m.Round},
+			&ballot.Lacking{Reply: m.Reply, Round: m.Round, Shards: []uint16{r.anyShard()}})
+	case *ballot.CommitVote:
+		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.CommitVote{Reply: m.Reply, Round: m.Round, Signatures: make([]proof.Signature, rng.IntN(4))})
+	case *certifier.Knowledge:
+		m.Open, m.Fence = invented, fence.Export{{Claim: fence.Claim{Term: 1 << 40}, Mark: fence.Mark{Term: 1 << 40}}}
+	case *wire.Latest:
+		m.Round.Block = r.Genesis.Child(0, r.Genesis.Cut, r.Genesis.Roots, r.Genesis.Header.Leaves, nil)
+		m.Round.Header.Round = oneOf(rng, 1, r.rounds.number()+1, 1<<40)
+	case *fence.Granted:
+		m.Mark = fence.Mark{Term: 1 << 40}
+		return oneOf[any](rng, m, &fence.Refused{By: fence.Claim{Shard: m.Claim.Shard, Term: 1 << 40}})
+	case *fence.Noted:
+		m.Index += rng.Uint64N(3)
+	}
+	return answer
+}

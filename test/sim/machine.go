@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// superviseEvery is how often stopped nodes are restarted and health is noted.
+const superviseEvery = 50 * time.Millisecond
+
+// machine is a certifier or a replica, with the faults that it suffers.
+type machine struct {
+	*simloop.Node
+	run    *run
+	id     roster.Node
+	leaves genesis.Source
+	life   *life
+	opened []*aggregator.Replica // one for each start
+
+	lie      lie  // of a certifier
+	soloist  bool // a twin that leads with no peers and no real claims
+	heldDown int  // faults that keep it from restarting
+	troubles int  // other faults that may keep it from working
+	slowJobs int
+	full     int
+	badSyncs int
+	fuse     *fuse
+
+	backups []*disk.Mem
+	loss    *loss // until it has made up for what its disk lost
+	rotten  bool  // it may hold damage that nothing has read yet
+	conduct conduct
+}
+
+// life is one run of a machine's process. It stands between the node and the
+// world, and shows the checks all that goes in and out.
+type life struct {
+	loop.Loop
+	m       *machine
+	node    loop.Handler
+	status  wire.Status
+	floor   uint64          // a round that every honest certifier knew when it started
+	owed    map[uint64]bool // tags that it has accepted and not answered
+	started bool
+}
+
+func (r *run) addMachine(id roster.Node) *machine {
+	m := &machine{run: r, id: id}
+	m.Node = r.AddStopped(id.Name, m.boot)
+	r.machines = append(r.machines, m)
+	return m
+}
+
+func (m *machine) String() string { return m.Name }
+
+func (m *machine) certifies() bool { return m.id.Role == roster.Certifier }
+
+func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
+
+func (m *machine) boot(env loop.Env) (loop.Handler, error) {
+	l := &life{Loop: env.Loop, m: m, owed: map[uint64]bool{}}
+	m.life, env.Loop = l, l
+	m.Disk.SetHook(m.onDisk)
+	m.Disk.SetFull(m.full > 0)
+	m.run.noteStart(l)
+	p := &m.run.plan
+	var err error
+	if m.certifies() {
+		l.node, err = certifier.Start(env, certifier.Config{Workers: 2})
+	} else {
+		var replica *aggregator.Replica
+		replica, err = aggregator.Start(env, aggregator.Config{
+			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.intake, MaxRate: p.maxRate,
+			CertifyDelay: p.certifyDelay, CertifyTimeout: p.certifyTimeout,
+		})
+		if l.node = replica; err == nil {
+			m.opened = append(m.opened, replica)
+		}
+	}
+	l.started = err == nil
+	return l, err
+}
+
+func (r *run) release() {
+	for _, m := range r.machines {
+		for _, replica := range m.opened {
+			replica.Release()
+		}
+	}
+}
+
+func (l *life) over() bool { return l.m.life != l || !l.m.Up() }
+
+// Handle implements loop.Handler.
+func (l *life) Handle(from roster.Node, message any) {
+	if submit, ok := message.(*wire.Submit); ok {
+		l.m.run.spends.delivered(submit)
+	}
+	if l.m.lie == honest || !l.tellLie(from, message) {
+		l.node.Handle(from, message)
+	}
+}
+
+// Send implements loop.Loop.
+func (l *life) Send(to string, message any) {
+	m := l.m
+	if m.fuse != nil && !l.over() {
+		m.fuse.onSend(message)
+	}
+	if l.over() || m.soloist && l.fakeFence(to, message) {
+		return
+	}
+	if m.run.plan.messages {
+		m.run.notef("%s -> %s %s", m.Name, to, describe(message))
+	}
+	m.run.observe(l, to, message)
+	l.Loop.Send(to, message)
+}
+
+// Go implements loop.Loop.
+func (l *life) Go(work, done func()) {
+	if r := l.m.run; l.m.slowJobs > 0 && r.Chance(0.3) {
+		l.After(r.between(0, 600*time.Millisecond), func() { l.Loop.Go(work, done) })
+		return
+	}
+	l.Loop.Go(work, done)
+}
+
+// onDisk is the disk's hook. Reads may come from several goroutines at once.
+func (m *machine) onDisk(op disk.Op, _ string) error {
+	if m.fuse != nil && m.Up() && op.Mutates() {
+		m.fuse.onDisk()
+	}
+	if !m.Up() { // it died in the middle of this callback
+		return disk.ErrInjected
+	}
+	if m.badSyncs > 0 && (op == disk.OpSync || op == disk.OpSyncDir) && m.run.Chance(0.5) {
+		m.run.injected("failed-sync", m)
+		return oneOf(m.run.Rand(), disk.ErrInjected, disk.ErrAfterEffect)
+	}
+	return nil
+}
+
+// supervise restarts what is down, as a service manager would. A node may stop
+// by itself only for an I/O error, or because it cannot start on a full disk.
+func (r *run) supervise() {
+	for _, m := range r.machines {
+		if err := m.Err; err != nil {
+			m.Err = nil
+			r.notef("%s stopped: %v", m, err)
+			injected := strings.Contains(err.Error(), disk.ErrInjected.Error()) // a failed sync hides its cause from errors.Is
+			if !injected && (m.life.started || !errors.Is(err, disk.ErrFull)) && r.plan.mode != twoFaced {
+				r.failf("node-stopped", "%s: %v", m, err)
+			}
+			r.holdDown(m, r.between(0, time.Second))
+		}
+		if !m.Up() && m.heldDown == 0 {
+			r.notef("starting %s", m)
+			m.Restart()
+		}
+		r.noteRecovery(m)
+	}
+	r.noteHealth()
+}
+
+func (r *run) machinesWhere(keep func(*machine) bool) (found []*machine) {
+	for _, m := range r.machines {
+		if keep(m) {
+			found = append(found, m)
+		}
+	}
+	return found
+}
+
+func (r *run) certifiers() []*machine { return r.machinesWhere((*machine).certifies) }
+
+func (r *run) replicas(shard uint16) []*machine {
+	return r.machinesWhere(func(m *machine) bool { return !m.certifies() && m.id.Shard == shard })
+}
+
+// leader returns the replica that says it leads the highest term, or nil.
+func (r *run) leader(shard uint16) (best *machine) {
+	for _, m := range r.replicas(shard) {
+		if m.Up() && m.life.status.Leader && (best == nil || m.life.status.Term > best.life.status.Term) {
+			best = m
+		}
+	}
+	return best
+}
+
+func describe(message any) string {
+	const most = 260
+	if status, ok := message.(fmt.Stringer); ok {
+		return status.String()
+	}
+	text := fmt.Sprintf("%T %+v", message, message)
+	return text[:min(len(text), most)]
+}

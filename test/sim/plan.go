@@ -1,0 +1,108 @@
+package sim
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/proof"
+)
+
+// mode says who may lie or lose state.
+type mode string
+
+const (
+	// calm has no faults at all, so nothing excuses a delay.
+	calm mode = "calm"
+	// pair lets two fixed certifiers lie, lose state or be replaced.
+	pair mode = "faulty-pair"
+	// rolling has no liars, and any certifier may lose state, two at a time.
+	rolling mode = "rolling-loss"
+	// third has two liars and a third certifier that is restored from backups.
+	third mode = "two-liars-and-a-restored-certifier"
+	// twoFaced has two liars, and a sequencer that lies too.
+	twoFaced mode = "two-faced-sequencer"
+)
+
+// plan is the shape of one run.
+type plan struct {
+	mode             mode
+	shards, replicas int
+	shape            proof.Shape
+	genesis          genesis.Generated
+	store            leafstore.Options
+	intake           intake.Config
+	maxRate          int
+
+	roundLength, certifyDelay, certifyTimeout time.Duration
+	latency, jobTime                          simloop.Span
+
+	suspects ballot.Seats // may lie; their votes are added to every tally
+	restored int          // the third faulty seat, in that mode
+
+	stormTime, faultGap, sendGap time.Duration
+	hotSubtrees                  int // most states fall in this many subtrees
+
+	messages bool // log them
+}
+
+func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
+
+func newPlan(seed uint64) plan {
+	const ms, us = time.Millisecond, time.Microsecond
+	rng := rand.New(rand.NewPCG(seed, 0x706c616e))
+	p := plan{
+		mode:     oneOf(rng, pair, pair, pair, pair, pair, pair, rolling, rolling, third, twoFaced),
+		shards:   oneOf(rng, 1, 1, 1, 2, 2, 3),
+		replicas: oneOf(rng, 3, 3, 3, 3, 3, 3, 5, 5, 1),
+		shape: oneOf(rng, proof.Standard,
+			proof.Shape{TagBits: 1, Capacities: [4]int{1, 2, 1, 2}},
+			proof.Shape{TagBits: 3, Capacities: [4]int{2, 3, 2, 4}},
+			proof.Shape{TagBits: 5, Capacities: [4]int{4, 5, 7, 8}}),
+		genesis: genesis.Generated{Leaves: oneOf[uint64](rng, 0, 0, 40, 600), Seed: seed},
+		store:   leafstore.Tiny,
+		intake: intake.Config{
+			SegmentBytes: oneOf[int64](rng, 16<<10, 32<<10, 64<<10),
+			TailBytes:    oneOf[int64](rng, 1, 32<<10, 1<<20),
+			CacheBytes:   oneOf[int64](rng, 1, 16<<10, 1<<20),
+		},
+		maxRate:        oneOf(rng, 0, 0, 0, 40),
+		roundLength:    oneOf(rng, time.Second, time.Second, time.Second, time.Second, 500*ms),
+		certifyDelay:   oneOf(rng, 0, 0, 0, 300*ms, 1500*ms, 1500*ms, 3000*ms),
+		certifyTimeout: oneOf(rng, 0, 0, 2500*ms),
+		latency:        simloop.Span{Min: 100 * us, Max: oneOf(rng, ms, ms, 5*ms, 20*ms)},
+		jobTime:        simloop.Span{Min: 10 * us, Max: oneOf(rng, ms, ms, 4*ms, 10*ms)},
+		stormTime:      time.Duration(12+rng.IntN(19)) * time.Second,
+		faultGap:       oneOf(rng, 500*ms, 1000*ms, 2000*ms, 3000*ms),
+		sendGap:        oneOf(rng, 150*ms, 300*ms, 600*ms),
+		hotSubtrees:    oneOf(rng, 2, 6, 20),
+	}
+	if rng.IntN(50) == 0 {
+		p.mode = calm
+	}
+	p.store.LagRounds = oneOf(rng, 1, 4, 4, 12)
+	seats := rng.Perm(proof.CommitteeSize)
+	if p.mode != rolling {
+		p.suspects.Add(seats[0])
+		p.suspects.Add(seats[1])
+	}
+	p.restored = seats[2]
+	return p
+}
+
+func (p *plan) count(counts map[string]int) {
+	counts["shape/"+string(p.mode)]++
+	counts[fmt.Sprintf("shape/%d-shards", p.shards)]++
+	counts[fmt.Sprintf("shape/%d-replicas", p.replicas)]++
+	if p.certifyDelay > 0 {
+		counts["shape/certify-delay"]++
+	}
+	if p.genesis.Leaves > 0 {
+		counts["shape/generated-genesis"]++
+	}
+}

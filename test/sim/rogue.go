@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/proof"
+)
+
+// rogue holds a sequencer's key and keeps none of the rules. It opens ballots,
+// returns to old ones, builds on stale bases, shows certifiers different
+// headers, and commits whatever gathers five votes, to some of them or all.
+type rogue struct {
+	run      *run
+	node     *simloop.Node
+	epoch    ballot.Epoch
+	claim    fence.Claim
+	ballots  []*rogueBallot
+	prepared []*ballot.Prepared
+}
+
+type rogueBallot struct {
+	open     ballot.Open
+	statuses []ballot.Status
+	bids     []*bid
+}
+
+// bid is a header that the rogue has proposed.
+type bid struct {
+	block chain.Block
+	votes *ballot.Tally
+}
+
+func startRogue(r *run, name string) {
+	g := &rogue{run: r, epoch: ballot.CurrentEpoch(r.Network, nil), prepared: []*ballot.Prepared{{Block: r.Genesis}}}
+	g.claim = fence.SignClaim(r.Network.ID, r.Keys[name], 0, 1<<20, 0, 0)
+	g.node = r.AddStub(name, g.receive)
+	r.every(150*time.Millisecond, g.act)
+}
+
+func (g *rogue) act() {
+	r := g.run
+	if len(g.ballots) == 0 || r.Chance(0.2) {
+		b := proof.Ballot{Term: g.claim.Term, Attempt: uint64(len(g.ballots) + 1)}
+		g.ballots = append(g.ballots, &rogueBallot{open: ballot.SignOpen(g.epoch, b, g.claim, g.node.Key)})
+		g.send(&g.ballots[len(g.ballots)-1].open)
+		return
+	}
+	b, base := recent(r, g.ballots), recent(r, g.prepared)
+	if r.Chance(0.2) {
+		g.commit(b, base)
+		return
+	}
+	p := ballot.Proposal{Base: *base, Block: base.Block, Statuses: b.lowest(r.Chance(0.9))}
+	if parent := base.Block; r.Chance(0.85) {
+		if len(b.bids) > 0 && r.Chance(0.2) {
+			parent = recent(r, b.bids).block
+			p.Parent = &parent
+		}
+		p.Block = parent.Child(parent.Header.Time+1+r.Rand().Int64N(20), parent.Cut, parent.Roots, parent.Header.Leaves, nil)
+	}
+	b.bids = append(b.bids, &bid{p.Block, ballot.NewTally(g.epoch, g.epoch.PrepareStatement(b.open.Ballot, p.Block.Header))})
+	r.rounds.proposed(p.Block)
+	g.send(&ballot.Prepare{Open: b.open, Proposal: p})
+}
+
+// recent mostly picks the last, and at times one of the few before it.
+func recent[T any](r *run, from []T) T {
+	return from[max(len(from)-1-oneOf(r.Rand(), 0, 0, 0, 1, 1, 2, 3), 0)]
+}
+
+// lowest returns the statuses with the lowest locks: five of them, or one too few.
+func (b *rogueBallot) lowest(enough bool) []ballot.Status {
+	statuses := slices.SortedStableFunc(slices.Values(b.statuses), func(x, y ballot.Status) int { return x.Lock.Compare(y.Lock) })
+	statuses = statuses[:min(len(statuses), map[bool]int{true: quorum, false: quorum - 1}[enough])]
+	slices.SortFunc(statuses, func(x, y ballot.Status) int { return int(x.Signer) - int(y.Signer) })
+	return statuses
+}
+
+func (g *rogue) commit(b *rogueBallot, p *ballot.Prepared) {
+	m := &ballot.Commit{Open: b.open, Prepared: *p}
+	g.run.rounds.committing(m)
+	g.send(m)
+}
+
+// send reaches the liars and some of the others.
+func (g *rogue) send(message any) {
+	share := oneOf(g.run.Rand(), 0.4, 0.7, 1)
+	for _, n := range g.run.Roster.Certifiers() {
+		if g.run.plan.suspects.Has(n.Index) || g.run.Chance(share) {
+			g.node.Env.Send(n.Name, message)
+		}
+	}
+}
+
+func (g *rogue) ballot(reply ballot.Reply) *rogueBallot {
+	if reply.Ballot.Term != g.claim.Term {
+		return new(rogueBallot) // its twin's
+	}
+	return g.ballots[reply.Ballot.Attempt-1]
+}
+
+func (g *rogue) receive(from roster.Node, message any) {
+	switch m := message.(type) {
+	case *ballot.Promised:
+		b, vote := g.ballot(m.Reply), proof.Vote{Signer: uint8(from.Index), Signature: m.Signature}
+		if !slices.ContainsFunc(b.statuses, func(s ballot.Status) bool { return s.Signer == vote.Signer }) {
+			b.statuses = append(b.statuses, ballot.Status{Vote: vote, Lock: m.Lock.Rank()})
+		}
+		if m.Lock.Rank().Compare(g.prepared[len(g.prepared)-1].Rank()) > 0 && g.epoch.Verify(m.Lock) == nil {
+			g.prepared = append(g.prepared, m.Lock)
+		}
+	case *ballot.PrepareVote:
+		b := g.ballot(m.Reply)
+		for _, bid := range b.bids {
+			if bid.block.Header.Round != m.Round || bid.votes.Voted.Quorum() {
+				continue
+			}
+			if bid.votes.Add(from.Index, []proof.Signature{m.Signature}) == nil && bid.votes.Voted.Quorum() {
+				p := &ballot.Prepared{Ballot: b.open.Ballot, Votes: bid.votes.Votes(0), Block: bid.block}
+				g.prepared = append(g.prepared, p)
+				g.commit(b, p)
+			}
+		}
+	}
+}

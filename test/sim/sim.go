@@ -1,0 +1,152 @@
+// Package sim runs Keelstone's real certifiers, sequencer, log and replicas in
+// a simulated world, injects faults, and checks the promises.
+//
+// A run follows from its seed alone: the seed picks the network's shape, the
+// workload and every fault. It has two phases. In the storm, faults come at
+// random. Then all is healed, and the network must recover with no operator.
+//
+// The storm stays inside the fault model:
+//   - At most two certifiers lie or have lost state. (One mode adds a third
+//     that is restored from a backup, and then keeps the replicas' disks whole.)
+//   - One copy of each marked entry survives.
+//   - With a two-faced sequencer only safety is owed, so such a run is not healed.
+//
+// The checks read messages as they leave a node, whether or not they arrive,
+// and never a node's memory or disk.
+package sim
+
+import (
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime/debug"
+	"time"
+
+	"keelstone.example/keelstone/internal/simloop"
+)
+
+// maxEvents stops a run whose nodes spin without letting time pass.
+const maxEvents = 5_000_000
+
+// Result is what one seed came to.
+type Result struct {
+	Seed uint64 `json:"seed"`
+	// Check names the check that failed, and is empty if none did.
+	Check  string `json:"check,omitempty"`
+	Detail string `json:"detail,omitempty"`
+	// Trace is a digest of every message delivered, and when.
+	Trace uint64 `json:"trace"`
+	// Counts has the faults injected ("fault/..."), the shape of the run
+	// ("shape/...") and what was seen and checked ("seen/...").
+	Counts map[string]int `json:"counts"`
+	// Resumed is how long rounds took to resume once all was healed.
+	Resumed time.Duration `json:"resumed_ns"`
+}
+
+// run is one simulation.
+type run struct {
+	*simloop.World
+	plan   plan
+	log    io.Writer
+	result Result
+	events int
+
+	machines []*machine
+	gateway  *gateway
+	storm    storm
+	rounds   *rounds
+	spends   *spends
+	logs     map[uint16]*shardLog
+}
+
+// Run simulates one seed. If log is not nil it gets the nodes' logs and each
+// fault, and with messages set, every message sent too.
+func Run(seed uint64, log io.Writer, messages bool) (result Result) {
+	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
+	r.plan.messages = messages && log != nil
+	r.result = Result{Seed: seed, Counts: map[string]int{}}
+	defer func() {
+		if p := recover(); p != nil {
+			r.failf("panic", "%v\n%s", p, debug.Stack())
+		} else {
+			r.release()
+		}
+		r.result.Trace = r.Trace()
+		r.result.Counts["seen/simulated-seconds"] = int(r.Elapsed().Seconds())
+		result = r.result
+	}()
+	r.build()
+	r.startStorm()
+	r.wait(r.plan.stormTime, func() bool { return false })
+	if r.plan.mode != twoFaced {
+		r.heal()
+	}
+	return r.result
+}
+
+func (r *run) build() {
+	p := &r.plan
+	model := newModel(p.shape, p.genesis)
+	r.World = simloop.New(r.result.Seed, simloop.Options{
+		Shards: p.shards, Replicas: p.replicas, RoundLength: p.roundLength, Shape: p.shape,
+		Roots: model.roots(), Leaves: p.genesis.Leaves, Log: r.log,
+	})
+	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter
+	r.notef("plan: %+v", *p)
+	p.count(r.result.Counts)
+	r.rounds, r.spends = newRounds(r, model), newSpends(r)
+	for _, n := range append(r.Roster.Certifiers(), r.Roster.Aggregators()...) {
+		r.addMachine(n).leaves = p.genesis
+	}
+	r.castLiars()
+	r.gateway = startGateway(r)
+	r.every(superviseEvery, r.supervise)
+	r.supervise()
+}
+
+// wait advances the world until done, and reports whether that came in time.
+func (r *run) wait(limit time.Duration, done func() bool) bool {
+	return r.RunUntil(limit, func() bool {
+		if r.events++; r.events > maxEvents {
+			r.failf("spin", "over %d events", maxEvents)
+		}
+		return r.failed() || done()
+	})
+}
+
+func (r *run) every(d time.Duration, f func()) {
+	r.After(d, func() {
+		r.every(d, f)
+		f()
+	})
+}
+
+func (r *run) between(low, high time.Duration) time.Duration {
+	return r.Draw(simloop.Span{Min: low, Max: high})
+}
+
+func (r *run) failed() bool { return r.result.Check != "" }
+
+// failf ends the run. Only the first failure is kept.
+func (r *run) failf(check, format string, args ...any) {
+	if !r.failed() {
+		r.result.Check, r.result.Detail = check, fmt.Sprintf("at %v: ", r.Elapsed())+fmt.Sprintf(format, args...)
+		r.notef("FAILED %s: %s", check, r.result.Detail)
+	}
+}
+
+func (r *run) saw(what string) { r.result.Counts["seen/"+what]++ }
+
+// injected counts a fault at the moment that it takes effect.
+func (r *run) injected(fault string, on ...any) {
+	r.result.Counts["fault/"+fault]++
+	r.notef("fault %s %v", fault, on)
+}
+
+func (r *run) notef(format string, args ...any) {
+	if r.log != nil {
+		_, _ = fmt.Fprintf(r.log, "t=%v SIM %s\n", r.Elapsed(), fmt.Sprintf(format, args...))
+	}
+}
+
+var silent = slog.New(slog.DiscardHandler)

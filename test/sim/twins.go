@@ -1,0 +1,89 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// betray makes the sequencer two-faced, in one of three ways.
+func (r *run) betray() {
+	original := r.replicas(0)[0]
+	switch r.Rand().IntN(4) {
+	case 0:
+		r.injected("sequencer-twins", original)
+		r.divide(original, r.twinOf(original))
+	case 1:
+		r.injected("sequencer-breaks-every-rule", original)
+		startRogue(r, original.Name)
+	default:
+		r.injected("sequencer-twins-in-one-term", original)
+		r.twinsInOneTerm(original)
+	}
+}
+
+func (r *run) twinOf(m *machine) *machine {
+	other := r.addMachine(m.id)
+	other.leaves, other.Disk = m.leaves, m.Disk.Clone()
+	return other
+}
+
+// twinsInOneTerm runs two real sequencers under one key. Claims would give them
+// different terms, so they skip the claims, as a liar can. They start from one
+// disk, open the same ballots, take different spends and propose different roots.
+func (r *run) twinsInOneTerm(original *machine) {
+	for _, m := range r.replicas(0) {
+		r.stop(m, false, map[bool]time.Duration{true: 0, false: time.Hour}[m == original])
+	}
+	alone := r.Roster.Next()
+	alone.Nodes = slices.DeleteFunc(alone.Nodes, func(n roster.Node) bool { return n.Role == roster.Aggregator && n.Shard == 0 && n.Index > 0 })
+	twins := []*machine{original, r.twinOf(original)}
+	for _, m := range twins {
+		m.soloist, m.Roster = true, alone
+	}
+	r.gateway.leaders[0] = leading{original.Name, 1 << 40}
+
+	// Each honest certifier hears one twin, or both. The liars hear both.
+	deaf := map[*simloop.Node]*simloop.Node{}
+	shuffle := func() {
+		for _, m := range r.certifiers() {
+			if m.lie == honest {
+				deaf[m.Node] = oneOf(r.Rand(), twins[0].Node, twins[0].Node, twins[1].Node, twins[1].Node, nil)
+			}
+		}
+	}
+	shuffle()
+	r.every(r.between(500*time.Millisecond, 4*time.Second), shuffle)
+	r.meddle(time.Hour, func(p *simloop.Packet) {
+		_, submit := p.Message.(*wire.Submit)
+		p.Drop = deaf[p.To] == p.From || submit && has(twins, p.To) && r.Chance(0.4)
+	})
+	r.every(r.between(3*time.Second, 8*time.Second), func() { r.reunite(twins) })
+}
+
+// reunite starts both twins afresh from the disk of one.
+func (r *run) reunite(twins []*machine) {
+	var from *disk.Mem
+	for _, m := range r.some(2, twins) {
+		if r.stop(m, false, 0); from == nil {
+			from = m.Disk
+		} else {
+			m.Disk = from.Clone()
+		}
+	}
+}
+
+// fakeFence answers a soloist's claims and marks in the certifiers' place.
+func (l *life) fakeFence(to string, message any) bool {
+	r := l.m.run
+	answer := r.assentToFence(to, message)
+	if answer != nil {
+		from, _ := r.Roster.Node(to)
+		l.After(time.Millisecond, func() { l.node.Handle(from, answer) })
+	}
+	return answer != nil
+}
