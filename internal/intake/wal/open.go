@@ -13,7 +13,7 @@ import (
 )
 
 // scanners is how many segments Open reads at once.
-const scanners = 8
+const scanners = 16
 
 // Open recovers the log whose files are in the root of fs. It reads every
 // header but only the last batch's data: Read finds any other damage.
@@ -145,7 +145,7 @@ func (l *Log) cutTornBatch(newest []*record) error {
 	}
 	for i := len(newest) - 1; i >= 0; i-- {
 		r := newest[i]
-		switch _, err := r.load(); {
+		switch _, err := load([]record{*r}); {
 		case err != nil && !errors.Is(err, disk.ErrCorrupt):
 			return err
 		case err != nil && l.record(r.Index) == r:

@@ -23,15 +23,17 @@ func (l *Log) Read(after, upTo uint64, maxBytes int64) ([]Entry, error) {
 		return nil, err
 	}
 	entries := make([]Entry, 0, len(copies))
-	for i := range copies {
-		r := &copies[i]
-		if r.data == nil && r.size > 0 {
-			if r.data, err = r.load(); err != nil {
-				err = l.blame(r, err)
-				break
+	for len(copies) > 0 && err == nil {
+		n := 1
+		if copies[0].onlyOnDisk() {
+			if n, err = load(copies[:adjacent(copies)]); err != nil {
+				err = l.blame(&copies[n], err)
 			}
 		}
-		entries = append(entries, r.entry())
+		for i := range n {
+			entries = append(entries, copies[i].entry())
+		}
+		copies = copies[n:]
 	}
 	if len(entries) > 0 {
 		return entries, nil
@@ -71,24 +73,45 @@ func (l *Log) Span(after, upTo uint64, maxBytes int64) int {
 // Cached returns an entry if that needs no disk read.
 func (l *Log) Cached(index uint64) (Entry, bool) {
 	r := l.record(index)
-	if r == nil || r.data == nil && r.size > 0 {
+	if r == nil || r.onlyOnDisk() {
 		return Entry{}, false
 	}
 	return r.entry(), true
 }
 
-// load reads and checks the record's data.
-func (r *record) load() ([]byte, error) {
-	buf := disk.AlignedBuffer(int(r.stored()))
-	n, err := r.segment.file.ReadAt(buf, r.offset)
+func (r *record) onlyOnDisk() bool { return r.data == nil && r.size > 0 }
+
+// adjacent counts the first records that one read can load.
+func adjacent(records []record) int {
+	for n := 1; n < len(records); n++ {
+		if r, before := &records[n], &records[n-1]; !r.onlyOnDisk() || r.segment != before.segment || r.offset != before.offset+before.stored() {
+			return n
+		}
+	}
+	return len(records)
+}
+
+// load reads and checks the data of adjacent records, and returns how many were good.
+func load(records []record) (int, error) {
+	first, last := &records[0], &records[len(records)-1]
+	buf := disk.AlignedBuffer(int(last.offset + last.stored() - first.offset))
+	n, err := first.segment.file.ReadAt(buf, first.offset)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		if len(records) > 1 {
+			return load(records[:1]) // so that the right one is blamed
+		}
+		return 0, err
 	}
-	end := dataOffset + int(r.size)
-	if n < end || disk.Checksum(0, buf[dataOffset:end]) != r.sum {
-		return nil, disk.ErrCorrupt
+	for i := range records {
+		r := &records[i]
+		start := int(r.offset-first.offset) + dataOffset
+		end := start + int(r.size)
+		if n < end || disk.Checksum(0, buf[start:end]) != r.sum {
+			return i, disk.ErrCorrupt
+		}
+		r.data = buf[start:end:end]
 	}
-	return buf[dataOffset:end:end], nil
+	return len(records), nil
 }
 
 // blame explains a failed load. The segment may have been reused meanwhile;

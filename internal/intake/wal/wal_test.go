@@ -208,6 +208,7 @@ func TestAFullDiskAtEveryWrite(t *testing.T) {
 		} else if err != nil && !errors.Is(err, disk.ErrFull) {
 			t.Fatalf("operation %d: %v", nth, err)
 		}
+		fs.SetHook(nil)
 		fs.SetFull(false)
 		must(t, h.live(l, 5))
 		fs.Crash(nil)
