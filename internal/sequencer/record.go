@@ -81,7 +81,7 @@ func (s *Sequencer) replay() (rounds []chain.Round, unlogged bool, err error) {
 // will leave them out of its ancestors, and its successor may not have heard of them.
 func (s *Sequencer) logLatest() {
 	latest := s.cfg.Latest
-	for n := max(latest.Header.Round, ballot.MaxAncestors+1) - ballot.MaxAncestors; n < latest.Header.Round && s.cfg.Round != nil; n++ {
+	for n := max(latest.Header.Round, ballot.MaxAncestors+1) - ballot.MaxAncestors; n < latest.Header.Round; n++ {
 		round, err := s.cfg.Round(n)
 		if err != nil {
 			s.env.Log.Warn("cannot log a recent certificate again", "round", n, "error", err)
