@@ -1,0 +1,151 @@
+package promises
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+)
+
+const (
+	deadlineRounds = 10
+	// noticeRounds is how long after its deadline a client may hear of an
+	// expiry. A round closes while up to three before it are uncertified.
+	noticeRounds = 4
+)
+
+type position struct {
+	shard uint16
+	index uint64
+}
+
+// entry is what acceptances say about one position in a shard's log.
+type entry struct {
+	term  uint64
+	round uint64 // that took its spends; 0 if none is known to have
+}
+
+// acceptedLog is the shards' logs, as far as acceptances reveal them.
+//
+// A gateway sends a spend again after a failover, which would hide its loss.
+// But a round takes a prefix of each log, so the loss shows all the same: the
+// position comes back with another term, or its round is out of order.
+type acceptedLog struct {
+	entries    map[position]*entry
+	promisedAt map[uint64]int64 // when each deadline was first named
+	doubts     []doubt
+}
+
+// doubt is an accepted spend whose result did not show it certified in time.
+type doubt struct {
+	position
+	id, payload Hash
+	deadline    uint64
+	outcome     string
+	endedAt     int64
+}
+
+// noteAcceptance needs mu.
+func (c *Checker) noteAcceptance(q *request) {
+	a, r := q.accepted, q.result
+	at := position{a.Shard, a.Index}
+	if e := c.log.entries[at]; e == nil {
+		c.log.entries[at] = &entry{term: a.Term}
+	} else if e.term != a.Term {
+		c.broke(Lost, "position %d of shard %d was accepted in terms %d and %d", at.index, at.shard, e.term, a.Term)
+	}
+	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
+	if r.Outcome == certified && r.Round <= a.Deadline {
+		c.noteTaken(at, r.Round)
+	} else {
+		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, r.Outcome, r.At})
+	}
+	for _, pause := range c.options.Pauses {
+		if q.sent.Kind == "fresh" && pause.holds(q.sent.At, a.At, c.options.ClockSkew) {
+			c.broke(Paused, "%v was sent and accepted while rounds should have been paused", q)
+		}
+	}
+}
+
+func (c *Checker) noteTaken(at position, round uint64) {
+	if e := c.log.entries[at]; e.round == 0 {
+		e.round = round
+	} else if e.round != round {
+		c.broke(Lost, "the spends at position %d of shard %d are in rounds %d and %d", at.index, at.shard, e.round, round)
+	}
+}
+
+func (l *acceptedLog) lastDeadline() (last uint64) {
+	for _, d := range l.doubts {
+		last = max(last, d.deadline)
+	}
+	return last
+}
+
+// checkAccepted runs once the read-back has added what it can.
+func (c *Checker) checkAccepted() {
+	for deadline, at := range c.log.promisedAt {
+		if deadline <= deadlineRounds {
+			continue
+		}
+		if h, ok := c.headers[deadline-deadlineRounds]; ok && h.Time*1000 > at+c.options.ClockSkew.Microseconds() {
+			c.broke(Deadline, "the deadline %d was named %d ms before round %d closed", deadline, h.Time-at/1000, h.Round)
+		}
+	}
+	var missed []doubt
+	for _, d := range c.log.doubts {
+		switch s := c.parts[d.id[0]].states[d.id]; {
+		case s.bound && s.round <= d.deadline && s.payload != d.payload:
+			c.broke(Lost, "state %v was accepted with payload %v, and a rival took it in round %d", d.id, d.payload, s.round)
+		case s.bound && s.round <= d.deadline && d.outcome == expired:
+			c.broke(FalseExpiry, "state %v was called expired, and is certified in round %d", d.id, s.round)
+		case s.bound && s.round <= d.deadline:
+			c.noteTaken(d.position, s.round)
+		case s.bound || s.unspentBelow > d.deadline || d.outcome == expired:
+			missed = append(missed, d)
+		}
+	}
+	covered := c.checkLogOrder()
+	for _, d := range missed {
+		c.checkMissed(d, covered[d.position])
+	}
+}
+
+// checkLogOrder checks that terms and rounds rise along each log. It returns,
+// for each position, a round whose cut had reached it, or 0 if none is known.
+func (c *Checker) checkLogOrder() map[position]uint64 {
+	positions := slices.SortedFunc(maps.Keys(c.log.entries), func(a, b position) int {
+		return cmp.Or(cmp.Compare(a.shard, b.shard), cmp.Compare(b.index, a.index))
+	})
+	covered := make(map[position]uint64, len(positions))
+	var later entry // the nearest term and round further along the log
+	for i, at := range positions {
+		e := c.log.entries[at]
+		if i == 0 || at.shard != positions[i-1].shard {
+			later = *e
+		}
+		if e.term > later.term || e.round > later.round && later.round != 0 {
+			c.broke(Lost, "position %d of shard %d has term %d and round %d, and a later one has term %d and round %d",
+				at.index, at.shard, e.term, e.round, later.term, later.round)
+		}
+		later = entry{e.term, cmp.Or(e.round, later.round)}
+		covered[at] = later.round
+	}
+	return covered
+}
+
+// checkMissed judges an accepted spend that is not in any round up to its deadline.
+func (c *Checker) checkMissed(d doubt, coveredBy uint64) {
+	notice, known := c.headers[d.deadline+noticeRounds]
+	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
+	readmitted := d.outcome == certified || d.outcome == conflict
+	if readmitted {
+		c.report.Readmitted++
+	}
+	switch {
+	case coveredBy != 0 && coveredBy <= d.deadline:
+		c.broke(Lost, "state %v was accepted at position %d of shard %d with deadline %d, and round %d passed it by",
+			d.id, d.index, d.shard, d.deadline, coveredBy)
+	case (late || readmitted) && !c.options.GatewaysLost:
+		c.broke(Unanswered, "state %v missed its deadline, round %d, and its client was not told in time; the outcome was %s", d.id, d.deadline, d.outcome)
+	}
+}

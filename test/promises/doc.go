@@ -1,0 +1,12 @@
+// Package promises tests what clients sent and got back against Keelstone's
+// promises. It shares no code with the product: its verifier is written from
+// docs/formats.md, and its gateway client from the .proto file.
+//
+// A Checker reads any number of histories (docs/bench.md) as one record, in one
+// pass. It keeps about 100 bytes for each state, and a request only while that
+// is unanswered. Finish then reads the network back: every round, consistency
+// proofs between them, and every state that the record tried to spend.
+//
+// The facts that it gathers do not depend on the order of the histories.
+// docs/guarantees.md says which Rule stands for which promise.
+package promises

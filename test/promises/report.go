@@ -1,0 +1,91 @@
+package promises
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Rule names one check. The comments say what breaks it.
+type Rule string
+
+// An accepted request survives, and is certified or rejected within ten rounds.
+const (
+	Deadline    Rule = "deadline"     // a deadline is over ten rounds after the acceptance
+	Lost        Rule = "lost"         // an accepted spend is not in the round that covers its log position
+	Unanswered  Rule = "unanswered"   // an accepted spend missed its deadline, and its client was not told in time
+	FalseExpiry Rule = "false-expiry" // a spend was called expired too early, or was in fact certified
+)
+
+// A state binds to at most one payload, for ever.
+const (
+	Rebound  Rule = "rebound"  // a state has two bindings, or is unspent after it was spent
+	Unsigned Rule = "unsigned" // a binding is not that of a signed spend which may have been logged
+	Verdict  Rule = "verdict"  // an outcome does not fit its request and its binding
+	Leaves   Rule = "leaves"   // the certified tree holds other leaves than the record explains
+)
+
+// One root a round, chained, and proofs of certified state only.
+const (
+	Fork        Rule = "fork"        // a round has two headers
+	Chain       Rule = "chain"       // a header does not follow from the one before
+	Consistency Rule = "consistency" // a consistency proof fails
+	Certificate Rule = "certificate" // a checkpoint is not certified
+	Proof       Rule = "proof"       // a state proof fails, is stale, or shows something else than was claimed
+	Paused      Rule = "paused"      // a spend was accepted or a round certified without a quorum
+	Client      Rule = "client"      // the client itself saw a wrong answer
+)
+
+const maxExamples = 5
+
+// Report is the verdict on a record.
+type Report struct {
+	// Broken counts the violations of each rule. It is empty if the promises hold.
+	Broken   map[Rule]int `json:"broken"`
+	Examples []string     `json:"examples"`
+
+	Spends     int            `json:"spends"`
+	Lookups    int            `json:"lookups"`
+	Accepted   int            `json:"accepted"`
+	Outcomes   map[string]int `json:"outcomes"` // of the spends
+	Readmitted int            `json:"readmitted"`
+	Proofs     int            `json:"proofs"`
+
+	// What the read-back checked.
+	Rounds            uint64 `json:"rounds"`
+	ConsistencyProofs int    `json:"consistency_proofs"`
+	States            int    `json:"states"`
+	RootRebuilt       bool   `json:"root_rebuilt"`
+}
+
+// Clean reports whether every promise held.
+func (r *Report) Clean() bool { return len(r.Broken) == 0 }
+
+func (r *Report) String() string {
+	var b strings.Builder
+	fmt.Fprintf(&b, "record: %d spends (%d accepted", r.Spends, r.Accepted)
+	for _, outcome := range slices.Sorted(maps.Keys(r.Outcomes)) {
+		fmt.Fprintf(&b, ", %d %s", r.Outcomes[outcome], outcome)
+	}
+	fmt.Fprintf(&b, "), %d lookups, %d proofs\n", r.Lookups, r.Proofs)
+	fmt.Fprintf(&b, "read back: %d rounds, %d consistency proofs, %d states", r.Rounds, r.ConsistencyProofs, r.States)
+	if r.RootRebuilt {
+		b.WriteString(", and the root rebuilt from them")
+	}
+	if r.Clean() {
+		return b.String() + "\nno promise was broken"
+	}
+	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
+		fmt.Fprintf(&b, "\nBROKEN %s: %d times", rule, r.Broken[rule])
+	}
+	return b.String() + "\n  " + strings.Join(r.Examples, "\n  ")
+}
+
+func (c *Checker) broke(rule Rule, format string, args ...any) {
+	c.reportMu.Lock()
+	defer c.reportMu.Unlock()
+	if c.report.Broken[rule]++; c.report.Broken[rule] <= maxExamples {
+		c.report.Examples = append(c.report.Examples, string(rule)+": "+fmt.Sprintf(format, args...))
+	}
+}
