@@ -34,6 +34,11 @@ func (s Settings) Or(other Settings) Settings {
 	}
 }
 
+// LogValue implements slog.LogValuer.
+func (s Settings) LogValue() slog.Value {
+	return slog.GroupValue(slog.Any("memory_cap", s.MemoryCap), slog.Any("certify_delay", s.CertifyDelay), slog.Any("certify_timeout", s.CertifyTimeout))
+}
+
 type upFile struct {
 	Version int `json:"version"`
 	Settings

@@ -80,7 +80,7 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
-	defer pid.Release()
+	defer func() { err = errors.Join(err, pid.Release()) }()
 	n.log = openLog(n.folder, n.settings.LogLevel, o.Console)
 	n.log.Info("starting", "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
 	if err = n.runCapped(ctx); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -52,21 +53,24 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	if err := o.checkHosts(host != "" || o.Spread(), "--host"); err != nil {
 		return roster.Node{}, 0, err
 	}
-	change, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
+	_, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
+		old, _ := d.roster.Node(name)
+		public := ed25519.PublicKey(key[:])
+		if old.Key.Equal(public) && (host == "" || host == setup.HostOf(old)) {
+			return errDone
+		}
 		if err := o.checkVacancy(s, seat); err != nil {
 			return err
 		}
-		old, _ := d.roster.Node(name)
-		public := ed25519.PublicKey(key[:])
 		if key == (proof.PublicKey{}) {
 			public = d.site.NewKey(name)
 		}
 		return d.replace(old, public, cmp.Or(host, setup.HostOf(old)))
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, errDone) {
 		return roster.Node{}, 0, err
 	}
-	n := change.Joining[0]
+	n, _ := o.Roster.Node(name)
 	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
 		o.Say("its operator must copy their key to " + keyFile + " before it can start")
 	}

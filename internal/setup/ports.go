@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 )
 
 const (
@@ -14,13 +15,27 @@ const (
 	maxPort         = 65535
 )
 
+// leases keeps open the sockets by which this process has claimed runs of ports.
+var leases sync.Map
+
 // FreePorts returns the first of count consecutive loopback ports that are free
 // now. They lie below the range that systems lend to outgoing connections.
+//
+// The nodes will not listen for a while, and meanwhile another network might
+// choose the same ports. So this process binds the first as a UDP port until it
+// exits, which other callers respect and the nodes' TCP does not notice.
 func FreePorts(count int) (int, error) {
 	for range 100 {
-		if base := 10000 + 100*rand.IntN(200); portsFree(base, count) {
+		base := 10000 + 100*rand.IntN(200)
+		lease, err := net.ListenPacket("udp", address(loopback, base))
+		if err != nil {
+			continue
+		}
+		if portsFree(base, count) {
+			leases.Store(base, lease)
 			return base, nil
 		}
+		lease.Close()
 	}
 	return 0, errors.New("found no run of free ports: choose one with --base-port")
 }

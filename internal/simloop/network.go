@@ -10,7 +10,7 @@ import (
 )
 
 // Packet is one message on its way to one node, as the Hook sees it. Left
-// alone, it arrives once, in order within its lane.
+// alone, it arrives once, in order within its lane unless that is the burst lane.
 type Packet struct {
 	From, To *Node
 	// Message is the sender's own value. To rewrite it, set another; Clone helps.
@@ -92,6 +92,9 @@ func (w *World) travel(from *life, p *Packet, head, bulk []byte) {
 	key := laneKey{p.From, to, wire.LaneOf(p.Message)}
 	w.lanes[key] = max(w.lanes[key], w.now+w.Draw(w.Latency))
 	wait := w.lanes[key] - w.now + p.Delay
+	if key.lane == wire.Burst {
+		wait = w.Draw(w.Latency) + p.Delay
+	}
 	to.life.After(wait, arrive)
 	for range p.Duplicates {
 		to.life.After(wait+w.Draw(Span{0, 10 * w.Latency.Max}), arrive)

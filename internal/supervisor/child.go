@@ -75,6 +75,9 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 	if c.folder, err = config.Load(dir); err != nil {
 		return err
 	}
+	if _, err := c.folder.Key(); err != nil {
+		return err
+	}
 	if err := c.folder.SaveUpSettings(s.Settings); err != nil {
 		return err
 	}

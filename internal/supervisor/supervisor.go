@@ -43,11 +43,16 @@ type Supervisor struct {
 	stopping context.Context
 	stop     context.CancelFunc
 	scanning sync.WaitGroup
-	// seen holds the key of each folder that has been dealt with. Only scan uses it.
-	seen map[string]proof.PublicKey
+	// seen holds each folder that has been dealt with. Only scan uses it.
+	seen map[string]identity
 
 	mu       sync.Mutex
 	children []*child
+}
+
+type identity struct {
+	key    proof.PublicKey
+	hasKey bool
 }
 
 // CheckCap reports why this process cannot cap its children's memory.
@@ -70,7 +75,7 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 	if len(dirs) == 0 {
 		return nil, fmt.Errorf("%s holds no node folders; if it was made with --hosts, run each machine's folder on that machine", o.Dir)
 	}
-	s := &Supervisor{Options: o, seen: map[string]proof.PublicKey{}}
+	s := &Supervisor{Options: o, seen: map[string]identity{}}
 	if s.lock, err = pidfile.Acquire(filepath.Join(o.Dir, lockFile)); err != nil {
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
@@ -84,17 +89,18 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 	return s, nil
 }
 
-// scan starts each folder that is new, or that has a new key under an old name.
+// scan starts each folder that is new, has a new key under an old name, or has
+// just been given the private key that it lacked.
 func (s *Supervisor) scan() {
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
 	for _, dir := range dirs {
 		var c config.Config
 		err := config.ReadJSON(filepath.Join(dir, config.ConfigFile), &c)
-		key, seen := s.seen[dir]
-		if seen && (err != nil || key == c.PublicKey) {
+		now := identity{c.PublicKey, config.Exists(filepath.Join(dir, config.KeyFile))}
+		if was, seen := s.seen[dir]; seen && (err != nil || was.key == now.key && (was.hasKey || !now.hasKey)) {
 			continue
 		}
-		s.seen[dir] = c.PublicKey
+		s.seen[dir] = now
 		child := s.start(dir)
 		s.mu.Lock()
 		s.children = append(s.children, child)

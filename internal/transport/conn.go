@@ -138,7 +138,7 @@ func (t *Transport) greet(raw net.Conn) (*conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.lane = wire.Lane(lane); c.lane >= wire.Lanes && c.lane != exchangeLane {
+	if c.lane = wire.Lane(lane); c.lane >= allLanes && c.lane != exchangeLane {
 		return nil, fmt.Errorf("%s asked for unknown lane %d", c.peer.Name, lane)
 	}
 	return c, c.writeByte(0)

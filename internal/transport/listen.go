@@ -89,7 +89,7 @@ func (t *Transport) admit(c *conn) {
 		old.close()
 	}
 	t.inbound[key] = c
-	for lane := range wire.Lanes {
+	for lane := range allLanes {
 		if l := t.links[linkKey{c.peer.Name, lane}]; l != nil {
 			signal(l.redial)
 		}

@@ -7,7 +7,9 @@ import (
 	"keelstone.example/keelstone/internal/wire"
 )
 
-var laneNames = [wire.Lanes]string{wire.Control: "control", wire.Data: "data", wire.Burst: "burst", wire.Background: "background"}
+var laneNames = [allLanes]string{
+	wire.Control: "control", wire.Data: "data", wire.Burst: "burst", secondBurst: "burst", wire.Background: "background",
+}
 
 var (
 	sentBytes     = counter("sent_bytes", "Message bytes written to peers.", "lane")
