@@ -38,6 +38,7 @@ type rounds struct {
 	answered [proof.CommitteeSize]bool
 
 	offers  []offer
+	unsaved []offer // met a full disk; nobody else may have them
 	storing bool
 	damaged uint64 // a stored round to fetch again; 0 if none
 	turn    int    // which peer to ask next
@@ -94,6 +95,8 @@ func (s *rounds) fresh() bool {
 func (s *rounds) age() time.Duration { return s.env.Elapsed() - s.learnedAt }
 
 func (s *rounds) tick() {
+	s.offers, s.unsaved = append(s.unsaved, s.offers...), nil
+	s.store()
 	quiet := s.learnedAt == 0 || s.age() > s.env.Network.RoundLength*3/2
 	if quiet || !s.polled() {
 		loop.Broadcast(s.env, s.env.Roster().Certifiers(), &wire.LatestRequest{ID: s.nonce})
@@ -168,7 +171,7 @@ func (s *rounds) store() {
 		offers = slices.DeleteFunc(offers, func(o offer) bool {
 			return s.verifier.Learn(o.handovers...) != nil || o.Verify(s.verifier) != nil
 		})
-		slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Compare(a.Header.Round, b.Header.Round) })
+		slices.SortStableFunc(offers, byRound)
 		err = s.write(offers, damaged)
 	}, func() {
 		s.storing, s.latest = false, s.history.Latest()
@@ -181,7 +184,9 @@ func (s *rounds) store() {
 				s.damaged = 0
 			}
 		}
-		if err != nil && !errors.Is(err, disk.ErrFull) && !s.noteDamage(err) {
+		if errors.Is(err, disk.ErrFull) {
+			s.keep(offers)
+		} else if err != nil && !s.noteDamage(err) {
 			s.env.Fail(fmt.Errorf("store certified rounds: %w", err))
 			return
 		}
@@ -195,6 +200,16 @@ func (s *rounds) store() {
 		s.store()
 	})
 }
+
+// keep has the oldest of these verified rounds offered again at the next tick.
+func (s *rounds) keep(offers []offer) {
+	s.unsaved = append(s.unsaved, offers...)
+	slices.SortStableFunc(s.unsaved, byRound)
+	s.unsaved = slices.CompactFunc(s.unsaved, func(a, b offer) bool { return byRound(a, b) == 0 })
+	s.unsaved = s.unsaved[:min(len(s.unsaved), wire.MaxRounds)]
+}
+
+func byRound(a, b offer) int { return cmp.Compare(a.Header.Round, b.Header.Round) }
 
 // write runs in a job. offers are verified, and sorted by round.
 func (s *rounds) write(offers []offer, damaged uint64) error {
