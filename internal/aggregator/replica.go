@@ -114,7 +114,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 func (r *Replica) tick() {
 	r.rounds.tick()
 	r.room = r.measureRoom()
-	r.ledger.retryPages()
+	r.retryPages()
 	r.expireLookups()
 	r.tendSplits()
 	if r.leader != nil {

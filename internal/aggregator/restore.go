@@ -173,12 +173,19 @@ func (r *Replica) copyLatest() {
 		}
 	}
 	r.env.Log.Info("copying leaves from peers", "round", to, "subtrees", len(wants))
-	r.transfer(wants, func(err error) {
+	p := r.placement()
+	r.transfer(span, wants, func(err error) {
 		if err != nil {
 			r.retryRestore(err)
 			return
 		}
-		r.load(target)
+		l.run(func() error { return r.dropStale(l, span, p) }, func(err error) {
+			if err != nil {
+				r.retryRestore(err)
+				return
+			}
+			r.load(target)
+		})
 	})
 }
 

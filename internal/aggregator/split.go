@@ -71,7 +71,7 @@ func (r *Replica) inherit(next chain.Round) {
 		}
 	}
 	l.building = true
-	r.transfer(wants, func(err error) {
+	r.transfer(l.span, wants, func(err error) {
 		if err != nil {
 			r.env.Fail(err)
 			return

@@ -32,14 +32,15 @@ type transfer struct {
 	sources         func() []roster.Node
 	waiting, active []*want
 	done            func(error)
-	misses          int // requests in a row that got no page
+	last            uint8 // the top of the shard's range in the round that is being fetched
+	misses          int   // requests in a row that got no page
 }
 
 // transfer fetches wants from the shard's other replicas, or from the shard that
 // it was split from. It keeps asking until someone can answer.
-func (r *Replica) transfer(wants []*want, done func(error)) {
+func (r *Replica) transfer(span proof.ShardCut, wants []*want, done func(error)) {
 	l := r.ledger
-	l.copy = &transfer{waiting: wants, done: done, sources: func() []roster.Node {
+	l.copy = &transfer{waiting: wants, done: done, last: span.Last, sources: func() []roster.Node {
 		split, heir := r.origin()
 		switch {
 		case !heir:
@@ -82,8 +83,16 @@ func (l *ledger) askAnother(w *want) {
 	l.ask(w)
 }
 
-func (l *ledger) retryPages() {
+// retryPages asks again for overdue pages. It gives up on a round from before a
+// split, as the peers drop the range that the shard gave away.
+func (r *Replica) retryPages() {
+	l := r.ledger
 	if l.copy == nil {
+		return
+	}
+	if r.spanOf(r.rounds.latest.Cut).Last < l.copy.last {
+		r.repair.round = r.rounds.number()
+		r.restore("the shard was split while leaves were being copied")
 		return
 	}
 	for _, w := range l.copy.active {

@@ -91,14 +91,38 @@ func (r *Replica) durableRound(l *ledger, span proof.ShardCut, p placement) (cha
 	// A range given away counts until the round that gave it away is on disk.
 	for s := int(span.Last) + 1; s < proof.Subtrees; s++ {
 		if round, held := l.store.Round(uint8(s)); held && round < lowest {
-			then, err := r.rounds.history.Get(round)
-			if err != nil {
-				return then, err
-			}
-			if within(p.span(then.Cut), uint8(s)) {
+			if owned, err := r.ownedAt(round, uint8(s), p); err != nil {
+				return chain.Round{}, err
+			} else if owned {
 				lowest = round
 			}
 		}
 	}
 	return r.rounds.history.Get(lowest)
+}
+
+// ownedAt runs in a job. It reports whether a round's cut gives the shard a subtree.
+func (r *Replica) ownedAt(round uint64, subtree uint8, p placement) (bool, error) {
+	then, err := r.rounds.history.Get(round)
+	return err == nil && within(p.span(then.Cut), subtree), err
+}
+
+// dropStale runs in a job, after a copy that may have skipped a split. What the
+// store holds of the range given away then stops short of the split for good,
+// and would keep the durable round, and so the log, from ever moving on.
+func (r *Replica) dropStale(l *ledger, span proof.ShardCut, p placement) error {
+	for s := int(span.Last) + 1; s < proof.Subtrees; s++ {
+		round, held := l.store.Round(uint8(s))
+		if !held {
+			continue
+		}
+		stale, err := r.ownedAt(round, uint8(s), p)
+		if stale {
+			err = l.store.Drop(uint8(s))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
