@@ -17,6 +17,11 @@ const (
 	shortBytes = 2 << 30   // with less free, no tail is kept for peers
 	leastBytes = 256 << 20 // with less free, new spends should be refused
 	maxHeld    = 1 << 14   // acknowledgements that wait for a sync
+
+	// While a follower is being told to copy a tree, the leader keeps this many
+	// more segments. Otherwise each copy could be too old by the time it is done.
+	copyingSegments = 64
+	copyingTime     = 2 * time.Second
 )
 
 // diskState is the log's dealings with its files.
@@ -151,6 +156,9 @@ func (l *Log) tickDisk() {
 // trim drops what neither the host, nor Raft, nor a peer that lags a little needs.
 func (l *Log) trim() {
 	keep := l.config.TailBytes
+	if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil {
+		keep += copyingSegments * l.config.SegmentBytes
+	}
 	if l.disk.short {
 		keep = 0
 	}

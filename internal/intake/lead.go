@@ -25,6 +25,8 @@ type leadState struct {
 	proposed  []proposal // not yet marked
 	ticks     int
 
+	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
+
 	handoverEnd time.Duration
 	struggling  int // ticks
 	invited     int // the follower last asked to take over

@@ -156,6 +156,7 @@ func (l *Log) signal(m *pb.Message) {
 	case pb.MsgSnap:
 		base := m.GetSnapshot().GetMetadata()
 		s.LogTerm, s.Index = base.GetTerm(), base.GetIndex()
+		l.leading.copyingUntil = l.env.Elapsed() + copyingTime
 		l.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // so that it is offered again at the next heartbeat
 	}
 	l.env.Send(l.names[to], s)
