@@ -26,7 +26,10 @@ const (
 	// maxWaiting bounds the answers that wait for a sync. Others are dropped,
 	// like lost messages.
 	maxWaiting = 64
+	retryFull  = time.Second // between tries at a full disk
 )
+
+var errNoRoom = errors.New("no room for the handovers")
 
 // saved is what the ballot file holds.
 type saved struct {
@@ -75,14 +78,28 @@ func (s *store) sync() {
 	state, handovers, start := s.snapshot(), s.handovers, s.env.Elapsed()
 	s.covered, s.waiting, s.handovers = s.waiting, nil, nil
 	s.dirty, s.syncing = false, true
+	s.save(state, handovers, start)
+}
+
+// save waits out a full disk, which only the handovers file can meet.
+func (s *store) save(state saved, handovers []proof.Handover, start time.Duration) {
 	var err error
-	s.env.Go(func() { err = s.write(state, handovers) }, func() { s.synced(err, s.env.Elapsed()-start) })
+	s.env.Go(func() { err = s.write(state, handovers) }, func() {
+		if !errors.Is(err, errNoRoom) || s.closed {
+			s.synced(err, s.env.Elapsed()-start)
+			return
+		}
+		s.env.Log.Error("the disk is full; this certifier signs nothing until there is room")
+		s.env.After(retryFull, func() { s.save(state, handovers, start) })
+	})
 }
 
 func (s *store) write(state saved, handovers []proof.Handover) error {
 	fault.Point("certifier.kill.before-sync")
 	if handovers != nil {
-		if err := disk.WriteFile(s.env.FS, handoversFile, encode(handovers)); err != nil {
+		if err := disk.WriteFile(s.env.FS, handoversFile, encode(handovers)); errors.Is(err, disk.ErrFull) {
+			return errNoRoom // each try writes and syncs a new file
+		} else if err != nil {
 			return err
 		}
 	}
