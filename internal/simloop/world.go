@@ -13,8 +13,10 @@ package simloop
 
 import (
 	"container/heap"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"hash/fnv"
 	"io"
 	"math/rand/v2"
@@ -146,8 +148,11 @@ func (w *World) Trace() uint64 { return w.trace }
 
 func (w *World) record(from, to string, head []byte, bulkSize int) {
 	h := fnv.New64a()
-	_, _ = h.Write(fmt.Append(nil, w.trace, int64(w.now), from, to, bulkSize))
-	_, _ = h.Write(head)
+	b := append(append(make([]byte, 0, 96), from...), to...)
+	for _, n := range []uint64{w.trace, uint64(w.now), uint64(bulkSize), uint64(crc32.ChecksumIEEE(head))} {
+		b = binary.LittleEndian.AppendUint64(b, n)
+	}
+	_, _ = h.Write(b)
 	w.trace = h.Sum64()
 }
 

@@ -64,7 +64,7 @@ func startGateway(r *run) *gateway {
 
 func (g *gateway) tick() {
 	r := g.run
-	r.After(r.between(0, 2*r.plan.sendGap), g.tick)
+	r.After(r.between(0, 2*r.plan.sendGap), r.apart(g.tick))
 	if !g.closed {
 		for range 1 + r.Rand().IntN(5) {
 			g.newClient()

@@ -16,9 +16,11 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"runtime/debug"
 	"time"
 
@@ -50,6 +52,7 @@ type run struct {
 	log    io.Writer
 	result Result
 	events int
+	dice   *rand.Rand
 
 	machines []*machine
 	gateway  *gateway
@@ -75,8 +78,10 @@ func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 		r.result.Counts["seen/simulated-seconds"] = int(r.Elapsed().Seconds())
 		result = r.result
 	}()
+	r.dice = rand.New(rand.NewPCG(seed, 0x73746f726d))
 	r.build()
 	r.startStorm()
+	r.dice = nil
 	r.wait(r.plan.stormTime, func() bool { return false })
 	if r.plan.mode != twoFaced {
 		r.heal()
@@ -121,8 +126,26 @@ func (r *run) every(d time.Duration, f func()) {
 	})
 }
 
+// Rand is the source of the step that is running. See apart.
+func (r *run) Rand() *rand.Rand { return cmp.Or(r.dice, r.World.Rand()) }
+
+// Chance is true with probability p.
+func (r *run) Chance(p float64) bool { return r.Rand().Float64() < p }
+
 func (r *run) between(low, high time.Duration) time.Duration {
-	return r.Draw(simloop.Span{Min: low, Max: high})
+	return low + time.Duration(r.Rand().Int64N(int64(high-low)+1))
+}
+
+// apart gives f a random source of its own. Faults and clients are drawn that
+// way, so a seed keeps its story when the product sends one message more or less.
+func (r *run) apart(f func()) func() {
+	dice := rand.New(rand.NewPCG(r.Rand().Uint64(), r.result.Seed))
+	return func() {
+		outer := r.dice
+		r.dice = dice
+		f()
+		r.dice = outer
+	}
 }
 
 func (r *run) failed() bool { return r.result.Check != "" }

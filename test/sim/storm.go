@@ -81,11 +81,11 @@ func (r *run) startStorm() {
 	}
 	var next func()
 	next = func() {
-		oneOf(r.Rand(), menu...)(r)
 		r.later(r.between(0, 2*r.plan.faultGap), next)
+		oneOf(r.Rand(), menu...)(r)
 	}
 	r.later(r.between(0, 4*time.Second), next)
-	r.every(time.Second, r.takeBackups)
+	r.every(time.Second, r.apart(r.takeBackups))
 }
 
 func (r *run) endStorm() {
@@ -101,11 +101,11 @@ func (r *run) endStorm() {
 
 // later runs f once d has passed, unless the storm is over by then.
 func (r *run) later(d time.Duration, f func()) {
-	r.After(d, func() {
+	r.After(d, r.apart(func() {
 		if !r.storm.over {
 			f()
 		}
-	})
+	}))
 }
 
 // lasting has undo run once: after d, when the storm ends, or when the result is called.
