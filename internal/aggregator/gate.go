@@ -17,7 +17,7 @@ const (
 	// spend, in ordinary spends. It is the ratio of their witness bytes.
 	costlyWeight = 8
 
-	maxBacklog = 1_200_000 // weight that is logged and not certified
+	maxBacklog = 1_200_000 // weight that is logged and not yet answered
 	maxWaiters = 1_500_000
 
 	// Under a memory cap, what the tree leaves spare pays for the runtime, the
@@ -59,7 +59,7 @@ func (a *leader) overloaded() bool {
 	g, now := &a.gate, a.env.Elapsed()
 	g.credit = min(g.rate, g.credit+g.rate*(now-g.creditAt).Seconds())
 	g.creditAt = now
-	if g.credit <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters {
+	if g.credit <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
 		return true
 	}
 	for _, e := range a.ledger.tail.entries {

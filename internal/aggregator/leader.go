@@ -222,9 +222,12 @@ func (a *leader) resolve(passed []*entry) {
 				continue
 			}
 			e.resolved = true
-			a.gate.backlog -= e.weight()
-			a.gate.waiters -= len(e.waiters) + len(e.rivals)
-			a.r.deliver(e, func() { a.forget(e) })
+			waiters := len(e.waiters) + len(e.rivals)
+			a.r.deliver(e, func() {
+				a.forget(e)
+				a.gate.backlog -= e.weight()
+				a.gate.waiters -= waiters
+			})
 		}
 	}
 	a.wasted = 0

@@ -36,6 +36,9 @@ type Config struct {
 
 	MemoryCap int64 // bytes for the whole process; 0 for none
 	MaxRate   int   // ordinary spends admitted a second
+	// Strained, if set, reports that the process is close to its cap just now,
+	// whatever the replica's own estimate says.
+	Strained func() bool
 
 	Store leafstore.Options
 	Log   intake.Config // Shard is filled in

@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/roster"
@@ -23,6 +25,9 @@ const (
 	minHeap = 4 << 20
 )
 
+// strained is set while the live heap leaves the collector little room under the cap.
+var strained atomic.Bool
+
 // paceCollector keeps the room for garbage constant until ctx ends. Go's default
 // makes it equal to the live heap. Nodes keep little and pass on much, so they
 // would collect many times a round. It also keeps a capped aggregator's heap
@@ -34,15 +39,18 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var percent, limit int64
 	for tick := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-tick {
+		metrics.Read(sample)
+		live := max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
 		if role == roster.Aggregator && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.
 			if want := max(memoryCap-min(outsideGo, memoryCap/4)-tree.MappedBytes(), minHeap); want < limit || want > limit+limitStep {
 				limit = want - limitStep/2
 				debug.SetMemoryLimit(max(limit, minHeap))
 			}
+			if strained.Store(live > limit*3/4); strained.Load() {
+				runtime.GC() // an idle heap is never collected, and would look full for ever
+			}
 		}
-		metrics.Read(sample)
-		live := max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
 		// Setting it stops the world, so small changes are not worth it.
 		if want := max(100*garbageBudget/live, 100); 4*want < 3*percent || 3*want > 4*percent {
 			percent = want

@@ -83,6 +83,7 @@ func (n *node) startLogic(env loop.Env) (logic, error) {
 		CertifyDelay:   time.Duration(n.settings.CertifyDelay),
 		CertifyTimeout: time.Duration(n.settings.CertifyTimeout),
 		MemoryCap:      int64(n.settings.MemoryCap),
+		Strained:       strained.Load,
 	})
 }
 
