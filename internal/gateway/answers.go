@@ -15,8 +15,13 @@ func (d *dispatcher) takeAnswers(b answerBatch) {
 			return // the rest count as lost
 		}
 		data = rest
-		switch r, try := d.table.find(a.Tag); {
-		case r == nil:
+		r, try := d.table.find(a.Tag)
+		if r == nil {
+			continue
+		}
+		d.owners[r.id[0]].spends.hear(r, d.now)
+		d.owners[r.id[0]].lookups.hear(r, d.now)
+		switch {
 		case a.Kind == wire.Accepted && !r.lookup:
 			d.accept(r, b.shard, a.Body)
 		case try == probeTry:
@@ -83,8 +88,10 @@ func (d *dispatcher) takeRefusal(r *request, reason wire.Reason) {
 
 // takeProbe reads the proof of what became of an accepted spend.
 func (d *dispatcher) takeProbe(r *request, a wire.Answer, evidence *round) {
-	if a.Kind != wire.Proof || evidence == nil {
+	if a.Kind == wire.Again {
 		r.probedAt = 0
+	}
+	if a.Kind != wire.Proof || evidence == nil {
 		return
 	}
 	proved := reply{evidence: evidence, proof: a.Body}

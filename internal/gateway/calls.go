@@ -68,7 +68,7 @@ func (s service) call(ctx context.Context, o *order, returnAccepted bool) (*pb.A
 	o.born = clock()
 	c := &call{ctx, returnAccepted, make(chan reply, 1)}
 	why := visitOf(ctx).caller.admit(!o.lookup, o.born)
-	if why == nil && !s.dispatcher.submit(o, c) {
+	if why == nil && !s.dispatchers.next().submit(o, c) {
 		why = overloaded
 	}
 	if why != nil {

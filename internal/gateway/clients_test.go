@@ -126,7 +126,10 @@ func TestLoneAnswersDoNotWaitToShareAWrite(t *testing.T) {
 
 func TestOldestProofIsSentAtOnce(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
-		young := openTerminal(t, n, "")
+		var young *terminal
+		for range 12 { // comes round to term's dispatcher, whether there are 1, 2, 3 or 4
+			young = openTerminal(t, n, "")
+		}
 		term.send(spendRequest(1, n.SpendIn(0, 127, "old")))
 		term.after(800*time.Millisecond, outcomes{1: accepted})
 		n.Do(func() { n.Shards[1].Stalled = true }) // keeps both streams busy

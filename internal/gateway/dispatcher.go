@@ -8,7 +8,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// dispatcher owns every pending request. Other goroutines call only submit, post and nudge.
+// dispatcher is one goroutine that owns pending requests. Others call only submit and post.
 type dispatcher struct {
 	sender Sender
 	ledger *ledger
@@ -16,6 +16,7 @@ type dispatcher struct {
 	timing timing
 
 	pending atomic.Int64 // in the inbox or the table
+	room    int64        // bounds pending
 	batches chan answerBatch
 	nudged  chan struct{}
 	stopped <-chan struct{}
@@ -48,16 +49,17 @@ type answerBatch struct {
 	evidence *round
 }
 
-func newDispatcher(g *Gateway, stopped <-chan struct{}) *dispatcher {
+func newDispatcher(g *Gateway, number uint32, room int, stopped <-chan struct{}) *dispatcher {
 	d := &dispatcher{
 		sender: g.sender, ledger: g.ledger, health: g.health, timing: g.timing,
 		batches:    make(chan answerBatch, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
+		room:       int64(room),
 		stopped:    stopped,
 		inboxTimer: time.NewTimer(batchWait),
 		sweepDue:   time.NewTimer(sweepEvery),
 		tip:        g.ledger.tip(),
-		table:      newTable(),
+		table:      newTable(number),
 		routes:     map[uint16]*route{},
 	}
 	// Until a cut is known, everything waits on a shard that has no replicas.
@@ -70,7 +72,7 @@ func newDispatcher(g *Gateway, stopped <-chan struct{}) *dispatcher {
 
 // submit takes an order, or reports that too many are pending.
 func (d *dispatcher) submit(o *order, to sink) bool {
-	if d.pending.Add(1) > maxPending {
+	if d.pending.Add(1) > d.room {
 		d.pending.Add(-1)
 		return false
 	}
@@ -88,14 +90,6 @@ func (d *dispatcher) post(b answerBatch) {
 	select {
 	case d.batches <- b:
 	case <-d.stopped:
-	}
-}
-
-// nudge says that the ledger or a node's health has changed.
-func (d *dispatcher) nudge() {
-	select {
-	case d.nudged <- struct{}{}:
-	default:
 	}
 }
 

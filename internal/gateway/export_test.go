@@ -2,5 +2,5 @@ package gateway
 
 // Holdings returns the requests, streams and unsent bytes that the gateway holds.
 func (g *Gateway) Holdings() (pending, streams, backlog int) {
-	return int(g.dispatcher.pending.Load()), int(g.access.streams.Load()), int(g.sessions.backlog.Load())
+	return g.dispatchers.pending(), int(g.access.streams.Load()), int(g.sessions.backlog.Load())
 }

@@ -57,7 +57,7 @@ func FuzzExchange(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, message, answers []byte) {
 		g := &Gateway{ledger: known, health: newHealth(), timing: timingFor(rounds.Network.RoundLength)}
-		d, from := newDispatcher(g, nil), &caller{}
+		d, from := newDispatcher(g, 0, maxPending, nil), &caller{}
 		d.now, d.table.serial = clock(), 0
 		from.limits.Store(&limits{})
 		s := &session{outbox: newOutbox(func() {}, &g.sessions.backlog), carrier: &oneMessage{message}, caller: from, dispatcher: d}

@@ -1,9 +1,9 @@
 // Package gateway holds clients' connections, and routes their requests to the
 // shards. It stores nothing, and nobody needs to trust it.
 //
-// A request goes from a handler (calls.go, session.go) to the dispatcher, one
-// goroutine that owns every pending request. That batches it to its shard
-// (route.go), acts on the answer (answers.go) or on the lack of one (retry.go),
+// A request goes from a handler (calls.go, session.go) to a dispatcher, a
+// goroutine that owns it from then on. That batches it to its shard (route.go,
+// pipe.go), acts on the answer (answers.go) or on the lack of one (retry.go),
 // and hands the outcome back through a sink.
 //
 // The invariants:
@@ -14,7 +14,7 @@
 //   - An accepted spend is answered when its deadline round is certified, if not
 //     before, even if its shard is down.
 //   - Only verified checkpoints are served, and only a certified cut routes.
-//   - The dispatcher never waits for a client. One that does not read is cut off.
+//   - A dispatcher never waits for a client. One that does not read is cut off.
 package gateway
 
 import (
@@ -57,18 +57,18 @@ type Sender interface {
 
 // Gateway is one gateway. It is safe for concurrent use.
 type Gateway struct {
-	config     Config
-	sender     Sender
-	timing     timing
-	ledger     *ledger
-	health     *health
-	replies    *replies
-	access     *access
-	keyPair    *keyPair // nil without TLS
-	dispatcher *dispatcher
-	sessions   sessions
-	audits     chan struct{} // holds a token for each running audit
-	server     *http.Server
+	config      Config
+	sender      Sender
+	timing      timing
+	ledger      *ledger
+	health      *health
+	replies     *replies
+	access      *access
+	keyPair     *keyPair // nil without TLS
+	dispatchers dispatchers
+	sessions    sessions
+	audits      chan struct{} // holds a token for each running audit
+	server      *http.Server
 
 	closing    context.Context // ends when Shutdown begins
 	beginClose context.CancelFunc
@@ -106,8 +106,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	g.server = g.newServer()
 	life, stop := context.WithCancel(context.Background())
 	g.stop = stop
-	g.dispatcher = newDispatcher(g, life.Done())
-	g.background.Go(g.dispatcher.run)
+	g.dispatchers.start(g, life.Done())
 	g.background.Go(func() { g.keepHouse(life) })
 	return g, nil
 }
@@ -120,16 +119,16 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 		err = g.handleAnswers(from.Shard, m)
 	case *wire.Status:
 		g.health.report(from, *m)
-		g.dispatcher.nudge()
+		g.dispatchers.nudge()
 	case *wire.Disconnected:
 		g.health.lose(from.Name)
-		g.dispatcher.nudge()
+		g.dispatchers.nudge()
 	case *wire.Certified:
 		err = g.ledger.learn(m.Round, nil)
-		g.dispatcher.nudge()
+		g.dispatchers.nudge()
 	case *wire.Latest:
 		err = g.ledger.learn(m.Round, m.Handovers)
-		g.dispatcher.nudge()
+		g.dispatchers.nudge()
 	case *wire.Rounds:
 		g.replies.deliver(m.ID, m)
 	case *wire.Consistency:
@@ -150,7 +149,7 @@ func (g *Gateway) handleAnswers(shard uint16, m *wire.Answers) (err error) {
 		// Without it the proofs count as lost, and are asked for again.
 		evidence, err = g.ledger.verify(*m.Checkpoint)
 	}
-	g.dispatcher.post(answerBatch{shard, m.Data, evidence})
+	g.dispatchers.post(answerBatch{shard, m.Data, evidence})
 	return err
 }
 
@@ -211,6 +210,7 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 	defer ticker.Stop()
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.catchUp(tick)
+		pendingRequests.Set(float64(g.dispatchers.pending()))
 		status := &wire.Status{Ready: g.Ready(), Round: g.ledger.tip().newest.Round()}
 		for _, peer := range g.config.Roster().Gateways() {
 			if peer.Name != g.config.Name {

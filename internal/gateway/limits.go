@@ -24,7 +24,12 @@ const (
 	fairBacklog      = 256 << 10
 	maxBacklog       = 512 << 20
 
-	maxAnswerBatches = 1024 // waiting for the dispatcher; the transport then waits
+	// How far one dispatcher may run ahead of one replica's answers. The proofs
+	// for all their lookups fit the replica's queue to the gateway.
+	spendWindow  = 1 << 14
+	lookupWindow = 1 << 13
+
+	maxAnswerBatches = 1024 // waiting for a dispatcher; the transport then waits
 	keptRounds       = 256
 )
 
@@ -33,6 +38,9 @@ const (
 	batchWait   = 2 * time.Millisecond // a request waits this long for batch-mates
 	statusEvery = 250 * time.Millisecond
 	downAfter   = 1500 * time.Millisecond // a node is down after this long without a status
+	// maxQueueWait is the wait for a window beyond which new requests are refused.
+	// A frozen leader is found out before then.
+	maxQueueWait = downAfter
 	// electionWait is how long spends are held for a shard that has no leader.
 	electionWait = 4 * time.Second
 	// resendAfter is how long a try may go unanswered before it counts as lost.

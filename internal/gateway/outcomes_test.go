@@ -239,3 +239,37 @@ func TestForgedRoundIsNeverServed(t *testing.T) {
 		term.after(6*time.Second, outcomes{1: refused})
 	})
 }
+
+func TestSlowShardGetsNoMoreThanItAnswers(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		const window, offered = 1 << 13, 1 << 14
+		sent, silent := 0, true
+		n.Do(func() {
+			n.Lose = func(_, _ string, m any) bool {
+				lookup, ok := m.(*wire.Lookup)
+				if ok && silent {
+					sent += len(lookup.Tags)
+				}
+				return ok && silent
+			}
+		})
+		want := outcomes{}
+		for tag := uint64(0); tag < offered; {
+			var batch []*pb.StreamRequest
+			for ; len(batch) < 1024; tag++ {
+				batch, want[tag] = append(batch, lookupRequest(tag, proof.Hash{})), proved
+			}
+			term.send(batch...)
+		}
+		term.after(1600*time.Millisecond, nil)
+		term.send(lookupRequest(offered, proof.Hash{}), lookupRequest(offered+1, proof.Hash{255}))
+		wantRefusal(t, term.after(moment, outcomes{offered: refused})[offered], pb.Refusal_REFUSAL_OVERLOADED)
+		n.Do(func() {
+			if silent = false; sent != window+1 {
+				t.Errorf("sent %d lookups unanswered, want a window to one shard and one to the other", sent)
+			}
+		})
+		want[offered+1] = proved
+		term.after(2500*time.Millisecond, want)
+	})
+}

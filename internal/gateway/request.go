@@ -55,11 +55,15 @@ type request struct {
 	order
 	accepted acceptance
 	slot     uint32
+	table    uint32 // the dispatcher's number
 	serial   uint32 // tells it from the slot's earlier requests
 	try      uint8  // tells its present try from earlier ones; never probeTry
 
 	path   uint32 // the pipe.path that the present try took; zero if that try is over
 	sentAt instant
+	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
+	waitingOn, pushedOn uint32
+	pushedAs            uint64
 	// maybeLogged is set once a try has ended without the shard's word that it logged nothing.
 	maybeLogged bool
 	// settledAt is when a certified round first decided an accepted spend.
@@ -69,19 +73,24 @@ type request struct {
 // probeTry marks the lookup that asks what became of an accepted spend.
 const probeTry = 0
 
-// tag names a try to the shards: serial(32) try(8) slot(24).
+// tag names a try to the shards: serial(32) try(8) table(2) slot(22).
 func (r *request) tag(try uint8) uint64 {
-	return uint64(r.serial)<<32 | uint64(try)<<slotBits | uint64(r.slot)
+	return uint64(r.serial)<<32 | uint64(try)<<tryShift | uint64(r.table)<<slotBits | uint64(r.slot)
 }
 
+func tableOf(tag uint64) uint32 { return uint32(tag) >> slotBits % maxDispatchers }
+
 const (
-	slotBits = 24
-	pageSize = 1 << 12
+	slotBits       = 22
+	tryShift       = 24
+	maxDispatchers = 1 << (tryShift - slotBits)
+	pageSize       = 1 << 12
 )
 
 // table holds the pending requests. It grows a page at a time, up to maxPending.
 type table struct {
-	pages []*[pageSize]request
+	number uint32
+	pages  []*[pageSize]request
 	// By slot. A free slot has no sink, and is due never.
 	sinks []sink
 	due   []instant // when the request next needs attention
@@ -90,7 +99,7 @@ type table struct {
 	serial uint32
 }
 
-func newTable() table { return table{serial: rand.Uint32()} }
+func newTable(number uint32) table { return table{number: number, serial: rand.Uint32()} }
 
 func (t *table) at(slot uint32) *request { return &t.pages[slot/pageSize][slot%pageSize] }
 
@@ -106,7 +115,7 @@ func (t *table) add(o *order, to sink) *request {
 	t.free = t.free[:len(t.free)-1]
 	t.serial++
 	r := t.at(slot)
-	*r = request{order: *o, slot: slot, serial: t.serial}
+	*r = request{order: *o, slot: slot, table: t.number, serial: t.serial}
 	t.sinks[slot] = to
 	return r
 }
@@ -114,10 +123,10 @@ func (t *table) add(o *order, to sink) *request {
 // find returns the pending request that a tag names, or nil, and which of its tries.
 func (t *table) find(tag uint64) (r *request, try uint8) {
 	slot := uint32(tag) % (1 << slotBits)
-	if int(slot) >= len(t.sinks) || t.sinks[slot] == nil || t.at(slot).serial != uint32(tag>>32) {
+	if tableOf(tag) != t.number || int(slot) >= len(t.sinks) || t.sinks[slot] == nil || t.at(slot).serial != uint32(tag>>32) {
 		return nil, 0
 	}
-	return t.at(slot), uint8(tag >> slotBits)
+	return t.at(slot), uint8(tag >> tryShift)
 }
 
 func (t *table) remove(r *request) {

@@ -10,7 +10,7 @@ import (
 const (
 	sweepEvery = 50 * time.Millisecond
 	// A sweep pauses for sweepPause after sweepBurst requests, so that resending
-	// everything to a new leader neither overflows the transport nor holds up answers.
+	// everything to a new leader does not hold up its answers.
 	sweepBurst = 1 << 13
 	sweepPause = 2 * time.Millisecond
 	// recheckEvery is how often a request is looked at while it waits for something else.
@@ -21,7 +21,6 @@ const (
 func (d *dispatcher) sweep() {
 	if d.sweepAt == 0 {
 		d.reroute() // nodes also go down by falling silent
-		pendingRequests.Set(float64(d.pending.Load()))
 	}
 	attended := 0
 	for n, due := 0, d.table.due; n < len(due); n++ {
@@ -61,13 +60,20 @@ func (d *dispatcher) attend(r *request) {
 
 // keepSent sends a request unless a try is under way that may yet be answered.
 func (d *dispatcher) keepSent(r *request, rt *route, p *pipe) {
-	if !p.open() {
-		return
-	}
 	if r.path != p.path || d.now-r.sentAt >= resendAfter {
+		if !p.clear(r, d.now) {
+			return
+		}
 		d.send(r, rt)
 	}
-	d.table.due[r.slot] = r.sentAt + resendAfter
+	if p.open() {
+		d.table.due[r.slot] = r.sentAt + resendAfter
+	}
+}
+
+// turnedAway reports that a request has just arrived, at a pipe that is clogged.
+func (d *dispatcher) turnedAway(r *request, p *pipe) bool {
+	return r.try == probeTry && r.waitingOn == 0 && !p.releasing && p.clogged(d.now)
 }
 
 func (d *dispatcher) attendLookup(r *request, rt *route) {
@@ -79,8 +85,12 @@ func (d *dispatcher) attendLookup(r *request, rt *route) {
 	case early:
 		// Its batch-mates must not wait with it. The round is usually a moment away.
 		d.table.due[r.slot] = d.now
+	case late && rt.lookups.open() && r.waitingOn == rt.lookups.path:
+		d.finish(r, refused(overloaded), d.timing.briefHold)
 	case late || (!rt.lookups.open() && d.leaderless(rt)):
 		d.finish(r, refused(shardDown), d.timing.briefHold)
+	case d.turnedAway(r, &rt.lookups):
+		d.finish(r, refused(overloaded), d.timing.briefHold)
 	default:
 		d.keepSent(r, rt, &rt.lookups)
 	}
@@ -95,7 +105,7 @@ func (d *dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
 	case d.now-r.born > d.timing.unacceptedLife || d.leaderless(rt):
 		d.giveUp(r, shardDown)
-	case r.try == probeTry && rt.spends.to.refusing == wire.Overloaded:
+	case d.turnedAway(r, &rt.spends) || (r.try == probeTry && rt.spends.to.refusing == wire.Overloaded):
 		d.giveUp(r, overloaded)
 	default:
 		d.keepSent(r, rt, &rt.spends)
@@ -130,14 +140,14 @@ func (d *dispatcher) attendAccepted(r *request, rt *route) {
 		d.giveUp(r, nil)
 	case passed || (covered && (orphaned || d.now-r.settledAt >= resendAfter)):
 		d.probe(r, rt)
-	case orphaned && rt.spends.open():
+	case orphaned && rt.spends.clear(r, d.now):
 		d.send(r, rt)
 	}
 }
 
 func (d *dispatcher) probe(r *request, rt *route) {
-	if rt.lookups.open() && (r.probedAt == 0 || d.now-r.probedAt >= resendAfter) {
+	if (r.probedAt == 0 || d.now-r.probedAt >= resendAfter) && rt.lookups.clear(r, d.now) {
 		r.probedAt = d.now
-		d.push(rt, &rt.lookups, r.tag(probeTry), r.id[:])
+		d.push(rt, &rt.lookups, r, probeTry, r.id[:])
 	}
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/wire"
@@ -18,18 +17,6 @@ type route struct {
 	longestWait time.Duration
 }
 
-// pipe batches one kind of request to one replica.
-type pipe struct {
-	to target // its name is empty while there is nobody to send to
-	// path changes whenever what was sent before may have been lost. No two pipes share one.
-	path uint32
-	last target // the last that was not empty
-	tags []uint64
-	data []byte
-}
-
-func (p *pipe) open() bool { return p.to.name != "" }
-
 // reroute follows the newest cut and the replicas' statuses. If anything has
 // moved, every request gets attention at once.
 func (d *dispatcher) reroute() {
@@ -38,7 +25,7 @@ func (d *dispatcher) reroute() {
 	for _, shard := range d.tip.cut {
 		rt := d.routes[shard.Shard]
 		if rt == nil {
-			rt = &route{shard: shard.Shard, leaderSeen: d.now}
+			rt = &route{shard: shard.Shard, leaderSeen: d.now, spends: pipe{window: spendWindow}, lookups: pipe{window: lookupWindow}}
 			d.routes[shard.Shard] = rt
 		}
 		for i := int(shard.First); i <= int(shard.Last); i++ {
@@ -71,7 +58,7 @@ func (d *dispatcher) aim(p *pipe, to target) (moved bool) {
 		return p.open() && !wasOpen
 	}
 	d.paths++
-	p.last, p.path = to, d.paths
+	p.last, p.path, p.heard, p.waiting = to, d.paths, p.sent, nil
 	return true
 }
 
@@ -87,17 +74,20 @@ func (d *dispatcher) send(r *request, rt *route) {
 	r.maybeLogged = r.maybeLogged || r.path != 0
 	r.try = max(r.try+1, probeTry+1)
 	r.path, r.sentAt = p.path, d.now
-	d.push(rt, p, r.tag(r.try), body)
+	d.push(rt, p, r, r.try, body)
 }
 
-func (d *dispatcher) push(rt *route, p *pipe, tag uint64, body []byte) {
-	p.tags, p.data = append(p.tags, tag), append(p.data, body...)
-	if len(p.tags) == wire.MaxEntrySpends {
+func (d *dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte) {
+	if p.push(r, try, body, d.now); len(p.tags) == wire.MaxEntrySpends {
 		d.flushRoute(rt)
 	}
 }
 
 func (d *dispatcher) flush() {
+	for _, rt := range d.routes {
+		d.release(&rt.spends)
+		d.release(&rt.lookups)
+	}
 	for _, rt := range d.routes {
 		d.flushRoute(rt)
 	}
@@ -113,11 +103,4 @@ func (d *dispatcher) flushRoute(rt *route) {
 		tags, bulk := rt.lookups.take()
 		d.sender.Send(rt.lookups.to.name, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: d.ledger.tip().newest.Round()})
 	}
-}
-
-// take empties the pipe into memory that the transport may keep.
-func (p *pipe) take() ([]uint64, wire.Bulk) {
-	tags, data := slices.Clone(p.tags), slices.Clone(p.data)
-	p.tags, p.data = p.tags[:0], p.data[:0]
-	return tags, wire.Bulk{Data: data}
 }

@@ -36,7 +36,7 @@ var errCutOff = errors.New("the gateway closed the stream; open another and send
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
 func (g *Gateway) exchange(c carrier, from *caller) error {
-	s := &session{outbox: newOutbox(c.abort, &g.sessions.backlog), carrier: c, caller: from, dispatcher: g.dispatcher}
+	s := &session{outbox: newOutbox(c.abort, &g.sessions.backlog), carrier: c, caller: from, dispatcher: g.dispatchers.next()}
 	defer s.retire()
 	if !g.sessions.add(s) {
 		return errCutOff

@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"runtime"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// dispatchers share the streams and calls. They have nothing else in common,
+// and to the shards they look like as many gateways.
+type dispatchers struct {
+	all  []*dispatcher
+	turn atomic.Uint32
+}
+
+// coresPerDispatcher is about how many cores of connections keep one dispatcher busy.
+const coresPerDispatcher = 4
+
+func (ds *dispatchers) start(g *Gateway, stopped <-chan struct{}) {
+	count := min(maxDispatchers, (runtime.GOMAXPROCS(0)+coresPerDispatcher-1)/coresPerDispatcher)
+	for index := range count {
+		d := newDispatcher(g, uint32(index), maxPending/count, stopped)
+		ds.all = append(ds.all, d)
+		g.background.Go(d.run)
+	}
+}
+
+func (ds *dispatchers) next() *dispatcher { return ds.all[ds.turn.Add(1)%uint32(len(ds.all))] }
+
+// post hands answers to each dispatcher that has one among them.
+func (ds *dispatchers) post(b answerBatch) {
+	var named [maxDispatchers]bool
+	for a, rest, err := wire.NextAnswer(b.data); err == nil; a, rest, err = wire.NextAnswer(rest) {
+		named[tableOf(a.Tag)] = true
+	}
+	for i, d := range ds.all {
+		if named[i] {
+			d.post(b)
+		}
+	}
+}
+
+// nudge says that the ledger or a node's health has changed.
+func (ds *dispatchers) nudge() {
+	for _, d := range ds.all {
+		select {
+		case d.nudged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (ds *dispatchers) pending() (count int) {
+	for _, d := range ds.all {
+		count += int(d.pending.Load())
+	}
+	return count
+}

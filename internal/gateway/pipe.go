@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// pipe batches one kind of request to one replica, and sends no faster than
+// answers come back. Without that, a slow spell loses answers in the transport,
+// and sending their requests again makes the spell last.
+type pipe struct {
+	to target // its name is empty while there is nobody to send to
+	// path changes whenever what was sent before may have been lost. No two pipes share one.
+	path uint32
+	last target // the last that was not empty
+	tags []uint64
+	data []byte
+
+	// sent counts requests, and heard is the count at the latest to be answered.
+	// So one whose answer rightly takes long, or is lost, holds up no other.
+	sent, heard, window uint64
+	heardAt             instant
+	waiting             []waiter // for room in the window, oldest first
+	releasing           bool     // the request in hand is the first of those
+}
+
+type waiter struct {
+	tag   uint64
+	since instant
+}
+
+func (p *pipe) open() bool { return p.to.name != "" }
+
+func (p *pipe) hasRoom() bool { return p.sent-p.heard < p.window }
+
+// clogged reports that requests wait so long that new ones are better refused.
+func (p *pipe) clogged(now instant) bool {
+	return p.open() && len(p.waiting) > 0 && now-p.waiting[0].since > maxQueueWait
+}
+
+// clear reports whether r may be sent now. If not, r is attended to when it may.
+func (p *pipe) clear(r *request, now instant) bool {
+	switch {
+	case !p.open() || r.waitingOn == p.path:
+		return false
+	case p.hasRoom() && (p.releasing || len(p.waiting) == 0):
+		return true
+	}
+	r.waitingOn, p.waiting = p.path, append(p.waiting, waiter{r.tag(probeTry), now})
+	return false
+}
+
+func (p *pipe) push(r *request, try uint8, body []byte, now instant) {
+	if p.sent == p.heard {
+		p.heardAt = now
+	}
+	p.sent++
+	r.pushedOn, r.pushedAs = p.path, p.sent
+	p.tags, p.data = append(p.tags, r.tag(try)), append(p.data, body...)
+}
+
+// hear notes an answer to r.
+func (p *pipe) hear(r *request, now instant) {
+	if r.pushedOn == p.path && r.pushedAs > p.heard {
+		p.heard, p.heardAt = r.pushedAs, now
+	}
+}
+
+// take empties the batch into memory that the transport may keep.
+func (p *pipe) take() ([]uint64, wire.Bulk) {
+	tags, data := slices.Clone(p.tags), slices.Clone(p.data)
+	p.tags, p.data = p.tags[:0], p.data[:0]
+	return tags, wire.Bulk{Data: data}
+}
+
+// release attends to the requests that the window now has room for.
+func (d *dispatcher) release(p *pipe) {
+	if d.now-p.heardAt >= resendAfter {
+		p.heard = p.sent // all are lost
+	}
+	for len(p.waiting) > 0 && p.open() && p.hasRoom() {
+		r, _ := d.table.find(p.waiting[0].tag)
+		if p.waiting = p.waiting[1:]; r != nil && r.waitingOn == p.path {
+			r.waitingOn, p.releasing = 0, true
+			d.attend(r)
+			p.releasing = false
+		}
+	}
+}
