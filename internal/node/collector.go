@@ -31,11 +31,10 @@ var strained atomic.Bool
 // paceCollector keeps the room for garbage constant until ctx ends. Go's default
 // makes it equal to the live heap. Nodes keep little and pass on much, so they
 // would collect many times a round. It also keeps a capped aggregator's heap
-// within what its tree leaves of the cap. GOGC in the environment turns this off.
+// within what its tree leaves of the cap. GOGC in the environment turns off the
+// first, but never the second.
 func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
+	paced := os.Getenv("GOGC") == ""
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var percent, limit int64
 	for tick := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-tick {
@@ -52,7 +51,7 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			}
 		}
 		// Setting it stops the world, so small changes are not worth it.
-		if want := max(100*garbageBudget/live, 100); 4*want < 3*percent || 3*want > 4*percent {
+		if want := max(100*garbageBudget/live, 100); paced && (4*want < 3*percent || 3*want > 4*percent) {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
