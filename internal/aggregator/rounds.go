@@ -38,7 +38,7 @@ type rounds struct {
 	answered [proof.CommitteeSize]bool
 
 	offers  []offer
-	unsaved []offer // met a full disk; nobody else may have them
+	unsaved []offer // verified, but after a gap or a full disk; nobody else may have them
 	storing bool
 	damaged uint64 // a stored round to fetch again; 0 if none
 	turn    int    // which peer to ask next
@@ -95,8 +95,10 @@ func (s *rounds) fresh() bool {
 func (s *rounds) age() time.Duration { return s.env.Elapsed() - s.learnedAt }
 
 func (s *rounds) tick() {
-	s.offers, s.unsaved = append(s.unsaved, s.offers...), nil
-	s.store()
+	if len(s.unsaved) > 0 && s.unsaved[0].Header.Round == s.number()+1 {
+		s.take(offer{Round: s.unsaved[0].Round, seat: -1})
+		s.store()
+	}
 	quiet := s.learnedAt == 0 || s.age() > s.env.Network.RoundLength*3/2
 	if quiet || !s.polled() {
 		loop.Broadcast(s.env, s.env.Roster().Certifiers(), &wire.LatestRequest{ID: s.nonce})
@@ -164,13 +166,14 @@ func (s *rounds) store() {
 	if s.storing || len(s.offers) == 0 {
 		return
 	}
-	offers, damaged, before := s.offers, s.damaged, s.number()
+	offers, unsaved, damaged, before := s.offers, s.unsaved, s.damaged, s.number()
 	s.offers, s.storing = nil, true
 	var err error
 	s.env.Go(func() {
 		offers = slices.DeleteFunc(offers, func(o offer) bool {
 			return s.verifier.Learn(o.handovers...) != nil || o.Verify(s.verifier) != nil
 		})
+		offers = append(offers, unsaved...)
 		slices.SortStableFunc(offers, byRound)
 		err = s.write(offers, damaged)
 	}, func() {
@@ -184,9 +187,8 @@ func (s *rounds) store() {
 				s.damaged = 0
 			}
 		}
-		if errors.Is(err, disk.ErrFull) {
-			s.keep(offers)
-		} else if err != nil && !s.noteDamage(err) {
+		s.keep(offers)
+		if err != nil && !errors.Is(err, disk.ErrFull) && !s.noteDamage(err) {
 			s.env.Fail(fmt.Errorf("store certified rounds: %w", err))
 			return
 		}
@@ -201,12 +203,11 @@ func (s *rounds) store() {
 	})
 }
 
-// keep has the oldest of these verified rounds offered again at the next tick.
+// keep holds on to the oldest of the verified, sorted offers that were not stored.
 func (s *rounds) keep(offers []offer) {
-	s.unsaved = append(s.unsaved, offers...)
-	slices.SortStableFunc(s.unsaved, byRound)
-	s.unsaved = slices.CompactFunc(s.unsaved, func(a, b offer) bool { return byRound(a, b) == 0 })
-	s.unsaved = s.unsaved[:min(len(s.unsaved), wire.MaxRounds)]
+	offers = slices.DeleteFunc(offers, func(o offer) bool { return o.Header.Round <= s.number() })
+	offers = slices.CompactFunc(offers, func(a, b offer) bool { return byRound(a, b) == 0 })
+	s.unsaved = slices.Clone(offers[:min(len(offers), wire.MaxRounds)])
 }
 
 func byRound(a, b offer) int { return cmp.Compare(a.Header.Round, b.Header.Round) }
