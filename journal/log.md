@@ -52,7 +52,9 @@ We kept Raft, narrowly. Neither 32 ms once a failover nor 200 allocations an ent
 - **Stalling the whole machine for 3 s changed the leader,** eight terms in ten stalls. On waking, the leader saw by the clock that no certifier had answered lately, and asked to be relieved. Every suspicion is now counted in ticks, so a stall counts as one.
 - **A leader cut off from the committee was never relieved under load.** It waited for a moment with nothing uncommitted, and none came.
 
-The seeded storms (loss, delay, one-way cuts, pauses, power loss, rollbacks, flipped bits, full disks and two liars) passed their first 1,000 seeds, which said more about the storms than about the code: all four faults above came from scripts. So we planted 18 bugs, one at a time, such as a mark by four, a claim with no nonce, an answer before its sync, and each Raft guard removed. The scripts caught 16, and 60 storms only 7. The two survivors were in the files (see `log-files.md`), and are now caught. The storms missed an early commit because it does harm only in a narrow race; they now check, at each first read of an entry, that five certifiers have noted it. They still miss most faults in a certifier's own rules, which only the scripts cover.
+The simulation of the whole network found one more: the leader went on trimming while a follower copied a tree, so each copy could be too old by the time that it was done. The leader now keeps more while it is telling a follower to copy. The log's own tests copy a tree in no time, and could not have seen it.
+
+The seeded storms (loss, delay, one-way cuts, pauses, power loss, rollbacks, flipped bits, full disks and two liars) passed their first 1,000 seeds, which said more about the storms than about the code: all four faults above came from scripts. So we planted 18 bugs, one at a time, such as a mark by four, a claim with no nonce, an answer before its sync, and each Raft guard removed. The scripts caught 16, and 60 storms only 7. The two survivors were in the files (see `log-files.md`), and are now caught. The storms missed an early commit because it does harm only in a narrow race; they now check, at each first read of an entry, that five certifiers have noted it, and catch 10. They still miss most faults in a certifier's own rules, which only the scripts cover.
 
 ## Left as it is
 
