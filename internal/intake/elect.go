@@ -25,6 +25,7 @@ const (
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
 	patience     = 2 * time.Second         // with rivals that never finish
+	reliefWait   = 400 * time.Millisecond  // for a leader's next note and heartbeat
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
@@ -48,6 +49,8 @@ type election struct {
 type campaign struct {
 	deadline  time.Duration
 	ping      uint64           // the nonce of its pings, if it was invited
+	relief    bool             // invited because the leader cannot reach the certifiers
+	pingAt    time.Duration    // of a relief's second pings
 	answered  uint8            // a bit for each peer or seat that is for it
 	candidacy *fence.Candidacy // from the second stage
 	contested bool             // a certifier has granted the term to a rival
@@ -136,7 +139,7 @@ func (l *Log) canvass() {
 		return
 	case c.candidacy != nil:
 		c.candidacy.Ask()
-	case c.ping != 0:
+	case c.ping != 0 && l.env.Elapsed() >= c.pingAt:
 		loop.Broadcast(l.env, l.env.Roster().Certifiers(), &fence.Ping{Nonce: c.ping})
 	}
 	if l.leader == nobody {
@@ -173,8 +176,16 @@ func (l *Log) support(who, enough int) {
 }
 
 func (l *Log) onPong(seat int, nonce uint64) {
-	if c := l.election.campaign; c != nil && c.ping != 0 && c.ping == nonce {
+	switch c := l.election.campaign; {
+	case c == nil || c.ping == 0 || c.ping != nonce:
+	case !c.relief || c.pingAt != 0:
 		l.support(seat, proof.Quorum)
+	default:
+		// The certifiers may only just be back, so the leader gets time to hear from them too.
+		if c.answered |= 1 << seat; bits.OnesCount8(c.answered) == proof.Quorum {
+			c.answered, c.ping, c.pingAt = 0, c.ping+2, l.env.Elapsed()+reliefWait
+			c.deadline = c.pingAt + pollTime
+		}
 	}
 }
 

@@ -109,9 +109,9 @@ func (l *Log) onVote(peer int, s *Signal, m *pb.Message) {
 }
 
 // onInvitation starts a campaign at the leader's request.
-func (l *Log) onInvitation(peer int, term uint64) {
+func (l *Log) onInvitation(peer int, term uint64, relief bool) {
 	if e := &l.election; peer == l.leader && term == l.wal.Term() && e.campaign == nil && l.fit() {
-		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1}
+		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1, relief: relief}
 		l.canvass()
 	}
 }

@@ -175,7 +175,7 @@ func (l *Log) continueHandover() {
 		return
 	}
 	if peer := l.successor(); peer != nobody && l.progress(peer).Match == l.wal.Last().Index {
-		l.invite(peer)
+		l.invite(peer, false)
 	}
 }
 
@@ -192,8 +192,8 @@ func (l *Log) successor() int {
 	return best
 }
 
-func (l *Log) invite(peer int) {
-	l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term()})
+func (l *Log) invite(peer int, relief bool) {
+	l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term(), Fit: relief})
 }
 
 // seekRelief tries to replace a leader that cannot do the job. If the trouble
@@ -211,6 +211,6 @@ func (l *Log) seekRelief() {
 		l.Handover()
 	} else if peer := l.successor(); peer != nobody {
 		s.invited = peer
-		l.invite(peer)
+		l.invite(peer, true)
 	}
 }

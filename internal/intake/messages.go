@@ -20,8 +20,10 @@ type Signal struct {
 	Hint    uint64
 	Reject  bool
 
-	Mark   uint64        // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
-	Fit    bool          // in a heartbeat's answer: the follower could lead
+	Mark uint64 // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
+	// Fit says in a heartbeat that the leader is witnessed, in its answer that the
+	// follower could lead, and in an invitation that the leader lacks only witnesses.
+	Fit    bool
 	Tenure *fence.Tenure // in a request for votes
 }
 

@@ -143,7 +143,7 @@ func (l *Log) signal(m *pb.Message) {
 	}
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		s.Mark = l.Marked().Index
+		s.Mark, s.Fit = l.Marked().Index, l.Witnessed()
 	case pb.MsgHeartbeatResp:
 		s.Fit = l.fit()
 	case pb.MsgVote:
@@ -169,6 +169,9 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	m := s.message(peer, l.self)
 	switch s.Type {
 	case pb.MsgHeartbeat:
+		if c := l.election.campaign; s.Fit && c != nil && c.relief && c.candidacy == nil {
+			l.election.campaign = nil
+		}
 		l.fromLeader(m, s.Mark)
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
 		if l.leading == nil || s.Term != l.wal.Term() || l.heardFollower(peer, s) {
@@ -185,7 +188,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	case pb.MsgVoteResp:
 		l.deliver(m)
 	case pb.MsgTimeoutNow:
-		l.onInvitation(peer, s.Term)
+		l.onInvitation(peer, s.Term, s.Fit)
 	}
 }
 
