@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"maps"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -17,24 +18,30 @@ type shardLog struct {
 	run     *run
 	leaders map[uint64]*life
 	sums    map[proof.Position]uint32
-	marked  map[uint64][]byte // spends, by index
-	faces   map[face][]byte   // the same, as each replica told it
+	marked  face
+	faces   []face // of twins, each of whose logs may differ
 
 	last   proof.Position              // the highest entry that a leader has sent
 	synced map[*machine]proof.Position // acknowledged, with the leader's term
 	downAt time.Duration
 }
 
-type face struct {
-	from  *machine
-	index uint64
+// face is the spends of marked entries, by index.
+type face map[uint64][]byte
+
+// spendAt returns the spend in a slot of an entry, or nil if there is none.
+func (f face) spendAt(index uint64, slot int) *proof.Spend {
+	if (slot+1)*proof.SpendSize > len(f[index]) {
+		return nil
+	}
+	return (*proof.Spend)(f[index][slot*proof.SpendSize:])
 }
 
 func (r *run) logOf(shard uint16) *shardLog {
 	if r.logs[shard] == nil {
 		r.logs[shard] = &shardLog{
 			run: r, leaders: map[uint64]*life{}, sums: map[proof.Position]uint32{},
-			marked: map[uint64][]byte{}, faces: map[face][]byte{}, synced: map[*machine]proof.Position{},
+			marked: face{}, synced: map[*machine]proof.Position{},
 		}
 	}
 	return r.logs[shard]
@@ -81,7 +88,9 @@ func (l *shardLog) signalled(from *machine, s *intake.Signal) {
 }
 
 func (l *shardLog) streamed(from *machine, a *wire.Ahead) {
-	l.faces[face{from, a.Index}] = a.Data
+	if from.face != nil {
+		from.face[a.Index] = a.Data
+	}
 	switch first := l.marked[a.Index]; {
 	case first == nil:
 		l.marked[a.Index] = a.Data
@@ -91,14 +100,11 @@ func (l *shardLog) streamed(from *machine, a *wire.Ahead) {
 	}
 }
 
-// spendAt returns the spend in a slot of a marked entry, or nil if none was seen.
-func (l *shardLog) spendAt(from *machine, index uint64, slot int) *proof.Spend {
-	data := l.faces[face{from, index}]
-	if data == nil {
-		data = l.marked[index]
+// fork gives a twin a log of its own, which starts as a copy of another's.
+func (l *shardLog) fork(m *machine, from face) {
+	if from == nil {
+		from = l.marked
 	}
-	if (slot+1)*proof.SpendSize > len(data) {
-		return nil
-	}
-	return (*proof.Spend)(data[slot*proof.SpendSize:])
+	m.face = maps.Clone(from)
+	l.faces = append(l.faces, m.face)
 }

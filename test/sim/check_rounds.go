@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
@@ -47,7 +48,8 @@ type vote struct {
 
 type sentPart struct {
 	*wire.SlicePart
-	from *machine
+	shard uint16
+	face  face // the sender's, if it is a twin
 }
 
 func newRounds(r *run, m *model) *rounds {
@@ -66,8 +68,8 @@ func (c *rounds) proposed(b chain.Block) { c.blocks[b.Header.Hash()] = b }
 
 func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
 	parts := c.parts[part.Round]
-	if len(part.Refs) > 0 && !slices.Contains(parts, sentPart{part, from}) {
-		c.parts[part.Round] = append(parts, sentPart{part, from})
+	if len(part.Refs) > 0 && !slices.ContainsFunc(parts, func(p sentPart) bool { return p.SlicePart == part }) {
+		c.parts[part.Round] = append(parts, sentPart{part, from.id.Shard, from.face})
 	}
 }
 
@@ -150,14 +152,20 @@ func (c *rounds) explains(p sentPart, subtree int, root proof.Hash) bool {
 	if subtree < int(p.PartFirst) || subtree > int(p.PartLast) {
 		return false
 	}
+	log := c.run.logOf(p.shard)
+	return slices.ContainsFunc(append([]face{log.marked}, log.faces...), func(other face) bool { return c.try(p, other, subtree, root) })
+}
+
+// try reads the entries that the part's sender did not stream itself from other.
+func (c *rounds) try(p sentPart, other face, subtree int, root proof.Hash) bool {
 	var leaves []proof.Leaf
 	var inserted []func()
 	for i := range len(p.Refs) / wire.RefSize {
 		index, slot := p.Ref(i)
-		raw := c.run.logOf(p.from.id.Shard).spendAt(p.from, index, slot)
+		raw := cmp.Or(p.face.spendAt(index, slot), other.spendAt(index, slot))
 		if raw != nil && int(raw.StateID()[0]) == subtree {
 			leaves = append(leaves, proof.Leaf{ID: raw.StateID(), Payload: raw.Payload(), Round: p.Round})
-			inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.from.id.Shard, index}, p.Round) })
+			inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.shard, index}, p.Round) })
 		}
 	}
 	if len(leaves) == 0 || c.model.rootWith(subtree, leaves) != root {

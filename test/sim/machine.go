@@ -30,6 +30,7 @@ type machine struct {
 
 	lie      lie  // of a certifier
 	soloist  bool // a twin that leads with no peers and no real claims
+	face     face // a soloist's log
 	heldDown int  // faults that keep it from restarting
 	troubles int  // other faults that may keep it from working
 	slowJobs int

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
@@ -44,6 +43,7 @@ func (r *run) twinsInOneTerm(original *machine) {
 	twins := []*machine{original, r.twinOf(original)}
 	for _, m := range twins {
 		m.soloist, m.Roster = true, alone
+		r.logOf(0).fork(m, nil)
 	}
 	r.gateway.leaders[0] = leading{original.Name, 1 << 40}
 
@@ -67,14 +67,12 @@ func (r *run) twinsInOneTerm(original *machine) {
 
 // reunite starts both twins afresh from the disk of one.
 func (r *run) reunite(twins []*machine) {
-	var from *disk.Mem
-	for _, m := range r.some(2, twins) {
-		if r.stop(m, false, 0); from == nil {
-			from = m.Disk
-		} else {
-			m.Disk = from.Clone()
-		}
+	twins = r.some(2, twins)
+	for _, m := range twins {
+		r.stop(m, false, 0)
 	}
+	twins[1].Disk = twins[0].Disk.Clone()
+	r.logOf(0).fork(twins[1], twins[0].face)
 }
 
 // fakeFence answers a soloist's claims and marks in the certifiers' place.

@@ -1,0 +1,121 @@
+package main
+
+import "keelstone.example/keelstone/test/sim/overlay"
+
+// bug is a change to the product that the simulation must catch.
+type bug struct {
+	name  string
+	edits []overlay.Edit
+}
+
+// plant makes a bug from triples: a file, some text in it, and what replaces that text.
+func plant(name string, triples ...string) bug {
+	b := bug{name: name}
+	for ; len(triples) > 0; triples = triples[3:] {
+		b.edits = append(b.edits, overlay.Edit{File: triples[0], Old: triples[1], New: triples[2]})
+	}
+	return b
+}
+
+var bugs = []bug{
+	// Durability.
+	plant("log-sync-skipped",
+		"internal/intake/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `return nil`),
+	plant("failed-log-sync-ignored",
+		"internal/intake/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `_ = s.file.Sync(); return nil`),
+	plant("entry-acknowledged-before-sync",
+		"internal/intake/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
+	plant("certifier-sync-skipped",
+		"internal/disk/cell.go", `c.failed = c.file.Sync()`, ``),
+	plant("certifier-signs-before-sync",
+		"internal/certifier/store.go", `s.waiting = append(s.waiting, f)`, `f()`),
+	plant("log-trimmed-past-the-stored-tree",
+		"internal/aggregator/upkeep.go", `r.log.Compact(r.spanOf(durable.Cut).Position)`, `r.log.Compact(l.span.Position)`),
+	plant("log-checksums-not-checked",
+		"internal/intake/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
+
+	// Certification.
+	plant("quorum-of-four",
+		"proof/certificate.go", `Quorum        = 5`, `Quorum        = 4`),
+	plant("locks-ignored",
+		"internal/ballot/voter.go", `if s.Lock.Compare(base) > 0 {`, `if false {`),
+	plant("tip-not-kept",
+		"internal/ballot/voter.go", `v.State.Tip, vote.Changed = tipOf(header), true`, `vote.Changed = true`,
+		"internal/ballot/voter.go", `if p.Parent != nil {
+		return ErrEarly
+	}`, `if p.Parent != nil {
+		return checkChild(*p.Parent, p, judge)
+	}`),
+	plant("votes-not-verified",
+		"internal/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
+	plant("slices-not-checked",
+		"internal/certifier/vote.go", `	var lacking lackingSlices
+	leaves := parent`, `	return nil
+	var lacking lackingSlices
+	leaves := parent`,
+		"internal/sequencer/gather.go", ` && !sl.holders().Quorum()`, ` && false`),
+	plant("sequencer-forgets-its-log",
+		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
+	plant("owner-signatures-not-checked",
+		"internal/sigcheck/sigcheck.go", `ok[i] = ok[i] && spendAt`, `ok[i] = spendAt`),
+
+	// Claims and marks.
+	plant("accepted-before-the-mark",
+		"internal/intake/lead.go", `		l.leading.marker.Commit(l.commit)`, `		l.leading.marker.Commit(l.commit)
+		l.mark(l.commit)`),
+	plant("mark-ignored-in-elections",
+		"internal/fence/candidacy.go", `g == nil || g.Mark.Compare(last) > 0`, `g == nil`,
+		"internal/fence/signed.go", `case g.Mark.Compare(last) > 0:`, `case false:`),
+	plant("no-claims",
+		"internal/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,
+		"internal/fence/registry.go", `case n.Mark.Term < rec.Claim.Term:`, `case false:`),
+
+	// Speculation and proofs.
+	plant("proof-from-an-overlay",
+		"internal/aggregator/apply.go", `		l.overlays = append(l.overlays, o)
+`, `		l.overlays = append(l.overlays, o)
+		if roots := *l.applied.Roots; len(l.overlays) == 1 && o.slice != nil && l.loaded() {
+			for s := int(l.span.First); s <= int(l.span.Last); s++ {
+				roots[s] = o.Root(uint8(s))
+			}
+			l.snap, _ = l.tree.Certify(o.Overlay, &roots)
+		}
+`, "internal/aggregator/apply.go", `		snap, err = l.tree.Certify(o.Overlay, round.Roots)`, `		if snap = l.snap; snap.Round() < o.Round() {
+			snap, err = l.tree.Certify(o.Overlay, round.Roots)
+		}`),
+	plant("requeue-dropped",
+		"internal/aggregator/apply.go", `		requeued.Add(float64(len(o.Leaves())))`, `		for _, e := range l.tail.between(l.tail.after, o.cut.Index) {
+			e.deadline = 0
+		}`),
+	plant("overlay-known-by-round-alone",
+		"internal/aggregator/slice.go", `depth >= len(l.overlays) || l.overlays[depth].cut != span.Position`, `depth >= len(l.overlays)`),
+	plant("expired-spend-certified",
+		"internal/aggregator/tail.go", `if e.deadline < round {`, `if false {`),
+	plant("expires-a-round-early",
+		"internal/aggregator/leader.go", `e.deadline > a.ledger.round() {`, `e.deadline > a.ledger.round()+1 {`),
+
+	// Admission and answers.
+	plant("rival-accepted",
+		"internal/aggregator/admit.go", `case pending && !first.entry.resolved:`, `case pending && !first.entry.resolved && first.entry.leaves[first.index].Payload == s.raw.Payload():`),
+	plant("screened-against-an-old-round",
+		"internal/aggregator/admit.go", `case s.unspent != l.snap || s.unspent == nil:`, `case s.unspent == nil:`),
+	plant("conflict-called-success",
+		"internal/aggregator/prove.go", `case spent && leaf.Payload == a.payload:`, `case spent && leaf.Round < 1<<60:`),
+	plant("unknown-called-refused",
+		"internal/aggregator/prove.go", `		return wire.Unknown`, `		return wire.Again`),
+	plant("answers-before-catching-up",
+		"internal/aggregator/apply.go", `r.caughtUp || r.rounds.polled() && l.round() >= r.rounds.heardOf`, `true`),
+	plant("admits-a-range-it-gave-away",
+		"internal/aggregator/admit.go", `case s.id[0] > a.last || !born:`, `case !born:`),
+
+	// Bugs that the simulation found in the product, put back.
+	plant("round-dropped-on-a-full-disk",
+		"internal/aggregator/rounds.go", `		s.keep(offers)
+`, ``),
+	plant("copy-stuck-across-a-split",
+		"internal/aggregator/transfer.go", `if r.spanOf(r.rounds.latest.Cut).Last < l.copy.last {`, `if false {`),
+	plant("log-trimmed-past-a-copying-follower",
+		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
+	plant("certifier-stops-on-a-full-disk",
+		"internal/certifier/store.go", `return errNoRoom`, `return err`),
+}

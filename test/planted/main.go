@@ -1,0 +1,104 @@
+// Command planted shows that the simulation's checks can fail. It builds the
+// simulation once for each planted bug, through go build -overlay, so that the
+// product holds none of them, and runs seeds until one catches the bug.
+//
+//	go run ./test/planted [-only REGEXP] [-seeds 5000] [-workers N]
+//
+// A seed counts only if it passes without the bug. The command exits with 1 if
+// a bug is missed.
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+
+	"keelstone.example/keelstone/test/sim"
+	"keelstone.example/keelstone/test/sim/overlay"
+)
+
+var (
+	only    = flag.String("only", "", "plant only the bugs whose names match this")
+	seeds   = flag.Uint64("seeds", 5000, "how many seeds each bug gets")
+	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes run them")
+)
+
+func main() {
+	flag.Parse()
+	if err := plantAll(); err != nil {
+		fmt.Fprintln(os.Stderr, "planted:", err)
+		os.Exit(1)
+	}
+}
+
+func plantAll() error {
+	wanted, err := regexp.Compile(*only)
+	if err != nil {
+		return err
+	}
+	chosen := slices.DeleteFunc(bugs, func(b bug) bool { return !wanted.MatchString(b.name) })
+	if len(chosen) == 0 {
+		return fmt.Errorf("no bug's name matches %q", *only)
+	}
+	dir, err := os.MkdirTemp("", "planted")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	clean, buggy := filepath.Join(dir, "clean"), filepath.Join(dir, "buggy")
+	if err := overlay.Build(clean, overlay.Memo); err != nil {
+		return err
+	}
+	missed := 0
+	for _, b := range chosen {
+		failure, err := catch(b, clean, buggy)
+		if err != nil {
+			missed++
+			fmt.Printf("MISSED  %-38s %v\n", b.name, err)
+			continue
+		}
+		fmt.Printf("caught  %-38s seed %-5d %s\n", b.name, failure.Seed, failure.Check)
+	}
+	if missed > 0 {
+		return fmt.Errorf("%d of %d bugs were missed", missed, len(chosen))
+	}
+	fmt.Printf("all %d bugs were caught\n", len(chosen))
+	return nil
+}
+
+// catch returns the lowest seed that fails with the bug.
+func catch(b bug, clean, buggy string) (sim.Failure, error) {
+	if err := overlay.Build(buggy, slices.Concat(overlay.Memo, b.edits)); err != nil {
+		return sim.Failure{}, err
+	}
+	failures, err := simulate(buggy, 1, *seeds)
+	if err != nil {
+		return sim.Failure{}, err
+	}
+	if len(failures) == 0 {
+		return sim.Failure{}, fmt.Errorf("%d seeds passed", *seeds)
+	}
+	anyway, err := simulate(clean, failures[0].Seed, 1)
+	if len(anyway) > 0 {
+		err = fmt.Errorf("seed %d fails without the bug too: fix that first", anyway[0].Seed)
+	}
+	return failures[0], err
+}
+
+func simulate(binary string, from, count uint64) ([]sim.Failure, error) {
+	out, exit := exec.Command(binary, "-from", strconv.FormatUint(from, 10), "-count", strconv.FormatUint(count, 10),
+		"-workers", strconv.Itoa(*workers), "-max-failures", "1").Output()
+	var summary sim.Summary
+	if err := json.Unmarshal(out, &summary); err != nil {
+		return nil, errors.Join(exit, err)
+	}
+	return summary.Failures, nil
+}

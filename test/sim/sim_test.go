@@ -1,0 +1,60 @@
+package sim
+
+import (
+	"flag"
+	"fmt"
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+)
+
+var seeds = flag.Uint64("seeds", 40, "how many seeds to run")
+
+// regressions are seeds that once failed. A change to the product can take a
+// seed elsewhere, so test/planted also puts each of these bugs back.
+var regressions = map[uint64]string{
+	31: "a certified round that met a full disk was dropped",
+}
+
+func pass(t *testing.T, seed uint64) Result {
+	t.Helper()
+	result := Run(seed, nil, false)
+	if result.Check != "" {
+		t.Fatalf("%s: %s\nreplay it with: go run ./test/sim/simulate -replay %d", result.Check, result.Detail, seed)
+	}
+	return result
+}
+
+func TestSeeds(t *testing.T) {
+	for seed := uint64(1); seed <= *seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			if result := pass(t, seed); result.Counts["shape/"+string(twoFaced)] == 0 && result.Counts["seen/proofs"] == 0 {
+				t.Fatal("no proof was checked")
+			}
+		})
+	}
+}
+
+func TestRegressions(t *testing.T) {
+	for seed, bug := range regressions {
+		t.Run(fmt.Sprint(seed, " ", bug), func(t *testing.T) {
+			t.Parallel()
+			pass(t, seed)
+		})
+	}
+}
+
+func TestASeedReplaysOnAnyNumberOfProcessors(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	for seed := uint64(1); seed <= 4; seed++ {
+		runtime.GOMAXPROCS(1)
+		first := Run(seed, nil, false)
+		runtime.GOMAXPROCS(8)
+		var log strings.Builder
+		if again := Run(seed, &log, false); !reflect.DeepEqual(again, first) || log.Len() == 0 {
+			t.Fatalf("seed %d gave %+v, and then %+v with %d bytes of logs", seed, first, again, log.Len())
+		}
+	}
+}
