@@ -128,6 +128,7 @@ func TestOldestProofIsSentAtOnce(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		var young *terminal
 		for range 12 { // comes round to term's dispatcher, whether there are 1, 2, 3 or 4
+			synctest.Wait() // the previous stream has taken its turn
 			young = openTerminal(t, n, "")
 		}
 		term.send(spendRequest(1, n.SpendIn(0, 127, "old")))

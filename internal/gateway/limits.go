@@ -41,6 +41,8 @@ const (
 	// maxQueueWait is the wait for a window beyond which new requests are refused.
 	// A frozen leader is found out before then.
 	maxQueueWait = downAfter
+	// overloadQueueWait takes its place from the first such refusal, until they stop.
+	overloadQueueWait = 100 * time.Millisecond
 	// electionWait is how long spends are held for a shard that has no leader.
 	electionWait = 4 * time.Second
 	// resendAfter is how long a try may go unanswered before it counts as lost.

@@ -20,7 +20,7 @@ type pipe struct {
 	// sent counts requests, and heard is the count at the latest to be answered.
 	// So one whose answer rightly takes long, or is lost, holds up no other.
 	sent, heard, window uint64
-	heardAt             instant
+	heardAt, cloggedAt  instant
 	waiting             []waiter // for room in the window, oldest first
 	releasing           bool     // the request in hand is the first of those
 }
@@ -35,8 +35,17 @@ func (p *pipe) open() bool { return p.to.name != "" }
 func (p *pipe) hasRoom() bool { return p.sent-p.heard < p.window }
 
 // clogged reports that requests wait so long that new ones are better refused.
+// A stall is ridden out, but while an overload lasts the queue is kept short.
 func (p *pipe) clogged(now instant) bool {
-	return p.open() && len(p.waiting) > 0 && now-p.waiting[0].since > maxQueueWait
+	limit := maxQueueWait
+	if p.cloggedAt != 0 && now-p.cloggedAt < maxQueueWait {
+		limit = overloadQueueWait
+	}
+	if !p.open() || len(p.waiting) == 0 || now-p.waiting[0].since <= limit {
+		return false
+	}
+	p.cloggedAt = now
+	return true
 }
 
 // clear reports whether r may be sent now. If not, r is attended to when it may.

@@ -58,7 +58,7 @@ func (d *dispatcher) aim(p *pipe, to target) (moved bool) {
 		return p.open() && !wasOpen
 	}
 	d.paths++
-	p.last, p.path, p.heard, p.waiting = to, d.paths, p.sent, nil
+	p.last, p.path, p.heard, p.waiting, p.cloggedAt = to, d.paths, p.sent, nil, 0
 	return true
 }
 
