@@ -138,9 +138,7 @@ func (c *Checker) checkMissed(d doubt, coveredBy uint64) {
 	notice, known := c.headers[d.deadline+noticeRounds]
 	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
 	readmitted := d.outcome == certified || d.outcome == conflict
-	if readmitted {
-		c.report.Readmitted++
-	}
+	c.report.Missed[d.deadline]++
 	switch {
 	case coveredBy != 0 && coveredBy <= d.deadline:
 		c.broke(Lost, "state %v was accepted at position %d of shard %d with deadline %d, and round %d passed it by",

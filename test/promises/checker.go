@@ -59,7 +59,7 @@ func New(network *Network, options Options) *Checker {
 		network: network, options: options,
 		headers: map[uint64]header{}, checkpoints: map[string]checkpoint{}, seenAt: map[uint64]int64{},
 		log:    acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}},
-		report: Report{Broken: map[Rule]int{}, Outcomes: map[string]int{}, Examples: []string{}},
+		report: Report{Broken: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
 	}
 	for i := range c.parts {
 		c.parts[i] = part{states: map[Hash]state{}, offers: map[Hash][]Hash{}}

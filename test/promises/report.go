@@ -45,12 +45,13 @@ type Report struct {
 	Broken   map[Rule]int `json:"broken"`
 	Examples []string     `json:"examples"`
 
-	Spends     int            `json:"spends"`
-	Lookups    int            `json:"lookups"`
-	Accepted   int            `json:"accepted"`
-	Outcomes   map[string]int `json:"outcomes"` // of the spends
-	Readmitted int            `json:"readmitted"`
-	Proofs     int            `json:"proofs"`
+	Spends   int            `json:"spends"`
+	Lookups  int            `json:"lookups"`
+	Accepted int            `json:"accepted"`
+	Outcomes map[string]int `json:"outcomes"` // of the spends
+	Proofs   int            `json:"proofs"`
+	// Missed counts, by deadline, the accepted spends that no round up to it took.
+	Missed map[uint64]int `json:"missed"`
 
 	// What the read-back checked.
 	Rounds            uint64 `json:"rounds"`
