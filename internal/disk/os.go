@@ -10,7 +10,7 @@ import (
 )
 
 // OS returns the real file system under the directory root.
-func OS(root string) FS { return osFS(root) }
+func OS(root string) FS { return withFaults(osFS(root)) }
 
 type osFS string
 

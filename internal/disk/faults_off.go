@@ -1,0 +1,5 @@
+//go:build !faults
+
+package disk
+
+func withFaults(fs FS) FS { return fs }
