@@ -10,12 +10,11 @@ import (
 	"log"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/release"
 )
 
 // Exit codes. spend has four more.
@@ -29,6 +28,7 @@ const (
 	groupRun     = "run"
 	groupUse     = "use"
 	groupOperate = "operate"
+	groupKeep    = "keep"
 )
 
 type registration struct {
@@ -118,7 +118,7 @@ func newRoot() *cobra.Command {
 		Example: `  keelstone demo
   keelstone up --dir net
   keelstone status --network net/network.json`,
-		Version:       version(),
+		Version:       release.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -127,6 +127,7 @@ func newRoot() *cobra.Command {
 		&cobra.Group{ID: groupRun, Title: "Run a network:"},
 		&cobra.Group{ID: groupUse, Title: "Use a network:"},
 		&cobra.Group{ID: groupOperate, Title: "Change a network:"},
+		&cobra.Group{ID: groupKeep, Title: "Look after nodes:"},
 	)
 	for _, r := range commands {
 		cmd := r.build()
@@ -134,15 +135,4 @@ func newRoot() *cobra.Command {
 		root.AddCommand(cmd)
 	}
 	return root
-}
-
-func version() string {
-	v := "unknown"
-	if info, ok := debug.ReadBuildInfo(); ok {
-		v = info.Main.Version
-	}
-	if fault.Enabled {
-		v += " (with fault controls: for tests only)"
-	}
-	return v
 }

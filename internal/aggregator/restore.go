@@ -58,7 +58,7 @@ func (r *Replica) reopen(old *ledger) {
 			_ = l.store.Close() // what it had not synced is replayed
 			l.store, l.tree = nil, nil
 		}
-		files, err := disk.Sub(r.env.FS, "leaves")
+		files, err := disk.Sub(r.env.FS, LeavesDir)
 		if err != nil {
 			return err
 		}

@@ -53,7 +53,7 @@ type offer struct {
 }
 
 func openRounds(env loop.Env, genesis chain.Block, changed func()) (*rounds, error) {
-	files, err := disk.Sub(env.FS, "history")
+	files, err := disk.Sub(env.FS, HistoryDir)
 	if err != nil {
 		return nil, err
 	}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -52,6 +53,15 @@ type Config struct {
 	AdminListen  string `json:"admin_listen,omitzero"`
 	ClientListen string `json:"client_listen,omitzero"`
 	Settings
+}
+
+// AdminAddress is where a program on the node's own machine finds its admin port.
+func (c *Config) AdminAddress() string {
+	host, port, _ := net.SplitHostPort(c.AdminListen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
 }
 
 type genesisFile struct {

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"net/http"
 	"os"
 	"time"
 
 	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/backup/feed"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/disk"
@@ -36,6 +38,8 @@ type looped struct {
 	logic  logic
 	// toOperator takes what the logic sends to the operator, who has no address.
 	toOperator chan any
+	// feed serves an aggregator's backups.
+	feed http.Handler
 }
 
 func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service, transport.Receiver, error) {
@@ -64,6 +68,9 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	}
 	if err != nil {
 		return nil, transport.Receiver{}, err
+	}
+	if replica, ok := l.logic.(*aggregator.Replica); ok {
+		l.feed = feed.Handler(key, replicaFeed{l, replica})
 	}
 	go func() { n.fail(l.runner.Run(life)) }()
 	return l, transport.Receiver{Deliver: l.logic.Handle, Post: l.runner.Post}, nil

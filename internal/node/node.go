@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cgroup"
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/pidfile"
+	"keelstone.example/keelstone/internal/release"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/transport"
 )
@@ -82,7 +83,7 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 	}
 	defer func() { err = errors.Join(err, pid.Release()) }()
 	n.log = openLog(n.folder, n.settings.LogLevel, o.Console)
-	n.log.Info("starting", "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
+	n.log.Info("starting", "version", release.Version(), "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
 	if err = n.runCapped(ctx); err != nil {
 		n.log.Error("stopped", "error", err)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)

@@ -5,6 +5,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keelstone.example/keelstone/internal/roster"
 )
 
 var (
@@ -24,6 +26,17 @@ var (
 		Name: "keelstone_sequencer_bad_replies_total", Help: "Replies that did not verify, by sender.",
 	}, []string{"node"})
 )
+
+// A series that first appears at 1 shows no increase, so alerts would miss it.
+func init() {
+	for _, reason := range []string{"no_base", "no_quorum", "no_slices", "outbid", "refused", "timeout"} {
+		failures.WithLabelValues(reason)
+	}
+	for seat := range roster.Seats {
+		badReplies.WithLabelValues(roster.CertifierName(seat))
+	}
+	leftOut.WithLabelValues("0")
+}
 
 func (s *Sequencer) observe(phase string, since time.Duration) {
 	phaseSeconds.WithLabelValues(phase).Observe((s.env.Elapsed() - since).Seconds())

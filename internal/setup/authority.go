@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	authorityKeyFile = "ca.key"
+	// AuthorityKeyFile, in the operator's folder, signs gateways' certificates.
+	AuthorityKeyFile = "ca.key"
 	authorityLife    = 20 * 365 * 24 * time.Hour
 	// gatewayLife is the most that Apple's systems accept.
 	gatewayLife = 825 * 24 * time.Hour
@@ -42,13 +43,13 @@ func newAuthority(dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return string(cert), config.WriteKey(filepath.Join(dir, authorityKeyFile), key)
+	return string(cert), config.WriteKey(filepath.Join(dir, AuthorityKeyFile), key)
 }
 
 // IssueCertificate writes a certificate for names, and its key, into a
 // gateway's folder. operator is the folder that holds the authority's key.
 func IssueCertificate(operator *config.Folder, gatewayDir string, names []string) error {
-	authorityKey, err := os.ReadFile(operator.Path(authorityKeyFile))
+	authorityKey, err := os.ReadFile(operator.Path(AuthorityKeyFile))
 	if err != nil {
 		return err
 	}

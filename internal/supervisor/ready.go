@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -72,11 +71,7 @@ func takesSpends(r *roster.Roster, absent map[string]bool) bool {
 }
 
 func ready(ctx context.Context, probes *http.Client, f *config.Folder) bool {
-	host, port, _ := net.SplitHostPort(f.AdminListen)
-	if host == "" {
-		host = "127.0.0.1"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+net.JoinHostPort(host, port)+"/readyz", nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+f.AdminAddress()+"/readyz", nil)
 	if err != nil {
 		return false
 	}

@@ -19,6 +19,15 @@ var (
 	rejected      = counter("rejected_connections", "Connections ended for a bad handshake or message.", "reason")
 )
 
+// A series that first appears at 1 shows no increase, so alerts would miss it.
+func init() {
+	for _, lane := range laneNames {
+		dropped.WithLabelValues(lane, "queue_full")
+	}
+	rejected.WithLabelValues("handshake")
+	rejected.WithLabelValues("message")
+}
+
 func counter(name, help string, labels ...string) *prometheus.CounterVec {
 	return promauto.NewCounterVec(prometheus.CounterOpts{Name: "keelstone_transport_" + name + "_total", Help: help}, labels)
 }

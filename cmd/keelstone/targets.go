@@ -1,0 +1,82 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/operator"
+	"keelstone.example/keelstone/internal/roster"
+)
+
+func init() { register(groupKeep, newTargetsCommand) }
+
+// targetGroup is an entry of Prometheus's file-based service discovery.
+type targetGroup struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+func newTargetsCommand() *cobra.Command {
+	var dir, out, host string
+	cmd := &cobra.Command{
+		Use:   "targets --dir D",
+		Short: "List the nodes for Prometheus to scrape",
+		Long: `Prints each node's admin address, with the labels that the dashboard and alert rules
+use, as a file for Prometheus's file_sd_configs. Run it again when the roster changes.
+
+Admin ports listen on loopback, unless admin_listen in a node's config.json says
+otherwise. For an agent on each machine, use --host.`,
+		Example: `  keelstone targets --dir net --out /etc/prometheus/keelstone-targets.json`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			f, err := operator.LoadAny(dir)
+			if err != nil {
+				return err
+			}
+			groups := scrapeTargets(f, host)
+			if len(groups) == 0 {
+				return usagef("no node runs on %s; `keelstone roster show` lists the machines", host)
+			}
+			file, _ := json.MarshalIndent(groups, "", "  ") // plain data
+			text := string(file)
+			if out != "" {
+				if old, err := os.ReadFile(out); err == nil && len(old) > 0 && json.Unmarshal(old, new([]targetGroup)) != nil {
+					return fmt.Errorf("%s is not a list of targets, so it is left alone: choose another file", out)
+				}
+				if err := config.WriteFile(out, append(file, '\n'), 0o644); err != nil {
+					return err
+				}
+				text = fmt.Sprintf("wrote %d targets to %s", len(groups), out)
+			}
+			return emit(cmd, map[string]any{"targets": groups}, text)
+		},
+	}
+	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` that init wrote, or any node's")
+	cmd.Flags().StringVar(&out, "out", "", "replace this `file` at one stroke, instead of printing")
+	cmd.Flags().StringVar(&host, "host", "", "list only this `machine`'s nodes, at their loopback addresses")
+	require(cmd, "dir")
+	return cmd
+}
+
+func scrapeTargets(f *config.Folder, only string) (groups []targetGroup) {
+	for _, n := range f.Roster.Servers() {
+		host, port, _ := net.SplitHostPort(n.Admin)
+		address := n.Admin
+		if only != "" {
+			if address = net.JoinHostPort("127.0.0.1", port); host != only {
+				continue
+			}
+		}
+		labels := map[string]string{"network": f.Network.ID.String()[:8], "node": n.Name, "role": n.Role.String(), "instance": n.Admin}
+		if n.Role == roster.Aggregator {
+			labels["shard"] = strconv.Itoa(int(n.Shard))
+		}
+		groups = append(groups, targetGroup{[]string{address}, labels})
+	}
+	return groups
+}

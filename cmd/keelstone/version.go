@@ -1,0 +1,30 @@
+package main
+
+import (
+	"fmt"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/release"
+	"keelstone.example/keelstone/internal/sigcheck"
+)
+
+func init() { register(groupKeep, newVersionCommand) }
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:     "version",
+		Short:   "Say which build this is, and how it checks signatures on this machine",
+		Example: `  keelstone version --json`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			platform, signatures := runtime.GOOS+"/"+runtime.GOARCH, "portable"
+			if sigcheck.Vectorised {
+				signatures = "avx512-ifma"
+			}
+			return emit(cmd, map[string]any{
+				"version": release.Version(), "commit": release.Commit(), "go": runtime.Version(), "platform": platform, "signatures": signatures,
+			}, fmt.Sprintf("keelstone %s (%s, %s, %s signatures)", release.Version(), runtime.Version(), platform, signatures))
+		},
+	}
+}

@@ -1,0 +1,117 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+
+	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/inspect"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// stage unpacks a backup as a node's folder, and checks that as it would any other.
+func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress) (*inspect.Result, error) {
+	if err := unpack(ctx, r, disk.OS(dir)); err != nil {
+		return nil, err
+	}
+	f, err := config.Load(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if f.Name != r.Node || f.Network.ID != r.Network || f.PublicKey != r.PublicKey {
+		return nil, fmt.Errorf("%w: its manifest and its files are of different nodes", ErrDamaged)
+	}
+	found, err := inspect.Folder(ctx, f, progress)
+	if err != nil {
+		return nil, err
+	}
+	if err := found.Err(); err != nil {
+		return nil, fmt.Errorf("%w:\n%w", ErrDamaged, err)
+	}
+	if f.Self().Role == roster.Aggregator {
+		err = indexHistory(f)
+	}
+	return found, err
+}
+
+// indexHistory spares the node a pass over all its rounds when it starts.
+func indexHistory(f *config.Folder) error {
+	files, err := disk.Sub(disk.OS(f.Path(config.DataDir)), aggregator.HistoryDir)
+	if err != nil {
+		return err
+	}
+	rounds, err := history.Open(files, f.Genesis)
+	if err != nil {
+		return err
+	}
+	return rounds.Close()
+}
+
+// unpack durably writes all that follows the manifest.
+func unpack(ctx context.Context, r *reader, files disk.FS) (err error) {
+	err = files.MkdirAll(config.DataDir)
+	for r.kind == kindFile && err == nil {
+		err = unpackFile(ctx, r, files)
+	}
+	if r.kind == kindSubtree && err == nil {
+		err = unpackLeaves(ctx, r, files)
+	}
+	if r.kind != kindEnd && err == nil {
+		err = r.damaged("a record is out of place")
+	}
+	return err
+}
+
+func unpackFile(ctx context.Context, r *reader, files disk.FS) error {
+	name := string(r.body)
+	if !allowed(name) {
+		return r.damaged(fmt.Sprintf("a node's folder has no place for %.100q", name))
+	}
+	if err := files.MkdirAll(path.Dir(name)); err != nil {
+		return err
+	}
+	return disk.Replace(files, name, func(f disk.File) error {
+		out := io.NewOffsetWriter(f, 0)
+		return r.data(func(b []byte) error {
+			_, err := out.Write(b)
+			return errors.Join(err, ctx.Err())
+		})
+	})
+}
+
+func unpackLeaves(ctx context.Context, r *reader, files disk.FS) (err error) {
+	if files, err = disk.Sub(files, path.Join(config.DataDir, aggregator.LeavesDir)); err != nil {
+		return err
+	}
+	store, err := leafstore.Open(files, leafstore.Options{})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	for r.kind == kindSubtree && err == nil {
+		if len(r.body) != 1 {
+			return r.damaged("a subtree has no number")
+		}
+		filler := store.Fill(r.body[0], r.Round)
+		err = r.data(func(b []byte) error {
+			leaves, err := wire.ParseLeaves(b)
+			if err != nil {
+				return r.damaged(err.Error())
+			}
+			return errors.Join(filler.Add(leaves), ctx.Err())
+		})
+		if err == nil {
+			err = filler.Commit()
+		}
+		filler.Abort()
+	}
+	return err
+}

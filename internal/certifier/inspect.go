@@ -1,0 +1,61 @@
+package certifier
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// Inspect checks every checksum and signature in a certifier's files, and
+// returns the header of the newest certified round that they hold.
+func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report disk.Report) proof.Header {
+	fence.Inspect(files, network.ID, nodes, report)
+	verifier := proof.NewVerifier(network)
+	if err := inspectHandovers(files, verifier); err != nil {
+		report(handoversFile, err)
+	}
+	var state saved
+	if err := decode(disk.InspectCell(files, ballotFile, report), &state); err != nil {
+		report(ballotFile, err)
+		return network.Genesis
+	}
+	epoch := ballot.CurrentEpoch(network, verifier.Handovers())
+	if state.Epoch > epoch.Number {
+		report(handoversFile, fmt.Errorf("it ends at epoch %d, but the ballot state is of epoch %d", epoch.Number, state.Epoch))
+	}
+	if state.Epoch == epoch.Number && state.Open != nil {
+		if err := state.Open.Verify(epoch, nodes); err != nil {
+			report(ballotFile, fmt.Errorf("its promise: %w", err))
+		}
+	}
+	if state.Epoch == epoch.Number && state.State.Lock != nil {
+		if err := epoch.Verify(state.State.Lock); err != nil {
+			report(ballotFile, fmt.Errorf("its lock: %w", err))
+		}
+	}
+	if state.Latest == nil {
+		return network.Genesis
+	}
+	if err := state.Latest.Verify(verifier); err != nil {
+		report(ballotFile, fmt.Errorf("round %d: %w", state.Latest.Header.Round, err))
+	}
+	return state.Latest.Header
+}
+
+func inspectHandovers(files disk.FS, verifier *proof.Verifier) error {
+	data, err := disk.ReadFile(files, handoversFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var handovers []proof.Handover
+	if err := errors.Join(err, decode(data, &handovers)); err != nil {
+		return err
+	}
+	return verifier.Learn(handovers...)
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/backup/feed"
+	"keelstone.example/keelstone/proof"
+)
+
+// replicaFeed gives a backup what it asks of a replica, through the replica's loop.
+type replicaFeed struct {
+	loop    *looped
+	replica *aggregator.Replica
+}
+
+// try runs start on the loop. If that declines, the replica is busy.
+func (f replicaFeed) try(ctx context.Context, start func() bool) error {
+	if started, err := f.loop.ask(ctx, start); !started {
+		return errors.Join(feed.ErrBusy, err)
+	}
+	return nil
+}
+
+func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
+	var head feed.Head
+	if err := f.try(ctx, func() bool {
+		header, span, loaded := f.replica.Applied()
+		head = feed.Head{Round: header.Round, First: span.First, Last: span.Last}
+		return loaded
+	}); err != nil {
+		return feed.Head{}, err
+	}
+	return head, nil
+}
+
+func (f replicaFeed) Leaves(ctx context.Context, round uint64, start uint16) ([]proof.Leaf, int, error) {
+	type page struct {
+		leaves []proof.Leaf
+		next   int
+		err    error
+	}
+	read := make(chan page, 1)
+	if err := f.try(ctx, func() bool {
+		return f.replica.Export(start, round, func(leaves []proof.Leaf, next int, err error) { read <- page{leaves, next, err} })
+	}); err != nil {
+		return nil, 0, err
+	}
+	select {
+	case p := <-read:
+		return p.leaves, p.next, p.err
+	case <-ctx.Done():
+		return nil, 0, ctx.Err()
+	}
+}

@@ -1,0 +1,95 @@
+package node
+
+import (
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	dto "github.com/prometheus/client_model/go"
+
+	"keelstone.example/keelstone/internal/backup"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/release"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/tree"
+)
+
+// maxScrapes bounds the scrapes that run at once.
+const maxScrapes = 4
+
+var (
+	readyGauge     = gauge("node_ready", "1 if the node is caught up and can do its job.")
+	liveGauge      = gauge("node_live", "1 if the node's logic answered this scrape within 2 s.")
+	memoryCapGauge = gauge("node_memory_cap_bytes", "The memory cap that was asked for, or 0.")
+	freeGauge      = gauge("node_disk_free_bytes", "Free space on the disk of the node's data.")
+	clockGauge     = gauge("node_time_seconds", "The node's clock when this scrape began.")
+	backupGauge    = gauge("node_backup_time_seconds", "When the last backup of this folder succeeded, or 0.")
+	rosterGauge    = gauge("roster_version", "The version of the roster in use.")
+	expiryGauge    = gauge("gateway_certificate_expiry_seconds", "When the certificate in tls.crt expires, or 0 without one.")
+	mappedGauge    = gauge("tree_mapped_bytes", "Memory that the tree holds outside the Go heap.")
+	infoGauge      = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "keelstone_node_info", Help: "Always 1; the labels say which node this is.",
+	}, []string{"node", "role", "network", "version"})
+)
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: "keelstone_" + name, Help: help})
+}
+
+// owners says which role each family of metrics is about. One binary registers
+// them all, and a gateway that reported a replica's zeros would set off alerts.
+var owners = map[string]roster.Role{
+	"aggregator": roster.Aggregator, "leafstore": roster.Aggregator, "log": roster.Aggregator,
+	"sequencer": roster.Aggregator, "tree": roster.Aggregator,
+	"certifier": roster.Certifier, "gateway": roster.Gateway,
+}
+
+// metrics serves those of the node's own role.
+func (n *node) metrics() http.Handler {
+	self := n.folder.Self()
+	infoGauge.WithLabelValues(self.Name, self.Role.String(), n.folder.Network.ID.String(), release.Version()).Set(1)
+	memoryCapGauge.Set(float64(n.settings.MemoryCap))
+	return promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		n.measure()
+		families, err := prometheus.DefaultGatherer.Gather()
+		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool {
+			family, _, _ := strings.Cut(strings.TrimPrefix(f.GetName(), "keelstone_"), "_")
+			owner, owned := owners[family]
+			return owned && owner != self.Role
+		}), err
+	}), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+}
+
+// measure sets the gauges that nothing else keeps up to date.
+func (n *node) measure() {
+	clockGauge.Set(float64(time.Now().UnixMilli()) / 1000)
+	ready, err := n.ready(context.Background())
+	flag := map[bool]float64{true: 1}
+	readyGauge.Set(flag[ready])
+	liveGauge.Set(flag[err == nil])
+	mappedGauge.Set(float64(tree.MappedBytes()))
+	for _, dir := range []string{n.folder.Dir, n.folder.Path(config.DataDir)} { // a gateway may have no data
+		if free, err := disk.OS(dir).Free(); err == nil {
+			freeGauge.Set(float64(free))
+		}
+	}
+	if stamp, err := os.Stat(n.folder.Path(backup.StampFile)); err == nil {
+		backupGauge.Set(float64(stamp.ModTime().Unix()))
+	}
+	if chain, err := os.ReadFile(n.folder.Path(config.TLSCertFile)); err == nil {
+		if block, _ := pem.Decode(chain); block != nil {
+			if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
+				expiryGauge.Set(float64(certificate.NotAfter.Unix()))
+			}
+		}
+	}
+}
