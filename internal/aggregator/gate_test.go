@@ -1,0 +1,42 @@
+package aggregator
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.Hook = func(p *simloop.Packet) { // rounds go on, and take nothing from shard 1
+		_, request := p.Message.(*wire.SliceRequest)
+		p.Drop = request && strings.HasPrefix(p.To.Name, "aggregator-1-")
+	}
+	var backlog []*request
+	for {
+		spends := slices.DeleteFunc(n.fresh(20), func(s proof.Spend) bool { return s.StateID()[0] < 128 })
+		batch, round := n.submit(spends...), n.round
+		n.await("they are accepted or refused", batch, func(q *request) bool { return accepted(q) || answered(q) })
+		if batch[0].reason == wire.Overloaded {
+			break
+		}
+		if backlog = append(backlog, batch...); round >= backlog[0].deadline {
+			t.Fatalf("spends are still taken in round %d, when the oldest is due in %d", round, backlog[0].deadline)
+		}
+		n.until("the next round", func() bool { return n.round > round })
+	}
+	if len(backlog) == 0 {
+		t.Fatal("nothing was accepted")
+	}
+	n.Hook = nil
+	for _, q := range n.expect(wire.Bound, backlog) {
+		if q.answer.Round > q.deadline {
+			t.Fatalf("bound in round %d, past deadline %d", q.answer.Round, q.deadline)
+		}
+	}
+	n.certify(1, 20)
+}
