@@ -24,7 +24,7 @@ var (
 	}, []string{"shard"})
 	badReplies = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "keelstone_sequencer_bad_replies_total", Help: "Replies that did not verify, by sender.",
-	}, []string{"node"})
+	}, []string{"sender"})
 )
 
 // A series that first appears at 1 shows no increase, so alerts would miss it.

@@ -1,0 +1,197 @@
+# Each alert has a section in docs/runbook.md. They need the labels that
+# `keelstone targets` gives, and their times suit one-second rounds.
+groups:
+  - name: keelstone-service
+    rules:
+      - alert: KeelstoneRoundsStalled
+        expr: max by (network) (changes(keelstone_gateway_round[1m])) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No round has been certified for over a minute."
+          runbook: docs/runbook.md#keelstoneroundsstalled
+      - alert: KeelstoneQuorumAtRisk
+        expr: sum by (network) (keelstone_node_ready{role="certifier"} or 0 * up{job="keelstone",role="certifier"}) <= 5
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Only {{ $value }} certifiers are ready, and rounds need five."
+          runbook: docs/runbook.md#keelstonequorumatrisk
+      - alert: KeelstoneShardWithoutLeader
+        expr: sum by (network, shard) (keelstone_aggregator_leader or 0 * up{job="keelstone",role="aggregator"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has no leader."
+          runbook: docs/runbook.md#keelstoneshardwithoutleader
+      - alert: KeelstoneNoGatewayReady
+        expr: sum by (network) (keelstone_node_ready{role="gateway"} or 0 * up{job="keelstone",role="gateway"}) == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No gateway is taking spends."
+          runbook: docs/runbook.md#keelstonenogatewayready
+      - alert: KeelstoneShardFull
+        expr: keelstone_aggregator_refusing == 3
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} refuses spends for lack of memory or disk."
+          runbook: docs/runbook.md#keelstoneshardfull
+      - alert: KeelstoneSpendsFailing
+        expr: |
+          (
+            sum by (network) (rate(keelstone_gateway_spends_total{outcome=~"expired|unknown"}[2m]))
+            + sum by (network) (rate(keelstone_gateway_refusals_total{reason=~"overloaded|full|no_quorum"}[2m]))
+          ) / sum by (network) (rate(keelstone_gateway_spends_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of spends fail for reasons that are not the client's."
+          runbook: docs/runbook.md#keelstonespendsfailing
+      - alert: KeelstoneSlowProofs
+        expr: histogram_quantile(0.99, sum by (network, le) (rate(keelstone_gateway_wait_seconds_bucket[2m]))) > 2
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The p99 wait for a proof is {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#keelstoneslowproofs
+      - alert: KeelstoneAttemptsFailing
+        expr: sum by (network) (increase(keelstone_sequencer_failed_attempts_total[10m])) > 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "Attempts to certify keep failing."
+          runbook: docs/runbook.md#keelstoneattemptsfailing
+
+  - name: keelstone-integrity
+    rules:
+      - alert: KeelstoneLogLost
+        expr: keelstone_log_lost == 1
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "Shard {{ $labels.shard }} cannot find any copy of an accepted entry, and has stopped."
+          runbook: docs/runbook.md#keelstoneloglost
+      - alert: KeelstoneBadSlice
+        expr: increase(keelstone_certifier_bad_slices_total[30m]) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} refused a shard's inserts as wrong."
+          runbook: docs/runbook.md#keelstonebadslice
+      - alert: KeelstoneBadCertifier
+        expr: max by (network, sender) (increase(keelstone_sequencer_bad_replies_total[30m])) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.sender }} sends replies that do not verify."
+          runbook: docs/runbook.md#keelstonebadcertifier
+      - alert: KeelstoneCertifierLostState
+        expr: keelstone_certifier_lost_state_total > 0 and time() - process_start_time_seconds < 3600
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} started on damaged state."
+          runbook: docs/runbook.md#keelstonecertifierloststate
+      - alert: KeelstoneDataDamaged
+        expr: |
+          (
+            keelstone_aggregator_repairs_total + keelstone_leafstore_damage_total + keelstone_log_damaged_entries_total
+          ) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found damaged data since it started."
+          runbook: docs/runbook.md#keelstonedatadamaged
+
+  - name: keelstone-nodes
+    rules:
+      - alert: KeelstoneNoTargets
+        expr: absent(up{job="keelstone"})
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "Prometheus knows of no Keelstone node."
+          runbook: docs/runbook.md#keelstonenotargets
+      - alert: KeelstoneNodeDown
+        expr: up{job="keelstone"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} does not answer scrapes."
+          runbook: docs/runbook.md#keelstonenodedown
+      - alert: KeelstoneNodeStuck
+        expr: keelstone_node_live == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.node }} is running, but its logic does not answer."
+          runbook: docs/runbook.md#keelstonenodestuck
+      - alert: KeelstoneNodeNotReady
+        expr: keelstone_node_ready == 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has not been ready for ten minutes."
+          runbook: docs/runbook.md#keelstonenodenotready
+      - alert: KeelstoneNodeRestarting
+        expr: changes(process_start_time_seconds{job="keelstone"}[15m]) > 2
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps restarting."
+          runbook: docs/runbook.md#keelstonenoderestarting
+      - alert: KeelstoneDiskFilling
+        expr: |
+          keelstone_node_disk_free_bytes < 2 * 2^30
+          or predict_linear(keelstone_node_disk_free_bytes[1h], 6 * 3600) < 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has under 2 GiB of disk, or will fill it within six hours."
+          runbook: docs/runbook.md#keelstonediskfilling
+      - alert: KeelstoneMemoryNearCap
+        expr: keelstone_aggregator_memory_bytes / (keelstone_node_memory_cap_bytes > 0) > 0.6
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The tree takes {{ $value | humanizePercentage }} of {{ $labels.node }}'s memory cap."
+          runbook: docs/runbook.md#keelstonememorynearcap
+      - alert: KeelstoneSlowDisk
+        expr: |
+          histogram_quantile(0.99, rate(keelstone_log_sync_seconds_bucket[5m])) > 0.1
+          or histogram_quantile(0.99, rate(keelstone_certifier_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} takes {{ $value | humanizeDuration }} to sync, at p99."
+          runbook: docs/runbook.md#keelstoneslowdisk
+      - alert: KeelstonePeerQueueFull
+        expr: sum without (lane, reason) (rate(keelstone_transport_dropped_messages_total{reason="queue_full"}[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} drops messages that its links cannot carry."
+          runbook: docs/runbook.md#keelstonepeerqueuefull
+      - alert: KeelstoneClockSkew
+        expr: abs(keelstone_node_time_seconds - timestamp(keelstone_node_time_seconds)) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s clock is {{ $value | humanizeDuration }} from Prometheus's."
+          runbook: docs/runbook.md#keelstoneclockskew
+      - alert: KeelstoneRosterBehind
+        expr: keelstone_roster_version < on (network) group_left max by (network) (keelstone_roster_version)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} still uses an old roster."
+          runbook: docs/runbook.md#keelstonerosterbehind
+      - alert: KeelstoneCertificateExpiring
+        expr: (keelstone_gateway_certificate_expiry_seconds > 0) - time() < 21 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }}'s TLS certificate expires in {{ $value | humanizeDuration }}."
+          runbook: docs/runbook.md#keelstonecertificateexpiring
+      - alert: KeelstoneBackupOld
+        expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "Shard {{ $labels.shard }} has had no backup for two days."
+          runbook: docs/runbook.md#keelstonebackupold

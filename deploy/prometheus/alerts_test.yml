@@ -1,0 +1,61 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+# Each case lists every alert that fires, so it also shows which stay quiet.
+rule_files: [alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: nothing is scraped
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneNoTargets"}', value: 1}
+
+  - name: nodes that are down export nothing, and still count as not ready
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n",role="certifier",node="certifier-0"}', values: 0x20}
+      - {series: 'up{job="keelstone",network="n",role="aggregator",shard="0",node="aggregator-0-0"}', values: 0x20}
+      - {series: 'up{job="keelstone",network="n",role="gateway",node="gateway-0"}', values: 0x20}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneNodeDown"}', value: 3}
+          - {labels: '{alertname="KeelstoneQuorumAtRisk"}', value: 1}
+          - {labels: '{alertname="KeelstoneShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="KeelstoneNoGatewayReady"}', value: 1}
+
+  - name: rounds stop after five minutes, and invalid spends are the client's own fault
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n"}', values: 1x60}
+      - {series: 'keelstone_gateway_round{network="n"}', values: 0+15x20 300x40}
+      - {series: 'keelstone_gateway_spends_total{network="n",outcome="refused"}', values: 0+100x60}
+      - {series: 'keelstone_gateway_spends_total{network="n",outcome="unknown"}', values: 0x60}
+      - {series: 'keelstone_gateway_refusals_total{network="n",reason="invalid"}', values: 0+100x20 2000x40}
+      - {series: 'keelstone_gateway_refusals_total{network="n",reason="no_quorum"}', values: 0x20 100+100x39}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 5m
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 9m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneRoundsStalled"}', value: 1}
+          - {labels: '{alertname="KeelstoneSpendsFailing"}', value: 1}
+
+  - name: no cap and no certificate set off nothing, and a near cap and a near expiry do
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x20}
+      - {series: 'keelstone_aggregator_memory_bytes{node="a"}', values: 700x20}
+      - {series: 'keelstone_node_memory_cap_bytes{node="a"}', values: 0x20}
+      - {series: 'keelstone_aggregator_memory_bytes{node="b"}', values: 700x20}
+      - {series: 'keelstone_node_memory_cap_bytes{node="b"}', values: 1000x20}
+      - {series: 'keelstone_gateway_certificate_expiry_seconds{node="c"}', values: 0x20}
+      - {series: 'keelstone_gateway_certificate_expiry_seconds{node="d"}', values: 86400x20}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneMemoryNearCap",node="b"}', value: 1}
+          - {labels: '{alertname="KeelstoneCertificateExpiring",node="d"}', value: 1}
