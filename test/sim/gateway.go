@@ -59,7 +59,22 @@ func startGateway(r *run) *gateway {
 	}
 	g.node = r.AddStub(roster.GatewayName(0), g.receive)
 	g.tick()
+	if r.plan.crowdAt > 0 {
+		r.later(r.plan.crowdAt, g.crowd)
+	}
 	return g
+}
+
+// crowd sends more spends than a leader keeps to itself: its followers get the buckets that it read.
+func (g *gateway) crowd() {
+	span := oneOf(g.run.Rand(), g.cut...)
+	for range 3 {
+		for range wire.MaxEntrySpends / 2 {
+			s := g.fresh(func(subtree uint8) bool { return span.First <= subtree && subtree <= span.Last })
+			g.errands = append(g.errands, &errand{spend: s, id: s.id})
+		}
+		g.flush()
+	}
 }
 
 func (g *gateway) tick() {

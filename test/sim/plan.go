@@ -46,7 +46,8 @@ type plan struct {
 	restored int          // the third faulty seat, in that mode
 
 	stormTime, faultGap, sendGap time.Duration
-	hotSubtrees                  int // most states fall in this many subtrees
+	crowdAt                      time.Duration // if set, when enough clients come at once for a round to be built in parallel
+	hotSubtrees                  int           // most states fall in this many subtrees
 
 	messages bool // log them
 }
@@ -92,6 +93,12 @@ func newPlan(seed uint64) plan {
 		p.suspects.Add(seats[1])
 	}
 	p.restored = seats[2]
+	switch n := rng.IntN(200); {
+	case n < 4:
+		p.stormTime *= 4
+	case n < 6:
+		p.crowdAt = time.Duration(4+rng.IntN(8)) * time.Second
+	}
 	return p
 }
 
@@ -101,6 +108,9 @@ func (p *plan) count(counts map[string]int) {
 	counts[fmt.Sprintf("shape/%d-replicas", p.replicas)]++
 	if p.certifyDelay > 0 {
 		counts["shape/certify-delay"]++
+	}
+	if p.crowdAt > 0 {
+		counts["shape/one-large-round"]++
 	}
 	if p.genesis.Leaves > 0 {
 		counts["shape/generated-genesis"]++
