@@ -97,7 +97,7 @@ func (s *Store) loadRuns(parts []*partition) (err error) {
 		}
 	}()
 	for _, p := range parts {
-		for _, r := range [...]*run{p.base, p.delta} {
+		for _, r := range [...]*run{p.base, p.delta, p.top} {
 			if r == nil {
 				continue
 			}
