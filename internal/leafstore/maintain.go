@@ -121,18 +121,13 @@ func (s *Store) rewrite(j job) error {
 	var sc scratch
 	defer sc.release()
 	all := selectPrefixes(p.first, p.last, 0, math.MaxUint64)
-	src, round := merge(&sc, p.mem.source(&sc, all), p.top.source(s.space, &sc, all)), p.round
+	src, round := merge(&sc, p.mem.source(&sc, all), p.delta.source(s.space, &sc, all)), p.round
 	if j.fill != nil {
 		src, round = merge(&sc, src, j.fill.source(s.space, &sc, p)), j.fill.round
 	}
 	w := runWriter{store: s, first: p.first, last: p.last, target: math.MaxInt}
 	defer w.close()
 	full := j.full || p.fresh()+j.fillLeaves > p.base.len()
-	newer := p.top.len() + p.mem.len
-	middle := full || newer*newer >= 2*p.mem.len*p.delta.len()
-	if middle {
-		src = merge(&sc, src, p.delta.source(s.space, &sc, all))
-	}
 	if full {
 		src = merge(&sc, src, p.base.source(s.space, &sc, all))
 		total := p.len() + j.fillLeaves
@@ -151,15 +146,11 @@ func (s *Store) rewrite(j job) error {
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.retire(p.top)
-	switch {
-	case full:
-		s.retire(p.base, p.delta)
-	case middle:
-		s.retire(p.delta)
+	s.retire(p.delta)
+	if full {
+		s.retire(p.base)
+	} else {
 		parts[0].base, parts[0].delta = p.base, pieces[0].run
-	default:
-		parts[0].base, parts[0].delta, parts[0].top = p.base, p.delta, pieces[0].run
 	}
 	t := &s.subtrees[p.subtree()]
 	i := t.find(p.first)

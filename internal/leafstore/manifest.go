@@ -42,7 +42,7 @@ func (s *Store) appendManifest(dst []byte) []byte {
 			if p.journaled > 0 {
 				dst = appendInts(dst, p.flushed, uint64(p.journalFrom))
 			}
-			dst = appendRun(appendRun(appendRun(dst, p.base), p.delta), p.top)
+			dst = appendRun(appendRun(dst, p.base), p.delta)
 		}
 	}
 	return dst
@@ -144,7 +144,7 @@ func (m *manifestParser) partition(first int) *partition {
 		p.flushed, p.journalFrom = m.uint(), m.count(m.journal.end)
 		m.require(p.flushed < p.round && p.journalFrom >= m.journal.trimmed*m.blockPages)
 	}
-	p.base, p.delta, p.top = m.run(), m.run(), m.run()
+	p.base, p.delta = m.run(), m.run()
 	return p
 }
 

@@ -144,7 +144,7 @@ func checkNoLeak(t testing.TB, s *Store) {
 	}
 	mark(s.journal.blocks)
 	for p := range s.partitions() {
-		for _, r := range []*run{p.base, p.delta, p.top} {
+		for _, r := range []*run{p.base, p.delta} {
 			if r != nil {
 				mark(r.blocks)
 			}

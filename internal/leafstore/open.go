@@ -97,7 +97,7 @@ func (s *Store) loadRuns(parts []*partition) (err error) {
 		}
 	}()
 	for _, p := range parts {
-		for _, r := range [...]*run{p.base, p.delta, p.top} {
+		for _, r := range [...]*run{p.base, p.delta} {
 			if r == nil {
 				continue
 			}

@@ -8,7 +8,7 @@ import (
 // Options tune a Store. A zero field takes its default.
 type Options struct {
 	// MemtableShare is how many stored leaves there are for each one in memory.
-	// Bytes written an insert grow with its square root. Default 256.
+	// Bytes written an insert grow with its square root. Default 128.
 	MemtableShare int
 	// MinMemtable and MaxMemtable bound the leaves in memory, at 76 bytes each.
 	// Defaults 131,072 and 3,000,000.
@@ -34,7 +34,7 @@ var Tiny = Options{MinMemtable: 24, PartitionLeaves: 96, BlockPages: 2, LagRound
 const maxBlockPages = 64
 
 func (o Options) withDefaults() (Options, error) {
-	o.MemtableShare = cmp.Or(o.MemtableShare, 256)
+	o.MemtableShare = cmp.Or(o.MemtableShare, 128)
 	o.MaxMemtable = cmp.Or(o.MaxMemtable, 3_000_000)
 	o.MinMemtable = cmp.Or(o.MinMemtable, min(o.MaxMemtable, 1<<17))
 	o.PartitionLeaves = cmp.Or(o.PartitionLeaves, 1<<18)

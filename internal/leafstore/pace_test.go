@@ -51,7 +51,7 @@ func TestWritesAreSteadyAndMemoryIsBounded(t *testing.T) {
 		must(t, err)
 	}
 	// Blocks of four pages make many reads cross into a second one.
-	if reads := s.Stats().DiskReads - before; 10*reads > 33*perRound {
+	if reads := s.Stats().DiskReads - before; 10*reads > 23*perRound {
 		t.Errorf("%d buckets took %d reads", perRound, reads)
 	}
 }

@@ -33,9 +33,9 @@ func (t *subtree) find(prefix uint16) int {
 
 // partition is the leaves under a range of 16-bit prefixes in one subtree.
 type partition struct {
-	first, last      uint16
-	base, delta, top *run
-	mem              memtable
+	first, last uint16
+	base, delta *run
+	mem         memtable
 
 	flushed uint64 // the runs hold every leaf up to this round
 	round   uint64 // the runs and the memtable hold exactly those up to this
@@ -48,7 +48,7 @@ type partition struct {
 func (p *partition) subtree() uint8 { return uint8(p.first >> 8) }
 
 // fresh counts the leaves that are not in the base.
-func (p *partition) fresh() int { return p.delta.len() + p.top.len() + p.mem.len }
+func (p *partition) fresh() int { return p.delta.len() + p.mem.len }
 
 func (p *partition) len() int { return p.base.len() + p.fresh() }
 

@@ -34,7 +34,7 @@ func (s *Store) plan(inserted int) []job {
 	budget := min(max(total/s.options.MemtableShare, s.options.MinMemtable), s.options.MaxMemtable)
 	if total > budget {
 		f := 2 * float64(budget) / float64(total)
-		s.mergeCredit = pl.merge(s.mergeCredit + float64(inserted)/(f*math.Pow(2.12/f, 2.0/3)))
+		s.mergeCredit = pl.merge(s.mergeCredit + float64(inserted)/math.Sqrt(2*f))
 	}
 	// The budget is for the average over a round, so there must be room for half
 	// of the next. A backlog is worked off at a quarter above the pace.

@@ -31,7 +31,6 @@ func (s *Store) eachView(sel selection, visit func(*view) error) error {
 		v.scratch.release()
 		v.base.release(s.space)
 		v.delta.release(s.space)
-		v.top.release(s.space)
 		if err != nil || v.sel.high == sel.high {
 			return err
 		}
@@ -51,7 +50,6 @@ func (s *Store) view(sel selection) (*view, error) {
 	v.sel.high = min(sel.high, selectPrefixes(v.first, v.last, 0, 0).high)
 	v.base.retain()
 	v.delta.retain()
-	v.top.retain()
 	for _, pending := range t.pending {
 		if pending.round > v.round && sel.from <= pending.round && pending.round <= sel.to {
 			leaves := pending.leaves[:upTo(pending.leaves, v.sel.high)]
@@ -77,7 +75,7 @@ func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf)
 	err := s.eachView(sel, func(v *view) error {
 		dst = append(dst, v.recent...)
 		v.mem.each(v.sel, func(_ int, leaf *proof.Leaf) { dst = append(dst, *leaf) })
-		for _, r := range [...]*run{v.top, v.delta, v.base} {
+		for _, r := range [...]*run{v.delta, v.base} {
 			if err := drain(r.source(s.space, &v.scratch, v.sel), func(batch []proof.Leaf) error {
 				dst = append(dst, batch...)
 				return nil
@@ -145,7 +143,7 @@ func (v *view) source(sp *space) source {
 		recent = &sliceSource{v.recent}
 	}
 	sc := &v.scratch
-	return merge(sc, recent, v.mem.source(sc, v.sel), v.top.source(sp, sc, v.sel), v.delta.source(sp, sc, v.sel), v.base.source(sp, sc, v.sel))
+	return merge(sc, recent, v.mem.source(sc, v.sel), v.delta.source(sp, sc, v.sel), v.base.source(sp, sc, v.sel))
 }
 
 var errPageFull = errors.New("the page is full")

@@ -144,7 +144,7 @@ func (s *Store) Drop(index uint8) error {
 	s.mu.Lock()
 	t := &s.subtrees[index]
 	for _, p := range t.parts {
-		s.retire(p.base, p.delta, p.top)
+		s.retire(p.base, p.delta)
 	}
 	*t = subtree{drops: t.drops + 1}
 	s.mu.Unlock()
@@ -170,7 +170,7 @@ func (s *Store) Stats() Stats {
 		st.Partitions++
 		st.Leaves += int64(p.len())
 		st.MemoryBytes += int64(len(p.mem.chunks)) * chunkBytes
-		for _, r := range [...]*run{p.base, p.delta, p.top} {
+		for _, r := range [...]*run{p.base, p.delta} {
 			if r != nil {
 				st.MemoryBytes += 4 * int64(cap(r.fences)+cap(r.blocks))
 			}
