@@ -10,7 +10,7 @@
 //
 //	'M'  the Manifest, in JSON. First, and only there
 //	'F'  the name of a file, relative to the node's folder
-//	'S'  the number of a subtree, in one byte
+//	'S'  the number of a subtree, and of the last one, in a byte each. They come in order, after the files
 //	'D'  the next bytes of that file, or the next leaves of that subtree, in ID order
 //	'E'  the SHA-256 of every byte before this record. Last
 package backup

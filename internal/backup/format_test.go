@@ -82,7 +82,7 @@ func TestOnlyANodesFilesAreUnpacked(t *testing.T) {
 func FuzzUnpack(f *testing.F) {
 	good, _ := sample("data/file")
 	f.Add(good)
-	f.Add([]byte("Fconfig.json\nD{}\nS\x00\nD" + strings.Repeat("\x00", 72) + "\nS\x01"))
+	f.Add([]byte("Fconfig.json\nD{}\nS\x00\x01\nD" + strings.Repeat("\x00", 72) + "\nS\x01\x01"))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var framed bytes.Buffer
 		w := newWriter(&framed, Manifest{})

@@ -48,6 +48,7 @@ func (t *taker) runningReplica() error {
 	}
 	for s := int(head.First); s <= int(head.Last) && err == nil; s++ {
 		t.Progress("copying leaves", float64(s-int(head.First))/float64(1+int(head.Last-head.First)))
+		t.w.put(kindSubtree, []byte{uint8(s), head.Last})
 		err = t.copySubtree(source, uint8(s), roots[s])
 	}
 	return err
@@ -76,7 +77,6 @@ func (t *taker) verifyRounds() (*proof.Roots, int64, error) {
 }
 
 func (t *taker) copySubtree(source feed.Source, subtree uint8, root proof.Hash) error {
-	t.w.put(kindSubtree, []byte{subtree})
 	var encoded []byte
 	leaves, err := inspect.Subtree(t.ctx, root, func(visit func([]proof.Leaf) error) error {
 		for start := int(subtree) << 8; start>>8 == int(subtree); {

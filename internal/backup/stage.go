@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // stage unpacks a backup as a node's folder, and checks that as it would any other.
@@ -91,27 +93,25 @@ func unpackLeaves(ctx context.Context, r *reader, files disk.FS) (err error) {
 	if files, err = disk.Sub(files, path.Join(config.DataDir, aggregator.LeavesDir)); err != nil {
 		return err
 	}
-	store, err := leafstore.Open(files, leafstore.Options{})
+	if len(r.body) != 2 || r.body[0] > r.body[1] {
+		return r.damaged("a subtree has no number")
+	}
+	store, err := leafstore.Open(files, leafstore.Options{Fillers: 1}) // so that subtrees are asked for in order
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	for r.kind == kindSubtree && err == nil {
-		if len(r.body) != 1 {
-			return r.damaged("a subtree has no number")
+	last := r.body[1]
+	return store.FillFrom(r.body[0], last, r.Round, func(subtree uint8, visit func([]proof.Leaf) error) error {
+		if r.kind != kindSubtree || !bytes.Equal(r.body, []byte{subtree, last}) {
+			return r.damaged(fmt.Sprint("it lacks subtree ", subtree))
 		}
-		filler := store.Fill(r.body[0], r.Round)
-		err = r.data(func(b []byte) error {
+		return r.data(func(b []byte) error {
 			leaves, err := wire.ParseLeaves(b)
 			if err != nil {
 				return r.damaged(err.Error())
 			}
-			return errors.Join(filler.Add(leaves), ctx.Err())
+			return errors.Join(visit(leaves), ctx.Err())
 		})
-		if err == nil {
-			err = filler.Commit()
-		}
-		filler.Abort()
-	}
-	return err
+	})
 }
