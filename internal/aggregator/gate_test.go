@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"slices"
 	"strings"
 	"testing"
 
@@ -17,8 +16,13 @@ func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
 		p.Drop = request && strings.HasPrefix(p.To.Name, "aggregator-1-")
 	}
 	var backlog []*request
-	for {
-		spends := slices.DeleteFunc(n.fresh(20), func(s proof.Spend) bool { return s.StateID()[0] < 128 })
+	for source := 1 << 20; ; {
+		var spends []proof.Spend
+		for ; len(spends) < 10; source++ {
+			if s := n.sign(source, "backlog"); s.StateID()[0] >= 128 {
+				spends = append(spends, s)
+			}
+		}
 		batch, round := n.submit(spends...), n.round
 		n.await("they are accepted or refused", batch, func(q *request) bool { return accepted(q) || answered(q) })
 		if batch[0].reason == wire.Overloaded {
