@@ -64,3 +64,6 @@ func countFinal(r reply, lookup bool, waited time.Duration) {
 		waitSeconds.Observe(waited.Seconds())
 	}
 }
+
+// Waits returns the histogram, in seconds, of how long certified spends waited in this process.
+func Waits() prometheus.Metric { return waitSeconds }

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/explorer"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/transport"
 )
@@ -14,9 +15,10 @@ type gatewayService struct {
 	log     *slog.Logger
 }
 
-func (n *node) startGateway() (service, transport.Receiver, error) {
+func (n *node) startGateway(life context.Context) (service, transport.Receiver, error) {
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
+	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
 	}

@@ -155,7 +155,7 @@ func (n *node) start(life context.Context) error {
 	}
 	var receiver transport.Receiver
 	if n.folder.Self().Role == roster.Gateway {
-		n.service, receiver, err = n.startGateway()
+		n.service, receiver, err = n.startGateway(life)
 	} else {
 		n.service, receiver, err = n.startLoop(life, key)
 	}

@@ -1,0 +1,114 @@
+import type { Client } from "@keelstone/sdk";
+import { Banner } from "./banner.js";
+import { RateChart, rates, WaitChart } from "./charts.js";
+import { Checker } from "./checker.js";
+import { count, moment, seconds } from "./format.js";
+import { type Live, useLive } from "./live.js";
+import { Nodes, Rounds } from "./tables.js";
+
+const LABELS: Record<Live["condition"], string> = {
+  connecting: "Connecting",
+  live: "Live",
+  paused: "Paused",
+  unreachable: "Unreachable",
+  lying: "Not verified",
+};
+
+/** The headline rate is the mean over this long. */
+const RECENT_MS = 5000;
+
+export function App({ client }: { client: Client }) {
+  const live = useLive(client);
+  const outdated = live.condition === "unreachable" || live.condition === "lying" ? "outdated" : "";
+  return (
+    <>
+      <Masthead condition={live.condition} />
+      <main>
+        <Trouble live={live} />
+        <dl class={`figures ${outdated}`}>
+          <Figures live={live} />
+        </dl>
+        <Checker client={client} />
+        <div class={`pair ${outdated}`}>
+          <RateChart live={live} />
+          <WaitChart live={live} />
+        </div>
+        <div class={`pair ${outdated}`}>
+          <Rounds rounds={live.rounds} />
+          <Nodes status={live.status} />
+        </div>
+      </main>
+      <footer>
+        <p>
+          Network <code>{client.network.id}</code>
+        </p>
+        <p>
+          Rounds and proofs are verified in your browser, with code and committee keys from this gateway. To trust no
+          gateway, run <code>keelstone verify</code> with the operator's network file.{" "}
+          <a href="explorer/licenses.txt">Licences</a>
+        </p>
+      </footer>
+    </>
+  );
+}
+
+export function Masthead({ condition }: Pick<Live, "condition">) {
+  return (
+    <header>
+      <img src="explorer/icon.svg" alt="" width="32" height="32" />
+      <h1>
+        Keelstone <span>explorer</span>
+      </h1>
+      <output class={`pill ${condition}`} id="condition">
+        {LABELS[condition]}
+      </output>
+    </header>
+  );
+}
+
+function Trouble({ live: { condition, status } }: { live: Live }) {
+  if (condition === "unreachable") {
+    return (
+      <Banner tone="bad" title="The gateway cannot be reached">
+        This is what it last said. The page keeps trying, and proof files can still be checked.
+      </Banner>
+    );
+  }
+  if (condition === "lying") {
+    return (
+      <Banner tone="bad" title="The gateway sent a round that does not verify">
+        If the network was made anew, reload the page. Otherwise use another gateway, and tell the operator.
+      </Banner>
+    );
+  }
+  if (condition !== "paused" || !status) return null;
+  const up = status.nodes.filter((node) => node.role === "certifier" && node.up).length;
+  return (
+    <Banner tone="warn" title="Rounds are paused">
+      Nothing has been certified since {moment(status.latest.header.time)}, and new spends are refused. The gateway
+      hears from {up} of 7 certifiers. Rounds need 5, and a leader of shard 0.
+    </Banner>
+  );
+}
+
+function Figures({ live }: { live: Live }) {
+  const [watched, reported] = [live.rounds.at(-1)?.header, live.status?.latest.header];
+  const newest = watched && watched.round > (reported?.round ?? 0) ? watched : reported;
+  const recent = rates(live.rounds).filter((span) => span.to > (newest?.time ?? 0) - RECENT_MS);
+  const [first, last] = [recent[0], recent.at(-1)];
+  const added = recent.reduce((sum, span) => sum + span.added, 0);
+  const rate = live.condition === "paused" ? 0 : first && last && (1000 * added) / (last.to - first.from);
+  const wait = live.waits.slice(-3).findLast((sample) => sample.spends > 0);
+  const figures = [
+    ["round", "Newest round", newest && count(newest.round)],
+    ["leaves", "States spent", newest && count(newest.leaves)],
+    ["rate", "Spends a second", rate === undefined ? undefined : count(rate)],
+    ["wait", "Wait for a proof, p99", wait && seconds(wait.p99_ms)],
+  ];
+  return figures.map(([id, label, value]) => (
+    <div class="card" key={id}>
+      <dt>{label}</dt>
+      <dd id={id}>{value ?? "–"}</dd>
+    </div>
+  ));
+}

@@ -1,0 +1,130 @@
+import { type CertifiedRound, type Consistency, type Finding, type State, toProofFile } from "@keelstone/sdk";
+import type { ComponentChildren } from "preact";
+import { Banner } from "./banner.js";
+import { count, moment } from "./format.js";
+import { BucketView, HistoryPath, StatePath } from "./path.js";
+import { Signers } from "./tables.js";
+
+/** An "unspent" older than this gets a warning. */
+const OLD_MS = 30_000;
+
+export function FindingView({ finding, fileName }: { finding: Finding; fileName: string | undefined }) {
+  const origin = fileName ? <Fact name="File">{fileName}</Fact> : <Save finding={finding} />;
+  return finding.kind === "state" ? (
+    <StateView state={finding} payloadAsked={finding.spend?.payload} origin={origin} />
+  ) : (
+    <ConsistencyView proof={finding} origin={origin} />
+  );
+}
+
+function StateView(props: { state: State; payloadAsked: string | undefined; origin: ComponentChildren }) {
+  const { state, payloadAsked, origin } = props;
+  return (
+    <>
+      <StateVerdict state={state} payloadAsked={payloadAsked} />
+      <div class="finding">
+        <div>
+          <dl class="facts">
+            <Hash name="State ID" value={state.stateId} />
+            {state.outcome === "spent" && <Hash name="Bound to" value={state.payload} />}
+            {payloadAsked && <Hash name="Spend asked for" value={payloadAsked} />}
+            <RoundFacts round={state.asOf} />
+            <Fact name="Proof">{count(state.proof.length)} bytes</Fact>
+            {origin}
+          </dl>
+          <BucketView state={state} />
+        </div>
+        <StatePath state={state} />
+      </div>
+    </>
+  );
+}
+
+function StateVerdict({ state, payloadAsked }: { state: State; payloadAsked: string | undefined }) {
+  if (state.outcome === "unspent") {
+    const { round, time } = state.asOf.header;
+    const old = Date.now() - time > OLD_MS;
+    return (
+      <Banner tone={old ? "warn" : "plain"} title={`Unspent as of round ${count(round)}`}>
+        Verified. The tree held no leaf for it at {moment(time)}. {old && "That was a while ago. "}It may have been
+        spent since.
+      </Banner>
+    );
+  }
+  const when = state.round === 0 ? "in the genesis" : `in round ${count(state.round)}`;
+  return payloadAsked && payloadAsked !== state.payload ? (
+    <Banner tone="warn" title={`Conflict: spent ${when}, to another payload`}>
+      Verified. The spend in this file lost: another spend of the same state came first.
+    </Banner>
+  ) : (
+    <Banner tone="good" title={`Spent ${when}`}>
+      Verified. This state is bound to the payload below, for ever.
+    </Banner>
+  );
+}
+
+function ConsistencyView({ proof, origin }: { proof: Consistency; origin: ComponentChildren }) {
+  const [from, to] = [count(proof.from.round), count(proof.to.header.round)];
+  return (
+    <>
+      <Banner tone="good" title={`Round ${to} descends from round ${from}`}>
+        Verified. The later round's certified history contains the earlier one.
+      </Banner>
+      <div class="finding">
+        <dl class="facts">
+          <Hash name="Earlier root" value={proof.from.root} />
+          <RoundFacts round={proof.to} />
+          {origin}
+        </dl>
+        <HistoryPath proof={proof} />
+      </div>
+    </>
+  );
+}
+
+function RoundFacts({ round }: { round: CertifiedRound }) {
+  const { header } = round;
+  return (
+    <>
+      <Fact name="Proved at">
+        round {count(header.round)}, {moment(header.time)}
+      </Fact>
+      <Hash name="Root" value={header.root} />
+      <Fact name="Signed by">
+        <Signers round={round} /> <span class="muted">in epoch {header.epoch}</span>
+      </Fact>
+    </>
+  );
+}
+
+function Save({ finding }: { finding: Finding }) {
+  const save = () => {
+    const href = URL.createObjectURL(new Blob([`${JSON.stringify(toProofFile(finding), null, 2)}\n`]));
+    Object.assign(document.createElement("a"), { href, download: "proof.json" }).click();
+    setTimeout(() => URL.revokeObjectURL(href));
+  };
+  return (
+    <Fact name="File">
+      <button type="button" class="link" onClick={save}>
+        Save the proof
+      </button>
+    </Fact>
+  );
+}
+
+function Hash({ name, value }: { name: string; value: string }) {
+  return (
+    <Fact name={name}>
+      <code>{value}</code>
+    </Fact>
+  );
+}
+
+function Fact({ name, children }: { name: string; children: ComponentChildren }) {
+  return (
+    <>
+      <dt>{name}</dt>
+      <dd>{children}</dd>
+    </>
+  );
+}

@@ -1,0 +1,133 @@
+import type { Hash } from "../verify/bytes.js";
+import type { Network } from "../verify/network.js";
+import type { Spend } from "../verify/spend.js";
+import { type CertifiedRound, type Consistency, type State, Verifier } from "../verify/verifier.js";
+import { type CallOptions, Courier, type LookupOptions, type Settings, singleCalls } from "./courier.js";
+import { Gateway, type Platform, Rotation, webPlatform } from "./gateway.js";
+import type { Accepted, SpendResult } from "./result.js";
+import { Rounds, type Status } from "./rounds.js";
+import { Stream, type StreamOptions } from "./stream.js";
+import { Trust } from "./trust.js";
+
+export interface ClientOptions {
+  /** Replaces the URLs in the network file. */
+  readonly gateways?: readonly string[];
+  /** An access token, if the gateways ask for one. */
+  readonly token?: string;
+  /** How long one request is retried: by default 15 s, or three rounds if that is longer. */
+  readonly timeoutMs?: number;
+  /** The age of the oldest round that may prove a state unspent: by default 30 s, or ten rounds if that is longer. */
+  readonly maxAgeMs?: number;
+  /** Also retries the refusals "overloaded" and "rate limited". */
+  readonly retryOverloaded?: boolean;
+  /** Replaces fetch and WebSocket, for a program that needs a tunnel or runs somewhere unusual. */
+  readonly platform?: Platform;
+}
+
+/**
+ * Talks to one network, and trusts the network file and nothing else.
+ *
+ * - "certified", "conflict", "spent", "unspent" and a proven "expired" come from a proof for the caller's own state ID,
+ *   checked against a committee certificate.
+ * - "unspent" is never older than maxAgeMs, nor than a round that this client had verified before it asked.
+ * - A spend is never reported "refused" if one of its tries may have been logged.
+ * - "accepted", "refused" and "unknown" cannot be proved, and are the gateway's word.
+ */
+export class Client {
+  readonly network: Network;
+  readonly #settings: Settings;
+  readonly #trust: Trust;
+  readonly #platform: Platform;
+  readonly #gateways: readonly Gateway[];
+  readonly #courier: Courier;
+  readonly #rounds: Rounds;
+  #streams: Stream[] = [];
+
+  /** Connects when first used. */
+  constructor(network: Network, options: ClientOptions = {}) {
+    const { roundMs } = network;
+    const { gateways = network.gateways, token, platform = webPlatform } = options;
+    if (token && !/^[\w.~+-]+$/.test(token))
+      throw new TypeError("the access token has a space or other stray character");
+    this.network = network;
+    this.#settings = {
+      network: network.id,
+      roundMs,
+      patienceMs: 4000 + 2 * roundMs,
+      timeoutMs: options.timeoutMs ?? Math.max(15_000, 3 * roundMs),
+      maxAgeMs: options.maxAgeMs ?? Math.max(30_000, 10 * roundMs),
+      retryOverloaded: options.retryOverloaded ?? false,
+    };
+    this.#trust = new Trust(new Verifier(network));
+    this.#platform = platform;
+    this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
+    const rotation = new Rotation(this.#gateways);
+    this.#courier = new Courier(this.#settings, this.#trust, rotation, singleCalls);
+    this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
+  }
+
+  /** Knows every committee that this client has met. */
+  get verifier(): Verifier {
+    return this.#trust.verifier;
+  }
+
+  /** How many answers have failed verification. Honest gateways never give one. */
+  get wrongAnswers(): number {
+    return this.#trust.wrongAnswers;
+  }
+
+  /**
+   * Sends a spend and waits for its final outcome. It is always safe to call again with the same spend.
+   * It throws InvalidError if a field is not hex of the right length, and BadAnswerError if gateways only lied.
+   */
+  spend(spend: Spend, options: CallOptions = {}): Promise<SpendResult> {
+    return this.#courier.spend(spend, options);
+  }
+
+  /** As spend, but returns as soon as the spend is accepted. Call spend later for the proof. */
+  submit(spend: Spend, options: CallOptions = {}): Promise<SpendResult | Accepted> {
+    return this.#courier.submit(spend, options);
+  }
+
+  /** Proves a state spent or unspent, or throws. */
+  lookup(stateId: Hash, options: LookupOptions = {}): Promise<State> {
+    return this.#courier.lookup(stateId, options);
+  }
+
+  /** Opens a stream, for a terminal or server with many requests. */
+  stream(options: StreamOptions = {}): Stream {
+    const stream = new Stream(this.#settings, this.#trust, this.#gateways, options);
+    this.#streams = [...this.#streams.filter((other) => !other.closed), stream];
+    return stream;
+  }
+
+  /** Asks each gateway at most once, and reports a pause only if none that answers sees fresh rounds. */
+  status(options: CallOptions = {}): Promise<Status> {
+    return this.#rounds.status(options);
+  }
+
+  /** The newest certified round. It is no older than any that this client has verified. */
+  latest(options: CallOptions = {}): Promise<CertifiedRound> {
+    return this.#rounds.round(undefined, options);
+  }
+
+  round(number: number, options: CallOptions = {}): Promise<CertifiedRound> {
+    return this.#rounds.round(number, options);
+  }
+
+  /** The short proof that round `to` descends from round `from`. */
+  consistency(from: number, to: number, options: CallOptions = {}): Promise<Consistency> {
+    return this.#rounds.consistency(from, to, options);
+  }
+
+  /** Every round from `from` on, each naming the one before. It rides out pauses, and ends when the signal aborts. */
+  watchRounds(from: number, options: CallOptions = {}): AsyncGenerator<CertifiedRound, void> {
+    return this.#rounds.watch(from, options);
+  }
+
+  /** Closes the client's streams and connections. */
+  close(): void {
+    for (const stream of this.#streams) stream.close();
+    this.#platform.close();
+  }
+}

@@ -1,0 +1,124 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import { type Hash, parseHash } from "../verify/bytes.js";
+import type { Spend } from "../verify/spend.js";
+import type { Freshness, State } from "../verify/verifier.js";
+import { type Gateway, NeverSentError, type Rotation } from "./gateway.js";
+import { LookupRequest, type Reply, type Request, type Rules, SpendRequest } from "./request.js";
+import { type Accepted, messageOf, type SpendResult } from "./result.js";
+import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
+import type { Trust } from "./trust.js";
+
+export interface CallOptions {
+  /** Stops trying. A spend then reports the outcome that stands, and a read throws the signal's reason. */
+  readonly signal?: AbortSignal;
+  /** Replaces the client's timeoutMs. */
+  readonly timeoutMs?: number;
+}
+
+export type LookupOptions = CallOptions & Freshness;
+
+export interface Settings extends Rules {
+  readonly timeoutMs: number;
+  readonly roundMs: number;
+  /** How long a read waits for one gateway before it tries the next. */
+  readonly patienceMs: number;
+}
+
+/** Makes one try and returns its last reply. A stream also passes on the interim "accepted". */
+export type Carrier = (
+  gateway: Gateway,
+  request: Request<unknown>,
+  signal: AbortSignal,
+  interim: (reply: Reply) => void,
+) => Promise<Reply>;
+
+/** Carries each try as its own HTTP request. */
+export const singleCalls: Carrier = async (gateway, request, signal) => {
+  try {
+    return await request.call(gateway, signal);
+  } catch (error) {
+    const { code, rawMessage, cause } = ConnectError.from(error);
+    if (code === Code.Unauthenticated) return unauthorized(rawMessage);
+    if (gateway.platform.neverSent(cause)) throw new NeverSentError(`cannot connect to ${gateway.url}`, { cause });
+    throw new Error(`no answer from ${gateway.url}: ${messageOf(rawMessage)}`, { cause });
+  }
+};
+
+export function unauthorized(message: string): Reply {
+  const failure = { refusal: pb.Refusal.UNAUTHORIZED, message, retryAfterMs: 0, cut: [] };
+  return { outcome: pb.Outcome.REFUSED, failure, proof: new Uint8Array(), checkpoint: new Uint8Array() };
+}
+
+/** Takes spends and lookups from one gateway to the next until they have an outcome. */
+export class Courier {
+  readonly #settings: Settings;
+  readonly #trust: Trust;
+  readonly #rotation: Rotation;
+  readonly #carrier: Carrier;
+
+  constructor(settings: Settings, trust: Trust, rotation: Rotation, carrier: Carrier) {
+    this.#settings = settings;
+    this.#trust = trust;
+    this.#rotation = rotation;
+    this.#carrier = carrier;
+  }
+
+  async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
+    const request = new SpendRequest(spend, this.#settings, false, onAccepted);
+    return (await this.#pursue(request, options)) as SpendResult; // acceptance does not end this request
+  }
+
+  async submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
+    return this.#pursue(new SpendRequest(spend, this.#settings, true), options);
+  }
+
+  async lookup(stateId: Hash, options: LookupOptions): Promise<State> {
+    const minRound = Math.max(checkRound(options.minRound ?? 0), this.#trust.newest);
+    const rules = { ...this.#settings, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
+    const request = new LookupRequest(parseHash(stateId, "the state ID"), minRound, rules);
+    return this.#pursue(request, options).catch((error) => {
+      options.signal?.throwIfAborted();
+      throw error;
+    });
+  }
+
+  /** Tries one gateway after another, and waits after a refusal and each time that all have had a turn. */
+  async #pursue<T>(request: Request<T>, options: CallOptions): Promise<T> {
+    const { signal, timeoutMs = this.#settings.timeoutMs } = options;
+    const giveUp = performance.now() + timeoutMs;
+    const left = () => giveUp - performance.now();
+    // Only the gateway that took a spend knows its deadline, so it gets time to report an expiry.
+    const patience = this.#settings.patienceMs + (request instanceof SpendRequest ? 7 * this.#settings.roundMs : 0);
+    let gateway = this.#rotation.current;
+    for (let tries = 1; !signal?.aborted; tries++) {
+      const result = await within(Math.min(patience, left()), signal, (s) => this.#try(request, gateway, s));
+      if (result) return result;
+      if (signal?.aborted || !request.worthRetrying()) break;
+      gateway = this.#rotation.after(gateway);
+      if (tries % this.#rotation.gateways.length !== 0 && !request.refusal && left() > 0) continue;
+      const wait = Math.min(Math.max(request.retryAfterMs, MIN_RETRY_MS), MAX_RETRY_MS) * (1 + Math.random() / 4);
+      // A try that the timeout cut off would turn a refusal into "unknown".
+      if (!(wait + Math.min(1000, timeoutMs / 8) < left())) break;
+      await pause(wait, signal);
+    }
+    return request.standing();
+  }
+
+  async #try<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal) {
+    try {
+      const reply = await this.#carrier(gateway, request, signal, (interim) => request.judge(interim, undefined));
+      const { checkpoint } = reply;
+      return request.judge(reply, checkpoint.length ? await this.#trust.round(gateway, checkpoint, signal) : undefined);
+    } catch (error) {
+      if (error instanceof NeverSentError) request.unsent(error);
+      else request.lost(this.#trust.blame(gateway, error));
+      return undefined;
+    }
+  }
+}
+
+export function checkRound(round: number): number {
+  if (!Number.isSafeInteger(round) || round < 0) throw new RangeError(`a round is a whole number, not ${round}`);
+  return round;
+}

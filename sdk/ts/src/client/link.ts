@@ -1,0 +1,148 @@
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { Code, ConnectError } from "@connectrpc/connect";
+import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import { check, InvalidError } from "../verify/errors.js";
+import { unauthorized } from "./courier.js";
+import { type Gateway, NeverSentError, type Socket } from "./gateway.js";
+import type { Reply, Request, Streamed } from "./request.js";
+import { unlessAborted, within } from "./time.js";
+
+const MAX_MESSAGE_BYTES = 64 << 10;
+/** A request takes under 200 bytes, so this many fit in a message. */
+const MAX_BATCH = 256;
+/** An answer may lean on any of the last four checkpoints that the gateway sent. */
+const KEPT_CHECKPOINTS = 4;
+const CONNECT_TIMEOUT_MS = 6000;
+const REVIEW_MS = 500;
+/** A gateway sends at least a heartbeat a second while it owes answers. */
+const MAX_SILENT_REVIEWS = 6;
+
+interface Waiter {
+  resolve(reply: Reply): void;
+  reject(error: unknown): void;
+  interim(reply: Reply): void;
+}
+
+/** One WebSocket to one gateway. It matches answers to tries, and neither verifies nor retries. */
+export class Link {
+  readonly #gateway: Gateway;
+  readonly #socket: Socket;
+  /** Settles once the socket is open, with nothing, or with the gateway's refusal to open it. */
+  readonly #opening: Promise<Reply | undefined>;
+  readonly #waiting = new Map<bigint, Waiter>();
+  readonly #reviews: ReturnType<typeof setInterval>;
+  #unsent: (Streamed & { tag: bigint })[] = [];
+  #kept: { round: bigint; checkpoint: Uint8Array }[] = [];
+  #nextTag = 0n;
+  #silentReviews = 0;
+  #users = 0;
+  #closed = false;
+
+  /** `wanted` says whether to stay open while idle. */
+  constructor(gateway: Gateway, wanted: () => boolean) {
+    this.#gateway = gateway;
+    this.#socket = gateway.openSocket();
+    this.#socket.binaryType = "arraybuffer";
+    this.#socket.onmessage = (event) => this.#receive(event.data);
+    this.#opening = within(CONNECT_TIMEOUT_MS, undefined, (signal) => this.#open(signal));
+    this.#reviews = setInterval(() => {
+      this.#silentReviews = this.#waiting.size > 0 ? this.#silentReviews + 1 : 0;
+      if (this.#silentReviews > MAX_SILENT_REVIEWS) this.close(new Error(`${gateway.url} has gone silent`));
+      else if (this.#users === 0 && !wanted()) this.close();
+    }, REVIEW_MS);
+  }
+
+  get closed(): boolean {
+    return this.#closed;
+  }
+
+  async send(request: Request<unknown>, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
+    const tag = this.#nextTag++;
+    this.#users++;
+    try {
+      const refusal = await unlessAborted(this.#opening, signal).catch(() => undefined);
+      if (refusal) return refusal;
+      if (this.#closed || signal.aborted) throw new NeverSentError(`cannot open a stream to ${this.#gateway.url}`);
+      const reply = new Promise<Reply>((resolve, reject) => this.#waiting.set(tag, { resolve, reject, interim }));
+      if (this.#unsent.length === 0) queueMicrotask(() => this.#flush());
+      this.#unsent.push({ tag, ...request.streamed() });
+      return await unlessAborted(reply, signal);
+    } finally {
+      this.#users--;
+      this.#waiting.delete(tag);
+    }
+  }
+
+  /** Ends the tries in flight with `error`. */
+  close(error: unknown = new Error(`lost the stream to ${this.#gateway.url}`)): void {
+    if (this.#closed) return;
+    this.#closed = true;
+    clearInterval(this.#reviews);
+    for (const waiter of this.#waiting.values()) waiter.reject(error);
+    this.#socket.close();
+  }
+
+  async #open(signal: AbortSignal): Promise<Reply | undefined> {
+    const opened = new Promise((resolve, reject) => {
+      this.#socket.onopen = resolve;
+      this.#socket.onclose = this.#socket.onerror = (event: unknown) => {
+        reject(event);
+        this.close();
+      };
+    });
+    try {
+      await unlessAborted(opened, signal);
+      return undefined;
+    } catch {
+      const abandoned = this.#users === 0;
+      this.close();
+      return abandoned ? undefined : this.#whyRefused(signal);
+    }
+  }
+
+  /** A WebSocket hides the HTTP status of a failed opening, so a single call finds out if the token was the cause. */
+  #whyRefused(signal: AbortSignal): Promise<Reply | undefined> {
+    return this.#gateway.rpc.getRound({}, { signal }).then(
+      () => undefined,
+      (error) => {
+        const { code, rawMessage } = ConnectError.from(error);
+        return code === Code.Unauthenticated ? unauthorized(rawMessage) : undefined;
+      },
+    );
+  }
+
+  #flush(): void {
+    const unsent = this.#unsent;
+    this.#unsent = [];
+    for (let i = 0; i < unsent.length && !this.#closed; i += MAX_BATCH) {
+      const message = create(pb.ExchangeRequestSchema, { requests: unsent.slice(i, i + MAX_BATCH) });
+      this.#socket.send(toBinary(pb.ExchangeRequestSchema, message));
+    }
+  }
+
+  #receive(data: unknown): void {
+    this.#silentReviews = 0;
+    try {
+      check(data instanceof ArrayBuffer && data.byteLength <= MAX_MESSAGE_BYTES, "a message is text, or too large");
+      for (const answer of fromBinary(pb.ExchangeResponseSchema, new Uint8Array(data)).answers) this.#deliver(answer);
+    } catch (cause) {
+      this.close(cause instanceof InvalidError ? cause : new InvalidError("a message is not protobuf", { cause }));
+    }
+  }
+
+  #deliver(answer: pb.StreamAnswer): void {
+    if (answer.checkpoint.length > 0) {
+      this.#kept = [{ round: answer.asOfRound, checkpoint: answer.checkpoint }, ...this.#kept].slice(
+        0,
+        KEPT_CHECKPOINTS,
+      );
+    }
+    const waiter = this.#waiting.get(answer.tag);
+    if (answer.outcome === pb.Outcome.ACCEPTED && answer.proof.length === 0) {
+      waiter?.interim(answer);
+      return;
+    }
+    const kept = this.#kept.find(({ round }) => round === answer.asOfRound);
+    waiter?.resolve({ ...answer, checkpoint: kept?.checkpoint ?? answer.checkpoint });
+  }
+}

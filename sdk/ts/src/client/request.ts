@@ -1,0 +1,227 @@
+// The outcome rules. Single calls and streams both judge every answer here.
+
+import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import { fromHex, type Hash } from "../verify/bytes.js";
+import { cutHash } from "../verify/checkpoint.js";
+import { check, StaleError } from "../verify/errors.js";
+import { encodeSpend, parseSpend, type Spend, stateId, verifySpend } from "../verify/spend.js";
+import type { CertifiedRound, Freshness, State } from "../verify/verifier.js";
+import type { Gateway } from "./gateway.js";
+import {
+  type Acceptance,
+  type Accepted,
+  BadAnswerError,
+  type Expired,
+  messageOf,
+  printable,
+  type Refusal,
+  type SpendResult,
+  UnavailableError,
+} from "./result.js";
+
+/** A gateway's answer. Nothing in it is trusted yet. */
+export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "acceptance"> & {
+  readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut">;
+};
+
+/** A request as a stream carries it, less its tag. */
+export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint };
+
+export interface Rules {
+  readonly network: Hash;
+  readonly maxAgeMs: number;
+  readonly retryOverloaded: boolean;
+}
+
+const REFUSALS: Readonly<Record<number, Refusal>> = {
+  [pb.Refusal.INVALID]: "invalid",
+  [pb.Refusal.OVERLOADED]: "overloaded",
+  [pb.Refusal.FULL]: "full",
+  [pb.Refusal.NO_QUORUM]: "no quorum",
+  [pb.Refusal.UNAUTHORIZED]: "unauthorized",
+  [pb.Refusal.RATE_LIMITED]: "rate limited",
+};
+
+/** One spend or lookup, across all its tries. */
+export abstract class Request<T> {
+  readonly stateId: Hash;
+  /** The latest try's refusal, if it was refused. */
+  refusal: Refusal | undefined;
+  retryAfterMs = 0;
+  protected readonly rules: Rules;
+  protected reason = "cancelled before it was sent";
+  /** Set once a try has ended without the gateway's word that it logged nothing. */
+  protected maybeLogged = false;
+  protected wrong: BadAnswerError | undefined;
+
+  constructor(id: Hash, rules: Rules) {
+    this.stateId = id;
+    this.rules = rules;
+  }
+
+  /** Returns the result, or undefined if the request should go on. It throws if the reply is false or stale. */
+  judge(reply: Reply, evidence: CertifiedRound | undefined): T | undefined {
+    const { outcome, failure, proof } = reply;
+    if (proof.length > 0 || (outcome !== pb.Outcome.REFUSED && outcome !== pb.Outcome.UNKNOWN)) {
+      return this.conclude(reply, evidence);
+    }
+    this.refusal = outcome === pb.Outcome.REFUSED ? (REFUSALS[failure?.refusal ?? 0] ?? "other") : undefined;
+    this.reason = printable(failure?.message ?? "");
+    this.retryAfterMs = failure?.retryAfterMs ?? 0;
+    this.maybeLogged ||= !this.refusal;
+    return undefined;
+  }
+
+  /** Whether the latest try's failure is one that another try may get past. */
+  worthRetrying(): boolean {
+    const busy = this.refusal === "overloaded" || this.refusal === "rate limited";
+    return !this.refusal || this.refusal === "no quorum" || (busy && this.rules.retryOverloaded);
+  }
+
+  /** Notes a try that was sent, and got no usable answer. */
+  lost(error: unknown): void {
+    this.maybeLogged = true;
+    this.refusal = undefined;
+    this.reason = messageOf(error);
+    this.retryAfterMs = 0;
+    if (error instanceof BadAnswerError) this.wrong = error;
+  }
+
+  /** Notes a try that never left. An earlier refusal still stands. */
+  unsent(error: unknown): void {
+    if (!this.refusal) this.reason = `no gateway can be reached: ${messageOf(error)}`;
+  }
+
+  /** Makes one try as a single call. */
+  abstract call(gateway: Gateway, signal: AbortSignal): Promise<Reply>;
+
+  abstract streamed(): Streamed;
+
+  /** Returns or throws what stands if no further try is made. */
+  abstract standing(): T;
+
+  protected abstract conclude(reply: Reply, evidence: CertifiedRound | undefined): T | undefined;
+
+  protected prove(reply: Reply, evidence: CertifiedRound | undefined, freshness: Freshness): State {
+    check(evidence && reply.proof.length > 0, "the outcome comes without its proof or its checkpoint");
+    // A copy, so that a result does not keep a whole stream message alive.
+    return evidence.state(this.stateId, reply.proof.slice(), freshness);
+  }
+}
+
+export class LookupRequest extends Request<State> {
+  readonly minRound: number;
+
+  constructor(id: Hash, minRound: number, rules: Rules) {
+    super(id, rules);
+    this.minRound = minRound;
+  }
+
+  call(gateway: Gateway, signal: AbortSignal): Promise<Reply> {
+    return gateway.rpc.lookup({ stateId: this.stateId, minRound: BigInt(this.minRound) }, { signal });
+  }
+
+  streamed(): Streamed {
+    return { stateId: fromHex(this.stateId), minRound: BigInt(this.minRound) };
+  }
+
+  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): State {
+    return this.prove(reply, evidence, { minRound: this.minRound, maxAgeMs: this.rules.maxAgeMs });
+  }
+
+  standing(): never {
+    throw this.wrong ?? new UnavailableError(`no proof for state ${this.stateId}: ${this.reason}`, this.refusal);
+  }
+}
+
+export class SpendRequest extends Request<SpendResult | Accepted> {
+  readonly spend: Spend;
+  /** Whether acceptance ends the request. */
+  readonly untilAccepted: boolean;
+  readonly #onAccepted: ((accepted: Accepted) => void) | undefined;
+  #acceptance: Acceptance | undefined;
+
+  constructor(spend: Spend, rules: Rules, untilAccepted: boolean, onAccepted?: (accepted: Accepted) => void) {
+    super(stateId(spend.owner, spend.source), rules);
+    this.spend = parseSpend(encodeSpend(spend)); // checked, lower case, and beyond the caller's reach
+    this.untilAccepted = untilAccepted;
+    this.#onAccepted = onAccepted;
+  }
+
+  call(gateway: Gateway, signal: AbortSignal): Promise<Reply> {
+    return gateway.rpc.spend({ ...this.spend, returnAccepted: this.untilAccepted }, { signal });
+  }
+
+  streamed(): Streamed {
+    return { spend: encodeSpend(this.spend) };
+  }
+
+  override judge(reply: Reply, evidence: CertifiedRound | undefined): SpendResult | Accepted | undefined {
+    if (reply.acceptance?.deadline && !this.#acceptance) {
+      const { shard, term, index, deadline } = reply.acceptance;
+      this.#acceptance = { shard, term, index, deadline: Number(deadline) };
+      this.maybeLogged = true;
+      // Outside this call, so that the callback's own error is not taken for the gateway's.
+      const accepted = this.#accepted();
+      if (reply.outcome === pb.Outcome.ACCEPTED) queueMicrotask(() => this.#onAccepted?.(accepted));
+    }
+    const result = super.judge(reply, evidence);
+    if (this.refusal === "invalid" && this.maybeLogged && !verifySpend(this.rules.network, this.spend)) {
+      this.maybeLogged = false; // no shard logs a forged spend
+    }
+    return result;
+  }
+
+  override worthRetrying(): boolean {
+    return this.maybeLogged || super.worthRetrying();
+  }
+
+  standing(): SpendResult {
+    const { refusal, reason, retryAfterMs } = this;
+    if (refusal && !this.maybeLogged) return { ...this.#about(), outcome: "refused", refusal, reason, retryAfterMs };
+    if (this.wrong) throw this.wrong;
+    const why = refusal ? `an earlier try may have got through, and the last was refused: ${reason}` : reason;
+    return { ...this.#about(), outcome: "unknown", reason: why, retryAfterMs };
+  }
+
+  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): SpendResult | Accepted | undefined {
+    if (reply.proof.length === 0 && reply.outcome === pb.Outcome.ACCEPTED) {
+      const accepted = this.#accepted();
+      this.refusal = undefined;
+      this.reason = "accepted, and not yet certified";
+      return this.untilAccepted ? accepted : undefined;
+    }
+    if (reply.proof.length === 0 && reply.outcome === pb.Outcome.EXPIRED) return this.#unproven(reply, evidence);
+    // The spend may have been accepted twice, by way of two gateways. An expiry is as of the later deadline.
+    const minRound = Math.max(this.#acceptance?.deadline ?? 0, Number(reply.acceptance?.deadline ?? 0));
+    const state = this.prove(reply, evidence, { minRound, maxAgeMs: this.rules.maxAgeMs });
+    if (state.outcome === "spent") {
+      return { ...state, ...this.#about(), outcome: state.payload === this.spend.payload ? "certified" : "conflict" };
+    }
+    check(reply.outcome === pb.Outcome.EXPIRED, "the outcome comes with a proof that the state is unspent");
+    return { ...state, ...this.#about(), outcome: "expired", proven: true };
+  }
+
+  /** While a shard is down, all that can be shown is that the certified cut stops short of the spend. */
+  #unproven(reply: Reply, evidence: CertifiedRound | undefined): Expired {
+    const at = this.#acceptance;
+    check(evidence && at, "an expiry comes without its checkpoint or its deadline");
+    const cut = reply.failure?.cut ?? [];
+    check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
+    const covered = cut.find((c) => c.shard === at.shard)?.index ?? 0n;
+    if (evidence.header.round < at.deadline || covered >= at.index) {
+      // Not a lie: this gateway may know only of another acceptance.
+      throw new StaleError(`round ${evidence.header.round} does not show that the spend expired`);
+    }
+    return { ...this.#about(), outcome: "expired", proven: false, asOf: evidence };
+  }
+
+  #accepted(): Accepted {
+    check(this.#acceptance, "an acceptance comes without its deadline");
+    return { ...this.#about(), outcome: "accepted", acceptance: this.#acceptance };
+  }
+
+  #about() {
+    return { stateId: this.stateId, spend: this.spend, acceptance: this.#acceptance };
+  }
+}

@@ -1,0 +1,78 @@
+import type { Hash } from "../verify/bytes.js";
+import type { Spend } from "../verify/spend.js";
+import type { Binding, CertifiedRound, StateProof } from "../verify/verifier.js";
+
+/** Why a request was refused. */
+export type Refusal = "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "other";
+
+/** Where a spend was first stored, by the gateway's word. */
+export interface Acceptance {
+  readonly shard: number;
+  readonly term: bigint;
+  readonly index: bigint;
+  /** The last round that can hold the spend. */
+  readonly deadline: number;
+}
+
+interface About {
+  readonly stateId: Hash;
+  readonly spend: Spend;
+  /** Set if the spend was reported accepted, whatever came of it. */
+  readonly acceptance: Acceptance | undefined;
+}
+
+interface Setback {
+  /** For a person. It may be the gateway's text. */
+  readonly reason: string;
+  readonly retryAfterMs: number;
+}
+
+/** Interim: stored, and to be certified or expired by its deadline. Hand over no goods yet. */
+export type Accepted = About & { readonly outcome: "accepted"; readonly acceptance: Acceptance };
+
+/** The state is bound to this spend's payload. */
+export type Certified = About & StateProof & Binding & { readonly outcome: "certified" };
+
+/** The state is bound to another payload. */
+export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
+
+/** The deadline passed without the spend. It is unproven if its shard is down. The signature still stands. */
+export type Expired = About & { readonly outcome: "expired" } & (
+    | (StateProof & { readonly proven: true })
+    | { readonly proven: false; readonly asOf: CertifiedRound }
+  );
+
+/** No try of this call logged anything. The signature still stands. */
+export type Refused = About & Setback & { readonly outcome: "refused"; readonly refusal: Refusal };
+
+/** The spend may have been logged. Send the same one again. */
+export type Unknown = About & Setback & { readonly outcome: "unknown" };
+
+export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;
+
+/** A gateway's answer did not verify, and no other gave a good one in time. For a spend, treat it as unknown. */
+export class BadAnswerError extends Error {
+  override name = "BadAnswerError";
+}
+
+/** No gateway gave an answer to a read in time. */
+export class UnavailableError extends Error {
+  override name = "UnavailableError";
+  readonly refusal: Refusal | undefined;
+
+  constructor(message: string, refusal?: Refusal) {
+    super(message);
+    this.refusal = refusal;
+  }
+}
+
+const MAX_REASON_LENGTH = 300;
+
+/** Makes a gateway's text safe to show on a terminal. */
+export function printable(text: string): string {
+  return text.slice(0, MAX_REASON_LENGTH).replace(/[\p{C}\p{Zl}\p{Zp}]/gu, " ");
+}
+
+export function messageOf(error: unknown): string {
+  return printable(error instanceof Error ? error.message : String(error));
+}

@@ -1,0 +1,183 @@
+import { Code, ConnectError } from "@connectrpc/connect";
+import { check } from "../verify/errors.js";
+import type { CertifiedRound, Consistency } from "../verify/verifier.js";
+import { type CallOptions, checkRound, type Settings } from "./courier.js";
+import type { Gateway, Rotation } from "./gateway.js";
+import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
+import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "./time.js";
+import type { Trust } from "./trust.js";
+
+const STATUS_TIMEOUT_MS = 3000;
+
+export interface NodeStatus {
+  readonly name: string;
+  readonly role: string;
+  readonly up: boolean;
+  readonly ready: boolean;
+  readonly leader: boolean;
+  /** The newest round that it has applied. */
+  readonly round: number;
+  /** Why a leader takes no new spends. */
+  readonly detail: string;
+}
+
+/** One gateway's view of the network. Only `latest` is verified. */
+export interface Status {
+  readonly latest: CertifiedRound;
+  readonly gateway: string;
+  /** No round has been certified lately. */
+  readonly paused: boolean;
+  readonly nodes: readonly NodeStatus[];
+}
+
+/** The calls that read rounds rather than states. */
+export class Rounds {
+  readonly #settings: Settings;
+  readonly #trust: Trust;
+  readonly #rotation: Rotation;
+
+  constructor(settings: Settings, trust: Trust, rotation: Rotation) {
+    this.#settings = settings;
+    this.#trust = trust;
+    this.#rotation = rotation;
+  }
+
+  async status({ signal, timeoutMs = STATUS_TIMEOUT_MS }: CallOptions): Promise<Status> {
+    let best: Status | undefined;
+    const failures = new Failures(this.#trust);
+    let gateway = this.#rotation.current;
+    for (const _ of this.#rotation.gateways) {
+      try {
+        const status = await within(timeoutMs, signal, (s) => this.#statusOf(gateway, s));
+        if (!status.paused) return status;
+        if (!best || status.latest.header.round > best.latest.header.round) best = status;
+      } catch (error) {
+        signal?.throwIfAborted();
+        failures.add(gateway, error);
+      }
+      gateway = this.#rotation.after(gateway);
+    }
+    if (!best) throw failures.worst;
+    return best;
+  }
+
+  async round(number: number | undefined, options: CallOptions): Promise<CertifiedRound> {
+    const request = number === undefined ? {} : { round: BigInt(checkRound(number)) };
+    const minRound = this.#trust.newest;
+    return this.#persist(options, async (gateway, signal) => {
+      const { checkpoint } = await gateway.rpc.getRound(request, { signal });
+      const round = await this.#trust.round(gateway, checkpoint, signal);
+      if (number === undefined) round.requireFresh({ minRound });
+      else check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
+      return round;
+    });
+  }
+
+  async consistency(from: number, to: number, options: CallOptions): Promise<Consistency> {
+    const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
+    return this.#persist(options, async (gateway, signal) => {
+      const { proof } = await gateway.rpc.consistency(request, { signal });
+      const got = await this.#trust.withHandovers(gateway, signal, () => this.#trust.verifier.consistency(proof));
+      check(got.from.round === from && got.to.header.round === to, "the consistency proof is of other rounds");
+      return got;
+    });
+  }
+
+  async *watch(from: number, { signal, timeoutMs = this.#settings.timeoutMs }: CallOptions) {
+    let next = checkRound(from);
+    let previous: CertifiedRound | undefined;
+    let failures = new Failures(this.#trust);
+    for (let gateway = this.#rotation.current; !signal?.aborted; gateway = this.#rotation.after(gateway)) {
+      const watchdog = new Watchdog(this.#settings.patienceMs, signal);
+      try {
+        for await (const { checkpoint } of gateway.rpc.watchRounds({ from: BigInt(next) }, watchdog)) {
+          const round = await this.#trust.round(gateway, checkpoint, watchdog.signal);
+          const follows = round.header.round === next && (!previous || round.header.previous === previous.hash);
+          check(follows, `round ${round.header.round} does not follow the rounds before ${next}`);
+          yield round;
+          if (signal?.aborted) return;
+          [next, previous, failures] = [next + 1, round, new Failures(this.#trust)];
+          watchdog.reset(this.#settings.patienceMs);
+        }
+      } catch (error) {
+        if (signal?.aborted) return;
+        failures.add(gateway, error);
+        if (failures.hopeless || (failures.worst instanceof BadAnswerError && failures.ms > timeoutMs)) {
+          throw failures.worst;
+        }
+      } finally {
+        watchdog.end();
+      }
+      await pause(Math.min(MIN_RETRY_MS + failures.ms / 4, MAX_RETRY_MS), signal);
+    }
+  }
+
+  async #statusOf(gateway: Gateway, signal: AbortSignal): Promise<Status> {
+    const status = await gateway.rpc.status({}, { signal });
+    check(status.latest, "the status has no round");
+    return {
+      latest: await this.#trust.round(gateway, status.latest.checkpoint, signal),
+      gateway: printable(status.gateway),
+      paused: status.paused,
+      nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail }) => ({
+        name: printable(name),
+        role: printable(role),
+        up,
+        ready,
+        leader,
+        round: Number(round),
+        detail: printable(detail),
+      })),
+    };
+  }
+
+  /** Runs `ask` on one gateway after another, until it succeeds or time is up. */
+  async #persist<T>(options: CallOptions, ask: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
+    const { signal, timeoutMs = this.#settings.timeoutMs } = options;
+    const failures = new Failures(this.#trust);
+    for (let gateway = this.#rotation.current; ; gateway = this.#rotation.after(gateway)) {
+      try {
+        return await within(Math.min(this.#settings.patienceMs, timeoutMs - failures.ms), signal, (s) =>
+          ask(gateway, s),
+        );
+      } catch (error) {
+        signal?.throwIfAborted();
+        failures.add(gateway, error);
+      }
+      const nobodyHasIt = failures.notFound === this.#rotation.gateways.length;
+      if (failures.hopeless || nobodyHasIt || !(failures.ms + 2 * MIN_RETRY_MS < timeoutMs)) throw failures.worst;
+      await pause(MIN_RETRY_MS, signal);
+    }
+  }
+}
+
+/** A run of failed tries. A false answer outranks a missing one. */
+class Failures {
+  worst: Error = new UnavailableError("no gateway answers");
+  /** The request itself is at fault, so no gateway will do better. */
+  hopeless = false;
+  notFound = 0;
+  readonly #trust: Trust;
+  readonly #began = performance.now();
+
+  constructor(trust: Trust) {
+    this.#trust = trust;
+  }
+
+  get ms(): number {
+    return performance.now() - this.#began;
+  }
+
+  add(gateway: Gateway, failure: unknown): void {
+    const error = this.#trust.blame(gateway, failure);
+    const { code, rawMessage } = ConnectError.from(error);
+    this.hopeless = code === Code.InvalidArgument || code === Code.Unauthenticated;
+    if (code === Code.NotFound) this.notFound++;
+    if (error instanceof BadAnswerError) {
+      this.worst = error;
+    } else if (!(this.worst instanceof BadAnswerError)) {
+      const refusal = code === Code.Unauthenticated ? "unauthorized" : undefined;
+      this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
+    }
+  }
+}

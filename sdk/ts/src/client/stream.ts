@@ -1,0 +1,83 @@
+import type { Hash } from "../verify/bytes.js";
+import type { Spend } from "../verify/spend.js";
+import type { State } from "../verify/verifier.js";
+import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
+import { type Gateway, Rotation } from "./gateway.js";
+import { Link } from "./link.js";
+import type { Accepted, SpendResult } from "./result.js";
+import type { Trust } from "./trust.js";
+
+/** The most that a gateway holds for one stream. */
+const DEFAULT_MAX_PENDING = 1 << 15;
+
+export interface StreamOptions {
+  /** Bounds the requests that have no outcome yet. */
+  readonly maxPending?: number;
+}
+
+export interface StreamSpendOptions extends CallOptions {
+  /** Called at most once, when the spend is stored but not yet certified. */
+  readonly onAccepted?: (accepted: Accepted) => void;
+}
+
+/** The stream did not take a request, because it is closed or too many are pending. Nothing was sent. */
+export class NotTakenError extends Error {
+  override name = "NotTakenError";
+}
+
+/** Many spends and lookups over one WebSocket. It connects when first used, and fails over as single calls do. */
+export class Stream {
+  readonly #courier: Courier;
+  readonly #links = new Map<Gateway, Link>();
+  readonly #pending = new Set<AbortController>();
+  readonly #maxPending: number;
+  #closed = false;
+
+  constructor(settings: Settings, trust: Trust, gateways: readonly Gateway[], options: StreamOptions) {
+    this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
+    const rotation = new Rotation(gateways);
+    this.#courier = new Courier(settings, trust, rotation, (gateway, request, signal, interim) => {
+      let link = this.#links.get(gateway);
+      if (!link || link.closed) {
+        link = new Link(gateway, () => rotation.current === gateway);
+        this.#links.set(gateway, link);
+      }
+      return link.send(request, signal, interim);
+    });
+  }
+
+  get closed(): boolean {
+    return this.#closed;
+  }
+
+  /** As Client.spend. */
+  spend(spend: Spend, options: StreamSpendOptions = {}): Promise<SpendResult> {
+    return this.#take(options, (signal) => this.#courier.spend(spend, { ...options, signal }, options.onAccepted));
+  }
+
+  /** As Client.lookup. */
+  lookup(stateId: Hash, options: LookupOptions = {}): Promise<State> {
+    return this.#take(options, (signal) => this.#courier.lookup(stateId, { ...options, signal }));
+  }
+
+  /** Ends the stream. Each pending spend reports the outcome that stands, which is "unknown" if it was sent. */
+  close(): void {
+    this.#closed = true;
+    for (const pending of this.#pending) pending.abort(new Error("the stream was closed"));
+    for (const link of this.#links.values()) link.close();
+  }
+
+  async #take<T>({ signal }: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
+    if (this.#closed) throw new NotTakenError("the stream is closed");
+    if (this.#pending.size >= this.#maxPending) {
+      throw new NotTakenError("too many requests are pending on this stream; wait for some results");
+    }
+    const stop = new AbortController();
+    this.#pending.add(stop);
+    try {
+      return await run(signal ? AbortSignal.any([signal, stop.signal]) : stop.signal);
+    } finally {
+      this.#pending.delete(stop);
+    }
+  }
+}

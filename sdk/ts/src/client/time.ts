@@ -1,0 +1,58 @@
+/** Bounds on the wait between tries, whatever a gateway asks for. */
+export const MIN_RETRY_MS = 100;
+export const MAX_RETRY_MS = 2000;
+
+/** The longest delay that setTimeout takes. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
+
+/** A signal that aborts when its time is up, when its parent aborts, or when it is ended. */
+export class Watchdog {
+  readonly signal: AbortSignal;
+  readonly #controller = new AbortController();
+  #timer: ReturnType<typeof setTimeout> | undefined;
+
+  constructor(ms: number, parent?: AbortSignal) {
+    this.signal = parent ? AbortSignal.any([parent, this.#controller.signal]) : this.#controller.signal;
+    this.reset(ms);
+  }
+
+  reset(ms: number): void {
+    clearTimeout(this.#timer);
+    const expire = () => this.#controller.abort(new Error("no answer in time"));
+    this.#timer = setTimeout(expire, Math.min(Math.max(ms, 0), MAX_TIMER_MS));
+  }
+
+  end(): void {
+    clearTimeout(this.#timer);
+    this.#controller.abort("ended"); // a string, as an Error would cost a stack trace for each request
+  }
+}
+
+/** Runs `work` with a signal that aborts after `ms`. */
+export async function within<T>(
+  ms: number,
+  parent: AbortSignal | undefined,
+  work: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const watchdog = new Watchdog(ms, parent);
+  try {
+    return await work(watchdog.signal);
+  } finally {
+    watchdog.end();
+  }
+}
+
+/** Settles as `work` does, or rejects as soon as `signal` aborts. */
+export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T> {
+  return new Promise((resolve, reject) => {
+    const abort = () => reject(signal.reason);
+    if (signal.aborted) abort();
+    signal.addEventListener("abort", abort);
+    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+  });
+}
+
+/** Waits, but no longer than until `signal` aborts. */
+export function pause(ms: number, signal?: AbortSignal): Promise<void> {
+  return within(ms, signal, (timer) => unlessAborted(new Promise<void>(() => {}), timer)).catch(() => {});
+}

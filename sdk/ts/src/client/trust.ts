@@ -1,0 +1,68 @@
+import { toHex } from "../verify/bytes.js";
+import { InvalidError, UnknownEpochError } from "../verify/errors.js";
+import type { CertifiedRound, Verifier } from "../verify/verifier.js";
+import type { Gateway } from "./gateway.js";
+import { BadAnswerError } from "./result.js";
+import { unlessAborted, within } from "./time.js";
+
+const MAX_CHECKPOINTS = 64;
+const HANDOVERS_TIMEOUT_MS = 5000;
+
+/** What a client has verified. Each checkpoint's signatures are checked once, however many proofs lean on it. */
+export class Trust {
+  readonly verifier: Verifier;
+  /** The highest round verified. "Unspent" is never accepted from before it. */
+  newest = 0;
+  wrongAnswers = 0;
+  readonly #known = new Map<string, CertifiedRound>();
+  readonly #learning = new Map<Gateway, Promise<void>>();
+
+  constructor(verifier: Verifier) {
+    this.verifier = verifier;
+  }
+
+  round(gateway: Gateway, checkpoint: Uint8Array, signal: AbortSignal): Promise<CertifiedRound> {
+    return this.withHandovers(gateway, signal, () => {
+      // The epoch is in the key because a handover can disown a round that verified before it was known.
+      const key = `${this.verifier.epoch} ${toHex(checkpoint)}`;
+      const round = this.#known.get(key) ?? this.verifier.checkpoint(checkpoint);
+      if (this.#known.size >= MAX_CHECKPOINTS) this.#known.clear();
+      this.#known.set(key, round);
+      this.newest = Math.max(this.newest, round.header.round);
+      return round;
+    });
+  }
+
+  /** Runs `verify`, and asks the gateway for any committee that it lacks. */
+  async withHandovers<T>(gateway: Gateway, signal: AbortSignal, verify: () => T): Promise<T> {
+    for (;;) {
+      const { epoch } = this.verifier;
+      try {
+        return verify();
+      } catch (error) {
+        if (!(error instanceof UnknownEpochError)) throw error;
+        await unlessAborted(this.#learn(gateway), signal);
+        if (this.verifier.epoch === epoch) throw error;
+      }
+    }
+  }
+
+  /** Turns a failed check into a BadAnswerError, and counts it. Other errors pass through. */
+  blame(gateway: Gateway, error: unknown): unknown {
+    if (!(error instanceof InvalidError)) return error;
+    this.wrongAnswers++;
+    return new BadAnswerError(`the answer from ${gateway.url} does not verify: ${error.message}`, { cause: error });
+  }
+
+  /** A whole round's answers meet a new committee at once, so they share one request. */
+  #learn(gateway: Gateway): Promise<void> {
+    const learning =
+      this.#learning.get(gateway) ??
+      within(HANDOVERS_TIMEOUT_MS, undefined, async (signal) => {
+        const { handovers } = await gateway.rpc.getHandovers({ fromEpoch: this.verifier.epoch }, { signal });
+        for (const handover of handovers) this.verifier.learn(handover);
+      }).finally(() => this.#learning.delete(gateway));
+    this.#learning.set(gateway, learning);
+    return learning;
+  }
+}

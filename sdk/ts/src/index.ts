@@ -1,0 +1,30 @@
+// verify/ works offline and imports nothing from client/.
+
+export { Client, type ClientOptions } from "./client/client.js";
+export type { CallOptions, LookupOptions } from "./client/courier.js";
+export type { Platform, Socket } from "./client/gateway.js";
+export type {
+  Acceptance,
+  Accepted,
+  Certified,
+  Conflict,
+  Expired,
+  Refusal,
+  Refused,
+  SpendResult,
+  Unknown,
+} from "./client/result.js";
+export { BadAnswerError, UnavailableError } from "./client/result.js";
+export type { NodeStatus, Status } from "./client/rounds.js";
+export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
+export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
+export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";
+export { InvalidError, StaleError, UnknownEpochError } from "./verify/errors.js";
+export { type Finding, type ProofFile, toProofFile, verifyProofFile } from "./verify/file.js";
+export type { HistoryStep } from "./verify/history.js";
+export { MAX_FILE_BYTES } from "./verify/json.js";
+export { type Network, parseNetwork } from "./verify/network.js";
+export { encodeSpend, OwnerKey, parseSpend, type Spend, spendMessage, stateId, verifySpend } from "./verify/spend.js";
+export type { Bucket, Leaf, PathStep } from "./verify/state.js";
+export type { Binding, CertifiedRound, Consistency, Freshness, State, StateProof } from "./verify/verifier.js";
+export { Verifier } from "./verify/verifier.js";

@@ -1,0 +1,32 @@
+// The entry point under Node, whose global fetch cannot take a CA and whose version 20 has no WebSocket.
+
+import { Agent, fetch, WebSocket } from "undici";
+import { type ClientOptions, Client as WebClient } from "./client/client.js";
+import type { Platform, Socket } from "./client/gateway.js";
+import type { Network } from "./verify/network.js";
+
+export * from "./index.js";
+
+const CONNECT_TIMEOUT_MS = 3000;
+
+/** A Client that checks the gateways' certificates against the network file's `ca`, if it has one. */
+export class Client extends WebClient {
+  constructor(network: Network, options: ClientOptions = {}) {
+    super(network, { ...options, platform: options.platform ?? nodePlatform(network.ca) });
+  }
+}
+
+function nodePlatform(ca: string | undefined): Platform {
+  const dispatcher = new Agent({ connect: { ca, timeout: CONNECT_TIMEOUT_MS } });
+  // Failures to connect, TLS handshakes among them. No request was written to such a connection.
+  const unconnected = new WeakSet<object>();
+  dispatcher.on("connectionError", (_origin, _targets, error) => unconnected.add(error));
+  // undici declares its own copies of the web's types, hence the casts.
+  const send = (url: string, init: object) => fetch(url, { ...init, dispatcher });
+  return {
+    fetch: send as unknown as Platform["fetch"],
+    openSocket: (url, protocols) => new WebSocket(url, { protocols, dispatcher }) as unknown as Socket,
+    neverSent: (error) => error instanceof Error && error.cause instanceof Error && unconnected.has(error.cause),
+    close: () => void dispatcher.destroy(),
+  };
+}

@@ -1,0 +1,176 @@
+import { Domain, type Hash, hashIn, parseHash, Reader, ZERO_HASH } from "./bytes.js";
+import {
+  type Checkpoint,
+  checkCommittee,
+  checkVotes,
+  encodeCheckpoint,
+  encodeHandover,
+  type Handover,
+  type Header,
+  headerHash,
+  readCheckpoint,
+  readHandover,
+  readHeader,
+} from "./checkpoint.js";
+import { check, StaleError, UnknownEpochError } from "./errors.js";
+import { checkDescent, type HistoryStep } from "./history.js";
+import type { Network } from "./network.js";
+import { type Bucket, openState, type PathStep } from "./state.js";
+
+/** How old "unspent" may be. "Spent" is true for ever. */
+export interface Freshness {
+  readonly minRound?: number;
+  readonly maxAgeMs?: number;
+}
+
+/** A verified state proof. */
+export interface StateProof {
+  readonly kind: "state";
+  readonly stateId: Hash;
+  /** The round that the proof reaches. */
+  readonly asOf: CertifiedRound;
+  readonly proof: Uint8Array;
+  readonly path: readonly PathStep[];
+  readonly bucket: Bucket;
+}
+
+export interface Binding {
+  readonly payload: Hash;
+  /** The round in which the state was bound. */
+  readonly round: number;
+}
+
+export type State = StateProof & (({ readonly outcome: "spent" } & Binding) | { readonly outcome: "unspent" });
+
+/** A verified proof that round `to` descends from round `from`. */
+export interface Consistency {
+  readonly kind: "consistency";
+  readonly from: Header;
+  readonly to: CertifiedRound;
+  readonly proof: Uint8Array;
+  /** From the earlier header up. */
+  readonly path: readonly HistoryStep[];
+}
+
+/** A round whose certificate has been verified. Only a Verifier makes one. */
+class CertifiedRound {
+  readonly hash: Hash;
+  readonly #checkpoint: Checkpoint;
+  readonly #handovers: readonly Handover[];
+  readonly header: Header;
+  /** The seats whose votes are in the certificate. The genesis has none. */
+  readonly signers: readonly number[];
+
+  constructor(checkpoint: Checkpoint, handovers: readonly Handover[]) {
+    this.#checkpoint = checkpoint;
+    this.#handovers = handovers;
+    this.header = checkpoint.header;
+    this.hash = headerHash(checkpoint.header);
+    this.signers = checkpoint.votes.map((vote) => vote.seat);
+  }
+
+  /** The binary form. */
+  get checkpoint(): Uint8Array {
+    return encodeCheckpoint(this.#checkpoint);
+  }
+
+  /** The binary forms of the handovers that lead to this round's committee. */
+  get handovers(): Uint8Array[] {
+    return this.#handovers.map(encodeHandover);
+  }
+
+  /** Works out what a state proof says, or throws. */
+  state(stateId: Hash, proof: Uint8Array, freshness: Freshness = {}): State {
+    const { leaf, path, bucket } = openState(this.header.root, this.header.round, stateId, proof);
+    const proven = { kind: "state", stateId: parseHash(stateId), asOf: this, proof, path, bucket } as const;
+    if (leaf) return { ...proven, outcome: "spent", payload: leaf.payload, round: leaf.round };
+    this.requireFresh(freshness);
+    return { ...proven, outcome: "unspent" };
+  }
+
+  /** Throws StaleError if this round is too old. A limit that is NaN is never met. */
+  requireFresh({ minRound = 0, maxAgeMs = Number.POSITIVE_INFINITY }: Freshness): void {
+    const { round, time } = this.header;
+    if (!(round >= minRound)) throw new StaleError(`the answer is as of round ${round}, before round ${minRound}`);
+    const age = Date.now() - time;
+    if (!(age <= maxAgeMs)) {
+      const seconds = Math.round(age / 1000);
+      throw new StaleError(`round ${round} is ${seconds} s old: rounds are paused, or this device's clock is wrong`);
+    }
+  }
+}
+
+export type { CertifiedRound };
+
+/** Checks certificates for one network, offline, and remembers each committee that it learns. */
+export class Verifier {
+  readonly network: Network;
+  /** Entry e ends epoch e. */
+  readonly #handovers: Handover[] = [];
+
+  constructor(network: Network) {
+    this.network = network;
+    for (const handover of network.handovers) this.#learn(handover);
+  }
+
+  /** The newest epoch whose committee is known. */
+  get epoch(): number {
+    return this.#handovers.length;
+  }
+
+  /** Verifies a handover in binary form. Give them oldest first; one that is known may be repeated. */
+  learn(handover: Uint8Array): void {
+    this.#learn(Reader.whole(handover, "handover", readHandover));
+  }
+
+  /** Verifies a checkpoint in binary form. */
+  checkpoint(checkpoint: Uint8Array): CertifiedRound {
+    return this.#verify(Reader.whole(checkpoint, "checkpoint", readCheckpoint));
+  }
+
+  /** Verifies a consistency proof in binary form. The caller checks that its rounds are the ones wanted. */
+  consistency(proof: Uint8Array): Consistency {
+    const { from, later, path } = Reader.whole(proof, "consistency proof", (r) => ({
+      from: readHeader(r),
+      later: readCheckpoint(r),
+      path: r.list(r.number(1), () => r.hash()),
+    }));
+    const to = this.#verify(later);
+    this.#checkOrigin(from);
+    return { kind: "consistency", from, to, proof, path: checkDescent(from, to.header, path) };
+  }
+
+  #learn({ checkpoint, next }: Handover): void {
+    const { header } = this.#verify(checkpoint);
+    check(hashIn(Domain.committee, ...next) === header.nextCommittee, "a handover's keys are not the ones certified");
+    checkCommittee(next);
+    if (header.epoch === this.epoch) this.#handovers.push({ checkpoint, next });
+  }
+
+  #verify(checkpoint: Checkpoint): CertifiedRound {
+    const { header, term, attempt, votes } = checkpoint;
+    this.#checkOrigin(header);
+    if (header.round === 0) check(!term && !attempt && !votes.length, "the genesis cannot have a certificate");
+    else checkVotes(checkpoint, this.#committeeOf(header));
+    return new CertifiedRound(checkpoint, this.#handovers.slice(0, header.epoch));
+  }
+
+  #checkOrigin(header: Header): void {
+    check(header.network === this.network.id, `round ${header.round} is from another network`);
+    check(header.round > 0 || headerHash(header) === headerHash(this.network.genesis), "round 0 is not the genesis");
+  }
+
+  /** A committee may sign only the rounds between its two handovers. */
+  #committeeOf(header: Header): readonly Hash[] {
+    const { epoch, round } = header;
+    if (epoch > this.epoch) throw new UnknownEpochError(`the handover to epoch ${epoch}'s committee is missing`);
+    const opening = this.#handovers[epoch - 1];
+    check(!opening || round > opening.checkpoint.header.round, `round ${round} is from before epoch ${epoch} began`);
+    const last = this.#handovers[epoch]?.checkpoint.header;
+    check(
+      !last || headerHash(header) === headerHash(last) || (round < last.round && header.nextCommittee === ZERO_HASH),
+      `round ${round} contradicts the handover that ended epoch ${epoch}`,
+    );
+    return opening?.next ?? this.network.committee;
+  }
+}

@@ -1,0 +1,43 @@
+// TLS and access tokens, against a real network.
+
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import * as sdk from "../src/node.js";
+import { LocalNetwork, run, until } from "./network.js";
+
+test("gateways with TLS and tokens", async (t) => {
+  const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1");
+  t.after(() => local.stop());
+  const token = String((await local.command("token", "add", "--dir", local.dir, "wallet")).token);
+  await local.up();
+
+  // A local gateway serves TLS once its folder has a certificate.
+  await local.signal("gateway-0", "SIGKILL");
+  const [certificate, key] = [join(local.dir, "gateway-0/tls.crt"), join(local.dir, "gateway-0/tls.key")];
+  const request = "req -x509 -newkey rsa:2048 -nodes -subj /CN=gateway -addext subjectAltName=IP:127.0.0.1";
+  await run("openssl", [...request.split(" "), "-out", certificate, "-keyout", key]);
+  local.restart("gateway-0");
+  const gateways = local.network.gateways.map((url) => url.replace("http:", "https:"));
+  const network = { ...local.network, gateways, ca: await readFile(certificate, "utf8") };
+  const reader = new sdk.Client(network);
+  t.after(() => reader.close());
+  await until("the gateway is back", () =>
+    reader.status().then(
+      (s) => s.nodes.every((node) => node.ready),
+      () => false,
+    ),
+  );
+
+  const outcomes = async (network: sdk.Network, options: sdk.ClientOptions) => {
+    const client = new sdk.Client(network, options);
+    const results = await Promise.all([client, client.stream()].map((via) => via.spend(local.fresh())));
+    client.close();
+    return results.map((result) => (result.outcome === "refused" ? result.refusal : result.outcome));
+  };
+  assert.deepEqual(await outcomes(network, { token }), ["certified", "certified"]);
+  assert.deepEqual(await outcomes(network, { token: "wrong" }), ["unauthorized", "unauthorized"]);
+  assert.deepEqual(await outcomes(network, {}), ["unauthorized", "unauthorized"]);
+  assert.deepEqual(await outcomes({ ...network, ca: undefined }, { token, timeoutMs: 500 }), ["unknown", "unknown"]);
+});

@@ -1,0 +1,171 @@
+// The client against real networks.
+
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import * as sdk from "../src/node.js";
+import { LocalNetwork, until } from "./network.js";
+
+describe("a network with two shards and two gateways", () => {
+  let local: LocalNetwork;
+  let client: sdk.Client;
+  before(async () => {
+    local = await LocalNetwork.start(
+      "--round",
+      "250ms",
+      "--shards",
+      "2",
+      "--replicas",
+      "1",
+      "--gateways",
+      "2",
+      "--leaves",
+      "50000",
+    );
+    client = new sdk.Client(local.network);
+  });
+  after(async () => {
+    client.close();
+    await local.stop();
+  });
+  const allReady = () => until("every node is ready", async () => (await client.status()).nodes.every((n) => n.ready));
+
+  test("a state is unspent, then certified once, for ever", async () => {
+    const spend = local.fresh();
+    const id = sdk.stateId(spend.owner, spend.source);
+    assert.equal((await client.lookup(id)).outcome, "unspent");
+    assert.match((await client.submit(spend)).outcome, /accepted|certified/);
+    const [first, again] = [await client.spend(spend), await client.spend(spend)];
+    const rival = await client.spend(local.sign(spend.source, sdk.hashOf("rival")));
+    const found = await client.lookup(`0x${id.toUpperCase()}`);
+    assert(first.outcome === "certified" && again.outcome === "certified");
+    assert(rival.outcome === "conflict" && found.outcome === "spent");
+    for (const other of [again, rival, found])
+      assert.deepEqual([other.payload, other.round], [spend.payload, first.round]);
+  });
+
+  test("bad spends are refused", async () => {
+    const result = await client.spend({ ...local.fresh(), payload: sdk.hashOf("forged") });
+    assert(result.outcome === "refused");
+    assert.equal(result.refusal, "invalid");
+    await assert.rejects(client.spend({ ...local.fresh(), source: "beef" }), /the source must be 64 hex digits/);
+  });
+
+  test("a stream finds one winner among rivals, beside other work", async () => {
+    const stream = client.stream({ maxPending: 320 });
+    const { source } = local.fresh();
+    let accepted = 0;
+    const others = Array.from({ length: 300 }, () => stream.spend(local.fresh(), { onAccepted: () => accepted++ }));
+    const rivals = Array.from({ length: 20 }, (_, i) => stream.spend(local.sign(source, sdk.hashOf(`rival ${i}`))));
+    await assert.rejects(stream.spend(local.fresh()), sdk.NotTakenError);
+    assert((await Promise.all(others)).every((result) => result.outcome === "certified"));
+    assert(accepted > 0 && accepted <= others.length);
+    const outcomes = (await Promise.all(rivals)).map((result) => result.outcome).sort();
+    assert.deepEqual(outcomes, ["certified", ...Array(19).fill("conflict")]);
+    assert.equal((await stream.lookup(sdk.hashOf("nobody's"))).outcome, "unspent");
+
+    const cutOff = await stream.spend(local.fresh(), { onAccepted: () => stream.close() });
+    assert.match(cutOff.outcome, /unknown|certified/);
+  });
+
+  test("rounds are chained and consistent", async () => {
+    const { round } = (await client.latest()).header;
+    const seen: sdk.CertifiedRound[] = [];
+    for await (const next of client.watchRounds(0)) if (seen.push(next) > round + 2) break;
+    assert.equal((await client.round(1)).hash, seen[1]?.hash);
+    const last = seen.length - 1;
+    for (const [from, earlier] of seen.entries())
+      assert.deepEqual((await client.consistency(from, last)).from, earlier.header);
+    await assert.rejects(client.round(1e9), sdk.UnavailableError);
+    await assert.rejects(client.consistency(2, 1), sdk.UnavailableError);
+  });
+
+  for (const signal of ["SIGKILL", "SIGSTOP"] as const) {
+    test(`spends outlive a gateway that gets ${signal}`, async () => {
+      const clients = Array.from({ length: 12 }, () => new sdk.Client(local.network, { timeoutMs: 60_000 }));
+      const vias = clients.flatMap((c) => [c, c.stream()]);
+      await Promise.all(vias.map((via) => via.lookup(sdk.hashOf("connect"))));
+      const results = vias.map((via) => via.spend(local.fresh()));
+      await local.signal("gateway-0", signal);
+      const outcomes = (await Promise.allSettled(results)).map((r) =>
+        r.status === "fulfilled" ? r.value.outcome : r.reason,
+      );
+      if (signal === "SIGSTOP") await local.signal("gateway-0", "SIGCONT");
+      else local.restart("gateway-0");
+      for (const c of clients) c.close();
+      assert.deepEqual(
+        outcomes,
+        vias.map(() => "certified"),
+      );
+      await allReady();
+    });
+  }
+
+  test("paused rounds refuse spends, and a dead gateway does not blur that", async (t) => {
+    const down = ["certifier-4", "certifier-5", "certifier-6", "gateway-1"];
+    for (const node of down) await local.signal(node, "SIGKILL");
+    await until("rounds pause", async () => (await client.status()).paused);
+    const wallet = new sdk.Client(local.network, { timeoutMs: 3000 });
+    t.after(() => wallet.close());
+    const results = await Promise.all([wallet, wallet.stream()].map((via) => via.spend(local.fresh())));
+    await assert.rejects(
+      wallet.lookup(sdk.hashOf("nobody's"), { maxAgeMs: 1000, timeoutMs: 500 }),
+      sdk.UnavailableError,
+    );
+    for (const node of down) local.restart(node);
+    assert.deepEqual(
+      results.map((r) => r.outcome === "refused" && r.refusal),
+      ["no quorum", "no quorum"],
+    );
+    await allReady();
+  });
+
+  test("an old network file follows a handover, and proof files cross languages", async () => {
+    await local.command("keygen", "--out", join(local.scratch, "new.key"));
+    const newcomer = sdk.OwnerKey.fromPem(await readFile(join(local.scratch, "new.key"), "utf8"));
+    for (const seat of [0, 1, 2, 4, 5, 6]) {
+      await local.command(
+        "certifier",
+        "approve",
+        "--seat",
+        "3",
+        "--public-key",
+        newcomer.publicKey,
+        join(local.dir, `certifier-${seat}`),
+      );
+    }
+    const replacing = local.command(
+      "certifier",
+      "replace",
+      "--dir",
+      local.dir,
+      "--seat",
+      "3",
+      "--public-key",
+      newcomer.publicKey,
+    );
+    await until("the new epoch", async () => (await client.latest()).header.epoch === 1);
+    await writeFile(join(local.dir, "certifier-3", "node.key"), newcomer.toPem(), { mode: 0o600 });
+    local.restart("certifier-3");
+    await replacing;
+
+    const result = await client.spend(local.fresh());
+    assert(result.outcome === "certified");
+    const path = join(local.scratch, "proof.json");
+    for (const proven of [result, await client.consistency(1, result.round)]) {
+      const file = sdk.toProofFile(proven);
+      assert.equal(file.handovers?.length, 1);
+      await writeFile(path, JSON.stringify(file));
+      const said = await local.command("verify", "--network", local.file, path);
+      assert.equal(said.round ?? said.to, result.round);
+    }
+    await local.command("lookup", "--network", local.file, "--state-id", result.stateId, "--out", path);
+    for (const network of [local.network, sdk.parseNetwork(await readFile(local.file))]) {
+      const found = sdk.verifyProofFile(new sdk.Verifier(network), await readFile(path));
+      assert(found.kind === "state" && found.outcome === "spent");
+      assert.equal(found.payload, result.payload);
+    }
+    assert.equal(client.wrongAnswers, 0);
+  });
+});

@@ -1,0 +1,96 @@
+// A real local network for tests: `keelstone up`, with every node its own process.
+
+import { type ChildProcess, execFile, spawn } from "node:child_process";
+import { randomUUID } from "node:crypto";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { type Hash, hashOf, type Network, OwnerKey, parseNetwork, type Spend } from "../src/index.js";
+
+export const run = promisify(execFile);
+export const repository = fileURLToPath(new URL("../../..", import.meta.url));
+
+export class LocalNetwork {
+  /** A folder for the test's own files. */
+  readonly scratch: string;
+  readonly dir: string;
+  readonly file: string;
+  network!: Network;
+  readonly #binary: string;
+  readonly #children: ChildProcess[] = [];
+  readonly #owner = OwnerKey.generate();
+
+  private constructor(scratch: string) {
+    this.scratch = scratch;
+    this.dir = join(scratch, "net");
+    this.file = join(this.dir, "network.json");
+    this.#binary = process.env.KEELSTONE_BIN ?? join(scratch, "keelstone");
+  }
+
+  /** Builds the command, unless KEELSTONE_BIN names it, and runs `init` with these flags. */
+  static async init(...flags: string[]): Promise<LocalNetwork> {
+    const local = new LocalNetwork(await mkdtemp(join(tmpdir(), "keelstone-ts-")));
+    if (!process.env.KEELSTONE_BIN)
+      await run("go", ["build", "-o", local.#binary, "./cmd/keelstone"], { cwd: repository });
+    await local.command("init", "--dir", local.dir, ...flags);
+    local.network = parseNetwork(await readFile(local.file));
+    return local;
+  }
+
+  static async start(...flags: string[]): Promise<LocalNetwork> {
+    const local = await LocalNetwork.init(...flags);
+    await local.up();
+    return local;
+  }
+
+  async up(): Promise<void> {
+    const up = spawn(this.#binary, ["up", "--dir", this.dir], { stdio: ["ignore", "pipe", "pipe"] });
+    this.#children.push(up);
+    let complaints = "";
+    up.stderr.on("data", (text) => (complaints += text));
+    for await (const line of createInterface(up.stdout)) {
+      if (line.startsWith("ready")) return void up.stdout.resume();
+    }
+    throw new Error(`keelstone up ended before it was ready:\n${complaints}`);
+  }
+
+  /** Runs a command, and returns its JSON. */
+  async command(...args: string[]): Promise<Record<string, unknown>> {
+    return JSON.parse((await run(this.#binary, [...args, "--json"])).stdout);
+  }
+
+  async signal(node: string, signal: NodeJS.Signals): Promise<void> {
+    process.kill(Number(await readFile(join(this.dir, node, "pid"), "utf8")), signal);
+  }
+
+  restart(node: string): void {
+    this.#children.push(spawn(this.#binary, ["node", join(this.dir, node)], { stdio: "ignore" }));
+  }
+
+  /** A spend of a state that nobody has used. */
+  fresh(): Spend {
+    return this.sign(hashOf(randomUUID()), hashOf("payload"));
+  }
+
+  sign(source: Hash, payload: Hash): Spend {
+    return this.#owner.sign(this.network.id, source, payload);
+  }
+
+  async stop(): Promise<void> {
+    const running = this.#children.filter((child) => child.exitCode === null && child.signalCode === null);
+    await Promise.all(running.map((child) => child.kill() && once(child, "exit")));
+    await rm(this.scratch, { recursive: true, force: true });
+  }
+}
+
+/** Waits for a condition, for at most a minute. */
+export async function until(what: string, holds: () => Promise<boolean>): Promise<void> {
+  for (const giveUp = Date.now() + 60_000; !(await holds()); await sleep(100)) {
+    if (Date.now() > giveUp) throw new Error(`gave up waiting until ${what}`);
+  }
+}

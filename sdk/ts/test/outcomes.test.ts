@@ -1,0 +1,185 @@
+// The outcome rules, against scripted gateways that fail and lie. Each runs over single calls and over a stream.
+
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
+import * as sdk from "../src/index.js";
+import { network, vector } from "./vectors.js";
+
+type Answer = Omit<MessageInitShape<typeof pb.AnswerSchema>, "$typeName">;
+/** What meets a try. The last step of a script repeats. */
+type Step = Answer | "hang up";
+
+function proofOf(name: string, outcome: pb.Outcome) {
+  const { file } = vector("files", name);
+  const found = sdk.verifyProofFile(new sdk.Verifier(network), file);
+  assert(found.kind === "state");
+  const answer = {
+    outcome,
+    proof: found.proof,
+    checkpoint: found.asOf.checkpoint,
+    asOfRound: BigInt(found.asOf.header.round),
+  };
+  return { ...found, answer };
+}
+
+const certified = proofOf("certified", pb.Outcome.CERTIFIED);
+const conflict = proofOf("a conflict", pb.Outcome.CERTIFIED);
+const unspent = proofOf("unspent", pb.Outcome.UNSPENT);
+const spend = certified.spend as sdk.Spend;
+const refused = (refusal: pb.Refusal): Answer => ({
+  outcome: pb.Outcome.REFUSED,
+  failure: { refusal, message: "no\u001b[2J" },
+});
+const acceptance = { shard: 0, term: 1n, index: 5n, deadline: 1n };
+
+function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
+  const tried: string[] = [];
+  const next = (url: string) => steps[Math.min(tried.push(new URL(url).port), steps.length) - 1] as Step;
+  const platform: sdk.Platform = {
+    async fetch(url) {
+      const step = next(String(url));
+      if (step === "hang up") throw new TypeError("fetch failed");
+      const body = toBinary(pb.AnswerSchema, create(pb.AnswerSchema, step));
+      return new Response(body, { headers: { "Content-Type": "application/proto" } });
+    },
+    openSocket(url) {
+      const socket: sdk.Socket = {
+        binaryType: "blob",
+        onopen: null,
+        onmessage: null,
+        onclose: null,
+        onerror: null,
+        close() {},
+        send,
+      };
+      const fire = (handler: unknown, event = {}) => setImmediate(() => (handler as (event: object) => void)(event));
+      function send(message: unknown) {
+        for (const { tag } of fromBinary(pb.ExchangeRequestSchema, message as Uint8Array).requests) {
+          const step = next(url);
+          if (step === "hang up") return void fire(socket.onclose);
+          const response = create(pb.ExchangeResponseSchema, { answers: [{ ...step, tag }] });
+          fire(socket.onmessage, { data: toBinary(pb.ExchangeResponseSchema, response).buffer });
+        }
+      }
+      queueMicrotask(() => fire(socket.onopen));
+      return socket;
+    },
+    neverSent: () => false,
+    close() {},
+  };
+  const gateways = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
+  return { tried, client: new sdk.Client(network, { platform, gateways, maxAgeMs: Infinity, ...options }) };
+}
+
+for (const carrier of ["single calls", "a stream"]) {
+  describe(carrier, { concurrency: true }, () => {
+    function scenario(
+      name: string,
+      steps: Step[],
+      options: sdk.ClientOptions,
+      check: (via: sdk.Client | sdk.Stream, tried: string[], client: sdk.Client) => Promise<void>,
+    ) {
+      test(name, async (t) => {
+        const { client, tried } = scripted(steps, options);
+        t.after(() => client.close());
+        await check(carrier === "a stream" ? client.stream() : client, tried, client);
+      });
+    }
+    const brief = { timeoutMs: 1500 };
+
+    scenario("the proof decides the outcome, not the gateway's word", [conflict.answer], {}, async (via) => {
+      const result = await via.spend(conflict.spend as sdk.Spend);
+      assert(result.outcome === "conflict" && conflict.outcome === "spent");
+      assert.equal(result.payload, conflict.payload);
+    });
+
+    scenario(
+      "overloaded is final, and its text is made safe",
+      [refused(pb.Refusal.OVERLOADED)],
+      {},
+      async (via, tried) => {
+        const result = await via.spend(spend);
+        assert(result.outcome === "refused");
+        assert.deepEqual([result.refusal, result.reason, tried.length], ["overloaded", "no [2J", 1]);
+      },
+    );
+
+    scenario(
+      "overloaded is retried on request",
+      [refused(pb.Refusal.OVERLOADED), certified.answer],
+      { retryOverloaded: true },
+      async (via) => {
+        assert.equal((await via.spend(spend)).outcome, "certified");
+      },
+    );
+
+    scenario(
+      "no quorum moves to the next gateway",
+      [refused(pb.Refusal.NO_QUORUM), certified.answer],
+      {},
+      async (via, tried) => {
+        assert.equal((await via.spend(spend)).outcome, "certified");
+        assert.deepEqual(tried.toSorted(), ["1", "2"]);
+      },
+    );
+
+    const doubts: Record<string, Step> = {
+      "a lost connection": "hang up",
+      "an unknown": { outcome: pb.Outcome.UNKNOWN },
+      "an acceptance": { ...refused(pb.Refusal.NO_QUORUM), acceptance },
+    };
+    for (const [doubt, step] of Object.entries(doubts)) {
+      scenario(`a refusal after ${doubt} is unknown`, [step, refused(pb.Refusal.FULL)], brief, async (via) => {
+        assert.equal((await via.spend(spend)).outcome, "unknown");
+      });
+    }
+
+    scenario(
+      "a forged spend is refused even after a lost try",
+      ["hang up", refused(pb.Refusal.INVALID)],
+      {},
+      async (via) => {
+        assert.equal((await via.spend({ ...spend, payload: sdk.hashOf("other") })).outcome, "refused");
+      },
+    );
+
+    const lies: Record<string, Answer> = {
+      "no proof": { outcome: pb.Outcome.CERTIFIED },
+      "no checkpoint": { outcome: pb.Outcome.CERTIFIED, proof: certified.proof },
+      "another state's proof": { ...unspent.answer, outcome: pb.Outcome.CERTIFIED },
+      "four votes": { ...certified.answer, checkpoint: sdk.fromHex(vector("checkpoints", "four votes").checkpoint) },
+      "an expiry with a made-up cut": {
+        ...certified.answer,
+        outcome: pb.Outcome.EXPIRED,
+        proof: new Uint8Array(),
+        acceptance,
+      },
+    };
+    for (const [lie, answer] of Object.entries(lies)) {
+      scenario(`${lie} is passed over`, [answer, certified.answer], {}, async (via, _, client) => {
+        assert.equal((await via.spend(spend)).outcome, "certified");
+        assert.equal(client.wrongAnswers, 1);
+      });
+    }
+
+    scenario("only lies give an error, not an outcome", [{ outcome: pb.Outcome.CERTIFIED }], brief, async (via) => {
+      await assert.rejects(via.spend(spend), sdk.BadAnswerError);
+    });
+
+    scenario("a replayed unspent is not taken", [unspent.answer], brief, async (via, _, client) => {
+      const { round } = unspent.asOf.header;
+      assert.equal((await via.lookup(unspent.stateId, { minRound: round })).outcome, "unspent");
+      await assert.rejects(via.lookup(unspent.stateId, { minRound: round + 1 }), sdk.UnavailableError);
+      await assert.rejects(via.lookup(unspent.stateId, { maxAgeMs: Number.MIN_SAFE_INTEGER }), sdk.UnavailableError);
+      assert.equal(client.wrongAnswers, 0);
+    });
+  });
+}
+
+test("gateways off loopback need TLS", () => {
+  for (const url of ["http://gateway.example", "http://127.0.0.1.example", "ftp://localhost", "gateway"]) {
+    assert.throws(() => scripted([], { gateways: [url] }), TypeError);
+  }
+});

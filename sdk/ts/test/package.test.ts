@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { mkdir, readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { LocalNetwork, repository, run } from "./network.js";
+
+test("the packed SDK, installed in an empty project, runs the README's program", async (t) => {
+  const local = await LocalNetwork.start("--round", "250ms", "--replicas", "1");
+  t.after(() => local.stop());
+  const project = join(local.scratch, "wallet");
+  await mkdir(project);
+  const within = (command: string, ...args: string[]) => run(command, args, { cwd: project });
+
+  const sdk = join(repository, "sdk/ts");
+  const packed = await run("npm", ["pack", "--silent", "--pack-destination", project], { cwd: sdk });
+  await writeFile(join(project, "package.json"), '{"type": "module"}');
+  await within("npm", "install", "--prefix", project, "--no-audit", "--no-fund", `./${packed.stdout.trim()}`);
+
+  const program = /```js\n(.*?)```/s.exec(await readFile(join(sdk, "README.md"), "utf8"))?.[1];
+  assert(program);
+  await writeFile(join(project, "wallet.js"), program);
+  await writeFile(join(project, "network.json"), await readFile(local.file));
+  assert.match((await within(process.execPath, "wallet.js")).stdout, /^certified in round \d+\nspent\n$/);
+  assert.equal(
+    (await local.command("verify", "--network", local.file, join(project, "proof.json"))).outcome,
+    "certified",
+  );
+
+  // The same program is strict TypeScript against the packed declarations.
+  await writeFile(join(project, "wallet.ts"), program);
+  const types = ["--typeRoots", join(repository, "node_modules/@types"), "--types", "node"];
+  await within(
+    join(repository, "node_modules/.bin/tsc"),
+    "--strict",
+    "--noEmit",
+    "--module",
+    "nodenext",
+    ...types,
+    "wallet.ts",
+  );
+});

@@ -1,0 +1,137 @@
+import assert from "node:assert/strict";
+import { generateKeyPairSync } from "node:crypto";
+import { describe, test } from "node:test";
+import { inspect } from "node:util";
+import * as sdk from "../src/index.js";
+import { fromHex, InvalidError, toHex } from "../src/index.js";
+import { openState } from "../src/verify/state.js";
+import { network, read, type Vector, vector, vectors } from "./vectors.js";
+
+function verifierFor(v: Pick<Vector, "handovers">): sdk.Verifier {
+  const verifier = new sdk.Verifier(network);
+  for (const handover of v.handovers ?? []) verifier.learn(fromHex(handover));
+  return verifier;
+}
+
+const stateAnswer = (leaf?: sdk.Binding) =>
+  leaf ? { outcome: "spent", payload: leaf.payload, round: leaf.round } : { outcome: "unspent" };
+
+const consistencyAnswer = ({ from, to }: sdk.Consistency) => ({
+  from: from.round,
+  to: to.header.round,
+  from_root: from.root,
+  to_root: to.header.root,
+});
+
+const checks: Record<string, (v: Vector) => void> = {
+  spends(v) {
+    const spend = sdk.parseSpend(fromHex(v.spend));
+    if (!sdk.verifySpend(network.id, spend)) throw new InvalidError("forged");
+    assert.equal(sdk.stateId(spend.owner, spend.source), v.state_id);
+    assert.equal(toHex(sdk.spendMessage(network.id, spend)), v.message);
+    if (!v.private_seed) return;
+    const signed = new sdk.OwnerKey(fromHex(v.private_seed)).sign(network.id, spend.source, spend.payload);
+    assert.equal(toHex(sdk.encodeSpend(signed)), v.spend);
+  },
+  states(v) {
+    assert.deepEqual(stateAnswer(openState(v.root, v.root_round, v.state_id, fromHex(v.proof)).leaf), v.answer);
+  },
+  checkpoints(v) {
+    const round = verifierFor(v).checkpoint(fromHex(v.checkpoint));
+    const { time, nextCommittee, ...rest } = round.header;
+    assert.deepEqual({ ...rest, time_ms: time, next_committee: nextCommittee }, v.header);
+    assert.equal(round.hash, v.header_hash);
+    assert.equal(toHex(round.checkpoint), v.checkpoint);
+  },
+  consistency(v) {
+    assert.deepEqual(consistencyAnswer(verifierFor(v).consistency(fromHex(v.proof))), v.answer);
+  },
+  files(v) {
+    const found = sdk.verifyProofFile(new sdk.Verifier(network), JSON.stringify(v.file));
+    if (found.kind === "consistency") assert.deepEqual(consistencyAnswer(found), v.consistency);
+    else assert.deepEqual(stateAnswer(found.outcome === "spent" ? found : undefined), v.state);
+    assert.deepEqual(sdk.toProofFile(found), v.file);
+  },
+};
+
+for (const [file, check] of Object.entries(checks)) {
+  describe(`${file}.json`, () => {
+    for (const v of vectors(file))
+      test(v.name, () => (v.valid ? check(v) : assert.throws(() => check(v), InvalidError)));
+  });
+}
+
+/** Each prefix of the bytes, the bytes with one more, and the bytes with a bit of each in turn flipped. */
+function* alterations(hex: string): Generator<Uint8Array> {
+  const bytes = fromHex(hex);
+  yield fromHex(`${hex}00`);
+  for (let i = 0; i < bytes.length; i++) {
+    yield bytes.subarray(0, i);
+    yield bytes.map((byte, at) => (at === i ? byte ^ (1 << (i % 8)) : byte));
+  }
+}
+
+test("no byte of a state proof can change", () => {
+  for (const name of ["unspent, two tags match", "spent below a split"]) {
+    const v = vector("states", name);
+    for (const proof of alterations(v.proof)) {
+      assert.throws(() => openState(v.root, v.root_round, v.state_id, proof), InvalidError);
+    }
+  }
+});
+
+test("no byte of a consistency proof, or of the checkpoint in it, can change", () => {
+  const v = vector("consistency", "along the right edge");
+  const verifier = verifierFor(v);
+  for (const proof of alterations(v.proof)) assert.throws(() => verifier.consistency(proof), InvalidError);
+});
+
+test("a file with a value of the wrong kind gives an InvalidError", () => {
+  const parsers: [Record<string, unknown>, (file: object) => unknown][] = [
+    [JSON.parse(read("network")), sdk.parseNetwork],
+    [vector("files", "certified").file, (file) => sdk.verifyProofFile(new sdk.Verifier(network), file)],
+  ];
+  for (const [file, parse] of parsers) {
+    for (const key of Object.keys(file)) {
+      for (const junk of [7.5, "x", [7], {}, true]) assert.throws(() => parse({ ...file, [key]: junk }), InvalidError);
+    }
+  }
+  for (const junk of ["", "[]", "null", "{", " ".repeat(sdk.MAX_FILE_BYTES) + read("network")]) {
+    assert.throws(() => sdk.parseNetwork(junk), InvalidError);
+  }
+});
+
+test("files are read as other tools save them", () => {
+  const text = `\uFEFF${read("network").replaceAll("\n", "\r\n")}`;
+  const shouted = text.replace(/"([0-9a-f]{64})"/g, (_, hex: string) => `"0x${hex.toUpperCase()}"`);
+  for (const file of [
+    shouted,
+    Buffer.from(text),
+    Buffer.from(text, "utf16le"),
+    Buffer.from(text, "utf16le").swap16(),
+  ]) {
+    assert.deepEqual(sdk.parseNetwork(file), network);
+  }
+  for (const [round_length, ms] of Object.entries({ "250ms": 250, "1.5s": 1500, "1m0s": 60_000 })) {
+    assert.equal(sdk.parseNetwork({ ...JSON.parse(read("network")), round_length }).roundMs, ms);
+  }
+});
+
+test("unspent goes stale, and spent does not", () => {
+  const verify = (name: string, freshness: sdk.Freshness) =>
+    sdk.verifyProofFile(new sdk.Verifier(network), vector("files", name).file, freshness);
+  for (const freshness of [{ minRound: 1000 }, { maxAgeMs: Number.MIN_SAFE_INTEGER }, { maxAgeMs: Number.NaN }]) {
+    assert.throws(() => verify("unspent", freshness), sdk.StaleError);
+    assert.equal(verify("certified", freshness).kind, "state");
+  }
+});
+
+test("keys travel as PKCS #8, and do not leak into logs", () => {
+  const pem = generateKeyPairSync("ed25519").privateKey.export({ type: "pkcs8", format: "pem" }).toString();
+  const key = sdk.OwnerKey.fromPem(pem.replaceAll("\n", "\r\n"));
+  assert.equal(key.toPem(), pem);
+  assert.deepEqual(JSON.parse(JSON.stringify(key)), { publicKey: key.publicKey });
+  assert.doesNotMatch(inspect(key, { showHidden: true }), /seed|Uint8Array/);
+  const other = generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" }).toString();
+  assert.throws(() => sdk.OwnerKey.fromPem(other), InvalidError);
+});

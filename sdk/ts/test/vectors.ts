@@ -1,0 +1,34 @@
+import { readFileSync } from "node:fs";
+import { parseNetwork } from "../src/index.js";
+
+/** The union of the fields of every file in test/vectors. */
+export interface Vector {
+  name: string;
+  valid: boolean;
+  spend: string;
+  private_seed?: string;
+  state_id: string;
+  message: string;
+  root: string;
+  root_round: number;
+  proof: string;
+  handovers?: string[];
+  checkpoint: string;
+  header: object;
+  header_hash: string;
+  file: Record<string, unknown>;
+  answer: object;
+  state?: object;
+  consistency?: object;
+}
+
+export const read = (name: string) =>
+  readFileSync(new URL(`../../../test/vectors/${name}.json`, import.meta.url), "utf8");
+export const vectors = (name: string): Vector[] => JSON.parse(read(name));
+export const network = parseNetwork(read("network"));
+
+export function vector(file: string, name: string): Vector {
+  const found = vectors(file).find((v) => v.name === name);
+  if (!found) throw new Error(`${file}.json has no case "${name}"`);
+  return found;
+}
