@@ -65,7 +65,7 @@ func (a *leader) logSpends(e *entry, out *replies) {
 		fault.Point("kill.after-propose")
 		admitted.Add(float64(len(e.leaves)))
 		a.gate.backlog += e.weight()
-		a.gate.credit -= float64(e.weight())
+		a.gate.charge(e.weight())
 		return
 	}
 	a.forget(e)

@@ -108,6 +108,9 @@ func (r *Replica) build(cut proof.Position, s *slice) {
 	o := &overlay{cut: cut, slice: s}
 	entries := l.tail.between(from.Index, cut.Index)
 	for _, e := range entries {
+		if e.born != 0 && len(e.leaves) > 0 {
+			o.delay = max(o.delay, r.env.Elapsed()-e.born-r.env.Network.RoundLength)
+		}
 		if e.split != nil && within(l.span, e.split.First) {
 			o.split = e.split
 		}
@@ -137,7 +140,9 @@ func (r *Replica) fork(o *overlay, input func(round uint64) ([]proof.Leaf, func(
 			r.recoverFrom(fmt.Errorf("build round %d: %w", round, err))
 			return
 		}
-		buildSeconds.Observe((r.env.Elapsed() - start).Seconds())
+		took := r.env.Elapsed() - start
+		buildSeconds.Observe(took.Seconds())
+		o.delay += took
 		l.overlays = append(l.overlays, o)
 		r.advance()
 	})
@@ -168,7 +173,7 @@ func (r *Replica) commit(round chain.Round, span proof.ShardCut) bool {
 	entries := l.tail.take(span.Index)
 	fault.Point("kill.after-commit")
 	if r.leader != nil {
-		r.leader.resolve(entries)
+		r.leader.resolve(entries, o.delay)
 		r.shareBuckets(o)
 	}
 	r.releaseLookups()

@@ -1,10 +1,6 @@
 package aggregator
 
-import (
-	"time"
-
-	"keelstone.example/keelstone/internal/wire"
-)
+import "keelstone.example/keelstone/internal/wire"
 
 const (
 	// deadlineRounds is the promise: certified or expired within ten rounds.
@@ -12,7 +8,6 @@ const (
 	// Admission stops when the oldest waiting entry has this many rounds left.
 	safetyRounds = 4
 
-	defaultMaxRate = 400_000
 	// costlyWeight is what a bucket that must be read and shown adds to a
 	// spend, in ordinary spends. It is the ratio of their witness bytes.
 	costlyWeight = 8
@@ -32,15 +27,9 @@ const (
 
 // gate admits no more than can be certified in time.
 type gate struct {
-	rate     float64 // weight a second, and also the burst
-	credit   float64
-	creditAt time.Duration
-	backlog  int
-	waiters  int
-}
-
-func newGate(rate int, now time.Duration) gate {
-	return gate{rate: float64(rate), credit: float64(rate), creditAt: now}
+	throttle
+	backlog int
+	waiters int
 }
 
 // closed says why the leader logs no spends at all, or zero if it does.
@@ -56,10 +45,8 @@ func (a *leader) closed() wire.Reason {
 
 // overloaded reports whether more spends would come too fast or too late.
 func (a *leader) overloaded() bool {
-	g, now := &a.gate, a.env.Elapsed()
-	g.credit = min(g.rate, g.credit+g.rate*(now-g.creditAt).Seconds())
-	g.creditAt = now
-	if g.credit <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
+	g := &a.gate
+	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
 		return true
 	}
 	for _, e := range a.ledger.tail.entries {

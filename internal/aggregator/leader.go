@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/fault"
@@ -59,6 +60,7 @@ type leader struct {
 	owed      bool                                  // request has not been answered since it last came
 	resentAt  [2][proof.CommitteeSize]time.Duration // entries, then parts, by seat
 	wasted    int                                   // slices built since one of ours was certified
+	leftOut   int                                   // rounds in a row that passed its waiting spends by
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -77,7 +79,7 @@ func (r *Replica) takeOver() {
 		return
 	}
 	a := &leader{r: r, env: r.env, ledger: l, last: l.span.Last, pending: make(map[proof.Hash]slot, l.tail.spends)}
-	a.gate = newGate(r.cfg.MaxRate, r.env.Elapsed())
+	a.gate.throttle = newThrottle(r.cfg.MaxRate, r.env.Elapsed())
 	var records [][]byte
 	for _, e := range l.tail.entries {
 		if e.resolved = e.deadline <= l.round(); !e.resolved {
@@ -214,8 +216,10 @@ func (a *leader) accept(e *entry) {
 }
 
 // resolve answers those who wait for the entries that a round has just passed,
-// and for those that it left behind at their deadline.
-func (a *leader) resolve(passed []*entry) {
+// and for those that it left behind at their deadline. delay is what the
+// round has cost them so far.
+func (a *leader) resolve(passed []*entry, delay time.Duration) {
+	start, weight, paced := a.env.Elapsed(), 0, 0
 	for _, entries := range [][]*entry{passed, a.ledger.tail.entries, a.proposed} {
 		for _, e := range entries {
 			if e.resolved || len(e.leaves) == 0 || e.at.Index > a.ledger.span.Index && e.deadline > a.ledger.round() {
@@ -223,6 +227,7 @@ func (a *leader) resolve(passed []*entry) {
 			}
 			e.resolved = true
 			waiters := len(e.waiters) + len(e.rivals)
+			weight, paced = weight+e.weight(), paced+waiters
 			a.r.deliver(e, func() {
 				a.forget(e)
 				a.gate.backlog -= e.weight()
@@ -230,7 +235,27 @@ func (a *leader) resolve(passed []*entry) {
 			})
 		}
 	}
+	a.r.deliver(new(entry), func() {
+		late := a.env.Elapsed() - start - time.Duration(paced)*proofInterval
+		a.gate.observe(weight, delay+max(late, 0), a.env.Network.RoundLength)
+	})
 	a.wasted = 0
+	a.noteLeftOut(len(passed) == 0 && slices.ContainsFunc(a.ledger.tail.entries, func(e *entry) bool { return len(e.leaves) > 0 && !e.resolved }))
+}
+
+// maxLeftOut is how many rounds in a row may pass waiting spends by. The
+// pipeline explains three, and a new leader needs up to four of the rest.
+const maxLeftOut = 5
+
+// noteLeftOut hands the lead over if the sequencer or the certifiers seem to be
+// out of this replica's reach. Another may still meet the deadlines.
+func (a *leader) noteLeftOut(leftOut bool) {
+	if a.leftOut++; !leftOut {
+		a.leftOut = 0
+	} else if a.leftOut%maxLeftOut == 0 {
+		a.env.Log.Warn("rounds keep leaving this shard out; handing over", "round", a.ledger.round())
+		a.r.log.Handover()
+	}
 }
 
 // forget takes a resolved entry's states out of pending. That is left until

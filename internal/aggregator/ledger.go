@@ -1,6 +1,8 @@
 package aggregator
 
 import (
+	"time"
+
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/loop"
@@ -44,8 +46,9 @@ type ledger struct {
 type overlay struct {
 	*tree.Overlay
 	cut   proof.Position
-	split *wire.Split // if its entries split the shard
-	slice *slice      // if we proposed it
+	split *wire.Split   // if its entries split the shard
+	delay time.Duration // how long its oldest spend waited beyond a round, and for the build
+	slice *slice        // if we proposed it
 }
 
 func (l *ledger) loaded() bool  { return l.snap != nil }

@@ -17,6 +17,7 @@ var (
 	leading      = gauge("leader", "1 while this replica leads its shard.")
 	refusing     = gauge("refusing", "Why the leader takes no spends: 0 it does, 3 full, 4 no quorum.")
 	backlog      = gauge("backlog", "Marked spends that no applied round has passed.")
+	admitRate    = gauge("admit_rate", "The most that the leader now admits a second, in ordinary spends.")
 	memoryBytes  = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
 	freeBytes    = gauge("disk_free_bytes", "Free space on the data disk.")
 

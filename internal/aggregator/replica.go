@@ -35,7 +35,7 @@ type Config struct {
 	CertifyDelay, CertifyTimeout time.Duration
 
 	MemoryCap int64 // bytes for the whole process; 0 for none
-	MaxRate   int   // ordinary spends admitted a second
+	MaxRate   int   // the most that is ever admitted a second, in ordinary spends
 	// Strained, if set, reports that the process is close to its cap just now,
 	// whatever the replica's own estimate says.
 	Strained func() bool
@@ -116,6 +116,9 @@ func (r *Replica) Handle(from roster.Node, m any) {
 
 func (r *Replica) tick() {
 	r.rounds.tick()
+	if r.ledger.loaded() {
+		r.log.SetEligible(!r.repair.leaving && !r.rounds.blocked())
+	}
 	r.room = r.measureRoom()
 	r.retryPages()
 	r.expireLookups()

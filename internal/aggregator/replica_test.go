@@ -107,7 +107,7 @@ func TestReplicaCatchesUpBeforeItAnswers(t *testing.T) {
 		"flipped bits": func(node *simloop.Node, _ *disk.Mem) {
 			for _, file := range node.Disk.Files() {
 				if strings.HasPrefix(file, "leaves") || strings.HasPrefix(file, "history") {
-					node.Disk.FlipBit(file, 8*40)
+					_ = node.Disk.FlipBit(file, 8*40) // an index may be too short
 				}
 			}
 		},

@@ -94,8 +94,13 @@ func (s *rounds) fresh() bool {
 
 func (s *rounds) age() time.Duration { return s.env.Elapsed() - s.learnedAt }
 
+// blocked reports whether the next round is here, and found no room on the disk.
+func (s *rounds) blocked() bool {
+	return len(s.unsaved) > 0 && s.unsaved[0].Header.Round == s.number()+1
+}
+
 func (s *rounds) tick() {
-	if len(s.unsaved) > 0 && s.unsaved[0].Header.Round == s.number()+1 {
+	if s.blocked() {
 		s.take(offer{Round: s.unsaved[0].Round, seat: -1})
 		s.store()
 	}

@@ -64,7 +64,7 @@ var (
 type Config struct {
 	Shard        uint16
 	SegmentBytes int64 // of one file; 64 MiB
-	TailBytes    int64 // kept behind the host's synced cut, for lagging peers; 3 GiB
+	TailBytes    int64 // kept behind the host's synced cut, for lagging peers; 1 GiB
 	CacheBytes   int64 // of recent entries kept in memory; 64 MiB
 }
 
@@ -148,7 +148,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 
 func (c Config) withDefaults() Config {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
-	c.TailBytes = cmp.Or(c.TailBytes, 3<<30)
+	c.TailBytes = cmp.Or(c.TailBytes, 1<<30)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	return c
 }

@@ -1,0 +1,51 @@
+package aggregator
+
+import "time"
+
+const (
+	defaultMaxRate = 400_000
+	burstSeconds   = 0.5 // of credit; a new leader meets about this much backlog
+
+	// maxStrain is how much a round's spends may be delayed by our own work, as
+	// a share of a round of a second or more. The time that the committee takes
+	// does not count: slow certification is pipelined, and admitting less would
+	// not shorten it.
+	maxStrain = 0.6
+)
+
+// throttle finds the rate that this machine can certify, which depends on its
+// processor and on what else runs on it, and admits no more.
+type throttle struct {
+	ceiling, rate float64 // weight a second
+	credit        float64
+	creditAt      time.Duration
+	strained      bool // the last round was
+}
+
+func newThrottle(ceiling int, now time.Duration) throttle {
+	rate := float64(ceiling)
+	return throttle{ceiling: rate, rate: rate, credit: rate * burstSeconds, creditAt: now}
+}
+
+func (t *throttle) allows(now time.Duration) bool {
+	t.credit = min(t.rate*burstSeconds, t.credit+t.rate*(now-t.creditAt).Seconds())
+	t.creditAt = now
+	return t.credit > 0
+}
+
+func (t *throttle) charge(weight int) { t.credit -= float64(weight) }
+
+// observe takes the weight of a round whose proofs have all gone, and the delay
+// that our own work added to them. One slow round is let pass, as a failover or
+// a failed attempt gives one at any rate.
+func (t *throttle) observe(weight int, delay, round time.Duration) {
+	strain := delay.Seconds() / (maxStrain * max(round, time.Second).Seconds())
+	switch {
+	case strain <= 1:
+		t.rate *= 1 + (1-strain)/4
+	case t.strained:
+		t.rate = min(t.rate, float64(weight)/round.Seconds()) * max(1/strain, 0.8)
+	}
+	t.rate, t.strained = min(max(t.rate, t.ceiling/16), t.ceiling), strain > 1
+	admitRate.Set(t.rate)
+}
