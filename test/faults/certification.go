@@ -1,0 +1,87 @@
+package main
+
+import (
+	"maps"
+	"time"
+)
+
+func init() {
+	maps.Copy(scenarios, map[string]scenario{
+		"certification-slow":      func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 4, Duration: "3s"}) },
+		"certification-times-out": func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 1, Duration: "5s"}) },
+		"certification-fails":     func(e *episode) { e.misbehave("sequencer.fail", fault{Times: 1 + e.rng.IntN(3)}) },
+		"certificate-lost":        func(e *episode) { e.misbehave("sequencer.lose", fault{Times: 1}) },
+		"requeue":                 requeue,
+		"lie-two-roots": func(e *episode) {
+			e.corruptTwoCertifiers()
+			e.misbehave("sequencer.two-roots", fault{Times: 1})
+		},
+		"clock-jump-sequencer": func(e *episode) { e.jumpClocks(e.Nodes("aggregator"), e.coin()) },
+		"clock-jump-all-back":  func(e *episode) { e.jumpClocks(e.Nodes("certifier"), false) },
+	})
+	forEach("clock-jump", []string{"certifiers"}, func(e *episode, nodes []*node) { e.jumpClocks(nodes, e.coin()) })
+	for lie, f := range map[string]fault{"sign-anything": {}, "garbage": {}, "silent": {}, "slow": {Duration: "2s"}} {
+		forEach("lie-"+lie, []string{"certifiers"}, func(e *episode, nodes []*node) {
+			set(nodes, "certifier."+lie, f)
+			nodes[0].AwaitFired("certifier." + lie)
+			e.progress()
+			if e.coin() { // a new ballot gives them more to lie about
+				e.Leader(0).Kill()
+				e.progress()
+			}
+		})
+	}
+	for _, lie := range []string{"unsigned", "rewrite", "delete"} {
+		scenarios["lie-slice-"+lie] = func(e *episode) { e.lieInSlices("slice." + lie) }
+	}
+}
+
+// misbehave sets a control on the sequencer. Rounds must go on in spite of it.
+func (e *episode) misbehave(control string, f fault) {
+	sequencer := e.Leader(0)
+	e.logf("%s", sequencer.Name)
+	sequencer.Set(control, f)
+	sequencer.AwaitFired(control)
+	e.progress()
+}
+
+// requeue drops at least two rounds' worth of spends: 300,000 at --rate 150000.
+// The check then shows that each was certified once, by its deadline.
+func requeue(e *episode) {
+	e.probes.certify(false)
+	requeued := e.FailSpeculating()
+	e.logf("%d spends were re-queued", requeued)
+	if float64(requeued) < 2*e.rate {
+		e.Fatalf("only %d spends were in the dropped rounds, at %v a second", requeued, e.rate)
+	}
+}
+
+func (e *episode) corruptTwoCertifiers() {
+	liars := targets["certifiers"](e)
+	e.logf("%s sign anything", names(liars))
+	set(liars, "certifier.sign-anything", fault{})
+}
+
+// lieInSlices has a leader lie for a while, with two certifiers on its side.
+// Progress assumes honest aggregators, so spends may expire.
+func (e *episode) lieInSlices(control string) {
+	e.mayExpire(false)
+	e.corruptTwoCertifiers()
+	liar := targets["leader"](e)[0]
+	e.logf("%s", liar.Name)
+	liar.Set(control, fault{})
+	liar.AwaitFired(control)
+	time.Sleep(time.Second)
+	e.linger(2 * time.Second)
+}
+
+func (e *episode) jumpClocks(nodes []*node, forward bool) {
+	offset := time.Duration(1+e.rng.IntN(48)) * time.Hour
+	if !forward {
+		offset = -offset
+	}
+	e.logf("%s by %v", names(nodes), offset)
+	set(nodes, "clock.offset", fault{Duration: offset.String()})
+	e.progress()
+	e.progress()
+}

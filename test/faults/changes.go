@@ -1,0 +1,82 @@
+package main
+
+import (
+	"maps"
+	"strconv"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/test/testnet"
+)
+
+// maxShards keeps a network within its block of ports, and its shards within reach of the probes.
+const maxShards = 5
+
+func init() {
+	maps.Copy(scenarios, map[string]scenario{
+		"split":             func(e *episode) { e.split(func([]*node) {}) },
+		"split-and-kill":    func(e *episode) { e.split(e.killDuringChange) },
+		"move":              func(e *episode) { e.move(func([]*node) {}) },
+		"move-and-kill":     func(e *episode) { e.move(e.killDuringChange) },
+		"replace-certifier": replaceCertifier,
+	})
+}
+
+// change runs an operator's command, and starts the nodes that it writes.
+// meanwhile gets them once all of the expected number are started.
+func (e *episode) change(expected int, meanwhile func(joined []*node), args ...string) {
+	e.logf("%s", strings.Join(args, " "))
+	job := e.Go(append(args, "--dir", e.Folder())...)
+	var joined []*node
+	e.Await("the new nodes' folders", func() bool {
+		done := job.Done()
+		joined = append(joined, e.Adopt()...)
+		return len(joined) == expected || done
+	})
+	if len(joined) == expected {
+		meanwhile(joined)
+	}
+	e.Await("the command to end", job.Done)
+	if out := job.Wait(); out.Code != 0 {
+		e.Fatalf("keelstone %s exited with %d: %s", args[0], out.Code, out.Stderr)
+	}
+}
+
+func (e *episode) split(meanwhile func([]*node)) {
+	if e.Shards() >= maxShards {
+		e.move(meanwhile)
+		return
+	}
+	e.change(e.replicas, meanwhile, "split", "--shard", strconv.Itoa(e.rng.IntN(e.Shards())))
+}
+
+func (e *episode) move(meanwhile func([]*node)) {
+	old := e.pick(1, e.Nodes("aggregator"))[0]
+	old.MayDie()
+	e.change(1, meanwhile, "move", "--node", old.Name)
+}
+
+// killDuringChange crashes a new node and any old replica, a few times.
+func (e *episode) killDuringChange(joined []*node) {
+	e.mayExpire(false)
+	for range 3 {
+		e.linger(time.Second)
+		victims := append(e.pick(1, without(e.Nodes("aggregator"), joined...)), e.pick(1, joined)[0])
+		e.logf("killing %s", names(victims))
+		testnet.Kill(victims...)
+		for _, n := range victims {
+			n.Start()
+		}
+	}
+}
+
+func replaceCertifier(e *episode) {
+	number := e.rng.IntN(7)
+	seat := strconv.Itoa(number)
+	e.Nodes("certifier")[number].MayDie()
+	e.change(1, func(joined []*node) {
+		for _, n := range without(e.Nodes("certifier"), joined...) {
+			e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
+		}
+	}, "certifier", "replace", "--seat", seat)
+}

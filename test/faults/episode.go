@@ -1,0 +1,226 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"time"
+
+	"keelstone.example/keelstone/test/promises"
+	"keelstone.example/keelstone/test/testnet"
+)
+
+const (
+	smallGenesis = 200_000
+	// scenarioTime bounds one scenario, as bench needs an end. It is interrupted long before.
+	scenarioTime = 5 * time.Minute
+	// Up to smallRate, two threads a process are enough, and more only idle at a cost.
+	smallRate = 2000
+)
+
+// episode is one network, its load, and the faults that it is put through.
+type episode struct {
+	*testnet.Network
+	settings
+	number int
+	rng    *rand.Rand
+	log    io.Writer
+	probes *probes
+
+	// What the scenarios know, and the check needs.
+	pauses  []promises.Window
+	outages []outage
+
+	step     string
+	passed   []string
+	report   *promises.Report
+	failure  string
+	cleanups []func()
+}
+
+// outage is the rounds in which a shard may have had no majority, so that spends may expire.
+type outage struct {
+	first, last uint64
+	long        bool // over ten rounds, so that some must
+}
+
+// Helper, Fatalf and Cleanup make an episode a testnet.T.
+func (e *episode) Helper()          {}
+func (e *episode) Cleanup(f func()) { e.cleanups = append(e.cleanups, f) }
+
+func (e *episode) Fatalf(format string, args ...any) {
+	e.failure = fmt.Sprintf(format, args...)
+	e.logf("FAILED: %s", e.failure)
+	runtime.Goexit()
+}
+
+func (e *episode) must(err error) {
+	if err != nil {
+		e.Fatalf("%v", err)
+	}
+}
+
+func (e *episode) logf(format string, args ...any) {
+	fmt.Fprintf(e.log, "%s episode %d %s: %s\n", time.Now().UTC().Format("15:04:05.000"), e.number, e.step, fmt.Sprintf(format, args...))
+}
+
+func playEpisode(ctx context.Context, s settings, number int, hand []string) *episode {
+	e := &episode{settings: s, number: number, step: "the start", log: io.Discard}
+	dir, ended := filepath.Join(s.dir, strconv.Itoa(number)), make(chan struct{})
+	go func() {
+		defer close(ended)
+		e.start(dir)
+		e.play(ctx, hand)
+	}()
+	<-ended
+	for _, cleanup := range slices.Backward(e.cleanups) {
+		cleanup()
+	}
+	if e.failure == "" && !s.keep {
+		_ = os.RemoveAll(dir) // run tries again, and reports it
+	}
+	return e
+}
+
+func (e *episode) start(dir string) {
+	e.must(os.Mkdir(dir, 0o700))
+	log, err := os.Create(filepath.Join(dir, "steps.log"))
+	e.must(err)
+	e.Cleanup(func() { log.Close() })
+	if e.log = log; e.chatty {
+		e.log = io.MultiWriter(log, os.Stdout)
+	}
+	e.rng = rand.New(rand.NewPCG(e.seed, uint64(1+e.number)))
+	shards := cmp.Or(e.shards, []int{1, 2, 1, 3, 2}[e.number%5])
+	if e.leaves < 0 {
+		e.leaves = smallGenesis * (e.number % 2)
+	}
+	config := testnet.Config{Binary: e.binary, Dir: dir, Patience: e.patience, Init: []string{
+		"--gateways", "2", "--shards", strconv.Itoa(shards), "--replicas", strconv.Itoa(e.replicas), "--leaves", strconv.Itoa(e.leaves),
+	}}
+	if e.memoryCap != "" {
+		config.Init = append(config.Init, "--memory-cap", e.memoryCap)
+	}
+	if e.rate <= smallRate {
+		config.Env = []string{"GOMAXPROCS=2"}
+	}
+	e.logf("init %v", config.Init)
+	e.Network = testnet.Start(e, config)
+	e.probes = newProbes(e)
+}
+
+func (e *episode) play(ctx context.Context, hand []string) {
+	history := e.Path("history.jsonl")
+	bench := e.Go("bench", "--network", e.File(), "--rate", fmt.Sprint(e.rate), "--seed", fmt.Sprint(e.rng.Uint32()),
+		"--duration", (time.Duration(len(hand)) * scenarioTime).String(), "--history", history, fmt.Sprint("--history-proofs=", !e.light),
+		"--call-share", fmt.Sprint(min(0.2, 400/e.rate)), fmt.Sprint("--grpc=", e.number%4 == 3 && !e.light),
+		"--hostile", "0.02", "--hostile-kinds", "forged,replayed")
+	e.Await("the load to start", func() bool {
+		return e.Leader(0).Metric("keelstone_aggregator_leaves") > float64(e.leaves) || bench.Done()
+	})
+	for _, name := range hand {
+		if ctx.Err() != nil || bench.Done() {
+			break
+		}
+		e.step = name
+		e.linger(time.Second) // so that faults strike at every point of a round
+		scenarios[name](e)
+		e.heal()
+		e.passed = append(e.passed, name)
+	}
+
+	e.step = "the check"
+	early := bench.Done()
+	load := bench.Interrupt()
+	e.logf("bench:\n%s", load.Stdout)
+	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, TrustFresh: e.light}, history, e.probes.history.Name())
+	e.logf("%v", e.report)
+	if early || load.Code != 0 {
+		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
+	}
+	e.checkExpiries()
+}
+
+// checkExpiries holds the network to more than the promise: a spend expires
+// only if its shard was down, and then it does.
+func (e *episode) checkExpiries() {
+	explained := map[uint64]bool{}
+	for _, o := range e.outages {
+		missed := 0
+		for deadline := o.first; deadline <= o.last; deadline++ {
+			explained[deadline], missed = true, missed+e.report.Missed[deadline]
+		}
+		if o.long && (missed == 0 || e.report.Outcomes["expired"] == 0) {
+			e.Fatalf("a shard was down from round %d to %d, and no client was told of an expiry", o.first, o.last)
+		}
+	}
+	for deadline, n := range e.report.Missed {
+		if !explained[deadline] {
+			e.Fatalf("%d accepted spends missed their deadline, round %d, though no shard was down", n, deadline)
+		}
+	}
+}
+
+// heal ends every fault. Every node must then become ready and follow new
+// rounds, and every gateway must get spends certified on every shard.
+func (e *episode) heal() {
+	e.logf("healing")
+	nodes := e.Nodes("")
+	for _, n := range nodes {
+		n.Resume()
+		for name := range n.Faults() {
+			n.Clear(name)
+		}
+	}
+	e.restart(nodes...)
+	e.AwaitReady(nodes...)
+	round := e.probes.certify(true)
+	for _, n := range slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier")) {
+		e.Await(fmt.Sprintf("%s to reach round %d", n.Name, round), func() bool { return n.Round() >= round })
+	}
+	if last := len(e.outages) - 1; last >= 0 && e.outages[last].last == 0 {
+		e.outages[last].last = round
+	}
+	e.logf("healed at round %d", round)
+}
+
+// progress requires spends to be certified on every shard while the fault lasts.
+func (e *episode) progress() {
+	e.linger(2 * time.Second)
+	e.logf("certified in round %d", e.probes.certify(false))
+}
+
+// round is the newest that any certifier knows.
+func (e *episode) round() (round uint64) {
+	for _, c := range e.Nodes("certifier") {
+		round = max(round, c.Round())
+	}
+	return round
+}
+
+// mayExpire starts an outage, which lasts until the network has healed.
+func (e *episode) mayExpire(must bool) {
+	e.outages = append(e.outages, outage{first: e.round(), long: must})
+}
+
+func (e *episode) linger(most time.Duration) { time.Sleep(time.Duration(e.rng.Int64N(int64(most)))) }
+
+func (e *episode) coin() bool { return e.rng.IntN(2) == 0 }
+
+// throughout requires that something stays true for a while.
+func (e *episode) throughout(d time.Duration, what string, holds func() bool) {
+	end := time.Now().Add(d)
+	e.Await(what, func() bool {
+		if !holds() {
+			e.Fatalf("it must stay true that %s", what)
+		}
+		return time.Now().After(end)
+	})
+}

@@ -1,0 +1,170 @@
+// Command faults breaks local networks of real processes under load, and has
+// the promise checker judge what their clients saw. docs/testing.md describes it.
+//
+// A run is a number of episodes. Each has a fresh network, one bench and a hand
+// of scenarios from a seeded shuffle. After every scenario the network is healed
+// and must certify again with no operator.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/test/testnet"
+)
+
+type settings struct {
+	seed                      uint64
+	faults, hand, episode     int
+	parallel                  int
+	only                      string
+	rate                      float64
+	leaves, shards, replicas  int
+	memoryCap                 string
+	patience                  time.Duration
+	binary, dir               string
+	light, keep, list, chatty bool
+}
+
+func main() {
+	var s settings
+	flag.Uint64Var(&s.seed, "seed", 1, "fixes the scenarios, their targets and their delays")
+	flag.IntVar(&s.faults, "faults", 0, "how many scenarios to run (default each one once)")
+	flag.IntVar(&s.hand, "hand", 8, "scenarios for each network")
+	flag.IntVar(&s.episode, "episode", -1, "run only this episode of the plan")
+	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
+	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
+	flag.Float64Var(&s.rate, "rate", 300, "spends a second on each network")
+	flag.IntVar(&s.leaves, "leaves", -1, "generated leaves in each genesis (default none or 200,000, by turns)")
+	flag.IntVar(&s.shards, "shards", 0, "shards in each network (default 1, 2 or 3, by turns)")
+	flag.IntVar(&s.replicas, "replicas", 3, "replicas of each shard: 3 or 5")
+	flag.StringVar(&s.memoryCap, "memory-cap", "", "cap each aggregator at this `size`")
+	flag.DurationVar(&s.patience, "patience", testnet.DefaultPatience, "how long a network may take to recover")
+	flag.StringVar(&s.binary, "binary", "", "a keelstone built with -tags faults (default: build one)")
+	flag.StringVar(&s.dir, "dir", "", "where to make the run's folder (default the system's temporary one)")
+	flag.BoolVar(&s.light, "light", false, "for peak load: record no proofs, and trust bench's signatures")
+	flag.BoolVar(&s.keep, "keep", false, "keep the folders of clean episodes too")
+	flag.BoolVar(&s.list, "list", false, "list the scenarios")
+	flag.BoolVar(&s.chatty, "v", false, "print every step")
+	flag.Parse()
+	if err := run(s); err != nil {
+		fmt.Fprintln(os.Stderr, "faults:", err)
+		os.Exit(1)
+	}
+}
+
+func run(s settings) error {
+	hands, err := deal(s)
+	if err != nil {
+		return err
+	}
+	if s.list {
+		fmt.Println(strings.Join(slices.Sorted(maps.Keys(scenarios)), "\n"))
+		return nil
+	}
+	if s.dir, err = os.MkdirTemp(s.dir, "keelstone-faults-"); err != nil {
+		return err
+	}
+	if s.binary == "" {
+		if s.binary, err = testnet.Build(s.dir); err != nil {
+			return err
+		}
+	} else if s.binary, err = filepath.Abs(s.binary); err != nil {
+		return err
+	}
+	// The first interrupt lets each episode finish its scenario and its check.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+
+	total := play(ctx, s, hands)
+	fmt.Printf("%d faults of %d kinds passed, in %d clean episodes with %d spends; %d episodes failed\n",
+		total.faults, len(total.kinds), total.clean, total.spends, total.failed)
+	if total.failed > 0 {
+		return fmt.Errorf("their logs and histories are in %s", s.dir)
+	}
+	if s.keep {
+		fmt.Println("kept", s.dir)
+		return nil
+	}
+	return os.RemoveAll(s.dir)
+}
+
+// deal plans the episodes. No scenario comes twice before all have come once.
+func deal(s settings) ([][]string, error) {
+	only, err := regexp.Compile(s.only)
+	if err != nil {
+		return nil, err
+	}
+	deck := slices.DeleteFunc(slices.Sorted(maps.Keys(scenarios)), func(name string) bool { return !only.MatchString(name) })
+	switch {
+	case len(deck) == 0:
+		return nil, errors.New("--only matches no scenario; --list shows them")
+	case s.hand < 1 || s.parallel < 1 || s.faults < 0 || s.replicas < 3 || flag.NArg() > 0:
+		return nil, errors.New("a flag is out of range, or an argument is not a flag; see --help")
+	case s.faults == 0:
+		s.faults = len(deck)
+	}
+	var plan []string
+	for rng := rand.New(rand.NewPCG(s.seed, 0)); len(plan) < s.faults; plan = append(plan, deck...) {
+		rng.Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
+	}
+	hands := slices.Collect(slices.Chunk(plan[:s.faults], s.hand))
+	if s.episode >= len(hands) {
+		return nil, fmt.Errorf("the plan has only %d episodes", len(hands))
+	}
+	return hands, nil
+}
+
+// totals counts only the faults of episodes that the checker passed.
+type totals struct {
+	faults, spends, clean, failed int
+	kinds                         map[string]bool
+}
+
+func play(ctx context.Context, s settings, hands [][]string) totals {
+	var (
+		mu    sync.Mutex
+		wg    sync.WaitGroup
+		total = totals{kinds: map[string]bool{}}
+		slots = make(chan struct{}, s.parallel)
+	)
+	for number, hand := range hands {
+		if s.episode >= 0 && number != s.episode {
+			continue
+		}
+		if slots <- struct{}{}; ctx.Err() != nil {
+			break
+		}
+		wg.Go(func() {
+			defer func() { <-slots }()
+			e := playEpisode(ctx, s, number, hand)
+			mu.Lock()
+			defer mu.Unlock()
+			if e.failure != "" {
+				total.failed++
+				fmt.Printf("FAIL episode %d, in %s: %s\n  again: the same flags, and --episode %d\n", number, e.step, e.failure, number)
+				return
+			}
+			total.clean, total.faults, total.spends = total.clean+1, total.faults+len(e.passed), total.spends+e.report.Spends
+			for _, name := range e.passed {
+				total.kinds[name] = true
+			}
+			fmt.Printf("ok   episode %d: %d spends, %d rounds: %s\n", number, e.report.Spends, e.report.Rounds, strings.Join(e.passed, " "))
+		})
+	}
+	wg.Wait()
+	return total
+}

@@ -1,0 +1,284 @@
+// Package testnet runs a local Keelstone network as real processes, for tests.
+// It drives the product only as an outside script could: by its command line,
+// its folders, signals and each node's admin port.
+package testnet
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// T is the part of testing.T that a network needs.
+type T interface {
+	Helper()
+	Fatalf(format string, args ...any)
+	Cleanup(func())
+}
+
+const (
+	// DefaultPatience bounds every wait. It detects a network that is stuck, not one that is slow.
+	DefaultPatience = time.Minute
+	pollEvery       = 50 * time.Millisecond
+
+	// Networks take blocks of ports above those that init picks, and below
+	// those that the system lends to outgoing connections.
+	firstPort    = 30000
+	blockPorts   = 100
+	blocks       = 27
+	portPatience = 5 * time.Minute
+)
+
+// Build compiles keelstone, with its fault controls, into dir. It must run inside the module.
+func Build(dir string) (string, error) {
+	binary := filepath.Join(dir, "keelstone")
+	out, err := exec.Command("go", "build", "-tags", "faults", "-o", binary, "keelstone.example/keelstone/cmd/keelstone").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build keelstone: %w\n%s", err, out)
+	}
+	return binary, nil
+}
+
+// Config describes a network.
+type Config struct {
+	Binary   string
+	Dir      string   // for the network's folder, and whatever else the test writes
+	Init     []string // further flags for init
+	Env      []string // further variables for every process
+	Patience time.Duration
+}
+
+// Network is a set of node processes. It is not safe for concurrent use, but Run is.
+type Network struct {
+	Config
+	t     T
+	nodes map[string]*Node
+}
+
+// Start makes a network and waits until every node is ready. t's cleanup stops it.
+func Start(t T, config Config) *Network {
+	t.Helper()
+	if config.Patience == 0 {
+		config.Patience = DefaultPatience
+	}
+	n := &Network{Config: config, t: t, nodes: map[string]*Node{}}
+	port := claimPorts(t)
+	t.Cleanup(n.stop)
+	n.MustRun(append([]string{"init", "--dir", n.Folder(), "--base-port", strconv.Itoa(port)}, config.Init...)...)
+	n.Adopt()
+	n.AwaitReady(n.Nodes("")...)
+	return n
+}
+
+// claimPorts holds a block's last port, so that no other test takes the block
+// while its nodes are down. If all are taken, it waits for one.
+func claimPorts(t T) int {
+	for giveUp := time.Now().Add(portPatience); time.Now().Before(giveUp); time.Sleep(pollEvery) {
+		base := firstPort + rand.IntN(blocks)*blockPorts
+		if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
+			t.Cleanup(func() { claim.Close() })
+			return base
+		}
+	}
+	t.Fatalf("all %d blocks of ports from %d are in use: run fewer networks at once", blocks, firstPort)
+	return 0
+}
+
+// Folder is the one that init wrote.
+func (n *Network) Folder() string { return n.Path("net") }
+
+// File is network.json.
+func (n *Network) File() string { return filepath.Join(n.Folder(), "network.json") }
+
+// Path names a file beside the network's folder.
+func (n *Network) Path(name string) string { return filepath.Join(n.Dir, name) }
+
+// Adopt starts the node folders that are new, or have a new key, and returns their nodes.
+func (n *Network) Adopt() (started []*Node) {
+	files, _ := filepath.Glob(filepath.Join(n.Folder(), "*-*", "config.json")) // the pattern is valid
+	for _, file := range files {
+		node := &Node{network: n, Dir: filepath.Dir(file)}
+		if data, err := os.ReadFile(file); err != nil || json.Unmarshal(data, node) != nil {
+			continue // a move is replacing it
+		}
+		if known := n.nodes[node.Name]; known == nil || known.Key != node.Key {
+			if known != nil {
+				known.AwaitExit()
+			}
+			n.nodes[node.Name] = node
+			node.Start()
+			started = append(started, node)
+		}
+	}
+	return started
+}
+
+// Nodes lists the nodes whose names start with prefix, in name order.
+func (n *Network) Nodes(prefix string) (nodes []*Node) {
+	for _, name := range slices.Sorted(maps.Keys(n.nodes)) {
+		if strings.HasPrefix(name, prefix) {
+			nodes = append(nodes, n.nodes[name])
+		}
+	}
+	return nodes
+}
+
+// Replicas lists a shard's replicas.
+func (n *Network) Replicas(shard int) []*Node { return n.Nodes(fmt.Sprintf("aggregator-%d-", shard)) }
+
+// Shards counts the shards.
+func (n *Network) Shards() int { return len(n.Nodes("aggregator")) / len(n.Replicas(0)) }
+
+// Leader waits until exactly one replica of the shard says that it leads.
+func (n *Network) Leader(shard int) *Node {
+	n.t.Helper()
+	var leaders []*Node
+	n.Await(fmt.Sprintf("shard %d to have one leader", shard), func() bool {
+		leaders = slices.DeleteFunc(n.Replicas(shard), func(r *Node) bool { return !r.Leads() })
+		return len(leaders) == 1
+	})
+	return leaders[0]
+}
+
+// Await fails the test unless done comes true within the network's patience,
+// and with no node dying that was not meant to.
+func (n *Network) Await(what string, done func() bool) {
+	n.t.Helper()
+	for giveUp := time.Now().Add(n.Patience); ; time.Sleep(pollEvery) {
+		for _, node := range n.nodes {
+			if !node.Running() && !node.mayDie {
+				n.t.Fatalf("%s died (%v) during the wait for %s:\n%s", node.Name, node.cmd.ProcessState, what, node.LastWords())
+			}
+		}
+		if done() {
+			return
+		}
+		if time.Now().After(giveUp) {
+			n.t.Fatalf("waited %v for %s\n%s", n.Patience, what, n.describe())
+		}
+	}
+}
+
+// AwaitReady waits for each node to say that it is ready.
+func (n *Network) AwaitReady(nodes ...*Node) {
+	n.t.Helper()
+	for _, node := range nodes {
+		n.Await(node.Name+" to be ready", node.Ready)
+	}
+}
+
+func (n *Network) describe() string {
+	var b strings.Builder
+	for _, node := range n.Nodes("") {
+		fmt.Fprintf(&b, "  %-16s running %-5v ready %-5v leads %-5v round %d\n", node.Name, node.Running(), node.Ready(), node.Leads(), node.Round())
+	}
+	return b.String()
+}
+
+func (n *Network) stop() {
+	for _, node := range n.nodes {
+		node.Resume()
+		node.stdin.Close()
+	}
+	for _, node := range n.nodes {
+		select {
+		case <-node.exited:
+		case <-time.After(stopPatience):
+			node.Kill()
+		}
+	}
+}
+
+// Output is how a command ended.
+type Output struct {
+	Code           int
+	Stdout, Stderr string
+}
+
+// Command prepares a keelstone command, in a process group of its own so that
+// an interrupt from the terminal reaches only the test.
+func (n *Network) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, n.Binary, args...)
+	cmd.Env, cmd.SysProcAttr = append(os.Environ(), n.Env...), &syscall.SysProcAttr{Setpgid: true}
+	return cmd
+}
+
+// Job is a command that runs in the background.
+type Job struct {
+	cmd    *exec.Cmd
+	done   chan struct{}
+	output Output
+}
+
+// Go starts a keelstone command. The test's cleanup kills it.
+func (n *Network) Go(args ...string) *Job {
+	ctx, cancel := context.WithCancel(context.Background())
+	j := &Job{cmd: n.Command(ctx, args...), done: make(chan struct{})}
+	n.t.Cleanup(func() { cancel(); <-j.done })
+	var stdout, stderr bytes.Buffer
+	j.cmd.Stdout, j.cmd.Stderr = &stdout, &stderr
+	err := j.cmd.Start()
+	go func() {
+		defer close(j.done)
+		if err == nil {
+			err = j.cmd.Wait()
+		}
+		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
+			fmt.Fprintln(&stderr, err)
+		}
+		j.output = Output{j.cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+	}()
+	return j
+}
+
+// Done reports whether the command has ended.
+func (j *Job) Done() bool { return closed(j.done) }
+
+// Wait waits for the command to end.
+func (j *Job) Wait() Output {
+	<-j.done
+	return j.output
+}
+
+// Interrupt sends the command a Ctrl-C, and waits for it.
+func (j *Job) Interrupt() Output {
+	if !j.Done() {
+		_ = j.cmd.Process.Signal(os.Interrupt) // fails only if it has just ended
+	}
+	return j.Wait()
+}
+
+// Run runs a keelstone command to its end.
+func (n *Network) Run(args ...string) Output { return n.Go(args...).Wait() }
+
+// MustRun is Run for a command that must succeed.
+func (n *Network) MustRun(args ...string) Output {
+	n.t.Helper()
+	out := n.Run(args...)
+	if out.Code != 0 {
+		n.t.Fatalf("keelstone %s exited with %d:\n%s%s", strings.Join(args, " "), out.Code, out.Stdout, out.Stderr)
+	}
+	return out
+}
+
+func closed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
