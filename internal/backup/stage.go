@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -102,16 +103,23 @@ func unpackLeaves(ctx context.Context, r *reader, files disk.FS) (err error) {
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	last := r.body[1]
-	return store.FillFrom(r.body[0], last, r.Round, func(subtree uint8, visit func([]proof.Leaf) error) error {
-		if r.kind != kindSubtree || !bytes.Equal(r.body, []byte{subtree, last}) {
-			return r.damaged(fmt.Sprint("it lacks subtree ", subtree))
+	var unread error // says more to a person than the store's account of it
+	err = store.FillFrom(r.body[0], last, r.Round, func(subtree uint8, visit func([]proof.Leaf) error) error {
+		unread = readSubtree(ctx, r, subtree, last, visit)
+		return unread
+	})
+	return cmp.Or(unread, err)
+}
+
+func readSubtree(ctx context.Context, r *reader, subtree, last uint8, visit func([]proof.Leaf) error) error {
+	if r.kind != kindSubtree || !bytes.Equal(r.body, []byte{subtree, last}) {
+		return r.damaged(fmt.Sprint("it lacks subtree ", subtree))
+	}
+	return r.data(func(b []byte) error {
+		leaves, err := wire.ParseLeaves(b)
+		if err != nil {
+			return r.damaged(err.Error())
 		}
-		return r.data(func(b []byte) error {
-			leaves, err := wire.ParseLeaves(b)
-			if err != nil {
-				return r.damaged(err.Error())
-			}
-			return errors.Join(visit(leaves), ctx.Err())
-		})
+		return errors.Join(visit(leaves), ctx.Err())
 	})
 }
