@@ -6,7 +6,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
+	"strings"
 	"unicode/utf16"
 )
 
@@ -35,10 +37,28 @@ func decodeJSON(what string, data []byte, into any) error {
 	if len(data) > MaxFileSize {
 		return invalid("%s: larger than %d bytes", what, MaxFileSize)
 	}
-	if err := json.Unmarshal(plainUTF8(data), into); err != nil {
+	data, err := exactKeys(plainUTF8(data))
+	if err == nil {
+		err = json.Unmarshal(data, into)
+	}
+	if err != nil {
 		return invalid("%s: %v", what, err)
 	}
 	return nil
+}
+
+// exactKeys drops an object's keys that are not in lower-case ASCII, as all of
+// ours are. encoding/json would take "PROOF" for "proof", and so find another
+// proof in a file than other languages do.
+func exactKeys(data []byte) ([]byte, error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(data, &fields); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool {
+		return strings.ContainsFunc(key, func(c rune) bool { return c != '_' && (c < 'a' || c > 'z') })
+	})
+	return json.Marshal(fields)
 }
 
 func encodeJSON(value any) []byte {

@@ -1,6 +1,7 @@
 package vectors
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 
@@ -68,5 +69,6 @@ func fileCases(t *testing.T) []fileCase {
 		invalid("a spend of another state", func(f *proof.File) { f.Spend = &unrelated }),
 		invalid("a forged spend", func(f *proof.File) { f.Spend[proof.SpendPayloadOffset]++ }),
 		invalid("consistency, with a state ID", func(f *proof.File) { *f = *consistency; f.StateID = &alice.ID }),
+		{verdict: verdict{"a key in upper case", false}, File: bytes.Replace(state(2, alice.ID, nil).Encode(), []byte("state_id"), []byte("STATE_ID"), 1)},
 	}
 }
