@@ -61,6 +61,7 @@ type leader struct {
 	resentAt  [2][proof.CommitteeSize]time.Duration // entries, then parts, by seat
 	wasted    int                                   // slices built since one of ours was certified
 	leftOut   int                                   // rounds in a row that passed its waiting spends by
+	overheard uint64                                // the newest round whose request a follower got
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -142,6 +143,8 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.submit(from, m)
 	case *wire.SliceRequest:
 		a.takeRequest(from, m)
+	case *wire.Overheard:
+		a.overheard = max(a.overheard, m.Round)
 	case *wire.SliceNeed:
 		a.resend(from, m)
 	case *wire.Certified, *wire.Rounds, *wire.Latest, *wire.Disconnected: // the replica needs these too
@@ -248,11 +251,13 @@ func (a *leader) resolve(passed []*entry, delay time.Duration) {
 const maxLeftOut = 5
 
 // noteLeftOut hands the lead over if the sequencer or the certifiers seem to be
-// out of this replica's reach. Another may still meet the deadlines.
+// out of this replica's reach. A follower that hears the sequencer may still
+// meet the deadlines.
 func (a *leader) noteLeftOut(leftOut bool) {
 	if a.leftOut++; !leftOut {
 		a.leftOut = 0
-	} else if a.leftOut%maxLeftOut == 0 {
+	} else if a.leftOut >= maxLeftOut && a.overheard >= a.ledger.round() {
+		a.leftOut = 0
 		a.env.Log.Warn("rounds keep leaving this shard out; handing over", "round", a.ledger.round())
 		a.r.log.Handover()
 	}

@@ -103,6 +103,10 @@ func (r *Replica) Handle(from roster.Node, m any) {
 		r.takeBuckets(from, m)
 	case *wire.Leaves:
 		r.ledger.takePage(m)
+	case *wire.SliceRequest:
+		if leader := r.log.Leader(); leader != "" && r.shard != 0 {
+			r.env.Send(leader, &wire.Overheard{Round: m.Round})
+		}
 	case *wire.Heir:
 		r.heirs[from.Name] = *m
 	case *wire.LeavesRequest:

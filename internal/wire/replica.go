@@ -13,6 +13,7 @@ func init() {
 	Register[Leaves](21, Background, roster.Aggregator)
 	Register[Buckets](22, Background, roster.Aggregator)
 	Register[Heir](23, Control, roster.Aggregator)
+	Register[Overheard](29, Control, roster.Aggregator)
 }
 
 // LeavesRequest asks a replica for one page of a subtree's leaves of rounds
@@ -43,6 +44,12 @@ type Buckets struct {
 type Heir struct {
 	Round   uint64 // applied
 	Settled bool   // the round that split the shard is on its disk
+}
+
+// Overheard tells a shard's leader that a follower is within the sequencer's
+// reach: it got the SliceRequest of Round.
+type Overheard struct {
+	Round uint64
 }
 
 // AppendLeaves appends the form that ParseLeaves reads.

@@ -118,4 +118,8 @@ var bugs = []bug{
 		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
+	plant("leader-stays-on-a-full-disk",
+		"internal/aggregator/replica.go", ` && !r.rounds.blocked()`, ``),
+	plant("leader-stays-when-left-out",
+		"internal/aggregator/leader.go", `a.leftOut >= maxLeftOut && a.overheard >= a.ledger.round()`, `false`),
 }

@@ -121,6 +121,21 @@ func (r *run) cutLinks() {
 	})
 }
 
+// cutFromSequencer leaves a shard's leader with its followers and the certifiers,
+// but not the sequencer. The shard is not down, so nothing may expire.
+func (r *run) cutFromSequencer() {
+	m, sequencers, d := r.leader(r.anyShard()), r.replicas(0), r.between(8*time.Second, 14*time.Second)
+	if m == nil || m.id.Shard == 0 {
+		return
+	}
+	outward, inward := oneOf(r.Rand(), true, false), r.Chance(0.5)
+	r.injected("leader-cut-from-sequencer", m, d)
+	r.raise(d, &m.troubles)
+	r.meddle(d, func(p *simloop.Packet) {
+		p.Drop = outward && p.From == m.Node && has(sequencers, p.To) || (inward || !outward) && p.To == m.Node && has(sequencers, p.From)
+	})
+}
+
 // tamperWithSlices has leaders show the committee unsigned spends, rewritten
 // witnesses, and roots with leaves deleted.
 func (r *run) tamperWithSlices() {

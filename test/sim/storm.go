@@ -42,6 +42,7 @@ var faults = []struct {
 	{2, (*run).splitShard},
 	{1, (*run).moveReplica},
 	{2, (*run).replaceCertifier},
+	{1, (*run).cutFromSequencer},
 }
 
 // storm is the faults in force.
