@@ -1,0 +1,106 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+func restart(ctx context.Context, n *network) error {
+	n.stop()
+	start := time.Now()
+	if err := n.start(ctx, strings.Fields(n.up)...); err != nil {
+		return err
+	}
+	fmt.Println("restart: ready in", since(start))
+	return nil
+}
+
+// rebuild wipes a follower a tenth of the way into a load.
+func rebuild(ctx context.Context, n *network) error {
+	replicas := n.nodes("aggregator-0-")
+	i := slices.IndexFunc(replicas, func(name string) bool { return n.metric(name, "keelstone_aggregator_leader") == 0 })
+	if i < 0 {
+		return errors.New("shard 0 has no follower; use --replicas 3")
+	}
+	loaded := make(chan error, 1)
+	go func() { loaded <- n.load(ctx, "load with a rebuild") }()
+	err := sleep(ctx, n.duration/10)
+	if err == nil {
+		err = n.wipe(ctx, replicas[i])
+	}
+	if err == nil && len(loaded) > 0 {
+		fmt.Println("  the load ended first: raise -duration")
+	}
+	return errors.Join(err, <-loaded)
+}
+
+func (n *network) wipe(ctx context.Context, name string) error {
+	pid := n.pid(name)
+	if pid == 0 {
+		return fmt.Errorf("%s died", name)
+	}
+	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
+		return err
+	}
+	if err := n.daemons[0].await(ctx, func() bool { return n.pid(name) == 0 }); err != nil {
+		return err
+	}
+	if err := os.RemoveAll(n.path(name, "data")); err != nil {
+		return err
+	}
+	start := time.Now()
+	node, err := n.spawn("node", n.path(name))
+	if err != nil {
+		return err
+	}
+	if err = node.await(ctx, func() bool { return n.ready(name) }); err == nil {
+		fmt.Printf("wiped replica: ready in %s, peak %.0f MiB\n", since(start), peakMiB(n.pid(name)))
+	}
+	return err
+}
+
+func importList(ctx context.Context, n *network) error {
+	list, dir := filepath.Join(n.scratch, "spent.csv"), filepath.Join(n.scratch, "imported")
+	defer os.Remove(list)
+	defer os.RemoveAll(dir)
+	if err := writeList(list, n.rows); err != nil {
+		return err
+	}
+	var result struct{ Leaves int }
+	start := time.Now()
+	state, err := n.command(ctx, &result, "init", "--dir", dir, "--import", list)
+	if err != nil {
+		return err
+	}
+	if result.Leaves != n.rows {
+		return fmt.Errorf("%d rows gave %d leaves", n.rows, result.Leaves)
+	}
+	fmt.Printf("import of %d rows: %s, %.0f core-seconds\n", n.rows, since(start), (state.UserTime() + state.SystemTime()).Seconds())
+	return nil
+}
+
+func writeList(path string, rows int) error {
+	file, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	out, random := bufio.NewWriterSize(file, 1<<20), rand.NewChaCha8([32]byte{})
+	fmt.Fprintln(out, "state_id,payload")
+	var row [2 * proof.HashSize]byte
+	for range rows {
+		_, _ = random.Read(row[:]) // it cannot fail
+		fmt.Fprintf(out, "%x,%x\n", row[:proof.HashSize], row[proof.HashSize:])
+	}
+	return errors.Join(out.Flush(), file.Sync(), file.Close())
+}
