@@ -102,6 +102,26 @@ describe("a network with two shards and two gateways", () => {
     });
   }
 
+  test("a spend expires while its shard is down, and can be sent again", async () => {
+    const stream = client.stream();
+    let result: sdk.SpendResult | undefined;
+    // The shard must stop between accepting the spend and the next round, which may take a few goes.
+    await until("a spend expires", async () => {
+      const spend = local.fresh();
+      if (sdk.stateId(spend.owner, spend.source) < "8") return false; // shard 0's
+      let stopped: Promise<void> | undefined;
+      result = await stream.spend(spend, { onAccepted: () => (stopped = local.signal("aggregator-1-0", "SIGSTOP")) });
+      await stopped;
+      await local.signal("aggregator-1-0", "SIGCONT");
+      return result.outcome === "expired";
+    });
+    assert(result?.outcome === "expired" && !result.proven && result.acceptance);
+    assert(result.asOf.header.round >= result.acceptance.deadline);
+    await allReady();
+    const again = await client.spend(result.spend);
+    assert(again.outcome === "certified" && again.round > result.acceptance.deadline);
+  });
+
   test("paused rounds refuse spends, and a dead gateway does not blur that", async (t) => {
     const down = ["certifier-4", "certifier-5", "certifier-6", "gateway-1"];
     for (const node of down) await local.signal(node, "SIGKILL");

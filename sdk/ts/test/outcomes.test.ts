@@ -145,10 +145,25 @@ for (const carrier of ["single calls", "a stream"]) {
       },
     );
 
+    // The genesis is an empty tree, in which one proof shows any state absent.
+    const absent = {
+      proof: sdk.fromHex(vector("states", "unspent in an empty tree").proof),
+      checkpoint: sdk.fromHex(vector("checkpoints", "the genesis").checkpoint),
+    };
+    const expiries = [{ ...absent, acceptance }, absent].map((answer) => ({ ...answer, outcome: pb.Outcome.EXPIRED }));
+    scenario("an expiry rests on an absence proof", expiries.slice(1), {}, async (via) => {
+      const result = await via.spend(spend);
+      assert(result.outcome === "expired" && result.proven);
+    });
+    scenario("an expiry from before a known deadline is not taken", expiries, brief, async (via) => {
+      assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
+
     const lies: Record<string, Answer> = {
       "no proof": { outcome: pb.Outcome.CERTIFIED },
       "no checkpoint": { outcome: pb.Outcome.CERTIFIED, proof: certified.proof },
       "another state's proof": { ...unspent.answer, outcome: pb.Outcome.CERTIFIED },
+      "an absence proof": { ...absent, outcome: pb.Outcome.CERTIFIED },
       "four votes": { ...certified.answer, checkpoint: sdk.fromHex(vector("checkpoints", "four votes").checkpoint) },
       "an expiry with a made-up cut": {
         ...certified.answer,

@@ -101,6 +101,19 @@ test("a file with a value of the wrong kind gives an InvalidError", () => {
   }
 });
 
+test("a network file must agree with itself", () => {
+  const file = JSON.parse(read("network"));
+  const changes = [
+    ...[{ network: sdk.hashOf("other") }, { round: 1 }, { epoch: 1 }].map((c) => ({
+      genesis: { ...file.genesis, ...c },
+    })),
+    { committee: [...file.committee, file.committee[0]] },
+    { committee: file.committee.with(1, file.committee[0]) },
+    { round_length: "0s" },
+  ];
+  for (const change of changes) assert.throws(() => sdk.parseNetwork({ ...file, ...change }), InvalidError);
+});
+
 test("files are read as other tools save them", () => {
   const text = `\uFEFF${read("network").replaceAll("\n", "\r\n")}`;
   const shouted = text.replace(/"([0-9a-f]{64})"/g, (_, hex: string) => `"0x${hex.toUpperCase()}"`);
@@ -133,5 +146,6 @@ test("keys travel as PKCS #8, and do not leak into logs", () => {
   assert.deepEqual(JSON.parse(JSON.stringify(key)), { publicKey: key.publicKey });
   assert.doesNotMatch(inspect(key, { showHidden: true }), /seed|Uint8Array/);
   const other = generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" }).toString();
-  assert.throws(() => sdk.OwnerKey.fromPem(other), InvalidError);
+  for (const bad of [other, "not a key"]) assert.throws(() => sdk.OwnerKey.fromPem(bad), InvalidError);
+  assert.throws(() => new sdk.OwnerKey(new Uint8Array(64)), InvalidError);
 });

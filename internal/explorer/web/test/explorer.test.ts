@@ -2,10 +2,14 @@
 // With SCREENSHOTS set to a folder, it also saves pictures of each state there.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
 import { Client, hashOf, toProofFile } from "@keelstone/sdk";
+import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { LocalNetwork, run, until } from "../../../../sdk/ts/test/network.js";
 
@@ -125,6 +129,23 @@ test("bad input gets a reason, and text stays text", async () => {
   await shows("#verdict", "is not JSON");
   assert.equal(await page.locator("#verdict img").count(), 0);
   await look("bad");
+});
+
+test("the SDK spends from a page of another origin, by a call and by a stream", async () => {
+  const contents = `
+    import { Client, parseNetwork } from "@keelstone/sdk";
+    const client = new Client(parseNetwork(${await readFile(local.file, "utf8")}));
+    const sent = [client.spend(${JSON.stringify(local.fresh())}), client.stream().spend(${JSON.stringify(local.fresh())})];
+    document.body.textContent = (await Promise.all(sent)).map((result) => result.outcome).join();`;
+  const bundle = await build({ stdin: { contents, resolveDir: "." }, bundle: true, format: "esm", write: false });
+  const site = createServer((_, response) => response.setHeader("Content-Type", "text/html").end("<body></body>"));
+  await once(site.listen(0, "127.0.0.1").unref(), "listening");
+  const wallet = await browser.newPage();
+  await wallet.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}/`);
+  await wallet.addScriptTag({ type: "module", content: bundle.outputFiles[0]?.text });
+  assert.equal(await wallet.locator("body", { hasText: "," }).textContent(), "certified,certified");
+  await wallet.close();
+  site.close();
 });
 
 test("it does not believe a gateway whose round does not verify", async () => {
