@@ -26,6 +26,10 @@ export class LocalNetwork {
   readonly #owner = OwnerKey.generate();
 
   private constructor(scratch: string) {
+    // Also when a test file fails before its cleanup is set up.
+    process.on("exit", () => {
+      for (const child of this.#children) child.kill();
+    });
     this.scratch = scratch;
     this.dir = join(scratch, "net");
     this.file = join(this.dir, "network.json");

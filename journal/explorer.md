@@ -1,0 +1,28 @@
+# The explorer
+
+**The problem.** The page must show a live network, verify what it shows, build with Go alone, and cost the gateway nothing that a spend would notice.
+
+**It is an ordinary client.** Rounds, health and proofs come through the public API and the SDK, under the same limits as any caller without a token. The rate chart is the difference between certified leaf counts, so it is verified too. The server keeps no history for it: a new page fetches the last 60 rounds. At 8 ms a certificate, that is what bounds the chart to a minute.
+
+**The wait chart needed one thing more.** Three sources were weighed; only the last was built.
+
+| Source | Verdict |
+|---|---|
+| A round's time against its arrival in the browser | Not a spend's wait, and as wrong as the visitor's clock |
+| The page sends spends of its own | Every open tab would fill the tree, and need a token |
+| The gateway's wait histogram, read every 2 s | Chosen. Spends already update it, so their path is unchanged. It is the gateway's word, and as coarse as its buckets |
+
+**The bundle is committed.** The alternative is to need Node for `go build`. CI rebuilds it from the lock file and compares. It is 231 KB, or 76 KB compressed. The build collects the licence of each package that reaches the output, and fails if one has no notice.
+
+**Measured,** once each, on a very busy machine (load average up to 280 on 32 cores):
+
+| | |
+|---|---|
+| Gateway CPU in 10 s, with no spends: no pages; ten pages | 250 ms; 310 ms. About 0.6 ms a second for each page, near the noise |
+| Until the page says Live; until about 40 old rounds are verified | 0.35 s; 0.88 s |
+
+It has not been measured beside peak load.
+
+**Text stays text** twice over: Preact writes text nodes, and the policy requires Trusted Types and defines none, so assigning a string to `innerHTML` throws. The policy's first catch was a screenshot script that used `eval`.
+
+**A limit that cannot be designed away.** The verifier comes from the gateway that it checks. The page's footer says so.
