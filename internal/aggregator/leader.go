@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/fault"
@@ -60,8 +59,7 @@ type leader struct {
 	owed      bool                                  // request has not been answered since it last came
 	resentAt  [2][proof.CommitteeSize]time.Duration // entries, then parts, by seat
 	wasted    int                                   // slices built since one of ours was certified
-	leftOut   int                                   // rounds in a row that passed its waiting spends by
-	overheard uint64                                // the newest round whose request a follower got
+	reach     reach
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -144,7 +142,7 @@ func (a *leader) handle(from roster.Node, m any) bool {
 	case *wire.SliceRequest:
 		a.takeRequest(from, m)
 	case *wire.Overheard:
-		a.overheard = max(a.overheard, m.Round)
+		a.overhear(m.Round)
 	case *wire.SliceNeed:
 		a.resend(from, m)
 	case *wire.Certified, *wire.Rounds, *wire.Latest, *wire.Disconnected: // the replica needs these too
@@ -243,24 +241,6 @@ func (a *leader) resolve(passed []*entry, delay time.Duration) {
 		a.gate.observe(weight, delay+max(late, 0), a.env.Network.RoundLength)
 	})
 	a.wasted = 0
-	a.noteLeftOut(len(passed) == 0 && slices.ContainsFunc(a.ledger.tail.entries, func(e *entry) bool { return len(e.leaves) > 0 && !e.resolved }))
-}
-
-// maxLeftOut is how many rounds in a row may pass waiting spends by. The
-// pipeline explains three, and a new leader needs up to four of the rest.
-const maxLeftOut = 5
-
-// noteLeftOut hands the lead over if the sequencer or the certifiers seem to be
-// out of this replica's reach. A follower that hears the sequencer may still
-// meet the deadlines.
-func (a *leader) noteLeftOut(leftOut bool) {
-	if a.leftOut++; !leftOut {
-		a.leftOut = 0
-	} else if a.leftOut >= maxLeftOut && a.overheard >= a.ledger.round() {
-		a.leftOut = 0
-		a.env.Log.Warn("rounds keep leaving this shard out; handing over", "round", a.ledger.round())
-		a.r.log.Handover()
-	}
 }
 
 // forget takes a resolved entry's states out of pending. That is left until

@@ -66,6 +66,9 @@ func (r *Replica) reopen(old *ledger) {
 		if err != nil {
 			return err
 		}
+		for _, damage := range store.Damaged() {
+			r.env.Log.Warn("stored leaves are damaged", "error", damage)
+		}
 		l.store, l.tree = store, tree.New(r.env.Shape, store)
 		for _, s := range damaged {
 			if err := store.Drop(s); err != nil {

@@ -70,6 +70,10 @@ func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
 			return
 		}
 	}
+	if a.request == nil || m.Round != a.request.Round {
+		parent, _ := m.Steps[len(m.Steps)-1].Cut.Of(a.r.shard)
+		a.reach.passedBy = parent.Index < a.reach.offered
+	}
 	a.request, a.requester, a.owed = m, from.Name, true
 	a.env.Send(from.Name, &wire.SliceBuilding{Ballot: m.Ballot, Round: m.Round})
 	if m.Steps[0].Round > a.r.rounds.number() && from.Name != a.env.Name {
@@ -151,7 +155,7 @@ func (a *leader) offer(o *overlay) {
 		ready.Roots = append(ready.Roots, o.Root(uint8(s)))
 	}
 	tamperReady(ready)
-	a.owed = false
+	a.owed, a.reach.offered = false, o.cut.Index
 	a.env.Send(a.requester, ready)
 	fault.Point("kill.after-slice")
 }
