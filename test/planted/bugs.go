@@ -88,7 +88,7 @@ var bugs = []bug{
 			e.deadline = 0
 		}`),
 	plant("overlay-known-by-round-alone",
-		"internal/aggregator/slice.go", `depth >= len(l.overlays) || l.overlays[depth].cut != span.Position`, `depth >= len(l.overlays)`),
+		"internal/aggregator/apply.go", ` && l.overlays[0].cut == span.Position`, ``),
 	plant("expired-spend-certified",
 		"internal/aggregator/tail.go", `if e.deadline < round {`, `if false {`),
 	plant("expires-a-round-early",
@@ -121,5 +121,5 @@ var bugs = []bug{
 	plant("leader-stays-on-a-full-disk",
 		"internal/aggregator/replica.go", ` && !r.rounds.blocked()`, ``),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/leader.go", `a.leftOut >= maxLeftOut && a.overheard >= a.ledger.round()`, `false`),
+		"internal/aggregator/reach.go", `a.r.log.Handover()`, ``),
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/chain"
@@ -22,8 +23,9 @@ type rounds struct {
 	model    *model
 	verifier *proof.Verifier
 
-	chain   []certifiedRound
-	blocks  map[proof.Hash]chain.Block // every header proposed
+	chain   []proposal
+	blocks  map[proof.Hash]proposal
+	closed  map[ballot.Rank]time.Duration // when the shards were first asked for each round
 	commits map[attempt][]*ballot.Prepared
 	votes   map[vote]ballot.Seats
 	parts   map[uint64][]sentPart // by round
@@ -31,8 +33,10 @@ type rounds struct {
 	issued  uint64 // the newest round whose certificate has been shown
 }
 
-type certifiedRound struct {
+// proposal is a header that a sequencer has proposed.
+type proposal struct {
 	chain.Block
+	closed  time.Duration
 	working map[uint16]bool // the shards that had no excuse for missing it
 }
 
@@ -55,7 +59,7 @@ type sentPart struct {
 func newRounds(r *run, m *model) *rounds {
 	return &rounds{
 		run: r, model: m, verifier: proof.NewShapedVerifier(r.Network, r.Shape),
-		chain: []certifiedRound{{Block: r.Genesis}}, blocks: map[proof.Hash]chain.Block{},
+		chain: []proposal{{Block: r.Genesis}}, blocks: map[proof.Hash]proposal{}, closed: map[ballot.Rank]time.Duration{},
 		commits: map[attempt][]*ballot.Prepared{}, votes: map[vote]ballot.Seats{},
 		parts: map[uint64][]sentPart{}, checked: map[string]*proof.Certified{},
 	}
@@ -64,7 +68,23 @@ func newRounds(r *run, m *model) *rounds {
 func (c *rounds) number() uint64      { return uint64(len(c.chain) - 1) }
 func (c *rounds) latest() chain.Block { return c.chain[c.number()].Block }
 
-func (c *rounds) proposed(b chain.Block) { c.blocks[b.Header.Hash()] = b }
+func (c *rounds) closing(m *wire.SliceRequest) {
+	if key := (ballot.Rank{Ballot: m.Ballot, Round: m.Round}); c.closed[key] == 0 {
+		c.closed[key] = c.run.Elapsed()
+	}
+}
+
+func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
+	hash := b.Header.Hash()
+	if _, seen := c.blocks[hash]; seen {
+		return
+	}
+	p := proposal{b, c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], map[uint16]bool{}}
+	for _, span := range b.Cut {
+		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
+	}
+	c.blocks[hash] = p
+}
 
 func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
 	parts := c.parts[part.Round]
@@ -117,15 +137,13 @@ func (c *rounds) certify(b chain.Block) {
 			c.run.failf("fork", "round %d does not descend from the certified round %d", h.Round, c.number())
 			return
 		}
-		if c.certify(parent); c.run.failed() {
+		if c.certify(parent.Block); c.run.failed() {
 			return
 		}
 	}
 	c.insertLeaves(b)
-	round := certifiedRound{b, map[uint16]bool{}}
-	for _, span := range b.Cut {
-		round.working[span.Shard] = c.run.Elapsed()-c.run.logOf(span.Shard).downAt > settleTime+c.run.plan.certifyDelay
-	}
+	round := c.blocks[h.Hash()]
+	round.Block = b
 	c.chain = append(c.chain, round)
 	c.run.saw("rounds")
 	c.run.notef("round %d is certified: epoch %d, %d leaves, cut %v", h.Round, h.Epoch, h.Leaves, b.Cut)

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -10,7 +11,8 @@ import (
 const (
 	// deadlineRounds is the promise: certified or expired within ten rounds.
 	deadlineRounds = 10
-	// An expiry is excused unless this many of its rounds found its shard working.
+	// An expiry is excused unless this many rounds closed after the spend was
+	// accepted, and found its shard working.
 	roundsToSpare = 3
 )
 
@@ -51,7 +53,7 @@ type spends struct {
 	byBytes   map[proof.Spend]*spend
 	requests  []request // by tag
 	deadlines map[entry]uint64
-	accepted  map[acceptance]bool
+	accepted  map[acceptance]time.Duration // when
 	open      []acceptance
 	earliest  map[uint64]uint64 // the lowest deadline given to a tag
 }
@@ -59,7 +61,7 @@ type spends struct {
 func newSpends(r *run) *spends {
 	return &spends{
 		run: r, byBytes: map[proof.Spend]*spend{}, deadlines: map[entry]uint64{},
-		accepted: map[acceptance]bool{}, earliest: map[uint64]uint64{},
+		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{},
 	}
 }
 
@@ -198,11 +200,11 @@ func (c *spends) accept(from *life, a wire.Answer) {
 		c.earliest[a.Tag] = deadline
 	}
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
-	if from.owed[a.Tag] = true; c.accepted[word] || r.plan.mode == twoFaced {
+	if from.owed[a.Tag] = true; c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
 	}
 	r.saw("accepted")
-	c.accepted[word], c.deadlines[word.entry] = true, deadline
+	c.accepted[word], c.deadlines[word.entry] = r.Elapsed(), deadline
 	if !c.ended(word) {
 		c.open = append(c.open, word)
 	}
@@ -226,7 +228,7 @@ func (c *spends) ended(a acceptance) bool {
 			}
 			return true
 		}
-		if round.working[a.shard] {
+		if round.working[a.shard] && round.closed > c.accepted[a] {
 			chances++
 		}
 	}

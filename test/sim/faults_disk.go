@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/fence"
 	"keelstone.example/keelstone/internal/simloop"
@@ -155,6 +156,32 @@ func (r *run) loseDiskOfOtherHolder() {
 			if r.mayLose(m) {
 				r.loseDisk(m, 0)
 			}
+		}
+	})
+}
+
+// hideCommit has a round committed by the liars and three honest certifiers,
+// and lets nobody see the votes. It then restores one of the three, takes the
+// other two away and stops the sequencer. No certifier in reach has the lock.
+func (r *run) hideCommit() {
+	others := r.some(proof.CommitteeSize, r.machinesWhere(func(m *machine) bool {
+		return m.certifies() && !r.plan.suspects.Has(m.id.Index) && m.id.Index != r.plan.restored
+	}))
+	lockers, rest, restored := others[:2], others[2:], r.certifiers()[r.plan.restored]
+	d := 2*r.plan.roundLength + r.spell()/4
+	r.disrupt(d, func(p *simloop.Packet) {
+		_, commit := p.Message.(*ballot.Commit)
+		_, vote := p.Message.(*ballot.CommitVote)
+		p.Drop = vote || commit && has(rest, p.To)
+	})
+	r.later(d, func() {
+		r.injected("commit-known-to-nobody-in-reach", lockers)
+		r.cutOff(r.between(2*time.Second, 6*time.Second), lockers...)
+		if r.mayLose(restored) {
+			r.loseDisk(restored, 0)
+		}
+		if leader := r.leader(0); leader != nil {
+			r.stop(leader, r.Chance(0.5), r.spell())
 		}
 	})
 }

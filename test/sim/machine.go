@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"strings"
 	"time"
 
@@ -71,7 +72,7 @@ func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	l := &life{Loop: env.Loop, m: m, owed: map[uint64]bool{}}
-	m.life, env.Loop = l, l
+	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
 	m.run.noteStart(l)

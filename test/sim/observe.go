@@ -22,7 +22,9 @@ func (r *run) observe(from *life, to string, message any) {
 	case *wire.Status:
 		r.onStatus(from, *message)
 	case *ballot.Prepare:
-		r.rounds.proposed(message.Proposal.Block)
+		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
+	case *wire.SliceRequest:
+		r.rounds.closing(message)
 	case *ballot.Commit:
 		r.rounds.committing(message)
 	case *ballot.CommitVote:

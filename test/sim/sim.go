@@ -12,7 +12,7 @@
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.
 //
 // The checks read messages as they leave a node, whether or not they arrive,
-// and never a node's memory or disk.
+// and the nodes' logs. They never read a node's memory or disk.
 package sim
 
 import (

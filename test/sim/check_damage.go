@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"strings"
+)
+
+var signsOfDamage = []string{"damaged", "certified root", "must be copied from a peer"}
+
+// damageWatch reads a node's log. A node that finds damage repairs it from a
+// peer and carries on, which would hide a bug that corrupts its own data. So a
+// machine may report damage only if bits were flipped on it.
+type damageWatch struct {
+	slog.Handler
+	m *machine
+}
+
+func (w damageWatch) Enabled(context.Context, slog.Level) bool { return true }
+
+func (w damageWatch) Handle(ctx context.Context, record slog.Record) error {
+	text := record.Message
+	record.Attrs(func(a slog.Attr) bool {
+		if a.Key == "why" {
+			text += ": " + a.Value.String()
+		}
+		return true
+	})
+	if r := w.m.run; slices.ContainsFunc(signsOfDamage, func(sign string) bool { return strings.Contains(text, sign) }) {
+		if r.saw("damage-reports"); w.m.Up() && !w.m.rotten && r.plan.mode != twoFaced {
+			r.failf("damage-from-nowhere", "%s, on which no bit was flipped: %s", w.m, text)
+		}
+	}
+	return w.Handler.Handle(ctx, record)
+}
