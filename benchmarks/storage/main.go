@@ -5,6 +5,7 @@
 //	go run . -engine store -leaves 20000000 -rounds 60 -dir /var/tmp
 //
 // Every engine starts from the same generated leaves and gets the same rounds.
+// The classic engine stays under a 2 GiB cap only with MALLOC_ARENA_MAX=2.
 // A run that is killed leaves its storage-* folder behind in -dir.
 package main
 
