@@ -1,7 +1,7 @@
 # How long to wait for a shard
 
 **Decision.** Wait briefly for a shard that does not answer, normally for one that is building, and long, but rarely, for
-one that was late (`internal/sequencer/pace.go`).
+one that was late. Book one that keeps coming in slowly for a later round (`internal/sequencer/pace.go`).
 
 ## The problem
 
@@ -32,8 +32,30 @@ The first adaptive rule gave a long wait after every first miss, and every fourt
 rounds of 29, and a slow one nearly all. The chosen rule rests a shard for three rounds after a long wait, and for fifteen
 once a quarter of the cap has failed too.
 
+## Booking a later round
+
+With those rules, a live shard slower than a round still delayed the others in two rounds of four, by 0.5 s and by its build
+time, so it showed in their p99. I thought that only slices independent of their round could avoid that, which would change the
+leaf hash. That was wrong. A slice depends on its round's *number* and on the shard's own previous roots, and the sequencer
+controls both: it can ask now for round r+2, and leave the shard out of r+1. The request lists r+1 with the shard's cut
+unchanged, so neither replicas nor certifiers needed a change.
+
+| When to book | Slow shard | Whole-system simulation |
+|---|---|---|
+| After any miss, up to four rounds ahead (not committed) | Holds up one round | Failed seed 35 of the quick set: a spend expired though its shard had recovered |
+| The same, up to three ahead, and asking a new leader afresh (not committed) | Holds up one round | 7 of 5,000 seeds failed. Two of the first 4,000 were new, and four failed without booking too |
+| **After two slices in a row came in slowly** | Holds up three of the first nine rounds, then none | 6 of 4,000 failed, against 5 without booking |
+
+A miss usually means a fault, not slowness, and a booking then makes the recovered shard sit out rounds that its spends cannot
+spare. A slice that came in proves that the shard works, and has just cleared its backlog. (The simulation's other failures at
+that time had causes of their own.)
+
+Seed 35 also showed an older flaw. Once a leader had answered, the sequencer asked only the certifiers about that slice. If the
+leader then died, its successor was never asked for that round. The request is now repeated until the slice is in.
+
+In the two-shard simulation, shard 1 building in 0.6, 1.2 or 1.9 s gets into every round, every second or every third, and no
+round after the ninth takes over 130 ms.
+
 ## What is left
 
-A live shard that is slower than a round still delays the others in two rounds of four, by 0.5 s and by its build time, so it
-shows in their p99. The alternative is to let its spends expire. Only slices that do not depend on their round would avoid
-both, and that would change the leaf hash.
+A shard that is stuck, or needs over 2 s for a quarter of the cap, is never booked. It holds up one round in sixteen by 2 s.

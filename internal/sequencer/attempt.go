@@ -24,10 +24,11 @@ type attempt struct {
 	opened  time.Duration
 	canvass *ballot.Canvass // nil once the base is chosen
 
-	base     *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
-	statuses []ballot.Status  // justify a base from a lower ballot
-	flights  []*flight        // the uncertified rounds, oldest first
-	gather   *gather          // the round after them, if it has closed
+	base     *ballot.Prepared  // the highest prepared, first from a lower ballot and then from this one
+	statuses []ballot.Status   // justify a base from a lower ballot
+	flights  []*flight         // the uncertified rounds, oldest first
+	gather   *gather           // the round after them, if it has closed
+	asked    map[uint16]*slice // by shard: for that round, or booked for a later one
 
 	refused ballot.Seats
 	heard   ballot.Seats
@@ -59,6 +60,7 @@ func (s *Sequencer) open() {
 		open:    ballot.SignOpen(s.epoch, s.ballot, s.cfg.Claim, s.env.Key),
 		opened:  s.env.Elapsed(),
 		canvass: ballot.NewCanvass(s.epoch, s.ballot),
+		asked:   map[uint16]*slice{},
 	}
 	s.attempt, s.due = a, true
 	s.persist(func() bool { return a.canvass != nil }, func() {

@@ -21,18 +21,21 @@ type gather struct {
 	round  uint64
 	closed time.Duration
 	slices []*slice      // one for each shard of the parent's cut
-	first  time.Duration // how long the first slice took to be in
+	first  time.Duration // how long after the close the first slice was in
 	wake   time.Duration // when the timer that ends the wait fires
 }
 
-// slice is what is known of one shard's part in a gather.
+// slice is what is known of one shard's part in a round.
 type slice struct {
-	proof.ShardCut // in the parent
-	request        *wire.SliceRequest
-	skipped        bool
-	building       bool // a leader has acknowledged the request
-	ready          *wire.SliceReady
+	proof.ShardCut                    // in the parent
+	old            []proof.Hash       // the parent's roots of its range
+	request        *wire.SliceRequest // nil if the round leaves the shard out without asking
+	lead           int                // how many rounds ahead it was booked
+	needs          time.Duration      // the time that the booking allows for
+	building       bool               // a leader has acknowledged the request
 	leader         string
+	began          time.Duration // when that leader first did
+	ready          *wire.SliceReady
 	name           proof.Hash
 	held           [proof.CommitteeSize]ballot.SliceHeld // what each certifier last said it holds
 	in             bool                                  // the header may name it
@@ -48,36 +51,45 @@ func (sl *slice) holders() (seats ballot.Seats) {
 	return seats
 }
 
+// top returns the newest block, certified or not, and the steps that lead to it.
+func (s *Sequencer) top() (chain.Block, []wire.Step) {
+	block := s.latest.Block
+	steps := []wire.Step{{Round: block.Header.Round, Cut: block.Cut}}
+	for _, f := range s.attempt.flights {
+		block = f.block
+		steps = append(steps, wire.Step{Round: block.Header.Round, Cut: block.Cut})
+	}
+	return block, steps
+}
+
 // closeIfDue closes a round, if one is due and there is room in the pipeline.
 func (s *Sequencer) closeIfDue() {
 	a := s.attempt
 	if !s.due || a == nil || a.base == nil || a.gather != nil || len(a.flights) > ballot.MaxAncestors {
 		return
 	}
-	g := &gather{parent: s.latest.Block, closed: s.env.Elapsed()}
-	steps := []wire.Step{{Round: g.parent.Header.Round, Cut: g.parent.Cut}}
-	for _, f := range a.flights {
-		if f.next != nil {
-			return // nothing stands on a handover until it is certified
-		}
-		g.parent = f.block
-		steps = append(steps, wire.Step{Round: f.block.Header.Round, Cut: f.block.Cut})
+	if slices.ContainsFunc(a.flights, func(f *flight) bool { return f.next != nil }) {
+		return // nothing stands on a handover until it is certified
 	}
-	g.round = g.parent.Header.Round + 1
-	for _, cut := range g.parent.Cut {
-		p := s.pace(cut.Shard)
-		g.slices = append(g.slices, &slice{ShardCut: cut, skipped: p.skip, request: &wire.SliceRequest{
-			Ballot: a.open.Ballot, Round: g.round, Steps: steps, MaxSpends: max(s.cfg.MaxSpends>>p.shrink, 1),
-		}})
-		p.skip = false
-	}
-	if !slices.ContainsFunc(g.slices, func(sl *slice) bool { return !sl.skipped }) {
-		for _, sl := range g.slices {
-			sl.skipped = false
-		}
-	}
+	parent, _ := s.top()
+	g := &gather{parent: parent, round: parent.Header.Round + 1, closed: s.env.Elapsed()}
 	s.due, a.gather = false, g
-	s.persist(func() bool { return a.gather == g }, func() { s.askForSlices(g) })
+	anyAsked := slices.ContainsFunc(parent.Cut, func(cut proof.ShardCut) bool {
+		return a.asked[cut.Shard] == nil && !s.pace(cut.Shard).skip
+	})
+	for _, cut := range parent.Cut {
+		sl, p := a.asked[cut.Shard], s.pace(cut.Shard)
+		switch {
+		case sl != nil && sl.request.Round > g.round, sl == nil && p.skip && anyAsked:
+			sl = &slice{ShardCut: cut}
+		case sl == nil:
+			sl = s.ask(cut, 0)
+		case !sl.in: // its leader may have died since the booking
+			sl.building = false
+			s.chase(sl)
+		}
+		g.slices, p.skip = append(g.slices, sl), false
+	}
 	s.after(s.timeout(), func() {
 		if a.gather == g {
 			for _, sl := range g.slices {
@@ -89,17 +101,30 @@ func (s *Sequencer) closeIfDue() {
 	fault.Point("sequencer.kill.closed")
 }
 
-// askForSlices asks the shards for what they have not built, and the
-// certifiers for what they have not confirmed.
-func (s *Sequencer) askForSlices(g *gather) {
-	for _, sl := range g.slices {
-		switch {
-		case sl.skipped || sl.in:
-		case sl.ready == nil:
-			loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), sl.request)
-		default:
-			s.sendExcept(sl.holders(), s.queryMessage(sl))
-		}
+// ask asks a shard for its slice of the round that has just closed or, with a
+// lead, of the round that far past the newest header. The rounds in between
+// will leave the shard as it is, which is all that it needs to know of them.
+func (s *Sequencer) ask(cut proof.ShardCut, lead int) *slice {
+	a := s.attempt
+	parent, steps := s.top()
+	round := parent.Header.Round + uint64(max(lead, 1))
+	for between := parent.Header.Round + 1; between < round; between++ {
+		steps = append(steps, wire.Step{Round: between, Cut: parent.Cut})
+	}
+	sl := &slice{ShardCut: cut, old: parent.Roots[cut.First : int(cut.Last)+1], lead: lead, request: &wire.SliceRequest{
+		Ballot: a.open.Ballot, Round: round, Steps: steps, MaxSpends: max(s.cfg.MaxSpends>>s.pace(cut.Shard).shrink, 1),
+	}}
+	a.asked[cut.Shard] = sl
+	s.persist(func() bool { return a.asked[cut.Shard] == sl && !sl.in }, func() { s.chase(sl) })
+	return sl
+}
+
+// chase asks for a slice that is not in. The shard is asked even if it has
+// built one, since a new leader must build it again.
+func (s *Sequencer) chase(sl *slice) {
+	loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), sl.request)
+	if sl.ready != nil {
+		s.sendExcept(sl.holders(), s.queryMessage(sl))
 	}
 }
 
@@ -107,61 +132,62 @@ func (s *Sequencer) queryMessage(sl *slice) *ballot.SliceQuery {
 	return &ballot.SliceQuery{Open: s.attempt.open, Shard: sl.Shard, Round: sl.request.Round, Name: sl.name, Leader: sl.leader}
 }
 
-// gathering returns a shard's slice, if that round is being gathered.
-func (s *Sequencer) gathering(shard uint16, round uint64) *slice {
-	if s.attempt == nil || s.attempt.gather == nil || s.attempt.gather.round != round {
+// wanted returns a shard's slice, if it has been asked for and its round is not sealed.
+func (s *Sequencer) wanted(shard uint16, round uint64) *slice {
+	if s.attempt == nil {
 		return nil
 	}
-	for _, sl := range s.attempt.gather.slices {
-		if sl.Shard == shard && !sl.skipped {
-			return sl
-		}
+	if sl := s.attempt.asked[shard]; sl != nil && sl.request.Round == round {
+		return sl
 	}
 	return nil
 }
 
-// asked returns the slice that a replica is answering for, if it is still wanted.
-func (s *Sequencer) asked(from roster.Node, b proof.Ballot, round uint64) *slice {
-	sl := s.gathering(from.Shard, round)
-	if sl == nil || from.Role != roster.Aggregator || sl.request.Ballot != b {
+// answering returns the slice that a replica is answering for, if it is still
+// wanted, and notes that the replica is at work on it.
+func (s *Sequencer) answering(from roster.Node, b proof.Ballot, round uint64) *slice {
+	sl := s.wanted(from.Shard, round)
+	if sl == nil || sl.in || from.Role != roster.Aggregator || sl.request.Ballot != b {
 		return nil
+	}
+	if sl.building = true; sl.leader != from.Name {
+		sl.leader, sl.began, sl.ready = from.Name, s.env.Elapsed(), nil
 	}
 	return sl
 }
 
 func (s *Sequencer) onSliceReady(from roster.Node, m *wire.SliceReady) {
-	sl := s.asked(from, m.Ballot, m.Round)
+	sl := s.answering(from, m.Ballot, m.Round)
 	if sl == nil || sl.ready != nil {
 		return
 	}
-	g := s.attempt.gather
-	old := g.parent.Roots[sl.First : int(sl.Last)+1]
-	if err := g.checkReady(sl, old, m); err != nil {
+	if err := s.checkReady(sl, m); err != nil {
 		s.badReply(from, err)
 		return
 	}
-	s.observe("build", g.closed)
-	sl.building, sl.ready, sl.leader = true, m, from.Name
-	sl.name = wire.SliceName(g.round, sl.First, sl.Last, old, m.Roots)
-	s.admit(g, sl)
+	s.observe("build", sl.began)
+	sl.ready, sl.name = m, wire.SliceName(m.Round, sl.First, sl.Last, sl.old, m.Roots)
+	s.admit(sl)
 }
 
 // checkReady keeps one shard's bad answer from spoiling everyone's header.
-func (g *gather) checkReady(sl *slice, old []proof.Hash, m *wire.SliceReady) error {
+func (s *Sequencer) checkReady(sl *slice, m *wire.SliceReady) error {
 	switch {
-	case len(m.Roots) != len(old):
+	case len(m.Roots) != len(sl.old):
 		return errors.New("the slice has the wrong number of roots")
 	case m.Cut.Term < sl.Term || m.Cut.Index < sl.Index:
 		return errors.New("the slice goes back in the log")
-	case (m.Inserted == 0) != slices.Equal(m.Roots, old):
+	case (m.Inserted == 0) != slices.Equal(m.Roots, sl.old):
 		return errors.New("only one of the slice's roots and its leaf count has changed")
 	case m.Split == nil:
 		return nil
 	case m.Split.First <= sl.First || m.Split.First > sl.Last:
 		return errors.New("the split is outside the shard's range")
 	}
-	for _, other := range g.slices {
-		if other.Shard == m.Split.Shard || other.ready != nil && other.ready.Split != nil && other.ready.Split.Shard == m.Split.Shard {
+	block, _ := s.top()
+	for _, cut := range block.Cut {
+		other := s.attempt.asked[cut.Shard]
+		if cut.Shard == m.Split.Shard || other != nil && other.ready != nil && other.ready.Split != nil && other.ready.Split.Shard == m.Split.Shard {
 			return errors.New("the split names a shard that exists")
 		}
 	}
@@ -169,20 +195,24 @@ func (g *gather) checkReady(sl *slice, old []proof.Hash, m *wire.SliceReady) err
 }
 
 func (s *Sequencer) onSliceHeld(from roster.Node, m *ballot.SliceHeld) {
-	if sl := s.gathering(m.Shard, m.Round); sl != nil && from.Role == roster.Certifier {
+	if sl := s.wanted(m.Shard, m.Round); sl != nil && from.Role == roster.Certifier {
 		sl.held[from.Index] = *m
-		s.admit(s.attempt.gather, sl)
+		s.admit(sl)
 	}
 }
 
 // admit counts a slice in once five certifiers hold it, or none needs to.
-func (s *Sequencer) admit(g *gather, sl *slice) {
+func (s *Sequencer) admit(sl *slice) {
 	if sl.in || sl.ready == nil || sl.ready.Inserted > 0 && !sl.holders().Quorum() {
 		return
 	}
-	sl.in, sl.took = true, s.env.Elapsed()-g.closed
-	if g.first == 0 {
-		g.first = sl.took
+	now, g := s.env.Elapsed(), s.attempt.gather
+	sl.in, sl.took = true, now-sl.began
+	if g == nil || g.round != sl.request.Round {
+		return
+	}
+	if g.first == 0 && sl.lead == 0 {
+		g.first = now - g.closed
 	}
 	s.sealIfDone(g)
 }
@@ -192,8 +222,8 @@ func (s *Sequencer) admit(g *gather, sl *slice) {
 func (s *Sequencer) sealIfDone(g *gather) {
 	until := g.closed
 	for _, sl := range g.slices {
-		if !sl.in && !sl.skipped {
-			until = max(until, g.closed+s.pace(sl.Shard).patience(s.cfg, sl.building, g.first))
+		if !sl.in && sl.request != nil {
+			until = max(until, g.closed+s.pace(sl.Shard).patience(s.cfg, g, sl))
 		}
 	}
 	now := s.env.Elapsed()
@@ -214,10 +244,11 @@ func (s *Sequencer) sealIfDone(g *gather) {
 
 // seal makes the round's header from the slices that are in, and proposes it.
 func (s *Sequencer) seal(g *gather) {
+	a := s.attempt
 	roots, leaves := *g.parent.Roots, g.parent.Header.Leaves
 	var cut proof.Cut
 	for _, sl := range g.slices {
-		s.pace(sl.Shard).note(s.cfg, sl)
+		s.pace(sl.Shard).note(s.cfg, g, sl)
 		if !sl.in {
 			leftOut.WithLabelValues(strconv.Itoa(int(sl.Shard))).Inc()
 			cut = append(cut, sl.ShardCut)
@@ -233,10 +264,27 @@ func (s *Sequencer) seal(g *gather) {
 	}
 	s.observe("gather", g.closed)
 	next := s.successor()
-	s.attempt.gather = nil
+	a.gather = nil
 	s.launch(&flight{
 		parent: g.parent, block: g.parent.Child(s.medianTime(), cut, &roots, leaves, next), next: next,
 		slices: g.slices, closed: g.closed, release: g.closed + s.cfg.CertifyDelay,
 	})
+	if s.attempt == a {
+		s.book(g, cut)
+	}
 	s.closeIfDue()
+}
+
+// book ends the requests of a sealed round, and books the shards that are slow.
+func (s *Sequencer) book(g *gather, cut proof.Cut) {
+	for _, sl := range g.slices {
+		if sl.request == nil {
+			continue
+		}
+		delete(s.attempt.asked, sl.Shard)
+		if lead := s.pace(sl.Shard).lead(s.cfg, sl); lead > 0 {
+			span, _ := cut.Of(sl.Shard)
+			s.ask(span, lead).needs = withMargin(sl.took)
+		}
+	}
 }

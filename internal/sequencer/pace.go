@@ -11,6 +11,12 @@ const (
 	slowRest, stuckRest = 3, 15
 	// maxShrink is how many times a shard's cap may be halved.
 	maxShrink = 2
+	// A shard is booked once this many slices in a row have come in slowly. One
+	// alone is usual after a failover.
+	slowSlices = 2
+	// maxLead is how many rounds ahead a slice may be booked. A spend may have
+	// to sit out two bookings and a miss, all within its ten rounds.
+	maxLead = 3
 )
 
 // pace is how one shard has kept up, which decides how long the others wait for it.
@@ -18,9 +24,15 @@ const (
 // A slice is built for one round and is useless in the next. So a fixed wait
 // must either hold up every round for a shard that is stuck, or for ever leave
 // out one that has a backlog.
+//
+// A shard that has shown itself to be working but slow is booked: it is asked
+// now for its slice of a later round, and is left unchanged until then, with
+// nobody waiting for it. Shard 0 is never booked, so that every round has a
+// shard that is asked at its close.
 type pace struct {
-	took   time.Duration // from the close until its last slice was in, if under a round
+	took   time.Duration // for its last slice to be in, if under a round
 	missed bool          // it was building for the last round, but too late
+	slow   int           // how many of the last slices that came in did so slowly
 	rest   int           // rounds until it may have a long wait
 	shrink int           // its cap is MaxSpends >> shrink
 	skip   bool          // its slice went missing, so the next round leaves it out
@@ -33,25 +45,31 @@ func (s *Sequencer) pace(shard uint16) *pace {
 	return s.paces[shard]
 }
 
-// patience is how long after the close the shard is waited for, given how long
-// the first shard took: when all are slow, none is late.
-func (p *pace) patience(cfg Config, building bool, first time.Duration) time.Duration {
+// patience is how long after g's close a slice that is due in it is waited for.
+func (p *pace) patience(cfg Config, g *gather, sl *slice) time.Duration {
 	short, long := max(cfg.RoundLength/10, minPatience), cfg.Timeout/2
 	switch {
-	case !building:
+	case !sl.building:
 		return short
+	case sl.lead > 0: // a few short rounds may be less than it is known to need
+		return max(short, sl.began+min(sl.needs, long)-g.closed)
 	case !p.missed:
-		usual := max(cfg.RoundLength/2, 3*minPatience, min(2*p.took, cfg.RoundLength), first+first/2)
-		return min(usual, max(long, first+short))
+		return min(max(usualPatience(cfg, g), min(2*p.took, cfg.RoundLength)), max(long, g.first+short))
 	case p.rest == 0:
 		return long
 	}
 	return short
 }
 
-// note records how the shard did in a round that is being sealed.
-func (p *pace) note(cfg Config, sl *slice) {
-	long := sl.building && p.missed && p.rest == 0
+// usualPatience grows with the time that the first shard took: when all are
+// slow, none is late.
+func usualPatience(cfg Config, g *gather) time.Duration {
+	return max(cfg.RoundLength/2, 3*minPatience, g.first+g.first/2)
+}
+
+// note records how a slice that was due in g did.
+func (p *pace) note(cfg Config, g *gather, sl *slice) {
+	long := sl.building && sl.lead == 0 && p.missed && p.rest == 0
 	p.rest = max(p.rest-1, 0)
 	switch {
 	case long && !sl.in && p.shrink == maxShrink:
@@ -67,6 +85,23 @@ func (p *pace) note(cfg Config, sl *slice) {
 	if sl.took < cfg.RoundLength {
 		p.took = sl.took
 	}
+	switch {
+	case sl.in && withMargin(sl.took) > usualPatience(cfg, g):
+		p.slow++
+	case sl.in:
+		p.slow = 0
+	}
 }
+
+// lead is how many rounds ahead to book the slice after sl, or zero to ask for
+// it at the next close.
+func (p *pace) lead(cfg Config, sl *slice) int {
+	if !sl.in || sl.Shard == 0 || p.slow < slowSlices {
+		return 0
+	}
+	return min(int(withMargin(sl.took)/cfg.RoundLength)+1, maxLead)
+}
+
+func withMargin(took time.Duration) time.Duration { return took + took/4 }
 
 func (p *pace) askForLess() { p.shrink = min(p.shrink+1, maxShrink) }

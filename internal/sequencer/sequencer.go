@@ -147,9 +147,7 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *ballot.SliceHeld:
 		s.onSliceHeld(from, m)
 	case *wire.SliceBuilding:
-		if sl := s.asked(from, m.Ballot, m.Round); sl != nil {
-			sl.building = true
-		}
+		s.answering(from, m.Ballot, m.Round)
 	case *wire.SliceReady:
 		s.onSliceReady(from, m)
 	default:

@@ -73,24 +73,50 @@ func TestAStuckShardHoldsUpFewRounds(t *testing.T) {
 	}
 }
 
-func TestAShardSlowerThanARoundStillMeetsItsDeadlines(t *testing.T) {
-	n := newNet(t, 27, 2, Config{})
-	n.shards[1].buildTime = func(int) time.Duration { return 1200 * ms }
-	n.wantRounds(30, 31*time.Second)
-	var quick, last uint64
-	for round := uint64(1); round <= 30; round++ {
-		if n.wait(round) <= 130*ms {
-			quick++
+func TestASlowShardDelaysOnlyItselfAndMeetsItsDeadlines(t *testing.T) {
+	const known = 9 // rounds, until it is known to be slow
+	for build, gap := range map[time.Duration]uint64{600 * ms: 1, 1200 * ms: 2, 1900 * ms: 3} {
+		n := newNet(t, 27, 2, Config{})
+		n.shards[1].buildTime = func(int) time.Duration { return build }
+		n.wantRounds(30, 33*time.Second)
+		var last uint64
+		for round := uint64(1); round <= 30; round++ {
+			if round-last > 4 || round > known && (round-last > gap || n.wait(round) > 130*ms) {
+				t.Fatalf("building in %v: round %d took %v, and it was last in round %d", build, round, n.wait(round), last)
+			}
+			if n.includes(round, 1) {
+				last = round
+			}
 		}
-		if n.includes(round, 1) {
-			last = round
-		}
-		if round-last > 4 {
-			t.Fatalf("left out of rounds %d to %d", last+1, round)
+		n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
+		n.wantRounds(2*maxLead+1, 10*time.Second)
+		if n.sequencer.attempt.asked[1] != nil || !n.includes(n.round(), 1) {
+			t.Fatalf("after building in %v, it is quick again, and still booked or left out", build)
 		}
 	}
-	if quick < 14 {
-		t.Fatalf("only %d of 30 rounds were not held up", quick)
+}
+
+func TestASlowShardIsNotStarvedByShortRounds(t *testing.T) {
+	n := newNet(t, 28, 2, Config{RoundLength: 100 * ms})
+	n.shards[1].buildTime = func(int) time.Duration { return 1200 * ms }
+	n.Run(10 * time.Second)
+	n.wantAllIn(10 * time.Second)
+}
+
+func TestABookedShardThatDiesIsAskedAtEachCloseAgain(t *testing.T) {
+	n := newNet(t, 29, 2, Config{})
+	n.shards[1].buildTime = func(int) time.Duration { return 1900 * ms }
+	n.wantRounds(10, 13*time.Second)
+	if booked := n.sequencer.attempt.asked[1]; booked == nil || booked.lead != maxLead {
+		t.Fatal("the shard is not booked")
+	}
+	n.shards[1].node.Crash()
+	n.wantRounds(maxLead, 4*time.Second)
+	n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
+	n.shards[1].node.Restart()
+	n.wantRounds(1, 2*time.Second)
+	if !n.includes(n.round(), 1) {
+		t.Fatal("the returning shard was left out")
 	}
 }
 
