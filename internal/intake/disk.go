@@ -28,6 +28,7 @@ const (
 type diskState struct {
 	held      []heldAnswer
 	stuck     int           // ticks for which a sync has been awaited
+	slowUntil time.Duration // a stalled sync counts against the disk until then
 	flushAt   time.Duration // when a write may next be tried
 	tidyAt    time.Duration
 	checkAt   time.Duration
@@ -128,15 +129,18 @@ func (l *Log) noRoom(err error, blocking bool) {
 	l.trim()
 }
 
-func (l *Log) diskStalled() bool {
-	return l.disk.full || time.Duration(l.disk.stuck)*tick > stallAfter
-}
+func (l *Log) diskStalled() bool { return l.disk.full || l.disk.syncStalled() }
+
+func (d *diskState) syncStalled() bool { return time.Duration(d.stuck)*tick > stallAfter }
 
 func (l *Log) tickDisk() {
 	d, now := &l.disk, l.env.Elapsed()
 	d.stuck++
 	if synced := l.wal.Synced(); synced != d.lastSyncs || synced == l.wal.Changes() {
 		d.lastSyncs, d.stuck = synced, 0
+	}
+	if d.syncStalled() {
+		d.slowUntil = now + 2*stallAfter // long enough for the next to stall too
 	}
 	if d.checking || now < d.checkAt {
 		return

@@ -86,6 +86,10 @@ func (l *Log) jittered(d time.Duration) time.Duration {
 // fit reports whether this replica could lead.
 func (l *Log) fit() bool { return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() }
 
+// sound is fit, with no sync stalled lately. A slow disk is no bar to leading,
+// as all may be slow, but its replica gives way to one that is sound.
+func (l *Log) sound() bool { return l.fit() && l.env.Elapsed() >= l.disk.slowUntil }
+
 // campaignAfter ends any campaign, and sets the time of the next.
 func (l *Log) campaignAfter(wait time.Duration) {
 	e := &l.election

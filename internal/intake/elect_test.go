@@ -152,6 +152,7 @@ func TestALeaderThatCannotWorkIsRelieved(t *testing.T) {
 				s.Cut(a.Name, n.Name)
 			}
 		},
+		"every sync takes 2.5 s": func(_ *shard, a *replica) { a.jobDelay = 2500 * time.Millisecond },
 		"deaf to its followers": func(s *shard, a *replica) {
 			s.Cut(s.replicas[1].Name, a.Name)
 			s.Cut(s.replicas[2].Name, a.Name)

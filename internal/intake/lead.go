@@ -200,14 +200,14 @@ func (l *Log) invite(peer int, relief bool) {
 // is the certifiers, the follower's pings fail too and nothing changes.
 func (l *Log) seekRelief() {
 	s := l.leading
-	if l.fit() && s.marker.Witnessed() {
+	if l.sound() && s.marker.Witnessed() {
 		s.struggling = 0
 		return
 	}
 	if s.struggling++; s.struggling%reliefTicks != 0 {
 		return
 	}
-	if !l.fit() {
+	if !l.sound() {
 		l.Handover()
 	} else if peer := l.successor(); peer != nobody {
 		s.invited = peer

@@ -145,7 +145,7 @@ func (l *Log) signal(m *pb.Message) {
 	case pb.MsgHeartbeat:
 		s.Mark, s.Fit = l.Marked().Index, l.Witnessed()
 	case pb.MsgHeartbeatResp:
-		s.Fit = l.fit()
+		s.Fit = l.sound()
 	case pb.MsgVote:
 		s.Tenure = l.election.campaign.tenure
 		l.election.campaign.request = s

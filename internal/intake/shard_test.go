@@ -92,8 +92,9 @@ type replica struct {
 	applied    proof.Position
 	term       uint64 // that it leads
 	ineligible bool
-	idle       bool // it reads nothing
-	copies     int  // of a peer's tree
+	idle       bool          // it reads nothing
+	jobDelay   time.Duration // before each job is done
+	copies     int           // of a peer's tree
 }
 
 const treeFile = "tree"
@@ -105,7 +106,22 @@ func (s *shard) addReplica(name string) *replica {
 	return r
 }
 
+// slowLoop gives a replica its jobDelay.
+type slowLoop struct {
+	loop.Loop
+	r *replica
+}
+
+func (l slowLoop) Go(work, done func()) {
+	if l.r.jobDelay == 0 {
+		l.Loop.Go(work, done)
+		return
+	}
+	l.After(l.r.jobDelay, func() { l.Loop.Go(work, done) })
+}
+
 func (r *replica) boot(env loop.Env) (_ loop.Handler, err error) {
+	env.Loop = slowLoop{env.Loop, r}
 	r.applied, r.term = proof.Position{}, 0
 	if b, err := disk.ReadFile(env.FS, treeFile); err == nil {
 		r.applied = proof.Position{Term: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:])}
