@@ -37,6 +37,7 @@ func (f faultyFS) Open(name string) (File, error)         { return faulty(f.FS.O
 func (f faultyFS) OpenDirect(name string) (File, error)   { return faulty(f.FS.OpenDirect(name)) }
 
 func (f faultyFS) Free() (int64, error) {
+	checkPower()
 	switch {
 	case fault.Active("disk.full"):
 		return 0, nil
@@ -93,6 +94,7 @@ func (f *faultyFile) WriteAt(p []byte, at int64) (int, error) {
 	if !fault.Active("disk.volatile") {
 		return f.File.WriteAt(p, at)
 	}
+	checkPower()
 	unsynced.Lock()
 	defer unsynced.Unlock()
 	old := AlignedBuffer(len(p))
@@ -108,13 +110,10 @@ func (f *faultyFile) WriteAt(p []byte, at int64) (int, error) {
 
 func (f *faultyFile) Sync() error {
 	time.Sleep(fault.Delay("disk.slow"))
+	checkPower()
 	unsynced.Lock()
 	covered := unsynced.serial
-	switch {
-	case fault.Active("disk.power-loss"):
-		loseWrites(func(*faultyFile) bool { return true })
-		fault.Point("disk.power-loss")
-	case fault.Active("disk.sync-fails"):
+	if fault.Active("disk.sync-fails") {
 		loseWrites(func(file *faultyFile) bool { return file == f })
 		unsynced.Unlock()
 		return syscall.EIO
@@ -139,6 +138,17 @@ func (f *faultyFile) forget(done func(overwritten) bool) {
 	unsynced.Lock()
 	defer unsynced.Unlock()
 	unsynced.blocks = slices.DeleteFunc(unsynced.blocks, func(b overwritten) bool { return b.file == f && done(b) })
+}
+
+// checkPower ends the process under disk.power-loss. Nodes ask for their free
+// space all the time, so one that never syncs gets here too.
+func checkPower() {
+	if fault.Active("disk.power-loss") {
+		unsynced.Lock()
+		loseWrites(func(*faultyFile) bool { return true })
+		_ = syscall.Kill(syscall.Getpid(), syscall.SIGKILL) // a process may always kill itself
+		select {}
+	}
 }
 
 // loseWrites undoes all the unsynced blocks of the chosen files or, as often,

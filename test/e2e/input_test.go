@@ -25,8 +25,10 @@ func (n *network) public() *proof.Network {
 	return public
 }
 
+var owner = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
 func sign(network proof.Hash, source byte) proof.Spend {
-	return proof.SignSpend(network, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), proof.Hash{source}, proof.Hash{1})
+	return proof.SignSpend(network, owner, proof.Hash{source}, proof.Hash{1})
 }
 
 // badSignatures are well-formed spends that only the signature rule refuses.
@@ -82,6 +84,11 @@ func TestABadCallGetsAClearErrorAndIsNeverLogged(t *testing.T) {
 	}
 	if _, reply := post(good); reply.Outcome != "OUTCOME_CERTIFIED" {
 		t.Errorf("the good spend: %+v", reply)
+	}
+	// A caller with no verifier has only the gateway's word that it lost.
+	rival := proof.SignSpend(public.ID, owner, proof.Hash{1}, proof.Hash{2})
+	if _, reply := post(spendJSON(rival)); reply.Outcome != "OUTCOME_CONFLICT" {
+		t.Errorf("its rival: %+v", reply)
 	}
 	n.requireLogged(1)
 }

@@ -51,9 +51,7 @@ func requeue(e *episode) {
 	e.probes.certify(false)
 	requeued := e.FailSpeculating()
 	e.logf("%d spends were re-queued", requeued)
-	if float64(requeued) < 2*e.rate {
-		e.Fatalf("only %d spends were in the dropped rounds, at %v a second", requeued, e.rate)
-	}
+	e.requeued = append(e.requeued, requeued)
 }
 
 func (e *episode) corruptTwoCertifiers() {

@@ -202,7 +202,7 @@ func addKillPoints() {
 	}
 	dieAt := func(point string) func(*episode, []*node) {
 		return func(e *episode, nodes []*node) {
-			e.dieAt(nodes, point)
+			e.dieAt(nodes, point, fault{})
 			afterDeath(e, nodes[0])
 		}
 	}
@@ -215,10 +215,10 @@ func addKillPoints() {
 }
 
 // dieAt sets a control that must end each node.
-func (e *episode) dieAt(nodes []*node, control string) {
+func (e *episode) dieAt(nodes []*node, control string, f fault) {
 	for _, n := range nodes {
 		n.MayDie()
-		n.Set(control, fault{})
+		n.Set(control, f)
 	}
 	for _, n := range nodes {
 		n.AwaitExit()

@@ -49,8 +49,8 @@ func init() {
 		e.progress()
 	})
 	// A node that cannot sync must stop, and not act as if it had.
-	forEach("failed-sync", storers, func(e *episode, nodes []*node) { e.loseWrites(nodes, "disk.sync-fails") })
-	forEach("power-loss", storers, func(e *episode, nodes []*node) { e.loseWrites(nodes, "disk.power-loss") })
+	forEach("failed-sync", storers, func(e *episode, nodes []*node) { e.loseWrites(nodes, "disk.sync-fails", fault{Times: 1}) })
+	forEach("power-loss", storers, func(e *episode, nodes []*node) { e.loseWrites(nodes, "disk.power-loss", fault{}) })
 	maps.Copy(scenarios, map[string]scenario{
 		"power-loss-all":        powerLossEverywhere,
 		"full-disk-shard":       fullShard,
@@ -187,15 +187,15 @@ func fullShard(e *episode) {
 }
 
 // loseWrites ends nodes by a control that also undoes their unsynced writes.
-func (e *episode) loseWrites(nodes []*node, control string) {
+func (e *episode) loseWrites(nodes []*node, control string, f fault) {
 	set(nodes, "disk.volatile", fault{})
 	time.Sleep(time.Second)
 	e.linger(2 * time.Second)
-	e.dieAt(nodes, control)
+	e.dieAt(nodes, control, f)
 }
 
-// powerLossEverywhere has every node die at its next sync. One that has
-// nothing more to sync once the others are gone is simply killed.
+// powerLossEverywhere has every node die at its next use of its disk. A
+// certifier that has none once the others are gone is simply killed.
 func powerLossEverywhere(e *episode) {
 	e.mayExpire(false)
 	nodes := slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier"))
@@ -208,6 +208,8 @@ func powerLossEverywhere(e *episode) {
 		n.Set("disk.power-loss", fault{})
 	}
 	time.Sleep(time.Second)
-	e.logf("killing %s, which had nothing to sync", names(slices.DeleteFunc(nodes, func(n *node) bool { return !n.Running() })))
+	for _, n := range e.Nodes("aggregator") {
+		n.AwaitExit()
+	}
 	testnet.Kill(e.Nodes("")...)
 }

@@ -35,8 +35,9 @@ type episode struct {
 	probes *probes
 
 	// What the scenarios know, and the check needs.
-	pauses  []promises.Window
-	outages []outage
+	pauses   []promises.Window
+	outages  []outage
+	requeued []int // by each run of requeue
 
 	step     string
 	passed   []string
@@ -146,6 +147,11 @@ func (e *episode) play(ctx context.Context, hand []string) {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
 	}
 	e.checkExpiries()
+	for _, n := range e.requeued {
+		if float64(n) < 2*e.rate {
+			e.Fatalf("the record is clean, but requeue dropped only %d spends: the network took far fewer than %v a second", n, e.rate)
+		}
+	}
 }
 
 // checkExpiries holds the network to more than the promise: a spend expires
