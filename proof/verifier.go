@@ -54,13 +54,18 @@ func (v *Verifier) committee(handovers []Handover, epoch uint32) (Committee, boo
 }
 
 // Learn verifies handovers, oldest first, and trusts the committees that they
-// name. Those already known may be repeated.
+// name. Those already known may be repeated, and a list costs at most one check
+// of signatures for each epoch.
 func (v *Verifier) Learn(handovers ...Handover) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
+	checked := -1 // the newest epoch whose handover this call has verified
 	for _, h := range handovers {
 		if h.NextCommittee != h.Next.Hash() {
 			return invalid("handover: round %d does not name this committee", h.Round)
+		}
+		if int64(h.Epoch) <= int64(checked) && h.Header == v.handovers[h.Epoch].Header {
+			continue
 		}
 		if err := h.Next.Check(); err != nil {
 			return err
@@ -72,6 +77,7 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 			h.Votes = slices.Clone(h.Votes)
 			v.handovers = append(v.handovers, h)
 		}
+		checked = int(h.Epoch)
 	}
 	return nil
 }

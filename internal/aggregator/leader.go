@@ -56,9 +56,9 @@ type leader struct {
 
 	request   *wire.SliceRequest // the newest
 	requester string
-	owed      bool                                  // request has not been answered since it last came
-	resentAt  [2][proof.CommitteeSize]time.Duration // entries, then parts, by seat
-	wasted    int                                   // slices built since one of ours was certified
+	owed      bool // request has not been answered since it last came
+	resent    [proof.CommitteeSize]resent
+	wasted    int // slices built since one of ours was certified
 	reach     reach
 
 	sequencer *sequencer.Sequencer // in shard 0
@@ -145,11 +145,6 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.overhear(m.Round)
 	case *wire.SliceNeed:
 		a.resend(from, m)
-	case *wire.Certified, *wire.Rounds, *wire.Latest, *wire.Disconnected: // the replica needs these too
-		if a.sequencer != nil {
-			a.sequencer.Handle(from, m)
-		}
-		return false
 	default:
 		return a.sequencer != nil && a.sequencer.Handle(from, m)
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"sync"
-	"time"
 
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/loop"
@@ -15,9 +14,7 @@ import (
 )
 
 const (
-	resendEvery  = 50 * time.Millisecond // to one certifier, so that a liar cannot drain the shard
-	maxResent    = 1024                  // entries at a time
-	maxKeptSlice = 50_000                // leaves; a larger slice's witness is freed once the next is asked for
+	maxKeptSlice = 50_000 // leaves; a larger slice's witness is freed once the next is asked for
 	// A leader whose slices keep failing may be the cause, through damaged
 	// memory. As a follower it would find that out at the next certified root.
 	maxWasted = 12
@@ -158,39 +155,6 @@ func (a *leader) offer(o *overlay) {
 	a.owed, a.reach.offered = false, o.cut.Index
 	a.env.Send(a.requester, ready)
 	fault.Point("kill.after-slice")
-}
-
-// resend gives a certifier the entries and parts that it lacks.
-func (a *leader) resend(from roster.Node, m *wire.SliceNeed) {
-	if len(m.Entries) > 0 && a.mayResend(0, from) {
-		indexes, marked := m.Entries[:min(len(m.Entries), maxResent)], a.r.log.Marked().Index
-		a.env.Go(func() {
-			for _, index := range indexes {
-				if index == 0 || index > marked {
-					continue
-				}
-				if read, _ := a.r.log.Read(index-1, index); len(read) == 1 && spendsOf(read[0].Data) != nil {
-					a.env.Send(from.Name, ahead(index, spendsOf(read[0].Data)))
-				}
-			}
-		}, nil)
-	}
-	for _, o := range a.ledger.overlays {
-		if o.slice != nil && o.Round() == m.Round && a.mayResend(1, from) {
-			for _, part := range o.slice.parts {
-				a.env.Send(from.Name, part)
-			}
-		}
-	}
-}
-
-func (a *leader) mayResend(what int, to roster.Node) bool {
-	last, now := &a.resentAt[what][to.Index], a.env.Elapsed()
-	if *last != 0 && now-*last < resendEvery {
-		return false
-	}
-	*last = now
-	return true
 }
 
 func ahead(index uint64, spends []byte) *wire.Ahead {

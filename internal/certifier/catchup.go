@@ -42,6 +42,7 @@ type Knowledge struct {
 
 type catchUp struct {
 	nonce    uint64
+	owing    [proof.CommitteeSize]bool // asked since it last answered
 	answered ballot.Seats
 	done     bool
 	nextAsk  time.Duration
@@ -58,6 +59,7 @@ func (c *Certifier) askPeers() {
 	m := &Inquiry{Nonce: c.catchUp.nonce, Epoch: c.voter.Epoch.Number}
 	for _, peer := range c.env.Roster().Certifiers() {
 		if peer.Name != c.env.Name && (c.catchUp.done || !c.catchUp.answered.Has(peer.Index)) {
+			c.catchUp.owing[peer.Index] = true
 			c.env.Send(peer.Name, m)
 		}
 	}
@@ -73,10 +75,13 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	})
 }
 
+// onKnowledge takes one answer for each inquiry. Checking one is slow enough
+// that a liar who could send them at will would hold up every vote.
 func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
-	if m.Nonce != c.catchUp.nonce || from.Role != roster.Certifier || from.Name == c.env.Name {
+	if m.Nonce != c.catchUp.nonce || from.Role != roster.Certifier || !c.catchUp.owing[from.Index] {
 		return
 	}
+	c.catchUp.owing[from.Index] = false
 	err := c.merge(m)
 	c.store.sync()
 	if err != nil {

@@ -281,3 +281,14 @@ func FuzzMessages(f *testing.F) {
 		}
 	})
 }
+
+// Checking what a peer knows takes the loop milliseconds, so a liar that could
+// send it at will would hold up every vote.
+func TestAPeerIsHeardOnceForEachInquiry(t *testing.T) {
+	r := newRig(t, Config{})
+	claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 9, 0, 0)
+	r.send("certifier-1", &Knowledge{Nonce: r.subject().catchUp.nonce, Fence: fence.Export{{Claim: claim}}})
+	if term, _ := r.subject().registry.Claimed(1); term != 0 {
+		t.Fatal("an answer that was not asked for was checked")
+	}
+}

@@ -39,7 +39,7 @@ func Call(ctx context.Context, t *transport.Transport, peer roster.Node, signed 
 		return nil, err
 	}
 	reply := new(Reply)
-	if err := cbor.Unmarshal(data, reply); err != nil {
+	if err := wire.Unmarshal(peer.Role, data, reply); err != nil {
 		return nil, fmt.Errorf("reply of %s: %w", peer.Name, err)
 	}
 	return reply, nil

@@ -117,7 +117,7 @@ func Decode(sender roster.Role, head, bulk []byte) (any, error) {
 		return nil, fmt.Errorf("a %v may not send %v", sender, s.typ)
 	}
 	m := reflect.New(s.typ).Interface()
-	if err := cbor.Unmarshal(head[2:], m); err != nil {
+	if err := Unmarshal(sender, head[2:], m); err != nil {
 		return nil, fmt.Errorf("decode %v: %w", s.typ, err)
 	}
 	if b, ok := m.(bulky); ok {

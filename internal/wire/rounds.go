@@ -7,7 +7,7 @@ import (
 )
 
 func init() {
-	readers := []roster.Role{roster.Aggregator, roster.Gateway, roster.Certifier, roster.Operator}
+	readers := []roster.Role{roster.Aggregator, roster.Gateway, roster.Operator}
 	Register[Certified](6, Control, roster.Aggregator)
 	Register[LatestRequest](7, Control, readers...)
 	Register[Latest](8, Control, roster.Certifier, roster.Aggregator)
