@@ -68,10 +68,11 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 }
 
 // gather screens the arrivals while there are at least enough, and sees that
-// the rest do not wait long.
+// the rest do not wait long. If the tree was just found damaged they stay, and
+// stepping down sends them back.
 func (a *leader) gather(enough int) {
 	q := &a.arrivals
-	for q.len() >= enough && q.jobs < maxScreeners {
+	for q.len() >= enough && q.jobs < maxScreeners && a.ledger.loaded() {
 		n := min(q.len(), maxBatch)
 		a.screen(slices.Clone(q.spends[q.head:][:n]))
 		q.drop(n)
