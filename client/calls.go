@@ -24,7 +24,7 @@ func (c *Client) Submit(ctx context.Context, spend proof.Spend) (Result, error) 
 }
 
 func (c *Client) spend(ctx context.Context, spend *proof.Spend, returnAccepted bool) (Result, error) {
-	r := request{spend: *spend, id: spend.StateID()}
+	r := request{spend: *spend, id: spend.StateID(), minRound: c.rounds.newest.Load()}
 	if err := spend.CheckFormat(); err != nil {
 		r.refusal, r.reason = Invalid, err.Error()
 		return r.standing(), nil

@@ -9,11 +9,13 @@
 //   - Certified, Conflict, Spent, Unspent and a proven Expired come from a proof
 //     for the caller's own state ID, checked against a committee certificate.
 //     What the gateway calls the outcome plays no part.
-//   - Unspent is never older than Options.MaxAge, nor than a round that this
-//     client had verified before it asked.
+//   - Unspent and a proven Expired are never older than Options.MaxAge, and no
+//     Unspent or Expired is older than a round that this client had verified
+//     before it asked.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
 //     reported Refused if one of its tries may have been logged.
-//   - Accepted, Refused and Unknown cannot be proved, and are the gateway's word.
+//   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
+//     proved, and are the gateway's word.
 package client
 
 import (

@@ -156,6 +156,24 @@ func TestOldTruthsAreNotTaken(t *testing.T) {
 	}
 }
 
+// The deadline is the gateway's word, so it could pass off any old absence proof as an expiry.
+func TestAnExpiryOlderThanARoundAlreadySeenIsNotTaken(t *testing.T) {
+	s := newStory()
+	proven := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival)
+	unproven := &pb.Answer{
+		Outcome: pb.Outcome_OUTCOME_EXPIRED, Checkpoint: proven.Checkpoint, Acceptance: &pb.Acceptance{Index: 5, Deadline: 1},
+		Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[1].Cut)},
+	}
+	for _, replayed := range []*pb.Answer{proven, unproven} {
+		c := s.client(t, s.answer(pb.Outcome_OUTCOME_CERTIFIED, 2, s.rival), replayed)
+		first, _ := c.Spend(t.Context(), s.rival)
+		c.current.Store(1)
+		if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Certified || again.Outcome != Certified {
+			t.Errorf("one spend was %v and then %v", first.Outcome, again.Outcome)
+		}
+	}
+}
+
 // FuzzStreamAnswers checks that no message makes a stream believe what the committee did not certify.
 func FuzzStreamAnswers(f *testing.F) {
 	s := newStory()

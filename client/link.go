@@ -96,9 +96,9 @@ func (l *link) queue(p *slot) {
 		}
 	}
 	r := &l.request
-	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend[:], nil, p.minRound
+	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend[:], nil, 0
 	if p.lookup {
-		r.Spend, r.StateId = nil, p.id[:]
+		r.Spend, r.StateId, r.MinRound = nil, p.id[:], p.minRound
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = last.Append(r)

@@ -27,7 +27,7 @@ type request struct {
 	lookup   bool
 	spend    proof.Spend
 	id       proof.Hash
-	minRound uint64
+	minRound uint64 // no earlier round can show the state unspent, or the spend expired
 	giveUp   time.Time
 
 	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
@@ -129,7 +129,7 @@ func (r *request) readCut(shards []*pb.ShardCut, evidence *round, result *Result
 		return errors.New("an expiry comes with a cut that is not its round's")
 	}
 	// Staleness, not a lie: this gateway may know only of another acceptance.
-	if covered, _ := cut.Of(r.shard); evidence.Round() < r.deadline || covered.Index >= r.position.Index {
+	if covered, _ := cut.Of(r.shard); evidence.Round() < max(r.deadline, r.minRound) || covered.Index >= r.position.Index {
 		return fmt.Errorf("%w: round %d does not show that the spend expired", proof.ErrStale, evidence.Round())
 	}
 	*result = r.result(Expired)

@@ -90,7 +90,7 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 
 // Spend sends a spend. It never blocks.
 func (s *Stream) Spend(tag uint64, spend *proof.Spend) error {
-	return s.add(tag, &request{spend: *spend, id: spend.StateID()})
+	return s.add(tag, &request{spend: *spend, id: spend.StateID(), minRound: s.client.rounds.newest.Load()})
 }
 
 // Lookup asks for a state's proof, as Client.Lookup does. It never blocks. A
