@@ -105,9 +105,13 @@ func TestReplicaCatchesUpBeforeItAnswers(t *testing.T) {
 		"empty disk": func(node *simloop.Node, _ *disk.Mem) { node.Disk = disk.NewMem() },
 		"old disk":   func(node *simloop.Node, backup *disk.Mem) { node.Disk = backup },
 		"flipped bits": func(node *simloop.Node, _ *disk.Mem) {
-			for _, file := range node.Disk.Files() {
-				if strings.HasPrefix(file, "leaves") || strings.HasPrefix(file, "history") {
-					_ = node.Disk.FlipBit(file, 8*40) // an index may be too short
+			for _, folder := range []string{LeavesDir, HistoryDir} {
+				flipped := false
+				for _, file := range node.Disk.Files() { // an index may be too short
+					flipped = strings.HasPrefix(file, folder) && node.Disk.FlipBit(file, 8*40) == nil || flipped
+				}
+				if !flipped {
+					t.Errorf("no bit was flipped under %s", folder)
 				}
 			}
 		},

@@ -33,8 +33,11 @@ var steps = []struct {
 	}},
 }
 
+// firstCommitStep is the first of steps that waits out a certify delay.
+const firstCommitStep = 3
+
 func TestANewSequencerCarriesOnAtOnceFromEachStep(t *testing.T) {
-	for _, delay := range []time.Duration{0, 2500 * ms} {
+	for _, delay := range []time.Duration{0, 1500 * ms, 2500 * ms} {
 		for i, step := range steps {
 			t.Run(fmt.Sprint(step.name, "/", delay), func(t *testing.T) {
 				n := newNet(t, uint64(30+i), 2, Config{CertifyDelay: delay})
@@ -43,9 +46,13 @@ func TestANewSequencerCarriesOnAtOnceFromEachStep(t *testing.T) {
 				step.reach(n)
 				n.elect()
 				logged := uint64(len(n.shards[0].log))
-				// With a delay the pipeline is full, and its rounds leave it together
-				// once the newest may: one Commit certifies them all.
-				if !n.RunUntil(150*ms+2*delay, func() bool { return n.latest().Cut[0].Index >= logged }) {
+				within := 150*ms + delay
+				if delay > 2*time.Second && i >= firstCommitStep {
+					// The pipeline is full, and one Commit certifies all its rounds
+					// once the newest may be: two rounds after the oldest.
+					within += 2 * time.Second
+				}
+				if !n.RunUntil(within, func() bool { return n.latest().Cut[0].Index >= logged }) {
 					t.Fatalf("the new sequencer has not certified what was waiting: %v", n.Err())
 				}
 				n.wantAllIn(2*time.Second + delay)

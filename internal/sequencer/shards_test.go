@@ -78,7 +78,7 @@ func TestASlowShardDelaysOnlyItselfAndMeetsItsDeadlines(t *testing.T) {
 	for build, gap := range map[time.Duration]uint64{600 * ms: 1, 1200 * ms: 2, 1900 * ms: 3} {
 		n := newNet(t, 27, 2, Config{})
 		n.shards[1].buildTime = func(int) time.Duration { return build }
-		n.wantRounds(30, 33*time.Second)
+		n.wantRounds(30, 31*time.Second)
 		var last uint64
 		for round := uint64(1); round <= 30; round++ {
 			if round-last > 4 || round > known && (round-last > gap || n.wait(round) > 130*ms) {
