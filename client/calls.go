@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -103,7 +104,7 @@ func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc,
 		r.unsent(err)
 		return retry
 	case connect.CodeOf(err) == connect.CodeUnauthenticated:
-		return c.judgeRefusal(r, &pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: err.Error()}, result)
+		return c.judgeRefusal(r, &pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: strings.TrimPrefix(err.Error(), "unauthenticated: ")}, result)
 	default:
 		r.lost(fmt.Errorf("no answer from %s: %w", g.url, err))
 		return retry

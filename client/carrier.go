@@ -18,8 +18,11 @@ import (
 // socketBuffer holds a gateway's usual message, so that it takes one read.
 const socketBuffer = 16<<10 + 64
 
-// errUnauthorized is a gateway's refusal to open a stream.
-var errUnauthorized = errors.New("unauthorized: the gateway does not know this access token")
+// A gateway's refusals to open a stream.
+var (
+	errUnauthorized = errors.New("unauthorized: the gateway does not know this access token")
+	errOverLimit    = errors.New("rate limited: too many open streams or requests; use fewer, or a token with higher limits")
+)
 
 // carrier moves a stream's messages. One goroutine may send while another
 // receives, and any may close it, which ends both.
@@ -47,8 +50,11 @@ func (s *shared) dial(ctx context.Context, g *gateway) (carrier, error) {
 	conn, response, err := dialer.DialContext(ctx, url, header)
 	if response != nil {
 		response.Body.Close()
-		if response.StatusCode == http.StatusUnauthorized {
+		switch response.StatusCode {
+		case http.StatusUnauthorized:
 			return nil, errUnauthorized
+		case http.StatusTooManyRequests:
+			return nil, errOverLimit
 		}
 	}
 	if err != nil {

@@ -27,6 +27,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -69,6 +70,7 @@ type Options struct {
 type Client struct {
 	*shared
 	gateways []*gateway
+	order    []int // of gateways
 	// current counts moves from one gateway to the next.
 	current atomic.Uint32
 }
@@ -104,6 +106,10 @@ func New(network *proof.Network, o Options) (*Client, error) {
 			return nil, errors.New("the network file's ca holds no PEM certificate")
 		}
 	}
+	o.Token = strings.TrimSpace(o.Token) // one read from a file keeps its line end
+	if strings.ContainsFunc(o.Token, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return nil, errors.New("the access token has a space or other stray character")
+	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
 	if o.Dial == nil {
@@ -124,8 +130,18 @@ func (s *shared) newClient() *Client {
 	for _, url := range s.options.Gateways {
 		c.gateways = append(c.gateways, s.newGateway(url))
 	}
-	c.current.Store(s.spread.Add(1))
+	c.order = s.deal()
 	return c
+}
+
+// deal returns the order in which a client or a stream tries the gateways. The
+// first is dealt in turn. The rest are shuffled, so that the clients of a lost
+// gateway do not all land on one other.
+func (s *shared) deal() []int {
+	order := rand.Perm(len(s.options.Gateways))
+	first := slices.Index(order, int(s.spread.Add(1)%uint32(len(order))))
+	order[0], order[first] = order[first], order[0]
+	return order
 }
 
 // Fork returns a client with connections of its own, which starts at the next
@@ -150,4 +166,8 @@ func (c *Client) Handovers() []proof.Handover { return c.rounds.verifier.Handove
 // Honest gateways never give one.
 func (c *Client) WrongAnswers() uint64 { return c.wrong.Load() }
 
-func (c *Client) gateway(turn uint32) *gateway { return c.gateways[turn%uint32(len(c.gateways))] }
+func (c *Client) gateway(turn uint32) *gateway { return c.gatewayIn(c.order, turn) }
+
+func (c *Client) gatewayIn(order []int, turn uint32) *gateway {
+	return c.gateways[order[turn%uint32(len(order))]]
+}

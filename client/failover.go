@@ -51,7 +51,7 @@ func (s *Stream) run(ctx context.Context, l *link) {
 // opening, a gateway has turned the token down.
 func (s *Stream) connect(ctx context.Context, turn uint32, opening bool) *link {
 	for tries := 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
-		g := s.client.gateway(turn)
+		g := s.client.gatewayIn(s.order, turn)
 		carrier, err := s.client.dial(ctx, g)
 		if err == nil {
 			return newLink(s.client.shared, g, carrier, turn)

@@ -22,8 +22,8 @@ const (
 	idleTimeout = 30 * time.Second
 	// A connection that has been silent for pingAfter, and then answers no ping
 	// for pingTimeout, is dropped.
-	pingAfter   = 2 * time.Second
-	pingTimeout = 3 * time.Second
+	pingAfter   = time.Second
+	pingTimeout = 1500 * time.Millisecond
 	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
 	maxResponseBytes = 4 << 20
 )

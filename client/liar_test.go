@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *story) client(t *testing.T, answers ...*pb.Answer) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c.current.Store(0)
+	slices.Sort(c.order)
 	t.Cleanup(c.Close)
 	return c
 }

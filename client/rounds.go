@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"connectrpc.com/connect"
@@ -43,6 +44,9 @@ func (c *Client) Status(ctx context.Context) (Status, error) {
 		case best == nil || status.Checkpoint.Round > best.Checkpoint.Round:
 			best = &status
 		}
+	}
+	if slices.ContainsFunc(failures, hopeless) && best == nil {
+		return Status{}, errors.Join(failures...)
 	}
 	if best == nil {
 		return Status{}, fmt.Errorf("no gateway answers; is the network running?\n%w", errors.Join(failures...))

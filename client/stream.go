@@ -36,6 +36,7 @@ type StreamOptions struct {
 // or allocation for each. If the connection fails, it moves to the next gateway
 // and sends what is pending again. It is safe for concurrent use.
 type Stream struct {
+	order   []int // of the client's gateways
 	client  *Client
 	options StreamOptions
 	stop    context.CancelFunc
@@ -78,7 +79,8 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 	opening, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	defer context.AfterFunc(opening, stop)()
-	first := s.connect(life, c.spread.Add(1), true)
+	s.order = c.deal()
+	first := s.connect(life, 0, true)
 	if first == nil {
 		stop()
 		return nil, errors.Join(errors.New("no gateway takes a stream"), s.failure)

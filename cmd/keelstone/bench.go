@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"time"
@@ -91,6 +92,10 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 			return err
 		}
 		defer stop()
+	}
+	if f.config.CallShare > 0 && os.Getenv("GOGC") == "" {
+		// The heap is then mostly waiting calls, which the default would scan several times a round.
+		defer debug.SetGCPercent(debug.SetGCPercent(400))
 	}
 	report, err := bench.Run(cmd.Context(), c, f.config)
 	bar.clear()

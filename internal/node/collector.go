@@ -51,9 +51,19 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			}
 		}
 		// Setting it stops the world, so small changes are not worth it.
-		if want := max(100*garbageBudget/live, 100); paced && (4*want < 3*percent || 3*want > 4*percent) {
+		if want := max(100*garbageBudget/live, leastPercent(role)); paced && (4*want < 3*percent || 3*want > 4*percent) {
 			percent = want
 			debug.SetGCPercent(int(percent))
 		}
 	}
+}
+
+// leastPercent is the least room for garbage, in percent of the live heap. A
+// gateway's heap is the calls that wait for a round, and they all turn to garbage
+// with it: at 100 it would scan their stacks in every round, just as they wake.
+func leastPercent(role roster.Role) int64 {
+	if role == roster.Gateway {
+		return 400
+	}
+	return 100
 }
