@@ -178,15 +178,7 @@ func (e *episode) checkExpiries() {
 // rounds, and every gateway must get spends certified on every shard.
 func (e *episode) heal() {
 	e.logf("healing")
-	nodes := e.Nodes("")
-	for _, n := range nodes {
-		n.Resume()
-		for name := range n.Faults() {
-			n.Clear(name)
-		}
-	}
-	e.restart(nodes...)
-	e.AwaitReady(nodes...)
+	e.healNodes(e.Nodes(""))
 	round := e.probes.certify(true)
 	for _, n := range slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier")) {
 		e.Await(fmt.Sprintf("%s to reach round %d", n.Name, round), func() bool { return n.Round() >= round })
@@ -195,6 +187,17 @@ func (e *episode) heal() {
 		e.outages[last].last = round
 	}
 	e.logf("healed at round %d", round)
+}
+
+func (e *episode) healNodes(nodes []*node) {
+	for _, n := range nodes {
+		n.Resume()
+		for name := range n.Faults() {
+			n.Clear(name)
+		}
+	}
+	e.restart(nodes...)
+	e.AwaitReady(nodes...)
 }
 
 // progress requires spends to be certified on every shard while the fault lasts.
