@@ -182,7 +182,11 @@ func (r *Replica) commit(round chain.Round, span proof.ShardCut) bool {
 	}
 	l.upkeep.unfolded++
 	l.upkeep.unflushed++
-	r.maintain()
+	if r.leader != nil && len(o.Leaves()) >= minBusyRound {
+		r.after(upkeepWait, r.maintain)
+	} else {
+		r.maintain()
+	}
 	return true
 }
 

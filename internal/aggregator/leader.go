@@ -53,6 +53,7 @@ type leader struct {
 	last     uint8               // the top of the range that it admits for
 	gate     gate
 	arrivals arrivals
+	feeder   feeder
 
 	request   *wire.SliceRequest // the newest
 	requester string
@@ -186,7 +187,7 @@ func (a *leader) confirm(marked uint64) uint64 {
 		t.push(e)
 		if spends := spendsOf(e.data); spends != nil {
 			fault.Point("kill.before-accepted")
-			loop.Broadcast(a.env, a.env.Roster().Certifiers(), ahead(e.at.Index, spends))
+			a.feed(e.at.Index, spends)
 			a.accept(e)
 		}
 		if e.data = nil; e.marked != nil {

@@ -15,7 +15,8 @@ const (
 	// gateways never get a whole round at once.
 	proofInterval = 2 * time.Microsecond
 	paceSlack     = 4 * time.Millisecond
-	maxDeliveries = 4 // jobs at once
+	usualProof    = 2048 // bytes
+	maxDeliveries = 4    // jobs at once
 )
 
 // ask is a request that waits for a state's proof.
@@ -51,6 +52,9 @@ func (v view) answer(a ask, mayRead bool, out *replies) (spent bool, err error) 
 			out.add(a.origin, a.unanswered(), nil)
 		}
 		return false, nil
+	}
+	if out.scratch == nil {
+		out.scratch = make([]byte, 0, usualProof)
 	}
 	var leaf proof.Leaf
 	if out.scratch, leaf, spent, err = v.snap.Prove(out.scratch[:0], a.id, mayRead); errors.Is(err, tree.ErrOutOfRange) { // split since

@@ -120,6 +120,9 @@ func (a *leader) speculate() {
 		}
 	}
 	fault.Point("kill.before-slice")
+	if a.resumeFeed(); l.tail.spends >= minBusyRound {
+		a.pauseFeed(a.env.Network.RoundLength / 4)
+	}
 	a.r.build(a.chooseCut(m), &slice{
 		env: a.env, to: a.env.Roster().Certifiers(), ballot: m.Ballot,
 		label: wire.SlicePart{Round: m.Round, Build: a.env.Rand().Uint64(), First: l.span.First, Last: l.span.Last},
@@ -155,8 +158,4 @@ func (a *leader) offer(o *overlay) {
 	a.owed, a.reach.offered = false, o.cut.Index
 	a.env.Send(a.requester, ready)
 	fault.Point("kill.after-slice")
-}
-
-func ahead(index uint64, spends []byte) *wire.Ahead {
-	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends)}}
 }

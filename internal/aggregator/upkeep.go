@@ -3,6 +3,7 @@ package aggregator
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/disk"
@@ -10,7 +11,11 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const maxOwed = 3 // rounds of upkeep that replay may run ahead of
+const (
+	maxOwed = 3 // rounds of upkeep that replay may run ahead of
+	// upkeepWait lets a busy round's first proofs, which have waited longest, go first.
+	upkeepWait = 30 * time.Millisecond
+)
 
 // upkeep is the work that follows each applied round, off the path to its proofs.
 type upkeep struct {

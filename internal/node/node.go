@@ -120,6 +120,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	if n.rosters, err = newRosters(n); err != nil {
 		return err
 	}
+	shareCores(n.folder.Self(), n.rosters.current())
 	admin, err := listen(n.folder.AdminListen)
 	if err != nil {
 		return err
