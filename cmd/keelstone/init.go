@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -72,7 +71,7 @@ func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error)
 }
 
 func parseFile[T any](path string, parse func(string) (T, error)) (parsed T, err error) {
-	text, err := os.ReadFile(path)
+	text, err := config.ReadText(path)
 	if err != nil {
 		return parsed, err
 	}

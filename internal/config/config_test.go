@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 )
@@ -81,5 +82,29 @@ func TestKeyFileIsPrivateAndNeverReplaced(t *testing.T) {
 	}
 	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 		t.Fatalf("file is %v, %v", info, err)
+	}
+}
+
+func TestKeyIsReadAsWindowsSavesIt(t *testing.T) {
+	path, key := filepath.Join(t.TempDir(), "key"), NewKey()
+	if err := WriteKey(path, key); err != nil {
+		t.Fatal(err)
+	}
+	plain, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	crlf := strings.ReplaceAll(string(plain), "\n", "\r\n")
+	wide := []byte{0xff, 0xfe}
+	for _, c := range []byte(crlf) {
+		wide = append(wide, c, 0)
+	}
+	for _, saved := range []string{crlf, "\ufeff" + crlf, string(wide)} {
+		if err := os.WriteFile(path, []byte(saved), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if got, err := ReadKey(path); err != nil || !got.Equal(key) {
+			t.Errorf("%.8q gave another key, %v", saved, err)
+		}
 	}
 }

@@ -13,6 +13,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -72,9 +75,25 @@ func WriteJSON(path string, v any) error {
 	return WriteFile(path, append(data, '\n'), 0o644)
 }
 
+// PlainText undoes what Windows editors and shells do to a text file: a byte
+// order mark, with or without UTF-16.
+func PlainText(data []byte) ([]byte, error) {
+	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), data)
+	return text, err
+}
+
+// ReadText reads a file that people may have saved, as UTF-8.
+func ReadText(path string) ([]byte, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return PlainText(data)
+}
+
 // ReadJSON reads what WriteJSON wrote. A misspelt setting is an error.
 func ReadJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
+	data, err := ReadText(path)
 	if err != nil {
 		return err
 	}
@@ -123,7 +142,7 @@ func WriteKey(path string, key any) error {
 
 // ReadKey reads an Ed25519 key that WriteKey, or OpenSSL, wrote.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
-	data, err := os.ReadFile(path)
+	data, err := ReadText(path)
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 
+	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -67,6 +68,10 @@ type policy struct {
 var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
 
 func parsePolicy(data []byte) (*policy, error) {
+	data, err := config.PlainText(data)
+	if err != nil {
+		return nil, err
+	}
 	var p policy
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()

@@ -57,10 +57,12 @@ func ParseHosts(text string) ([]Host, error) {
 	return hosts, nil
 }
 
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
 // wordsByLine yields the number and the words of each line that has any before a #.
 func wordsByLine(text string) iter.Seq2[int, []string] {
 	return func(yield func(int, []string) bool) {
-		for i, line := range strings.Split(strings.TrimPrefix(text, "\ufeff"), "\n") {
+		for i, line := range strings.Split(lineEnds.Replace(strings.TrimPrefix(text, "\ufeff")), "\n") {
 			line, _, _ = strings.Cut(line, "#")
 			if words := strings.Fields(strings.ReplaceAll(line, ",", " ")); len(words) > 0 && !yield(i+1, words) {
 				return
