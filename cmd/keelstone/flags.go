@@ -8,9 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/config"
@@ -49,6 +53,36 @@ func (v textValue) String() string {
 
 func textFlag(cmd *cobra.Command, value textual, name, usage string) {
 	cmd.Flags().Var(textValue{value}, name, usage)
+}
+
+// wholeNumber is an integer flag for which 010 is ten, where pflag reads octal.
+type wholeNumber struct{ pflag.Value }
+
+var leadingZeros = regexp.MustCompile(`^([+-]?)0+([0-9])`)
+
+func (v wholeNumber) Set(s string) error {
+	err := v.Value.Set(leadingZeros.ReplaceAllString(s, "$1$2"))
+	switch {
+	case errors.Is(err, strconv.ErrRange):
+		return errors.New("it is out of range")
+	case err != nil && strings.HasPrefix(s, "-"):
+		return errors.New("it cannot be negative")
+	case err != nil:
+		return errors.New("want a whole number, in digits alone")
+	}
+	return nil
+}
+
+// readDecimal makes each integer flag of cmd and its subcommands a wholeNumber.
+func readDecimal(cmd *cobra.Command) {
+	cmd.Flags().VisitAll(func(f *pflag.Flag) {
+		if strings.HasPrefix(strings.TrimPrefix(f.Value.Type(), "u"), "int") {
+			f.Value = wholeNumber{f.Value}
+		}
+	})
+	for _, sub := range cmd.Commands() {
+		readDecimal(sub)
+	}
 }
 
 // networkFlags are the flags of every command that reads network.json.
@@ -137,6 +171,9 @@ func (o proofOut) check() error {
 	}
 	if _, err := config.ReadKey(string(o)); err == nil {
 		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
+	}
+	if _, err := proof.LoadNetwork(string(o)); err == nil {
+		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
 	}
 	return nil
 }

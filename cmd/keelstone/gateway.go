@@ -54,8 +54,9 @@ func newRenewCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "renew --dir D --node NAME",
 		Short: "Issue a gateway a new TLS certificate",
-		Long: `Issues a certificate from the authority in network.json, valid for 825 days. Copy
-it and its key over the running gateway's, which reloads them by itself.`,
+		Long: `Issues a certificate from the authority in network.json, valid for 825 days. It
+keeps the names in the folder's present tls.crt; delete that file to drop some.
+Copy it and its key over the running gateway's, which reloads them by itself.`,
 		Example: `  keelstone gateway renew --dir net --node gateway-0 --name api.example.org`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := checkHostNames(aliases...); err != nil {

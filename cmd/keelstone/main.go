@@ -10,6 +10,7 @@ import (
 	"log"
 	"os"
 	"os/signal"
+	"slices"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -79,8 +80,8 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 		err = errors.New("interrupted")
 	}
 	fmt.Fprintln(stderr, "keelstone:", err)
-	if wantsJSON(cmd) {
-		_ = emit(cmd, map[string]string{"error": err.Error()}, "") // standard error already has it
+	if wantsJSON(cmd) || slices.Contains(args, "--json") { // parsing stops at a bad flag
+		_ = emitJSON(stdout, map[string]string{"error": err.Error()}) // standard error already has it
 	}
 	if _, usage := errors.AsType[usageError](err); usage || !started {
 		fmt.Fprintf(stderr, "See `%s --help`.\n", cmd.CommandPath())
@@ -134,5 +135,6 @@ func newRoot() *cobra.Command {
 		cmd.GroupID = r.group
 		root.AddCommand(cmd)
 	}
+	readDecimal(root)
 	return root
 }

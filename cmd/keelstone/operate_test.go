@@ -4,6 +4,8 @@ import (
 	"os"
 	"syscall"
 	"testing"
+
+	"keelstone.example/keelstone/proof"
 )
 
 func TestSplitMoveAndAddAGateway(t *testing.T) {
@@ -40,6 +42,7 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u := newUser(t)
 	u.up("")
 	u.spend(0, 1, 2, "--out old-proof")
+	u.check(os.Link(u.path("net/network.json"), u.path("old.json")))
 	key := u.run(0, "keygen --out newcomer")["public_key"]
 	approve := func(seats ...int) {
 		for _, seat := range seats {
@@ -68,4 +71,33 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u.spend(0, 3, 4, "--out new-proof")
 	u.run(0, "verify NET old-proof")
 	u.run(0, "verify NET new-proof")
+
+	// The public file lists the handover, and a copy from before it still works.
+	for file, want := range map[string]int{"net/network.json": 1, "old.json": 0} {
+		network, err := proof.LoadNetwork(u.path(file))
+		u.check(err)
+		if len(network.Handovers) != want {
+			t.Errorf("%s lists %d handovers, want %d", file, len(network.Handovers), want)
+		}
+	}
+	u.run(0, "verify --network old.json new-proof")
+	u.spend(0, 5, 6, "--network old.json")
+}
+
+func TestRenewalKeepsACertificatesNames(t *testing.T) {
+	u := newUser(t)
+	u.check(os.WriteFile(u.path("hosts"), []byte("\ufeff# machines\r127.0.0.2 name=a.test name=b.test\r"), 0o644))
+	u.run(0, "init --dir net --hosts hosts")
+	const renew = "gateway renew --dir net --node gateway-0"
+	u.run(0, renew+" --name c.test")
+	u.want(u.run(0, renew), "names", "[127.0.0.2 a.test b.test c.test]")
+	u.check(os.RemoveAll(u.path("net/127.0.0.2")))
+	u.want(u.run(0, renew), "names", "[127.0.0.2 a.test]")
+}
+
+func TestOutNeverReplacesTheNetworkFile(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "init --dir net")
+	u.want(u.run(1, "consistency NET --from 0 --to 0 --out net/network.json"),
+		"error", "net/network.json is a network file, which --out would destroy: choose another file")
 }

@@ -21,12 +21,16 @@ func wantsJSON(cmd *cobra.Command) bool {
 // emit prints a command's result: result with --json, and otherwise text.
 func emit(cmd *cobra.Command, result any, text string) error {
 	if wantsJSON(cmd) {
-		encoder := json.NewEncoder(cmd.OutOrStdout())
-		encoder.SetEscapeHTML(false)
-		return encoder.Encode(result)
+		return emitJSON(cmd.OutOrStdout(), result)
 	}
 	_, err := fmt.Fprintln(cmd.OutOrStdout(), strings.TrimRight(text, "\n"))
 	return err
+}
+
+func emitJSON(w io.Writer, result any) error {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(result)
 }
 
 // say prints a line that is not the result. With --json it goes to standard

@@ -54,6 +54,9 @@ Only its hash is stored. From the first token on, callers without one can only r
 	cmd.Flags().IntVar(&token.Quota, "quota", 0, "spends a day (default: a tenth of a day at its rate)")
 	cmd.Flags().IntVar(&token.Streams, "streams", 0, "streams that it may have open (default: a tenth of its rate, and at least 16)")
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
+		if !(token.Rate > 0) {
+			return nil, "", usagef("--rate must be above 0")
+		}
 		var secret string
 		token.Name = args[0]
 		err := t.Edit(func(path string) (err error) {

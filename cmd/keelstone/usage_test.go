@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"io"
 	"strings"
 	"testing"
@@ -56,6 +58,25 @@ func TestMistakesExitWithTheirCodes(t *testing.T) {
 		var stdout, stderr strings.Builder
 		if got := run(t.Context(), append([]string{}, strings.Fields(line)...), &stdout, &stderr); got != want || stderr.Len() == 0 || stdout.Len() > 0 {
 			t.Errorf("%q exits with %d, want %d; it prints %q and %q", line, got, want, &stdout, &stderr)
+		}
+	}
+}
+
+func TestUsageErrorsAreJSONAndNameTheCause(t *testing.T) {
+	for line, want := range map[string]string{
+		"audit --network n --from 010 --to 9":                  "--from 10 is later than --to 9",
+		"audit --network n --from 0x10 --to 09":                "--from 16 is later than --to 9",
+		"audit --network n --from -1 --to 9":                   "cannot be negative",
+		"audit --network n --from 1,000 --to 9":                "want a whole number",
+		"audit --network n --from 0 --to 99999999999999999999": "out of range",
+		"lookup --network n --state-id 12":                     "64 hex digits",
+		"bogus":                                                "unknown command",
+	} {
+		var stdout bytes.Buffer
+		var result struct{ Error string }
+		code := run(t.Context(), strings.Fields(line+" --json"), &stdout, io.Discard)
+		if err := json.Unmarshal(stdout.Bytes(), &result); err != nil || code != exitUsage || !strings.Contains(result.Error, want) {
+			t.Errorf("%q exits with %d and prints %q, want %q", line, code, &stdout, want)
 		}
 	}
 }

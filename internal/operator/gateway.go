@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/url"
+	"os"
 	"slices"
 
 	"keelstone.example/keelstone/internal/config"
@@ -37,7 +38,8 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 }
 
 // RenewGateway writes a new TLS certificate and key into a gateway's folder, for
-// its host, its name in the network file and any further aliases. It returns those names.
+// its host, its name in the network file, the names of the certificate that it
+// replaces, and any further aliases. It returns those names.
 func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []string, error) {
 	n, ok := o.Roster.Node(name)
 	if !ok || n.Role != roster.Gateway || n.Index >= len(o.Network.Gateways) {
@@ -50,6 +52,10 @@ func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []s
 	if err != nil {
 		return n, nil, err
 	}
-	names := slices.Compact(slices.Sorted(slices.Values(append([]string{public.Hostname(), setup.HostOf(n)}, aliases...))))
+	if err := os.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
+		return n, nil, err
+	}
+	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(o.FolderOf(n)), aliases)
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
 	return n, names, setup.IssueCertificate(o.Folder, o.FolderOf(n), names)
 }

@@ -79,6 +79,25 @@ func IssueCertificate(operator *config.Folder, gatewayDir string, names []string
 	return errors.Join(config.WriteKey(keyPath, key), config.WriteFile(filepath.Join(gatewayDir, config.TLSCertFile), cert, 0o644))
 }
 
+// CertifiedNames returns the names in a gateway folder's certificate, or none if
+// it has no certificate that can be read.
+func CertifiedNames(gatewayDir string) []string {
+	data, _ := os.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no block
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	names := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		names = append(names, ip.String())
+	}
+	return names
+}
+
 // issue certifies a new key. The zero authority lets that key certify itself.
 func (a authority) issue(template *x509.Certificate, life time.Duration) (cert []byte, key *ecdsa.PrivateKey, err error) {
 	if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
