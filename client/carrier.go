@@ -102,6 +102,8 @@ func (s *shared) dialGRPC(ctx context.Context, url string) (carrier, error) {
 	}
 	c := &grpcCarrier{conn: conn, stop: func() {
 		cancel()
+		// Connect does not promise that these may run beside Send and Receive. They
+		// only close a pipe and a body, which is what ends a blocked one.
 		_, _ = conn.CloseRequest(), conn.CloseResponse() // they can only report the cancellation
 		g.transport.CloseIdleConnections()
 	}}

@@ -2,6 +2,7 @@ package proof
 
 import (
 	"encoding/hex"
+	"fmt"
 	"strings"
 )
 
@@ -36,7 +37,10 @@ func (b HexBytes) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, b
 // UnmarshalText reads hex digits, in either case, with or without 0x.
 func (b *HexBytes) UnmarshalText(text []byte) (err error) {
 	*b, err = hex.DecodeString(strings.TrimPrefix(strings.ToLower(string(text)), "0x"))
-	return err
+	if err != nil {
+		return fmt.Errorf("%.12q… is not whole bytes in hex digits (the API's base64 must be converted)", text)
+	}
+	return nil
 }
 
 // StateFile packs a state proof. spend is the request that it answers, or nil

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"encoding/json"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"regexp"
@@ -39,6 +41,19 @@ func TestDocumentedCurlCalls(t *testing.T) {
 		if err != nil || json.Unmarshal(output, &got) != nil || json.Unmarshal([]byte(match[2]), &want) != nil || !shows(got, want) {
 			t.Errorf("%s got %s, %v\nwant %s", match[1], output, err, match[2])
 		}
+	}
+}
+
+func TestCurlsDefaultContentTypeIsExplained(t *testing.T) {
+	_, address := onSocket(t)
+	response, err := http.PostForm("http://"+address+"/keelstone.v1.Gateway/Status", nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil || response.StatusCode != http.StatusBadRequest || !strings.Contains(string(body), "application/json") {
+		t.Fatalf("got %s, %s, %v", response.Status, body, err)
 	}
 }
 

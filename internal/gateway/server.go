@@ -114,6 +114,8 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 		switch {
 		case from == nil:
 			err = connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
+		case isForm(r):
+			err = connect.NewError(connect.CodeInvalidArgument, errors.New("send the header 'Content-Type: application/json'"))
 		case kind != selfMetered && from.admit(false, clock()) != nil:
 			err = exhausted(overRate.Message)
 		case kind != streaming:
@@ -129,6 +131,12 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 		}
 		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
 	})
+}
+
+// isForm reports whether r has the content type that curl gives a body by
+// default, which the RPC library would refuse without a word.
+func isForm(r *http.Request) bool {
+	return r.Header.Get("Content-Type") == "application/x-www-form-urlencoded"
 }
 
 func tokenOf(r *http.Request) string {
