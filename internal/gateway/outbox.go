@@ -151,9 +151,11 @@ func (o *outbox) close() {
 	o.closeLocked()
 }
 
+// closeLocked aborts each time it is called, as a WebSocket write that had yet
+// to start outlives an earlier abort.
 func (o *outbox) closeLocked() {
+	o.abort()
 	if !o.closed.Swap(true) {
-		o.abort()
 		o.due = already
 		o.timer.Reset(0)
 	}
@@ -163,6 +165,7 @@ func (o *outbox) closeLocked() {
 func (o *outbox) retire() {
 	o.mu.Lock()
 	o.closed.Store(true)
+	o.abort = func() {}
 	o.timer.Stop()
 	chunks := o.chunks
 	o.chunks = nil
