@@ -112,6 +112,9 @@ func (d *demo) hand(from owner, state proof.Hash, to owner, want client.Outcome)
 	spend := proof.SignSpend(d.network.ID, from.key, state, next)
 	r, err := d.client.Spend(d.cmd.Context(), spend)
 	if err == nil {
+		err = d.cmd.Context().Err() // an interrupted spend is only unknown
+	}
+	if err == nil {
 		err = d.keep(r, want, &spend)
 	}
 	if err != nil {
