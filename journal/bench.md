@@ -25,7 +25,7 @@ Signing ahead would take 14.6 GB for ten minutes. Instead each key and nonce is 
 
 ## Hostile spends
 
-The design prices a hit on a full bucket at 19 hashes, but that assumes a current copy of the tree. At peak each bucket gets an insert about every 30 s, so a list ground beforehand is soon stale. `bench` learns full buckets from its own proofs and aims at all of them at once. That limits the supply: at 5,000 spends a second on 2 million leaves, 219 of 1,667 found no target, and the report counts them. Tags do not go stale, so clashes are ground ahead, against the generated leaves.
+Our first estimate priced a hit on a full bucket at 19 hashes, but that assumes a current copy of the tree. At peak each bucket gets an insert about every 30 s, so a list ground beforehand is soon stale. `bench` learns full buckets from its own proofs and aims at all of them at once. That limits the supply: at 5,000 spends a second on 2 million leaves, 219 of 1,667 found no target, and the report counts them. Tags do not go stale, so clashes are ground ahead, against the generated leaves.
 
 ## What it costs
 

@@ -8,7 +8,7 @@ Proof systems like this one have been broken through their encodings more often 
 
 **Fixed-width bytes, with exactly one valid encoding.** Protobuf or CBOR would have been less code, but both allow several encodings and unknown fields, so "no altered proof verifies" could not be tested as stated. It now is: the tests flip a bit in every byte, cut at every length, and require a refusal each time. `FuzzStateProof` requires that only the prover's own bytes verify. Two details follow from this. The chain before an opening is left out when it covers no leaf, instead of being 32 bytes that must be zero. And a spare sixth vote that is bad fails the certificate, where counting to five would have let 65 unchecked bytes through.
 
-**Tags 0x10 to 0x17, not 0 to 3.** The design's 0 and 1 are also RFC 6962's, which the history tree uses. A chain link and a history node would both have been H(0x01 ‖ 64 bytes). We found no attack, and did not want the argument to depend on that.
+**Tags 0x10 to 0x17, not 0 to 3.** Our first choice's 0 and 1 are also RFC 6962's, which the history tree uses. A chain link and a history node would both have been H(0x01 ‖ 64 bytes). We found no attack, and did not want the argument to depend on that.
 
 **The short consistency proof is an inclusion proof.** Each header holds the root of all earlier headers, so "b descends from a" is the audit path of entry a in the tree of size b. The left siblings on that path are exactly the frontier of the tree of size a, so the verifier also checks a's own history root with no extra bytes. That is all that RFC 6962's separate consistency algorithm would have shown.
 
