@@ -34,7 +34,7 @@ func (a *leader) admit(batch []spend) {
 			out.add(s.origin, wire.Again, nil)
 		case refusal != 0:
 			out.refuse(s.origin, refusal)
-		case s.costly && !a.warm(s.id):
+		case float64(e.weight()) >= a.gate.credit || s.costly && !a.warm(s.id):
 			out.refuse(s.origin, wire.Overloaded)
 		default:
 			a.add(e, s)
