@@ -61,6 +61,8 @@ type Replica struct {
 	caughtUp bool    // since it started, it has applied what five certifiers knew of
 	room     int     // the weight of uncertified spends that memory and disk allow
 
+	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then
+
 	heirs map[string]wire.Heir // by replica name
 }
 
@@ -121,7 +123,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 func (r *Replica) tick() {
 	r.rounds.tick()
 	if r.ledger.loaded() {
-		r.log.SetEligible(!r.repair.leaving && !r.rounds.blocked())
+		r.log.SetEligible(r.eligible())
 	}
 	r.room = r.measureRoom()
 	r.retryPages()

@@ -240,7 +240,7 @@ func (r *Replica) load(round chain.Round) {
 		r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
 		r.room = r.measureRoom()
 		r.log.Restore(span.Position)
-		r.log.SetEligible(!r.repair.leaving)
+		r.log.SetEligible(r.eligible())
 		r.advance()
 	})
 }

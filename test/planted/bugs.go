@@ -119,7 +119,9 @@ var bugs = []bug{
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-on-a-full-disk",
-		"internal/aggregator/replica.go", ` && !r.rounds.blocked()`, ``),
+		"internal/aggregator/reach.go", ` && !r.rounds.blocked()`, ``),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/reach.go", `a.r.log.Handover()`, ``),
+		"internal/aggregator/reach.go", `c.missed >= maxMissed`, `false`),
+	plant("one-batch-overdraws-the-rate",
+		"internal/aggregator/admit.go", `float64(e.weight()) >= a.gate.credit || `, ``),
 }

@@ -25,7 +25,7 @@ type rounds struct {
 
 	chain   []proposal
 	blocks  map[proof.Hash]proposal
-	closed  map[ballot.Rank]time.Duration // when the shards were first asked for each round
+	closed  map[ballot.Rank]time.Duration // when shard 0 was first asked for each round
 	commits map[attempt][]*ballot.Prepared
 	votes   map[vote]ballot.Seats
 	parts   map[uint64][]sentPart // by round
@@ -79,7 +79,7 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	if _, seen := c.blocks[hash]; seen {
 		return
 	}
-	p := proposal{b, c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], map[uint16]bool{}}
+	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
 		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
 	}

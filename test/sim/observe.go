@@ -24,7 +24,9 @@ func (r *run) observe(from *life, to string, message any) {
 	case *ballot.Prepare:
 		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
 	case *wire.SliceRequest:
-		r.rounds.closing(message)
+		if to == m.Name { // other shards may be asked rounds ahead
+			r.rounds.closing(message)
+		}
 	case *ballot.Commit:
 		r.rounds.committing(message)
 	case *ballot.CommitVote:
