@@ -80,7 +80,7 @@ func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
 }
 
 func rank(a, b *wire.SliceRequest) int {
-	return cmp.Or(cmp.Compare(a.Ballot.Term, b.Ballot.Term), cmp.Compare(a.Ballot.Attempt, b.Ballot.Attempt), cmp.Compare(a.Round, b.Round))
+	return cmp.Or(a.Ballot.Compare(b.Ballot), cmp.Compare(a.Round, b.Round))
 }
 
 // speculate works towards the slice that the sequencer asked for: one overlay

@@ -6,13 +6,12 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -135,22 +134,14 @@ func (s *store) close() error {
 	return s.cell.Close()
 }
 
-func encode(v any) []byte {
-	body, err := cbor.Marshal(v)
-	if err != nil {
-		panic(err) // every field is plain data
-	}
-	return append([]byte{storeVersion}, body...)
-}
+func encode(v any) []byte { return wire.Pack(storeVersion, v) }
 
+// decode leaves v as it is if nothing has been stored.
 func decode(data []byte, v any) error {
 	if len(data) == 0 {
 		return nil
 	}
-	if data[0] != storeVersion {
-		return fmt.Errorf("format version %d is unknown: run the release that wrote it", data[0])
-	}
-	return cbor.Unmarshal(data[1:], v)
+	return wire.Unpack(storeVersion, data, v)
 }
 
 // load restores what the disk holds. What is damaged is left out, as if the
@@ -161,13 +152,7 @@ func (c *Certifier) load() error {
 	}
 	c.enterEpoch()
 
-	cell, data, err := disk.OpenCell(c.env.FS, ballotFile, ballotCapacity)
-	if errors.Is(err, disk.ErrCorrupt) {
-		c.lost(err)
-		if err = c.env.FS.Remove(ballotFile); err == nil {
-			cell, data, err = disk.OpenCell(c.env.FS, ballotFile, ballotCapacity)
-		}
-	}
+	cell, data, err := disk.OpenCellOrReset(c.env.FS, ballotFile, ballotCapacity, c.lost)
 	if err != nil {
 		return err
 	}

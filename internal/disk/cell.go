@@ -61,6 +61,20 @@ func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	return openCell(fs, name)
 }
 
+// OpenCellOrReset is OpenCell for a value that peers can supply again. If no copy
+// is intact it passes the error to lost, and starts afresh.
+func OpenCellOrReset(fs FS, name string, capacity int, lost func(error)) (*Cell, []byte, error) {
+	c, value, err := OpenCell(fs, name, capacity)
+	if !errors.Is(err, ErrCorrupt) {
+		return c, value, err
+	}
+	lost(err)
+	if err := fs.Remove(name); err != nil {
+		return nil, nil, err
+	}
+	return OpenCell(fs, name, capacity)
+}
+
 func openCell(fs FS, name string) (*Cell, []byte, error) {
 	f, err := fs.Open(name)
 	if err != nil {

@@ -246,21 +246,21 @@ func TestOneSyncServesManyShards(t *testing.T) {
 func TestTheLargestRegistryFitsItsFile(t *testing.T) {
 	const most = math.MaxUint64
 	largest := Record{Claim: Claim{Shard: math.MaxUint16, Term: most, Replica: 255, Nonce: most}, Mark: Mark{Term: most, Index: most, Replica: 255}}
-	value, err := encodeRecords(slices.Repeat(Export{largest}, roster.MaxShards))
-	if err != nil || len(value) > recordsSize {
-		t.Fatalf("%d bytes for a file of %d: %v", len(value), recordsSize, err)
+	value := encodeRecords(slices.Repeat(Export{largest}, roster.MaxShards))
+	if len(value) > recordsSize {
+		t.Fatalf("%d bytes for a file of %d", len(value), recordsSize)
 	}
 }
 
 func FuzzRecords(f *testing.F) {
-	value, _ := encodeRecords(Export{{Claim: Claim{Term: 1}}, {Claim: Claim{Shard: 1, Term: 2}, Mark: Mark{Term: 2, Index: 3}}})
+	value := encodeRecords(Export{{Claim: Claim{Term: 1}}, {Claim: Claim{Shard: 1, Term: 2}, Mark: Mark{Term: 2, Index: 3}}})
 	f.Add(value)
 	f.Fuzz(func(t *testing.T, value []byte) {
 		records, err := parseRecords(value)
 		if err != nil {
 			return
 		}
-		value, _ = encodeRecords(records)
+		value = encodeRecords(records)
 		if again, err := parseRecords(value); err != nil || !slices.Equal(again, records) {
 			t.Fatalf("%+v came back as %+v: %v", records, again, err)
 		}

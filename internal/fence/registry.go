@@ -197,7 +197,7 @@ func (r *Registry) flush() {
 	r.dirty, r.syncing = false, true
 	records := r.Export()
 	var err error
-	r.env.Go(func() { err = storeRecords(r.cell, records) }, func() {
+	r.env.Go(func() { err = r.cell.Store(encodeRecords(records)) }, func() {
 		r.syncing = false
 		switch {
 		case r.closed:

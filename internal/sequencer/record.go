@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -21,19 +20,10 @@ type record struct {
 	Certified *chain.Round     `cbor:",omitempty"`
 }
 
-func (r record) encode() []byte {
-	body, err := cbor.Marshal(r)
-	if err != nil {
-		panic(err) // every field is plain data
-	}
-	return append([]byte{recordVersion}, body...)
-}
+func (r record) encode() []byte { return wire.Pack(recordVersion, r) }
 
 func parseRecord(data []byte) (r record, err error) {
-	if len(data) == 0 || data[0] != recordVersion {
-		return r, errors.New("its format version is unknown: run the release that wrote it")
-	}
-	if err := cbor.Unmarshal(data[1:], &r); err != nil {
+	if err := wire.Unpack(recordVersion, data, &r); err != nil {
 		return r, err
 	}
 	if (r.Prepared == nil) == (r.Certified == nil) {

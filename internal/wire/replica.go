@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/tree/insert"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -54,11 +55,7 @@ type Overheard struct {
 
 // AppendLeaves appends the form that ParseLeaves reads.
 func AppendLeaves(dst []byte, leaves []proof.Leaf) []byte {
-	dst = slices.Grow(dst, len(leaves)*proof.LeafSize)
-	for i := range leaves {
-		dst = leaves[i].Append(dst)
-	}
-	return dst
+	return insert.AppendLeaves(slices.Grow(dst, len(leaves)*proof.LeafSize), leaves)
 }
 
 // ParseLeaves reads what AppendLeaves wrote.
@@ -66,9 +63,5 @@ func ParseLeaves(data []byte) ([]proof.Leaf, error) {
 	if len(data)%proof.LeafSize != 0 {
 		return nil, errors.New("leaves are cut short")
 	}
-	leaves := make([]proof.Leaf, len(data)/proof.LeafSize)
-	for i := range leaves {
-		leaves[i] = proof.DecodeLeaf(data[i*proof.LeafSize:])
-	}
-	return leaves, nil
+	return insert.DecodeLeaves(make([]proof.Leaf, 0, len(data)/proof.LeafSize), data), nil
 }

@@ -19,10 +19,13 @@ const scanners = 16
 // header but only the last batch's data: Read finds any other damage.
 func Open(fs disk.FS, options Options) (*Log, error) {
 	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
-	value, err := l.openState()
+	// Without the state, records fail to link unless the log was never trimmed,
+	// which leaves it like one on a new disk.
+	state, value, err := disk.OpenCellOrReset(fs, stateFile, stateSize, func(error) {})
 	if err != nil {
 		return nil, err
 	}
+	l.state = state
 	if l.term, l.base, err = parseState(value); err == nil {
 		l.savedBase = l.base.Index
 		err = l.recover()
@@ -31,18 +34,6 @@ func Open(fs disk.FS, options Options) (*Log, error) {
 		return nil, errors.Join(err, l.Close())
 	}
 	return l, nil
-}
-
-// openState starts afresh if the state is damaged. Records then fail to link
-// unless the log was never trimmed, which leaves it like one on a new disk.
-func (l *Log) openState() (value []byte, err error) {
-	l.state, value, err = disk.OpenCell(l.fs, stateFile, stateSize)
-	if errors.Is(err, disk.ErrCorrupt) {
-		if err = l.fs.Remove(stateFile); err == nil {
-			l.state, value, err = disk.OpenCell(l.fs, stateFile, stateSize)
-		}
-	}
-	return value, err
 }
 
 func (l *Log) recover() error {
