@@ -158,6 +158,11 @@ for (const carrier of ["single calls", "a stream"]) {
     scenario("an expiry from before a known deadline is not taken", expiries, brief, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "unknown");
     });
+    const replay = [certified.answer, ...expiries.slice(1)];
+    scenario("an expiry from before a round already seen is not taken", replay, brief, async (via) => {
+      assert.equal((await via.spend(spend)).outcome, "certified");
+      assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
 
     const lies: Record<string, Answer> = {
       "no proof": { outcome: pb.Outcome.CERTIFIED },

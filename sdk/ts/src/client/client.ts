@@ -29,9 +29,10 @@ export interface ClientOptions {
  *
  * - "certified", "conflict", "spent", "unspent" and a proven "expired" come from a proof for the caller's own state ID,
  *   checked against a committee certificate.
- * - "unspent" is never older than maxAgeMs, nor than a round that this client had verified before it asked.
+ * - "unspent" is never older than maxAgeMs. Neither it nor "expired" is older than a round that this client had
+ *   verified before it asked.
  * - A spend is never reported "refused" if one of its tries may have been logged.
- * - "accepted", "refused" and "unknown" cannot be proved, and are the gateway's word.
+ * - "accepted", "refused", "unknown" and the deadline behind "expired" cannot be proved, and are the gateway's word.
  */
 export class Client {
   readonly network: Network;

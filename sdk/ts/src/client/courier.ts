@@ -65,12 +65,12 @@ export class Courier {
   }
 
   async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
-    const request = new SpendRequest(spend, this.#settings, false, onAccepted);
+    const request = new SpendRequest(spend, this.#trust.newest, this.#settings, false, onAccepted);
     return (await this.#pursue(request, options)) as SpendResult; // acceptance does not end this request
   }
 
   async submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
-    return this.#pursue(new SpendRequest(spend, this.#settings, true), options);
+    return this.#pursue(new SpendRequest(spend, this.#trust.newest, this.#settings, true), options);
   }
 
   async lookup(stateId: Hash, options: LookupOptions): Promise<State> {

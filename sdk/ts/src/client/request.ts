@@ -139,11 +139,20 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   /** Whether acceptance ends the request. */
   readonly untilAccepted: boolean;
   readonly #onAccepted: ((accepted: Accepted) => void) | undefined;
+  /** No earlier round can show that the spend expired. */
+  readonly #minRound: number;
   #acceptance: Acceptance | undefined;
 
-  constructor(spend: Spend, rules: Rules, untilAccepted: boolean, onAccepted?: (accepted: Accepted) => void) {
+  constructor(
+    spend: Spend,
+    minRound: number,
+    rules: Rules,
+    untilAccepted: boolean,
+    onAccepted?: (accepted: Accepted) => void,
+  ) {
     super(stateId(spend.owner, spend.source), rules);
     this.spend = parseSpend(encodeSpend(spend)); // checked, lower case, and beyond the caller's reach
+    this.#minRound = minRound;
     this.untilAccepted = untilAccepted;
     this.#onAccepted = onAccepted;
   }
@@ -193,7 +202,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     }
     if (reply.proof.length === 0 && reply.outcome === pb.Outcome.EXPIRED) return this.#unproven(reply, evidence);
     // The spend may have been accepted twice, by way of two gateways. An expiry is as of the later deadline.
-    const minRound = Math.max(this.#acceptance?.deadline ?? 0, Number(reply.acceptance?.deadline ?? 0));
+    const minRound = Math.max(this.#minRound, this.#acceptance?.deadline ?? 0, Number(reply.acceptance?.deadline ?? 0));
     const state = this.prove(reply, evidence, { minRound, maxAgeMs: this.rules.maxAgeMs });
     if (state.outcome === "spent") {
       return { ...state, ...this.#about(), outcome: state.payload === this.spend.payload ? "certified" : "conflict" };
@@ -209,7 +218,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     const cut = reply.failure?.cut ?? [];
     check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
     const covered = cut.find((c) => c.shard === at.shard)?.index ?? 0n;
-    if (evidence.header.round < at.deadline || covered >= at.index) {
+    if (evidence.header.round < Math.max(at.deadline, this.#minRound) || covered >= at.index) {
       // Not a lie: this gateway may know only of another acceptance.
       throw new StaleError(`round ${evidence.header.round} does not show that the spend expired`);
     }
