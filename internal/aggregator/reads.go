@@ -21,7 +21,7 @@ const (
 )
 
 // maxReaders bounds the jobs that wait on the disk at once.
-var maxReaders = [priorities]int{urgent: 24, patient: 6}
+var maxReaders = [priorities]int{urgent: 24, patient: 16}
 
 // read is work that needs a bucket from the disk.
 type read struct {

@@ -55,7 +55,7 @@ func (r *Replica) flush() {
 	l := r.ledger
 	u, span, placement := &l.upkeep, l.span, r.placement()
 	write := l.store.Maintain
-	all := u.flushAll
+	all, owed := u.flushAll, u.unflushed
 	if all {
 		write = l.store.Flush
 	}
@@ -73,7 +73,7 @@ func (r *Replica) flush() {
 		if u.diskFull || isNotYet(err) { // tick tries again
 			return
 		}
-		u.unflushed--
+		u.unflushed -= owed
 		if err != nil {
 			r.recoverFrom(fmt.Errorf("write leaves: %w", err))
 			return
