@@ -176,7 +176,7 @@ func TestPowerLoss(t *testing.T) {
 				next := s.Latest().Header.Round + 1
 				if rng.IntN(10) == 0 {
 					acknowledged = next - 1 - rng.Uint64N(min(next, 30))
-					err = s.Truncate(acknowledged + 1)
+					err = s.load(acknowledged) // as Repair does, where it can only cut
 				} else if err = s.Append(rounds[next:min(next+1+rng.Uint64N(30), last()+1)]...); err == nil {
 					acknowledged = s.Latest().Header.Round
 				}

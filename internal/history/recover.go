@@ -45,17 +45,6 @@ func openOrCreate(files disk.FS, name string) (disk.File, error) {
 	return f, err
 }
 
-// Truncate durably forgets round and all later ones, so that the caller can
-// fetch them again. It keeps the genesis. Repair is cheaper for one bad round.
-func (s *Store) Truncate(round uint64) error {
-	s.writing.Lock()
-	defer s.writing.Unlock()
-	if s.broken == nil {
-		s.broken = s.load(max(round, 1) - 1)
-	}
-	return s.broken
-}
-
 // Repair replaces the round that a DamageError named with a peer's copy, whose
 // certificate the caller has verified. If the round before is damaged too, it
 // returns that DamageError. Where the index and a record under it are both
