@@ -31,7 +31,7 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | What | Why it is left |
 |---|---|
 | *Refused*, *accepted* and a deadline are the gateway's word, so a lying one can call a pending spend refused or expired | Signing them would cost a signature an entry and still bind only the leader. The guarantees say so |
-| A prepare certificate's ancestors are not signed. A liar can strip them from a lock that a starting certifier adopts. If that certificate was also never marked, its sequencer is lost, and two other certifiers stay silent, the next ballot finds no base until a sixth answers | Argued, not reproduced. It needs all of those within milliseconds, and is not a fork. Refusing such a lock would weaken the catch-up that safety rests on |
+| A prepare certificate's ancestors are not signed. A liar can strip them from a lock that a starting certifier adopts. If that certificate was also never marked, its sequencer is lost, and two other certifiers stay silent, the next ballot finds no base until a sixth answers | Argued, not reproduced. It needs all of those together, and is not a fork. Refusing such a lock would weaken the catch-up that safety rests on |
 | A liar can still fill its 64 waiting messages on each connection with bad signatures, and draw a slice four times a second | That slows a node by a bounded amount. Not measured |
 | A lying aggregator or gateway can still decode to much memory | Progress already assumes that they only crash |
 | One lying gateway fails an audit, or drags it out with tiny pages | It gives an error, never a false pass. Name another gateway |
@@ -41,9 +41,9 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | Check | Finding |
 |---|---|
 | Imports run one way | They did, but the architecture's table was wrong: `node` imports `backup`, which was listed above it, `ballot` imports `fence` within one row, and a dozen packages were missing. `test/layers` now reads the table and checks every import, under all build tags |
-| No logic twice | A search for repeated runs of six lines gave 105 pairs. The first 60 are generated code, import blocks, declarations and test steps. Reading found what it could not: versioned CBOR three times, reopening a damaged cell three times, encoding leaves twice, and comparing ballots twice. Each is now written once. `insert` keeps its own ordering of leaves, which copies no ID |
+| No logic twice | A search for repeated runs of six lines gave 105 pairs. The first 60 are generated code, import blocks, declarations, runs of `case` or lock lines, and test steps. Reading found what it could not: versioned CBOR three times, reopening a damaged cell three times, encoding leaves twice, and comparing ballots twice. Each is now written once. `insert` keeps its own ordering of leaves, which copies no ID |
 | No dead code | `deadcode` found three functions, all public API of `proof`: `LoadFile`, `ParseHeader` and `VerifyState`. They stay. Reading found `history.Store.Truncate`, and a case in the leader that passed the sequencer messages which it ignores. Both are gone. `Registry.Claimed` serves only tests, in other packages |
-| Short functions, one job a file | No hand-written function in the product is over 50 lines, and no file over 330. An example has one of 54, and tests go to 69. Sending entries again moved out of `slice.go` |
+| Short functions, one job a file | Generated code aside, no function in the product is over 50 lines, and no file over 330. An example has one of 54, and tests go to 69. Sending entries again moved out of `slice.go` |
 | Comments | A search for diary phrases, to-dos and names from outside the project found none |
 
 ## Tests that were changed after they failed

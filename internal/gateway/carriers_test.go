@@ -37,7 +37,10 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 	go func() { ended <- s.send([]*pb.Batch{new(make(pb.Batch, 64<<20))}) }()
 	for range 1000 {
 		select {
-		case <-ended:
+		case err := <-ended:
+			if err == nil {
+				t.Fatal("the write did not block, so nothing was tested")
+			}
 			return
 		case <-time.After(10 * time.Millisecond):
 			s.close() // as closeStuck does
