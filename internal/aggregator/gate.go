@@ -1,6 +1,10 @@
 package aggregator
 
-import "keelstone.example/keelstone/internal/wire"
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/wire"
+)
 
 const (
 	// deadlineRounds is the promise: certified or expired within ten rounds.
@@ -30,6 +34,9 @@ type gate struct {
 	throttle
 	backlog int
 	waiters int
+
+	shedUntil time.Duration // spends were refused as overloaded just before then
+	lookups   throttle      // applies until then
 }
 
 // closed says why the leader logs no spends at all, or zero if it does.
@@ -45,6 +52,27 @@ func (a *leader) closed() wire.Reason {
 
 // overloaded reports whether more spends would come too fast or too late.
 func (a *leader) overloaded() bool {
+	if !a.pastLimits() {
+		return false
+	}
+	a.gate.shedUntil = a.env.Elapsed() + time.Second
+	return true
+}
+
+// shedsLookups reports whether n lookups must give way to spends.
+func (a *leader) shedsLookups(n int) bool {
+	g, now := &a.gate, a.env.Elapsed()
+	if now >= g.shedUntil {
+		return false
+	}
+	if !g.lookups.allows(now) {
+		return true
+	}
+	g.lookups.charge(n)
+	return false
+}
+
+func (a *leader) pastLimits() bool {
 	g := &a.gate
 	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
 		return true

@@ -79,7 +79,7 @@ func (r *Replica) takeOver() {
 		return
 	}
 	a := &leader{r: r, env: r.env, ledger: l, last: l.span.Last, pending: make(map[proof.Hash]slot, l.tail.spends)}
-	a.gate.throttle = newThrottle(r.cfg.MaxRate, r.env.Elapsed())
+	a.gate.throttle, a.gate.lookups = newThrottle(r.cfg.MaxRate, r.env.Elapsed()), newThrottle(shedLookupRate, r.env.Elapsed())
 	var records [][]byte
 	for _, e := range l.tail.entries {
 		if e.resolved = e.deadline <= l.round(); !e.resolved {
@@ -234,7 +234,7 @@ func (a *leader) resolve(passed []*entry, delay time.Duration) {
 	}
 	a.r.deliver(new(entry), func() {
 		late := a.env.Elapsed() - start - time.Duration(paced)*proofInterval
-		a.gate.observe(weight, delay+max(late, 0), a.env.Network.RoundLength)
+		a.gate.observe(weight, delay+max(late, 0)/lateDiscount, a.env.Network.RoundLength)
 	})
 	a.wasted = 0
 }

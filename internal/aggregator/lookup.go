@@ -29,7 +29,7 @@ func (r *Replica) lookup(from roster.Node, m *wire.Lookup) {
 		r.refuseAll(from, m.Tags, wire.Invalid)
 	case !r.caughtUp || !l.loaded():
 		r.answerAll(from, m.Tags, wire.Again, nil)
-	case p.lookups+n > maxLookups:
+	case p.lookups+n > maxLookups || r.leader != nil && r.leader.shedsLookups(n):
 		r.refuseAll(from, m.Tags, wire.Overloaded)
 	case m.MinRound > l.round() || l.round()+maxLag < r.rounds.heardOf:
 		p.lookups += n

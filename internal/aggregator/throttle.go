@@ -11,6 +11,13 @@ const (
 	// does not count: slow certification is pipelined, and admitting less would
 	// not shorten it.
 	maxStrain = 0.6
+	// Proofs are also late when gateways are busy refusing, which admitting
+	// less would not cure, so their lateness is divided by this.
+	lateDiscount = 3
+
+	// shedLookupRate is the lookups a second that a leader still answers while
+	// it turns spends away.
+	shedLookupRate = 50_000
 )
 
 // throttle finds the rate that this machine can certify, which depends on its
@@ -19,7 +26,8 @@ type throttle struct {
 	ceiling, rate float64 // weight a second
 	credit        float64
 	creditAt      time.Duration
-	strained      bool // the last round was
+	strained      bool    // the last round was
+	recent        float64 // about the most that a recent round held, a second
 }
 
 func newThrottle(ceiling int, now time.Duration) throttle {
@@ -40,11 +48,12 @@ func (t *throttle) charge(weight int) { t.credit -= float64(weight) }
 // a failed attempt gives one at any rate.
 func (t *throttle) observe(weight int, delay, round time.Duration) {
 	strain := delay.Seconds() / (maxStrain * max(round, time.Second).Seconds())
+	t.recent = max(float64(weight)/round.Seconds(), 0.9*t.recent)
 	switch {
 	case strain <= 1:
 		t.rate *= 1 + (1-strain)/4
 	case t.strained:
-		t.rate = min(t.rate, float64(weight)/round.Seconds()) * max(1/strain, 0.8)
+		t.rate = min(t.rate, t.recent) * max(1/strain, 0.85)
 	}
 	t.rate, t.strained = min(max(t.rate, t.ceiling/16), t.ceiling), strain > 1
 	admitRate.Set(t.rate)

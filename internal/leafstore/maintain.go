@@ -19,6 +19,8 @@ const (
 	maxStepLeaves = 1 << 18
 	// maxRetiredBlocks is how much replaced space may wait for a later commit.
 	maxRetiredBlocks = 128
+	// heavyLeaves is the size of round from which the load counts as heavy.
+	heavyLeaves = 1 << 15
 )
 
 // Maintain does the flushing and merging that the rounds appended since its
@@ -68,9 +70,13 @@ func (s *Store) step(inserted int) error {
 	for _, r := range s.retired {
 		waiting += len(r.blocks)
 	}
+	lag := s.options.LagRounds
+	if inserted >= heavyLeaves {
+		lag /= 4
+	}
 	// On a full disk, committing is what frees the replaced runs for reuse.
-	if err != nil || waiting >= maxRetiredBlocks || s.unsaved >= max(1, s.options.LagRounds/4) {
-		err = errors.Join(err, s.writeJournal(uint64(s.options.LagRounds)), s.commit())
+	if err != nil || waiting >= maxRetiredBlocks || s.unsaved >= max(1, lag/4) {
+		err = errors.Join(err, s.writeJournal(uint64(lag)), s.commit())
 	}
 	return err
 }

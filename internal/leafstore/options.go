@@ -19,8 +19,8 @@ type Options struct {
 	// store is made. Default and maximum 64.
 	BlockPages int
 	// LagRounds is how long a leaf may stay only in memory. Round trails Head by
-	// at most a quarter more than this, and a restart replays that much of the
-	// log. Default 8.
+	// at most a quarter more than this. Under heavy load, when rounds are slow to
+	// replay after a restart, it is a quarter as long. Default 32.
 	LagRounds int
 	// Workers bounds the partitions that Maintain rewrites at once; FillFrom
 	// uses Fillers. With one of each, the bytes stored depend only on the calls
@@ -40,7 +40,7 @@ func (o Options) withDefaults() (Options, error) {
 	o.MinMemtable = cmp.Or(o.MinMemtable, min(o.MaxMemtable, 1<<17))
 	o.PartitionLeaves = cmp.Or(o.PartitionLeaves, 1<<18)
 	o.BlockPages = cmp.Or(o.BlockPages, maxBlockPages)
-	o.LagRounds = cmp.Or(o.LagRounds, 8)
+	o.LagRounds = cmp.Or(o.LagRounds, 32)
 	o.Workers = cmp.Or(o.Workers, 2)
 	o.Fillers = cmp.Or(o.Fillers, 8)
 	if min(o.MemtableShare, o.MinMemtable, o.MaxMemtable, o.PartitionLeaves, o.BlockPages, o.LagRounds, o.Workers, o.Fillers) < 0 ||
