@@ -51,10 +51,12 @@ func (t *throttle) observe(weight int, delay, round time.Duration) {
 	t.recent = max(float64(weight)/round.Seconds(), 0.9*t.recent)
 	switch {
 	case strain <= 1:
-		t.rate *= 1 + (1-strain)/4
-	case t.strained:
-		t.rate = min(t.rate, t.recent) * max(1/strain, 0.85)
+		t.rate, t.strained = t.rate*(1+(1-strain)/4), false
+	case t.strained: // the next round was admitted before this cut, so it is let pass too
+		t.rate, t.strained = min(t.rate, t.recent)*max(1/strain, 0.85), false
+	default:
+		t.strained = true
 	}
-	t.rate, t.strained = min(max(t.rate, t.ceiling/16), t.ceiling), strain > 1
+	t.rate = min(max(t.rate, t.ceiling/16), t.ceiling)
 	admitRate.Set(t.rate)
 }
