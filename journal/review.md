@@ -4,8 +4,8 @@ The review was made by a model that wrote none of the code, by reading. Each bug
 it says otherwise. [assumptions.md](assumptions.md) has what was checked of the libraries and the file system.
 
 **Read in full:** `proof`, `proof/witness`, `tree/insert`, `chain`, `ballot`, `certifier`, `sequencer`, `fence`, `intake` and its `wal`,
-`aggregator`, `wire`, `loop`, `gateway` and `client`. **In part:** `tree`, `history`, `disk`, `transport`, `roster`, `node`, and the TypeScript
-SDK's outcome rules. **Not read:** `leafstore`, `sigcheck`, `hashbatch`, `genesis`, `backup`, `operator` and the commands.
+`aggregator`, `wire`, `loop`, `gateway` and `client`. **In part:** `tree`, `leafstore`, `history`, `disk`, `transport`, `roster`, `node`, `backup`, the Go
+of `sigcheck` and `hashbatch`, and the TypeScript SDK's outcome rules. **Not read:** the assembly and its generators, `genesis`, `operator` and the commands.
 
 No way was found to certify two roots, bind a state twice, prove two answers, or sign before a sync. The bugs were all at the edges, where the
 simulation does not look: it has no client, counts neither memory nor processor time, and seldom lands a large batch between two callbacks.
@@ -22,6 +22,7 @@ simulation does not look: it has no client, counts neither memory nor processor 
 | It could repeat one handover thousands of times in a list, at five signature checks each, ahead of a replica's next round | The same | One check an epoch | `TestEpochs`, written after the fix |
 | It could ask for old rounds, which no certifier needs, and take all of a replica's 64 reads of history | The same | The role may not send those | `TestACertifierMayNotAskForOldRounds` |
 | A WebSocket write that began just after its stream was cut off could block for ever, holding its backlog and any shutdown | The library clears the deadline at each write | The sweep for stuck writers cuts off again | `TestAWriteThatOutlivesTheCutOffIsEnded` |
+| With 1.86 million IDs ground to one 16-bit prefix, no replica could be rebuilt from a peer again: a page is a whole prefix, and a message at most 128 MiB. Calculated from the bounds, not run at that size | Tests grind thousands of IDs, not millions | A page may come in parts | `TestAPageTooLargeForOneMessageIsCopiedInParts`, with a tiny bound, written after the fix |
 
 For the memory bound, the CBOR library's own limit on array length was considered first. At 1,024, the least that honest messages need, nested
 lists would still multiply a message by about 65 (calculated, not run). So a 30-line scan adds up the lengths before anything is allocated.
@@ -34,6 +35,7 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | A prepare certificate's ancestors are not signed. A liar can strip them from a lock that a starting certifier adopts. If that certificate was also never marked, its sequencer is lost, and two other certifiers stay silent, the next ballot finds no base until a sixth answers | Argued, not reproduced. It needs all of those together, and is not a fork. Refusing such a lock would weaken the catch-up that safety rests on |
 | A liar can still fill its 64 waiting messages on each connection with bad signatures, and draw a slice four times a second | That slows a node by a bounded amount. Not measured |
 | A lying aggregator or gateway can still decode to much memory | Progress already assumes that they only crash |
+| A scan of the leaf store still holds one whole 16-bit prefix in memory. Several million IDs ground to one, at 65,536 hashes each, would strain a 2 GiB cap at each restart, and past 3.7 million a running replica cannot be backed up | The cure is a full ID as the cursor of scans, copies and backups, which is too wide a change to make unmeasured. Quotas on spends are the only defence so far. The most serious thing left |
 | One lying gateway fails an audit, or drags it out with tiny pages | It gives an error, never a false pass. Name another gateway |
 
 ## Design
@@ -41,7 +43,7 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | Check | Finding |
 |---|---|
 | Imports run one way | They did, but the architecture's table was wrong: `node` imports `backup`, which was listed above it, `ballot` imports `fence` within one row, and a dozen packages were missing. `test/layers` now reads the table and checks every import, under all build tags |
-| No logic twice | A search for repeated runs of six lines gave 105 pairs. The first 60 are generated code, import blocks, declarations, runs of `case` or lock lines, and test steps. Reading found what it could not: versioned CBOR three times, reopening a damaged cell three times, encoding leaves twice, and comparing ballots twice. Each is now written once. `insert` keeps its own ordering of leaves, which copies no ID |
+| No logic twice | A search for repeated runs of six lines gave 105 pairs. The first 60 are generated code, import blocks, declarations, runs of `case` or lock lines, and test steps. Reading found what it could not: versioned CBOR three times, reopening a damaged cell three times, encoding leaves twice, and comparing ballots and prefixes twice. Each is now written once. `insert` keeps its own ordering of leaves, which copies no ID, and `tree` and `leafstore` each keep an `inParallel`: one has the caller work too, and the other is ten lines round `errgroup` |
 | No dead code | `deadcode` found three functions, all public API of `proof`: `LoadFile`, `ParseHeader` and `VerifyState`. They stay. Reading found `history.Store.Truncate`, and a case in the leader that passed the sequencer messages which it ignores. Both are gone. `Registry.Claimed` serves only tests, in other packages |
 | Short functions, one job a file | Generated code aside, no function in the product is over 50 lines, and no file over 330. An example has one of 54, and tests go to 69. Sending entries again moved out of `slice.go` |
 | Comments | A search for diary phrases, to-dos and names from outside the project found none |

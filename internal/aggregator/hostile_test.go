@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/tree"
 	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // The tree goes out of service as soon as damage is found, and the leader steps
@@ -26,6 +28,29 @@ func TestSpendsThatArriveJustAfterDamageAreSentBack(t *testing.T) {
 
 	n.expect(wire.Again, n.requests[len(bound):])
 	n.proves(name, bound)
+}
+
+func TestAPageTooLargeForOneMessageIsCopiedInParts(t *testing.T) {
+	defer func(usual int) { maxSentLeaves = usual }(maxSentLeaves)
+	maxSentLeaves = 3
+	n := newNetwork(t, 1)
+	bound := n.certify(60, 40)
+	var full int
+	n.Hook = func(p *simloop.Packet) {
+		switch m, ok := p.Message.(*wire.Leaves); {
+		case ok && len(m.Data) > maxSentLeaves*proof.LeafSize:
+			t.Errorf("a message has %d leaves", len(m.Data)/proof.LeafSize)
+		case ok && m.More:
+			full++
+		}
+	}
+	node := n.Node(n.follower(0))
+	node.Kill()
+	node.Disk = disk.NewMem()
+	node.Restart()
+	if n.proves(node.Name, bound); full == 0 {
+		t.Fatal("no page came in parts")
+	}
 }
 
 func TestALyingCertifierCannotMakeALeaderReadItsLogOverAndOver(t *testing.T) {

@@ -18,6 +18,10 @@ const (
 	pageLeaves      = 1 << 16
 )
 
+// maxSentLeaves bounds one message. A page is at least one whole 16-bit prefix,
+// and ground IDs can make that larger than any message may be.
+var maxSentLeaves = 1 << 19
+
 var (
 	errBusy    = errors.New("the replica is busy; try again")
 	errNotHeld = errors.New("the replica does not hold that range at that round yet")
@@ -84,8 +88,10 @@ func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 			}
 		}
 		leaves, next, err := l.store.ScanFrom(m.Start, m.From, m.To, pageLeaves)
-		if err == nil {
-			reply.Cannot, reply.Next, reply.Data = false, next, wire.AppendLeaves(nil, leaves)
+		if err == nil && 0 <= m.Skip && m.Skip <= len(leaves) {
+			end := min(m.Skip+maxSentLeaves, len(leaves))
+			reply.Cannot, reply.Next, reply.More = false, next, end < len(leaves)
+			reply.Data = wire.AppendLeaves(nil, leaves[m.Skip:end])
 		}
 		return err
 	})

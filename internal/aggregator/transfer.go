@@ -19,6 +19,7 @@ const (
 // a peer sends is believed only once it gives a certified root.
 type want struct {
 	start    uint16 // the next page's prefix
+	skip     int    // leaves of that page that have come
 	from, to uint64
 	take     func(leaves []proof.Leaf, last bool) error // runs in a job
 
@@ -70,7 +71,7 @@ func (l *ledger) startWants() {
 func (l *ledger) ask(w *want) {
 	w.id, w.askedAt = l.env.Rand().Uint64()|1, l.env.Elapsed()
 	if sources := l.copy.sources(); len(sources) > 0 {
-		l.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start, From: w.from, To: w.to})
+		l.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start, From: w.from, To: w.to, Skip: w.skip})
 	}
 }
 
@@ -122,7 +123,7 @@ func (l *ledger) takePage(m *wire.Leaves) {
 		return
 	}
 	l.source, t.misses = w.turn, 0
-	last := m.Next>>8 != int(w.start>>8)
+	last := !m.More && m.Next>>8 != int(w.start>>8)
 	l.run(func() error {
 		leaves, err := wire.ParseLeaves(m.Data)
 		if err != nil {
@@ -138,8 +139,11 @@ func (l *ledger) takePage(m *wire.Leaves) {
 		case last:
 			t.active = slices.DeleteFunc(t.active, func(a *want) bool { return a == w })
 			l.startWants()
+		case m.More:
+			w.skip += len(m.Data) / proof.LeafSize
+			l.ask(w)
 		default:
-			w.start = uint16(m.Next)
+			w.start, w.skip = uint16(m.Next), 0
 			l.ask(w)
 		}
 	})

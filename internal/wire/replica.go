@@ -23,6 +23,7 @@ type LeavesRequest struct {
 	ID       uint64
 	Start    uint16
 	From, To uint64
+	Skip     int // leaves of this page that the asker already has
 }
 
 // Leaves answers a LeavesRequest. Data is read with ParseLeaves. The subtree
@@ -31,6 +32,8 @@ type Leaves struct {
 	ID     uint64
 	Next   int
 	Cannot bool // ask another replica
+	// More says that Data is only part of the page. Ask again, and skip it.
+	More bool
 	Bulk
 }
 
