@@ -89,15 +89,10 @@ func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf)
 		return dst[:start], err
 	}
 	if bits > 64 {
-		kept := slices.DeleteFunc(dst[start:], func(l proof.Leaf) bool { return !sharesPrefix(&l.ID, &prefix, bits) })
+		kept := slices.DeleteFunc(dst[start:], func(l proof.Leaf) bool { return !l.ID.SharesPrefix(&prefix, bits) })
 		dst = dst[:start+len(kept)]
 	}
 	return dst, nil
-}
-
-func sharesPrefix(a, b *proof.Hash, bits int) bool {
-	whole := bits / 8
-	return bytes.Equal(a[:whole], b[:whole]) && (bits%8 == 0 || (a[whole]^b[whole])>>(8-bits%8) == 0)
 }
 
 // Scan visits a subtree's leaves of the rounds from to to, inclusive, in ID
