@@ -10,8 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -33,13 +31,6 @@ const (
 	// DefaultPatience bounds every wait. It detects a network that is stuck, not one that is slow.
 	DefaultPatience = time.Minute
 	pollEvery       = 50 * time.Millisecond
-
-	// Networks take blocks of ports above those that init picks, and below
-	// those that the system lends to outgoing connections.
-	firstPort    = 30000
-	blockPorts   = 100
-	blocks       = 27
-	portPatience = 5 * time.Minute
 )
 
 // Build compiles keelstone, with its fault controls, into dir. It must run inside the module.
@@ -81,20 +72,6 @@ func Start(t T, config Config) *Network {
 	n.Adopt()
 	n.AwaitReady(n.Nodes("")...)
 	return n
-}
-
-// claimPorts holds a block's last port, so that no other test takes the block
-// while its nodes are down. If all are taken, it waits for one.
-func claimPorts(t T) int {
-	for giveUp := time.Now().Add(portPatience); time.Now().Before(giveUp); time.Sleep(pollEvery) {
-		base := firstPort + rand.IntN(blocks)*blockPorts
-		if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
-			t.Cleanup(func() { claim.Close() })
-			return base
-		}
-	}
-	t.Fatalf("all %d blocks of ports from %d are in use: run fewer networks at once", blocks, firstPort)
-	return 0
 }
 
 // Folder is the one that init wrote.

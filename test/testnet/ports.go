@@ -1,0 +1,42 @@
+package testnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"time"
+)
+
+const (
+	// usualFirstPort is above the ports that init picks, and below those that
+	// systems usually lend to outgoing connections.
+	usualFirstPort = 30000
+	blockPorts     = 100
+	blocks         = 27
+	portPatience   = 5 * time.Minute
+)
+
+// firstPort keeps clear of outgoing connections, as one could take the port of a node that is down.
+func firstPort() int {
+	var low, high int
+	lent, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	if _, err := fmt.Sscan(string(lent), &low, &high); err == nil && low < usualFirstPort+blocks*blockPorts && high+blocks*blockPorts < 1<<16 {
+		return max(usualFirstPort, high+1)
+	}
+	return usualFirstPort
+}
+
+// claimPorts holds a block's last port, so that no other test takes the block
+// while its nodes are down. If all are taken, it waits for one.
+func claimPorts(t T) int {
+	for giveUp := time.Now().Add(portPatience); time.Now().Before(giveUp); time.Sleep(pollEvery) {
+		base := firstPort() + rand.IntN(blocks)*blockPorts
+		if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
+			t.Cleanup(func() { claim.Close() })
+			return base
+		}
+	}
+	t.Fatalf("all %d blocks of ports from %d are in use: run fewer networks at once", blocks, firstPort())
+	return 0
+}
