@@ -80,7 +80,7 @@ func (r *run) swapDisk(m *machine, with *disk.Mem, d time.Duration) {
 
 // loseDisk brings a machine back on an old disk or an empty one.
 func (r *run) loseDisk(m *machine, d time.Duration) {
-	role := map[bool]string{false: "replica", true: "certifier"}[m.certifies()]
+	role := either(m.certifies(), "certifier", "replica")
 	if len(m.backups) == 0 || r.Chance(0.35) {
 		r.injected(role+"-on-empty-disk", m, d)
 		r.swapDisk(m, disk.NewMem(), d)

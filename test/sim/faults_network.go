@@ -104,7 +104,7 @@ func (r *run) isolate() {
 
 func (r *run) partition() {
 	group, d, oneWay := r.some(1+r.Rand().IntN(len(r.machines)-1), r.machines), r.spell(), r.Chance(0.4)
-	r.injected(map[bool]string{false: "partition", true: "one-way-partition"}[oneWay], group, d)
+	r.injected(either(oneWay, "one-way-partition", "partition"), group, d)
 	r.disrupt(d, func(p *simloop.Packet) {
 		from, to := has(group, p.From), has(group, p.To)
 		p.Drop = from && !to || !oneWay && to && !from

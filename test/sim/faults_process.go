@@ -33,7 +33,7 @@ func (r *run) stop(m *machine, power bool, d time.Duration) {
 
 func (r *run) stopOne() {
 	m, power, d := r.victim(), r.Chance(0.5), r.spell()
-	r.injected(map[bool]string{false: "kill", true: "power-loss"}[power], m, d)
+	r.injected(either(power, "power-loss", "kill"), m, d)
 	r.stop(m, power, d)
 }
 
@@ -42,7 +42,7 @@ func (r *run) blackout() {
 }
 
 func (r *run) blackoutOf(group []*machine) {
-	r.injected(map[bool]string{false: "power-loss-of-a-group", true: "power-loss-everywhere"}[len(group) == len(r.machines)], group)
+	r.injected(either(len(group) == len(r.machines), "power-loss-everywhere", "power-loss-of-a-group"), group)
 	most := r.spell()
 	for _, m := range group {
 		r.stop(m, true, r.between(0, most))
@@ -103,7 +103,7 @@ func (r *run) arm(m *machine) {
 	}
 	f.blow = func() {
 		m.fuse = nil
-		r.injected(map[bool]string{false: "stop-between-messages", true: "stop-between-writes"}[f.kind == nil], m, f.kind)
+		r.injected(either(f.kind == nil, "stop-between-writes", "stop-between-messages"), m, f.kind)
 		if r.Chance(0.15) {
 			r.blackoutOf(r.machines)
 			return

@@ -203,9 +203,6 @@ func (r *run) leader(shard uint16) (best *machine) {
 
 func describe(message any) string {
 	const most = 260
-	if status, ok := message.(fmt.Stringer); ok {
-		return status.String()
-	}
 	text := fmt.Sprintf("%T %+v", message, message)
 	return text[:min(len(text), most)]
 }

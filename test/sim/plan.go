@@ -54,6 +54,13 @@ type plan struct {
 
 func oneOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(choices))] }
 
+func either[T any](condition bool, yes, no T) T {
+	if condition {
+		return yes
+	}
+	return no
+}
+
 func newPlan(seed uint64) plan {
 	const ms, us = time.Millisecond, time.Microsecond
 	rng := rand.New(rand.NewPCG(seed, 0x706c616e))

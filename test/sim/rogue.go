@@ -77,7 +77,7 @@ func recent[T any](r *run, from []T) T {
 // lowest returns the statuses with the lowest locks: five of them, or one too few.
 func (b *rogueBallot) lowest(enough bool) []ballot.Status {
 	statuses := slices.SortedStableFunc(slices.Values(b.statuses), func(x, y ballot.Status) int { return x.Lock.Compare(y.Lock) })
-	statuses = statuses[:min(len(statuses), map[bool]int{true: quorum, false: quorum - 1}[enough])]
+	statuses = statuses[:min(len(statuses), either(enough, quorum, quorum-1))]
 	slices.SortFunc(statuses, func(x, y ballot.Status) int { return int(x.Signer) - int(y.Signer) })
 	return statuses
 }

@@ -36,7 +36,7 @@ func (r *run) twinOf(m *machine) *machine {
 // disk, open the same ballots, take different spends and propose different roots.
 func (r *run) twinsInOneTerm(original *machine) {
 	for _, m := range r.replicas(0) {
-		r.stop(m, false, map[bool]time.Duration{true: 0, false: time.Hour}[m == original])
+		r.stop(m, false, either(m == original, 0, time.Hour))
 	}
 	alone := r.Roster.Next()
 	alone.Nodes = slices.DeleteFunc(alone.Nodes, func(n roster.Node) bool { return n.Role == roster.Aggregator && n.Shard == 0 && n.Index > 0 })

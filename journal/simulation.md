@@ -1,0 +1,71 @@
+# Simulating the whole network
+
+## The problem
+
+Each package had its own fault tests, with stand-ins for its neighbours, and all passed. The promises are about the whole, and runs on real processes take seconds for one fault and do not replay. So `test/sim` runs the real certifier, sequencer, log, tree, leaf store and replica together on a simulated clock, network and disk. Only the gateway is a model.
+
+## Decisions
+
+**Check the wire, not the nodes.** Every message is shown to the checks as it leaves a node, even if it is then lost. No check reads a node's memory, so the replica's admission and proof paths were reworked under the simulation without a change to it.
+
+**A round is certified when anyone could certify it.** Waiting for a certificate to appear would miss a fork that a liar keeps in its pocket. We count honest commit votes for each (ballot, header), add the two suspect seats whether or not they lied, and call five a certificate. The five is written out, so that changing the product's constant cannot move it.
+
+**The model is told which spends, never which root.** Slices suggest a round's leaves. A recursive function of twenty lines must then reach each certified subtree root from them, and every proof must give that model's answer. An accepted spend must be bound by exactly the first round whose cut passes its entry.
+
+**Check conduct as well as outcomes.** One certifier that forgets a lock forks nothing, so a skipped sync would need a rare line-up to show. We also fail an honest certifier that goes back on anything it has said, two leaders in a term, and two entries at a position.
+
+**Repair hides bugs.** A replica that corrupts its own tree copies it from a peer and passes every outcome check. So a machine may report damage only if we flipped bits on it. This is what catches an overlay that is known by its round alone.
+
+**Plain twins are tame.** Two real sequencers under one key claim different terms, so they look like an ordinary failover. We kept that, and added two worse kinds: twins whose claims the harness answers, which open the same ballots from one disk and take different spends; and a hand-written sequencer that keeps no rule.
+
+**Half the faults in each run.** A seed draws from a random half of the kinds, so that a few are repeated and combined. Stops come in the middle of a step: before the nth write, or the nth message of a kind.
+
+**Faults have their own random sources.** At first all draws came from one stream. The first fix to the product changed the faults of several failing seeds, which then "passed". Now a seed keeps most of its story, but a regression seed is still weak evidence, so most of the bugs that we found are also put back as planted bugs.
+
+## Cost of a seed
+
+The machine was busy throughout. A seed is about 24 simulated seconds.
+
+| Version | CPU a seed |
+|---|---|
+| First | 0.64 s (80 seeds, 8 processes) |
+| Subtree roots as one byte string; signature checks and root hashes remembered | 0.31 s (800 seeds) |
+| A cheaper trace digest | 0.26 s (2,500 seeds) |
+| With long storms, large rounds and the damage check | 0.36 s (3,000 seeds) |
+
+We guessed that signatures would be nearly all of it. Checking them was 21% of the first profile, and CBOR 30%: it reflected over each of a block's 8,192 bytes of roots, in the real network too. Remembering is applied by `go build -overlay`, so the public verifier has no hook. A test shows that both builds give the same traces.
+
+## Bugs that it found
+
+None broke safety. All were in how packages meet, and each stalled rounds, stranded a replica or let spends expire.
+
+| First seed | What happened | Fix |
+|---|---|---|
+| 170 | A certified round met a full disk and was dropped. When that was so on every replica that heard of it, rounds stopped for good | Keep it, and try again |
+| 31 | Our fix kept that round, and still dropped the next, which came after a gap | Keep every verified round that is not stored |
+| 37 | A replica was copying a round from before a split. Its peers dropped the range, and it asked for ever | Start again from the newest round. Reading that code showed that the half-copied range would then pin the log, so it is dropped |
+| 363 | The leader trimmed its log past a follower during each copy, so the follower copied for ever | Keep more while a follower copies |
+| 6 | A certifier with a full disk stopped at a change of committee | Wait for room |
+| 4693 | A leader had room in its log's preallocated segment and none for rounds. It kept the lead, built nothing, and its spends expired beside two healthy followers | It stands down |
+| 1675 | A leader that could reach its followers and the certifiers, but not the sequencer, kept the lead. We suspected it after 4693, and added the fault | Hand over after three missed requests. Counting five certified rounds, our first try, was too late with a full pipeline |
+| 4541, 5472 | That handover was tried only every third round, and the same replica could be elected again | Try each round, and keep out of elections for five |
+| 3963 | A batch was admitted whole on any credit, so 2,048 spends under a limit of 40 a second shut the shard for 50 s | Refuse the rest of the batch |
+
+One more came from a unit test that these fixes disturbed: a follower invited during an outage of the committee took over the moment that the certifiers came back. It now gives the leader time to hear from them.
+
+## Checks that were wrong
+
+| Seed | Fault in the check | Now |
+|---|---|---|
+| 8 | It did not recognise an injected sync failure, which the log hides from `errors.Is` | It matches the text |
+| 742 | It kept one log for each twin, though twins swap disks | One for each fork of the log |
+| 1907 | It blamed an expiry on rounds that had closed before the spend was accepted | It counts rounds that closed afterwards, and no longer adds the certification delay to a shard's grace |
+| 15314 | It gave a backlog 30 s to drain, at a configured rate that needed longer | It adds the time that the rate needs, and only in runs that limit the rate |
+
+## What it does not cover
+
+- The real gateway, client and transport. `test/faults` runs those.
+- Memory limits and peak load. The largest round has about 6,000 spends.
+- Most damage is found by chance, as nothing scrubs. A replica with flipped bits therefore counts as lost for the rest of its run.
+- An expiry is excused while messages are being lost, delayed or partitioned across the network, and for 3 s afterwards.
+- With a two-faced sequencer only safety is checked.
