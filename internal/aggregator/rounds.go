@@ -239,10 +239,10 @@ func (s *rounds) write(offers []offer, damaged uint64) error {
 }
 
 // noteDamage reports whether err names a damaged stored round, and if so has
-// it fetched again.
+// it fetched again. The lowest goes first: a round's repair reads those before it.
 func (s *rounds) noteDamage(err error) bool {
 	damage, ok := errors.AsType[*history.DamageError](err)
-	if ok && s.damaged != damage.Round {
+	if ok && (s.damaged == 0 || damage.Round < s.damaged) {
 		s.env.Log.Warn("a stored round is damaged; fetching it from a peer", "round", damage.Round)
 		repairs.Inc()
 		s.damaged = damage.Round
