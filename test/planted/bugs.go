@@ -122,6 +122,8 @@ var bugs = []bug{
 		"internal/aggregator/reach.go", ` && !r.rounds.blocked()`, ``),
 	plant("leader-stays-when-left-out",
 		"internal/aggregator/reach.go", `c.missed >= maxMissed`, `false`),
+	plant("damaged-rounds-displace-each-other",
+		"internal/aggregator/rounds.go", `(s.damaged == 0 || damage.Round < s.damaged)`, `s.damaged != damage.Round`),
 	plant("one-batch-overdraws-the-rate",
 		"internal/aggregator/admit.go", `float64(e.weight()) >= a.gate.credit || `, ``),
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
@@ -86,8 +87,12 @@ func (r *run) noteStart(l *life) {
 const settleTime = 3 * time.Second
 
 // noteHealth records when each shard last had an excuse for missing rounds: a
-// fault of the whole network, or no majority of its replicas in working order.
+// fault of the whole network, no majority of its replicas in working order, or
+// no quorum without a liar, which can then choose the shards that it holds.
 func (r *run) noteHealth() {
+	certifiers := r.certifiers()
+	sound := r.machinesWhere(func(m *machine) bool { return m.certifies() && m.lie == honest && m.Up() && m.troubles == 0 })
+	liarsDecide := len(sound) < quorum && slices.ContainsFunc(certifiers, func(m *machine) bool { return m.lie != honest })
 	for _, shard := range r.Roster.Shards() {
 		replicas, working := r.replicas(shard), 0
 		for _, m := range replicas {
@@ -95,7 +100,7 @@ func (r *run) noteHealth() {
 				working++
 			}
 		}
-		if r.storm.widespread > 0 || working <= len(replicas)/2 {
+		if r.storm.widespread > 0 || liarsDecide || working <= len(replicas)/2 {
 			r.logOf(shard).downAt = r.Elapsed()
 		}
 	}
