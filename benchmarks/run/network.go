@@ -131,7 +131,7 @@ func (n *network) nodes(prefix string) []string {
 	for i, name := range names {
 		names[i] = filepath.Base(filepath.Dir(name))
 	}
-	return names
+	return slices.DeleteFunc(names, func(name string) bool { return name == "operator" })
 }
 
 // pid is 0 if the node is not running.
