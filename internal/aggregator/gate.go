@@ -23,7 +23,7 @@ const (
 	// caches and the rounds in flight. So the rate falls as the tree nears the
 	// cap, and then the replica is full.
 	fixedMemory     = 200 << 20
-	memoryPerWeight = 1200
+	memoryPerWeight = 900
 	minRoom         = 40_000
 
 	diskReserve = 256 << 20 // for what is already accepted

@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxOwed = 3 // rounds of upkeep that replay may run ahead of
+	// How many rounds replay may run ahead of each kind of upkeep.
+	maxUnfolded, maxUnflushed = 3, 10
 	// upkeepWait lets a busy round's first proofs, which have waited longest, go first.
 	upkeepWait = 30 * time.Millisecond
 )
@@ -27,7 +28,7 @@ type upkeep struct {
 }
 
 func (u *upkeep) behind() bool {
-	return u.unfolded > maxOwed || u.unflushed > maxOwed && !u.diskFull
+	return u.unfolded > maxUnfolded || u.unflushed > maxUnflushed && !u.diskFull
 }
 
 // maintain folds applied overlays into the tree, writes their leaves' share to
