@@ -46,7 +46,7 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 				limit = want - limitStep/2
 				debug.SetMemoryLimit(max(limit, minHeap))
 			}
-			if strained.Store(live > limit*3/4); strained.Load() {
+			if strained.Store(live > limit*7/8); strained.Load() {
 				runtime.GC() // an idle heap is never collected, and would look full for ever
 			}
 		}

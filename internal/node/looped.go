@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/intake"
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/transport"
@@ -90,6 +91,7 @@ func (n *node) startLogic(env loop.Env) (logic, error) {
 		CertifyDelay:   time.Duration(n.settings.CertifyDelay),
 		CertifyTimeout: time.Duration(n.settings.CertifyTimeout),
 		MemoryCap:      int64(n.settings.MemoryCap),
+		Log:            logConfig(n.settings.MemoryCap),
 		Strained:       strained.Load,
 	})
 }
@@ -155,4 +157,10 @@ func (l *looped) latest(ctx context.Context, operator roster.Node) *wire.Latest 
 	case <-ctx.Done():
 		return nil
 	}
+}
+
+// logConfig gives the log a 64th of a memory cap for its recent entries. With
+// no cap it has its default.
+func logConfig(memoryCap config.Size) intake.Config {
+	return intake.Config{CacheBytes: min(int64(memoryCap)/64, 64<<20)}
 }
