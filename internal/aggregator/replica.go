@@ -58,7 +58,7 @@ type Replica struct {
 
 	term     uint64  // in which the log says that we lead; 0 if we do not
 	leader   *leader // set once a leading replica has caught up
-	caughtUp bool    // since it started, it has applied what five certifiers knew of
+	caughtUp bool    // since it loaded the tree, it has applied what five certifiers knew of
 	room     int     // the weight of uncertified spends that memory and disk allow
 
 	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then

@@ -37,6 +37,7 @@ func (r *Replica) restore(why string) {
 		return
 	}
 	r.env.Log.Info("loading the tree", "why", why)
+	r.caughtUp = false
 	r.log.SetEligible(false)
 	if r.term != 0 {
 		r.log.Handover()

@@ -80,6 +80,10 @@ func errorText(err error) string {
 func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 	l, subtree := r.ledger, uint8(m.Start>>8)
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true}, l.owns(subtree)
+	if from.Shard == r.shard && l.loaded() && subtree > l.span.Last {
+		_, held := l.store.Round(subtree)
+		reply.Gone = !held
+	}
 	r.scan(maxLeafScans, m.To, from, reply, func() error {
 		if !owned { // a shard holds what it gave away up to the round of the split
 			before, err := r.rounds.history.Get(max(m.To, 1) - 1)

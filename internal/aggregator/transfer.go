@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	maxWants    = 6 // subtrees in transfer at once
+	maxWants    = 6            // subtrees in transfer at once
+	giveUpAfter = 8 * maxWants // misses in a row
 	pageTimeout = 2 * time.Second
 	pageRetry   = 20 * time.Millisecond // after a peer says that it cannot
 )
@@ -33,6 +34,7 @@ type transfer struct {
 	sources         func() []roster.Node
 	waiting, active []*want
 	done            func(error)
+	gone            bool  // a peer has dropped part of the range that is being fetched
 	last            uint8 // the top of the shard's range in the round that is being fetched
 	misses          int   // requests in a row that got no page
 }
@@ -85,13 +87,14 @@ func (l *ledger) askAnother(w *want) {
 }
 
 // retryPages asks again for overdue pages. It gives up on a round from before a
-// split, as the peers drop the range that the shard gave away.
+// split once a peer is past that split and nobody supplies the range given away.
+// Any sooner, and all the replicas might wait for a round that none has reached.
 func (r *Replica) retryPages() {
 	l := r.ledger
 	if l.copy == nil {
 		return
 	}
-	if r.spanOf(r.rounds.latest.Cut).Last < l.copy.last {
+	if t := l.copy; t.gone && t.misses >= giveUpAfter && r.spanOf(r.rounds.latest.Cut).Last < t.last {
 		r.repair.round = r.rounds.number()
 		r.restore("the shard was split while leaves were being copied")
 		return
@@ -113,7 +116,7 @@ func (l *ledger) takePage(m *wire.Leaves) {
 		return
 	}
 	w := t.active[i]
-	w.id = 0
+	w.id, t.gone = 0, t.gone || m.Gone
 	if m.Cannot || m.Next <= int(w.start) {
 		l.env.After(pageRetry*time.Duration(1+min(t.misses/maxWants, 20)), func() {
 			if l.copy == t {

@@ -32,6 +32,9 @@ type Leaves struct {
 	ID     uint64
 	Next   int
 	Cannot bool // ask another replica
+	// Gone tells a replica of the same shard that a split took the subtree, and
+	// that this one no longer holds it.
+	Gone bool
 	// More says that Data is only part of the page. Ask again, and skip it.
 	More bool
 	Bulk
