@@ -73,6 +73,9 @@ func (a *leader) shedsLookups(n int) bool {
 }
 
 func (a *leader) pastLimits() bool {
+	if a.lagging() {
+		return true
+	}
 	g := &a.gate
 	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
 		return true

@@ -68,8 +68,7 @@ func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
 		}
 	}
 	if a.request == nil || m.Round != a.request.Round {
-		parent, _ := m.Steps[len(m.Steps)-1].Cut.Of(a.r.shard)
-		a.reach.passedBy = parent.Index < a.reach.offered
+		a.noteRequest(m)
 	}
 	a.request, a.requester, a.owed = m, from.Name, true
 	a.env.Send(from.Name, &wire.SliceBuilding{Ballot: m.Ballot, Round: m.Round})
@@ -155,7 +154,7 @@ func (a *leader) offer(o *overlay) {
 		ready.Roots = append(ready.Roots, o.Root(uint8(s)))
 	}
 	tamperReady(ready)
-	a.owed, a.reach.offered = false, o.cut.Index
+	a.owed = false
 	a.env.Send(a.requester, ready)
 	fault.Point("kill.after-slice")
 }
