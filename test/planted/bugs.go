@@ -113,7 +113,7 @@ var bugs = []bug{
 		"internal/aggregator/rounds.go", `		s.keep(offers)
 `, ``),
 	plant("copy-stuck-across-a-split",
-		"internal/aggregator/transfer.go", `if r.spanOf(r.rounds.latest.Cut).Last < l.copy.last {`, `if false {`),
+		"internal/aggregator/transfer.go", `t.gone || m.Gone`, `false`),
 	plant("log-trimmed-past-a-copying-follower",
 		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
@@ -121,7 +121,7 @@ var bugs = []bug{
 	plant("leader-stays-on-a-full-disk",
 		"internal/aggregator/reach.go", ` && !r.rounds.blocked()`, ``),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/reach.go", `c.missed >= maxMissed`, `false`),
+		"internal/aggregator/reach.go", `a.reach.missed >= maxMissed`, `false`),
 	plant("damaged-rounds-displace-each-other",
 		"internal/aggregator/rounds.go", `(s.damaged == 0 || damage.Round < s.damaged)`, `s.damaged != damage.Round`),
 	plant("one-batch-overdraws-the-rate",

@@ -122,7 +122,7 @@ func (r *run) cutLinks() {
 }
 
 // cutFromSequencer leaves a shard's leader with its followers and the certifiers,
-// but not the sequencer. The shard is not down, so nothing may expire.
+// but not the sequencer. That excuses only the rounds that it takes to notice.
 func (r *run) cutFromSequencer() {
 	m, sequencers, d := r.leader(r.anyShard()), r.replicas(0), r.between(8*time.Second, 14*time.Second)
 	if m == nil || m.id.Shard == 0 {
@@ -130,7 +130,7 @@ func (r *run) cutFromSequencer() {
 	}
 	outward, inward := oneOf(r.Rand(), true, false), r.Chance(0.5)
 	r.injected("leader-cut-from-sequencer", m, d)
-	r.raise(d, &m.troubles)
+	r.raise(d, &m.troubles, &m.unheard)
 	r.meddle(d, func(p *simloop.Packet) {
 		p.Drop = outward && p.From == m.Node && has(sequencers, p.To) || (inward || !outward) && p.To == m.Node && has(sequencers, p.From)
 	})

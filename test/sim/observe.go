@@ -42,6 +42,8 @@ func (r *run) observe(from *life, to string, message any) {
 		for _, round := range message.Rounds {
 			r.rounds.shown(m, round.Checkpoint())
 		}
+	case *wire.Heir:
+		m.settled = message.Settled
 	case *wire.Answers:
 		r.spends.answered(from, message)
 	case *wire.Ahead:
@@ -58,6 +60,7 @@ func (r *run) observe(from *life, to string, message any) {
 func (r *run) onStatus(from *life, status wire.Status) {
 	if !status.Leader || status.Term != from.status.Term {
 		clear(from.owed) // gateways send again to a new leader
+		from.excused = 0
 	}
 	if from.status = status; status.Ready && status.Round < from.floor {
 		r.failf("ready-too-soon", "%s is ready at round %d; every honest certifier knew round %d when it started", from.m, status.Round, from.floor)
@@ -85,6 +88,21 @@ func (r *run) noteStart(l *life) {
 
 // settleTime is how long a shard may take to get back to work after a fault.
 const settleTime = 3 * time.Second
+
+// roundsToNotice is how many rounds a leader that is cut off from the sequencer
+// may miss while spends wait.
+const roundsToNotice = 4
+
+// working reports whether a shard has no excuse for missing a round that closed at this time.
+func (r *run) working(shard uint16, closed time.Duration) bool {
+	if m := r.leader(shard); m != nil && m.unheard > 0 && m.life.excused < roundsToNotice {
+		if slices.ContainsFunc(r.spends.open, func(a acceptance) bool { return a.shard == shard }) {
+			m.life.excused++
+		}
+		return false
+	}
+	return closed-r.logOf(shard).downAt > settleTime
+}
 
 // noteHealth records when each shard last had an excuse for missing rounds: a
 // fault of the whole network, no majority of its replicas in working order, or

@@ -14,18 +14,21 @@ var seeds = flag.Uint64("seeds", 40, "how many seeds to run")
 // regressions are seeds that once failed. A change to the product can take a
 // seed elsewhere, so test/planted also puts each of these bugs back.
 var regressions = map[uint64]string{
-	17:   "a certifier stopped on a full disk at a handover",
-	31:   "a round that met a full disk was dropped",
-	37:   "the log was trimmed past a follower that was copying a tree",
-	443:  "a copy waited for ever for a range that had been split off",
-	708:  "the only copy of a round met a full disk",
-	1639: "the rounds behind one that met a full disk were dropped",
-	1675: "a leader cut off from the sequencer handed over too late",
-	3014: "two damaged rounds took turns to be fetched, and neither was",
-	3963: "one large batch overdrew the rate",
-	4541: "a failed handover was tried again too late",
-	4693: "a leader that could not store rounds kept the lead",
-	5472: "a leader cut off from the sequencer was elected again",
+	17:    "a certifier stopped on a full disk at a handover",
+	31:    "a round that met a full disk was dropped",
+	37:    "the log was trimmed past a follower that was copying a tree",
+	443:   "a copy waited for ever for a range that had been split off",
+	708:   "the only copy of a round met a full disk",
+	1639:  "the rounds behind one that met a full disk were dropped",
+	1675:  "a leader cut off from the sequencer handed over too late",
+	3014:  "two damaged rounds took turns to be fetched, and neither was",
+	3963:  "one large batch overdrew the rate",
+	4541:  "a failed handover was tried again too late",
+	4693:  "a leader that could not store rounds kept the lead",
+	5472:  "a leader cut off from the sequencer was elected again",
+	30133: "every heir gave up its copy for a round that none had reached",
+	73384: "a replica that had reloaded its tree was ready too soon",
+	97222: "a leader far behind the certified rounds kept the lead, and admitted spends",
 }
 
 func pass(t *testing.T, seed uint64) Result {
