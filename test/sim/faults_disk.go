@@ -221,8 +221,12 @@ func (r *run) flipBits() {
 		return
 	}
 	var names []string
+	files := m.Disk.Files()
+	if r.Chance(0.5) { // several records of one file
+		files = []string{oneOf(r.Rand(), files...)}
+	}
 	for range oneOf(r.Rand(), 1, 3, 10) {
-		if name := oneOf(r.Rand(), m.Disk.Files()...); m.Disk.FlipRandomBit(name, r.Rand()) {
+		if name := oneOf(r.Rand(), files...); m.Disk.FlipRandomBit(name, r.Rand()) {
 			names = append(names, name)
 		}
 	}
@@ -234,6 +238,9 @@ func (r *run) flipBits() {
 
 func (r *run) fillDisk() {
 	group, d := oneOf(r.Rand(), []*machine{r.victim()}, []*machine{r.victim()}, r.replicas(r.anyShard())), 2*r.spell()
+	if leader := r.leader(r.anyShard()); leader != nil && r.Chance(0.3) { // for longer than a deadline
+		group, d = []*machine{leader}, 11*r.plan.roundLength
+	}
 	r.injected("full-disk", group, d)
 	for _, m := range group {
 		r.raise(d, &m.full, &m.troubles)
