@@ -47,6 +47,8 @@ The log of spends is cut at the store's durable round, and memtables of 1.5 mill
 
 So a leaf is journaled only if it is still in memory after 32 rounds. At peak on 200M leaves it has been flushed by then. At 10,000 inserts a round on 50M leaves the total is 758 B an insert, and at 10 a round on 100M it is 13 KB a round. The price is up to 40 rounds to replay at a restart. `LagRounds` changes that: at 20M leaves, a lag of one round cost about 15 B an insert.
 
+That price was too high at peak, where a restart spent most of its time on those rounds. Large rounds are now journaled after 8: see [peak load](peak.md).
+
 ## One file, or a file for each run
 
 We expected that making and deleting about 60 files a second, on a disk mounted with `discard`, would slow the syncs of the log and the certifiers. So runs are lists of reusable blocks in one file. To check, we timed a small synced write every 4 ms beside each (`-probe`; the file writer is in commit d8bc486), twice, at load averages near 10:
