@@ -278,18 +278,18 @@ func TestRoundsConsistencyAndAudit(t *testing.T) {
 			t.Fatalf("round 7: %v", err)
 		}
 
-		// The gateway is lost after shard 0's page, and the audit must resume with shard 1's.
+		// The gateway is lost after shard 0's pages, and the audit must resume with shard 1's.
 		w.Do(func() { w.Lose = func(_, to string, _ any) bool { return strings.HasPrefix(to, "aggregator-1") } })
 		var shares []float64
 		audit, err := w.client.Audit(ctx, 2, 6, func(done float64) {
-			if shares = append(shares, done); len(shares) == 1 {
+			if shares = append(shares, done); done == 0.5 {
 				w.Stop(0)
 				w.Stop(1)
 				w.Do(func() { w.Lose = nil })
 				w.restartGateways()
 			}
 		})
-		if err != nil || audit.Inserted != 40 || !slices.Equal(shares, []float64{0.5, 1}) {
+		if err != nil || audit.Inserted != 40 || len(shares) != proof.Subtrees || !slices.IsSorted(shares) || shares[len(shares)-1] != 1 {
 			t.Fatalf("audit: %d inserted, %v, with progress %v", audit.Inserted, err, shares)
 		}
 	})
@@ -329,4 +329,43 @@ func TestPlainHTTPOnlyOnLoopback(t *testing.T) {
 			t.Errorf("%s: %v", url, err)
 		}
 	}
+}
+
+func TestAnAuditWaitsForBusyReplicasAndScansNothingTwice(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		for i := range 40 {
+			r, _ := w.client.Submit(ctx, w.Spend(i, "bob"))
+			w.want(r, client.Accepted, 0)
+		}
+		w.Certify()
+		time.Sleep(time.Second)
+
+		replies, served := 0, map[proof.Hash]int{}
+		w.Do(func() {
+			w.Lose = func(_, _ string, m any) bool {
+				if page, ok := m.(*wire.AuditPage); ok {
+					if replies++; replies%40 < 20 {
+						*page = wire.AuditPage{ID: page.ID, Error: "busy", Busy: true}
+					} else {
+						served[page.Next]++
+					}
+				}
+				return false
+			}
+		})
+		if audit, err := w.client.Audit(ctx, 1, 2, nil); err != nil || audit.Inserted != 40 {
+			t.Fatalf("audit: %+v, %v", audit, err)
+		}
+		w.Do(func() {
+			if len(served) < proof.Subtrees {
+				t.Errorf("only %d pages were served", len(served))
+			}
+			for next, times := range served {
+				if times > 1 {
+					t.Errorf("the page before %s was served %d times", next, times)
+				}
+			}
+		})
+	})
 }

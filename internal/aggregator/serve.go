@@ -110,6 +110,10 @@ func (r *Replica) serveAudit(from roster.Node, m *wire.AuditRequest) {
 		return
 	}
 	last := l.span.Last
+	if m.OneSubtree {
+		last = m.Start[0]
+	}
+	reply.Busy = l.scans >= maxAuditScans
 	r.scan(maxAuditScans, m.To, from, reply, func() (err error) {
 		defer func() { reply.Error = errorText(err) }()
 		var ends [2]chain.Round

@@ -9,14 +9,12 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
 const (
-	fetchTimeout     = 2 * time.Second
-	auditPageTimeout = 20 * time.Second
+	fetchTimeout = 2 * time.Second
 	// maxHandovers bounds one GetHandoversResponse. A client asks again for the rest.
 	maxHandovers = 256
 )
@@ -145,50 +143,4 @@ func (s service) Consistency(ctx context.Context, r *pb.ConsistencyRequest) (*pb
 		return nil, err
 	}
 	return &pb.ConsistencyResponse{From: r.From, To: r.To, FromRoot: c.From.Root.String(), ToRoot: c.To.Root.String(), Proof: c.Append(nil)}, nil
-}
-
-func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.ServerStream[pb.AuditResponse]) error {
-	var cursor proof.Hash
-	if r.Cursor != "" {
-		if err := parseField("cursor", r.Cursor, &cursor); err != nil {
-			return connect.NewError(connect.CodeInvalidArgument, err)
-		}
-	}
-	if err := s.checkRange(ctx, r.From, r.To); err != nil {
-		return err
-	}
-	select {
-	case s.audits <- struct{}{}:
-		defer func() { <-s.audits }()
-	default:
-		return exhausted("too many audits are running; try again later")
-	}
-	ctx, cancel := s.untilShutdown(ctx)
-	defer cancel()
-	for {
-		page, err := s.auditPage(ctx, r, cursor)
-		if err != nil {
-			return err
-		}
-		if err := sendInTime(ctx, stream, &pb.AuditResponse{Page: page.Data}); err != nil || page.Done {
-			return err
-		}
-		cursor = page.Next
-	}
-}
-
-func (s service) auditPage(ctx context.Context, r *pb.AuditRequest, cursor proof.Hash) (page *wire.AuditPage, err error) {
-	cut := s.ledger.tip().cut
-	owns := func(n roster.Node) bool { return cut != nil && n.Shard == cut.Owner(cursor[0]).Shard }
-	request := func(id uint64) any { return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor} }
-	err = fetch(ctx, s.Gateway, s.archives(r.To, owns), auditPageTimeout, request, func(reply *wire.AuditPage) error {
-		if page = reply; page.Error != "" {
-			return errors.New(page.Error)
-		}
-		if !page.Done && page.Next.Compare(cursor) <= 0 {
-			return errors.New("its page covers nothing")
-		}
-		return nil
-	})
-	return page, err
 }

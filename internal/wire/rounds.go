@@ -72,6 +72,9 @@ type AuditRequest struct {
 	ID       uint64
 	From, To uint64
 	Start    proof.Hash
+	// OneSubtree ends the page no later than Start's subtree, so that the next
+	// subtree can be asked for without waiting.
+	OneSubtree bool
 }
 
 // AuditPage answers an AuditRequest. The audit goes on at Next, unless it is
@@ -81,5 +84,6 @@ type AuditPage struct {
 	Next  proof.Hash
 	Done  bool
 	Error string
+	Busy  bool // the error will pass as soon as another scan ends
 	Bulk
 }
