@@ -47,7 +47,7 @@ func (f figures) waits() string {
 }
 
 func (f figures) String() string {
-	return fmt.Sprintf("%s; lookups p99 %s, old %s; %s", f.waits(), milliseconds(f.Lookups.P99), milliseconds(f.OldLookups.P99), f.cores)
+	return fmt.Sprintf("%s; lookups p99 %s ms; %s", f.waits(), milliseconds(f.Lookups.P99), f.cores)
 }
 
 func (n *network) load(ctx context.Context, label string, flags ...string) error {

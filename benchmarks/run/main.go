@@ -97,7 +97,7 @@ func run(o options, names []string) (err error) {
 	if err := n.start(ctx, strings.Fields(o.up)...); err != nil {
 		return err
 	}
-	fmt.Printf("up %s: ready in %s\n", o.up, since(start))
+	fmt.Printf("up %s: %s\n", o.up, n.started(start))
 	for _, name := range names {
 		if err := errors.Join(steps[name].run(ctx, n), n.checkAlive()); err != nil {
 			return fmt.Errorf("%s: %w", name, err)

@@ -16,13 +16,18 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// started says how long a start took, and the most memory that it took in one replica.
+func (n *network) started(start time.Time) string {
+	return fmt.Sprintf("ready in %s, peak %.0f MiB", since(start), peakMiB(n.pid(n.nodes("aggregator")[0])))
+}
+
 func restart(ctx context.Context, n *network) error {
 	n.stop()
 	start := time.Now()
 	if err := n.start(ctx, strings.Fields(n.up)...); err != nil {
 		return err
 	}
-	fmt.Println("restart: ready in", since(start))
+	fmt.Println("restart:", n.started(start))
 	return nil
 }
 

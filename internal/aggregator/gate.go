@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"time"
 
 	"keelstone.example/keelstone/internal/wire"
@@ -25,6 +26,14 @@ const (
 	fixedMemory     = 200 << 20
 	memoryPerWeight = 900
 	minRoom         = 40_000
+	// idleMemory is what a replica needs beside its tree and store with nothing in
+	// flight and its caches full. With less to spare, it is full.
+	idleMemory = 350 << 20
+	// The store's memtable gives way to the tree, so as to leave this much spare.
+	workingMemory = idleMemory + 110<<20
+	// strainPatience is how long memory may stay short with nothing in flight
+	// before that counts as full, and no longer as a passing overload.
+	strainPatience = 10 * time.Second
 
 	diskReserve = 256 << 20 // for what is already accepted
 )
@@ -37,6 +46,8 @@ type gate struct {
 
 	shedUntil time.Duration // spends were refused as overloaded just before then
 	lookups   throttle      // applies until then
+
+	starvedSince time.Duration // memory has been short, with no backlog; 0 if it is not
 }
 
 // closed says why the leader logs no spends at all, or zero if it does.
@@ -44,10 +55,23 @@ func (a *leader) closed() wire.Reason {
 	switch {
 	case !a.r.log.Witnessed() || !a.r.rounds.fresh():
 		return wire.NoQuorum
-	case a.r.room == 0 || a.r.log.Trouble() != nil:
+	case a.r.room == 0 || a.r.log.Trouble() != nil || a.starved():
 		return wire.Full
 	}
 	return 0
+}
+
+func (a *leader) strained() bool { return a.r.cfg.Strained != nil && a.r.cfg.Strained() }
+
+// starved reports a shortage of memory that waiting will not end.
+func (a *leader) starved() bool {
+	g, now := &a.gate, a.env.Elapsed()
+	if g.backlog > 0 || !a.strained() {
+		g.starvedSince = 0
+		return false
+	}
+	g.starvedSince = cmp.Or(g.starvedSince, now)
+	return now-g.starvedSince > strainPatience
 }
 
 // overloaded reports whether more spends would come too fast or too late.
@@ -77,7 +101,7 @@ func (a *leader) pastLimits() bool {
 		return true
 	}
 	g := &a.gate
-	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.r.cfg.Strained != nil && a.r.cfg.Strained() {
+	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.strained() {
 		return true
 	}
 	for _, e := range a.ledger.tail.entries {
@@ -102,6 +126,9 @@ func (r *Replica) measureRoom() int {
 	room := int64(maxBacklog)
 	if limit := r.cfg.MemoryCap; limit > 0 {
 		room = min(room, (limit-min(fixedMemory, limit/3)-memory)/memoryPerWeight)
+		if limit-memory < min(idleMemory, limit/3) {
+			room = 0
+		}
 	}
 	if room < minRoom || err != nil || free < diskReserve || l.upkeep.diskFull {
 		return 0

@@ -3,6 +3,7 @@ package aggregator
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
@@ -42,5 +43,28 @@ func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
 			t.Fatalf("bound in round %d, past deadline %d", q.answer.Round, q.deadline)
 		}
 	}
+	n.certify(1, 20)
+}
+
+func (n *network) expectRefusal(reason wire.Reason) {
+	n.t.Helper()
+	for _, q := range n.expect(wire.Refused, n.submit(n.fresh(3)...)) {
+		if q.reason != reason {
+			n.t.Fatalf("refused for reason %d, not %d", q.reason, reason)
+		}
+	}
+}
+
+func TestALastingShortageOfMemoryIsFullAndNotAnOverload(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, leader, strained := n.certify(1, 20), n.leader(0), true
+	n.replica(leader).cfg.Strained = func() bool { return strained }
+	n.expectRefusal(wire.Overloaded)
+	n.Run(strainPatience + 2*time.Second)
+	n.expectRefusal(wire.Full)
+	n.proves(leader, bound)
+
+	strained = false
+	n.until("it takes spends again", n.open)
 	n.certify(1, 20)
 }

@@ -60,6 +60,9 @@ func (r *Replica) flush() {
 	if all {
 		write = l.store.Flush
 	}
+	if limit := r.cfg.MemoryCap; limit > 0 {
+		l.store.LimitMemtable(limit - min(workingMemory, limit/2) - l.tree.MemoryBytes())
+	}
 	u.flushing = true
 	var durable chain.Round
 	l.run(func() (err error) {

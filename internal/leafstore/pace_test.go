@@ -55,3 +55,25 @@ func TestWritesAreSteadyAndMemoryIsBounded(t *testing.T) {
 		t.Errorf("%d buckets took %d reads", perRound, reads)
 	}
 }
+
+func TestALimitShrinksTheMemtableAndLosesNothing(t *testing.T) {
+	const limit = 2 * chunkLeaves
+	m := newModel(13, 2000, 60, 40)
+	s := m.filled(t, disk.NewMem(), Options{MemtableShare: 2, MinMemtable: 1, PartitionLeaves: 1 << 12, BlockPages: 4})
+	inMemory := func() (leaves int) {
+		for p := range s.partitions() {
+			leaves += p.mem.len
+		}
+		return leaves
+	}
+	m.play(t, s, 1, 10)
+	if inMemory() <= limit {
+		t.Fatalf("only %d leaves are in memory before the limit", inMemory())
+	}
+	s.LimitMemtable(2 * chunkBytes)
+	m.play(t, s, 11, m.last())
+	if inMemory() > limit {
+		t.Errorf("%d leaves are in memory, over %d", inMemory(), limit)
+	}
+	m.checkAt(t, s, m.last())
+}

@@ -32,6 +32,9 @@ func (s *Store) plan(inserted int) []job {
 		}
 	}
 	budget := min(max(total/s.options.MemtableShare, s.options.MinMemtable), s.options.MaxMemtable)
+	if limit := int(s.memtableLimit.Load()); limit > 0 {
+		budget = min(budget, limit)
+	}
 	if total > budget {
 		f := 2 * float64(budget) / float64(total)
 		s.mergeCredit = pl.merge(s.mergeCredit + float64(inserted)/math.Sqrt(2*f))

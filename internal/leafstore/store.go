@@ -20,6 +20,8 @@ type Store struct {
 	lastRun atomic.Uint64 // the highest run ID given out
 	damaged []error       // found by Open
 
+	memtableLimit atomic.Int64 // in leaves; 0 for none
+
 	// mu guards what readers see, and is never held across I/O.
 	mu       sync.RWMutex
 	subtrees [256]subtree
@@ -187,6 +189,12 @@ func (s *Store) Stats() Stats {
 
 // MemoryBytes returns the memory held by unflushed leaves and page directories.
 func (s *Store) MemoryBytes() int64 { return s.Stats().MemoryBytes }
+
+// LimitMemtable keeps the leaves in memory to about this many bytes, though to no
+// fewer than Options.MinMemtable. Each insert then writes more.
+func (s *Store) LimitMemtable(bytes int64) {
+	s.memtableLimit.Store(max(bytes*chunkLeaves/chunkBytes, int64(s.options.MinMemtable)))
+}
 
 // Close releases the files. It writes nothing: call Flush first to keep the
 // rounds after Round.

@@ -48,7 +48,7 @@ func (b *base) replace(c contents) {
 var mappedBytes atomic.Int64
 
 // MappedBytes returns how much memory the process's trees hold that the Go
-// runtime does not know of. A subtree counts once it has loaded.
+// runtime does not know of. That includes the subtrees that are loading.
 func MappedBytes() int64 { return mappedBytes.Load() }
 
 func (b *base) account() {

@@ -43,6 +43,7 @@ type loader struct {
 	recorder recorder
 	keep     bool
 	built    contents
+	counted  int64 // its share of mappedBytes, until a base takes built over
 
 	next    insert.Position // the widest position that starts after the last piece
 	pending []proof.Leaf    // from next on
@@ -56,6 +57,7 @@ func load(shape proof.Shape, round uint64, scan Scan, keep bool, wanted func(id0
 	defer loaders.Put(l)
 	l.walker, l.keep, l.built = insert.NewWalker(shape), keep, contents{hash: emptyRoot}
 	defer l.walker.Release()
+	defer func() { mappedBytes.Add(-l.counted); l.counted = 0 }()
 	l.pending, l.open, l.recorder.open = l.pending[:0], l.open[:0], l.recorder.open[:0]
 	if keep {
 		l.walker.Recorder = &l.recorder
@@ -141,5 +143,7 @@ func (l *loader) buildPiece(leaves []proof.Leaf) (rest []proof.Leaf) {
 	fill(l.recorder.arena, l.recorder.blanks, w)
 	l.built.reserve(len(l.recorder.arena))
 	l.built.arena = append(l.built.arena, l.recorder.arena...)
+	l.counted += int64(len(l.recorder.arena))
+	mappedBytes.Add(int64(len(l.recorder.arena)))
 	return leaves[n:]
 }
