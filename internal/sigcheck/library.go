@@ -10,7 +10,7 @@ import (
 
 // libraryBatch bounds one batch equation, and so the number of signatures that
 // the library checks again one by one when one of them is bad.
-const libraryBatch = 256
+const libraryBatch = 1024
 
 // zip215 is ZIP-215, except that AllowSmallOrderA stays false.
 var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{
