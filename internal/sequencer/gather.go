@@ -17,12 +17,12 @@ import (
 
 // gather is a round that has closed and has no header yet.
 type gather struct {
-	parent chain.Block
-	round  uint64
-	closed time.Duration
-	slices []*slice      // one for each shard of the parent's cut
-	first  time.Duration // how long after the close the first slice was in
-	wake   time.Duration // when the timer that ends the wait fires
+	parent  chain.Block
+	round   uint64
+	closed  time.Duration
+	slices  []*slice      // one for each shard of the parent's cut
+	typical time.Duration // from the close until half the slices were in, or the latest of fewer
+	wake    time.Duration // when the timer that ends the wait fires
 }
 
 // slice is what is known of one shard's part in a round.
@@ -211,10 +211,24 @@ func (s *Sequencer) admit(sl *slice) {
 	if g == nil || g.round != sl.request.Round {
 		return
 	}
-	if g.first == 0 && sl.lead == 0 {
-		g.first = now - g.closed
+	if sl.lead == 0 && g.inQuickerHalf() {
+		g.typical = now - g.closed
 	}
 	s.sealIfDone(g)
+}
+
+// inQuickerHalf reports whether the slice that has just come in is among the
+// quicker half of those asked for at the close.
+func (g *gather) inQuickerHalf() bool {
+	asked, in := 0, 0
+	for _, sl := range g.slices {
+		if sl.request != nil && sl.lead == 0 {
+			if asked++; sl.in {
+				in++
+			}
+		}
+	}
+	return in <= (asked+1)/2
 }
 
 // sealIfDone makes the header once no missing shard is worth more waiting. It

@@ -54,17 +54,18 @@ func (p *pace) patience(cfg Config, g *gather, sl *slice) time.Duration {
 	case sl.lead > 0: // a few short rounds may be less than it is known to need
 		return max(short, sl.began+min(sl.needs, long)-g.closed)
 	case !p.missed:
-		return min(max(usualPatience(cfg, g), min(2*p.took, cfg.RoundLength)), max(long, g.first+short))
+		return min(max(usualPatience(cfg, g), min(2*p.took, cfg.RoundLength)), max(long, g.typical+short))
 	case p.rest == 0:
 		return long
 	}
 	return short
 }
 
-// usualPatience grows with the time that the first shard took: when all are
-// slow, none is late.
+// usualPatience grows with the time that the typical shard took: when all are
+// slow, none is late. Shards share the certifiers' bandwidth, so under a heavy
+// load the last is in long after the first, through no fault of its own.
 func usualPatience(cfg Config, g *gather) time.Duration {
-	return max(cfg.RoundLength/2, 3*minPatience, g.first+g.first/2)
+	return max(cfg.RoundLength/2, 3*minPatience, 2*g.typical)
 }
 
 // note records how a slice that was due in g did.
@@ -86,7 +87,7 @@ func (p *pace) note(cfg Config, g *gather, sl *slice) {
 		p.took = sl.took
 	}
 	switch {
-	case sl.in && withMargin(sl.took) > usualPatience(cfg, g):
+	case sl.in && sl.took > usualPatience(cfg, g):
 		p.slow++
 	case sl.in:
 		p.slow = 0

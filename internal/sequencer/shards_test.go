@@ -96,6 +96,20 @@ func TestASlowShardDelaysOnlyItselfAndMeetsItsDeadlines(t *testing.T) {
 	}
 }
 
+func TestShardsThatAreAllSlowAreNeitherLeftOutNorBooked(t *testing.T) {
+	n := newNet(t, 30, 4, Config{})
+	for i, build := range []time.Duration{250 * ms, 400 * ms, 550 * ms, 700 * ms} {
+		n.shards[i].buildTime = func(int) time.Duration { return build }
+	}
+	n.wantRounds(1, 2*time.Second)
+	for range 6 {
+		n.wantRounds(1, 2*time.Second)
+		if !n.includes(n.round(), 3) || len(n.sequencer.attempt.asked) > 0 {
+			t.Fatalf("round %d has cut %v, and %d shards are booked", n.round(), n.latest().Cut, len(n.sequencer.attempt.asked))
+		}
+	}
+}
+
 func TestASlowShardIsNotStarvedByShortRounds(t *testing.T) {
 	n := newNet(t, 28, 2, Config{RoundLength: 100 * ms})
 	n.shards[1].buildTime = func(int) time.Duration { return 1200 * ms }
