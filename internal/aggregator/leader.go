@@ -72,10 +72,12 @@ type slot struct {
 	index int
 }
 
-// takeOver starts to lead, once the log says so and the tail has all of it.
+// takeOver starts to lead, once the log says so and the tail has all of it. A
+// replica that reloaded its tree within a term may have proposals on their way,
+// and waits for them too: it would otherwise log their states again.
 func (r *Replica) takeOver() {
 	l := r.ledger
-	if r.term == 0 || r.leader != nil || l.tail.reading || l.tail.end() < r.log.Marked().Index {
+	if r.term == 0 || r.leader != nil || r.log.Unmarked() || l.tail.reading || l.tail.end() < r.log.Marked().Index {
 		return
 	}
 	a := &leader{r: r, env: r.env, ledger: l, last: l.span.Last, pending: make(map[proof.Hash]slot, l.tail.spends)}

@@ -115,6 +115,9 @@ func (l *Log) Claim() fence.Claim {
 	return l.leading.marker.Claim()
 }
 
+// Unmarked reports whether this replica leads, and has proposed entries that are not marked yet.
+func (l *Log) Unmarked() bool { return l.leading != nil && len(l.leading.proposed) > 0 }
+
 // Witnessed reports whether this replica leads, and five certifiers noted a mark within fence.WitnessWindow.
 func (l *Log) Witnessed() bool { return l.leading != nil && l.leading.marker.Witnessed() }
 
