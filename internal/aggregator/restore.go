@@ -21,10 +21,11 @@ const maxLoaders = 16
 
 // repair is what the next loading of the tree must take into account.
 type repair struct {
-	damaged []uint8 // subtrees to drop and get again
-	index   uint64  // the tree must be at a cut no lower than this
-	round   uint64  // and at a round no lower than this
-	leaving bool    // the process is shutting down, and must not lead again
+	damaged   []uint8 // subtrees to drop and get again
+	index     uint64  // the tree must be at a cut no lower than this
+	round     uint64  // and at a round no lower than this
+	peerLacks uint64  // after a copy stalled: the peers have only the rounds before this
+	leaving   bool    // the process is shutting down, and must not lead again
 }
 
 // restore loads the tree afresh. Starting, catching up from far behind and
@@ -113,11 +114,15 @@ func (r *Replica) plan() {
 		}
 		return err
 	}, func(err error) {
+		lacks := r.repair.peerLacks
+		r.repair.peerLacks = 0
 		switch {
 		case err != nil:
 			r.retryRestore(err)
 		case whole && r.canResume(durable):
 			r.load(durable)
+		case lacks != 0 && lacks <= r.rounds.number():
+			r.copyEarlier(lacks - 1)
 		default:
 			r.copyLatest()
 		}
@@ -160,13 +165,38 @@ func (r *Replica) fillGenesis(l *ledger, span proof.ShardCut) error {
 	return nil
 }
 
-// copyLatest brings the store to the newest certified round, from peers.
+// copyLatest copies the newest certified round. It does not wait for long for
+// rounds that it has only heard of: they may be in no peer's history until the
+// shard has a leader again, which may take this replica.
 func (r *Replica) copyLatest() {
-	l, target := r.ledger, r.rounds.latest
-	if !r.rounds.current() || !r.canResume(target) {
-		r.after(tickEvery, r.copyLatest)
+	if s := r.rounds; (s.current() || s.polled() && s.age() > pageTimeout) && r.canResume(s.latest) {
+		r.copy(s.latest)
 		return
 	}
+	r.after(tickEvery, r.copyLatest)
+}
+
+// copyEarlier copies an earlier round, if the log can carry on from it.
+func (r *Replica) copyEarlier(round uint64) {
+	var target chain.Round
+	r.ledger.run(func() (err error) {
+		target, err = r.rounds.history.Get(round)
+		return err
+	}, func(err error) {
+		switch {
+		case err != nil:
+			r.retryRestore(err)
+		case r.canResume(target):
+			r.copy(target)
+		default:
+			r.copyLatest()
+		}
+	})
+}
+
+// copy brings the store to a certified round, from peers.
+func (r *Replica) copy(target chain.Round) {
+	l := r.ledger
 	span, to := r.spanOf(target.Cut), target.Header.Round
 	var wants []*want
 	for s := int(span.First); s <= int(span.Last); s++ {

@@ -80,14 +80,14 @@ func errorText(err error) string {
 func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 	l, subtree := r.ledger, uint8(m.Start>>8)
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true}, l.owns(subtree)
-	if from.Shard == r.shard && l.loaded() && subtree > l.span.Last {
+	if from.Shard == r.shard && l.loaded() {
 		_, held := l.store.Round(subtree)
-		reply.Gone = !held
+		reply.Gone, reply.Lacks = subtree > l.span.Last && !held, l.round()+1
 	}
+	p := r.placement()
 	r.scan(maxLeafScans, m.To, from, reply, func() error {
 		if !owned { // a shard holds what it gave away up to the round of the split
-			before, err := r.rounds.history.Get(max(m.To, 1) - 1)
-			if err != nil || before.Cut.Owner(subtree).Shard != r.shard {
+			if held, err := r.ownedAt(max(m.To, 1)-1, subtree, p); !held {
 				return err
 			}
 		}

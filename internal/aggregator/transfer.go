@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	maxWants    = 6            // subtrees in transfer at once
-	giveUpAfter = 8 * maxWants // misses in a row
-	pageTimeout = 2 * time.Second
-	pageRetry   = 20 * time.Millisecond // after a peer says that it cannot
+	maxWants     = 6            // subtrees in transfer at once
+	giveUpAfter  = 8 * maxWants // misses in a row
+	stalledAfter = 8 * time.Second
+	pageTimeout  = 2 * time.Second
+	pageRetry    = 20 * time.Millisecond // after a peer says that it cannot
 )
 
 // want is one subtree's leaves of some rounds, to be fetched page by page. What
@@ -34,16 +35,18 @@ type transfer struct {
 	sources         func() []roster.Node
 	waiting, active []*want
 	done            func(error)
-	gone            bool  // a peer has dropped part of the range that is being fetched
-	last            uint8 // the top of the shard's range in the round that is being fetched
-	misses          int   // requests in a row that got no page
+	gone            bool          // a peer has dropped part of the range that is being fetched
+	last            uint8         // the top of the shard's range in the round that is being fetched
+	pageAt          time.Duration // when a page last came
+	peerLacks       uint64        // the first round that no peer is known to have applied
+	misses          int           // requests in a row that got no page
 }
 
 // transfer fetches wants from the shard's other replicas, or from the shard that
 // it was split from. It keeps asking until someone can answer.
 func (r *Replica) transfer(span proof.ShardCut, wants []*want, done func(error)) {
 	l := r.ledger
-	l.copy = &transfer{waiting: wants, done: done, last: span.Last, sources: func() []roster.Node {
+	l.copy = &transfer{waiting: wants, done: done, last: span.Last, pageAt: r.env.Elapsed(), sources: func() []roster.Node {
 		split, heir := r.origin()
 		switch {
 		case !heir:
@@ -99,6 +102,13 @@ func (r *Replica) retryPages() {
 		r.restore("the shard was split while leaves were being copied")
 		return
 	}
+	// The round may be one that no peer can reach without this replica, whose
+	// own disk, or an earlier round and its own log, may serve after all.
+	if t := l.copy; !l.loaded() && t.misses > 0 && r.env.Elapsed()-t.pageAt > stalledAfter {
+		r.repair.index, r.repair.round, r.repair.peerLacks = 0, 0, t.peerLacks
+		r.restore("no peer has supplied leaves for a while")
+		return
+	}
 	for _, w := range l.copy.active {
 		if w.id != 0 && l.env.Elapsed()-w.askedAt > pageTimeout {
 			l.askAnother(w)
@@ -116,7 +126,7 @@ func (l *ledger) takePage(m *wire.Leaves) {
 		return
 	}
 	w := t.active[i]
-	w.id, t.gone = 0, t.gone || m.Gone
+	w.id, t.gone, t.peerLacks = 0, t.gone || m.Gone, max(t.peerLacks, m.Lacks)
 	if m.Cannot || m.Next <= int(w.start) {
 		l.env.After(pageRetry*time.Duration(1+min(t.misses/maxWants, 20)), func() {
 			if l.copy == t {
@@ -125,7 +135,7 @@ func (l *ledger) takePage(m *wire.Leaves) {
 		})
 		return
 	}
-	l.source, t.misses = w.turn, 0
+	l.source, t.misses, t.pageAt = w.turn, 0, l.env.Elapsed()
 	last := !m.More && m.Next>>8 != int(w.start>>8)
 	l.run(func() error {
 		leaves, err := wire.ParseLeaves(m.Data)

@@ -35,6 +35,9 @@ type Leaves struct {
 	// Gone tells a replica of the same shard that a split took the subtree, and
 	// that this one no longer holds it.
 	Gone bool
+	// Lacks tells a replica of the same shard the first round that this one has
+	// not applied. It is zero while the tree is not loaded.
+	Lacks uint64
 	// More says that Data is only part of the page. Ask again, and skip it.
 	More bool
 	Bulk

@@ -113,7 +113,8 @@ var bugs = []bug{
 		"internal/aggregator/rounds.go", `		s.keep(offers)
 `, ``),
 	plant("copy-stuck-across-a-split",
-		"internal/aggregator/transfer.go", `t.gone || m.Gone`, `false`),
+		"internal/aggregator/transfer.go", `t.gone || m.Gone`, `false`,
+		"internal/aggregator/transfer.go", `!l.loaded() && t.misses > 0`, `false`),
 	plant("log-trimmed-past-a-copying-follower",
 		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
