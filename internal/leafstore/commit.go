@@ -42,6 +42,7 @@ func (s *Store) commit() error {
 // fail does not wrap err, because a sync that failed for lack of space must not
 // look like the kind of full disk that can be waited out.
 func (s *Store) fail(err error) error {
+	s.lostWrites.Store(true)
 	s.failed = fmt.Errorf("%w: %s", ErrFailed, err.Error())
 	return s.failed
 }

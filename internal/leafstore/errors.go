@@ -30,6 +30,15 @@ func (e *DamageError) Error() string {
 
 func (e *DamageError) Unwrap() error { return e.Err }
 
+// blameRead is blame for a reader. A failed sync may have lost pages that were
+// readable but never durable, which is no reason to drop a subtree.
+func (s *Store) blameRead(subtree uint8, err error) error {
+	if s.lostWrites.Load() {
+		return fmt.Errorf("%w: %s", ErrFailed, err.Error())
+	}
+	return blame(subtree, err)
+}
+
 // blame attributes damage to a subtree, and returns other errors unchanged.
 func blame(subtree uint8, err error) error {
 	if !errors.Is(err, disk.ErrCorrupt) {

@@ -80,7 +80,7 @@ func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf)
 				dst = append(dst, batch...)
 				return nil
 			}); err != nil {
-				return blame(prefix[0], err)
+				return s.blameRead(prefix[0], err)
 			}
 		}
 		return nil
@@ -109,7 +109,7 @@ func (s *Store) scan(sel selection, visit func([]proof.Leaf) error) error {
 		for src := v.source(s.space); src != nil; {
 			batch, err := src.next()
 			if err != nil || len(batch) == 0 {
-				return blame(v.subtree(), err)
+				return s.blameRead(v.subtree(), err)
 			}
 			for len(batch) > 0 {
 				prefix := prefixOf(&batch[0])

@@ -37,6 +37,7 @@ type Store struct {
 	unsaved     int      // rounds absorbed since the manifest was stored
 	mergeCredit float64  // base leaves that may be rewritten; negative when ahead
 	failed      error
+	lostWrites  atomic.Bool // failed is ErrFailed; for readers, which do not take work
 }
 
 // Round returns the round up to which every leaf of the subtree is durable.
