@@ -51,7 +51,7 @@ func (a *leader) overhear(round uint64) {
 
 // miss hands over in the end, if a follower hears the sequencer and so might do better.
 func (a *leader) miss() {
-	if a.reach.missed++; a.reach.missed >= maxMissed && a.reach.overheard > a.ledger.round() {
+	if a.reach.missed++; a.reach.missed >= maxMissed && a.reach.overheard >= a.ledger.round() {
 		a.env.Log.Warn("rounds keep leaving this shard out; handing over", "round", a.reach.overheard)
 		a.r.restUntil = a.env.Elapsed() + restRounds*a.env.Network.RoundLength
 		a.r.log.Handover()
