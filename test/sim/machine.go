@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
@@ -58,6 +59,7 @@ type life struct {
 	owed    map[uint64]bool // tags that it has accepted and not answered
 	excused int             // rounds that it has missed in its present term, while unheard
 	started bool
+	badSync bool // one has failed
 }
 
 func (r *run) addMachine(id roster.Node) *machine {
@@ -152,6 +154,7 @@ func (m *machine) onDisk(op disk.Op, _ string) error {
 	}
 	if m.badSyncs > 0 && (op == disk.OpSync || op == disk.OpSyncDir) && m.run.Chance(0.5) {
 		m.run.injected("failed-sync", m)
+		m.life.badSync = true
 		return oneOf(m.run.Rand(), disk.ErrInjected, disk.ErrAfterEffect)
 	}
 	return nil
@@ -165,6 +168,7 @@ func (r *run) supervise() {
 			m.Err = nil
 			r.notef("%s stopped: %v", m, err)
 			injected := strings.Contains(err.Error(), disk.ErrInjected.Error()) // a failed sync hides its cause from errors.Is
+			injected = injected || errors.Is(err, leafstore.ErrFailed) && m.life.badSync
 			if !injected && (m.life.started || !errors.Is(err, disk.ErrFull)) && r.plan.mode != twoFaced {
 				r.failf("node-stopped", "%s: %v", m, err)
 			}
