@@ -20,7 +20,7 @@ Each package had its own fault tests, with stand-ins for its neighbours, and all
 
 **Half the faults in each run.** A seed draws from a random half of the kinds, so that a few are repeated and combined. Stops come in the middle of a step: before the nth write, or the nth message of a kind.
 
-**Faults have their own random sources.** At first all draws came from one stream. The first fix to the product changed the faults of several failing seeds, which then "passed". Now a seed keeps most of its story, but a regression seed is still weak evidence, so most of the bugs that we found are also put back as planted bugs.
+**Faults have their own random sources.** At first all draws came from one stream. The first fix to the product changed the faults of several failing seeds, which then "passed". Now a seed keeps most of its story, but a regression seed is still weak evidence, so the commoner bugs that we found are also put back as planted bugs, and we checked each late fix on the commit where its seed had failed.
 
 ## Cost of a seed
 
@@ -37,7 +37,11 @@ We guessed that signatures would be nearly all of it. Checking them was 21% of t
 
 ## Bugs that it found
 
-None broke safety. All were in how packages meet, and each stalled rounds, stranded a replica or let spends expire.
+All were in how packages meet. None forked a round, bound a state twice or gave a bad proof. One broke the meaning of *accepted*:
+
+**A rival was accepted (seeds 3206 and 66394).** A leader found a damaged page, reloaded its tree, and led again in the same term. It rebuilt its pending states from the marked log, which is complete for a new term but left out its own unmarked proposals. It then logged one of their states again, and said *accepted* for a spend that could not win. It now waits for those marks. This showed in 2 of 100,000 seeds, after two such sweeps had missed it, and only once we flipped several bits in one file. It has a test of its own.
+
+The others stalled rounds, stranded a replica or let spends expire.
 
 | First seed | What happened | Fix |
 |---|---|---|
@@ -49,7 +53,16 @@ None broke safety. All were in how packages meet, and each stalled rounds, stran
 | 4693 | A leader had room in its log's preallocated segment and none for rounds. It kept the lead, built nothing, and its spends expired beside two healthy followers | It stands down |
 | 1675 | A leader that could reach its followers and the certifiers, but not the sequencer, kept the lead. We suspected it after 4693, and added the fault | Hand over after three missed requests. Counting five certified rounds, our first try, was too late with a full pipeline |
 | 4541, 5472 | That handover was tried only every third round, and the same replica could be elected again | Try each round, and keep out of elections for five |
-| 3963 | A batch was admitted whole on any credit, so 2,048 spends under a limit of 40 a second shut the shard for 50 s | Refuse the rest of the batch |
+| 3963 | A batch was admitted whole on any credit, so about 2,000 spends under a limit of 40 a second shut the shard for over 30 s | Refuse the rest of the batch |
+| 3014 | Two damaged rounds displaced each other as the one to fetch | The lowest goes first |
+| 30133 | Our fix for 37 made all three heirs give up a copy for a round that none had reached | Give up only once a peer is past the split |
+| 73384 | After reloading its tree, a replica was ready two rounds behind where it had started | It catches up again |
+| 97222 | A leader eight rounds behind offered no slice, so it counted no miss. It admitted spends with most of their deadline gone | A lagging leader refuses, and counts misses |
+| 5186 | Our rewrite for that ignored a follower's word whenever the leader's own request came first | Off by one |
+| 161285 | A shard refused its heir the leaves of rounds before its own birth | It serves all that it holds |
+| 60527 | Two replicas waited to copy until they had rounds that only a new leader could announce, and it needed one of them | Copy the newest stored round |
+| 43895, 138371 | A replica waited for ever for a round that no peer could reach without it | After 8 s, try its own disk, then the peers' round |
+| 157923 | A read of pages lost by a failed sync passed for damage, which drops a durable subtree | The store reports the failed sync |
 
 One more came from a unit test that these fixes disturbed: a follower invited during an outage of the committee took over the moment that the certifiers came back. It now gives the leader time to hear from them.
 
@@ -60,10 +73,24 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 | 8 | It did not recognise an injected sync failure, which the log hides from `errors.Is` | It matches the text |
 | 742 | It kept one log for each twin, though twins swap disks | One for each fork of the log |
 | 1907 | It blamed an expiry on rounds that had closed before the spend was accepted | It counts rounds that closed afterwards, and no longer adds the certification delay to a shard's grace |
+| 92932 | It gave no excuse while two honest certifiers were cut off and two others lied, which is four faults | A shard is excused while a quorum needs a liar |
+| 31001 | It blamed a cut-off leader for the rounds that it needs to notice, even if the shard then went down | Four rounds with spends waiting are excused, once a term |
+| 140920 | It held a certifier with flipped bits to its earlier word, though it counts as having lost state | Its conduct is not checked. Its votes still count towards forks |
+| 9856 | The storm destroyed both copies of a range during a split, as it took a rebuilt parent for whole | A parent's loss lasts until most heirs have the range |
 | 15314 | It gave a backlog 30 s to drain, at a configured rate that needed longer | It adds the time that the rate needs, and only in runs that limit the rate |
+
+## Planted bugs
+
+`go run ./test/planted` applies each through `go build -overlay`, and runs seeds until one fails that passes without it. Two were missed at first, in 600 seeds.
+
+- *The sequencer forgets its log.* That defence matters only when no certifier in reach holds the lock. We added a fault that arranges it: two liars and three honest certifiers commit unseen, one of the three is restored, and the other two are cut off. Seed 87 then forked. Without the bug, that fault is our evidence that two liars and a restored certifier cannot fork an honest sequencer.
+- *An overlay is known by its round alone.* We had planted it where the next commit undoes it. Planted in the commit itself, it is repaired from a peer, and the damage check catches it.
+
+We also put back the leader that keeps the lead on a full disk, and 1,200 seeds missed it. It is not in the list. Its regression seed is all that guards it.
 
 ## What it does not cover
 
+- A parent replica that is rebuilt after a split does not get the range that was given away. Until most heirs have it on disk, that range can be on fewer disks than a majority. The storm counts such a loss as not made up.
 - The real gateway, client and transport. `test/faults` runs those.
 - Memory limits and peak load. The largest round has about 6,000 spends.
 - Most damage is found by chance, as nothing scrubs. A replica with flipped bits therefore counts as lost for the rest of its run.

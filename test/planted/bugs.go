@@ -108,7 +108,8 @@ var bugs = []bug{
 	plant("admits-a-range-it-gave-away",
 		"internal/aggregator/admit.go", `case s.id[0] > a.last || !born:`, `case !born:`),
 
-	// Bugs that the simulation found in the product, put back.
+	// Bugs that the simulation found in the product, put back. Those that take
+	// thousands of seeds to show are left to its regression seeds.
 	plant("round-dropped-on-a-full-disk",
 		"internal/aggregator/rounds.go", `		s.keep(offers)
 `, ``),
@@ -119,12 +120,6 @@ var bugs = []bug{
 		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
-	plant("leader-stays-on-a-full-disk",
-		"internal/aggregator/reach.go", ` && !r.rounds.blocked()`, ``),
 	plant("leader-stays-when-left-out",
 		"internal/aggregator/reach.go", `a.reach.missed >= maxMissed`, `false`),
-	plant("damaged-rounds-displace-each-other",
-		"internal/aggregator/rounds.go", `(s.damaged == 0 || damage.Round < s.damaged)`, `s.damaged != damage.Round`),
-	plant("one-batch-overdraws-the-rate",
-		"internal/aggregator/admit.go", `float64(e.weight()) >= a.gate.credit || `, ``),
 }

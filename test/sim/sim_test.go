@@ -12,7 +12,7 @@ import (
 var seeds = flag.Uint64("seeds", 40, "how many seeds to run")
 
 // regressions are seeds that once failed. A change to the product can take a
-// seed elsewhere, so test/planted also puts each of these bugs back.
+// seed elsewhere, so test/planted also puts the commoner bugs back.
 var regressions = map[uint64]string{
 	17:     "a certifier stopped on a full disk at a handover",
 	31:     "a round that met a full disk was dropped",
