@@ -11,9 +11,9 @@ import (
 const (
 	// reviewEvery is how often a stream looks for timeouts and retries.
 	reviewEvery = 500 * time.Millisecond
-	// A gateway sends at least a heartbeat a second while it owes answers. After
-	// patience reviews with no message, or with refusals but no proof, the stream moves on.
-	patience = 6
+	// A gateway sends at least a heartbeat a second while it owes answers. The stream
+	// moves on after this many reviews with no message, or with refusals but no proof.
+	silentReviews, barrenReviews = 4, 6
 )
 
 var (

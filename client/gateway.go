@@ -19,10 +19,10 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	idleTimeout = 30 * time.Second
+	idleTimeout = 10 * time.Second // short, since an idle connection is pinged too
 	// A connection that has been silent for pingAfter, and then answers no ping
 	// for pingTimeout, is dropped.
-	pingAfter   = time.Second
+	pingAfter   = 500 * time.Millisecond
 	pingTimeout = 1500 * time.Millisecond
 	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
 	maxResponseBytes = 4 << 20

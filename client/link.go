@@ -73,14 +73,14 @@ func (l *link) serve(ctx context.Context, take takeFunc, judging *sync.Mutex) (e
 func (l *link) review(waiting, retrying bool) {
 	if !waiting {
 		l.silent.Store(0)
-	} else if l.silent.Add(1) > patience {
+	} else if l.silent.Add(1) > silentReviews {
 		l.fail(errSilent)
 	}
 	if l.leaving {
 		l.fail(errBarren)
 	}
 	// Tries in flight get one more interval, so that a refusal does not turn into Unknown.
-	l.leaving = l.leaving || (retrying && l.barren.Add(1) >= patience)
+	l.leaving = l.leaving || (retrying && l.barren.Add(1) >= barrenReviews)
 }
 
 // queue hands a request to the writer.
