@@ -59,3 +59,17 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | `TestAdmissionStopsBeforeABacklogCanExpire` uses distinct states | As strict. The old test sent duplicates by mistake |
 | The *requeue* scenario checks its count after the promises | As strict: the same threshold, still fatal |
 | *failed-sync* fails one sync, and *power-loss-all* requires every replica to die | Stricter |
+| The simulation gives a backlog more time to drain | Acceptable: only in runs that limit the rate, and only by what that rate needs |
+| It excuses an expiry while a liar is needed for a quorum | Right: progress was never promised there. The guarantees now say so |
+| It excuses four rounds of a leader that is cut off from the sequencer | Looser, but the old check asked for more than a leader can know. A leader that never hands over is still caught, at seed 142. The guarantees now say so |
+| It destroys no more disks while a split's range may lie on one | Within "one copy survives", but it hides a real window of lower redundancy. The guarantees now state it |
+| It stopped checking the conduct of a certifier with flipped bits | Too weak: such a certifier can lose state only when it starts. It is checked again, afresh from each start. 600 seeds with 397 such faults, on any role, passed |
+| A node may stop with the leaf store's failure after an injected failed sync | As strict: only in a life that had one |
+| Three rare bugs left the planted list | That left their fixes with only regression seeds, which drift. Each now has a direct test in `internal/aggregator/rare_test.go`, which fails with the bug put back |
+| An audit's progress is 256 rising steps, not exactly two | As strict, for the new paging |
+
+## What the review missed
+
+The large sweeps of the simulation then found bugs in code that had just been read in full. The worst: a leader that reloaded its tree and led
+again in the same term forgot its unmarked entries, and could accept a rival of one. The reading had taken a term and a spell of leading to be
+the same thing. [simulation.md](simulation.md) lists the rest. Reading was better at what the simulation cannot see, and worse at orderings.

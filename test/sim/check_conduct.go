@@ -17,9 +17,6 @@ type conduct struct {
 }
 
 func (r *run) checkConduct(m *machine, to string, message any) {
-	if m.rotten {
-		return // it may lose state at any start, and counts as a fault
-	}
 	c := &m.conduct
 	switch message := message.(type) {
 	case *ballot.Promised:

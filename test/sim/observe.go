@@ -71,6 +71,9 @@ func (r *run) onStatus(from *life, status wire.Status) {
 // A certifier does not sync its newest round, so its restart voids the bound.
 func (r *run) noteStart(l *life) {
 	if l.m.certifies() {
+		if l.m.rotten { // it may have lost state, but must keep to what it says from now on
+			l.m.conduct = conduct{}
+		}
 		for _, m := range r.machines {
 			if m.life != nil {
 				m.life.floor = 0
