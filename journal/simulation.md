@@ -75,7 +75,7 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 | 1907 | It blamed an expiry on rounds that had closed before the spend was accepted | It counts rounds that closed afterwards, and no longer adds the certification delay to a shard's grace |
 | 92932 | It gave no excuse while two honest certifiers were cut off and two others lied, which is four faults | A shard is excused while a quorum needs a liar |
 | 31001 | It blamed a cut-off leader for the rounds that it needs to notice, even if the shard then went down | Four rounds with spends waiting are excused, once a term |
-| 140920 | It held a certifier with flipped bits to its earlier word, though it counts as having lost state | Its conduct is not checked. Its votes still count towards forks |
+| 140920 | It held a certifier with flipped bits to its earlier word, though it counts as having lost state | Its conduct is checked afresh from each start. Its votes still count towards forks |
 | 9856 | The storm destroyed both copies of a range during a split, as it took a rebuilt parent for whole | A parent's loss lasts until most heirs have the range |
 | 15314 | It gave a backlog 30 s to drain, at a configured rate that needed longer | It adds the time that the rate needs, and only in runs that limit the rate |
 
