@@ -63,6 +63,7 @@ The others stalled rounds, stranded a replica or let spends expire.
 | 60527 | Two replicas waited to copy until they had rounds that only a new leader could announce, and it needed one of them | Copy the newest stored round |
 | 43895, 138371 | A replica waited for ever for a round that no peer could reach without it | After 8 s, try its own disk, then the peers' round |
 | 157923 | A read of pages lost by a failed sync passed for damage, which drops a durable subtree | The store reports the failed sync |
+| 2132 | Our fix for that panicked on a read that had succeeded | Only damage is reported so |
 
 One more came from a unit test that these fixes disturbed: a follower invited during an outage of the committee took over the moment that the certifiers came back. It now gives the leader time to hear from them.
 

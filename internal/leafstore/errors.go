@@ -33,7 +33,7 @@ func (e *DamageError) Unwrap() error { return e.Err }
 // blameRead is blame for a reader. A failed sync may have lost pages that were
 // readable but never durable, which is no reason to drop a subtree.
 func (s *Store) blameRead(subtree uint8, err error) error {
-	if s.lostWrites.Load() {
+	if errors.Is(err, disk.ErrCorrupt) && s.lostWrites.Load() {
 		return fmt.Errorf("%w: %s", ErrFailed, err.Error())
 	}
 	return blame(subtree, err)

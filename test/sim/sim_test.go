@@ -21,6 +21,7 @@ var regressions = map[uint64]string{
 	708:    "the only copy of a round met a full disk",
 	1639:   "the rounds behind one that met a full disk were dropped",
 	1675:   "a leader cut off from the sequencer handed over too late",
+	2132:   "a good read after a failed sync panicked",
 	3014:   "two damaged rounds took turns to be fetched, and neither was",
 	3206:   "a leader that reloaded its tree forgot its unmarked entries",
 	3963:   "one large batch overdrew the rate",
