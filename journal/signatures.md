@@ -28,7 +28,7 @@ The first version was voi's batch verifier. With all cores busy, eight checks at
 | Eight lanes | 3.9 to 4.2 | 4.7 to 5.1 |
 
 The second table includes time lost to the machine's other work. The library's cap of 256 limits how much one forgery
-makes it redo. Larger equations would be somewhat cheaper, and were not measured here.
+makes it redo. It was later raised to 1,024: see [the other paths](other-paths.md#without-avx-512).
 
 ## How it is built
 
