@@ -4,7 +4,8 @@
 //
 //	go run ./test/planted [-only REGEXP] [-seeds 5000] [-workers N]
 //
-// A seed counts only if it passes without the bug. The command exits with 1 if
+// A seed counts only if it fails twice with the bug, and passes without it.
+// The command exits with 1 if
 // a bug is missed.
 package main
 
@@ -85,6 +86,10 @@ func catch(b bug, clean, buggy string) (sim.Failure, error) {
 	}
 	if len(failures) == 0 {
 		return sim.Failure{}, fmt.Errorf("%d seeds passed", *seeds)
+	}
+	// A stalled machine can pass for a hung seed.
+	if again, err := simulate(buggy, failures[0].Seed, 1); len(again) == 0 {
+		return sim.Failure{}, errors.Join(fmt.Errorf("seed %d failed once, and not again", failures[0].Seed), err)
 	}
 	anyway, err := simulate(clean, failures[0].Seed, 1)
 	if len(anyway) > 0 {
