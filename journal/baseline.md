@@ -22,7 +22,7 @@ The two commits ran alternately, three times each, on one quiet virtual machine 
 | 90,000 | **2,330**, 1,628, 1,603 | 1,249, 1,277, 1,201 |
 | 100,000 | not run, **3,195**, **2,816** | 1,582, 1,679, 1,398 |
 
-Nothing was refused or wrong.
+Nothing was refused or wrong. 39e3271 passed the top rung, so it was then given 110,000 on three new networks, on another machine of the same kind. It failed each time, certifying 72,000, 84,000 and 88,000 a second and refusing the rest as overloaded. So its highest rate is **100,000**, in all three runs.
 
 The gain is one rung, because signatures bind here: at 100,000 the certifiers take 16 to 17 cores in both commits, the replicas 6, and gateways and `bench` 6. The gateways' cores at 50,000 fell from 4.5 to 2.4.
 
