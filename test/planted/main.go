@@ -5,8 +5,7 @@
 //	go run ./test/planted [-only REGEXP] [-seeds 5000] [-workers N]
 //
 // A seed counts only if it fails twice with the bug, and passes without it.
-// The command exits with 1 if
-// a bug is missed.
+// The command exits with 1 if a bug is missed.
 package main
 
 import (
