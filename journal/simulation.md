@@ -64,8 +64,24 @@ The others stalled rounds, stranded a replica or let spends expire.
 | 43895, 138371 | A replica waited for ever for a round that no peer could reach without it | After 8 s, try its own disk, then the peers' round |
 | 157923 | A read of pages lost by a failed sync passed for damage, which drops a durable subtree | The store reports the failed sync |
 | 2132 | Our fix for that panicked on a read that had succeeded | Only damage is reported so |
+| 142685 | A follower with a damaged entry that its peers had trimmed asked for a tree past the start of their logs, which moved on during each copy | It asks for a tree past that entry |
 
 One more came from a unit test that these fixes disturbed: a follower invited during an outage of the committee took over the moment that the certifiers came back. It now gives the leader time to hear from them.
+
+## The sweeps
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 27b479c | 1 to 100,008 | 16 |
+| 27b479c | 100,009 to 200,008 | 18 |
+| 96b8dc7 | about 100,000 | 15 |
+| 39e3271 | about 100,000 | 9 |
+| 6afc6de | 1 to 100,920 | 0 |
+| 6afc6de | 100,001 to 145,000 | 1 |
+
+The clean sweep injected 2,098,385 faults of 41 kinds, the rarest 2,431 times. It checked 2.3 million rounds, 12.5 million accepted spends and 37 million proofs, at 0.27 s of CPU a seed. Rounds resumed at most 8 s after healing.
+
+The first 100,000 seeds are the ones that we fixed most bugs against, so the last row is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`, and no large sweep has run since.
 
 ## Checks that were wrong
 
@@ -82,7 +98,7 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 
 ## Planted bugs
 
-`go run ./test/planted` applies each through `go build -overlay`, and runs seeds until one fails that passes without it. Two were missed at first, in 600 seeds.
+All 33 are caught, the slowest at seed 1,902. `go run ./test/planted` applies each through `go build -overlay`, and runs seeds until one fails that passes without it. Two were missed at first, in 600 seeds.
 
 - *The sequencer forgets its log.* That defence matters only when no certifier in reach holds the lock. We added a fault that arranges it: two liars and three honest certifiers commit unseen, one of the three is restored, and the other two are cut off. Seed 87 then forked. Without the bug, that fault is our evidence that two liars and a restored certifier cannot fork an honest sequencer.
 - *An overlay is known by its round alone.* We had planted it where the next commit undoes it. Planted in the commit itself, it is repaired from a peer, and the damage check catches it.
