@@ -74,6 +74,8 @@ We built the program with eleven of the bugs in `test/planted`, and ran the one 
 | d39a6cc | 540 faults in six batches, seeds 11 to 16, 1 to 3 shards | All clean: 930,489 spends, all 108 scenarios |
 | d39a6cc | 37 of *two-at-once*; 23 faults with five replicas | All clean |
 | ec4e411 | The CI share, 32 faults, on 2 cores | Clean, in 2 min 35 s |
+| 27b479c | 864 planned on one 8-core machine, seed 7, eight long episodes at once | No verdict: one episode lost a port to an outgoing connection, and the other seven filled the 24 GB disk |
+| 6afc6de | 864 faults on eight 8-core machines, seeds 21 to 28, `--faults 108 --hand 54 --parallel 2` | All clean: 1,341,173 spends, each of the 108 scenarios eight times |
 | c7087e8 | 150,000/s, 20M leaves, 2 GiB cap: two roots, an old follower, a killed leader, then *requeue* | It recovered from the first three. The dropped rounds held only 256,073 spends on the busy machine, so the episode failed before its check |
 | 73bccb4 | The same, interrupted after *lie-two-roots* | Clean: 1,257,676 spends, 253,009 of them refused |
 | 2980be4 | The same, *requeue* alone | Clean: **459,841** spends re-queued, of 1,147,617; none expired, and every round's leaf count matched |

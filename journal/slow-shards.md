@@ -56,6 +56,9 @@ leader then died, its successor was never asked for that round. The request is n
 In the two-shard simulation, shard 1 building in 0.6, 1.2 or 1.9 s gets into every round, every second or every third, and no
 round after the ninth takes over 130 ms.
 
+On twelve real shards near capacity, that rule left out healthy ones, and probably booked them, since *slow* was measured against the first slice in. It is now
+measured against the median ([scale-out.md](scale-out.md)).
+
 ## What is left
 
 A shard that is stuck, or needs over 2 s for a quarter of the cap, is never booked. It holds up one round in sixteen by 2 s.
