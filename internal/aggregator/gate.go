@@ -97,6 +97,10 @@ func (a *leader) shedsLookups(n int) bool {
 }
 
 func (a *leader) pastLimits() bool {
+	// Proofs that wait five rounds need a disk read each, and then never catch up.
+	if waiting := a.ledger.prover.deliveries; len(waiting) > 0 && a.env.Elapsed()-waiting[0].since > a.env.Network.RoundLength {
+		return true
+	}
 	if a.lagging() {
 		return true
 	}

@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"maps"
 	"time"
 
 	"keelstone.example/keelstone/internal/fault"
@@ -10,6 +11,9 @@ import (
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
+
+// usualPending is more than a leader has pending at peak, without a backlog.
+const usualPending = 400_000
 
 // logEvents is the replica as its log sees it.
 type logEvents struct{ r *Replica }
@@ -48,12 +52,13 @@ type leader struct {
 	env    loop.Env
 	ledger *ledger
 
-	pending  map[proof.Hash]slot // the entry that is first for each uncertified state
-	proposed []*entry            // not marked yet, in log order
-	last     uint8               // the top of the range that it admits for
-	gate     gate
-	arrivals arrivals
-	feeder   feeder
+	pending     map[proof.Hash]slot // the entry that is first for each uncertified state
+	mostPending int                 // since pending was made
+	proposed    []*entry            // not marked yet, in log order
+	last        uint8               // the top of the range that it admits for
+	gate        gate
+	arrivals    arrivals
+	feeder      feeder
 
 	request   *wire.SliceRequest // the newest
 	requester string
@@ -154,7 +159,10 @@ func (a *leader) handle(from roster.Node, m any) bool {
 	return true
 }
 
-func (a *leader) tick() { a.proposeRecords() }
+func (a *leader) tick() {
+	a.proposeRecords()
+	a.shrinkPending()
+}
 
 func (a *leader) propose(e *entry) (ok bool) {
 	if e.at, ok = a.r.log.Propose(e.data); ok {
@@ -248,5 +256,15 @@ func (a *leader) forget(e *entry) {
 		if id := e.leaves[i].ID; a.pending[id].entry == e {
 			delete(a.pending, id)
 		}
+	}
+}
+
+// shrinkPending gives back what a backlog made pending grow by, which a map never does.
+func (a *leader) shrinkPending() {
+	a.mostPending = max(a.mostPending, len(a.pending))
+	if a.mostPending > usualPending && len(a.pending) < a.mostPending/4 {
+		pending := make(map[proof.Hash]slot, len(a.pending))
+		maps.Copy(pending, a.pending)
+		a.pending, a.mostPending = pending, 0
 	}
 }

@@ -97,12 +97,13 @@ type prover struct {
 type delivery struct {
 	entry *entry
 	done  func()
+	since time.Duration
 }
 
 // deliver answers those who wait for an entry, in their turn, then calls done.
 func (r *Replica) deliver(e *entry, done func()) {
 	p := &r.ledger.prover
-	p.deliveries = append(p.deliveries, delivery{e, done})
+	p.deliveries = append(p.deliveries, delivery{e, done, r.env.Elapsed()})
 	r.pace()
 }
 
