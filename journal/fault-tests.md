@@ -79,5 +79,6 @@ We built the program with eleven of the bugs in `test/planted`, and ran the one 
 | c7087e8 | 150,000/s, 20M leaves, 2 GiB cap: two roots, an old follower, a killed leader, then *requeue* | It recovered from the first three. The dropped rounds held only 256,073 spends on the busy machine, so the episode failed before its check |
 | 73bccb4 | The same, interrupted after *lie-two-roots* | Clean: 1,257,676 spends, 253,009 of them refused |
 | 2980be4 | The same, *requeue* alone | Clean: **459,841** spends re-queued, of 1,147,617; none expired, and every round's leaf count matched |
+| 8745c92 | 864 faults at 300 spends a second, on eight 8-core machines, seeds 31 to 38, `--faults 108 --parallel 8` | All clean: 112 episodes, 2,515,731 spends, each of the 108 scenarios eight times. Load averages reached 170 |
 
 At peak load, only those two scenarios have been through the checker.

@@ -67,6 +67,12 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | A node may stop with the leaf store's failure after an injected failed sync | As strict: only in a life that had one |
 | Three rare bugs left the planted list | That left their fixes with only regression seeds, which drift. Each now has a direct test in `internal/aggregator/rare_test.go`, which fails with the bug put back |
 | An audit's progress is 256 rising steps, not exactly two | As strict, for the new paging |
+| Seed 92932, read again: a quorum that needs a liar | Weaker, as the guarantees state. Every shard is excused from `needless-expiry` while a certifier lies and fewer than five honest ones are up and untroubled, and for 3 s more. With two liars, one honest certifier that is cut off, paused or has a failing disk is enough. Safety checks are unchanged |
+| Seed 31001, read again: a leader cut off from the sequencer | Weaker, as the guarantees state. Four proposed headers with spends waiting do not count against its shard, afresh in each term. Only that one fault earns the excuse, and three more missed rounds still fail |
+| Seed 15314, read again: time to drain | Weaker, by more than the rate needs. In the quarter of seeds that limit the rate, the last 30 s wait grows by 0.225 s for each waiting spend, as if all were of the heaviest kind and on one shard. That excuses any slow answer within the longer wait. One that never comes still fails |
+| Seed 9856, read again: lost disks during a split | Weaker, as the guarantees state. Until most heirs have the range on disk, the parent never loses a majority of its disks. A rebuilt parent replica also counts as not working until then, so one more fault there excuses an expiry |
+| Seed 140920, read again: a certifier with flipped bits | Weaker than at first, within the fault model. At every later start, damaged or not, it may forget a promise, lock or mark. It counts as one of the faulty, is checked within each life, and its votes still count towards forks |
+| `TestRoundsConsistencyAndAudit` expects 256 pages, read again | As strict about the result and the resumption: a repeated page changes the count, and the audit cannot finish unless the gateways are lost at exactly 0.5. The shares between are only required not to fall |
 
 ## What the review missed
 

@@ -78,10 +78,11 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 | 39e3271 | about 100,000 | 9 |
 | 6afc6de | 1 to 100,920 | 0 |
 | 6afc6de | 100,001 to 145,000 | 1 |
+| 8745c92 | 1 to 100,000, and 142685 | 0 |
 
-The clean sweep injected 2,098,385 faults of 41 kinds, the rarest 2,431 times. It checked 2.3 million rounds, 12.5 million accepted spends and 37 million proofs, at 0.27 s of CPU a seed. Rounds resumed at most 8 s after healing.
+The last sweep injected 2,078,662 faults of 41 kinds, the rarest 2,414 times. It checked 2.3 million rounds, 12.4 million accepted spends and 37 million proofs, at 0.40 s of CPU a seed on twenty 8-core virtual machines. Rounds resumed at most 8 s after healing.
 
-The first 100,000 seeds are the ones that we fixed most bugs against, so the last row is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`, and no large sweep has run since.
+The first 100,000 seeds are the ones that we fixed most bugs against, so the row from 100,001 to 145,000 is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`. No sweep of fresh seeds has run since.
 
 ## Checks that were wrong
 
