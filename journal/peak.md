@@ -53,7 +53,8 @@ With a fixed limit of 400,000 a second, an offer of 600,000 had a median wait of
 |---|---|
 | Cut the rate by up to a fifth each round while building and delivering take over 0.6 s | It fell to about 35,000. Proofs were late because the gateways were busy with refusals and 180,000 lookups a second, so admitting less did not help, and each small round justified the next cut |
 | Shed lookups beyond 50,000 a second, count late proofs at a third, and cut from the recent peak | 158,000 on average, swinging from 83,000 to 319,000 |
-| The same, cutting at most every other round | Chosen, as a cut shows a round late |
+| The same, cutting at most every other round, and with a third more backlog allowed | 34,000 and 31,000, with 0.9 million unknown. The larger backlog was meant for slow spells, and I had not repeated this run after allowing it. Proofs fell over five rounds behind, so each needed a disk read, and they never caught up |
+| The same, refusing while any proof has waited a round since its certificate | 161,000, and none unknown. Chosen: this signal has no lag, where the rate's has three rounds |
 
 The committee's time is left out of the signal on purpose. With every certification taking 1.5 s, admitting less would gain nothing.
 
@@ -69,7 +70,11 @@ Loading 240M leaves took 15 s, and the rest was replay at about 0.3 s a round. I
 
 Journalling after 8 rounds at every load failed the test that bounds writes at light load (4,122 bytes a round for two leaves), so it applies only to large rounds. Replay is now bound by reads: 7,600 a round, on a disk that gives 72,000 a second to everyone.
 
-During a load, six readers for lookups of old leaves were too few, and 162,000 were refused. With sixteen, none were.
+During a load, six readers for lookups of old leaves were too few, and 162,000 were refused. With sixteen, none were in three runs and 99,617 in a fourth, which was also the slowest restart since: 39.3 s.
+
+### 5. Hostile traffic on a grown tree
+
+A tenth of the traffic forged, replayed or ground left p99 at 1,572 ms on a new tree, and I took the mark as met. On trees of 228M to 244M that had been merged into, about 1% of ordinary spends were refused from the ninth second on. A profile of the leader's 8.5 cores had 29% in signatures, most of it finding the forgeries, and 18% in bucket reads. I guessed that the queue of reads was the limit, but 64 readers in place of 24 refused 9%, so that was reverted. Not tried: a bucket cache larger than 32 MiB, since a round then opens about 46 MB, and putting replays behind ordinary spends in the queue.
 
 ## Measurements that misled
 
