@@ -1,9 +1,7 @@
 package certifier
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/disk"
@@ -17,7 +15,7 @@ import (
 func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report disk.Report) proof.Header {
 	fence.Inspect(files, network.ID, nodes, report)
 	verifier := proof.NewVerifier(network)
-	if err := inspectHandovers(files, verifier); err != nil {
+	if err := learnHandovers(disk.InspectFile(files, handoversFile, report), verifier); err != nil {
 		report(handoversFile, err)
 	}
 	var state saved
@@ -46,16 +44,4 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(ballotFile, fmt.Errorf("round %d: %w", state.Latest.Header.Round, err))
 	}
 	return state.Latest.Header
-}
-
-func inspectHandovers(files disk.FS, verifier *proof.Verifier) error {
-	data, err := disk.ReadFile(files, handoversFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	var handovers []proof.Handover
-	if err := errors.Join(err, decode(data, &handovers)); err != nil {
-		return err
-	}
-	return verifier.Learn(handovers...)
 }

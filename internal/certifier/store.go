@@ -144,8 +144,8 @@ func decode(data []byte, v any) error {
 	return wire.Unpack(storeVersion, data, v)
 }
 
-// load restores what the disk holds. What is damaged is left out, as if the
-// disk were new.
+// load restores what the disk holds. What is damaged beyond correction is left
+// out, as if the disk were new.
 func (c *Certifier) load() error {
 	if err := c.loadHandovers(); err != nil {
 		return fmt.Errorf("%s: %w", handoversFile, err)
@@ -173,7 +173,7 @@ func (c *Certifier) load() error {
 }
 
 func (c *Certifier) loadHandovers() error {
-	data, err := disk.ReadFile(c.env.FS, handoversFile)
+	data, err := disk.MendFile(c.env.FS, handoversFile)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -183,11 +183,15 @@ func (c *Certifier) loadHandovers() error {
 	case err != nil:
 		return err
 	}
+	return learnHandovers(data, c.verifier)
+}
+
+func learnHandovers(data []byte, verifier *proof.Verifier) error {
 	var handovers []proof.Handover
 	if err := decode(data, &handovers); err != nil {
 		return err
 	}
-	return c.verifier.Learn(handovers...)
+	return verifier.Learn(handovers...)
 }
 
 func (c *Certifier) lost(err error) {

@@ -218,6 +218,29 @@ func TestLostStateIsTakenFromPeers(t *testing.T) {
 	}
 }
 
+// No peer has heard of the promise, the lock or the claim, so none could supply it.
+func TestFlippedBitsInEveryCopyLoseNothing(t *testing.T) {
+	r := newRig(t, Config{})
+	r.openBallot(2)
+	r.advance()
+	r.commit()
+	r.send(shard1, &fence.Ask{Claim: fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 9, 0, 0)})
+	node := r.Node(subject)
+	node.Crash()
+	for _, name := range node.Disk.Files() {
+		for page := int64(0); node.Disk.FlipBit(name, 8*page*disk.Align) == nil; page++ {
+			for bit := range int64(10) {
+				_ = node.Disk.FlipBit(name, 8*page*disk.Align+67*(bit+1)) // the page exists
+			}
+		}
+	}
+	r.restart()
+	term, _ := r.subject().registry.Claimed(1)
+	if state := r.subject().voter.State; state.Promise != r.open.Ballot || state.Lock.Rank() != r.base.Rank() || term != 9 {
+		t.Fatalf("promise %v, lock %v, term %d", state.Promise, state.Lock.Rank(), term)
+	}
+}
+
 func TestAForgedCertificateIsIgnored(t *testing.T) {
 	r := newRig(t, Config{})
 	r.advance()

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	iofs "io/fs"
 	"path"
 )
@@ -13,8 +14,9 @@ import (
 // change to file-system metadata, so it still works on a full disk.
 //
 // The file has two slots, written in turn, so a torn write leaves the previous
-// value. Each slot has two copies of its record, so that a flipped bit is not
-// taken for a torn write, which would silently bring back the previous value.
+// value. Damage must not be taken for a torn write, which would silently bring
+// back the previous value. So each slot has two copies of its record, against
+// a bad sector, and each copy is armoured, against flipped bits in both.
 //
 // A Cell is not safe for concurrent use.
 type Cell struct {
@@ -29,9 +31,8 @@ type Cell struct {
 const CellCopies = 2
 
 const (
-	cellVersion = 1
-	cellPrefix  = 1 + 8 // version, sequence
-	cellSlots   = 2
+	cellPrefix = 8 // the sequence
+	cellSlots  = 2
 )
 
 // OpenCell opens the named cell and returns its value, which is empty at first.
@@ -50,7 +51,7 @@ func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	case !errors.Is(err, iofs.ErrNotExist):
 		return nil, nil, err
 	}
-	size := (RecordHeader + cellPrefix + capacity + Align - 1) / Align * Align
+	size := (armouredSize(cellPrefix+max(capacity, len(value))) + Align - 1) / Align * Align
 	contents := make([]byte, cellSlots*CellCopies*size)
 	for i := range CellCopies {
 		copy(contents[i*size:], appendCellRecord(nil, 0, value))
@@ -102,14 +103,14 @@ func (c *Cell) load() (value []byte, err error) {
 	c.copySize = len(contents) / (cellSlots * CellCopies)
 	found := false
 	for i := range cellSlots * CellCopies {
-		payload, _, err := ReadRecord(contents[i*c.copySize:][:c.copySize])
-		if err != nil || len(payload) < cellPrefix {
+		payload, _, err := readCopy(contents[i*c.copySize:][:c.copySize])
+		if err != nil {
+			return nil, err
+		}
+		if len(payload) < cellPrefix {
 			continue
 		}
-		if payload[0] != cellVersion {
-			return nil, fmt.Errorf("format version %d is unknown: run the release that wrote it", payload[0])
-		}
-		if sequence := binary.BigEndian.Uint64(payload[1:]); !found || sequence > c.sequence {
+		if sequence := binary.BigEndian.Uint64(payload); !found || sequence > c.sequence {
 			found, c.sequence, value = true, sequence, payload[cellPrefix:]
 		}
 	}
@@ -119,14 +120,25 @@ func (c *Cell) load() (value []byte, err error) {
 	return bytes.Clone(value), nil
 }
 
+// readCopy returns a copy's sequence and value, or nil if it has none, and
+// whether it is exactly as it was written.
+func readCopy(buf []byte) (payload []byte, intact bool, err error) {
+	if payload, ok := readArmoured(buf); ok {
+		return payload, bytes.HasPrefix(buf, appendArmoured(nil, payload)), nil
+	}
+	payload, _, err = ReadRecord(buf)
+	if len(payload) > 0 && payload[0] == plainVersion {
+		return payload[1:], true, nil
+	}
+	return nil, errors.Is(err, io.EOF), checkVersion(buf)
+}
+
 func appendCellRecord(dst []byte, sequence uint64, value []byte) []byte {
-	prefix := [cellPrefix]byte{cellVersion}
-	binary.BigEndian.PutUint64(prefix[1:], sequence)
-	return AppendRecord(dst, prefix[:], value)
+	return appendArmoured(dst, binary.BigEndian.AppendUint64(nil, sequence), value)
 }
 
 // Capacity returns the size of the largest value that the cell can store.
-func (c *Cell) Capacity() int { return c.copySize - RecordHeader - cellPrefix }
+func (c *Cell) Capacity() int { return armourCapacity(c.copySize) - cellPrefix }
 
 // Store durably replaces the value. After a failed write or sync the cell holds
 // the old value or the new, and refuses to store more until it is reopened.

@@ -2,6 +2,7 @@
 // systems, the real one ([OS]) and one in memory that can crash ([Mem]), and
 // the three checksummed formats built on them: log records ([AppendRecord]),
 // files replaced whole ([WriteFile]) and records replaced in place ([Cell]).
+// The last two carry parity, which corrects any 16 wrong bytes in each 255.
 //
 // Callers may assume only this about a power loss:
 //   - Bytes and sizes are durable once File.Sync returns nil. Until then each

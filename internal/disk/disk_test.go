@@ -217,14 +217,15 @@ func TestAFileSurvivesCrashes(t *testing.T) {
 func TestAFlippedBitNeverBringsBackAnOldValue(t *testing.T) {
 	original := NewMem()
 	must(t, errors.Join(storeCell(original, []byte("old")), storeCell(original, []byte("new")), WriteFile(original, "f", []byte("new"))))
-	for bit := range int64(8 * (RecordHeader + cellPrefix + 3)) {
-		for slot := range int64(cellSlots * CellCopies) {
-			fs := original.Clone()
-			must(t, errors.Join(fs.FlipBit("cell", 8*Align*slot+bit), fs.FlipBit("f", bit%(8*(RecordHeader+3)))))
-			got, err := loadCell(fs)
-			if _, damage := ReadFile(fs, "f"); string(got) != "new" || !errors.Is(damage, ErrCorrupt) {
-				t.Fatalf("bit %d: the cell gave %q and %v, and the file %v", bit, got, err, damage)
-			}
+	for bit := range int64(8 * blockSize) {
+		fs := original.Clone()
+		for slot := range int64(cellSlots * CellCopies) { // the same bit of every copy
+			must(t, fs.FlipBit("cell", 8*Align*slot+bit))
+		}
+		must(t, fs.FlipBit("f", bit))
+		got, err := loadCell(fs)
+		if whole, damage := ReadFile(fs, "f"); string(got) != "new" || string(whole) != "new" {
+			t.Fatalf("bit %d: the cell gave %q and %v, and the file %q and %v", bit, got, err, whole, damage)
 		}
 	}
 }

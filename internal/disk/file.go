@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +13,10 @@ import (
 // leave one behind; the next write of the same name replaces it.
 const TempSuffix = ".tmp"
 
-// WriteFile durably replaces the named file with one record holding data. After
-// a crash or an error the file has its old contents or its new ones.
+// WriteFile durably replaces the named file with an armoured record holding
+// data. After a crash or an error the file has its old contents or its new ones.
 func WriteFile(fs FS, name string, data []byte) error {
-	return replace(fs, name, AppendRecord(nil, data))
+	return replace(fs, name, appendArmoured(nil, data))
 }
 
 func replace(fs FS, name string, contents []byte) error {
@@ -46,19 +48,39 @@ func Replace(fs FS, name string, write func(File) error) error {
 // ReadFile returns what WriteFile stored. The error matches io/fs.ErrNotExist
 // if there is no such file, and ErrCorrupt if it is damaged.
 func ReadFile(fs FS, name string) ([]byte, error) {
-	f, err := fs.Open(name)
-	if err != nil {
-		return nil, err
+	data, _, err := readFile(fs, name)
+	return data, err
+}
+
+// MendFile is ReadFile, and also writes the file again if it had to be corrected
+// or is in the earlier format. On a full disk that is left for the next time.
+func MendFile(fs FS, name string) ([]byte, error) {
+	data, contents, err := readFile(fs, name)
+	if err != nil || bytes.Equal(contents, appendArmoured(nil, data)) {
+		return data, err
 	}
-	contents, err := ReadAll(f)
-	if err = errors.Join(err, f.Close()); err != nil {
+	if err := WriteFile(fs, name, data); err != nil && !errors.Is(err, ErrFull) {
 		return nil, err
-	}
-	data, rest, err := ReadRecord(contents)
-	if err != nil || len(rest) != 0 {
-		return nil, fmt.Errorf("%s: %w", name, ErrCorrupt)
 	}
 	return data, nil
+}
+
+func readFile(fs FS, name string) (data, contents []byte, err error) {
+	f, err := fs.Open(name)
+	if err != nil {
+		return nil, nil, err
+	}
+	contents, err = ReadAll(f)
+	if err = errors.Join(err, f.Close()); err != nil {
+		return nil, nil, err
+	}
+	if data, rest, err := ReadRecord(contents); err == nil && len(rest) == 0 {
+		return data, contents, nil // version 1
+	}
+	if data, ok := readArmoured(contents); ok {
+		return data, contents, nil
+	}
+	return nil, nil, fmt.Errorf("%s: %w", name, cmp.Or(checkVersion(contents), ErrCorrupt))
 }
 
 // ReadAll returns the raw bytes of a file that is not direct.

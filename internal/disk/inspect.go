@@ -1,9 +1,9 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 )
 
@@ -21,11 +21,29 @@ func InspectCell(files FS, name string, report Report) []byte {
 		return nil
 	}
 	defer c.Close()
+	contents, err := ReadAll(c.file)
+	if err != nil {
+		report(name, err)
+		return value
+	}
 	for i := range cellSlots * CellCopies {
-		_, err := ReadRecordAt(c.file, int64(i*c.copySize), c.copySize)
-		if err != nil && !errors.Is(err, io.EOF) {
-			report(name, fmt.Errorf("copy %d of %d is bad, and the node will use another: %w", i+1, cellSlots*CellCopies, err))
+		if _, intact, _ := readCopy(contents[i*c.copySize:][:c.copySize]); !intact {
+			report(name, fmt.Errorf("copy %d of %d is bad, and the node will correct it or use another: %w", i+1, cellSlots*CellCopies, ErrCorrupt))
 		}
 	}
 	return value
+}
+
+// InspectFile returns what WriteFile stored, or nil if it is lost or does not
+// exist. Unlike ReadFile, it reports damage that can be corrected.
+func InspectFile(files FS, name string, report Report) []byte {
+	data, contents, err := readFile(files, name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		report(name, err)
+	case !bytes.Equal(contents, appendArmoured(nil, data)) && !bytes.Equal(contents, AppendRecord(nil, data)):
+		report(name, fmt.Errorf("some bytes are bad, and the node will correct them: %w", ErrCorrupt))
+	}
+	return data
 }

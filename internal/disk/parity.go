@@ -1,0 +1,134 @@
+package disk
+
+import "encoding/binary"
+
+// A block is a Reed-Solomon codeword over GF(256): data, then parity that
+// corrects any maxErrors wrong bytes. Its first byte is the highest coefficient
+// of a polynomial whose roots are the first blockParity powers of 2.
+const (
+	blockSize   = 255
+	blockParity = 32
+	blockData   = blockSize - blockParity
+	maxErrors   = blockParity / 2
+
+	fieldPolynomial = 0x11d
+)
+
+var (
+	powers, logs = fieldTables()
+	remainders   = remainderTable()
+)
+
+func fieldTables() (powers [blockSize]byte, logs [256]int) {
+	for i, x := 0, 1; i < blockSize; i++ {
+		powers[i], logs[x] = byte(x), i
+		if x <<= 1; x > 0xff {
+			x ^= fieldPolynomial
+		}
+	}
+	return powers, logs
+}
+
+func times(a, b byte) byte {
+	if a == 0 || b == 0 {
+		return 0
+	}
+	return powers[(logs[a]+logs[b])%blockSize]
+}
+
+func inverse(a byte) byte { return powers[(blockSize-logs[a])%blockSize] }
+
+// evaluate takes the lowest coefficient first.
+func evaluate(polynomial []byte, x byte) (y byte) {
+	for i := len(polynomial) - 1; i >= 0; i-- {
+		y = times(y, x) ^ polynomial[i]
+	}
+	return y
+}
+
+// remainderTable has each byte times the generator, less its leading term.
+func remainderTable() (table [256][blockParity / 8]uint64) {
+	generator := [blockParity + 1]byte{1} // highest coefficient first
+	for _, root := range powers[:blockParity] {
+		for i := blockParity; i > 0; i-- {
+			generator[i] ^= times(generator[i-1], root)
+		}
+	}
+	for b := range table {
+		for i, c := range generator[1:] {
+			table[b][i/8] = table[b][i/8]<<8 | uint64(times(byte(b), c))
+		}
+	}
+	return table
+}
+
+// appendBlock appends up to blockData bytes, padded with zeros, and their parity.
+func appendBlock(dst, data []byte) []byte {
+	dst = append(append(dst, data...), make([]byte, blockData-len(data))...)
+	var r0, r1, r2, r3 uint64
+	for _, b := range dst[len(dst)-blockData:] {
+		t := &remainders[b^byte(r0>>56)]
+		r0, r1, r2, r3 = (r0<<8|r1>>56)^t[0], (r1<<8|r2>>56)^t[1], (r2<<8|r3>>56)^t[2], r3<<8^t[3]
+	}
+	for _, r := range [...]uint64{r0, r1, r2, r3} {
+		dst = binary.BigEndian.AppendUint64(dst, r)
+	}
+	return dst
+}
+
+// correct returns a block's data, mended if at most maxErrors bytes are wrong.
+// With more it may return anything, so the caller needs a checksum too.
+func correct(block [blockSize]byte) []byte {
+	syndromes := syndromesOf(block)
+	locator := locatorOf(syndromes)
+	var evaluator, derivative [blockParity]byte
+	for i, c := range locator[:blockParity] {
+		for j, s := range syndromes[:blockParity-i] {
+			evaluator[i+j] ^= times(c, s)
+		}
+		if i%2 == 1 {
+			derivative[i-1] = c
+		}
+	}
+	for i := 0; i < blockData && syndromes != [blockParity]byte{}; i++ { // Chien's search, and Forney's formula
+		place := powers[blockSize-1-i]
+		if x := inverse(place); evaluate(locator[:], x) == 0 {
+			block[i] ^= times(times(place, evaluate(evaluator[:], x)), inverse(evaluate(derivative[:], x)))
+		}
+	}
+	return block[:blockData]
+}
+
+// syndromesOf evaluates a block at each root. All are zero for a codeword.
+func syndromesOf(block [blockSize]byte) (syndromes [blockParity]byte) {
+	remainder := appendBlock(make([]byte, 0, blockSize), block[:blockData])[blockData:]
+	for i, b := range remainder {
+		if b ^= block[blockData+i]; b != 0 {
+			for j := range syndromes {
+				syndromes[j] ^= times(b, powers[j*(blockParity-1-i)%blockSize])
+			}
+		}
+	}
+	return syndromes
+}
+
+// locatorOf is the Berlekamp-Massey algorithm. The result, lowest coefficient
+// first, has a root for each wrong byte.
+func locatorOf(syndromes [blockParity]byte) [blockParity + 1]byte {
+	locator, previous := [blockParity + 1]byte{1}, [blockParity + 1]byte{1}
+	wrong, shift, scale := 0, 1, byte(1)
+	for n := range syndromes {
+		var miss byte
+		for i := 0; i <= wrong; i++ {
+			miss ^= times(locator[i], syndromes[n-i])
+		}
+		before, factor := locator, times(miss, inverse(scale))
+		for i := shift; i < len(locator) && miss != 0; i++ {
+			locator[i] ^= times(factor, previous[i-shift])
+		}
+		if shift++; miss != 0 && 2*wrong <= n {
+			previous, wrong, shift, scale = before, n+1-wrong, 1, miss
+		}
+	}
+	return locator
+}
