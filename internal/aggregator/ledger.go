@@ -32,6 +32,7 @@ type ledger struct {
 	offering bool        // a job is checking them
 
 	upkeep upkeep
+	gifts  gifts
 	prover prover
 	copy   *transfer
 	source int // the turn of the peer that last sent a page

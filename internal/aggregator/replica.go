@@ -63,7 +63,8 @@ type Replica struct {
 
 	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then
 
-	heirs map[string]wire.Heir // by replica name
+	heirs    map[string]wire.Heir // by replica name
+	released *released
 }
 
 // Start opens the replica's data and starts to catch up.
@@ -82,6 +83,9 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	var err error
 	if r.rounds, err = openRounds(env, cfg.Genesis, r.advance); err != nil {
 		return nil, fmt.Errorf("open the certified rounds: %w", err)
+	}
+	if r.released, err = openReleased(env); err != nil {
+		return nil, err
 	}
 	if r.log, err = intake.Open(env, cfg.Log, logEvents{r}); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
@@ -104,6 +108,7 @@ func (r *Replica) Handle(from roster.Node, m any) {
 	case *wire.Buckets:
 		r.takeBuckets(from, m)
 	case *wire.Leaves:
+		r.released.add(m.Released...)
 		r.ledger.takePage(m)
 	case *wire.SliceRequest:
 		if leader := r.log.Leader(); leader != "" && r.shard != 0 {
@@ -137,9 +142,13 @@ func (r *Replica) tick() {
 	r.announce()
 }
 
-// Ready reports whether the replica is caught up and fresh.
+// Ready reports whether the replica is caught up and fresh, and so would keep
+// its shard's data if the others lost their disks.
 func (r *Replica) Ready() bool {
 	l := r.ledger
+	if r.born() && !r.settled() {
+		return false
+	}
 	return r.caughtUp && l.loaded() && r.log.CaughtUp() && r.rounds.fresh() && l.round()+maxLag >= r.rounds.heardOf
 }
 

@@ -194,8 +194,24 @@ func (r *Replica) copyEarlier(round uint64) {
 	})
 }
 
-// copy brings the store to a certified round, from peers.
+// copy brings the store to a certified round, from peers. The gifts come too,
+// and before the log forgets the entries that made them.
 func (r *Replica) copy(target chain.Round) {
+	p := r.placement()
+	var given []gift
+	r.ledger.run(func() (err error) {
+		given, err = r.findGifts(target, p)
+		return err
+	}, func(err error) {
+		if err != nil {
+			r.retryRestore(err)
+			return
+		}
+		r.copyWith(target, given)
+	})
+}
+
+func (r *Replica) copyWith(target chain.Round, given []gift) {
 	l := r.ledger
 	span, to := r.spanOf(target.Cut), target.Header.Round
 	var wants []*want
@@ -206,6 +222,7 @@ func (r *Replica) copy(target chain.Round) {
 			wants = append(wants, fill(l.store, uint8(s), have+1, to))
 		}
 	}
+	wants = append(wants, r.wantGifts(given)...)
 	r.env.Log.Info("copying leaves from peers", "round", to, "subtrees", len(wants))
 	p := r.placement()
 	r.transfer(span, wants, func(err error) {
@@ -226,7 +243,8 @@ func (r *Replica) copy(target chain.Round) {
 // fill wants a subtree's leaves of some rounds for the store.
 func fill(store *leafstore.Store, subtree uint8, from, to uint64) *want {
 	var filler *leafstore.Filler
-	return &want{start: uint16(subtree) << 8, from: from, to: to, take: func(leaves []proof.Leaf, last bool) error {
+	w := &want{start: uint16(subtree) << 8, from: from, to: to}
+	w.take = func(leaves []proof.Leaf, last bool) error {
 		if filler == nil {
 			filler = store.Fill(subtree, to)
 		}
@@ -234,7 +252,13 @@ func fill(store *leafstore.Store, subtree uint8, from, to uint64) *want {
 			return err
 		}
 		return filler.Commit()
-	}}
+	}
+	w.abort = func() {
+		if filler != nil {
+			filler.Abort()
+		}
+	}
+	return w
 }
 
 // load builds the tree at a round that the store holds, and proves its roots.
@@ -272,6 +296,7 @@ func (r *Replica) load(round chain.Round) {
 		r.room = r.measureRoom()
 		r.log.Restore(span.Position)
 		r.log.SetEligible(r.eligible())
+		r.tendGifts()
 		r.advance()
 	})
 }

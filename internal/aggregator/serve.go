@@ -80,18 +80,20 @@ func errorText(err error) string {
 func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 	l, subtree := r.ledger, uint8(m.Start>>8)
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true}, l.owns(subtree)
+	reply.Released = r.released.shards
 	if from.Shard == r.shard && l.loaded() {
 		_, held := l.store.Round(subtree)
 		reply.Gone, reply.Lacks = subtree > l.span.Last && !held, l.round()+1
 	}
-	p := r.placement()
 	r.scan(maxLeafScans, m.To, from, reply, func() error {
-		if !owned { // a shard holds what it gave away up to the round of the split
-			if held, err := r.ownedAt(max(m.To, 1)-1, subtree, p); !held {
+		to := m.To
+		if head, held := l.store.Head(subtree); !owned && head < to { // a gift stops at the round of its split
+			if same, err := r.sameRoot(subtree, head, to); !held || !same {
 				return err
 			}
+			to = head
 		}
-		leaves, next, err := l.store.ScanFrom(m.Start, m.From, m.To, pageLeaves)
+		leaves, next, err := l.store.ScanFrom(m.Start, m.From, to, pageLeaves)
 		if err == nil && 0 <= m.Skip && m.Skip <= len(leaves) {
 			end := min(m.Skip+maxSentLeaves, len(leaves))
 			reply.Cannot, reply.Next, reply.More = false, next, end < len(leaves)
@@ -99,6 +101,20 @@ func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 		}
 		return err
 	})
+}
+
+// sameRoot runs in a job. It reports whether a subtree got no leaf between two rounds.
+func (r *Replica) sameRoot(subtree uint8, from, to uint64) (bool, error) {
+	ends, err := r.rounds.both(from, to)
+	return err == nil && ends[0].Roots[subtree] == ends[1].Roots[subtree], err
+}
+
+// both runs in a job. It reads two stored rounds.
+func (s *rounds) both(from, to uint64) (ends [2]chain.Round, err error) {
+	if ends[0], err = s.history.Get(from); err == nil {
+		ends[1], err = s.history.Get(to)
+	}
+	return ends, err
 }
 
 // serveAudit gives a gateway one page of the witness between two rounds.
@@ -116,11 +132,9 @@ func (r *Replica) serveAudit(from roster.Node, m *wire.AuditRequest) {
 	reply.Busy = l.scans >= maxAuditScans
 	r.scan(maxAuditScans, m.To, from, reply, func() (err error) {
 		defer func() { reply.Error = errorText(err) }()
-		var ends [2]chain.Round
-		for i, n := range []uint64{m.From, m.To} {
-			if ends[i], err = r.rounds.history.Get(n); err != nil {
-				return err
-			}
+		ends, err := r.rounds.both(m.From, m.To)
+		if err != nil {
+			return err
 		}
 		audit := tree.Audit{Shape: r.env.Shape, From: m.From, To: m.To, Old: ends[0].Roots, New: ends[1].Roots, Scan: l.store.ScanFrom}
 		reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, last)

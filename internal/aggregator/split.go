@@ -20,6 +20,7 @@ import (
 //  3. The round whose cut passes that entry holds all that was accepted before
 //     it, and names the new shard, whose own log takes over from there.
 //  4. Once most heirs have that round on disk, the old shard drops the range.
+//     Until then each of its replicas keeps it: see gift.
 
 // placement finds a shard's range in a cut. It is safe in jobs.
 type placement struct {
@@ -105,23 +106,44 @@ func (r *Replica) narrow(oldLast uint8) {
 }
 
 func (r *Replica) tendSplits() {
+	for _, split := range r.env.Roster().Splits {
+		switch r.shard {
+		case split.Shard:
+			r.tendInheritance(split)
+		case split.Parent:
+			r.tendHeirs(split)
+		}
+	}
+	r.released.store()
+	r.tendGifts()
+}
+
+// tendInheritance tells the old shard how far this heir is. The rounds that it
+// inherited are in no log of its own, so it flushes them as soon as it is born.
+func (r *Replica) tendInheritance(split roster.Split) {
 	l := r.ledger
 	if !l.loaded() {
 		return
 	}
-	for _, split := range r.env.Roster().Splits {
-		switch {
-		case split.Shard == r.shard:
-			progress := &wire.Heir{Round: l.round(), Settled: names(l.upkeep.durable, r.shard)}
-			loop.Broadcast(r.env, r.env.Roster().Replicas(split.Parent), progress)
-		case split.Parent != r.shard:
-		case names(l.upkeep.durable, split.Shard):
-			if r.mostHeirs(split, func(h wire.Heir) bool { return h.Settled }) {
-				r.dropRange(split)
-			}
-		case r.leader != nil && r.mostHeirs(split, func(h wire.Heir) bool { return h.Round+maxLag >= l.round() }):
-			r.leader.split(split)
-		}
+	if r.born() && !names(l.upkeep.durable, r.shard) {
+		l.upkeep.flushAll = true
+	}
+	loop.Broadcast(r.env, r.env.Roster().Replicas(split.Parent), &wire.Heir{Round: l.round(), Settled: r.settled()})
+}
+
+// settled reports whether this replica's disk has all the leaves that its log
+// cannot give again: those that the shard inherited, and its gifts.
+func (r *Replica) settled() bool {
+	l := r.ledger
+	return l.loaded() && names(l.upkeep.durable, r.shard) && l.gifts.whole
+}
+
+func (r *Replica) tendHeirs(split roster.Split) {
+	switch {
+	case r.mostHeirs(split, func(h wire.Heir) bool { return h.Settled }):
+		r.released.add(split.Shard)
+	case r.leader != nil && r.mostHeirs(split, func(h wire.Heir) bool { return h.Round+maxLag >= r.ledger.round() }):
+		r.leader.split(split)
 	}
 }
 
@@ -133,33 +155,6 @@ func (r *Replica) mostHeirs(split roster.Split, are func(wire.Heir) bool) bool {
 		}
 	}
 	return n > len(heirs)/2
-}
-
-// dropRange deletes what the store still holds of a range that was given away.
-func (r *Replica) dropRange(split roster.Split) {
-	l := r.ledger
-	given, _ := l.upkeep.durable.Cut.Of(split.Shard)
-	for _, later := range r.env.Roster().Splits { // the heir may have been split in turn
-		if later.Parent == split.Shard && names(l.upkeep.durable, later.Shard) {
-			span, _ := l.upkeep.durable.Cut.Of(later.Shard)
-			given.Last = max(given.Last, span.Last)
-		}
-	}
-	if l.upkeep.flushing || len(missing(l.store, given)) > int(given.Last-given.First) {
-		return
-	}
-	l.upkeep.flushing = true
-	l.run(func() error {
-		for s := int(given.First); s <= int(given.Last); s++ {
-			if err := l.store.Drop(uint8(s)); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func(err error) {
-		l.upkeep.flushing = false
-		r.env.Log.Info("dropped the range that another shard took", "shard", split.Shard, "error", err)
-	})
 }
 
 // split logs the entry that gives a range away, if none has yet.

@@ -24,6 +24,11 @@ type want struct {
 	skip     int    // leaves of that page that have come
 	from, to uint64
 	take     func(leaves []proof.Leaf, last bool) error // runs in a job
+	abort    func()                                     // runs in a job, to undo take
+
+	// For a gift: who else may have it, and whether it has been released meanwhile.
+	heirs []roster.Node
+	moot  func() bool
 
 	turn    int    // which source to ask
 	id      uint64 // of the request that is out; 0 if none is
@@ -73,9 +78,24 @@ func (l *ledger) startWants() {
 	}
 }
 
+// finish ends a want, and starts the next.
+func (l *ledger) finish(w *want) {
+	l.copy.active = slices.DeleteFunc(l.copy.active, func(a *want) bool { return a == w })
+	l.startWants()
+}
+
 func (l *ledger) ask(w *want) {
+	if t := l.copy; w.moot != nil && w.moot() {
+		w.id = 0
+		l.run(func() error { w.abort(); return nil }, func(error) {
+			if l.copy == t {
+				l.finish(w)
+			}
+		})
+		return
+	}
 	w.id, w.askedAt = l.env.Rand().Uint64()|1, l.env.Elapsed()
-	if sources := l.copy.sources(); len(sources) > 0 {
+	if sources := slices.Concat(l.copy.sources(), w.heirs); len(sources) > 0 {
 		l.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start, From: w.from, To: w.to, Skip: w.skip})
 	}
 }
@@ -150,8 +170,7 @@ func (l *ledger) takePage(m *wire.Leaves) {
 			l.copy = nil
 			t.done(err)
 		case last:
-			t.active = slices.DeleteFunc(t.active, func(a *want) bool { return a == w })
-			l.startWants()
+			l.finish(w)
 		case m.More:
 			w.skip += len(m.Data) / proof.LeafSize
 			l.ask(w)

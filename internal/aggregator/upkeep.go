@@ -47,7 +47,7 @@ func (r *Replica) maintain() {
 			r.advance()
 		})
 	}
-	if u.unflushed > 0 && !u.flushing {
+	if (u.unflushed > 0 || u.flushAll) && !u.flushing {
 		r.flush()
 	}
 }
@@ -117,7 +117,7 @@ func (r *Replica) ownedAt(round uint64, subtree uint8, p placement) (bool, error
 }
 
 // dropStale runs in a job, after a copy that may have skipped a split. What the
-// store holds of the range given away then stops short of the split for good,
+// store holds of a gift that was released then stops short of the split for good,
 // and would keep the durable round, and so the log, from ever moving on.
 func (r *Replica) dropStale(l *ledger, span proof.ShardCut, p placement) error {
 	for s := int(span.Last) + 1; s < proof.Subtrees; s++ {

@@ -38,6 +38,9 @@ type Leaves struct {
 	// Lacks tells a replica of the same shard the first round that this one has
 	// not applied. It is zero while the tree is not loaded.
 	Lacks uint64
+	// Released lists the shards split from the sender's whose ranges it no longer
+	// has to keep.
+	Released []uint16
 	// More says that Data is only part of the page. Ask again, and skip it.
 	More bool
 	Bulk
