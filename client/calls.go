@@ -66,11 +66,11 @@ func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send
 		r.giveUp = deadline
 	}
 	r.reason = "cancelled before it was sent"
-	for turn, tries := c.current.Load(), 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
-		if v := c.try(ctx, r, c.gateway(turn), send, &result); v == final || (v == interim && returnAccepted) {
+	for turn, tries := c.firstTurn(), 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
+		if v := c.hedgedTry(ctx, r, turn, send, &result); v == final || (v == interim && returnAccepted) {
 			return result
 		}
-		c.current.CompareAndSwap(turn, turn+1)
+		c.move(turn, turn+1)
 		now := time.Now()
 		if tries%len(c.gateways) != 0 && now.Before(r.giveUp) && r.refusal == 0 {
 			continue
@@ -82,15 +82,18 @@ func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send
 	return r.standing()
 }
 
-func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
-	patience := c.tryTimeout()
+// patience is how long a try may take.
+func (s *shared) patience(r *request) time.Duration {
+	patience := s.tryTimeout()
 	if !r.lookup {
-		// Only this gateway knows the spend's deadline, so it gets time to report an
+		// Only its gateway knows a spend's deadline, so that gets time to report an
 		// expiry. If it has died, the connection's pings find that out sooner.
-		patience += 7 * c.network.RoundLength
+		patience += 7 * s.network.RoundLength
 	}
-	ctx, cancel := context.WithTimeout(ctx, min(patience, time.Until(r.giveUp)))
-	defer cancel()
+	return min(patience, time.Until(r.giveUp))
+}
+
+func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
 	a, err := send(ctx, g)
 	var evidence *round
 	switch {

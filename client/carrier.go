@@ -105,7 +105,7 @@ func (s *shared) dialGRPC(ctx context.Context, url string) (carrier, error) {
 		// Connect does not promise that these may run beside Send and Receive. They
 		// only close a pipe and a body, which is what ends a blocked one.
 		_, _ = conn.CloseRequest(), conn.CloseResponse() // they can only report the cancellation
-		g.transport.CloseIdleConnections()
+		g.transport.closeIdle()
 	}}
 	// A gateway starts with a heartbeat, so that a refusal shows before anything is sent.
 	timeout := time.AfterFunc(2*dialTimeout, cancel)

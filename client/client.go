@@ -14,6 +14,8 @@
 //     before it asked.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
 //     reported Refused if one of its tries may have been logged.
+//   - A request is in flight at two gateways only if the first fell silent.
+//     Slow proofs alone never cause a second try.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
 //     proved, and are the gateway's word.
 package client
@@ -72,7 +74,8 @@ type Client struct {
 	gateways []*gateway
 	order    []int // of gateways
 	// current counts moves from one gateway to the next.
-	current atomic.Uint32
+	current   atomic.Uint32
+	askHomeAt atomic.Pointer[time.Time]
 }
 
 // shared is what a client has in common with its forks.
@@ -151,7 +154,7 @@ func (c *Client) Fork() *Client { return c.newClient() }
 // Close drops the client's idle connections. Streams are closed on their own.
 func (c *Client) Close() {
 	for _, g := range c.gateways {
-		g.transport.CloseIdleConnections()
+		g.transport.closeIdle()
 	}
 }
 

@@ -21,6 +21,7 @@ type world struct {
 	*gatewaytest.Network
 	t      *testing.T
 	client *client.Client
+	wires  [2]wires // to each gateway
 	// spend gets a final result, in whichever way is being tested.
 	spend func(proof.Spend) client.Result
 }
@@ -29,7 +30,7 @@ func newWorld(t *testing.T, o client.Options) *world {
 	w := &world{Network: gatewaytest.New(t, 2, 2), t: t}
 	w.Start(0, gateway.Config{})
 	w.Start(1, gateway.Config{})
-	o.Dial = w.Dial
+	o.Dial = w.dial
 	var err error
 	if w.client, err = client.New(w.Public(), o); err != nil {
 		t.Fatal(err)

@@ -8,20 +8,6 @@ import (
 	"time"
 )
 
-const (
-	// reviewEvery is how often a stream looks for timeouts and retries.
-	reviewEvery = 500 * time.Millisecond
-	// A gateway sends at least a heartbeat a second while it owes answers. The stream
-	// moves on after this many reviews with no message, or with refusals but no proof.
-	silentReviews, barrenReviews = 4, 6
-)
-
-var (
-	errSilent  = errors.New("the gateway has gone silent")
-	errBarren  = errors.New("the gateway gives no proofs")
-	errTimeout = errors.New("no final answer in time; send it again")
-)
-
 // run keeps the stream connected until it is closed.
 func (s *Stream) run(ctx context.Context, l *link) {
 	defer close(s.stopped)
@@ -33,12 +19,14 @@ func (s *Stream) run(ctx context.Context, l *link) {
 		}
 	})
 	for l != nil {
-		began := time.Now()
-		s.detach(l.serve(ctx, s.take, &s.judging))
-		pause(ctx, minRetryWait-time.Since(began))
-		if l = s.connect(ctx, l.turn+1, false); l != nil {
-			s.attach(l)
+		next := s.successor(ctx, l)
+		s.dropFormer()
+		if next == nil {
+			<-l.ended
+		} else {
+			s.attach(ctx, next)
 		}
+		l = next
 	}
 	reviews.Wait()
 	s.mu.Lock()
@@ -47,14 +35,57 @@ func (s *Stream) run(ctx context.Context, l *link) {
 	s.review(time.Now().Add(s.client.options.Timeout))
 }
 
+// successor returns the next connection once l has failed or fallen silent, or
+// the stream can go home. It returns nil once ctx has ended.
+func (s *Stream) successor(ctx context.Context, l *link) (next *link) {
+	began, back := time.Now(), make(chan struct{})
+	watching, stop := context.WithCancel(ctx)
+	defer stop()
+	if int(l.turn)%len(s.order) != 0 {
+		go s.watchHome(watching, back)
+	}
+	for next == nil {
+		select {
+		case <-l.ended:
+			pause(ctx, minRetryWait-time.Since(began))
+			return s.connect(ctx, l.turn+1, false)
+		case <-l.pulse.silent().Done():
+			next = s.standIn(ctx, l)
+		case <-back:
+			next, _ = s.dialLink(ctx, 0) // if it fails, the stream stays where it is
+		}
+	}
+	return next
+}
+
+// standIn connects to another gateway, if l stays silent for as long as that takes.
+func (s *Stream) standIn(ctx context.Context, l *link) *link {
+	for i := 1; i < len(s.order) && s.stillSilent(l); i++ {
+		if next, err := s.dialLink(ctx, l.turn+uint32(i)); err == nil {
+			if s.stillSilent(l) {
+				return next
+			}
+			next.carrier.close()
+		}
+	}
+	pause(ctx, 2*minRetryWait)
+	return nil
+}
+
+// stillSilent waits for any answers that are being reported, as l is not read meanwhile.
+func (s *Stream) stillSilent(l *link) bool {
+	s.judging.Lock()
+	defer s.judging.Unlock()
+	return l.pulse.silent().Err() != nil
+}
+
 // connect tries the gateways in turn. It returns nil once ctx has ended or, if
 // opening, a gateway has turned the token down.
 func (s *Stream) connect(ctx context.Context, turn uint32, opening bool) *link {
 	for tries := 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
-		g := s.client.gatewayIn(s.order, turn)
-		carrier, err := s.client.dial(ctx, g)
+		l, err := s.dialLink(ctx, turn)
 		if err == nil {
-			return newLink(s.client.shared, g, carrier, turn)
+			return l
 		}
 		if ctx.Err() == nil {
 			s.mu.Lock()
@@ -72,70 +103,50 @@ func (s *Stream) connect(ctx context.Context, turn uint32, opening bool) *link {
 	return nil
 }
 
-// attach sends every pending request over a new connection.
-func (s *Stream) attach(l *link) {
+// dropFormer makes room for another connection.
+func (s *Stream) dropFormer() {
+	s.mu.Lock()
+	former := s.former
+	s.mu.Unlock()
+	if former != nil {
+		former.fail(errMoved)
+		<-former.ended
+	}
+}
+
+// attach makes l the stream's connection, and sends it every pending request
+// that no gateway is known to be working on.
+func (s *Stream) attach(ctx context.Context, l *link) {
 	s.judging.Lock()
 	defer s.judging.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.link, s.failure = l, nil
+	s.link, s.former, s.failure = l, s.link, nil
+	hedge := s.former != nil && s.former.pulse.silent().Err() != nil
 	for _, p := range s.slots {
-		if p.inUse {
+		if p.inUse && (hedge || !p.inFlight()) {
 			s.send(p)
 		}
 	}
+	go func() { s.detach(l, l.serve(ctx, s.take, &s.judging)) }()
 }
 
-// detach ends the tries that were in flight when a connection failed.
-func (s *Stream) detach(err error) {
+// detach ends the tries that were in flight on a connection that failed.
+func (s *Stream) detach(l *link, err error) {
+	defer close(l.ended)
 	s.judging.Lock()
 	defer s.judging.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.link, s.failure = nil, err
+	if l == s.link {
+		s.link, s.failure = nil, err
+	} else {
+		s.former = nil
+	}
 	for _, p := range s.slots {
-		if p.inFlight {
-			p.inFlight = false
+		if p.isOn(l) {
+			p.endTry(l)
 			p.lost(err)
 		}
 	}
-}
-
-// review gives up on requests that are out of time, retries those that are due,
-// and drops a connection that has stopped being useful.
-func (s *Stream) review(now time.Time) {
-	s.judging.Lock()
-	defer s.judging.Unlock()
-	for _, p := range s.overdue(now) {
-		s.abandon(p)
-	}
-}
-
-func (s *Stream) overdue(now time.Time) (late []*slot) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	var waiting, retrying bool
-	for _, p := range s.slots {
-		switch {
-		case !p.inUse:
-		case !now.Before(p.giveUp):
-			if p.inFlight {
-				p.lost(errTimeout)
-			} else if p.reason == "" && s.failure != nil {
-				p.unsent(s.failure)
-			}
-			late = append(late, p)
-		case p.inFlight:
-			waiting = true
-		default:
-			retrying = true
-			if now.After(p.retryAt) {
-				s.send(p)
-			}
-		}
-	}
-	if s.link != nil {
-		s.link.review(waiting, retrying && len(s.client.gateways) > 1)
-	}
-	return late
 }

@@ -19,20 +19,15 @@ import (
 
 const (
 	dialTimeout = 3 * time.Second
-	idleTimeout = 10 * time.Second // short, since an idle connection is pinged too
-	// A connection that has been silent for pingAfter, and then answers no ping
-	// for pingTimeout, is dropped.
-	pingAfter   = 500 * time.Millisecond
-	pingTimeout = 1500 * time.Millisecond
 	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
 	maxResponseBytes = 4 << 20
 )
 
-// gateway is one client's HTTP/2 connection to one gateway.
+// gateway is one client's connection to one gateway.
 type gateway struct {
 	url       string
 	token     string
-	transport *http.Transport
+	transport *transport
 	rpc       keelstonev1connect.GatewayClient
 }
 
@@ -49,22 +44,7 @@ func checkURL(address string) (string, error) {
 }
 
 func (s *shared) newGateway(url string) *gateway {
-	protocols := new(http.Protocols)
-	if strings.HasPrefix(url, "https:") {
-		protocols.SetHTTP1(true)
-		protocols.SetHTTP2(true)
-	} else {
-		protocols.SetUnencryptedHTTP2(true)
-	}
-	g := &gateway{url: url, token: s.options.Token, transport: &http.Transport{
-		Protocols:           protocols,
-		DialContext:         s.options.Dial,
-		TLSClientConfig:     s.tls.Clone(),
-		TLSHandshakeTimeout: 2 * dialTimeout,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
-		HTTP2:               &http.HTTP2Config{SendPingTimeout: pingAfter, PingTimeout: pingTimeout},
-	}}
+	g := &gateway{url: url, token: s.options.Token, transport: s.newTransport(strings.HasPrefix(url, "https:"))}
 	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
 	return g
 }
@@ -79,7 +59,7 @@ var rpcOptions = connect.WithClientOptions(
 // Do sends one HTTP request. It follows no redirect.
 func (g *gateway) Do(r *http.Request) (*http.Response, error) {
 	g.authorize(r.Header)
-	return g.transport.RoundTrip(r)
+	return g.transport.roundTrip(r)
 }
 
 func (g *gateway) authorize(h http.Header) {

@@ -198,7 +198,8 @@ func FuzzStreamAnswers(f *testing.F) {
 				t.Fatalf("believed %+v", r)
 			}
 		}}}
-		stream.slots = []*slot{{request: request{spend: s.mine, id: s.mine.StateID()}, inUse: true, inFlight: true}}
-		_ = newLink(c.shared, c.gateways[0], nil, 0).readAnswers(offline, message, stream.take) // most messages are errors
+		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil)}
+		stream.slots = []*slot{{request: request{spend: s.mine, id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
+		_ = l.readAnswers(offline, message, stream.take) // most messages are errors
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
@@ -18,7 +19,9 @@ type link struct {
 	gateway *gateway
 	carrier carrier
 	turn    uint32
-	failed  chan error // the first reason to drop it
+	failed  chan error    // the first reason to drop it
+	ended   chan struct{} // closed once its tries have been ended
+	pulse   *pulse
 
 	// Reviews in a row without a message, and without a proof.
 	silent, barren atomic.Int32
@@ -28,6 +31,7 @@ type link struct {
 	mu      sync.Mutex
 	unsent  []pb.Batch
 	request pb.StreamRequest
+	probing bool // the writer is to send an empty message, which a gateway answers at once
 	wake    chan struct{}
 
 	// The reader's.
@@ -35,8 +39,21 @@ type link struct {
 	answer pb.StreamAnswer
 }
 
-func newLink(s *shared, g *gateway, c carrier, turn uint32) *link {
-	return &link{shared: s, gateway: g, carrier: c, turn: turn, failed: make(chan error, 1), wake: make(chan struct{}, 1)}
+// dialLink connects to the gateway whose turn it is.
+func (s *Stream) dialLink(ctx context.Context, turn uint32) (*link, error) {
+	g, began := s.client.gatewayIn(s.order, turn), time.Now()
+	c, err := s.client.dial(ctx, g)
+	if err != nil {
+		return nil, err
+	}
+	l := &link{
+		shared: s.client.shared, gateway: g, carrier: c, turn: turn,
+		failed: make(chan error, 1), ended: make(chan struct{}), wake: make(chan struct{}, 1),
+	}
+	l.pulse = newPulse(l.probe)
+	l.pulse.greeted(began.Add(time.Since(began) / 2)) // opening takes at least two round trips
+	l.pulse.hear()
+	return l, nil
 }
 
 func (l *link) fail(err error) {
@@ -46,7 +63,7 @@ func (l *link) fail(err error) {
 	}
 }
 
-type takeFunc func(*gateway, *pb.StreamAnswer, *round) error
+type takeFunc func(*link, *pb.StreamAnswer, *round) error
 
 // serve moves messages until the connection fails, and returns why. It calls
 // take for each answer, holding judging.
@@ -70,8 +87,8 @@ func (l *link) serve(ctx context.Context, take takeFunc, judging *sync.Mutex) (e
 
 // review is called at intervals, and drops a gateway that is silent while
 // requests are waiting, or gives only answers that need retrying.
-func (l *link) review(waiting, retrying bool) {
-	if !waiting {
+func (l *link) review(retrying bool) {
+	if !l.pulse.waiting() {
 		l.silent.Store(0)
 	} else if l.silent.Add(1) > silentReviews {
 		l.fail(errSilent)
@@ -108,6 +125,13 @@ func (l *link) queue(p *slot) {
 	}
 }
 
+func (l *link) probe() {
+	l.mu.Lock()
+	l.probing = true
+	l.mu.Unlock()
+	l.wakeWriter()
+}
+
 func (l *link) wakeWriter() {
 	select {
 	case l.wake <- struct{}{}:
@@ -125,6 +149,9 @@ func (l *link) write(stop <-chan struct{}) error {
 		}
 		l.mu.Lock()
 		sending, l.unsent = l.unsent, sending[:0]
+		if l.probing {
+			sending, l.probing = append(sending, nil), false
+		}
 		l.mu.Unlock()
 		for _, message := range sending {
 			if err := l.carrier.send(message); err != nil {
@@ -142,8 +169,10 @@ func (l *link) read(ctx context.Context, take takeFunc, judging *sync.Mutex) err
 			return err
 		}
 		l.silent.Store(0)
+		l.pulse.hear()
 		judging.Lock()
 		err = l.readAnswers(ctx, message, take)
+		l.pulse.hear() // time spent in the caller's OnResult is not the gateway's silence
 		judging.Unlock()
 		if err != nil {
 			return err
@@ -172,7 +201,7 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 		if len(a.Proof) > 0 && l.barren.Load() != 0 {
 			l.barren.Store(0)
 		}
-		if err := take(l.gateway, a, evidence); err != nil {
+		if err := take(l, a, evidence); err != nil {
 			return err
 		}
 		message = rest

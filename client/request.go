@@ -53,6 +53,11 @@ const (
 	final                  // the result is filled in
 )
 
+// answered reports whether a try got what the caller asked for, rather than a refusal or nothing.
+func answered(v verdict, result *Result) bool {
+	return v != retry && result.Outcome != Refused && result.Outcome != Unknown
+}
+
 // judge takes one answer from g. evidence is the verified round that it refers to, if any.
 func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) verdict {
 	r.noteAcceptance(a.Acceptance)
@@ -140,6 +145,11 @@ func (r *request) readCut(shards []*pb.ShardCut, evidence *round, result *Result
 
 func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict {
 	r.noteFailure(f)
+	return s.afterRefusal(r, result)
+}
+
+// afterRefusal says whether the latest refusal ends the request.
+func (s *shared) afterRefusal(r *request, result *Result) verdict {
 	if r.refusal == Invalid && !r.lookup && r.maybeLogged && r.spend.Verify(s.network.ID) != nil {
 		r.maybeLogged = false // no shard logs a forged spend
 	}
@@ -168,6 +178,20 @@ func (r *request) lost(err error) {
 	r.maybeLogged, r.refusal, r.reason, r.retryAfter = true, 0, printable(err.Error()), 0
 	if errors.Is(err, ErrBadAnswer) {
 		r.wrong = err
+	}
+}
+
+// absorb takes in what a copy of r learnt from tries made at the same time.
+func (r *request) absorb(other *request) {
+	r.maybeLogged = r.maybeLogged || other.maybeLogged
+	if r.deadline == 0 {
+		r.shard, r.position, r.deadline = other.shard, other.position, other.deadline
+	}
+	if r.refusal == 0 && other.refusal != 0 {
+		r.refusal, r.reason, r.retryAfter = other.refusal, other.reason, other.retryAfter
+	}
+	if r.wrong == nil {
+		r.wrong = other.wrong
 	}
 }
 

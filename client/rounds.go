@@ -181,7 +181,7 @@ func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.
 func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
 	var failure error
 	giveUp, notFound := time.Now().Add(c.options.Timeout), 0
-	for turn := c.current.Load(); ; turn++ {
+	for turn := c.firstTurn(); ; turn++ {
 		g := c.gateway(turn)
 		tryCtx, cancel := context.WithCancel(ctx)
 		watchdog := time.AfterFunc(patience, cancel)
@@ -202,7 +202,7 @@ func (c *Client) persist(ctx context.Context, patience time.Duration, try func(c
 		if connect.CodeOf(err) == connect.CodeNotFound {
 			notFound++
 		}
-		c.current.CompareAndSwap(turn, turn+1)
+		c.move(turn, turn+1)
 		if notFound == len(c.gateways) || time.Now().After(giveUp) || !pause(ctx, minRetryWait) {
 			return failure
 		}

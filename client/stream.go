@@ -34,7 +34,8 @@ type StreamOptions struct {
 
 // Stream carries many spends and lookups over one connection, with no goroutine
 // or allocation for each. If the connection fails, it moves to the next gateway
-// and sends what is pending again. It is safe for concurrent use.
+// and sends what is pending again. If the gateway falls silent, it does the same
+// but keeps listening to the first. It is safe for concurrent use.
 type Stream struct {
 	order   []int // of the client's gateways
 	client  *Client
@@ -51,21 +52,10 @@ type Stream struct {
 	slots   []*slot
 	free    []*slot
 	link    *link // nil between connections
+	former  *link // the one before link, while that may still answer
 	failure error // why the last connection failed
 	closed  bool
 	drained chan struct{} // closed when nothing is pending; nil if nobody waits
-}
-
-// slot holds one pending request.
-type slot struct {
-	request
-	tag uint64 // the caller's
-	// wireTag is the slot's index, and above it a count of sends, so that a late
-	// answer matches nothing.
-	wireTag uint64
-	// inUse and inFlight are guarded by mu.
-	inUse, inFlight bool
-	retryAt         time.Time
 }
 
 // OpenStream connects to a gateway. ctx bounds only the opening.
@@ -85,7 +75,7 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 		stop()
 		return nil, errors.Join(errors.New("no gateway takes a stream"), s.failure)
 	}
-	s.attach(first)
+	s.attach(life, first)
 	go s.run(life, first)
 	return s, nil
 }
@@ -125,55 +115,57 @@ func (s *Stream) add(tag uint64, r *request) error {
 // send queues a try, if there is a connection. The caller holds mu.
 func (s *Stream) send(p *slot) {
 	if s.link != nil && !s.link.leaving {
-		p.wireTag += 1 << 32
-		p.inFlight = true
-		s.link.queue(p)
+		p.beginTry(s.link)
 	}
 }
 
-// answered returns the slot whose try has this tag, or nil.
-func (s *Stream) answered(wireTag uint64) *slot {
+// owner returns the slot whose try on l has this tag, or nil, and whether it has another in flight.
+func (s *Stream) owner(l *link, wireTag uint64) (p *slot, hedged bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if i := int(uint32(wireTag)); i < len(s.slots) && s.slots[i].inFlight && s.slots[i].wireTag == wireTag {
-		return s.slots[i]
+	if i := int(uint32(wireTag)); i < len(s.slots) && s.slots[i].isOn(l) && s.slots[i].wireTag == wireTag {
+		return s.slots[i], s.slots[i].on[1] != nil
 	}
-	return nil
+	return nil, false
 }
 
 // take acts on one answer, and returns an error if it failed verification. The caller holds judging.
-func (s *Stream) take(g *gateway, a *pb.StreamAnswer, evidence *round) error {
-	p := s.answered(a.Tag)
+func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
+	p, hedged := s.owner(l, a.Tag)
 	if p == nil {
 		return nil
 	}
 	wasAccepted := p.deadline != 0
 	p.wrong = nil
-	switch s.client.judge(&p.request, g, a, evidence, &s.result) {
-	case final:
+	v := s.client.judge(&p.request, l.gateway, a, evidence, &s.result)
+	wrong := p.wrong
+	switch {
+	case hedged && !answered(v, &s.result):
+		s.endTry(p, l) // a refusal speaks only for its own try, so the other decides
+	case v == final:
 		s.finish(p)
-	case interim:
-		if s.options.Interim && !wasAccepted {
-			s.report(p)
-		}
-	case retry:
-		wrong := p.wrong
-		s.postpone(p)
-		return wrong
+	case v == retry:
+		s.postpone(p, l)
+	case s.options.Interim && !wasAccepted:
+		s.report(p)
 	}
-	return nil
+	return wrong
 }
 
 // postpone ends a try, and schedules the next if there is time for one.
-func (s *Stream) postpone(p *slot) {
+func (s *Stream) postpone(p *slot, l *link) {
 	var ok bool
-	if p.retryAt, ok = s.client.nextTry(&p.request, time.Now()); !ok {
+	if p.retryAt, ok = s.client.nextTry(&p.request, time.Now()); ok {
+		s.endTry(p, l)
+	} else {
 		s.abandon(p)
-		return
 	}
+}
+
+func (s *Stream) endTry(p *slot, l *link) {
 	s.mu.Lock()
-	p.inFlight = false
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	p.endTry(l)
 }
 
 func (s *Stream) abandon(p *slot) {
@@ -191,7 +183,10 @@ func (s *Stream) finish(p *slot) {
 	s.report(p)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	p.inUse, p.inFlight = false, false
+	for p.inFlight() {
+		p.endTry(p.on[0])
+	}
+	p.inUse = false
 	s.free = append(s.free, p)
 	if s.drained != nil && len(s.free) == len(s.slots) {
 		close(s.drained)

@@ -70,6 +70,9 @@ func (s *session) read() error {
 		if err != nil {
 			return err
 		}
+		if len(message) == 0 {
+			s.flush() // the client asks for a sign of life
+		}
 		now := clock()
 		for len(message) > 0 {
 			var item []byte

@@ -1,0 +1,146 @@
+package client_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// watchSubmits returns a function that lists the gateways which have passed on spends since it was last called.
+func (w *world) watchSubmits() func() []int {
+	seen := map[int]bool{}
+	w.Do(func() {
+		w.Lose = func(from, _ string, m any) bool {
+			for i := range w.wires {
+				if _, submit := m.(*wire.Submit); submit && from == roster.GatewayName(i) {
+					seen[i] = true
+				}
+			}
+			return false
+		}
+	})
+	return func() (gateways []int) {
+		w.Do(func() {
+			gateways = slices.Sorted(maps.Keys(seen))
+			clear(seen)
+		})
+		return gateways
+	}
+}
+
+// spendAfter wants a new spend certified by a round that comes after this long.
+func (w *world) spendAfter(name any, round time.Duration) time.Duration {
+	w.t.Helper()
+	began := time.Now()
+	time.AfterFunc(round, w.Certify)
+	w.want(w.spend(w.Spend(name, "bob")), client.Certified, 0)
+	return time.Since(began)
+}
+
+// home connects the client, and returns its gateway.
+func (w *world) home(submitters func() []int) int {
+	w.spendAfter("first", 3*time.Second)
+	return submitters()[0]
+}
+
+func TestASilentGatewayCostsHalfASecond(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		w.wires[w.home(w.watchSubmits())].frozen.Store(true)
+		if wait := w.spendAfter("hedged", 600*time.Millisecond); wait > 700*time.Millisecond {
+			t.Fatalf("the spend took %v", wait)
+		}
+		if wait := w.spendAfter("next", moment); wait > 2*moment {
+			t.Fatalf("the next took %v", wait)
+		}
+	})
+}
+
+func TestTheFirstGatewayMayStillAnswerAfterItsSilence(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		home := w.home(w.watchSubmits())
+		w.wires[home].frozen.Store(true)
+		time.AfterFunc(800*time.Millisecond, func() {
+			w.wires[home].frozen.Store(false)
+			w.wires[1-home].frozen.Store(true)
+		})
+		if wait := w.spendAfter("hedged", time.Second); wait > time.Second+moment {
+			t.Fatalf("the spend took %v", wait)
+		}
+	})
+}
+
+func TestSlowRoundsAndSlowLinksCauseNoSecondTry(t *testing.T) {
+	for _, delay := range []time.Duration{0, 40 * time.Millisecond, 400 * time.Millisecond} {
+		everyWay(t, func(t *testing.T, w *world) {
+			submitters := w.watchSubmits()
+			home := w.home(submitters)
+			for step := range 5 { // the link slows down as it would under a growing queue
+				w.wires[home].delay.Store(int64(delay >> (4 - step)))
+				w.spendAfter(step, 4*time.Second)
+			}
+			if got := submitters(); !slices.Equal(got, []int{home}) {
+				t.Fatalf("with a delay of %v, the spends went through gateways %v", delay, got)
+			}
+		})
+	}
+}
+
+func TestARefusalDoesNotSpeakForATryThatASilentGatewayHolds(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		w.wires[w.home(w.watchSubmits())].frozen.Store(true)
+		w.refuse(wire.Overloaded)
+		w.want(w.spend(w.Spend("voucher", "bob")), client.Unknown, 0)
+	})
+}
+
+func TestASpendIsRefusedOnceBothItsTriesAre(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		home := w.home(w.watchSubmits())
+		w.wires[home].deaf.Store(true)
+		w.refuse(wire.Overloaded)
+		began := time.Now()
+		time.AfterFunc(time.Second, func() { w.wires[home].deaf.Store(false) })
+		w.want(w.spend(w.Spend("voucher", "bob")), client.Refused, client.Overloaded)
+		if wait, dials := time.Since(began), w.wires[1-home].dials.Load(); wait < time.Second || dials != 1 {
+			t.Fatalf("refused after %v, with %d connections to the other gateway", wait, dials)
+		}
+	})
+}
+
+func TestAClientGoesHomeOnlyOnceItsGatewayIsFit(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		submitters := w.watchSubmits()
+		home := w.home(submitters)
+		endsUpAt := func(phase string, want int) {
+			t.Helper()
+			for i := range 35 {
+				if wait := w.spendAfter([]any{phase, i}, time.Second); wait > time.Second+moment {
+					t.Fatalf("%s: spend %d took %v", phase, i, wait)
+				}
+			}
+			submitters()
+			w.spendAfter(phase, time.Second)
+			if got := submitters(); !slices.Equal(got, []int{want}) {
+				t.Fatalf("%s: the spend went through gateways %v, want %d", phase, got, want)
+			}
+		}
+		w.Stop(home)
+		endsUpAt("down", 1-home)
+
+		watch := w.Lose
+		w.Do(func() {
+			w.Lose = func(from, to string, m any) bool { return watch(from, to, m) || to == roster.GatewayName(home) }
+		})
+		w.Start(home, gateway.Config{})
+		endsUpAt("cut off from the shards", 1-home)
+
+		w.Do(func() { w.Lose = watch })
+		endsUpAt("back", home)
+	})
+}

@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+const (
+	// probeAfter is how long a gateway that owes answers may say nothing before it is probed.
+	probeAfter = 300 * time.Millisecond
+	// A probe is overdue after minGrace and two round trips, or after firstGrace
+	// on a connection whose round trip is not known yet.
+	minGrace   = 200 * time.Millisecond
+	firstGrace = time.Second
+	// stallAfter is how late a timer must fire to show that this process was held up.
+	stallAfter = 50 * time.Millisecond
+)
+
+// pulse tells a silent gateway from a slow one. A gateway answers a probe at
+// once, however long its proofs take, so only one that owes answers and leaves
+// a probe overdue is silent.
+type pulse struct {
+	probe func() // never blocks
+
+	mu        sync.Mutex
+	owed      int       // tries in flight
+	quietFrom time.Time // the last word from the gateway, or when it began to owe
+	probedAt  time.Time // zero unless a probe is unanswered
+	roundTrip time.Duration
+	measured  bool
+	timer     *time.Timer // runs check while anything is owed
+	due       time.Time
+	silence   context.Context
+	declare   context.CancelFunc // ends silence
+}
+
+func newPulse(probe func()) *pulse {
+	p := &pulse{probe: probe}
+	p.silence, p.declare = context.WithCancel(context.Background())
+	return p
+}
+
+// begin notes a try, and end that it is over.
+func (p *pulse) begin() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.owed++; p.owed == 1 {
+		p.restart(time.Now())
+		p.checkAt(p.quietFrom.Add(probeAfter))
+	}
+}
+
+func (p *pulse) end() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.owed--
+}
+
+func (p *pulse) waiting() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.owed > 0
+}
+
+// silent returns a context that ends when the gateway is found silent.
+func (p *pulse) silent() context.Context {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.silence
+}
+
+// greeted notes that a new connection was greeted at this time. The reply gives its first round trip.
+func (p *pulse) greeted(at time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.roundTrip, p.measured = 0, false
+	if p.owed == 0 || p.probedAt.IsZero() { // dialling again must not put off a verdict
+		p.probedAt = at
+	}
+}
+
+// hear notes a word from the gateway. The round trip rises at once and falls
+// slowly, so a link that has been late is given longer.
+func (p *pulse) hear() {
+	now := time.Now()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	probedAt := p.probedAt
+	p.restart(now)
+	if !probedAt.IsZero() {
+		p.roundTrip, p.measured = max(now.Sub(probedAt), p.roundTrip*3/4), true
+		p.checkAt(now.Add(probeAfter))
+	}
+}
+
+func (p *pulse) restart(now time.Time) {
+	p.quietFrom, p.probedAt = now, time.Time{}
+	if p.silence.Err() != nil {
+		p.silence, p.declare = context.WithCancel(context.Background())
+	}
+}
+
+func (p *pulse) checkAt(due time.Time) {
+	if p.due = due; p.timer == nil {
+		p.timer = time.AfterFunc(time.Until(due), p.check)
+	} else {
+		p.timer.Reset(time.Until(due))
+	}
+}
+
+func (p *pulse) check() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch now := time.Now(); {
+	case p.owed == 0:
+		p.probedAt = time.Time{}
+	case p.probedAt.IsZero() && now.Sub(p.quietFrom) < probeAfter:
+		p.checkAt(p.quietFrom.Add(probeAfter))
+	case p.probedAt.IsZero():
+		p.probedAt = now
+		p.probe()
+		p.checkAt(now.Add(p.grace()))
+	case now.Sub(p.probedAt) < p.grace():
+		p.checkAt(p.probedAt.Add(p.grace()))
+	case now.Sub(p.due) > stallAfter:
+		p.checkAt(now.Add(minGrace)) // the reply may be waiting to be read
+	default:
+		p.declare()
+	}
+}
+
+func (p *pulse) grace() time.Duration {
+	if !p.measured {
+		return firstGrace
+	}
+	return minGrace + 2*p.roundTrip
+}

@@ -1,0 +1,79 @@
+package client_test
+
+import (
+	"context"
+	"crypto/x509"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+)
+
+// spendAtOnce wants many spends, made together, certified by the same round.
+func (w *world) spendAtOnce(name string, count int) {
+	time.AfterFunc(3*time.Second, w.Certify)
+	var calls sync.WaitGroup
+	for i := range count {
+		calls.Go(func() {
+			if r := w.spend(w.Spend([]any{name, i}, "bob")); r.Outcome != client.Certified {
+				w.t.Errorf("%s: spend %d is %v: %s", name, i, r.Outcome, r.Reason)
+			}
+		})
+	}
+	calls.Wait()
+}
+
+// behindProxy puts the client behind a TLS proxy, and returns the counts of its connections and calls.
+func (w *world) behindProxy(http2 bool) (dials, calls *atomic.Int32) {
+	dials, calls = new(atomic.Int32), new(atomic.Int32)
+	target, _ := url.Parse(w.Public().Gateways[0])
+	proxy := httputil.NewSingleHostReverseProxy(target)
+	proxy.Transport = &http.Transport{DialContext: w.Dial}
+	listener := gatewaytest.NewListener("127.0.0.1")
+	count := func(to http.ResponseWriter, r *http.Request) { calls.Add(1); proxy.ServeHTTP(to, r) }
+	server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: http.HandlerFunc(count)}, EnableHTTP2: http2}
+	server.StartTLS()
+	w.t.Cleanup(func() { listener.Break(); server.Close() })
+	roots := x509.NewCertPool()
+	roots.AddCert(server.Certificate())
+	w.client, _ = client.New(w.Public(), client.Options{
+		Gateways: []string{server.URL, server.URL}, RootCAs: roots,
+		Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			dials.Add(1)
+			far, err := listener.Dial(ctx, "127.0.0.1")
+			return w.wires[0].connect(w.t.Context(), far), err
+		},
+	})
+	return dials, calls
+}
+
+func TestCallsShareOneHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.wires[0].delay.Store(int64(10 * time.Millisecond))
+		dials, _ := w.behindProxy(true)
+		if w.spendAtOnce("burst", 50); dials.Load() != 1 {
+			t.Fatalf("%d connections", dials.Load())
+		}
+	})
+}
+
+func TestCallsBehindAnHTTP1ProxyRunTogetherAndOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		_, calls := w.behindProxy(false)
+		w.spendAtOnce("first", 20)
+		if w.spendAtOnce("second", 20); calls.Load() != 40 {
+			t.Fatalf("40 spends took %d calls", calls.Load())
+		}
+	})
+}
