@@ -149,8 +149,6 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.submit(from, m)
 	case *wire.SliceRequest:
 		a.takeRequest(from, m)
-	case *wire.Overheard:
-		a.overhear(m.Round)
 	case *wire.SliceNeed:
 		a.resend(from, m)
 	default:

@@ -38,16 +38,8 @@ func (a *leader) noteRequest(m *wire.SliceRequest) {
 	c.waiting = !splitting && slices.ContainsFunc(entries, func(e *entry) bool { return len(e.leaves) > 0 && e.at.Index > parent.Index })
 }
 
-// overhear notes a request that a follower got. It judges by the one before,
-// as our own copy of this one may be on its way still.
-func (a *leader) overhear(round uint64) {
-	c := &a.reach
-	if before := c.overheard; round > before {
-		if c.overheard = round; a.request == nil || a.request.Round < before {
-			a.miss()
-		}
-	}
-}
+// overhear notes a request that a follower got.
+func (a *leader) overhear(round uint64) { a.reach.overheard = max(a.reach.overheard, round) }
 
 // miss hands over in the end, if a follower hears the sequencer and so might do better.
 func (a *leader) miss() {

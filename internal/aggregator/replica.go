@@ -63,6 +63,8 @@ type Replica struct {
 
 	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then
 
+	heardDirectly *wire.SliceRequest // the last that came by no relay
+
 	heirs    map[string]wire.Heir // by replica name
 	released *released
 }
@@ -79,6 +81,9 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	cfg.Log.Shard = self.Shard
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, heirs: map[string]wire.Heir{}, outlet: &outlet{loop: env}}
 	r.ledger = &ledger{env: env}
+	if r.shard != 0 {
+		r.env.Loop = relayLoop{env.Loop, r}
+	}
 
 	var err error
 	if r.rounds, err = openRounds(env, cfg.Genesis, r.advance); err != nil {
@@ -97,6 +102,11 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 
 // Handle implements loop.Handler.
 func (r *Replica) Handle(from roster.Node, m any) {
+	r.passOn(from, m)
+	r.dispatch(from, m)
+}
+
+func (r *Replica) dispatch(from roster.Node, m any) {
 	if r.log.Handle(from, m) || r.leader != nil && r.leader.handle(from, m) {
 		return
 	}
@@ -110,10 +120,8 @@ func (r *Replica) Handle(from roster.Node, m any) {
 	case *wire.Leaves:
 		r.released.add(m.Released...)
 		r.ledger.takePage(m)
-	case *wire.SliceRequest:
-		if leader := r.log.Leader(); leader != "" && r.shard != 0 {
-			r.env.Send(leader, &wire.Overheard{Round: m.Round})
-		}
+	case *wire.Relay:
+		r.takeRelay(from, m)
 	case *wire.Heir:
 		r.heirs[from.Name] = *m
 	case *wire.LeavesRequest:

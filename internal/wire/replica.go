@@ -14,7 +14,7 @@ func init() {
 	Register[Leaves](21, Background, roster.Aggregator)
 	Register[Buckets](22, Background, roster.Aggregator)
 	Register[Heir](23, Control, roster.Aggregator)
-	Register[Overheard](29, Control, roster.Aggregator)
+	Register[Relay](28, Control, roster.Aggregator)
 }
 
 // LeavesRequest asks a replica for one page of a subtree's leaves of rounds
@@ -59,11 +59,20 @@ type Heir struct {
 	Settled bool   // the round that split the shard is on its disk
 }
 
-// Overheard tells a shard's leader that a follower is within the sequencer's
-// reach: it got the SliceRequest of Round.
-type Overheard struct {
-	Round uint64
+// Relay carries a message with no bulk from one replica to another, by way of a third.
+type Relay struct {
+	From, To string
+	Head     []byte
 }
+
+// NewRelay wraps a message.
+func NewRelay(from, to string, m any) *Relay {
+	head, _, _ := Encode(m) // one over the bound is lost, as it would be if it were sent
+	return &Relay{From: from, To: to, Head: head}
+}
+
+// Open returns the message.
+func (r *Relay) Open() (any, error) { return Decode(roster.Aggregator, r.Head, nil) }
 
 // AppendLeaves appends the form that ParseLeaves reads.
 func AppendLeaves(dst []byte, leaves []proof.Leaf) []byte {

@@ -81,7 +81,7 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	}
 	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
-		p.working[span.Shard] = c.run.working(span.Shard, p.closed)
+		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
 	}
 	c.blocks[hash] = p
 }

@@ -7,7 +7,6 @@ import (
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/proof"
 )
@@ -71,7 +70,7 @@ func (r *run) anyThatMayLose(group []*machine) *machine {
 // swapDisk stops a machine for d and gives it another disk.
 func (r *run) swapDisk(m *machine, with *disk.Mem, d time.Duration) {
 	r.stop(m, r.Chance(0.5), d)
-	m.Disk, m.conduct, m.settled, m.loss = with, conduct{}, false, &loss{round: r.rounds.number() + 2}
+	m.Disk, m.conduct, m.loss = with, conduct{}, &loss{round: r.rounds.number() + 2}
 	if !m.certifies() {
 		log := r.logOf(m.id.Shard)
 		m.loss.entry = log.last
@@ -97,22 +96,12 @@ func (r *run) noteRecovery(m *machine) {
 	case l == nil:
 	case !m.ready():
 		l.since = r.Elapsed()
-	case r.rounds.issued < l.round || !m.certifies() && r.holdsForHeirs(m.id.Shard):
+	case r.rounds.issued < l.round:
 	case m.certifies() && r.Elapsed()-l.since > relearnTime,
 		!m.certifies() && m.life.status.Round >= l.round && (r.logOf(m.id.Shard).synced[m].Compare(l.entry) > 0 || m.life.status.Leader):
 		r.notef("%s has made up for its lost disk", m)
 		m.loss = nil
 	}
-}
-
-// holdsForHeirs reports whether a shard may have the only copies of a range that
-// it is giving away. A replica that is rebuilt after the split does not get that range.
-func (r *run) holdsForHeirs(shard uint16) bool {
-	return slices.ContainsFunc(r.Roster.Splits, func(split roster.Split) bool {
-		heirs := r.replicas(split.Shard)
-		unsettled := slices.DeleteFunc(slices.Clone(heirs), func(m *machine) bool { return m.settled })
-		return split.Parent == shard && len(unsettled) > len(heirs)/2
-	})
 }
 
 func (r *run) loseReplicaDisk() {
@@ -204,7 +193,7 @@ func (r *run) loseAllButOneDisk() {
 	i := slices.IndexFunc(replicas, func(m *machine) bool {
 		return m.ready() && m.loss == nil && !m.rotten && log.synced[m] == log.last
 	})
-	if i < 0 || len(replicas) == 1 || r.plan.mode == third || int(shard) >= r.plan.shards || r.holdsForHeirs(shard) {
+	if i < 0 || len(replicas) == 1 || r.plan.mode == third || int(shard) >= r.plan.shards {
 		return
 	}
 	r.injected("all-but-one-replica-lost", replicas[i])

@@ -73,10 +73,26 @@ func (r *run) starveOneKind() {
 	share, delay := oneOf(r.Rand(), 0.5, 1, 1), oneOf(r.Rand(), 0, r.spell())
 	r.injected("one-step-lost-or-late", kind, share, delay, d)
 	r.disrupt(d, func(p *simloop.Packet) {
-		if reflect.TypeOf(p.Message) == kind && r.Chance(share) {
+		if reflect.TypeOf(unwrap(p.Message)) == kind && r.Chance(share) {
 			p.Drop, p.Delay = delay == 0, p.Delay+delay
 		}
 	})
+}
+
+// unwrap returns the message in a relay, so that a fault of its kind hits every way that it takes.
+func unwrap(message any) any {
+	if relay, ok := message.(*wire.Relay); ok {
+		message, _ = relay.Open()
+	}
+	return message
+}
+
+// rewrap sends another message the way that one was going.
+func rewrap(old, message any) any {
+	if relay, ok := old.(*wire.Relay); ok {
+		return wire.NewRelay(relay.From, relay.To, message)
+	}
+	return message
 }
 
 func has(machines []*machine, n *simloop.Node) bool {
@@ -122,7 +138,7 @@ func (r *run) cutLinks() {
 }
 
 // cutFromSequencer leaves a shard's leader with its followers and the certifiers,
-// but not the sequencer. That excuses only the rounds that it takes to notice.
+// but not the sequencer. The shard is not down, so nothing may expire.
 func (r *run) cutFromSequencer() {
 	m, sequencers, d := r.leader(r.anyShard()), r.replicas(0), r.between(8*time.Second, 14*time.Second)
 	if m == nil || m.id.Shard == 0 {
@@ -130,7 +146,7 @@ func (r *run) cutFromSequencer() {
 	}
 	outward, inward := oneOf(r.Rand(), true, false), r.Chance(0.5)
 	r.injected("leader-cut-from-sequencer", m, d)
-	r.raise(d, &m.troubles, &m.unheard)
+	r.raise(d, &m.troubles)
 	r.meddle(d, func(p *simloop.Packet) {
 		p.Drop = outward && p.From == m.Node && has(sequencers, p.To) || (inward || !outward) && p.To == m.Node && has(sequencers, p.From)
 	})
@@ -147,7 +163,7 @@ func (r *run) tamperWithSlices() {
 		return data
 	}
 	r.disrupt(d, func(p *simloop.Packet) {
-		switch m := p.Message.(type) {
+		switch m := unwrap(p.Message).(type) {
 		case *wire.Ahead:
 			if how == 0 {
 				p.Message = &wire.Ahead{Index: m.Index, Bulk: wire.Bulk{Data: flip(m.Data)}}
@@ -158,7 +174,8 @@ func (r *run) tamperWithSlices() {
 			}
 		case *wire.SliceReady:
 			if lie := *m; how == 2 && m.Inserted > 0 {
-				lie.Roots, p.Message = slices.Repeat([]proof.Hash{proof.BucketHash(nil, proof.Hash{})}, len(m.Roots)), &lie
+				lie.Roots = slices.Repeat([]proof.Hash{proof.BucketHash(nil, proof.Hash{})}, len(m.Roots))
+				p.Message = rewrap(p.Message, &lie)
 			}
 		}
 	})

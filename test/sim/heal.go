@@ -36,18 +36,7 @@ func (r *run) heal() {
 	r.require("never-ready", readyLimit, r.unready)
 	r.lastErrands()
 	round = r.rounds.issued
-	r.require("unanswered", answerLimit+r.drainTime(), func() string { return r.unanswered(round) })
-}
-
-// drainTime is what a low limit on the rate needs for the spends that still wait.
-func (r *run) drainTime() (d time.Duration) {
-	const heaviest = 9 // a spend whose bucket must be shown weighs this many
-	for _, e := range r.gateway.errands {
-		if r.plan.maxRate > 0 && e.spend != nil && !e.done && !r.rounds.model.answer(e.id, r.rounds.number()).Spent {
-			d += heaviest * time.Second / time.Duration(r.plan.maxRate)
-		}
-	}
-	return d
+	r.require("unanswered", answerLimit, func() string { return r.unanswered(round) })
 }
 
 // require waits until lacking has nothing to report.

@@ -35,7 +35,6 @@ type machine struct {
 	face     face // a soloist's log
 	heldDown int  // faults that keep it from restarting
 	troubles int  // other faults that may keep it from working
-	unheard  int  // faults that cut it off from the sequencer
 	slowJobs int
 	full     int
 	badSyncs int
@@ -44,7 +43,6 @@ type machine struct {
 	backups []*disk.Mem
 	loss    *loss // until it has made up for what its disk lost
 	rotten  bool  // it may hold damage that nothing has read yet
-	settled bool  // an heir: its disk holds the round of its split
 	conduct conduct
 }
 
@@ -57,7 +55,6 @@ type life struct {
 	status  wire.Status
 	floor   uint64          // a round that every honest certifier knew when it started
 	owed    map[uint64]bool // tags that it has accepted and not answered
-	excused int             // rounds that it has missed in its present term, while unheard
 	started bool
 	badSync bool // one has failed
 }
