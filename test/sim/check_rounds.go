@@ -81,7 +81,8 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	}
 	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
-		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
+		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime &&
+			!c.run.shortOfHolders(offered{span.Shard, b.Header.Round}, p.closed)
 	}
 	c.blocks[hash] = p
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/genesis"
@@ -39,6 +40,8 @@ type machine struct {
 	full     int
 	badSyncs int
 	fuse     *fuse
+
+	unsoundAt time.Duration // when a certifier was last seen not sound
 
 	backups []*disk.Mem
 	loss    *loss // until it has made up for what its disk lost
@@ -108,8 +111,11 @@ func (l *life) over() bool { return l.m.life != l || !l.m.Up() }
 
 // Handle implements loop.Handler.
 func (l *life) Handle(from roster.Node, message any) {
-	if submit, ok := message.(*wire.Submit); ok {
-		l.m.run.spends.delivered(submit)
+	switch m := message.(type) {
+	case *wire.Submit:
+		l.m.run.spends.delivered(m)
+	case *ballot.SliceHeld:
+		l.m.run.holders.note(from.Index, m)
 	}
 	if l.m.lie == honest || !l.tellLie(from, message) {
 		l.node.Handle(from, message)

@@ -88,6 +88,11 @@ const settleTime = 3 * time.Second
 // noteHealth records when each shard last had an excuse for missing rounds: a
 // fault of the whole network, or no majority of its replicas in working order.
 func (r *run) noteHealth() {
+	for _, m := range r.certifiers() {
+		if !m.sound() {
+			m.unsoundAt = r.Elapsed()
+		}
+	}
 	for _, shard := range r.Roster.Shards() {
 		replicas, working := r.replicas(shard), 0
 		for _, m := range replicas {
