@@ -204,6 +204,7 @@ func (c *spends) accept(from *life, a wire.Answer) {
 		return
 	}
 	r.saw("accepted")
+	r.noteAccepted(word.shard, s.id)
 	c.accepted[word], c.deadlines[word.entry] = r.Elapsed(), deadline
 	if !c.ended(word) {
 		c.open = append(c.open, word)

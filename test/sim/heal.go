@@ -16,6 +16,7 @@ const (
 	// readyLimit allows for a failed handover, which is tried again after 30 s.
 	readyLimit  = 50 * time.Second
 	answerLimit = 30 * time.Second
+	pollEvery   = 200 * time.Millisecond
 	// proofsEach is how many certified states each replica must prove at the end.
 	proofsEach = 24
 )
@@ -35,13 +36,12 @@ func (r *run) heal() {
 	r.gateway.closed = true
 	r.require("never-ready", readyLimit, r.unready)
 	r.lastErrands()
-	round = r.rounds.issued
-	r.require("unanswered", answerLimit, func() string { return r.unanswered(round) })
+	r.requireAnswers(r.rounds.issued)
 }
 
 // require waits until lacking has nothing to report.
 func (r *run) require(check string, limit time.Duration, lacking func() string) {
-	for end := r.Elapsed() + limit; !r.failed(); r.wait(200*time.Millisecond, func() bool { return false }) {
+	for end := r.Elapsed() + limit; !r.failed(); r.wait(pollEvery, func() bool { return false }) {
 		what := lacking()
 		if what == "" {
 			return
@@ -84,22 +84,24 @@ func (r *run) lastErrands() {
 	g.readers.complete = map[string]uint64{}
 }
 
-// unanswered also asks each replica for every round up to round.
-func (r *run) unanswered(round uint64) (what string) {
+// unanswered also asks each replica for every round up to round. It passes over
+// the spends of the shards that are excused.
+func (r *run) unanswered(round uint64, excused func(shard uint16) bool) (what string) {
 	g := r.gateway
 	for _, m := range r.machines {
 		if have := g.readers.complete[m.Name]; !m.certifies() && have < round {
 			g.node.Env.Send(m.Name, &wire.RoundsRequest{From: have + 1, Count: wire.MaxRounds})
 			what = fmt.Sprintf("%s does not serve round %d", m, have+1)
 		}
-		if len(m.life.owed) > 0 {
+		if len(m.life.owed) > 0 && !excused(m.id.Shard) {
 			what = fmt.Sprintf("%s has not answered %d spends that it accepted", m, len(m.life.owed))
 		}
 	}
-	if i := slices.IndexFunc(g.errands, func(e *errand) bool { return !e.done }); i >= 0 {
+	waits := func(e *errand) bool { return !e.done && (e.spend == nil || !excused(g.cut.Owner(e.id[0]).Shard)) }
+	if i := slices.IndexFunc(g.errands, waits); i >= 0 {
 		return fmt.Sprintf("a client still waits for %v (a spend: %v) %s", g.errands[i].id, g.errands[i].spend != nil, g.errands[i].replica)
 	}
-	if len(r.spends.open) > 0 {
+	if slices.ContainsFunc(r.spends.open, func(a acceptance) bool { return !excused(a.shard) }) {
 		return fmt.Sprintf("%d accepted spends are neither certified nor expired", len(r.spends.open))
 	}
 	if what == "" {

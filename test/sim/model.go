@@ -37,6 +37,15 @@ func (m *model) answer(id proof.Hash, round uint64) proof.Answer {
 	return proof.Answer{ID: id, AsOf: round}
 }
 
+// costly reports whether adding id would need its bucket read: that is full, or has id's tag.
+func (m *model) costly(id proof.Hash) bool {
+	bucket, capacity := slices.Clone(m.subtrees[id[0]]), m.shape.Capacity(id[0])
+	for depth := proof.TopDepth; len(bucket) > capacity; depth++ {
+		bucket = slices.DeleteFunc(bucket, func(l proof.Leaf) bool { return l.ID.Bit(depth) != id.Bit(depth) })
+	}
+	return len(bucket) == capacity || slices.ContainsFunc(bucket, func(l proof.Leaf) bool { return m.shape.Tag(l.ID) == m.shape.Tag(id) })
+}
+
 func (m *model) roots() *proof.Roots {
 	roots := new(proof.Roots)
 	for s := range roots {

@@ -57,6 +57,7 @@ type run struct {
 	machines []*machine
 	gateway  *gateway
 	storm    storm
+	drain    drain
 	rounds   *rounds
 	spends   *spends
 	holders  holders

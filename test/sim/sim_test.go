@@ -29,6 +29,7 @@ var regressions = map[uint64]string{
 	4693:   "a leader that could not store rounds kept the lead",
 	5472:   "a leader cut off from the sequencer was elected again",
 	9856:   "a replica rebuilt in mid-split lacked the range that was given away",
+	15314:  "a backlog needs over 30 s at the configured rate",
 	30133:  "every heir gave up its copy for a round that none had reached",
 	31001:  "a leader cut off from the sequencer missed rounds until it noticed",
 	43895:  "a replica kept copying from lost peers, though its own disk would serve",
