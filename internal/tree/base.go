@@ -166,9 +166,10 @@ func (b *base) recycle(a arena) {
 	}
 }
 
-// clone copies a change's records, into the spare arena if that is about the right size.
+// clone copies a change's records, into the spare arena if that is about the
+// right size for them and for the steps that may follow.
 func (b *base) clone(records arena) arena {
-	if a := b.spare.Swap(nil); a != nil && cap(*a) >= len(records) && cap(*a) <= 2*len(records) {
+	if a := b.spare.Swap(nil); a != nil && cap(*a) >= len(records) && cap(*a) <= 8*len(records) {
 		return append((*a)[:0], records...)
 	}
 	return append(make(arena, 0, len(records)+len(records)/32), records...)

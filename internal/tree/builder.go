@@ -20,7 +20,11 @@ type builder struct {
 	recorder recorder
 	layers   stack
 	room     tagRoom
-	picks    []uint32 // of the current subtree
+
+	// Of the current subtree.
+	draft  *change // what earlier steps did to it; nil if nothing
+	picked []proof.Leaf
+	picks  []uint32
 
 	// The part so far.
 	partPicks []uint32
@@ -39,7 +43,7 @@ func newBuilder(f *fork) *builder {
 
 func (b *builder) release() {
 	b.walker.Release()
-	b.fork, b.walker, b.writer.walker, b.layers = nil, nil, nil, nil
+	b.fork, b.walker, b.writer.walker, b.layers, b.draft = nil, nil, nil, nil, nil
 	if cap(b.witness) <= maxPooledBytes {
 		builders.Put(b)
 	}
@@ -47,6 +51,7 @@ func (b *builder) release() {
 
 // build adds a subtree's candidates to the round, and its witness to the part.
 func (b *builder) build(subtree uint8) (err error) {
+	b.draft = b.round.changes[subtree]
 	leaves := b.pick(subtree)
 	if len(leaves) > 0 {
 		if leaves, err = b.openBuckets(subtree, leaves); err != nil {
@@ -66,10 +71,10 @@ func (b *builder) build(subtree uint8) (err error) {
 	return err
 }
 
-// pick returns the first candidate for each ID of a subtree, in ID order.
+// pick returns the first candidate for each ID of a subtree that no earlier step
+// had, in ID order.
 func (b *builder) pick(subtree uint8) []proof.Leaf {
-	start, end := b.starts[subtree], b.starts[int(subtree)+1]
-	order := b.order[start:end]
+	order := b.order[b.starts[subtree]:b.starts[int(subtree)+1]]
 	slices.Sort(order)
 	for i := 0; i < len(order); {
 		run := i + 1
@@ -83,16 +88,16 @@ func (b *builder) pick(subtree uint8) []proof.Leaf {
 		}
 		i = run
 	}
-	leaves := b.leaves[start:start:end]
-	b.picks = b.picks[:0]
+	b.picked, b.picks = b.picked[:0], b.picks[:0]
 	for i, entry := range order {
 		c := &b.candidates[uint32(entry)]
-		if i == 0 || entry>>32 != order[i-1]>>32 || c.ID != leaves[len(leaves)-1].ID {
-			leaves = append(leaves, proof.Leaf{ID: c.ID, Payload: c.Payload, Round: b.round.number})
+		repeated := i > 0 && entry>>32 == order[i-1]>>32 && c.ID == b.candidates[uint32(order[i-1])].ID
+		if !repeated && !b.draft.has(&c.ID) {
+			b.picked = append(b.picked, proof.Leaf{ID: c.ID, Payload: c.Payload, Round: b.round.number})
 			b.picks = append(b.picks, uint32(entry))
 		}
 	}
-	return leaves
+	return b.picked
 }
 
 // openBuckets opens every bucket that the leaves clash with or overflow, and
@@ -104,7 +109,7 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 	}
 	var unread, clashing []*bucket
 	for _, o := range opened {
-		if !b.openFromMemory(o) {
+		if !b.parent.openFromMemory(o) {
 			unread = append(unread, o)
 			if o.clash {
 				clashing = append(clashing, o)
@@ -114,7 +119,7 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 	err = inParallel(len(unread), maxReads, func(i int) error {
 		b.reads <- struct{}{}
 		defer func() { <-b.reads }()
-		return b.openFromDisk(unread[i], forkReads)
+		return b.parent.openFromDisk(unread[i], forkReads)
 	})
 	if err != nil {
 		return nil, err
@@ -137,11 +142,11 @@ func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, 
 	b.layers.touch(leaves, true)
 	for len(leaves) > 0 {
 		id, n := &leaves[0].ID, 1
-		f := b.layers.find(id, &b.room)
+		f, earlier := b.draft.without(b.layers.find(id, &b.room), id)
 		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, f.depth) {
 			n++
 		}
-		if clash, split := insert.Opens(b.shape, f.tags, leaves[:n]); f.count() > 0 && (clash || split) {
+		if clash, split := insert.Opens(b.shape, f.tags, earlier, leaves[:n]); f.count() > 0 && (clash || split) {
 			o := f.describe(id)
 			o.clash = clash
 			opened = append(opened, &o)
@@ -177,7 +182,7 @@ func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
 	}
 	defer b.unlock(subtree)
 	opened := b.opened[subtree]
-	b.writer.layers, b.writer.open = b.layers, func(at insert.Position) []proof.Leaf {
+	b.writer.layers, b.writer.draft, b.writer.open = b.layers, b.draft, func(at insert.Position) []proof.Leaf {
 		for len(opened) > 0 && opened[0].at != at {
 			opened = opened[1:]
 		}
@@ -193,29 +198,52 @@ func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
 // apply walks the witness as a certifier will, and keeps what changed.
 func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*change, error) {
 	w, r := b.walker, &b.recorder
+	draft := cmp.Or(b.draft, &change{before: b.roots[subtree]})
 	w.Reset()
-	r.reset(0)
+	r.reset(len(draft.layer.arena))
 	r.open = r.open[:0]
-	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, leaves, witness)
+	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
 	w.Run()
 	if err != nil || *w.Hash(before) != b.roots[subtree] {
 		return nil, &DamageError{subtree}
 	}
 	fill(r.arena, r.blanks, w)
-	c := &change{
-		before: b.roots[subtree], after: *w.Hash(after), layer: layer{b.bases[subtree].clone(r.arena), r.pop()},
-		leaves: leaves, keys: make([]uint32, len(leaves)), previous: make([]proof.Hash, len(leaves)), moved: r.moved,
+	c := &change{before: draft.before, after: *w.Hash(after), opened: draft.opened}
+	if b.draft == nil {
+		c.layer = layer{b.bases[subtree].clone(r.arena), r.pop()}
+	} else {
+		c.layer = draft.layer.grown(r.arena, r.pop())
 	}
-	for i := range leaves {
-		c.keys[i], c.previous[i] = keyOf(&leaves[i].ID), *w.Hash(r.previous[i])
-	}
-	for i := range c.moved {
-		c.moved[i].previous = *w.Hash(r.movedTo[i])
-	}
-	slices.SortFunc(c.moved, compareMoved)
-	c.opened = slices.Grow(c.opened, len(b.opened[subtree]))
+	c.leaves, _ = insert.Merge(b.roomFor(subtree), draft.leaves, leaves) // the walk has refused any ID that is in both
+	b.noteChains(c, draft)
 	for _, o := range b.opened[subtree] {
 		c.opened = append(c.opened, o.at)
 	}
 	return c, nil
+}
+
+// noteChains gives a change the chain before each recent leaf: from the walk if
+// it linked that leaf, and otherwise as the earlier steps had it.
+func (b *builder) noteChains(c, draft *change) {
+	w, r := b.walker, &b.recorder
+	c.keys, c.previous = make([]uint32, len(c.leaves)), make([]proof.Hash, len(c.leaves))
+	linked, earlier := 0, 0
+	for i := range c.leaves {
+		id := &c.leaves[i].ID
+		c.keys[i] = keyOf(id)
+		if earlier < len(draft.keys) && draft.keys[earlier] == c.keys[i] && draft.leaves[earlier].ID == *id {
+			c.previous[i] = draft.previous[earlier]
+			earlier++
+		}
+		if linked < len(r.linked) && r.linked[linked] == *id {
+			c.previous[i] = *w.Hash(r.previous[linked])
+			linked++
+		}
+	}
+	for i := range r.moved {
+		r.moved[i].previous = *w.Hash(r.movedTo[i])
+	}
+	c.moved = append(r.moved, draft.moved...) //nolint:gocritic // the recorder gives its list away
+	slices.SortStableFunc(c.moved, compareMoved)
+	c.moved = slices.CompactFunc(c.moved, func(x, y movedLeaf) bool { return x.id == y.id })
 }

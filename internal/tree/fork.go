@@ -56,17 +56,18 @@ func (o *Overlay) Leaves() []proof.Leaf { return o.leaves }
 
 // fork is the state that the builders of one round share.
 type fork struct {
-	view
+	view        // what the candidates are added to
+	parent view // the same, without the round's earlier steps
 	*Tree
 	round      *round
 	candidates []proof.Leaf
 	emit       func(Part)
 
-	// Subtree i has order[starts[i]:starts[i+1]], and the same room in leaves.
-	starts [proof.Subtrees + 1]int
-	order  []uint64 // a candidate's keyOf, above its index
-	leaves []proof.Leaf
-	opened [proof.Subtrees][]*bucket
+	// Subtree i has order[starts[i]:starts[i+1]], and leaves[rooms[i]:rooms[i+1]].
+	starts, rooms [proof.Subtrees + 1]int
+	order         []uint64 // a candidate's keyOf, above its index
+	leaves        []proof.Leaf
+	opened        [proof.Subtrees][]*bucket
 }
 
 // Fork builds a round on parent, or on the latest certified round if that is nil.
@@ -83,17 +84,39 @@ func (t *Tree) Fork(parent *Overlay, number uint64, candidates []proof.Leaf, emi
 	if err != nil {
 		return nil, err
 	}
+	f.parent = f.view
+	return f.run(speculative, nil, candidates, emit)
+}
+
+// Extend adds a step to draft's round: candidates that come after its own in the
+// log. The result is what Fork gives for all of them together, and the parts are
+// those of the step alone, as witness.Round takes them.
+//
+// It uses up draft, which must be uncertified, with no overlay built on it.
+func (t *Tree) Extend(draft *Overlay, candidates []proof.Leaf, emit func(Part)) (*Overlay, error) {
+	f, speculative, err := t.newFork(draft, draft.Round()+1)
+	if err != nil || len(speculative) == 0 {
+		return nil, cmp.Or(err, ErrStale)
+	}
+	earlier := draft.own()
+	f.round.number, f.round.parent, f.round.changes, f.round.clashes = earlier.number, earlier.parent, earlier.changes, earlier.clashes
+	f.parent = view{snapshot: f.snapshot, rounds: f.rounds[:len(f.rounds)-1]}
+	return f.run(speculative[:len(speculative)-1], draft.opened, candidates, emit)
+}
+
+// run builds the overlay, which stands on speculative and has had some buckets opened.
+func (f *fork) run(speculative []*round, opened []*bucket, candidates []proof.Leaf, emit func(Part)) (*Overlay, error) {
 	f.candidates, f.emit = candidates, emit
 	f.group()
 	shares := f.shares()
-	err = inParallel(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0), len(f.order)/minBuilderCandidates), func(i int) error {
+	err := inParallel(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0), len(f.order)/minBuilderCandidates), func(i int) error {
 		return f.buildShare(shares[i][0], shares[i][1])
 	})
 	if err != nil {
 		return nil, err
 	}
 
-	o := &Overlay{rounds: slices.Concat(speculative, []*round{f.round}), roots: *f.roots, leaves: f.leaves[:0]}
+	o := &Overlay{rounds: slices.Concat(speculative, []*round{f.round}), roots: *f.roots, leaves: f.leaves[:0], opened: opened}
 	for i, c := range f.round.changes {
 		if c != nil {
 			start := len(o.leaves)
@@ -103,7 +126,7 @@ func (t *Tree) Fork(parent *Overlay, number uint64, candidates []proof.Leaf, emi
 		o.opened = append(o.opened, f.opened[i]...)
 	}
 	o.leaves = slices.Clip(o.leaves)
-	f.round.keepClashes(o.opened)
+	f.round.keepClashes(o.opened[len(opened):])
 	return o, nil
 }
 
@@ -140,15 +163,23 @@ func (f *fork) group() {
 		if i < int(first) || i > int(last) {
 			count = 0
 		}
-		next[i], f.starts[i+1] = f.starts[i], f.starts[i]+count
+		next[i], f.starts[i+1], f.rooms[i+1] = f.starts[i], f.starts[i]+count, f.rooms[i]+count
+		if c := f.round.changes[i]; c != nil {
+			f.rooms[i+1] += len(c.leaves)
+		}
 	}
-	f.order, f.leaves = make([]uint64, f.starts[proof.Subtrees]), make([]proof.Leaf, f.starts[proof.Subtrees])
+	f.order, f.leaves = make([]uint64, f.starts[proof.Subtrees]), make([]proof.Leaf, f.rooms[proof.Subtrees])
 	for i := range f.candidates {
 		if id := &f.candidates[i].ID; id[0] >= first && id[0] <= last {
 			f.order[next[id[0]]] = uint64(keyOf(id))<<32 | uint64(i)
 			next[id[0]]++
 		}
 	}
+}
+
+// roomFor returns an empty list that can hold all of a subtree's leaves.
+func (f *fork) roomFor(subtree uint8) []proof.Leaf {
+	return f.leaves[f.rooms[subtree]:f.rooms[subtree]:f.rooms[int(subtree)+1]]
 }
 
 // shares cuts the range into runs of subtrees.

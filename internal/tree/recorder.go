@@ -16,6 +16,7 @@ type recorder struct {
 	// If round is not zero, the chain before each recent leaf is noted too.
 	round    uint64
 	previous []insert.Ref // for the round's own leaves, in ID order
+	linked   []proof.Hash // their IDs
 	moved    []movedLeaf
 	movedTo  []insert.Ref
 }
@@ -29,7 +30,7 @@ type blank struct {
 // reset forgets everything but the open subtrees.
 func (r *recorder) reset(origin int) {
 	r.arena, r.origin, r.blanks = r.arena[:0], origin, r.blanks[:0]
-	r.previous, r.moved, r.movedTo = r.previous[:0], nil, r.movedTo[:0]
+	r.previous, r.linked, r.moved, r.movedTo = r.previous[:0], r.linked[:0], nil, r.movedTo[:0]
 }
 
 func (r *recorder) Kept() { r.open = append(r.open, absent) }
@@ -38,7 +39,7 @@ func (r *recorder) Link(leaf *proof.Leaf, previous insert.Ref) {
 	switch {
 	case r.round == 0 || !isRecent(leaf.Round, r.round):
 	case leaf.Round == r.round:
-		r.previous = append(r.previous, previous)
+		r.previous, r.linked = append(r.previous, previous), append(r.linked, leaf.ID)
 	default:
 		r.moved, r.movedTo = append(r.moved, movedLeaf{id: leaf.ID}), append(r.movedTo, previous)
 	}

@@ -24,13 +24,19 @@ type round struct {
 // ten times what 150,000 random IDs need. Proofs in the others may need a read.
 const maxClashLeaves = 1 << 16
 
+// keepClashes adds to those of earlier steps, whose buckets can only have split since.
 func (r *round) keepClashes(opened []*bucket) {
-	kept := 0
+	kept, added := 0, []*bucket(nil)
+	for _, b := range r.clashes {
+		kept += b.count
+	}
 	for _, b := range opened {
-		if b.clash && kept+b.count <= maxClashLeaves {
-			r.clashes, kept = append(r.clashes, b), kept+b.count
+		if b.clash && kept+b.count <= maxClashLeaves && r.clashOver(&b.at) == nil {
+			added, kept = append(added, b), kept+b.count
 		}
 	}
+	r.clashes = slices.Concat(r.clashes, added)
+	slices.SortFunc(r.clashes, func(x, y *bucket) int { return x.at.Start.Compare(y.at.Start) })
 }
 
 // clashOver returns the leaves that the round found at or above a position.

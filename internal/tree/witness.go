@@ -11,6 +11,7 @@ type witnessWriter struct {
 	walker *insert.Walker // hashes the buckets beside the paths
 	layers stack
 	open   func(at insert.Position) []proof.Leaf // called in ID order
+	draft  *change                               // the round's earlier steps, which are the top layer; nil if there are none
 
 	out    arena
 	room   tagRoom
@@ -28,7 +29,7 @@ func (w *witnessWriter) write(dst []byte, depth int, leaves []proof.Leaf) []byte
 	w.walk(0, depth, leaves)
 	w.walker.Run()
 	fill(w.out, w.blanks, w.walker)
-	dst, w.out, w.layers, w.open = w.out, nil, nil, nil
+	dst, w.out, w.layers, w.open, w.draft = w.out, nil, nil, nil, nil
 	return dst
 }
 
@@ -50,11 +51,11 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 		w.descend(top, end, 1)
 		w.walk(end, depth+1, leaves[mid:])
 	default:
-		tags := w.layers.tags(w.places[top:], &w.room)
-		if clash, split := insert.Opens(w.shape, tags, leaves); len(tags) > 0 && (clash || split) {
-			w.out = insert.AppendOpened(w.out, tags, w.open(insert.At(&leaves[0].ID, depth)))
+		f, earlier := w.draft.without(found{w.layers.tags(w.places[top:], &w.room), a.hash(r), depth}, &leaves[0].ID)
+		if clash, split := insert.Opens(w.shape, f.tags, earlier, leaves); f.count() > 0 && (clash || split) {
+			w.out = insert.AppendOpened(w.out, f.tags, w.open(insert.At(&leaves[0].ID, depth)))
 		} else {
-			w.out = insert.AppendClosed(w.out, tags, a.hash(r))
+			w.out = insert.AppendClosed(w.out, f.tags, f.chain)
 		}
 	}
 }

@@ -72,25 +72,34 @@ func (w *world) must(err error) {
 	}
 }
 
-// fork builds a round, and checks its leaves, roots and witnesses against the model.
+// fork builds a round, half the time in several steps, and checks its leaves,
+// roots and witnesses against the model.
 func (w *world) fork(parent *version, candidates []proof.Leaf) *version {
 	w.Helper()
 	v := &version{round: parent.round + 1}
-	var parts []Part
-	v.overlay, parts = w.forkParts(parent.overlay, v.round, candidates)
+	checked := witness.NewRound(w.shape, v.round)
+	for rest, more := candidates, true; more; {
+		step := rest
+		if more = w.rng.IntN(2) == 0 || v.overlay != nil && w.rng.IntN(2) == 0; more {
+			step = rest[:w.rng.IntN(len(rest)+1)]
+		}
+		var parts []Part
+		if rest = rest[len(step):]; v.overlay == nil {
+			v.overlay, parts = w.forkParts(parent.overlay, v.round, step)
+		} else {
+			v.overlay, parts = w.parts(func(emit func(Part)) (*Overlay, error) { return w.tree.Extend(v.overlay, step, emit) })
+		}
+		for _, part := range parts {
+			w.must(checked.Step(part.First, part.Last, picked(part, step, v.round), part.Witness, more))
+		}
+	}
 	winners := treetest.Winners(parent.leaves, candidates, v.round)
 	if !slices.Equal(v.overlay.Leaves(), winners) {
 		w.Fatalf("round %d inserts %d leaves, which are not the model's %d", v.round, len(v.overlay.Leaves()), len(winners))
 	}
 	v.leaves = slices.Concat(parent.leaves, winners)
 	v.roots = treetest.Roots(w.shape, v.leaves)
-	var before, after []proof.Hash
-	for _, part := range parts {
-		b, a, err := witness.Check(w.shape, part.First, part.Last, v.round, picked(part, candidates, v.round), part.Witness)
-		w.must(err)
-		before, after = append(before, b...), append(after, a...)
-	}
-	if v.overlay.roots != *v.roots || !slices.Equal(before, parent.roots[:]) || !slices.Equal(after, v.roots[:]) {
+	if v.overlay.roots != *v.roots || checked.Before != *parent.roots || checked.After != *v.roots {
 		w.Fatalf("round %d: the overlay, its witnesses and the model disagree", v.round)
 	}
 	return v
@@ -98,9 +107,15 @@ func (w *world) fork(parent *version, candidates []proof.Leaf) *version {
 
 func (w *world) forkParts(parent *Overlay, round uint64, candidates []proof.Leaf) (*Overlay, []Part) {
 	w.Helper()
+	return w.parts(func(emit func(Part)) (*Overlay, error) { return w.tree.Fork(parent, round, candidates, emit) })
+}
+
+// parts returns what build emits, in order.
+func (w *world) parts(build func(emit func(Part)) (*Overlay, error)) (*Overlay, []Part) {
+	w.Helper()
 	var mu sync.Mutex
 	var parts []Part
-	o, err := w.tree.Fork(parent, round, candidates, func(p Part) {
+	o, err := build(func(p Part) {
 		mu.Lock()
 		defer mu.Unlock()
 		parts = append(parts, p)

@@ -127,7 +127,7 @@ func (a *Auditor) addPiece(walker *insert.Walker, b []byte) (rest []byte, err er
 		if len(leaves) > 0 && a.from.Round == a.to.Round { // from+1 could wrap around
 			return nil, errors.New("a round adds leaves to itself")
 		}
-		s.before.hash, s.after.hash, rest, err = step(walker, at, a.from.Round, a.to.Round, leaves, rest)
+		s.before.hash, s.after.hash, rest, err = walk(walker, at, a.from.Round, a.to.Round, nil, leaves, rest)
 	case insert.PlainPiece:
 		if err = insert.CheckLeaves(at, leaves, 0, a.to.Round); err == nil {
 			old, added := insert.ByAge(nil, nil, leaves, a.from.Round)

@@ -15,10 +15,15 @@
 // a tag that it already holds. A round's witness is a version byte and then the
 // witness for each subtree of a range.
 //
+// A Round takes a round in steps. A step's witness is of the tree that the steps
+// before it left, except that each bucket is given without their leaves. The
+// verifier holds those itself, and counts them towards an overflow.
+//
 // docs/witness.md has the audit's pages, and the argument for soundness.
 package witness
 
 import (
+	"errors"
 	"fmt"
 
 	"keelstone.example/keelstone/internal/tree/insert"
@@ -29,42 +34,88 @@ import (
 // adds leaves, which are in ID order and carry that round. The result means
 // something only once the caller has compared before with roots that it trusts.
 func Check(shape proof.Shape, first, last uint8, round uint64, leaves []proof.Leaf, w []byte) (before, after []proof.Hash, err error) {
+	r := NewRound(shape, round)
+	if err := r.Step(first, last, leaves, w, false); err != nil {
+		return nil, nil, err
+	}
+	return r.Before[first : int(last)+1], r.After[first : int(last)+1], nil
+}
+
+// Round checks a round whose leaves come in steps, each with a witness of its own.
+type Round struct {
+	// Before and After hold a subtree's roots before its first step and after its
+	// latest. As with Check, the caller must compare Before with roots that it trusts.
+	Before, After proof.Roots
+
+	shape   proof.Shape
+	number  uint64
+	begun   [proof.Subtrees]bool
+	ended   [proof.Subtrees]bool
+	earlier [proof.Subtrees][]proof.Leaf
+}
+
+// NewRound starts to check the round with this number.
+func NewRound(shape proof.Shape, number uint64) *Round { return &Round{shape: shape, number: number} }
+
+// Step adds leaves, which are in ID order and carry the round, to subtrees first
+// to last. more says whether those subtrees have further steps. Calls for
+// ranges that do not overlap may run at once. After an error, discard the Round.
+func (r *Round) Step(first, last uint8, leaves []proof.Leaf, w []byte, more bool) (err error) {
 	switch {
-	case first > last || round == 0:
-		return nil, nil, invalid("witness: round %d cannot change subtrees %d to %d", round, first, last)
+	case first > last || r.number == 0:
+		return invalid("witness: round %d cannot change subtrees %d to %d", r.number, first, last)
 	case len(w) == 0 || w[0] != insert.Version:
-		return nil, nil, invalid("witness: not of version %d", insert.Version)
+		return invalid("witness: not of version %d", insert.Version)
 	}
 	w = w[1:]
-	walker := insert.NewWalker(shape)
+	walker := insert.NewWalker(r.shape)
 	defer walker.Release()
 
-	count := int(last-first) + 1
-	before, after = make([]proof.Hash, count), make([]proof.Hash, count)
-	for i := range count {
-		at := insert.Position{Start: proof.Hash{first + uint8(i)}, Depth: proof.TopDepth}
+	for s := int(first); s <= int(last); s++ {
+		at := insert.Position{Start: proof.Hash{uint8(s)}, Depth: proof.TopDepth}
 		n := at.Count(leaves)
-		if before[i], after[i], w, err = step(walker, at, round-1, round, leaves[:n], w); err != nil {
-			return nil, nil, invalid("witness: subtree %d: %v", at.Start[0], err)
+		if w, err = r.stepSubtree(walker, at, leaves[:n], w, more); err != nil {
+			return invalid("witness: subtree %d: %v", s, err)
 		}
 		leaves = leaves[n:]
 	}
 	if len(leaves) > 0 {
-		return nil, nil, invalid("witness: leaf %s is out of order or outside subtrees %d to %d", leaves[0].ID, first, last)
+		return invalid("witness: leaf %s is out of order or outside subtrees %d to %d", leaves[0].ID, first, last)
 	}
 	if len(w) > 0 {
-		return nil, nil, invalid("witness: %d bytes are left over", len(w))
+		return invalid("witness: %d bytes are left over", len(w))
 	}
-	return before, after, nil
+	return nil
 }
 
-// step takes one position from round from to round to.
-func step(walker *insert.Walker, at insert.Position, from, to uint64, leaves []proof.Leaf, w []byte) (before, after proof.Hash, rest []byte, err error) {
+func (r *Round) stepSubtree(walker *insert.Walker, at insert.Position, leaves []proof.Leaf, w []byte, more bool) (rest []byte, err error) {
+	s := at.Start[0]
+	earlier := r.earlier[s]
+	before, after, rest, err := walk(walker, at, r.number-1, r.number, earlier, leaves, w)
+	switch {
+	case err != nil:
+		return nil, err
+	case r.ended[s]:
+		return nil, errors.New("a step follows the last")
+	case !r.begun[s]:
+		r.Before[s] = before
+	case before != r.After[s]:
+		return nil, errors.New("the step does not start where the one before ended")
+	}
+	r.After[s], r.begun[s], r.ended[s] = after, true, !more
+	if more && len(leaves) > 0 { // the walk has refused any ID that is in both
+		r.earlier[s], _ = insert.Merge(make([]proof.Leaf, 0, len(earlier)+len(leaves)), earlier, leaves)
+	}
+	return rest, nil
+}
+
+// walk takes one position from round from to round to.
+func walk(walker *insert.Walker, at insert.Position, from, to uint64, earlier, leaves []proof.Leaf, w []byte) (before, after proof.Hash, rest []byte, err error) {
 	if err := insert.CheckLeaves(at, leaves, from+1, to); err != nil {
 		return before, after, nil, err
 	}
 	walker.Reset()
-	b, a, rest, err := walker.Walk(at, from, leaves, w)
+	b, a, rest, err := walker.Walk(at, from, earlier, leaves, w)
 	if err != nil {
 		return before, after, nil, err
 	}

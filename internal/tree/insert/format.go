@@ -22,9 +22,10 @@ const (
 )
 
 // Opens says why adding leaves to a bucket needs the bucket's old leaves: a new
-// tag equals an old one, or the bucket overflows. leaves is not empty.
-func Opens(shape proof.Shape, tags []byte, leaves []proof.Leaf) (clash, split bool) {
-	split = len(tags)/proof.TagSize+len(leaves) > shape.Capacity(leaves[0].ID[0])
+// tag equals an old one, or the bucket overflows. leaves is not empty. earlier is
+// how many leaves the round's earlier steps have added; tags leaves theirs out.
+func Opens(shape proof.Shape, tags []byte, earlier int, leaves []proof.Leaf) (clash, split bool) {
+	split = len(tags)/proof.TagSize+earlier+len(leaves) > shape.Capacity(leaves[0].ID[0])
 	for i := range leaves {
 		if HasTag(tags, shape.Tag(leaves[i].ID)) {
 			return true, split
@@ -95,4 +96,26 @@ func ByAge(old, added, leaves []proof.Leaf, round uint64) (_, _ []proof.Leaf) {
 		}
 	}
 	return old, added
+}
+
+// Merge appends two lists of leaves, each in ID order, to dst as one. It reports
+// false, and stops, if an ID is in both. few may be the shorter by far.
+func Merge(dst, many, few []proof.Leaf) (_ []proof.Leaf, ok bool) {
+	for i := range few {
+		n := Before(many, &few[i].ID)
+		if n < len(many) && many[n].ID == few[i].ID {
+			return dst, false
+		}
+		dst, many = append(append(dst, many[:n]...), few[i]), many[n:]
+	}
+	return append(dst, many...), true
+}
+
+// Before returns how many leaves at the front of a list in ID order come before
+// an ID. It is for a cursor, which seldom has far to go.
+func Before(leaves []proof.Leaf, id *proof.Hash) (n int) {
+	for n < len(leaves) && Less(&leaves[n].ID, id) {
+		n++
+	}
+	return n
 }

@@ -47,10 +47,12 @@ type Walker struct {
 	witness  []byte
 	offset   int // of the next byte to read
 	err      error
+	earlier  []proof.Leaf // those that the walk has not passed
 
 	tags  [proof.MaxCapacity * proof.TagSize]byte
 	shown [proof.MaxCapacity]proof.Leaf
 	old   [proof.MaxCapacity]oldLeaf
+	added []proof.Leaf
 }
 
 // oldLeaf is a leaf of an opened bucket.
@@ -74,7 +76,7 @@ func NewWalker(shape proof.Shape) *Walker {
 
 // Release gives the walker's memory to the next user.
 func (w *Walker) Release() {
-	w.Recorder, w.witness = nil, nil
+	w.Recorder, w.witness, w.earlier = nil, nil, nil
 	if w.Size() <= maxPooledHashes {
 		walkers.Put(w)
 	}
@@ -100,8 +102,14 @@ func CheckLeaves(at Position, leaves []proof.Leaf, first, last uint64) error {
 
 // Walk reads the witness for one position from the front of witness, and adds
 // leaves, whose rounds are all after oldRound.
-func (w *Walker) Walk(at Position, oldRound uint64, leaves []proof.Leaf, witness []byte) (before, after Ref, rest []byte, err error) {
+//
+// A round may be added in steps. earlier is then all that the steps so far have
+// put under the position, in ID order, and before is the tree with those in it.
+// A chain takes a round's leaves in ID order whatever their steps, so the witness
+// gives each bucket without them, and the walk chains them on again.
+func (w *Walker) Walk(at Position, oldRound uint64, earlier, leaves []proof.Leaf, witness []byte) (before, after Ref, rest []byte, err error) {
 	w.capacity, w.oldRound, w.witness, w.offset, w.err = w.shape.Capacity(at.Start[0]), oldRound, witness, 0, nil
+	w.earlier = earlier
 	before, after = w.walk(at.Depth, leaves)
 	return before, after, witness[w.offset:], w.err
 }
@@ -139,35 +147,73 @@ func (w *Walker) walk(depth int, leaves []proof.Leaf) (before, after Ref) {
 }
 
 func (w *Walker) walkBucket(depth, count int, leaves []proof.Leaf) (before, after Ref) {
-	if count > w.capacity {
+	earlier, added := w.earlierIn(depth, &leaves[0].ID), leaves
+	if count+len(earlier) > w.capacity {
 		return w.fail("a bucket holds more than its capacity")
 	}
+	if len(earlier) > 0 {
+		var distinct bool
+		if w.added, distinct = Merge(w.added[:0], earlier, leaves); !distinct {
+			return w.fail("an earlier step inserted the same state ID")
+		}
+		added = w.added
+	}
 	tags := w.read(count * proof.TagSize)
-	if clash, split := Opens(w.shape, tags, leaves); clash || split {
-		return w.walkOpened(depth, tags, leaves)
+	if clash, split := Opens(w.shape, tags, len(earlier), leaves); clash || split {
+		chain := w.open(depth, tags, leaves)
+		if w.err != nil {
+			return 0, 0
+		}
+		return w.bucketSoFar(tags, chain, count, earlier), w.build(depth, w.old[:count], added)
 	}
 	chain := hashbatch.Zero
 	if count > 0 {
 		chain = w.readHash()
 	}
-	before = w.Bucket(tags, chain)
-	return before, w.extend(append(w.tags[:0], tags...), chain, 0, leaves)
+	return w.bucketSoFar(tags, chain, 0, earlier), w.extend(append(w.tags[:0], tags...), chain, 0, added)
 }
 
-func (w *Walker) walkOpened(depth int, tags []byte, leaves []proof.Leaf) (before, after Ref) {
-	shown := w.shown[:len(tags)/proof.TagSize]
+// earlierIn returns the earlier steps' leaves in the bucket at a depth on an
+// ID's path. Buckets must come in ID order.
+func (w *Walker) earlierIn(depth int, id *proof.Hash) []proof.Leaf {
+	if len(w.earlier) == 0 {
+		return nil
+	}
+	at, n := At(id, depth), 0
+	w.earlier = w.earlier[Before(w.earlier, &at.Start):]
+	for n < len(w.earlier) && at.Holds(&w.earlier[n].ID) {
+		n++
+	}
+	return w.earlier[:n]
+}
+
+// bucketSoFar hashes an old bucket as the earlier steps left it, and records nothing.
+func (w *Walker) bucketSoFar(tags []byte, chain Ref, step int, earlier []proof.Leaf) Ref {
+	if len(earlier) == 0 {
+		return w.Bucket(tags, chain)
+	}
+	recorder := w.Recorder
+	w.Recorder = nil
+	hash := w.extend(append(w.tags[:0], tags...), chain, step, earlier)
+	w.Recorder = recorder
+	return hash
+}
+
+// open reads a bucket's leaves into shown and old, and returns their chain.
+func (w *Walker) open(depth int, tags []byte, leaves []proof.Leaf) Ref {
+	shown, chain := w.shown[:len(tags)/proof.TagSize], hashbatch.Zero
 	for i := range shown {
 		shown[i] = proof.DecodeLeaf(w.read(proof.LeafSize))
 	}
 	if fault := w.faultIn(shown, depth, tags, leaves); fault != "" || w.err != nil {
-		return w.fail(fault)
+		w.fail(fault)
+		return chain
 	}
-	chain := hashbatch.Zero
 	for i := range shown {
 		w.old[i] = oldLeaf{int32(i), w.Leaf(&shown[i])}
 		chain = w.Chain(i, chain, w.old[i].hash)
 	}
-	return w.Bucket(tags, chain), w.build(depth, w.old[:len(shown)], leaves)
+	return chain
 }
 
 // faultIn says what is wrong with the leaves shown for a bucket, if anything.
