@@ -19,7 +19,7 @@ func (a *leader) admit(batch []spend) {
 	if refusal == 0 && a.overloaded() {
 		refusal = wire.Overloaded
 	}
-	out := a.r.replies()
+	out, credit := a.r.replies(), a.gate.spends.credit(a.env.Elapsed())
 	var stale []spend
 	e, born := spendsEntry(l.round()+deadlineRounds, len(batch)), a.r.born()
 	for i := range batch {
@@ -34,7 +34,7 @@ func (a *leader) admit(batch []spend) {
 			out.add(s.origin, wire.Again, nil)
 		case refusal != 0:
 			out.refuse(s.origin, refusal)
-		case float64(e.weight()) >= a.gate.credit || s.costly && !a.warm(s.id):
+		case float64(e.weight()) >= credit || s.costly && !a.warm(s.id):
 			out.refuse(s.origin, wire.Overloaded)
 		default:
 			a.add(e, s)
@@ -65,7 +65,7 @@ func (a *leader) logSpends(e *entry, out *replies) {
 		fault.Point("kill.after-propose")
 		admitted.Add(float64(len(e.leaves)))
 		a.gate.backlog += e.weight()
-		a.gate.charge(e.weight())
+		a.gate.spends.charge(a.env.Elapsed(), e.weight())
 		return
 	}
 	a.forget(e)

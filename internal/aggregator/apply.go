@@ -98,41 +98,46 @@ func (l *ledger) dropOverlays(n int) {
 }
 
 // build applies the log up to cut on a new top overlay, once the tail reaches
-// that far. If s is not nil, the certifiers are sent the witness.
+// that far. If s is not nil, this is a step of that slice, whose witness goes to
+// the certifiers; any but its first adds to the top overlay instead.
 func (r *Replica) build(cut proof.Position, s *slice) {
 	l := r.ledger
-	_, from := l.top()
+	top, from := l.top()
 	if cut.Index > l.tail.end() {
 		return
 	}
-	o := &overlay{cut: cut, slice: s}
+	o, depth := &overlay{cut: cut, slice: s}, len(l.overlays)
+	extends := s != nil && s.label.Step > 0
+	if extends {
+		depth--
+		o.split = l.overlays[depth].split
+	}
 	entries := l.tail.between(from.Index, cut.Index)
 	for _, e := range entries {
-		if e.born != 0 && len(e.leaves) > 0 {
-			o.delay = max(o.delay, r.env.Elapsed()-e.born-r.env.Network.RoundLength)
-		}
 		if e.split != nil && within(l.span, e.split.First) {
 			o.split = e.split
 		}
 	}
-	r.fork(o, func(round uint64) ([]proof.Leaf, func(tree.Part)) {
+	r.stack(o, depth, func(round uint64) (*tree.Overlay, error) {
 		leaves, places := candidates(entries, round)
-		if s == nil || len(leaves) == 0 {
-			return leaves, nil
+		emit := func(p tree.Part) { s.add(p, from.Index+1, places) }
+		if extends {
+			return l.tree.Extend(top, leaves, emit)
 		}
-		return leaves, func(p tree.Part) { s.add(p, from.Index+1, places) }
+		if s == nil || len(leaves) == 0 {
+			emit = nil
+		}
+		return l.tree.Fork(top, round, leaves, emit)
 	})
 }
 
-// fork puts o on top, with the candidates that input returns in the same job.
-func (r *Replica) fork(o *overlay, input func(round uint64) ([]proof.Leaf, func(tree.Part))) {
+// stack makes o the top overlay, at a depth, with the tree that a job builds.
+func (r *Replica) stack(o *overlay, depth int, job func(round uint64) (*tree.Overlay, error)) {
 	l := r.ledger
-	parent, _ := l.top()
-	round, start := l.round()+uint64(len(l.overlays))+1, r.env.Elapsed()
+	round, start := l.round()+uint64(depth)+1, r.env.Elapsed()
 	l.building = true
 	l.run(func() (err error) {
-		leaves, emit := input(round)
-		o.Overlay, err = l.tree.Fork(parent, round, leaves, emit)
+		o.Overlay, err = job(round)
 		return err
 	}, func(err error) {
 		l.building = false
@@ -140,10 +145,8 @@ func (r *Replica) fork(o *overlay, input func(round uint64) ([]proof.Leaf, func(
 			r.recoverFrom(fmt.Errorf("build round %d: %w", round, err))
 			return
 		}
-		took := r.env.Elapsed() - start
-		buildSeconds.Observe(took.Seconds())
-		o.delay += took
-		l.overlays = append(l.overlays, o)
+		buildSeconds.Observe((r.env.Elapsed() - start).Seconds())
+		l.overlays = append(l.overlays[:depth], o)
 		r.advance()
 	})
 }
@@ -172,8 +175,9 @@ func (r *Replica) commit(round chain.Round, span proof.ShardCut) bool {
 	l.overlays[0], l.overlays = nil, l.overlays[1:]
 	entries := l.tail.take(span.Index)
 	fault.Point("kill.after-commit")
+	r.noteRound(len(o.Leaves()))
 	if r.leader != nil {
-		r.leader.resolve(entries, o.delay)
+		r.leader.resolve(entries)
 		r.shareBuckets(o)
 	}
 	r.releaseLookups()

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"cmp"
 	"time"
 
 	"keelstone.example/keelstone/internal/wire"
@@ -20,32 +19,25 @@ const (
 	maxBacklog = 1_200_000 // weight that is logged and not yet answered
 	maxWaiters = 1_500_000
 
-	// Under a memory cap, what the tree leaves spare pays for the runtime, the
-	// caches and the rounds in flight. So the rate falls as the tree nears the
-	// cap, and then the replica is full.
-	fixedMemory     = 200 << 20
-	memoryPerWeight = 900
-	minRoom         = 40_000
-	// idleMemory is what a replica needs beside its tree and store with nothing in
-	// flight and its caches full. With less to spare, it is full.
-	idleMemory = 350 << 20
-	// The store's memtable gives way to the tree, so as to leave this much spare.
-	workingMemory = idleMemory + 110<<20
-	// strainPatience is how long memory may stay short with nothing in flight
-	// before that counts as full, and no longer as a passing overload.
-	strainPatience = 10 * time.Second
+	defaultMaxRate = 400_000
+	// shedLookupRate is the lookups a second that a leader still answers while
+	// it turns spends away.
+	shedLookupRate = 50_000
 
-	diskReserve = 256 << 20 // for what is already accepted
+	// Admission stops when this many rounds' work waits for a slice to take it.
+	queueRounds = 1.5
+	// recentDecay is what a round leaves of the rate that earlier ones showed.
+	recentDecay = 0.8
 )
 
 // gate admits no more than can be certified in time.
 type gate struct {
-	throttle
+	spends  allowance // of weight
 	backlog int
 	waiters int
 
 	shedUntil time.Duration // spends were refused as overloaded just before then
-	lookups   throttle      // applies until then
+	lookups   allowance     // applies until then
 
 	starvedSince time.Duration // memory has been short, with no backlog; 0 if it is not
 }
@@ -61,19 +53,6 @@ func (a *leader) closed() wire.Reason {
 	return 0
 }
 
-func (a *leader) strained() bool { return a.r.cfg.Strained != nil && a.r.cfg.Strained() }
-
-// starved reports a shortage of memory that waiting will not end.
-func (a *leader) starved() bool {
-	g, now := &a.gate, a.env.Elapsed()
-	if g.backlog > 0 || !a.strained() {
-		g.starvedSince = 0
-		return false
-	}
-	g.starvedSince = cmp.Or(g.starvedSince, now)
-	return now-g.starvedSince > strainPatience
-}
-
 // overloaded reports whether more spends would come too fast or too late.
 func (a *leader) overloaded() bool {
 	if !a.pastLimits() {
@@ -83,16 +62,19 @@ func (a *leader) overloaded() bool {
 	return true
 }
 
+// shedding reports whether spends were refused as overloaded just now.
+func (a *leader) shedding() bool { return a.env.Elapsed() < a.gate.shedUntil }
+
 // shedsLookups reports whether n lookups must give way to spends.
 func (a *leader) shedsLookups(n int) bool {
 	g, now := &a.gate, a.env.Elapsed()
-	if now >= g.shedUntil {
+	if !a.shedding() {
 		return false
 	}
-	if !g.lookups.allows(now) {
+	if g.lookups.credit(now) <= 0 {
 		return true
 	}
-	g.lookups.charge(n)
+	g.lookups.charge(now, n)
 	return false
 }
 
@@ -101,11 +83,11 @@ func (a *leader) pastLimits() bool {
 	if waiting := a.ledger.prover.deliveries; len(waiting) > 0 && a.env.Elapsed()-waiting[0].since > a.env.Network.RoundLength {
 		return true
 	}
-	if a.lagging() {
+	if a.lagging() || a.congested() {
 		return true
 	}
 	g := &a.gate
-	if !g.allows(a.env.Elapsed()) || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.strained() {
+	if g.spends.credit(a.env.Elapsed()) <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.strained() {
 		return true
 	}
 	for _, e := range a.ledger.tail.entries {
@@ -116,26 +98,34 @@ func (a *leader) pastLimits() bool {
 	return false
 }
 
-// measureRoom returns the weight of uncertified spends that the replica can
-// hold, or zero if it is full.
-func (r *Replica) measureRoom() int {
-	l := r.ledger
-	if !l.loaded() {
-		return 0
+// congested reports whether the slices, or the log itself, are behind. A link
+// that is full of log entries carries no steps, so the slices learn of it too late.
+func (a *leader) congested() bool {
+	now, round := a.env.Elapsed(), a.env.Network.RoundLength.Seconds()
+	unmarked := weigh(a.proposed)
+	if unmarked > a.r.recent*round+minWindow && now-a.proposed[0].born > a.window.allowed() {
+		return true
 	}
-	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
-	free, err := r.env.FS.Free()
-	memoryBytes.Set(float64(memory))
-	freeBytes.Set(float64(free))
-	room := int64(maxBacklog)
-	if limit := r.cfg.MemoryCap; limit > 0 {
-		room = min(room, (limit-min(fixedMemory, limit/3)-memory)/memoryPerWeight)
-		if limit-memory < min(idleMemory, limit/3) {
-			room = 0
+	return a.queued()+unmarked > a.window.rate(now)*round*queueRounds
+}
+
+// queued is the weight that is marked, and that no slice has taken.
+func (a *leader) queued() float64 {
+	t := &a.ledger.tail
+	_, cut := a.ledger.top()
+	return weigh(t.between(cut.Index, t.end()))
+}
+
+func weigh(entries []*entry) (weight float64) {
+	for _, e := range entries {
+		if !e.resolved {
+			weight += float64(e.weight())
 		}
 	}
-	if room < minRoom || err != nil || free < diskReserve || l.upkeep.diskFull {
-		return 0
-	}
-	return int(room)
+	return weight
+}
+
+// noteRound takes the size of each round that is applied.
+func (r *Replica) noteRound(leaves int) {
+	r.recent = max(float64(leaves)/r.env.Network.RoundLength.Seconds(), recentDecay*r.recent)
 }

@@ -2,7 +2,6 @@ package aggregator
 
 import (
 	"maps"
-	"time"
 
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/loop"
@@ -58,7 +57,6 @@ type leader struct {
 	last        uint8               // the top of the range that it admits for
 	gate        gate
 	arrivals    arrivals
-	feeder      feeder
 
 	request   *wire.SliceRequest // the newest
 	requester string
@@ -66,6 +64,8 @@ type leader struct {
 	resent    [proof.CommitteeSize]resent
 	wasted    int // slices built since one of ours was certified
 	reach     reach
+	schedule  schedule
+	window    window
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -86,7 +86,7 @@ func (r *Replica) takeOver() {
 		return
 	}
 	a := &leader{r: r, env: r.env, ledger: l, last: l.span.Last, pending: make(map[proof.Hash]slot, l.tail.spends)}
-	a.gate.throttle, a.gate.lookups = newThrottle(r.cfg.MaxRate, r.env.Elapsed()), newThrottle(shedLookupRate, r.env.Elapsed())
+	a.gate.spends, a.gate.lookups, a.window = newAllowance(r.cfg.MaxRate), newAllowance(shedLookupRate), newWindow(r.recent)
 	var records [][]byte
 	for _, e := range l.tail.entries {
 		if e.resolved = e.deadline <= l.round(); !e.resolved {
@@ -151,6 +151,14 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.takeRequest(from, m)
 	case *wire.SliceNeed:
 		a.resend(from, m)
+	case *wire.StepDone:
+		if a.window.done(from.Index, m, a.env.Elapsed()) {
+			a.r.advance()
+		}
+	case *wire.Echo:
+		if from.Role == roster.Certifier {
+			a.window.distance.hear(from.Index, m, a.env.Elapsed())
+		}
 	default:
 		return a.sequencer != nil && a.sequencer.Handle(from, m)
 	}
@@ -195,7 +203,7 @@ func (a *leader) confirm(marked uint64) uint64 {
 		t.push(e)
 		if spends := spendsOf(e.data); spends != nil {
 			fault.Point("kill.before-accepted")
-			a.feed(e.at.Index, spends)
+			loop.Broadcast(a.env, a.env.Roster().Certifiers(), ahead(e.at.Index, spends))
 			a.accept(e)
 		}
 		if e.data = nil; e.marked != nil {
@@ -221,10 +229,8 @@ func (a *leader) accept(e *entry) {
 }
 
 // resolve answers those who wait for the entries that a round has just passed,
-// and for those that it left behind at their deadline. delay is what the
-// round has cost them so far.
-func (a *leader) resolve(passed []*entry, delay time.Duration) {
-	start, weight, paced := a.env.Elapsed(), 0, 0
+// and for those that it left behind at their deadline.
+func (a *leader) resolve(passed []*entry) {
 	for _, entries := range [][]*entry{passed, a.ledger.tail.entries, a.proposed} {
 		for _, e := range entries {
 			if e.resolved || len(e.leaves) == 0 || e.at.Index > a.ledger.span.Index && e.deadline > a.ledger.round() {
@@ -232,7 +238,6 @@ func (a *leader) resolve(passed []*entry, delay time.Duration) {
 			}
 			e.resolved = true
 			waiters := len(e.waiters) + len(e.rivals)
-			weight, paced = weight+e.weight(), paced+waiters
 			a.r.deliver(e, func() {
 				a.forget(e)
 				a.gate.backlog -= e.weight()
@@ -240,10 +245,6 @@ func (a *leader) resolve(passed []*entry, delay time.Duration) {
 			})
 		}
 	}
-	a.r.deliver(new(entry), func() {
-		late := a.env.Elapsed() - start - time.Duration(paced)*proofInterval
-		a.gate.observe(weight, delay+max(late, 0)/lateDiscount, a.env.Network.RoundLength)
-	})
 	a.wasted = 0
 }
 

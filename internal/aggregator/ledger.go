@@ -1,8 +1,6 @@
 package aggregator
 
 import (
-	"time"
-
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/loop"
@@ -47,9 +45,19 @@ type ledger struct {
 type overlay struct {
 	*tree.Overlay
 	cut   proof.Position
-	split *wire.Split   // if its entries split the shard
-	delay time.Duration // how long its oldest spend waited beyond a round, and for the build
-	slice *slice        // if we proposed it
+	split *wire.Split // if its entries split the shard
+	slice *slice      // if we propose it
+}
+
+// open reports whether the overlay is of a slice that has more steps to come.
+func (o *overlay) open() bool { return o.slice != nil && o.slice.label.More }
+
+// draft returns the top overlay if it is open.
+func (l *ledger) draft() *overlay {
+	if n := len(l.overlays); n > 0 && l.overlays[n-1].open() {
+		return l.overlays[n-1]
+	}
+	return nil
 }
 
 func (l *ledger) loaded() bool  { return l.snap != nil }

@@ -17,11 +17,12 @@ var (
 	leading      = gauge("leader", "1 while this replica leads its shard.")
 	refusing     = gauge("refusing", "Why the leader takes no spends: 0 it does, 3 full, 4 no quorum.")
 	backlog      = gauge("backlog", "Marked spends that no applied round has passed.")
-	admitRate    = gauge("admit_rate", "The most that the leader now admits a second, in ordinary spends.")
+	admitRate    = gauge("admit_rate", "The most that the leader expects to certify a second, in ordinary spends.")
 	memoryBytes  = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
 	freeBytes    = gauge("disk_free_bytes", "Free space on the data disk.")
 
-	buildSeconds = histogram("build_seconds", "Time to build one round's overlay.")
+	buildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
+	stepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five certifiers have checked it.")
 	markSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
 
 	answers = answerCounters()
@@ -60,5 +61,6 @@ func (r *Replica) export(s wire.Status) {
 	leading.Set(0)
 	if s.Leader {
 		leading.Set(1)
+		admitRate.Set(min(r.leader.window.rate(r.env.Elapsed()), float64(r.cfg.MaxRate)))
 	}
 }

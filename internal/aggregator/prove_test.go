@@ -17,6 +17,7 @@ func TestAdmissionWaitsForLateProofs(t *testing.T) {
 		t.Fatalf("refused for reason %d; the late proofs came: %v", q.reason, answered(late[0]))
 	}
 	r.ledger.prover.delivering -= maxDeliveries
+	r.pace() // as the end of a delivery does
 	n.expect(wire.Bound, late)
 	n.certify(1, 5)
 }

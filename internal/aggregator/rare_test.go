@@ -14,7 +14,7 @@ func TestOneLargeBatchLeavesNoDebtOnTheRate(t *testing.T) {
 	const rate = 20
 	n := newNetwork(t, 1)
 	gate := &n.replica(n.leader(0)).leader.gate
-	gate.throttle = newThrottle(rate, gate.creditAt)
+	gate.spends = newAllowance(rate)
 	n.await("all are answered", n.submit(n.fresh(50*rate)...), answered)
 	n.Run(2 * time.Second)
 	n.certify(1, 1)

@@ -12,6 +12,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -36,6 +37,7 @@ type Config struct {
 
 	MemoryCap int64 // bytes for the whole process; 0 for none
 	MaxRate   int   // the most that is ever admitted a second, in ordinary spends
+	MinStep   int   // the least that is built and sent before its round closes, likewise
 	// Strained, if set, reports that the process is close to its cap just now,
 	// whatever the replica's own estimate says.
 	Strained func() bool
@@ -60,6 +62,7 @@ type Replica struct {
 	leader   *leader // set once a leading replica has caught up
 	caughtUp bool    // since it loaded the tree, it has applied what five certifiers knew of
 	room     int     // the weight of uncertified spends that memory and disk allow
+	recent   float64 // about the most leaves a second that a recent round held
 
 	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then
 
@@ -75,9 +78,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if !ok {
 		return nil, fmt.Errorf("%s is not in the roster", env.Name)
 	}
-	if cfg.MaxRate == 0 {
-		cfg.MaxRate = defaultMaxRate
-	}
+	cfg.MaxRate, cfg.MinStep = cmp.Or(cfg.MaxRate, defaultMaxRate), cmp.Or(cfg.MinStep, defaultMinStep)
 	cfg.Log.Shard = self.Shard
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, heirs: map[string]wire.Heir{}, outlet: &outlet{loop: env}}
 	r.ledger = &ledger{env: env}

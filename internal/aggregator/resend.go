@@ -33,7 +33,7 @@ func (a *leader) resend(to roster.Node, m *wire.SliceNeed) {
 	for _, o := range a.ledger.overlays {
 		if o.slice != nil && o.Round() == m.Round && now >= pace.nextParts {
 			pace.nextParts = now + resendPartsEvery
-			for _, part := range o.slice.parts {
+			for _, part := range o.slice.sentParts() {
 				a.env.Send(to.Name, part)
 			}
 		}
@@ -45,6 +45,10 @@ func (a *leader) uncertified(indexes []uint64) []uint64 {
 	after, marked := a.ledger.span.Index, a.r.log.Marked().Index
 	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
 	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > marked })
+}
+
+func ahead(index uint64, spends []byte) *wire.Ahead {
+	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends)}}
 }
 
 // sendEntries runs in a job. The certifier asks again for any that cannot be read.

@@ -77,7 +77,9 @@ func (r *Replica) inherit(next chain.Round) {
 			r.env.Fail(err)
 			return
 		}
-		r.fork(new(overlay), func(uint64) ([]proof.Leaf, func(tree.Part)) { return slices.Concat(found[:]...), nil })
+		r.stack(new(overlay), 0, func(round uint64) (*tree.Overlay, error) {
+			return l.tree.Fork(nil, round, slices.Concat(found[:]...), nil)
+		})
 	})
 }
 

@@ -15,7 +15,8 @@ const (
 	// How many rounds replay may run ahead of each kind of upkeep.
 	maxUnfolded, maxUnflushed = 3, 10
 	// upkeepWait lets a busy round's first proofs, which have waited longest, go first.
-	upkeepWait = 30 * time.Millisecond
+	upkeepWait   = 30 * time.Millisecond
+	minBusyRound = 16384 // leaves
 )
 
 // upkeep is the work that follows each applied round, off the path to its proofs.

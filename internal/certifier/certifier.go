@@ -104,6 +104,10 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.checker.addSpends(from, m)
 	case *wire.SlicePart:
 		c.checker.addPart(from, m)
+	case *wire.Echo:
+		if from.Role == roster.Aggregator {
+			c.env.Send(from.Name, m)
+		}
 	case *ballot.Open:
 		c.onOpen(from, m)
 	case *ballot.Prepare:

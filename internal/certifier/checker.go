@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -116,6 +117,9 @@ func (c *checker) forgetSettled(s *shard) {
 		if b.round <= c.settled.Header.Round {
 			staleSlices.Inc()
 			s.drop(b)
+			if b.paced > b.step {
+				c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: uint8(b.paced - 1)})
+			}
 		}
 	}
 	cut, _ := c.settled.Cut.Of(s.id)

@@ -29,16 +29,33 @@ type buildID struct {
 	first, last  uint8
 }
 
-// build is a slice whose parts are being checked.
+// build is a slice whose parts are being checked, a step at a time.
 type build struct {
 	buildID
-	started       time.Duration
-	covered       [proof.Subtrees]bool // by a part that has arrived
-	awaited       int                  // subtrees not covered
-	unchecked     int                  // subtrees not covered by a checked part
-	waiting       []*part              // in no job yet
-	before, after proof.Roots
-	inserted      uint64
+	covered map[uint8]*[proof.Subtrees]bool // in each step, by a part that has arrived
+	arrived int                             // subtrees so covered, in all steps
+	steps   int                             // how many there are; 0 until a part of the last has come
+	closed  time.Duration                   // when that part came
+	paced   int                             // steps up to the latest that the leader waits for and has sent all of
+
+	waiting   []*part // in no job yet
+	step      int     // being checked
+	unchecked int     // subtrees that no checked part of it covers
+	checked   *witness.Round
+	inserted  uint64
+	keptBytes int // of the earlier steps' leaves
+}
+
+func (b *build) subtrees() int { return int(b.last-b.first) + 1 }
+
+func (b *build) allArrived() bool { return b.steps > 0 && b.arrived >= b.steps*b.subtrees() }
+
+// coverage returns which of a part's subtrees its step has had.
+func (b *build) coverage(m *wire.SlicePart) []bool {
+	if b.covered[m.Step] == nil {
+		b.covered[m.Step] = new([proof.Subtrees]bool)
+	}
+	return b.covered[m.Step][m.PartFirst : int(m.PartLast)+1]
 }
 
 // part is a wire.SlicePart that waits for its entries, or for a worker.
@@ -101,13 +118,14 @@ func (s *shard) drop(b *build) {
 	for _, p := range b.waiting {
 		s.witnessBytes -= p.size()
 	}
-	b.waiting = nil
+	s.witnessBytes -= b.keptBytes
+	b.waiting, b.keptBytes = nil, 0
 	s.builds = slices.DeleteFunc(s.builds, func(other *build) bool { return other == b })
 }
 
 // build returns the build with this ID, making it if need be, or nil if it has
 // already been checked.
-func (s *shard) build(id buildID, now time.Duration) *build {
+func (s *shard) build(id buildID, shape proof.Shape) *build {
 	if i := slices.IndexFunc(s.builds, func(b *build) bool { return b.buildID == id }); i >= 0 {
 		return s.builds[i]
 	}
@@ -117,23 +135,31 @@ func (s *shard) build(id buildID, now time.Duration) *build {
 	if len(s.builds) == maxBuilds {
 		s.drop(s.builds[0])
 	}
-	subtrees := int(id.last-id.first) + 1
-	b := &build{buildID: id, started: now, awaited: subtrees, unchecked: subtrees}
+	b := &build{buildID: id, covered: map[uint8]*[proof.Subtrees]bool{}, checked: witness.NewRound(shape, id.round)}
+	b.unchecked = b.subtrees()
 	s.builds = append(s.builds, b)
 	return b
 }
 
 func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
 	s, now := c.shardOf(from), c.env.Elapsed()
-	if s == nil || !wellFormed(m) || m.Round <= c.settled.Header.Round {
+	if s == nil || !wellFormed(m) {
 		return
 	}
-	b := s.build(buildID{m.Round, m.Build, m.First, m.Last}, now)
+	if m.Round <= c.settled.Header.Round {
+		if m.Paced && m.PartLast == m.Last {
+			c.env.Send(from.Name, &wire.StepDone{Build: m.Build, Step: m.Step})
+		}
+		return
+	}
+	b := s.build(buildID{m.Round, m.Build, m.First, m.Last}, c.env.Shape)
 	if b == nil {
 		return
 	}
-	s.leader, s.quietSince = from.Name, now
-	covered := b.covered[m.PartFirst : int(m.PartLast)+1]
+	if s.leader = from.Name; m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
+		s.quietSince = now
+	}
+	covered := b.coverage(m)
 	if slices.Contains(covered, true) {
 		return
 	}
@@ -148,7 +174,12 @@ func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
 	for i := range covered {
 		covered[i] = true
 	}
-	b.awaited -= len(covered)
+	if b.arrived += len(covered); !m.More && b.steps == 0 {
+		b.steps, b.closed = int(m.Step)+1, now
+	}
+	if m.Paced && m.PartLast == m.Last {
+		b.paced = max(b.paced, int(m.Step)+1)
+	}
 	b.waiting = append(b.waiting, p)
 	s.witnessBytes += p.size()
 	if !s.hasChecked(p) {
@@ -188,25 +219,27 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 	return entries, true
 }
 
-// startPart starts checking the oldest part whose spends have been checked.
+// startPart starts checking the oldest part whose spends and earlier steps have been checked.
 func (c *checker) startPart(s *shard) bool {
 	for _, b := range s.builds {
 		for i, p := range b.waiting {
+			if int(p.Step) != b.step {
+				continue
+			}
 			entries, ok := s.entriesOf(p)
 			if !ok {
 				continue
 			}
 			b.waiting = slices.Delete(b.waiting, i, i+1)
-			var before, after []proof.Hash
 			var err error
-			c.run(func() { before, after, err = checkPart(c.env.Shape, p.SlicePart, entries) }, func() {
+			c.run(func() { err = checkPart(b.checked, p.SlicePart, entries) }, func() {
 				s.witnessBytes -= p.size()
 				switch {
 				case !slices.Contains(s.builds, b):
 				case err != nil:
 					c.reject(s, b, p, err)
 				default:
-					c.accept(s, b, p, before, after)
+					c.accept(s, b, p)
 				}
 			})
 			return true
@@ -217,8 +250,8 @@ func (c *checker) startPart(s *shard) bool {
 
 var leafBuffers = sync.Pool{New: func() any { return new([]proof.Leaf) }}
 
-// checkPart is a job. It returns the part's subtree roots before and after its inserts.
-func checkPart(shape proof.Shape, m *wire.SlicePart, entries []*entry) (before, after []proof.Hash, err error) {
+// checkPart is a job. It takes the part's subtrees one step further.
+func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error {
 	buffer := leafBuffers.Get().(*[]proof.Leaf)
 	defer leafBuffers.Put(buffer)
 	count := len(m.Refs) / wire.RefSize
@@ -228,11 +261,11 @@ func checkPart(shape proof.Shape, m *wire.SlicePart, entries []*entry) (before, 
 		index, slot := m.Ref(i)
 		e := entries[index-m.Base]
 		if slot >= len(e.valid) || !e.valid[slot] {
-			return nil, nil, fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
+			return fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
 		}
 		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
 	}
-	return witness.Check(shape, m.PartFirst, m.PartLast, m.Round, leaves, m.Data)
+	return round.Step(m.PartFirst, m.PartLast, leaves, m.Data, m.More)
 }
 
 // reject drops a build that has a bad part, and the entries that the part used:
@@ -247,17 +280,28 @@ func (c *checker) reject(s *shard, b *build, p *part, err error) {
 	})
 }
 
-func (c *checker) accept(s *shard, b *build, p *part, before, after []proof.Hash) {
-	copy(b.before[p.PartFirst:], before)
-	copy(b.after[p.PartFirst:], after)
-	b.inserted += uint64(len(p.Refs) / wire.RefSize)
+func (c *checker) accept(s *shard, b *build, p *part) {
+	inserted := len(p.Refs) / wire.RefSize
+	b.inserted += uint64(inserted)
+	b.keptBytes += inserted * proof.LeafSize
+	s.witnessBytes += inserted * proof.LeafSize
 	if b.unchecked -= int(p.PartLast-p.PartFirst) + 1; b.unchecked > 0 {
 		return
 	}
+	if b.step, b.unchecked = b.step+1, b.subtrees(); !p.More {
+		c.hold(s, b)
+	}
+	if p.Paced {
+		c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: p.Step})
+	}
+}
+
+// hold keeps the name of a slice whose last step has been checked.
+func (c *checker) hold(s *shard, b *build) {
 	s.drop(b)
-	sliceSeconds.Observe((c.env.Elapsed() - b.started).Seconds())
+	sliceSeconds.Observe((c.env.Elapsed() - b.closed).Seconds())
 	end := int(b.last) + 1
-	name := wire.SliceName(b.round, b.first, b.last, b.before[b.first:end], b.after[b.first:end])
+	name := wire.SliceName(b.round, b.first, b.last, b.checked.Before[b.first:end], b.checked.After[b.first:end])
 	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, b.inserted, b.buildID})
 	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name, Inserted: b.inserted})
 }
@@ -275,7 +319,7 @@ func (c *checker) want(leader roster.Node, round uint64) {
 	if now-s.quietSince < partQuiet {
 		return
 	}
-	if slices.ContainsFunc(s.builds, func(b *build) bool { return b.round == round && b.awaited == 0 }) {
+	if slices.ContainsFunc(s.builds, func(b *build) bool { return b.round == round && b.allArrived() }) {
 		return // it has all arrived, and is waiting for entries or workers
 	}
 	s.quietSince = now

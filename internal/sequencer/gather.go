@@ -33,6 +33,7 @@ type slice struct {
 	lead           int                // how many rounds ahead it was booked
 	needs          time.Duration      // the time that the booking allows for
 	building       bool               // a leader has acknowledged the request
+	overloaded     bool               // and has said so
 	leader         string
 	began          time.Duration // when that leader first did
 	ready          *wire.SliceReady

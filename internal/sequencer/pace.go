@@ -7,8 +7,9 @@ const (
 	// to be acknowledged from another site.
 	minPatience = 100 * time.Millisecond
 	// After a long wait, a shard gets no other for slowRest rounds. If it was
-	// late even so, and with the smallest cap, it gets none for stuckRest.
-	slowRest, stuckRest = 3, 15
+	// late even so it is stuck, and is booked in their place. If it misses a
+	// booking too, it gets no other for stuckRest.
+	slowRest, stuckRest = 3, 12
 	// maxShrink is how many times a shard's cap may be halved.
 	maxShrink = 2
 	// A shard is booked once this many slices in a row have come in slowly. One
@@ -33,7 +34,8 @@ type pace struct {
 	took   time.Duration // for its last slice to be in, if under a round
 	missed bool          // it was building for the last round, but too late
 	slow   int           // how many of the last slices that came in did so slowly
-	rest   int           // rounds until it may have a long wait
+	stuck  bool          // it missed a long wait, and has not been in since
+	rest   int           // rounds until it may have a long wait, or if stuck a booking
 	shrink int           // its cap is MaxSpends >> shrink
 	skip   bool          // its slice went missing, so the next round leaves it out
 }
@@ -53,9 +55,11 @@ func (p *pace) patience(cfg Config, g *gather, sl *slice) time.Duration {
 		return short
 	case sl.lead > 0: // a few short rounds may be less than it is known to need
 		return max(short, sl.began+min(sl.needs, long)-g.closed)
+	case sl.overloaded:
+		return usualPatience(cfg, g)
 	case !p.missed:
 		return min(max(usualPatience(cfg, g), min(2*p.took, cfg.RoundLength)), max(long, g.typical+short))
-	case p.rest == 0:
+	case p.rest == 0 && !p.stuck:
 		return long
 	}
 	return short
@@ -70,13 +74,13 @@ func usualPatience(cfg Config, g *gather) time.Duration {
 
 // note records how a slice that was due in g did.
 func (p *pace) note(cfg Config, g *gather, sl *slice) {
-	long := sl.building && sl.lead == 0 && p.missed && p.rest == 0
+	long := sl.building && !sl.overloaded && sl.lead == 0 && p.missed && p.rest == 0 && !p.stuck
 	p.rest = max(p.rest-1, 0)
 	switch {
-	case long && !sl.in && p.shrink == maxShrink:
+	case p.stuck && sl.lead > 0 && !sl.in:
 		p.rest = stuckRest
 	case long && !sl.in:
-		p.rest, p.shrink = slowRest, maxShrink
+		p.rest, p.shrink, p.stuck = slowRest, maxShrink, sl.Shard != 0
 	case long:
 		p.rest = slowRest
 	case sl.in:
@@ -87,17 +91,26 @@ func (p *pace) note(cfg Config, g *gather, sl *slice) {
 		p.took = sl.took
 	}
 	switch {
-	case sl.in && sl.took > usualPatience(cfg, g):
-		p.slow++
-	case sl.in:
+	case !sl.in:
+	case sl.took <= usualPatience(cfg, g):
 		p.slow = 0
+	case p.stuck:
+		p.slow = slowSlices
+	default:
+		p.slow++
 	}
+	p.stuck = p.stuck && !sl.in
 }
 
 // lead is how many rounds ahead to book the slice after sl, or zero to ask for
 // it at the next close.
 func (p *pace) lead(cfg Config, sl *slice) int {
-	if !sl.in || sl.Shard == 0 || p.slow < slowSlices {
+	switch {
+	case sl.Shard == 0:
+		return 0
+	case p.stuck && p.missed && p.rest == 0:
+		return maxLead
+	case !sl.in || p.slow < slowSlices:
 		return 0
 	}
 	return min(int(withMargin(sl.took)/cfg.RoundLength)+1, maxLead)

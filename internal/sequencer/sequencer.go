@@ -147,7 +147,9 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *ballot.SliceHeld:
 		s.onSliceHeld(from, m)
 	case *wire.SliceBuilding:
-		s.answering(from, m.Ballot, m.Round)
+		if sl := s.answering(from, m.Ballot, m.Round); sl != nil && m.Overloaded {
+			sl.overloaded = true
+		}
 	case *wire.SliceReady:
 		s.onSliceReady(from, m)
 	default:

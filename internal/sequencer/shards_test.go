@@ -58,19 +58,17 @@ func TestABacklogTooLargeForAnyWaitGoesInSmallerSlices(t *testing.T) {
 	n.wantAllIn(20 * time.Second)
 }
 
-func TestAStuckShardHoldsUpFewRounds(t *testing.T) {
+func TestAStuckShardHoldsUpOnlyItsFirstTwoRounds(t *testing.T) {
 	n := newNet(t, 23, 2, Config{})
 	n.shards[1].buildTime = func(int) time.Duration { return time.Hour }
-	n.wantRounds(30, 40*time.Second)
-	held := 0
-	for round := uint64(2); round <= 30; round++ {
+	n.wantRounds(60, 62*time.Second)
+	for round := uint64(3); round <= 60; round++ {
 		if n.wait(round) > 130*ms {
-			held++
+			t.Fatalf("round %d took %v", round, n.wait(round))
 		}
 	}
-	if held > 4 {
-		t.Fatalf("%d of 29 rounds were held up", held)
-	}
+	n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
+	n.wantAllIn((maxLead + 2) * time.Second)
 }
 
 func TestASlowShardDelaysOnlyItselfAndMeetsItsDeadlines(t *testing.T) {

@@ -15,6 +15,8 @@ func init() {
 	Register[SlicePart](4, Burst, roster.Aggregator)
 	Register[SliceBuilding](19, Control, roster.Aggregator)
 	Register[SliceNeed](5, Control, roster.Certifier)
+	Register[StepDone](35, Control, roster.Certifier)
+	Register[Echo](36, Control, roster.Aggregator, roster.Certifier)
 }
 
 // Bounds on log entries and slices.
@@ -53,6 +55,9 @@ type SliceRequest struct {
 type SliceBuilding struct {
 	Ballot proof.Ballot
 	Round  uint64
+	// Overloaded says that the leader is turning spends away. If it is late, it
+	// sends less next time, and a longer wait would only hold up the others.
+	Overloaded bool
 }
 
 // Split hands the subtrees from First to the end of a shard's range to a new shard.
@@ -72,11 +77,15 @@ type SliceReady struct {
 	Split    *Split
 }
 
-// SlicePart is one independently checkable part of a slice. The parts of one
-// Build cover First..Last exactly. Data is the witness for PartFirst..PartLast.
+// SlicePart is one part of a slice. A slice is built in steps, most of them while
+// its round is open, and the parts of each step cover First..Last exactly. Data
+// is the step's witness for PartFirst..PartLast.
 type SlicePart struct {
 	Round               uint64
 	Build               uint64 // random; tells attempts at one round apart
+	Step                uint8
+	More                bool // another step follows
+	Paced               bool // the leader waits for this step's StepDone
 	First, Last         uint8
 	PartFirst, PartLast uint8
 	// Refs names the part's new leaves, in ID order. See AppendRef.
@@ -98,6 +107,16 @@ func (p *SlicePart) Ref(i int) (index uint64, slot int) {
 	r := p.Refs[i*RefSize:]
 	return p.Base + uint64(binary.BigEndian.Uint16(r)), int(binary.BigEndian.Uint16(r[2:]))
 }
+
+// StepDone tells a leader that a certifier has checked a step, or has received
+// it and no longer needs to. It only paces the leader.
+type StepDone struct {
+	Build uint64
+	Step  uint8
+}
+
+// Echo is sent straight back by a certifier, to show a leader how far away it is.
+type Echo struct{ Nonce uint64 }
 
 // SliceNeed asks a shard's leader to send again what a certifier lacks.
 type SliceNeed struct {

@@ -72,8 +72,8 @@ var bugs = []bug{
 
 	// Speculation and proofs.
 	plant("proof-from-an-overlay",
-		"internal/aggregator/apply.go", `		l.overlays = append(l.overlays, o)
-`, `		l.overlays = append(l.overlays, o)
+		"internal/aggregator/apply.go", `		l.overlays = append(l.overlays[:depth], o)
+`, `		l.overlays = append(l.overlays[:depth], o)
 		if roots := *l.applied.Roots; len(l.overlays) == 1 && o.slice != nil && l.loaded() {
 			for s := int(l.span.First); s <= int(l.span.Last); s++ {
 				roots[s] = o.Root(uint8(s))

@@ -166,7 +166,8 @@ func (c *rounds) insertLeaves(b chain.Block) {
 	delete(c.parts, round)
 }
 
-// explains reports whether a part's leaves give a subtree this root, and if so adds them.
+// explains reports whether the leaves of a part and of its slice's earlier steps
+// give a subtree this root, and if so adds them.
 func (c *rounds) explains(p sentPart, subtree int, root proof.Hash) bool {
 	if subtree < int(p.PartFirst) || subtree > int(p.PartLast) {
 		return false
@@ -179,12 +180,18 @@ func (c *rounds) explains(p sentPart, subtree int, root proof.Hash) bool {
 func (c *rounds) try(p sentPart, other face, subtree int, root proof.Hash) bool {
 	var leaves []proof.Leaf
 	var inserted []func()
-	for i := range len(p.Refs) / wire.RefSize {
-		index, slot := p.Ref(i)
-		raw := cmp.Or(p.face.spendAt(index, slot), other.spendAt(index, slot))
-		if raw != nil && int(raw.StateID()[0]) == subtree {
-			leaves = append(leaves, proof.Leaf{ID: raw.StateID(), Payload: raw.Payload(), Round: p.Round})
-			inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.shard, index}, p.Round) })
+	for _, step := range c.parts[p.Round] {
+		earlier := step.Build == p.Build && step.Step < p.Step && int(step.PartFirst) <= subtree && subtree <= int(step.PartLast)
+		if step.SlicePart != p.SlicePart && !earlier {
+			continue
+		}
+		for i := range len(step.Refs) / wire.RefSize {
+			index, slot := step.Ref(i)
+			raw := cmp.Or(step.face.spendAt(index, slot), other.spendAt(index, slot))
+			if raw != nil && int(raw.StateID()[0]) == subtree {
+				leaves = append(leaves, proof.Leaf{ID: raw.StateID(), Payload: raw.Payload(), Round: p.Round})
+				inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.shard, index}, p.Round) })
+			}
 		}
 	}
 	if len(leaves) == 0 || c.model.rootWith(subtree, leaves) != root {

@@ -88,7 +88,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	} else {
 		var replica *aggregator.Replica
 		replica, err = aggregator.Start(env, aggregator.Config{
-			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.intake, MaxRate: p.maxRate,
+			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.intake, MaxRate: p.maxRate, MinStep: p.minStep,
 			CertifyDelay: p.certifyDelay, CertifyTimeout: p.certifyTimeout,
 		})
 		if l.node = replica; err == nil {

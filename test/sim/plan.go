@@ -37,7 +37,7 @@ type plan struct {
 	genesis          genesis.Generated
 	store            leafstore.Options
 	intake           intake.Config
-	maxRate          int
+	maxRate, minStep int
 
 	roundLength, certifyDelay, certifyTimeout time.Duration
 	latency, jobTime                          simloop.Span
@@ -80,6 +80,7 @@ func newPlan(seed uint64) plan {
 			CacheBytes:   oneOf[int64](rng, 1, 16<<10, 1<<20),
 		},
 		maxRate:        oneOf(rng, 0, 0, 0, 40),
+		minStep:        []int{0, 1, 1, 3}[seed%4],
 		roundLength:    oneOf(rng, time.Second, time.Second, time.Second, time.Second, 500*ms),
 		certifyDelay:   oneOf(rng, 0, 0, 0, 300*ms, 1500*ms, 1500*ms, 3000*ms),
 		certifyTimeout: oneOf(rng, 0, 0, 2500*ms),

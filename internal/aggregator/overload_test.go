@@ -1,0 +1,116 @@
+package aggregator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// narrowLinks makes each replica of a shard send its bulk through one queue, at
+// so many bytes a second.
+func (n *network) narrowLinks(shard uint16, rate int) {
+	busyUntil := map[string]time.Duration{}
+	for _, node := range n.Roster.Replicas(shard) {
+		busyUntil[node.Name] = 0
+	}
+	n.Hook = func(p *simloop.Packet) {
+		if until, narrow := busyUntil[p.From.Name]; narrow && wire.LaneOf(p.Message) != wire.Control {
+			head, bulk, _ := wire.Encode(p.Message)
+			until = max(until, n.Elapsed()) + time.Duration(len(head)+len(bulk))*time.Second/time.Duration(rate)
+			busyUntil[p.From.Name], p.Delay = until, until-n.Elapsed()
+		}
+	}
+}
+
+// freshIn signs count spends of new states in one of two shards.
+func (n *network) freshIn(shard uint16, count int) (spends []proof.Spend) {
+	owner := proof.PublicKey(n.owner[32:])
+	for source := len(n.requests) << 20; len(spends) < count; source++ {
+		if uint16(proof.StateID(owner, hashOf(source))[0]>>7) == shard {
+			spends = append(spends, n.sign(source, "payload"))
+		}
+	}
+	return spends
+}
+
+// flood offers shard 1 a rate of spends for some seconds, and shard 0 a trickle.
+// It returns the former, and the longest that any of the latter waited.
+func (n *network) flood(rate, seconds int) (flooded []*request, worst time.Duration) {
+	const every = 20 * time.Millisecond
+	waiting := map[*request]time.Duration{}
+	for end := n.Elapsed() + time.Duration(seconds)*time.Second; n.Elapsed() < end; n.Run(every) {
+		flooded = append(flooded, n.submit(n.freshIn(1, rate/int(time.Second/every))...)...)
+		waiting[n.submit(n.freshIn(0, 1)...)[0]] = n.Elapsed()
+		for q, sent := range waiting {
+			if worst = max(worst, n.Elapsed()-sent); q.kind == wire.Bound {
+				delete(waiting, q)
+			}
+		}
+	}
+	n.await("all are answered", flooded, answered)
+	return flooded, worst
+}
+
+func count(requests []*request, kind wire.Kind) (n int) {
+	for _, q := range requests {
+		if q.kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+// A spend costs this test's leader about 4.5 KB of its link.
+func TestALeaderOfferedMoreThanItsLinkCarriesShedsTheRest(t *testing.T) {
+	const seconds, link, capacity = 14, 4_500_000, 1000
+	for _, offered := range []int{3 * capacity / 2, 4 * capacity, 10 * capacity} {
+		n := newNetwork(t, 2)
+		n.narrowLinks(1, link)
+		flooded, worst := n.flood(offered, seconds)
+		bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
+		t.Logf("offered %d a second: %d certified, %d refused, %d expired; the other shard waited up to %v",
+			offered, bound, refused, count(flooded, wire.Expired), worst)
+		if bound+refused != len(flooded) || refused == 0 || bound < seconds*capacity*3/4 {
+			t.Errorf("want about %d certified, and all the rest refused", seconds*capacity)
+		}
+		if worst > 1600*time.Millisecond {
+			t.Error("the other shard was held up")
+		}
+		n.expect(wire.Bound, n.submit(n.freshIn(1, capacity/4)...))
+	}
+}
+
+func TestMostOfASliceIsSentBeforeItsRoundCloses(t *testing.T) {
+	n := newNetwork(t, 2)
+	var early, late int
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.SlicePart); ok && m.First > 0 && m.More {
+			early += len(m.Refs)
+		} else if ok && m.First > 0 {
+			late += len(m.Refs)
+		}
+	}
+	flooded, _ := n.flood(2000, 4)
+	if n.expect(wire.Bound, flooded); late > early/6 {
+		t.Errorf("%d bytes of references went before the close, and %d after", early, late)
+	}
+}
+
+// The leader is then far from the committee, and not short of anything.
+func TestSlowWordFromTheCertifiersRefusesNothing(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.StepDone, *wire.Echo:
+			if strings.HasPrefix(p.From.Name, "certifier") {
+				p.Delay = 2 * flightTime
+			}
+		}
+	}
+	flooded, _ := n.flood(1000, 10)
+	n.expect(wire.Bound, flooded)
+}

@@ -1,0 +1,158 @@
+package aggregator
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+const (
+	// flightTime is how long a step may take, from its start until five
+	// certifiers have checked it, beyond what the distance to them takes. It is
+	// about how late an overloaded shard's slice is.
+	flightTime = 200 * time.Millisecond
+	// lostAfter is when a step that has had no answer stops taking up room.
+	lostAfter = 8 * flightTime
+
+	// rateMemory is about how much waiting the rate is an average over.
+	rateMemory = time.Second
+
+	// The window, in weight.
+	minWindow   = 512
+	firstWindow = 16384
+	maxGrowth   = 4 // at each step that is checked
+)
+
+// window is how much weight may be on its way through the leader's cores, its
+// link and the certifiers at once: what they get through in flightTime. It does
+// not know which of those is slowest, and need not.
+type window struct {
+	size     int
+	flights  []flight // oldest first
+	distance distance
+
+	// Lately, so much weight has landed in so many seconds of waiting for it.
+	landed, waited float64
+	lastLanding    time.Duration
+}
+
+// flight is a step that five certifiers have not checked yet.
+type flight struct {
+	build   uint64
+	step    uint8
+	weight  int
+	load    int // its weight and all that was ahead of it
+	start   time.Duration
+	checked ballot.Seats
+}
+
+// newWindow starts from the weight a second that the shard has lately certified.
+func newWindow(recent float64) window {
+	size := max(firstWindow, int(2*recent*flightTime.Seconds()))
+	return window{size: size, landed: float64(size), waited: flightTime.Seconds()}
+}
+
+func (w *window) allowed() time.Duration { return flightTime + w.distance.roundTrip() }
+
+// rate is the weight a second that steps get through while there are any. It is
+// steadier than the size, which follows each stall.
+func (w *window) rate(now time.Duration) float64 {
+	if len(w.flights) == 0 {
+		return w.landed / w.waited
+	}
+	return w.landed / (w.waited + w.waitFor(&w.flights[0], now))
+}
+
+// waitFor is the seconds for which a flight has been the one that others wait for.
+func (w *window) waitFor(f *flight, now time.Duration) float64 {
+	return max(now-max(f.start+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
+}
+
+// step is the most that one step should weigh. Two are in flight, so that the
+// link is not idle while one is built or checked.
+func (w *window) step() int { return w.size / 2 }
+
+func (w *window) load() (weight int) {
+	for i := range w.flights {
+		weight += w.flights[i].weight
+	}
+	return weight
+}
+
+func (w *window) room() int { return w.size - w.load() }
+
+func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flights) == 0 }
+
+func (w *window) launch(build uint64, step uint8, weight int, now time.Duration) {
+	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, start: now})
+}
+
+// review shrinks the window as soon as the oldest step is late.
+func (w *window) review(now time.Duration) {
+	if len(w.flights) > 0 && now-w.flights[0].start > w.allowed() {
+		w.size = min(w.size, w.measure(&w.flights[0], now))
+	}
+	w.flights = slices.DeleteFunc(w.flights, func(f flight) bool { return now-f.start > lostAfter })
+}
+
+// measure is the window that a flight which ended now would call for.
+func (w *window) measure(f *flight, now time.Duration) int {
+	growth := w.allowed().Seconds() / max(now-f.start, time.Millisecond).Seconds()
+	return int(float64(f.load)*min(growth, maxGrowth)) + minWindow
+}
+
+// done counts a certifier's word for a step and those sent before it, and
+// reports whether that made room. Two liars cannot make five.
+func (w *window) done(seat int, m *wire.StepDone, now time.Duration) bool {
+	last, landed := slices.IndexFunc(w.flights, func(f flight) bool { return f.build == m.Build && f.step == m.Step }), 0
+	for i := range last + 1 {
+		f := &w.flights[i]
+		if f.checked.Add(seat); f.checked.Quorum() {
+			w.land(f, now)
+			landed++
+		}
+	}
+	w.flights = w.flights[landed:]
+	return landed > 0
+}
+
+// land takes the time of a step that five certifiers have checked. One that was
+// in time cannot shrink the window, as it may have had little to carry.
+func (w *window) land(f *flight, now time.Duration) {
+	took := now - f.start
+	if size := w.measure(f, now); size > w.size || took > w.allowed() {
+		w.size = size
+	}
+	wait := w.waitFor(f, now)
+	kept := math.Exp(-wait / rateMemory.Seconds())
+	w.landed, w.waited, w.lastLanding = w.landed*kept+float64(f.weight), w.waited*kept+wait, now
+	stepSeconds.Observe(took.Seconds())
+}
+
+// distance times a message to the five nearest certifiers and back. The steps
+// cannot show it: a slow one may have queued behind the leader's own proofs.
+type distance struct {
+	nonce            uint64
+	sent             time.Duration
+	heard            ballot.Seats
+	latest, previous time.Duration
+}
+
+// roundTrip ignores one slow answer.
+func (d *distance) roundTrip() time.Duration { return min(d.latest, d.previous) }
+
+func (d *distance) probe(now time.Duration) *wire.Echo {
+	d.nonce, d.sent, d.heard = d.nonce+1, now, 0
+	return &wire.Echo{Nonce: d.nonce}
+}
+
+func (d *distance) hear(seat int, m *wire.Echo, now time.Duration) {
+	if m.Nonce == d.nonce && !d.heard.Quorum() {
+		if d.heard.Add(seat); d.heard.Quorum() {
+			d.previous, d.latest = d.latest, now-d.sent
+		}
+	}
+}
