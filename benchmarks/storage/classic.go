@@ -160,7 +160,7 @@ func (c *classic) load(g genesis.Generated) error {
 }
 
 func (c *classic) insert(_ uint64, leaves []proof.Leaf) error {
-	return eachSubtree(classicWorkers, func(subtree uint8) error {
+	return eachSubtree(256, classicWorkers, func(subtree uint8) error {
 		from := sort.Search(len(leaves), func(i int) bool { return leaves[i].ID[0] >= subtree })
 		to := sort.Search(len(leaves), func(i int) bool { return leaves[i].ID[0] > subtree })
 		it, err := c.NewIter(nil)

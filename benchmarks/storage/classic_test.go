@@ -27,9 +27,9 @@ func TestTheClassicTreesGiveTheNaiveRoot(t *testing.T) {
 		if err == nil {
 			err = e.load(g)
 		}
-		all := roundLeaves(0, int(g.Leaves))
+		all := roundLeaves(0, int(g.Leaves), 256)
 		for round := uint64(1); round <= 3 && err == nil; round++ {
-			leaves := roundLeaves(round, 30_000)
+			leaves := roundLeaves(round, 30_000, 256)
 			all, err = append(all, leaves...), e.insert(round, leaves)
 		}
 		if err != nil {

@@ -14,17 +14,20 @@ import (
 )
 
 // storeEngine is the leaf store alone.
-type storeEngine struct{ store *leafstore.Store }
+type storeEngine struct {
+	store *leafstore.Store
+	last  uint8 // subtree
+}
 
 func openStore(c config) (engine, error) {
 	store, err := leafstore.Open(disk.OS(c.dir), c.store)
-	return storeEngine{store}, err
+	return storeEngine{store, uint8(c.subtrees - 1)}, err
 }
 
-func (e storeEngine) load(g genesis.Generated) error { return e.store.FillFrom(0, 255, 0, g.Scan) }
+func (e storeEngine) load(g genesis.Generated) error { return e.store.FillFrom(0, e.last, 0, g.Scan) }
 
 func (e storeEngine) insert(round uint64, leaves []proof.Leaf) error {
-	return errors.Join(e.store.Append(0, 255, round, leaves), e.store.Maintain())
+	return errors.Join(e.store.Append(0, e.last, round, leaves), e.store.Maintain())
 }
 
 func (e storeEngine) status() string {
@@ -55,14 +58,14 @@ type treeEngine struct {
 
 func openTree(c config) (engine, error) {
 	store, err := leafstore.Open(disk.OS(c.dir), c.store)
-	return &treeEngine{leaves: storeEngine{store}, tree: tree.New(proof.Standard, store)}, err
+	return &treeEngine{leaves: storeEngine{store, 255}, tree: tree.New(proof.Standard, store)}, err
 }
 
 func (e *treeEngine) load(g genesis.Generated) error {
 	if err := e.leaves.load(g); err != nil {
 		return err
 	}
-	err := eachSubtree(readers, func(subtree uint8) (err error) {
+	err := eachSubtree(256, readers, func(subtree uint8) (err error) {
 		e.roots[subtree], err = e.tree.Load(subtree, 0, func(visit func([]proof.Leaf) error) error {
 			return e.leaves.scan(subtree, 0, visit)
 		})

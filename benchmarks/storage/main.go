@@ -30,7 +30,8 @@ type config struct {
 	rounds, batch, window int
 	pace, limit           time.Duration
 	capMiB                int64
-	probe                 bool
+	subtrees, idle        int
+	probe, log, uneven    bool
 	store                 leafstore.Options
 }
 
@@ -67,11 +68,16 @@ func main() {
 	flag.Uint64Var(&c.leaves, "leaves", 20_000_000, "leaves to start with")
 	flag.IntVar(&c.rounds, "rounds", 60, "rounds to insert")
 	flag.IntVar(&c.batch, "batch", 150_000, "inserts a round")
+	flag.IntVar(&c.subtrees, "subtrees", 256, "be the shard that has this many subtrees' share of -leaves and -batch (store only)")
+	flag.IntVar(&c.idle, "idle", 0, "empty rounds before those that are measured")
+	flag.BoolVar(&c.uneven, "uneven", false, "draw each round from half to one and a half times -batch, and one in 50 at three times")
+	flag.BoolVar(&c.log, "log", false, "also write each round's spends to a replica's log")
 	flag.IntVar(&c.window, "window", 50, "rounds a line of output")
 	flag.DurationVar(&c.pace, "pace", 0, "least time a round")
 	flag.DurationVar(&c.limit, "limit", time.Hour, "start no round after this long")
 	flag.Int64Var(&c.capMiB, "cap", 0, "cap on memory and page cache, in MiB, set by a control group")
 	flag.IntVar(&c.store.MemtableShare, "share", 0, "the leaf store's MemtableShare")
+	flag.IntVar(&c.store.PartitionLeaves, "partition", 0, "the leaf store's PartitionLeaves")
 	flag.IntVar(&c.store.LagRounds, "lag", 0, "the leaf store's LagRounds")
 	flag.BoolVar(&c.probe, "probe", false, "meanwhile, time small synced writes to another file, as a log or a certifier makes")
 	flag.Parse()
@@ -84,6 +90,9 @@ func run(c config) (err error) {
 	open, ok := engines[c.engine]
 	if !ok {
 		return fmt.Errorf("there is no engine %q; see -help", c.engine)
+	}
+	if c.subtrees < 1 || c.subtrees > 256 || c.subtrees < 256 && c.engine != "store" {
+		return errors.New("-subtrees is from 1 to 256, and only the store engine takes fewer than 256")
 	}
 	if c.capMiB > 0 {
 		parent, ownErr := cgroup.Own()

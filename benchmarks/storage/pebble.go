@@ -63,7 +63,7 @@ type setter func(key, value []byte) error
 // ingest loads each subtree's sorted keys straight into the bottom level, which
 // is the best shape that the database can be in.
 func (d *database) ingest(produce func(subtree uint8, set setter) error) error {
-	return eachSubtree(8, func(subtree uint8) error {
+	return eachSubtree(256, 8, func(subtree uint8) error {
 		path := filepath.Join(d.dir, fmt.Sprintf("%d.sst", subtree))
 		file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
 		if err != nil {
