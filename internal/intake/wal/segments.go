@@ -9,10 +9,7 @@ import (
 )
 
 // Segments start small and double, so that a quiet log takes little room.
-const (
-	firstSegment = 1 << 20
-	zeroChunk    = 1 << 20
-)
+const firstSegment = 1 << 20
 
 // maxRetired is how many dead segments are kept for reuse.
 const maxRetired = 3
@@ -22,7 +19,7 @@ type segment struct {
 	name    string
 	salt    uint64
 	file    disk.File
-	size    int64  // bytes that have been written at some time, and so need no allocation
+	size    int64  // bytes that the file system has set aside
 	used    int64  // bytes of records
 	highest uint64 // the highest index of any record in it, replaced ones included
 }
@@ -132,9 +129,9 @@ func (l *Log) tidy(dead []*segment, next *segment) error {
 
 // prepare makes the file of s, out of an old one if it can.
 func (l *Log) prepare(s, old *segment) (err error) {
-	var written int64
+	var reserved int64
 	if old != nil {
-		s.file, written = old.file, old.size/disk.Align*disk.Align
+		s.file, reserved = old.file, old.size/disk.Align*disk.Align
 		if err = l.fs.Rename(old.name, s.name); err != nil {
 			err = errors.Join(err, old.file.Close(), l.fs.Remove(old.name))
 		}
@@ -144,7 +141,7 @@ func (l *Log) prepare(s, old *segment) (err error) {
 	if err != nil {
 		return fmt.Errorf("make a log segment: %w", err)
 	}
-	if s.size, err = fill(s.file, written, s.size); err == nil {
+	if s.size, err = l.reserve(s.file, reserved, s.size); err == nil {
 		err = l.fs.SyncDir(".")
 	}
 	if err != nil {
@@ -153,22 +150,22 @@ func (l *Log) prepare(s, old *segment) (err error) {
 	return nil
 }
 
-// fill writes zeros from one offset to another, or until the disk is full, and
-// returns how far it got. Reserving the space would not do: the first write to
-// a reserved block still changes metadata.
-func fill(f disk.File, from, to int64) (int64, error) {
+// reserve grows a file from one size to another, if the disk has room, and returns
+// its size. Filling it with zeros would spare each first sync some metadata, but
+// would double what a young log writes.
+func (l *Log) reserve(f disk.File, from, to int64) (int64, error) {
 	if from >= to {
 		return from, nil
 	}
-	zeros := disk.AlignedBuffer(int(min(zeroChunk, to-from)))
-	for from < to {
-		chunk := zeros[:min(int64(len(zeros)), to-from)]
-		if _, err := f.WriteAt(chunk, from); errors.Is(err, disk.ErrFull) {
-			break
-		} else if err != nil {
-			return 0, err
-		}
-		from += int64(len(chunk))
+	// A preallocation that fails may keep what it got, which would take the last
+	// of the disk from the node's other files.
+	if free, err := l.fs.Free(); err != nil || free < to-from {
+		return from, err
 	}
-	return from, f.Sync()
+	if err := f.Preallocate(to); errors.Is(err, disk.ErrFull) {
+		return from, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return to, f.Sync()
 }

@@ -11,8 +11,8 @@
 // some leader really had, possibly an old one.
 //
 // Records start on block boundaries and bypass the page cache, so a write never
-// touches a block that was acknowledged. Segments are written once before use,
-// or reused, so that a sync has no file-system metadata to commit.
+// touches a block that was acknowledged. Segments are reserved before use, and
+// then reused, after which a sync has no file-system metadata to commit.
 //
 // One goroutine, the owner, calls every method and each job's Done. Read and
 // Base may be called from any.

@@ -316,6 +316,26 @@ func TestASteadyLogReusesItsFilesAndBoundsItsMemory(t *testing.T) {
 	}
 }
 
+func TestAGrowingLogWritesNothingButItsRecords(t *testing.T) {
+	const entries = 100
+	fs, writes := disk.NewMem(), 0
+	l := open(t, fs, 0)
+	fs.SetHook(func(op disk.Op, name string) error {
+		if op == disk.OpWrite && strings.HasSuffix(name, ".seg") {
+			writes++
+		}
+		return nil
+	})
+	for range entries {
+		appendEntries(l, 1, 1)
+		must(t, settle(l))
+	}
+	size, err := l.spare.file.Size()
+	if must(t, err); writes != entries || len(l.segments) < 10 || size != l.options.SegmentBytes {
+		t.Fatalf("%d entries took %d writes to %d segments, and the next has %d bytes", entries, writes, len(l.segments), size)
+	}
+}
+
 // TestReadsBesideWrites is for the race detector, on real files.
 func TestReadsBesideWrites(t *testing.T) {
 	l := open(t, disk.OS(t.TempDir()), 0)

@@ -5,8 +5,13 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"keelstone.example/keelstone/internal/disk"
 )
+
+var bytesWritten = promauto.NewCounter(prometheus.CounterOpts{Name: "keelstone_log_written_bytes_total", Help: "Bytes written to the log's segments."})
 
 // maxBatch bounds the bytes of one write.
 const maxBatch = 4 << 20
@@ -162,7 +167,8 @@ func (w *writer) scratch(n int64) []byte {
 }
 
 func (s *segment) store(buf []byte, offset int64) error {
-	if _, err := s.file.WriteAt(buf, offset); err != nil {
+	n, err := s.file.WriteAt(buf, offset)
+	if bytesWritten.Add(float64(n)); err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	return fatal("sync the log", s.file.Sync())
