@@ -4,11 +4,13 @@
 // Each of the 256 subtrees is cut into partitions by 16-bit ID prefix. A
 // partition's leaves are in three disjoint places: a large sorted base run, a
 // small sorted delta run, and a memtable. A bucket read therefore costs at most
-// two disk reads. Every round, a steady share of the memtables is merged into
-// their deltas, and a steady share of the deltas into their bases. The
-// memtables together are a fixed fraction of the store, so the bytes written
-// for an insert do not depend on its size. Leaves that linger in a memtable,
-// as they do under light load, are also copied to a journal.
+// two disk reads. The memtables together are a fixed fraction of the store, so
+// the bytes written for an insert do not depend on its size. Leaves that linger
+// in a memtable are also copied to a journal.
+//
+// Each insert earns a fixed allowance of writing. Flushes of memtables into deltas,
+// and the journal, take what they need of it. The rest goes to merging deltas into
+// bases, and a merge stops in mid-run where a round's allowance ends.
 //
 // Runs and the journal are lists of equal blocks in one direct-I/O file, and
 // blocks are reused, so steady work changes no file-system metadata. The

@@ -12,10 +12,22 @@ import (
 // copy, and catching up in bulk. It can resume from any state that it leaves.
 type life struct {
 	model
+	options Options
 	// promised is the highest durable round reported for each subtree.
 	promised map[uint8]uint64
 	dropped  bool
 }
+
+func newLife(m model, options Options) *life {
+	return &life{model: m, options: options, promised: map[uint8]uint64{}}
+}
+
+// With slowMerges and slowModel, a merge lasts for many rounds and commits, and
+// the leaves that come meanwhile are journaled before it ends.
+var (
+	slowMerges = Options{MinMemtable: 200, PartitionLeaves: 200, BlockPages: 1, LagRounds: 1, Workers: 1, Fillers: 1}
+	slowModel  = newModel(16, 1000, 50, 12)
+)
 
 const dropRound, skipFrom, skipTo = 9, 14, 19
 
@@ -66,7 +78,7 @@ func (l *life) live(s *Store) error {
 // recover reopens the store and checks that it kept its promises.
 func (l *life) recover(t *testing.T, fs disk.FS) *Store {
 	t.Helper()
-	s := open(t, fs, Tiny)
+	s := open(t, fs, l.options)
 	if len(s.Damaged()) > 0 {
 		t.Fatalf("a crash looks like damage: %v", s.Damaged())
 	}
@@ -95,9 +107,13 @@ func (l *life) finish(t *testing.T, s *Store, fs *disk.Mem) {
 // atEveryWrite lives once for each operation that changes the disk. The fault
 // happens at that operation; after handles the error that ends the life.
 func atEveryWrite(t *testing.T, fault func(fs *disk.Mem, n int) error, after func(l *life, s *Store, fs *disk.Mem, n int, err error)) {
-	m := newModel(7, 300, 28, 20)
+	atEveryWriteOf(t, newModel(7, 300, 28, 20), Tiny, fault, after)
+	atEveryWriteOf(t, slowModel, slowMerges, fault, after)
+}
+
+func atEveryWriteOf(t *testing.T, m model, options Options, fault func(*disk.Mem, int) error, after func(*life, *Store, *disk.Mem, int, error)) {
 	for n := 1; ; n++ {
-		l, fs, seen := &life{model: m, promised: map[uint8]uint64{}}, disk.NewMem(), 0
+		l, fs, seen := newLife(m, options), disk.NewMem(), 0
 		fs.SetHook(func(op disk.Op, _ string) error {
 			if op.Mutates() {
 				if seen++; seen == n {
@@ -106,7 +122,7 @@ func atEveryWrite(t *testing.T, fault func(fs *disk.Mem, n int) error, after fun
 			}
 			return nil
 		})
-		s, err := Open(fs, Tiny)
+		s, err := Open(fs, options)
 		if err == nil {
 			err = l.live(s)
 		}
@@ -118,6 +134,31 @@ func atEveryWrite(t *testing.T, fault func(fs *disk.Mem, n int) error, after fun
 			return
 		}
 		after(l, s, fs, n, err)
+	}
+}
+
+// The tests of every write cover a merge in progress only if the life has these.
+func TestTheSlowLifeInterruptsMergesInEveryWay(t *testing.T) {
+	l, seen := newLife(slowModel, slowMerges), map[string]bool{}
+	s := open(t, disk.NewMem(), slowMerges)
+	for more := true; more; {
+		r, dropped, parts := s.merging, l.dropped, s.Stats().Partitions
+		round, _ := s.Head(lastSubtree)
+		carried := r != nil && r.part.journaled > r.taken
+		var err error
+		more, err = l.advance(s)
+		switch must(t, err); {
+		case r == nil || r == s.merging:
+		case l.dropped != dropped:
+			seen["dropped"] = true
+		case round == skipFrom:
+			seen["filled"] = true
+		case carried && s.Stats().Partitions > parts:
+			seen["split with journaled leaves"] = true
+		}
+	}
+	if len(seen) != 3 {
+		t.Fatalf("merges in progress were only %v", seen)
 	}
 }
 
@@ -204,8 +245,12 @@ func TestTheDiskFillsAtEveryWrite(t *testing.T) {
 // A bit flipped in any page is harmless or is blamed on a subtree, which a copy
 // then repairs. It is never returned as data.
 func TestAFlippedBitInEveryPage(t *testing.T) {
-	m, original, rng := newModel(8, 1500, 20, 25), disk.NewMem(), newRand(8)
-	options := Options{MinMemtable: 150, PartitionLeaves: 400, BlockPages: 2, LagRounds: 2, Workers: 1, Fillers: 1}
+	flipEveryPage(t, newModel(8, 1500, 20, 25), Options{MinMemtable: 150, PartitionLeaves: 400, BlockPages: 2, LagRounds: 2, Workers: 1, Fillers: 1})
+	flipEveryPage(t, slowModel, slowMerges)
+}
+
+func flipEveryPage(t *testing.T, m model, options Options) {
+	original, rng := disk.NewMem(), newRand(8)
 	s := m.filled(t, original, options)
 	m.play(t, s, 1, m.last())
 	must(t, s.Flush())
@@ -271,6 +316,48 @@ func TestDamageFoundByAMergeStopsOnlyItsSubtree(t *testing.T) {
 	must(t, s.FillFrom(254, 254, m.last(), m.scanner(0, m.last())))
 	must(t, s.Maintain())
 	m.checkAt(t, s, m.last())
+}
+
+// midMerge returns a store that has just begun a long merge, and its next round.
+func midMerge(t *testing.T) (m model, fs *disk.Mem, s *Store, round uint64) {
+	m, fs = newModel(16, 9000, 200, 12), disk.NewMem()
+	s = m.filled(t, fs, Options{MinMemtable: 2000, BlockPages: 1, LagRounds: 200, Workers: 1})
+	for round = 1; s.merging == nil; round++ {
+		m.play(t, s, round, round)
+	}
+	return m, fs, s, round
+}
+
+func TestRoundsMadeDurableDuringAMergeStaySoAfterIt(t *testing.T) {
+	m, fs, s, round := midMerge(t)
+	merge, flushed := s.merging, round+5
+	m.play(t, s, round, flushed)
+	if must(t, s.Flush()); s.merging != merge {
+		t.Fatal("the merge was too short")
+	}
+	for round = flushed + 1; s.merging == merge; round++ {
+		m.play(t, s, round, round)
+	}
+	must(t, s.Drop(0)) // commits, and journals nothing
+	fs.Crash(nil)
+	m.checkAt(t, open(t, fs, Options{}), flushed)
+}
+
+func TestDamageAheadOfAMergeInProgressEndsIt(t *testing.T) {
+	m, fs, s, round := midMerge(t)
+	p := s.merging.part
+	must(t, fs.FlipBit(dataName, 8*s.space.offset(&p.base.extent, p.base.pages-1)+999))
+	var damage *DamageError
+	for ; damage == nil && round <= m.last(); round++ {
+		must(t, s.Append(firstSubtree, lastSubtree, round, m[round]))
+		if err := s.Maintain(); err != nil && !errors.As(err, &damage) {
+			t.Fatal(err)
+		}
+	}
+	if damage == nil || damage.Subtree != p.subtree() || s.merging != nil {
+		t.Fatalf("got %v, with subtree %d damaged", damage, p.subtree())
+	}
+	checkNoLeak(t, s)
 }
 
 // A backup that copies the files of a running store pairs an old manifest with

@@ -129,6 +129,7 @@ func (f *Filler) install(pieces []piece) error {
 
 // catchUp merges a fill into each partition that lacks some of its rounds.
 func (s *Store) catchUp(t *subtree, fill *staged) error {
+	s.abandonMerge() // it may be of a partition that is replaced here
 	s.absorb(t)
 	for _, p := range slices.Clone(t.parts) {
 		if p.round >= fill.round {
@@ -136,7 +137,8 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 		}
 		if n := fill.estimate(p); n > 0 {
 			// A delta much larger than usual would be rewritten at every flush.
-			if err := s.rewrite(job{part: p, full: n > p.base.len()/4, fill: fill, fillLeaves: n}); err != nil {
+			merge := whole(job{part: p, full: n > p.base.len()/4, fill: fill, fillLeaves: n})
+			if err := merge.do(s); err != nil {
 				return err
 			}
 			continue

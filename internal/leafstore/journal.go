@@ -11,27 +11,34 @@ import (
 )
 
 // journal is a queue of pages that hold copies of memtable leaves. It is read
-// only by Open. Under heavy load memtables are flushed before their leaves are
-// old enough to be copied, and it stays empty.
+// only by Open. A leaf that is flushed before it is old enough to be copied never
+// enters it.
 type journal struct {
 	extent
 	end int // the number of the next page
 }
 
-// writeJournal copies the memtables' leaves that are at least lag rounds old.
-func (s *Store) writeJournal(lag uint64) error {
-	type share struct {
-		part *partition
-		end  int
-	}
-	var due []share
+// overdue says that a partition's memtable should be journaled up to end.
+type overdue struct {
+	part *partition
+	end  int
+}
+
+// dueForJournal finds the leaves that have been only in memory for lag rounds.
+func (s *Store) dueForJournal(lag int) (due []overdue, leaves int) {
 	for p := range s.partitions() {
-		n := sort.Search(p.mem.len-p.journaled, func(i int) bool { return p.round-p.mem.at(p.journaled+i).Round < lag })
+		n := sort.Search(p.mem.len-p.journaled, func(i int) bool { return p.round-p.mem.at(p.journaled+i).Round < uint64(lag) })
 		if n > 0 {
-			due = append(due, share{p, p.journaled + n})
+			due, leaves = append(due, overdue{p, p.journaled + n}), leaves+n
 		}
 	}
-	if len(due) == 0 {
+	return due, leaves
+}
+
+// writeJournal copies the leaves that are due, if there are at least so many.
+func (s *Store) writeJournal(lag, atLeast int) error {
+	due, leaves := s.dueForJournal(lag)
+	if leaves < atLeast {
 		return nil
 	}
 	var sc scratch
@@ -61,6 +68,7 @@ func (s *Store) writeJournal(lag uint64) error {
 		d.part.journaled = d.end
 	}
 	s.journal.end = w.next
+	s.allowance.spend(leaves * leafBytes)
 	return nil
 }
 
@@ -134,10 +142,11 @@ func (s *Store) replayPages(page int, buf []byte, leaves []proof.Leaf) error {
 	return nil
 }
 
+// replayLeaves passes over leaves that were journaled during the merge that took them.
 func (s *Store) replayLeaves(page int, leaves []proof.Leaf) {
 	for i := range leaves {
 		if t := &s.subtrees[leaves[i].ID[0]]; t.held() {
-			if p := t.parts[t.find(prefixOf(&leaves[i]))]; p.journaled > 0 && page >= p.journalFrom {
+			if p := t.parts[t.find(prefixOf(&leaves[i]))]; p.journaled > 0 && page >= p.journalFrom && leaves[i].Round > p.flushed {
 				p.mem.add(&leaves[i])
 			}
 		}

@@ -3,9 +3,6 @@ package leafstore
 import (
 	"context"
 	"errors"
-	"fmt"
-	"math"
-	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -19,8 +16,6 @@ const (
 	maxStepLeaves = 1 << 18
 	// maxRetiredBlocks is how much replaced space may wait for a later commit.
 	maxRetiredBlocks = 128
-	// heavyLeaves is the size of round from which the load counts as heavy.
-	heavyLeaves = 1 << 15
 )
 
 // Maintain does the flushing and merging that the rounds appended since its
@@ -36,12 +31,13 @@ func (s *Store) Maintain() error {
 		return s.failed
 	}
 	defer prometheus.NewTimer(maintainTime).ObserveDuration()
-	for owed := s.absorbAll(); ; owed -= maxStepLeaves {
-		if err := s.step(min(owed, maxStepLeaves)); err != nil {
+	rounds, inserted := s.absorbAll()
+	defer roundsMaintained.Add(float64(rounds))
+	s.traffic.add(rounds, inserted, s.options.LagRounds)
+	steps, paid := 1+inserted/maxStepLeaves, s.traffic.pay(rounds)
+	for range steps {
+		if err := s.step(inserted/steps, paid/float64(steps)); err != nil {
 			return err
-		}
-		if owed <= maxStepLeaves {
-			break
 		}
 	}
 	for i := range s.subtrees {
@@ -52,33 +48,52 @@ func (s *Store) Maintain() error {
 	return nil
 }
 
-func (s *Store) step(inserted int) error {
-	jobs := s.plan(inserted)
-	errs := make([]error, len(jobs))
-	err := inParallel(s.options.Workers, len(jobs), func(i int) error {
-		if errs[i] = s.rewrite(jobs[i]); errors.Is(errs[i], disk.ErrCorrupt) {
-			return nil
-		}
-		return errs[i]
-	})
-	for i, damage := range errs {
-		if errors.Is(damage, disk.ErrCorrupt) {
-			s.subtrees[jobs[i].part.subtree()].damage = damage
-		}
-	}
+func (s *Store) step(inserted int, paid float64) error {
+	lag := s.traffic.lag(s.options.LagRounds)
+	err := s.carryOut(s.plan(inserted, paid, lag))
 	waiting := 0
 	for _, r := range s.retired {
 		waiting += len(r.blocks)
 	}
-	lag := s.options.LagRounds
-	if inserted >= heavyLeaves {
-		lag /= 4
-	}
 	// On a full disk, committing is what frees the replaced runs for reuse.
 	if err != nil || waiting >= maxRetiredBlocks || s.unsaved >= max(1, lag/4) {
-		err = errors.Join(err, s.writeJournal(uint64(lag)), s.commit())
+		return errors.Join(err, s.writeJournal(lag, 1), s.commit())
+	}
+	// Leaves that come due between commits would add up to a burst.
+	return s.writeJournal(lag, s.space.blockPages*minPageLeaves/4)
+}
+
+// carryOut does a step's tasks. Damage stops only the subtree that has it.
+func (s *Store) carryOut(tasks []task) error {
+	errs := make([]error, len(tasks))
+	err := inParallel(s.options.Workers, len(tasks), func(i int) error {
+		if errs[i] = tasks[i].do(s); errors.Is(errs[i], disk.ErrCorrupt) {
+			return nil
+		}
+		return errs[i]
+	})
+	s.merging = nil
+	for i, t := range tasks {
+		s.allowance.spend(t.pages * pageSize)
+		if errors.Is(errs[i], disk.ErrCorrupt) {
+			s.subtrees[t.part.subtree()].damage = errs[i]
+		}
+		if t.started != nil {
+			s.merging = t.started
+		}
+		if err != nil { // a full disk needs the space back
+			s.abandonMerge()
+		}
 	}
 	return err
+}
+
+// abandonMerge gives up the merge in progress, if there is one.
+func (s *Store) abandonMerge() {
+	if s.merging != nil {
+		s.merging.close()
+		s.merging = nil
+	}
 }
 
 // Flush makes every appended round durable.
@@ -89,7 +104,7 @@ func (s *Store) Flush() error {
 		return s.failed
 	}
 	s.absorbAll()
-	return errors.Join(s.writeJournal(0), s.commit())
+	return errors.Join(s.writeJournal(0, 1), s.commit())
 }
 
 // inParallel runs tasks 0 to n-1, and returns the first error. With one worker
@@ -109,57 +124,4 @@ func inParallel(workers, n int, task func(i int) error) error {
 		group.Go(func() error { return task(i) })
 	}
 	return group.Wait()
-}
-
-// job empties a partition's memtable into a new delta or, if full, merges
-// everything into a new base.
-type job struct {
-	part *partition
-	full bool
-	// A fill brings the partition to a later round with about this many leaves.
-	fill       *staged
-	fillLeaves int
-}
-
-// rewrite does a job, and swaps the result in. The caller holds work.
-func (s *Store) rewrite(j job) error {
-	p := j.part
-	var sc scratch
-	defer sc.release()
-	all := selectPrefixes(p.first, p.last, 0, math.MaxUint64)
-	src, round := merge(&sc, p.mem.source(&sc, all), p.delta.source(s.space, &sc, all)), p.round
-	if j.fill != nil {
-		src, round = merge(&sc, src, j.fill.source(s.space, &sc, p)), j.fill.round
-	}
-	w := runWriter{store: s, first: p.first, last: p.last, target: math.MaxInt}
-	defer w.close()
-	full := j.full || p.fresh()+j.fillLeaves > p.base.len()
-	if full {
-		src = merge(&sc, src, p.base.source(s.space, &sc, all))
-		total := p.len() + j.fillLeaves
-		w.target = total/(total/s.options.PartitionLeaves+1) + 1
-	}
-	if err := drain(src, w.add); errors.Is(err, errDisorder) {
-		return blame(p.subtree(), fmt.Errorf("%w: %w", err, disk.ErrCorrupt))
-	} else if err != nil {
-		return blame(p.subtree(), err)
-	}
-	pieces, err := w.finish()
-	if err != nil {
-		return err
-	}
-	parts := partitionsOf(pieces, p.last, round)
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.retire(p.delta)
-	if full {
-		s.retire(p.base)
-	} else {
-		parts[0].base, parts[0].delta = p.base, pieces[0].run
-	}
-	t := &s.subtrees[p.subtree()]
-	i := t.find(p.first)
-	t.parts = slices.Replace(t.parts, i, i+1, parts...)
-	return nil
 }

@@ -15,7 +15,10 @@ import (
 //	partition = low byte of its last prefix, round, leaves journaled, [round flushed, first journal page], base, delta
 //	run       = ID, or zero for none, [leaves, pages, lowest round, highest round, blocks]
 //	blocks    = count, the signed difference of each from the one before
-const formatVersion = 1
+//
+// Version 1 has the same layout, and is read as it is. Its readers do not expect
+// a partition's pages of the journal to have leaves that are also in its runs.
+const oldestVersion, formatVersion = 1, 2
 
 // manifest is the parsed form.
 type manifest struct {
@@ -75,7 +78,7 @@ type manifestParser struct {
 
 func parseManifest(encoded []byte) (*manifest, error) {
 	m := &manifestParser{rest: encoded}
-	if version := m.uint(); version != formatVersion {
+	if version := m.uint(); version < oldestVersion || version > formatVersion {
 		return nil, fmt.Errorf("the leaf store's format version %d is unknown: run the release that wrote it", version)
 	}
 	m.blockPages, m.lastRun = m.count(maxBlockPages), m.uint()

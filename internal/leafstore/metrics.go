@@ -14,14 +14,15 @@ func gauge(name, help string) prometheus.Gauge {
 }
 
 var (
-	leavesInserted = counter("inserted_total", "Leaves added by rounds.")
-	bytesWritten   = counter("written_bytes_total", "Bytes written to runs, the journal and the manifest.")
-	bucketReads    = counter("bucket_reads_total", "Buckets read.")
-	diskReads      = counter("disk_reads_total", "Disk reads, for buckets, scans and merges.")
-	damageFound    = counter("damage_total", "Times that damaged data was found.")
-	memoryBytes    = gauge("memory_bytes", "Memory held by memtables and page directories.")
-	diskBytes      = gauge("disk_bytes", "Size of the data file.")
-	maintainTime   = promauto.NewHistogram(prometheus.HistogramOpts{
+	leavesInserted   = counter("inserted_total", "Leaves added by rounds.")
+	roundsMaintained = counter("rounds_total", "Rounds whose flushing and merging is done.")
+	bytesWritten     = counter("written_bytes_total", "Bytes written to runs, the journal and the manifest.")
+	bucketReads      = counter("bucket_reads_total", "Buckets read.")
+	diskReads        = counter("disk_reads_total", "Disk reads, for buckets, scans and merges.")
+	damageFound      = counter("damage_total", "Times that damaged data was found.")
+	memoryBytes      = gauge("memory_bytes", "Memory held by memtables and page directories.")
+	diskBytes        = gauge("disk_bytes", "Size of the data file.")
+	maintainTime     = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    "keelstone_leafstore_maintain_seconds",
 		Help:    "Time taken by each round's flushes and merges.",
 		Buckets: prometheus.ExponentialBuckets(0.005, 2, 11),

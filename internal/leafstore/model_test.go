@@ -143,6 +143,11 @@ func checkNoLeak(t testing.TB, s *Store) {
 		}
 	}
 	mark(s.journal.blocks)
+	if s.merging != nil {
+		for _, piece := range s.merging.out.pieces {
+			mark(piece.run.blocks)
+		}
+	}
 	for p := range s.partitions() {
 		for _, r := range []*run{p.base, p.delta} {
 			if r != nil {

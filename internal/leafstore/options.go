@@ -19,8 +19,8 @@ type Options struct {
 	// store is made. Default and maximum 64.
 	BlockPages int
 	// LagRounds is how long a leaf may stay only in memory. Round trails Head by
-	// at most a quarter more than this. Under heavy load, when rounds are slow to
-	// replay after a restart, it is a quarter as long. Default 32.
+	// at most a quarter more than this. As rounds grow, and so are slower to replay
+	// after a restart, it shortens to as little as a quarter. Default 32.
 	LagRounds int
 	// Workers bounds the partitions that Maintain rewrites at once; FillFrom
 	// uses Fillers. With one of each, the bytes stored depend only on the calls

@@ -6,44 +6,62 @@ import (
 	"slices"
 )
 
-// planner picks one step's jobs. Two paces run side by side, each set by the
-// number of inserts, so the bytes written are steady whatever state the
-// partitions are in, even when all are alike after a Fill.
-//
-// A partition is flushed when its memtable is a fraction f of it, where f is
-// twice the memtables' share of the store. If every k-th flush is a full merge,
-// each leaf is written about (k-1)/2 times to deltas and 1 + 1/(kf) times to
-// bases. That is least at k = sqrt(2/f), where each insert pays for rewriting
-// 1/sqrt(2f) old base leaves.
+// planner picks one step's jobs. All are done in that step but one merge, which
+// stops where the step's allowance does, and is taken up by the next.
 type planner struct {
+	costs     costs
+	aim, most int // leaves to leave in memory if the allowance permits, and in any case
+
 	candidates []*partition // with no job yet
-	jobs       []job
+	tasks      []task
 	inMemory   int // once the jobs are done
+	flushed    int // leaves that the flushes write
 }
 
-func (s *Store) plan(inserted int) []job {
-	var pl planner
-	total := 0
+// plan is for a step that absorbed some inserts, and does the work of paid.
+func (s *Store) plan(inserted int, paid float64, lag int) []task {
+	pl, total := s.survey()
+	budget := s.memtableBudget(total)
+	pl.costs = settledCosts(total, budget, s.traffic.latest(lag))
+	// The budget is for the average over a round, so there should be room for half
+	// of the next, or for a burst. A backlog is worked off at a quarter above the pace.
+	backlog := pl.inMemory - inserted - inserted/4 - budget/256 - 1
+	pl.aim, pl.most = max(backlog, budget-max(min(int(s.traffic.typical()), budget)/2, budget/64)), max(backlog, budget)
+	_, due := s.dueForJournal(lag)
+	funds := s.allowance.earn(pl.costs, paid) - due
+
+	// Merges are chosen first, as each saves a flush, so a trial finds what is left for them.
+	trial := *pl
+	trial.candidates = slices.Clone(pl.candidates)
+	trial.flush(funds)
+	quota := max(0, funds-trial.flushed)
+	s.allowance.merged(quota, pl.merge(s.merging, quota, budget/4))
+	pl.flush(funds - quota)
+	pl.unpin(s.journal.end - 4*budget/minPageLeaves - 2*s.space.blockPages)
+	return pl.tasks
+}
+
+// survey finds the partitions that may be given a job, and counts the store's leaves.
+func (s *Store) survey() (pl *planner, total int) {
+	pl = new(planner)
 	for p := range s.partitions() {
 		total += p.len()
 		if p.fresh() > 0 && s.subtrees[p.subtree()].damage == nil {
-			pl.candidates = append(pl.candidates, p)
 			pl.inMemory += p.mem.len
+			if s.merging == nil || s.merging.part != p {
+				pl.candidates = append(pl.candidates, p)
+			}
 		}
 	}
+	return pl, total
+}
+
+func (s *Store) memtableBudget(total int) int {
 	budget := min(max(total/s.options.MemtableShare, s.options.MinMemtable), s.options.MaxMemtable)
 	if limit := int(s.memtableLimit.Load()); limit > 0 {
 		budget = min(budget, limit)
 	}
-	if total > budget {
-		f := 2 * float64(budget) / float64(total)
-		s.mergeCredit = pl.merge(s.mergeCredit + float64(inserted)/math.Sqrt(2*f))
-	}
-	// The budget is for the average over a round, so there must be room for half
-	// of the next. A backlog is worked off at a quarter above the pace.
-	pl.flush(max(budget-min(inserted, budget)/2, pl.inMemory-inserted-inserted/4-budget/256-1))
-	pl.unpin(s.journal.end - 4*budget/minPageLeaves - 2*s.space.blockPages)
-	return pl.jobs
+	return budget
 }
 
 // rank puts the candidates with the highest scores first.
@@ -51,39 +69,71 @@ func (pl *planner) rank(score func(*partition) float64) {
 	slices.SortStableFunc(pl.candidates, func(a, b *partition) int { return cmp.Compare(score(b), score(a)) })
 }
 
-func (pl *planner) take(full bool) *partition {
+func (pl *planner) take(full bool) {
 	p := pl.candidates[0]
 	pl.candidates = pl.candidates[1:]
-	pl.jobs = append(pl.jobs, job{part: p, full: full})
+	pl.tasks = append(pl.tasks, whole(job{part: p, full: full}))
 	pl.inMemory -= p.mem.len
-	return p
+	if !full {
+		pl.flushed += cost(p.fresh())
+	}
 }
 
-// share is the fraction of a partition that some leaves are. Even an empty
-// partition costs a page to write.
-func share(leaves int, p *partition) float64 {
-	return float64(leaves) / float64(p.len()+maxPageLeaves)
-}
+// cost is what a run of some leaves takes to write, with its page of fences.
+func cost(leaves int) int { return leaves + maxPageLeaves }
 
-// merge spends credit on the partitions that have grown most since their last
-// full merge, and returns what is overspent. A memtable counts double, because
-// a merge saves the flush that it would soon need.
-func (pl *planner) merge(credit float64) float64 {
-	if credit > 0 {
+// share is the fraction of a partition that some leaves are.
+func share(leaves int, p *partition) float64 { return float64(leaves) / float64(cost(p.len())) }
+
+// merge spends a quota of leaves on the merge in progress, if any, and then on
+// the partitions that have grown most since their last. A memtable counts double,
+// because a merge saves the flush that it would soon need. It returns what is left
+// of the quota, which is negative if it was overspent.
+//
+// No memtable can be flushed during its merge. So one with more than crowded
+// leaves, as IDs ground to one prefix can make, has its merge finished at once.
+func (pl *planner) merge(current *rewrite, quota, crowded int) (unspent int) {
+	if current != nil {
+		if quota < current.left && current.part.mem.len <= crowded {
+			pl.tasks = append(pl.tasks, task{job: current.job, limit: quota, started: current})
+			return 0
+		}
+		pl.tasks = append(pl.tasks, task{job: current.job, limit: math.MaxInt, started: current})
+		pl.inMemory, quota = pl.inMemory-current.taken, quota-cost(current.left)
+	}
+	if quota > 0 {
 		pl.rank(func(p *partition) float64 { return share(p.fresh()+p.mem.len, p) })
 	}
-	for credit > 0 && len(pl.candidates) > 0 {
-		credit -= float64(pl.take(true).base.len() + maxPageLeaves)
+	for quota > 0 && len(pl.candidates) > 0 {
+		p := pl.candidates[0]
+		if quota < p.len() {
+			pl.tasks, pl.candidates = append(pl.tasks, task{job: job{part: p, full: true}, limit: quota}), pl.candidates[1:]
+			return 0
+		}
+		pl.take(true)
+		quota -= cost(p.len())
 	}
-	return min(credit, 0)
+	return quota
 }
 
-// flush empties the fullest memtables until at most target leaves remain.
-func (pl *planner) flush(target int) {
-	if pl.inMemory > target {
-		pl.rank(func(p *partition) float64 { return share(p.mem.len, p) })
+// flush empties memtables, and overspends funds only if it must. For a given memory,
+// least is written if the time between flushes goes with the square root of their
+// cost. A first delta is cheap, but adds a disk read to each bucket, so it is
+// priced as a mean one.
+func (pl *planner) flush(funds int) {
+	if pl.inMemory > pl.aim {
+		pl.rank(func(p *partition) float64 {
+			full, price := share(p.mem.len, p), share(cost(p.fresh()), p)
+			if p.delta == nil {
+				price = max(price, pl.costs.delta)
+			}
+			return full * full / price
+		})
 	}
-	for pl.inMemory > target && len(pl.candidates) > 0 {
+	for pl.inMemory > pl.aim && len(pl.candidates) > 0 {
+		if pl.inMemory <= pl.most && pl.flushed+cost(pl.candidates[0].fresh()) > funds {
+			return
+		}
 		pl.take(false)
 	}
 }

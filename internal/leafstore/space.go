@@ -155,6 +155,7 @@ type pageWriter struct {
 	next     int // the number of the page being filled
 	buf      []byte
 	buffered int // pages
+	sealed   int // pages, in every extent that it has written
 }
 
 // page returns the page being filled.
@@ -165,6 +166,7 @@ func (w *pageWriter) advance() error {
 	order.PutUint32(w.page(), pageSum(w.page(), w.extent.owner, w.next))
 	w.next++
 	w.buffered++
+	w.sealed++
 	if w.next%w.space.blockPages != 0 {
 		return nil
 	}

@@ -28,16 +28,18 @@ type Store struct {
 	retired  []*run // replaced, but still named by the stored manifest
 
 	// work admits one writer at a time. It is taken before mu.
-	work        sync.Mutex
-	manifest    *disk.Cell // nil if it must be reopened
-	discardOld  bool       // the manifest file is unreadable
-	encoded     []byte     // reused for each manifest
-	journal     journal
-	trimmed     []uint32 // blocks cut from the journal, but still named by the stored manifest
-	unsaved     int      // rounds absorbed since the manifest was stored
-	mergeCredit float64  // base leaves that may be rewritten; negative when ahead
-	failed      error
-	lostWrites  atomic.Bool // failed is ErrFailed; for readers, which do not take work
+	work       sync.Mutex
+	manifest   *disk.Cell // nil if it must be reopened
+	discardOld bool       // the manifest file is unreadable
+	encoded    []byte     // reused for each manifest
+	journal    journal
+	trimmed    []uint32 // blocks cut from the journal, but still named by the stored manifest
+	unsaved    int      // rounds absorbed since the manifest was stored
+	traffic    traffic
+	allowance  allowance
+	merging    *rewrite // the merge in progress, if any
+	failed     error
+	lostWrites atomic.Bool // failed is ErrFailed; for readers, which do not take work
 }
 
 // Round returns the round up to which every leaf of the subtree is durable.
@@ -100,9 +102,8 @@ func (s *Store) absorb(t *subtree) (rounds, leaves int) {
 	return rounds, leaves
 }
 
-// absorbAll absorbs every subtree's pending rounds, and counts their leaves.
-func (s *Store) absorbAll() (inserted int) {
-	most := 0
+// absorbAll absorbs every subtree's pending rounds, and counts them and their leaves.
+func (s *Store) absorbAll() (most, inserted int) {
 	for i := range s.subtrees {
 		if t := &s.subtrees[i]; t.held() {
 			rounds, leaves := s.absorb(t)
@@ -111,7 +112,7 @@ func (s *Store) absorbAll() (inserted int) {
 	}
 	s.unsaved += most
 	leavesInserted.Add(float64(inserted))
-	return inserted
+	return most, inserted
 }
 
 // partitions yields every partition in order. The caller holds a lock.
@@ -144,6 +145,7 @@ func (s *Store) Drop(index uint8) error {
 	if s.failed != nil {
 		return s.failed
 	}
+	s.abandonMerge() // it may be of this subtree, and its blocks may end the file
 	s.mu.Lock()
 	t := &s.subtrees[index]
 	for _, p := range t.parts {
@@ -206,5 +208,6 @@ func (s *Store) Close() error {
 		return nil
 	}
 	s.failed = errClosed
+	s.abandonMerge()
 	return errors.Join(s.closeManifest(), s.space.file.Close())
 }
