@@ -1,11 +1,20 @@
 package main
 
-import "keelstone.example/keelstone/test/sim/overlay"
+import (
+	"keelstone.example/keelstone/test/sim"
+	"keelstone.example/keelstone/test/sim/overlay"
+)
 
 // bug is a change to the product that the simulation must catch.
 type bug struct {
 	name  string
 	edits []overlay.Edit
+	theme uint64 // of the seeds that it gets
+}
+
+func (b bug) in(theme uint64) bug {
+	b.theme = theme
+	return b
 }
 
 // plant makes a bug from triples: a file, some text in it, and what replaces that text.
@@ -121,5 +130,14 @@ var bugs = []bug{
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/reach.go", `a.reach.missed >= maxMissed`, `false`),
+		"internal/aggregator/reach.go", `a.reach.missed >= maxMissed`, `false`).in(sim.LostSlices),
+	plant("rebuilt-without-the-range-it-gave-away",
+		"internal/aggregator/gifts.go", `s <= int(g.Last) && !r.released.has(g.Shard)`, `false`).in(sim.Splits),
+	plant("nothing-relayed",
+		"internal/aggregator/relay.go", `		return true
+	}
+	return false`, `	}
+	return false`).in(sim.CutLeaders),
+	plant("flipped-bits-not-corrected",
+		"internal/disk/armour.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
 }

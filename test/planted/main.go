@@ -79,7 +79,7 @@ func catch(b bug, clean, buggy string) (sim.Failure, error) {
 	if err := overlay.Build(buggy, slices.Concat(overlay.Memo, b.edits)); err != nil {
 		return sim.Failure{}, err
 	}
-	failures, err := simulate(buggy, 1, *seeds)
+	failures, err := simulate(buggy, b.theme+1, *seeds)
 	if err != nil {
 		return sim.Failure{}, err
 	}

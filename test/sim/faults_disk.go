@@ -12,7 +12,8 @@ import (
 )
 
 const (
-	maxBackups = 3 // of each machine
+	maxBackups = 3  // of each machine
+	maxFlips   = 16 // in one block of a certifier's files, which parity corrects
 	// relearnTime is how long a certifier that lost state counts as faulty once
 	// it is ready. It is longer than any message is held back.
 	relearnTime = 7 * time.Second
@@ -222,6 +223,22 @@ func (r *run) flipBits() {
 	r.injected("flipped-bits", m, names)
 	if m.rotten = true; r.Chance(0.5) {
 		r.stop(m, r.Chance(0.5), r.spell())
+	}
+}
+
+// flipCertifierBits flips a bit near the start of each page of a certifier's
+// files, where their records begin, and restarts it. Any certifier may be hit:
+// it loses nothing, and so is not one of the faulty.
+func (r *run) flipCertifierBits() {
+	m := oneOf(r.Rand(), r.certifiers()...)
+	r.injected("flipped-bits-in-every-copy", m)
+	r.stop(m, r.Chance(0.5), r.spell())
+	if m.flips++; m.flips > maxFlips {
+		return
+	}
+	for _, name := range m.Disk.Files() {
+		for page := int64(0); m.Disk.FlipBit(name, 8*page*disk.Align+r.Rand().Int64N(8*100)) == nil; page++ {
+		}
 	}
 }
 

@@ -152,6 +152,27 @@ func (r *run) cutFromSequencer() {
 	})
 }
 
+// loseLeadersSlices lets one replica of a shard do all but get a witness to the certifiers.
+func (r *run) loseLeadersSlices() {
+	m, d := r.leader(r.anyShard()), r.between(12*time.Second, 18*time.Second)
+	if m == nil || m.id.Shard == 0 || slices.ContainsFunc(r.replicas(m.id.Shard), func(o *machine) bool { return o.troubles > 0 }) {
+		return
+	}
+	r.injected("leader-cannot-send-slices", m, d)
+	r.raise(d, &m.troubles)
+	r.meddle(d, func(p *simloop.Packet) {
+		_, part := p.Message.(*wire.SlicePart)
+		p.Drop = part && p.From == m.Node
+	})
+}
+
+// isolateCertifier is a third fault beside two liars, which then decide what gets a quorum.
+func (r *run) isolateCertifier() {
+	m, d := oneOf(r.Rand(), r.certifiers()...), 2*r.spell()
+	r.injected("isolation", m, d)
+	r.cutOff(d, m)
+}
+
 // tamperWithSlices has leaders show the committee unsigned spends, rewritten
 // witnesses, and roots with leaves deleted.
 func (r *run) tamperWithSlices() {

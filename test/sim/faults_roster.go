@@ -43,6 +43,30 @@ func (r *run) splitShard() {
 	}
 }
 
+// stopHeirs cuts the power of the newest shard's replicas as its split is certified,
+// before they have that round on disk.
+func (r *run) stopHeirs() {
+	if len(r.Roster.Splits) == 0 {
+		return
+	}
+	shard := r.Roster.Splits[len(r.Roster.Splits)-1].Shard
+	if _, born := r.rounds.latest().Cut.Of(shard); born {
+		return
+	}
+	var watch func()
+	watch = func() {
+		if _, born := r.rounds.latest().Cut.Of(shard); !born {
+			r.later(superviseEvery, watch)
+			return
+		}
+		r.injected("heirs-down-at-their-split", shard)
+		for _, m := range r.replicas(shard) {
+			r.stop(m, true, r.between(3*time.Second, 15*time.Second))
+		}
+	}
+	watch()
+}
+
 // rekey gives a machine's name to a new machine, with a new key and an empty disk.
 func (r *run) rekey(m *machine) {
 	old := r.Roster

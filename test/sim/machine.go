@@ -46,6 +46,7 @@ type machine struct {
 	backups []*disk.Mem
 	loss    *loss // until it has made up for what its disk lost
 	rotten  bool  // it may hold damage that nothing has read yet
+	flips   int   // times that every page of a certifier has had a bit flipped
 	conduct conduct
 }
 

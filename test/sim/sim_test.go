@@ -62,6 +62,17 @@ func TestSeeds(t *testing.T) {
 	}
 }
 
+func TestThemes(t *testing.T) {
+	for first := range themes {
+		for seed := first + 1; seed <= first+*seeds/4; seed++ {
+			t.Run(fmt.Sprint(seed), func(t *testing.T) {
+				t.Parallel()
+				pass(t, seed)
+			})
+		}
+	}
+}
+
 func TestRegressions(t *testing.T) {
 	for seed, bug := range regressions {
 		t.Run(fmt.Sprint(seed, " ", bug), func(t *testing.T) {

@@ -73,6 +73,9 @@ func (r *run) startStorm() {
 			menu = append(menu, slices.Repeat([]func(*run){f.inject}, f.weight)...)
 		}
 	}
+	if theme := r.theme(); theme != nil {
+		menu = slices.Clone(theme)
+	}
 	switch r.plan.mode {
 	case third:
 		menu = append(menu, slices.Repeat([]func(*run){(*run).loseCertifierDisk, (*run).hideCommit}, 1+len(menu)/6)...)

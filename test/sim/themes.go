@@ -1,0 +1,27 @@
+package sim
+
+// Each theme has a range of seeds, which starts here. Lower seeds have no theme.
+const (
+	Splits = (iota + 1) * themeSeeds
+	CutLeaders
+	FlippedCertifiers
+	LostSlices
+	ThinQuorums
+
+	themeSeeds = 1_000_000_000
+)
+
+// themes are storms of a few faults that an ordinary storm seldom brings together.
+var themes = map[uint64][]func(*run){
+	Splits: {
+		(*run).splitShard, (*run).splitShard, (*run).stopHeirs, (*run).loseReplicaDisk, (*run).loseReplicaDisk,
+		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
+	},
+	CutLeaders:        {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	LostSlices:        {(*run).loseLeadersSlices},
+	ThinQuorums:       {(*run).isolateCertifier, (*run).duplicateMessages},
+	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
+}
+
+// theme returns the faults of the run's theme, or nil if it has none.
+func (r *run) theme() []func(*run) { return themes[r.result.Seed/themeSeeds*themeSeeds] }
