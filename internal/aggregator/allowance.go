@@ -6,12 +6,18 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// allowance is a token bucket on the loop's clock. It holds half a second's
-// worth, which is about the backlog that a new leader meets.
+// How much an allowance holds. A client that is refused comes back a second or
+// more later, so with less for spends, a backlog would not get the whole rate.
+const (
+	spendBurst  = 2 * time.Second
+	lookupBurst = time.Second / 2
+)
+
+// allowance is a token bucket on the loop's clock.
 type allowance struct{ limiter *rate.Limiter }
 
-func newAllowance(perSecond int) allowance {
-	return allowance{rate.NewLimiter(rate.Limit(perSecond), max(perSecond/2, 1))}
+func newAllowance(perSecond int, burst time.Duration) allowance {
+	return allowance{rate.NewLimiter(rate.Limit(perSecond), max(int(float64(perSecond)*burst.Seconds()), 1))}
 }
 
 func (a allowance) credit(now time.Duration) float64 { return a.limiter.TokensAt(instant(now)) }

@@ -86,7 +86,7 @@ func (r *Replica) takeOver() {
 		return
 	}
 	a := &leader{r: r, env: r.env, ledger: l, last: l.span.Last, pending: make(map[proof.Hash]slot, l.tail.spends)}
-	a.gate.spends, a.gate.lookups, a.window = newAllowance(r.cfg.MaxRate), newAllowance(shedLookupRate), newWindow(r.recent)
+	a.gate.spends, a.gate.lookups, a.window = newAllowance(r.cfg.MaxRate, spendBurst), newAllowance(shedLookupRate, lookupBurst), newWindow(r.recent)
 	var records [][]byte
 	for _, e := range l.tail.entries {
 		if e.resolved = e.deadline <= l.round(); !e.resolved {

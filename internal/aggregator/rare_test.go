@@ -14,10 +14,28 @@ func TestOneLargeBatchLeavesNoDebtOnTheRate(t *testing.T) {
 	const rate = 20
 	n := newNetwork(t, 1)
 	gate := &n.replica(n.leader(0)).leader.gate
-	gate.spends = newAllowance(rate)
+	gate.spends = newAllowance(rate, spendBurst)
 	n.await("all are answered", n.submit(n.fresh(50*rate)...), answered)
 	n.Run(2 * time.Second)
 	n.certify(1, 1)
+}
+
+func TestClientsThatComeBackTogetherGetTheWholeRate(t *testing.T) {
+	const rate, gap, tries = 100, 1500 * time.Millisecond, 10
+	n := newNetwork(t, 1)
+	leader := n.replica(n.leader(0)).leader
+	leader.gate.spends = newAllowance(rate, spendBurst)
+	weight := 0
+	for range tries {
+		n.submit(n.fresh(3 * rate)...)
+		before := leader.gate.spends.credit(n.Elapsed())
+		n.Run(20 * time.Millisecond)
+		weight += int(before - leader.gate.spends.credit(n.Elapsed()))
+		n.Run(gap - 20*time.Millisecond)
+	}
+	if want := int(rate * (tries - 1) * gap / time.Second); weight < want {
+		t.Fatalf("it admitted a weight of %d, and its rate allows %d", weight, want)
+	}
 }
 
 func TestTheLowestDamagedRoundIsFetchedFirst(t *testing.T) {
