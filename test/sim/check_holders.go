@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/proof"
 )
 
 // offered names a shard's slices for one round.
@@ -15,16 +14,17 @@ type offered struct {
 }
 
 // holders is the certifiers whose word for each slice has reached a sequencer.
-type holders map[offered]map[proof.Hash]ballot.Seats
+// A liar that gives the wrong count of leaves has vouched for another slice.
+type holders map[offered]map[ballot.SliceHeld]ballot.Seats
 
 func (h holders) note(seat int, m *ballot.SliceHeld) {
 	key := offered{m.Shard, m.Round}
 	if h[key] == nil {
-		h[key] = map[proof.Hash]ballot.Seats{}
+		h[key] = map[ballot.SliceHeld]ballot.Seats{}
 	}
-	seats := h[key][m.Name]
+	seats := h[key][*m]
 	seats.Add(seat)
-	h[key][m.Name] = seats
+	h[key][*m] = seats
 }
 
 // shortOfHolders reports whether a shard did all that it could for a round, and
