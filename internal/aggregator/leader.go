@@ -151,6 +151,7 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.takeRequest(from, m)
 	case *wire.SliceNeed:
 		a.resend(from, m)
+		a.noteNeed(from.Index, m.Round)
 	case *wire.StepDone:
 		if a.window.done(from.Index, m, a.env.Elapsed()) {
 			a.r.advance()

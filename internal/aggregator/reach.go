@@ -1,9 +1,13 @@
 package aggregator
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
+	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -12,6 +16,8 @@ const (
 	maxMissed = 3
 	// restRounds is how long it then keeps out of elections, in round lengths.
 	restRounds = 5
+	// arrivalTime is ample for the first of the parts that are sent again to arrive.
+	arrivalTime = 300 * time.Millisecond
 )
 
 // reach is how a leader finds out that it cannot get its slices into rounds,
@@ -21,6 +27,11 @@ type reach struct {
 	waiting   bool   // marked spends lay past it
 	overheard uint64 // the newest round whose request a follower got
 	missed    int
+
+	// Of the newest request's slice: when each certifier first asked for its
+	// parts, and those that asked again after they were sent.
+	neededAt  [proof.CommitteeSize]time.Duration
+	unreached ballot.Seats
 }
 
 // noteRequest runs for the first request of each round. Nothing stands on a
@@ -34,17 +45,37 @@ func (a *leader) noteRequest(m *wire.SliceRequest) {
 		c.missed = 0
 	}
 	splitting := slices.ContainsFunc(entries, func(e *entry) bool { return e.split != nil && e.at.Index <= parent.Index })
-	c.parent = parent.Index
+	c.parent, c.neededAt, c.unreached = parent.Index, [proof.CommitteeSize]time.Duration{}, 0
 	c.waiting = !splitting && slices.ContainsFunc(entries, func(e *entry) bool { return len(e.leaves) > 0 && e.at.Index > parent.Index })
 }
 
 // overhear notes a request that a follower got.
 func (a *leader) overhear(round uint64) { a.reach.overheard = max(a.reach.overheard, round) }
 
-// miss hands over in the end, if a follower hears the sequencer and so might do better.
+// noteNeed hands over within the round if so many certifiers get none of a
+// slice that five cannot hold it. Two liars are too few for that.
+func (a *leader) noteNeed(seat int, round uint64) {
+	c, now := &a.reach, a.env.Elapsed()
+	if a.request == nil || round != a.request.Round || a.owed || a.r.shard == 0 {
+		return
+	}
+	if c.neededAt[seat] = cmp.Or(c.neededAt[seat], now); now-c.neededAt[seat] >= arrivalTime {
+		if c.unreached.Add(seat); c.unreached.Blocking() {
+			a.giveWay("the certifiers do not get this replica's slices")
+		}
+	}
+}
+
 func (a *leader) miss() {
-	if a.reach.missed++; a.reach.missed >= maxMissed && a.reach.overheard >= a.ledger.round() {
-		a.env.Log.Warn("rounds keep leaving this shard out; handing over", "round", a.reach.overheard)
+	if a.reach.missed++; a.reach.missed >= maxMissed {
+		a.giveWay("rounds keep leaving this shard out")
+	}
+}
+
+// giveWay hands over, if a follower hears the sequencer and so might do better.
+func (a *leader) giveWay(why string) {
+	if a.reach.overheard >= a.ledger.round() {
+		a.env.Log.Warn(why+"; handing over", "round", a.reach.overheard)
 		a.r.restUntil = a.env.Elapsed() + restRounds*a.env.Network.RoundLength
 		a.r.log.Handover()
 	}

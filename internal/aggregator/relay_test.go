@@ -45,11 +45,11 @@ func TestALeaderWhoseSlicesGetNowhereHandsOver(t *testing.T) {
 		_, part := p.Message.(*wire.SlicePart)
 		p.Drop = part && p.From.Name == leader
 	}
-	spends := n.fresh(20)
-	n.await("all are answered", n.submit(spends...), answered)
-	n.until("they are certified unasked", func() bool { return n.open() && n.replica(n.leader(0)).ledger.applied.Header.Leaves == 20 })
-	if n.leader(1) == leader {
-		t.Fatal("it kept the lead")
+	r, sent := n.replica(n.leader(0)), n.round
+	n.submit(n.fresh(20)...)
+	n.until("they are certified", func() bool { return r.ledger.applied.Header.Leaves == 20 })
+	if n.leader(1) == leader || r.ledger.round() > sent+2 {
+		t.Fatalf("%s leads, and spends of round %d are in round %d", n.leader(1), sent+1, r.ledger.round())
 	}
 }
 

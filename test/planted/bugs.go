@@ -130,7 +130,7 @@ var bugs = []bug{
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/reach.go", `a.reach.missed >= maxMissed`, `false`).in(sim.LostSlices),
+		"internal/aggregator/reach.go", `if a.reach.overheard >= a.ledger.round() {`, `if false {`).in(sim.LostSlices),
 	plant("rebuilt-without-the-range-it-gave-away",
 		"internal/aggregator/gifts.go", `s <= int(g.Last) && !r.released.has(g.Shard)`, `false`).in(sim.Splits),
 	plant("nothing-relayed",
