@@ -31,5 +31,5 @@ var (
 	turnedAway    = counterByKind("turned_away_total", "Messages dropped because their shard was at its memory bound.")
 	asks          = counterByKind("asks_total", "Requests to a shard to send entries or parts again.")
 	syncSeconds   = seconds("sync_seconds", "Time to sync the ballot state.")
-	sliceSeconds  = seconds("slice_seconds", "Time from a slice's first part until all of it is checked.")
+	sliceSeconds  = seconds("slice_seconds", "Time from the first part of a slice's last step until all of it is checked.")
 )

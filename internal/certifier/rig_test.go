@@ -2,6 +2,7 @@ package certifier
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,11 +113,17 @@ type slice struct {
 
 // sliceOn builds the next round's slice as if the shard held these old leaves.
 func (r *rig) sliceOn(old []proof.Leaf, shard uint16, entries ...*wire.Ahead) slice {
+	return r.stepsOn(old, shard, entries)
+}
+
+// stepsOn is sliceOn with a list of entries for each step.
+func (r *rig) stepsOn(old []proof.Leaf, shard uint16, steps ...[]*wire.Ahead) slice {
+	entries := slices.Concat(steps...)
 	span, _ := r.Genesis.Cut.Of(shard)
 	span.Position = proof.Position{Term: 1, Index: entries[len(entries)-1].Index}
 	r.build++
 	label := wire.SlicePart{Round: r.base.Block.Header.Round + 1, Build: r.build, First: span.First, Last: span.Last}
-	return slice{slicetest.Build(r.Shape, label, old, entries...), span, entries}
+	return slice{slicetest.BuildSteps(r.Shape, label, old, steps...), span, entries}
 }
 
 func (r *rig) slice(shard uint16, entries ...*wire.Ahead) slice {

@@ -3,7 +3,6 @@ package certifier
 import (
 	"fmt"
 	"iter"
-	"math/bits"
 	"slices"
 	"sync"
 	"time"
@@ -18,78 +17,12 @@ import (
 const (
 	// maxBuilds bounds the slices of one shard that are checked at a time.
 	maxBuilds = ballot.MaxAncestors + 2
+	// maxWaitingParts bounds those of one shard, which the loop often looks through.
+	maxWaitingParts = 4096
 	// partQuiet is how long an overdue slice may go with no part arriving before
 	// it is asked for. Sending one again is costly, so this errs on the long side.
 	partQuiet = 350 * time.Millisecond
 )
-
-// buildID tells a shard's attempts at a slice apart.
-type buildID struct {
-	round, nonce uint64
-	first, last  uint8
-}
-
-// build is a slice whose parts are being checked, a step at a time.
-type build struct {
-	buildID
-	covered map[uint8]*[proof.Subtrees]bool // in each step, by a part that has arrived
-	arrived int                             // subtrees so covered, in all steps
-	steps   int                             // how many there are; 0 until a part of the last has come
-	closed  time.Duration                   // when that part came
-	paced   int                             // steps up to the latest that the leader waits for and has sent all of
-
-	waiting   []*part // in no job yet
-	step      int     // being checked
-	unchecked int     // subtrees that no checked part of it covers
-	checked   *witness.Round
-	inserted  uint64
-	keptBytes int // of the earlier steps' leaves
-}
-
-func (b *build) subtrees() int { return int(b.last-b.first) + 1 }
-
-func (b *build) allArrived() bool { return b.steps > 0 && b.arrived >= b.steps*b.subtrees() }
-
-// coverage returns which of a part's subtrees its step has had.
-func (b *build) coverage(m *wire.SlicePart) []bool {
-	if b.covered[m.Step] == nil {
-		b.covered[m.Step] = new([proof.Subtrees]bool)
-	}
-	return b.covered[m.Step][m.PartFirst : int(m.PartLast)+1]
-}
-
-// part is a wire.SlicePart that waits for its entries, or for a worker.
-type part struct {
-	*wire.SlicePart
-	uses  []uint16 // the entries that it refers to, as ascending offsets from Base
-	waits []uint16 // the tail of uses that is not known to be checked
-}
-
-func (p *part) size() int { return len(p.Data) + len(p.Refs) + 2*len(p.uses) }
-
-func (p *part) index(offset uint16) uint64 { return p.Base + uint64(offset) }
-
-func newPart(m *wire.SlicePart) *part {
-	var used [wire.MaxSliceEntries / 64]uint64
-	for i := range len(m.Refs) / wire.RefSize {
-		index, _ := m.Ref(i)
-		offset := index - m.Base
-		used[offset/64] |= 1 << (offset % 64)
-	}
-	p := &part{SlicePart: m}
-	for i, word := range used {
-		for ; word != 0; word &= word - 1 {
-			p.uses = append(p.uses, uint16(i*64+bits.TrailingZeros64(word)))
-		}
-	}
-	p.waits = p.uses
-	return p
-}
-
-func wellFormed(m *wire.SlicePart) bool {
-	return m.First <= m.PartFirst && m.PartFirst <= m.PartLast && m.PartLast <= m.Last &&
-		len(m.Refs)%wire.RefSize == 0 && m.Base+wire.MaxSliceEntries > m.Base
-}
 
 func (s *shard) waitingParts() iter.Seq[*part] {
 	return func(yield func(*part) bool) {
@@ -118,8 +51,8 @@ func (s *shard) drop(b *build) {
 	for _, p := range b.waiting {
 		s.witnessBytes -= p.size()
 	}
-	s.witnessBytes -= b.keptBytes
-	b.waiting, b.keptBytes = nil, 0
+	s.witnessBytes -= b.inserted * proof.LeafSize
+	b.waiting = nil
 	s.builds = slices.DeleteFunc(s.builds, func(other *build) bool { return other == b })
 }
 
@@ -135,8 +68,7 @@ func (s *shard) build(id buildID, shape proof.Shape) *build {
 	if len(s.builds) == maxBuilds {
 		s.drop(s.builds[0])
 	}
-	b := &build{buildID: id, covered: map[uint8]*[proof.Subtrees]bool{}, checked: witness.NewRound(shape, id.round)}
-	b.unchecked = b.subtrees()
+	b := newBuild(id, shape)
 	s.builds = append(s.builds, b)
 	return b
 }
@@ -159,34 +91,42 @@ func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
 	if s.leader = from.Name; m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
 	}
-	covered := b.coverage(m)
-	if slices.Contains(covered, true) {
+	if !b.lacks(m) {
 		return
 	}
 	p := newPart(m)
-	for s.witnessBytes+p.size() > c.cfg.WitnessBytes && s.builds[0] != b {
-		s.drop(s.builds[0])
-	}
-	if s.witnessBytes+p.size() > c.cfg.WitnessBytes {
+	if !s.makeRoom(b, p, c.cfg.WitnessBytes) {
 		turnedAway.WithLabelValues("witness").Inc()
 		return
 	}
-	for i := range covered {
-		covered[i] = true
-	}
-	if b.arrived += len(covered); !m.More && b.steps == 0 {
-		b.steps, b.closed = int(m.Step)+1, now
-	}
-	if m.Paced && m.PartLast == m.Last {
-		b.paced = max(b.paced, int(m.Step)+1)
-	}
-	b.waiting = append(b.waiting, p)
+	b.add(p, now)
 	s.witnessBytes += p.size()
 	if !s.hasChecked(p) {
 		s.flush()
 		c.askForEntries(s)
 	}
 	c.pump()
+}
+
+// makeRoom reports whether a part of b fits, once older builds and then b's later
+// steps have given way. Those steps cannot be checked before it, and would
+// otherwise keep out for good one that was lost.
+func (s *shard) makeRoom(b *build, p *part, limit int) bool {
+	for !s.fits(p, limit) && s.builds[0] != b {
+		s.drop(s.builds[0])
+	}
+	if !s.fits(p, limit) {
+		s.witnessBytes -= b.forgetAfter(p.Step)
+	}
+	return s.fits(p, limit)
+}
+
+func (s *shard) fits(p *part, limit int) bool {
+	waiting := 0
+	for _, b := range s.builds {
+		waiting += len(b.waiting)
+	}
+	return waiting < maxWaitingParts && s.witnessBytes+p.size() <= limit
 }
 
 // hasChecked reports whether every entry that p refers to has been checked.
@@ -281,10 +221,8 @@ func (c *checker) reject(s *shard, b *build, p *part, err error) {
 }
 
 func (c *checker) accept(s *shard, b *build, p *part) {
-	inserted := len(p.Refs) / wire.RefSize
-	b.inserted += uint64(inserted)
-	b.keptBytes += inserted * proof.LeafSize
-	s.witnessBytes += inserted * proof.LeafSize
+	b.inserted += p.leaves()
+	s.witnessBytes += p.leaves() * proof.LeafSize
 	if b.unchecked -= int(p.PartLast-p.PartFirst) + 1; b.unchecked > 0 {
 		return
 	}
@@ -302,8 +240,8 @@ func (c *checker) hold(s *shard, b *build) {
 	sliceSeconds.Observe((c.env.Elapsed() - b.closed).Seconds())
 	end := int(b.last) + 1
 	name := wire.SliceName(b.round, b.first, b.last, b.checked.Before[b.first:end], b.checked.After[b.first:end])
-	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, b.inserted, b.buildID})
-	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name, Inserted: b.inserted})
+	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, uint64(b.inserted), b.buildID})
+	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name, Inserted: uint64(b.inserted)})
 }
 
 // want is called each time the sequencer asks about a slice that is not held.

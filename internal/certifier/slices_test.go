@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"testing"
@@ -161,7 +162,9 @@ func (r *rig) delivered(s slice) slice {
 }
 
 func TestDishonestSlicesGetNoVote(t *testing.T) {
-	for name, cheat := range dishonestSlices {
+	cheats := maps.Clone(dishonestSlices)
+	maps.Copy(cheats, dishonestSteps)
+	for name, cheat := range cheats {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Config{})
 			r.advance(r.slice(0, r.entry(0, 1, 200)))
@@ -173,7 +176,7 @@ func TestDishonestSlicesGetNoVote(t *testing.T) {
 			wantNo[ballot.PrepareVote](r)
 
 			// The round can still be certified honestly.
-			honest := r.child(0, r.delivered(r.slice(0, r.entry(0, 4, 10))))
+			honest := r.child(0, r.delivered(r.slice(0, r.entry(0, 5, 10))))
 			r.prepare(honest)
 			r.wantVote(honest)
 		})

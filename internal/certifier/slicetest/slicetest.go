@@ -41,53 +41,90 @@ func Leaves(round uint64, entries ...*wire.Ahead) (leaves []proof.Leaf) {
 
 // Slice is what a shard's leader sends for one round.
 type Slice struct {
-	Parts  []*wire.SlicePart
+	Parts  []*wire.SlicePart // in order of step, then of range
 	Roots  []proof.Hash // of subtrees First to Last
 	Leaves []proof.Leaf // inserted
 }
 
-// Build returns the slice that adds entries to a tree of old leaves. label
-// gives the Round, Build, First and Last of its parts. It panics on any error.
+// Build returns the slice that adds entries to a tree of old leaves in one step.
+// label gives the Round, Build, First and Last of its parts. It panics on any error.
 func Build(shape proof.Shape, label wire.SlicePart, old []proof.Leaf, entries ...*wire.Ahead) Slice {
-	var store treetest.Store
-	store.Add(old...)
-	t, roots := tree.New(shape, &store), *proof.EmptyRoots()
+	return BuildSteps(shape, label, old, entries)
+}
+
+// BuildSteps is Build with a list of entries for each step.
+func BuildSteps(shape proof.Shape, label wire.SlicePart, old []proof.Leaf, steps ...[]*wire.Ahead) (s Slice) {
+	t := load(shape, label, old)
 	defer t.Close()
+	var overlay *tree.Overlay
+	for i, entries := range steps {
+		label.Step, label.More = uint8(i), i < len(steps)-1
+		leaves, parts := Leaves(label.Round, entries...), newCollector(label, entries)
+		var err error
+		if i == 0 {
+			overlay, err = t.Fork(nil, label.Round, leaves, parts.add)
+		} else {
+			overlay, err = t.Extend(overlay, leaves, parts.add)
+		}
+		must(err)
+		slices.SortFunc(parts.parts, func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
+		s.Parts = append(s.Parts, parts.parts...)
+	}
+	for i := int(label.First); i <= int(label.Last); i++ {
+		s.Roots = append(s.Roots, overlay.Root(uint8(i)))
+	}
+	s.Leaves = overlay.Leaves()
+	return s
+}
+
+// Step returns the parts of one step.
+func (s Slice) Step(step uint8) []*wire.SlicePart {
+	return slices.DeleteFunc(slices.Clone(s.Parts), func(p *wire.SlicePart) bool { return p.Step != step })
+}
+
+// load returns the tree that label's round is built on.
+func load(shape proof.Shape, label wire.SlicePart, old []proof.Leaf) *tree.Tree {
+	store := new(treetest.Store)
+	store.Add(old...)
+	t, roots := tree.New(shape, store), *proof.EmptyRoots()
 	for i := int(label.First); i <= int(label.Last); i++ {
 		root, err := t.Load(uint8(i), label.Round-1, store.Scan(uint8(i), label.Round-1, 1024))
 		must(err)
 		roots[i] = root
 	}
 	t.Start(label.Round-1, label.First, label.Last, &roots)
+	return t
+}
 
-	var refs [][]byte // by candidate
+// collector turns what the tree emits for one step into messages.
+type collector struct {
+	label wire.SlicePart
+	refs  [][]byte // by candidate
+
+	mu    sync.Mutex
+	parts []*wire.SlicePart
+}
+
+func newCollector(label wire.SlicePart, entries []*wire.Ahead) *collector {
+	c := &collector{label: label}
 	for _, e := range entries {
-		label.Base = entries[0].Index
+		c.label.Base = entries[0].Index
 		for slot := range len(e.Data) / proof.SpendSize {
-			refs = append(refs, wire.AppendRef(nil, uint16(e.Index-label.Base), uint16(slot)))
+			c.refs = append(c.refs, wire.AppendRef(nil, uint16(e.Index-c.label.Base), uint16(slot)))
 		}
 	}
-	var (
-		s  Slice
-		mu sync.Mutex
-	)
-	overlay, err := t.Fork(nil, label.Round, Leaves(label.Round, entries...), func(p tree.Part) {
-		part := label
-		part.PartFirst, part.PartLast, part.Data = p.First, p.Last, p.Witness
-		for _, pick := range p.Picks {
-			part.Refs = append(part.Refs, refs[pick]...)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		s.Parts = append(s.Parts, &part)
-	})
-	must(err)
-	slices.SortFunc(s.Parts, func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
-	for i := int(label.First); i <= int(label.Last); i++ {
-		s.Roots = append(s.Roots, overlay.Root(uint8(i)))
+	return c
+}
+
+func (c *collector) add(p tree.Part) {
+	part := c.label
+	part.PartFirst, part.PartLast, part.Data = p.First, p.Last, p.Witness
+	for _, pick := range p.Picks {
+		part.Refs = append(part.Refs, c.refs[pick]...)
 	}
-	s.Leaves = overlay.Leaves()
-	return s
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.parts = append(c.parts, &part)
 }
 
 func must(err error) {
