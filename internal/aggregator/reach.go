@@ -39,7 +39,7 @@ type reach struct {
 func (a *leader) noteRequest(m *wire.SliceRequest) {
 	c, entries := &a.reach, a.ledger.tail.entries
 	parent, _ := m.Steps[len(m.Steps)-1].Cut.Of(a.r.shard)
-	if c.waiting && parent.Index <= c.parent || a.lagging() {
+	if c.waiting && parent.Index <= c.parent && !a.swamped() || a.lagging() {
 		a.miss()
 	} else {
 		c.missed = 0
@@ -47,6 +47,13 @@ func (a *leader) noteRequest(m *wire.SliceRequest) {
 	splitting := slices.ContainsFunc(entries, func(e *entry) bool { return e.split != nil && e.at.Index <= parent.Index })
 	c.parent, c.neededAt, c.unreached = parent.Index, [proof.CommitteeSize]time.Duration{}, 0
 	c.waiting = !splitting && slices.ContainsFunc(entries, func(e *entry) bool { return len(e.leaves) > 0 && e.at.Index > parent.Index })
+}
+
+// swamped reports whether the leader has too much work, but is getting through
+// it. A successor would have as much, and would have to learn its window again.
+func (a *leader) swamped() bool {
+	landed := a.window.lastLanding
+	return a.shedding() && landed != 0 && a.env.Elapsed()-landed < maxMissed*a.env.Network.RoundLength
 }
 
 // overhear notes a request that a follower got.
