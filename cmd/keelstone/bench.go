@@ -15,6 +15,7 @@ import (
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/bench"
+	"keelstone.example/keelstone/internal/hugeheap"
 )
 
 func init() { register(groupUse, newBenchCommand) }
@@ -97,6 +98,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		// The heap is then mostly waiting calls, which the default would scan several times a round.
 		defer debug.SetGCPercent(debug.SetGCPercent(400))
 	}
+	hugeheap.Reserve()
 	report, err := bench.Run(cmd.Context(), c, f.config)
 	bar.clear()
 	if report == nil {

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/explorer"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/hugeheap"
 	"keelstone.example/keelstone/internal/transport"
 )
 
@@ -16,6 +17,7 @@ type gatewayService struct {
 }
 
 func (n *node) startGateway(life context.Context) (service, transport.Receiver, error) {
+	hugeheap.Reserve()
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
 	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
