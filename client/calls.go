@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"encoding/hex"
 	"fmt"
 	"strings"
 	"time"
@@ -14,43 +15,22 @@ import (
 
 // Spend sends a spend and waits for its final outcome. Every outcome, Refused
 // and Unknown too, comes with a nil error: the only error is Result.Err.
-func (c *Client) Spend(ctx context.Context, spend proof.Spend) (Result, error) {
-	return c.spend(ctx, &spend, false)
+func (c *Client) Spend(ctx context.Context, spend proof.Spend) (result Result, err error) {
+	c.call(ctx, c.newSpendCall(&spend, false), &result)
+	return result, result.Err
 }
 
 // Submit is Spend, but returns as soon as the spend is Accepted. Call Spend
 // later for the proof.
-func (c *Client) Submit(ctx context.Context, spend proof.Spend) (Result, error) {
-	return c.spend(ctx, &spend, true)
-}
-
-func (c *Client) spend(ctx context.Context, spend *proof.Spend, returnAccepted bool) (Result, error) {
-	r := request{spend: *spend, id: spend.StateID(), minRound: c.rounds.newest.Load()}
-	if err := spend.CheckFormat(); err != nil {
-		r.refusal, r.reason = Invalid, err.Error()
-		return r.standing(), nil
-	}
-	message := &pb.SpendRequest{
-		Owner:          spend.Owner().String(),
-		Source:         spend.Source().String(),
-		Payload:        spend.Payload().String(),
-		Signature:      fmt.Sprintf("%x", spend[proof.SpendSignatureOffset:]),
-		ReturnAccepted: returnAccepted,
-	}
-	result := c.call(ctx, &r, returnAccepted, func(ctx context.Context, g *gateway) (*pb.Answer, error) {
-		return g.rpc.Spend(ctx, message)
-	})
+func (c *Client) Submit(ctx context.Context, spend proof.Spend) (result Result, err error) {
+	c.call(ctx, c.newSpendCall(&spend, true), &result)
 	return result, result.Err
 }
 
 // Lookup proves a state Spent or Unspent, or returns an error. Unspent is as of
 // minRound or later.
-func (c *Client) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (Result, error) {
-	r := request{lookup: true, id: id, minRound: max(minRound, c.rounds.newest.Load())}
-	message := &pb.LookupRequest{StateId: id.String(), MinRound: r.minRound}
-	result := c.call(ctx, &r, false, func(ctx context.Context, g *gateway) (*pb.Answer, error) {
-		return g.rpc.Lookup(ctx, message)
-	})
+func (c *Client) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (result Result, err error) {
+	c.call(ctx, c.newLookupCall(id, minRound), &result)
 	if result.Outcome == Spent || result.Outcome == Unspent || result.Err != nil {
 		return result, result.Err
 	}
@@ -59,16 +39,60 @@ func (c *Client) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (Re
 
 type sendFunc func(context.Context, *gateway) (*pb.Answer, error)
 
-// call tries one gateway after another, and waits each time that all have had a turn.
-func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send sendFunc) (result Result) {
+// singleCall is a request and the way to send it. It is kept off the caller's
+// stack, which would otherwise outgrow 8 KiB and be copied for every call.
+type singleCall struct {
+	request
+	send           sendFunc
+	returnAccepted bool
+}
+
+func (s *shared) newSpendCall(spend *proof.Spend, returnAccepted bool) *singleCall {
+	message := &pb.SpendRequest{
+		Owner:          spend.Owner().String(),
+		Source:         spend.Source().String(),
+		Payload:        spend.Payload().String(),
+		Signature:      hex.EncodeToString(spend[proof.SpendSignatureOffset:]),
+		ReturnAccepted: returnAccepted,
+	}
+	call := &singleCall{
+		request:        request{spend: *spend, id: spend.StateID(), minRound: s.rounds.newest.Load()},
+		send:           func(ctx context.Context, g *gateway) (*pb.Answer, error) { return g.rpc.Spend(ctx, message) },
+		returnAccepted: returnAccepted,
+	}
+	if err := spend.CheckFormat(); err != nil {
+		call.refusal, call.reason = Invalid, err.Error()
+	}
+	return call
+}
+
+func (s *shared) newLookupCall(id proof.Hash, minRound uint64) *singleCall {
+	message := &pb.LookupRequest{StateId: id.String(), MinRound: max(minRound, s.rounds.newest.Load())}
+	return &singleCall{
+		request: request{lookup: true, id: id, minRound: message.MinRound},
+		send:    func(ctx context.Context, g *gateway) (*pb.Answer, error) { return g.rpc.Lookup(ctx, message) },
+	}
+}
+
+// call fills in the result of a call. One that is malformed is never sent.
+func (c *Client) call(ctx context.Context, call *singleCall, result *Result) {
+	if call.refusal == Invalid || !c.pursue(ctx, call, result) {
+		*result = call.standing()
+	}
+}
+
+// pursue tries one gateway after another, and waits each time that all have had
+// a turn. It reports whether it has filled in the result.
+func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) bool {
+	r := &call.request
 	r.giveUp = time.Now().Add(c.options.Timeout)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(r.giveUp) {
 		r.giveUp = deadline
 	}
 	r.reason = "cancelled before it was sent"
 	for turn, tries := c.firstTurn(), 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
-		if v := c.hedgedTry(ctx, r, turn, send, &result); v == final || (v == interim && returnAccepted) {
-			return result
+		if v := c.hedgedTry(ctx, r, turn, call.send, result); v == final || (v == interim && call.returnAccepted) {
+			return true
 		}
 		c.move(turn, turn+1)
 		now := time.Now()
@@ -79,7 +103,7 @@ func (c *Client) call(ctx context.Context, r *request, returnAccepted bool, send
 			break
 		}
 	}
-	return r.standing()
+	return false
 }
 
 // patience is how long a try may take.

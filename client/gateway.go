@@ -59,6 +59,8 @@ var rpcOptions = connect.WithClientOptions(
 // Do sends one HTTP request. It follows no redirect.
 func (g *gateway) Do(r *http.Request) (*http.Response, error) {
 	g.authorize(r.Header)
+	// The client hangs up when its time is out, so the gateway need not keep a timer too.
+	delete(r.Header, "Connect-Timeout-Ms")
 	return g.transport.roundTrip(r)
 }
 

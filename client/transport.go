@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"sync/atomic"
 	"time"
+
+	"keelstone.example/keelstone/internal/cork"
 )
 
 const (
@@ -56,7 +58,9 @@ func (s *shared) newTransport(secure bool) *transport {
 			return nil, err
 		}
 		t.pulse.greeted(time.Now())
-		return heardConn{conn, t.pulse}, nil
+		corked := cork.New(conn)
+		corked.Cork()
+		return heardConn{corked, t.pulse}, nil
 	}
 	return t
 }

@@ -59,23 +59,25 @@ var errTooManyCalls = errors.New("too many single calls are waiting for answers"
 
 func (c *caller) Spend(tag uint64, spend *proof.Spend) error {
 	own := *spend
-	return c.call(tag, func() (client.Result, error) { return c.client.Spend(c.ctx, own) })
+	return c.call(tag, func(result *client.Result) { *result, _ = c.client.Spend(c.ctx, own) })
 }
 
 func (c *caller) Lookup(tag uint64, id proof.Hash, minRound uint64) error {
-	return c.call(tag, func() (client.Result, error) { return c.client.Lookup(c.ctx, id, minRound) })
+	return c.call(tag, func(result *client.Result) { *result, _ = c.client.Lookup(c.ctx, id, minRound) })
 }
 
-func (c *caller) call(tag uint64, call func() (client.Result, error)) error {
+// call runs fill, which may drop its error: the result says the same.
+func (c *caller) call(tag uint64, fill func(*client.Result)) error {
 	if c.inFlight.Add(1) > maxCallsInFlight {
 		c.inFlight.Add(-1)
 		return errTooManyCalls
 	}
 	c.calls.Go(func() {
 		defer c.inFlight.Add(-1)
-		result, _ := call() // the result says the same as the error
+		result := new(client.Result)
+		fill(result)
 		result.Tag = tag
-		c.onResult(&result)
+		c.onResult(result)
 	})
 	return nil
 }

@@ -14,6 +14,24 @@ import (
 )
 
 func (s service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, error) {
+	return s.spend(ctx, visitOf(ctx).caller, r)
+}
+
+func (s service) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
+	return s.lookup(ctx, visitOf(ctx).caller, r)
+}
+
+func (g *Gateway) spend(ctx context.Context, from *caller, r *pb.SpendRequest) (*pb.Answer, error) {
+	var o order
+	if err := o.parseSpend(r); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	o.id = o.spend.StateID()
+	return g.call(ctx, from, &o, r.ReturnAccepted)
+}
+
+// parseSpend has a frame of its own, so that a waiting call's stack fits in 4 KiB.
+func (o *order) parseSpend(r *pb.SpendRequest) error {
 	var (
 		owner           proof.PublicKey
 		source, payload proof.Hash
@@ -21,19 +39,16 @@ func (s service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, err
 	)
 	err := errors.Join(parseField("owner", r.Owner, &owner), parseField("source", r.Source, &source),
 		parseField("payload", r.Payload, &payload), parseField("signature", r.Signature, &signature))
-	if err != nil {
-		return nil, connect.NewError(connect.CodeInvalidArgument, err)
-	}
-	o := order{spend: proof.NewSpend(owner, source, payload, signature), id: proof.StateID(owner, source)}
-	return s.call(ctx, &o, r.ReturnAccepted)
+	o.spend = proof.NewSpend(owner, source, payload, signature)
+	return err
 }
 
-func (s service) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
+func (g *Gateway) lookup(ctx context.Context, from *caller, r *pb.LookupRequest) (*pb.Answer, error) {
 	o := order{lookup: true, minRound: r.MinRound}
 	if err := parseField("state_id", r.StateId, &o.id); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return s.call(ctx, &o, false)
+	return g.call(ctx, from, &o, false)
 }
 
 func parseField(name, text string, into encoding.TextUnmarshaler) error {
@@ -64,11 +79,11 @@ func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
 	}
 }
 
-func (s service) call(ctx context.Context, o *order, returnAccepted bool) (*pb.Answer, error) {
+func (g *Gateway) call(ctx context.Context, from *caller, o *order, returnAccepted bool) (*pb.Answer, error) {
 	o.born = clock()
 	c := &call{ctx, returnAccepted, make(chan reply, 1)}
-	why := visitOf(ctx).caller.admit(!o.lookup, o.born)
-	if why == nil && !s.dispatchers.next().submit(o, c) {
+	why := from.admit(!o.lookup, o.born)
+	if why == nil && !g.dispatchers.next().submit(o, c) {
 		why = overloaded
 	}
 	if why != nil {

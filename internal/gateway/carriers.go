@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net/http"
@@ -61,10 +60,7 @@ func (c *socketCarrier) send(b pb.Batch) error {
 }
 
 func (c *socketCarrier) abort() {
-	conn := c.conn.NetConn()
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn() // closing TLS itself writes, and so may block
-	}
+	conn := beneathTLS(c.conn.NetConn()) // closing TLS itself writes, and so may block
 	// A deadline in the past ends reads and writes without waiting for them, as Close would.
 	_ = conn.SetDeadline(longAgo)
 }

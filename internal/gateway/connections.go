@@ -1,10 +1,14 @@
 package gateway
 
 import (
+	"context"
+	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
+
+	"keelstone.example/keelstone/internal/cork"
 )
 
 // connections bounds the HTTP connections, in all and from one address. One
@@ -52,4 +56,28 @@ func addressOf(hostPort string) netip.Addr {
 		return netip.PrefixFrom(address, 64).Masked().Addr()
 	}
 	return address
+}
+
+type socketKey struct{}
+
+func withSocket(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, socketKey{}, beneathTLS(conn))
+}
+
+func beneathTLS(conn net.Conn) net.Conn {
+	if secure, ok := conn.(*tls.Conn); ok {
+		return secure.NetConn()
+	}
+	return conn
+}
+
+// corkHTTP2 joins the writes of connections that speak HTTP/2. HTTP/1.1 and
+// WebSockets already write each answer whole.
+func corkHTTP2(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if socket, ok := r.Context().Value(socketKey{}).(*cork.Conn); ok && r.ProtoMajor == 2 {
+			socket.Cork()
+		}
+		next.ServeHTTP(w, r)
+	})
 }

@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/keelstone/internal/cork"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -174,6 +175,7 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	if !loopback {
 		g.access.goPublic()
 	}
+	l = cork.Listener{Listener: l}
 	switch {
 	case g.keyPair != nil:
 		err = g.server.ServeTLS(l, "", "")

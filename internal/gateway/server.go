@@ -30,7 +30,8 @@ func (g *Gateway) newServer() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:        g.newHandler(),
+		Handler:        corkHTTP2(g.newHandler()),
+		ConnContext:    withSocket,
 		Protocols:      protocols,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   readTimeout + g.timing.acceptedLife + writeTimeout,
@@ -67,21 +68,32 @@ func (g *Gateway) newHandler() http.Handler {
 
 	mux := http.NewServeMux()
 	mux.Handle(prefix, g.guard(calls, metered))
-	mux.Handle(keelstonev1connect.GatewaySpendProcedure, g.guard(calls, selfMetered))
-	mux.Handle(keelstonev1connect.GatewayLookupProcedure, g.guard(calls, selfMetered))
+	mux.Handle(keelstonev1connect.GatewaySpendProcedure, servePlain(g, g.spend, g.guard(calls, selfMetered)))
+	mux.Handle(keelstonev1connect.GatewayLookupProcedure, servePlain(g, g.lookup, g.guard(calls, selfMetered)))
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
+	return allowBrowsers(mux)
+}
+
+// allowBrowsers lets any web page call next.
+func allowBrowsers(next http.Handler) http.Handler {
 	browsers := cors.New(cors.Options{
 		AllowedMethods: []string{http.MethodGet, http.MethodPost},
 		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
 		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
 		MaxAge:         int(2 * time.Hour / time.Second),
+	}).Handler(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPost && r.Header["Origin"] == nil {
+			next.ServeHTTP(w, r) // no page asks and no cache keeps the answer, so it needs no headers
+		} else {
+			browsers.ServeHTTP(w, r)
+		}
 	})
-	return browsers.Handler(mux)
 }
 
 // callKind says how guard limits a call.

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+const (
+	protoType = "application/proto"
+	// maxPlainBytes has room for any well-formed spend or lookup.
+	maxPlainBytes = 512
+)
+
+var (
+	protoHeader = []string{protoType}
+	bodyPool    = sync.Pool{New: func() any { return new(make([]byte, 0, 4<<10)) }}
+)
+
+// isPlain reports whether r is a Connect call in protobuf that uses none of the protocol's options.
+func isPlain(r *http.Request) bool {
+	h := r.Header
+	return r.Method == http.MethodPost && r.ContentLength > 0 && r.ContentLength <= maxPlainBytes &&
+		h.Get("Content-Type") == protoType && h["Content-Encoding"] == nil && h["Connect-Timeout-Ms"] == nil &&
+		(h["Connect-Protocol-Version"] == nil || h.Get("Connect-Protocol-Version") == "1")
+}
+
+// servePlain answers the calls that the SDKs make, and leaves every other to the
+// RPC library. A spend waits for a round, and through the library it would hold
+// twice the stack and several more objects for all that time.
+func servePlain[Request any](g *Gateway, answer func(context.Context, *caller, *Request) (*pb.Answer, error), library http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		var from *caller
+		if isPlain(r) {
+			from = g.access.identify(tokenOf(r), r.RemoteAddr)
+		}
+		if from == nil {
+			library.ServeHTTP(w, r)
+			return
+		}
+		var a *pb.Answer
+		request := new(Request)
+		err := readPlain(r, request)
+		if err == nil {
+			a, err = answer(r.Context(), from, request)
+		}
+		if err == nil {
+			err = writePlain(w, a)
+		}
+		if err != nil {
+			_ = errorWriter.Write(w, r, err) // the caller may have gone
+		}
+	}
+}
+
+func readPlain(r *http.Request, into any) error {
+	buffer := bodyPool.Get().(*[]byte)
+	defer bodyPool.Put(buffer)
+	body := (*buffer)[:r.ContentLength]
+	_, err := io.ReadFull(r.Body, body)
+	if err == nil {
+		err = pb.Codec{}.Unmarshal(body, into)
+	}
+	if err != nil {
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return nil
+}
+
+func writePlain(w http.ResponseWriter, a *pb.Answer) (err error) {
+	buffer := bodyPool.Get().(*[]byte)
+	defer bodyPool.Put(buffer)
+	if *buffer, err = (pb.Codec{}).MarshalAppend((*buffer)[:0], a); err != nil {
+		return err
+	}
+	w.Header()["Content-Type"] = protoHeader
+	_, _ = w.Write(*buffer) // the caller may have gone
+	return nil
+}
