@@ -170,6 +170,10 @@ func TestBrowsersAndTheExplorer(t *testing.T) {
 		if header.Get("Access-Control-Allow-Origin") != "*" || header.Get("Access-Control-Allow-Credentials") != "" {
 			t.Errorf("preflight answered %v", header)
 		}
+		status, header := do(http.MethodGet, "http://127.0.0.1:7400/ping", http.Header{"Origin": {"https://wallet.example"}})
+		if status != http.StatusNoContent || header.Get("Access-Control-Allow-Origin") != "*" || header.Get("Cache-Control") != "no-store" {
+			t.Errorf("/ping answered %d, %v", status, header)
+		}
 		if status, _ := do(http.MethodGet, "http://127.0.0.1:7400/", http.Header{}); status != http.StatusFound {
 			t.Errorf("/ answered %d, not with the explorer", status)
 		}

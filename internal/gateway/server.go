@@ -73,10 +73,17 @@ func (g *Gateway) newHandler() http.Handler {
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))
+	mux.HandleFunc("GET /ping", ping)
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
 	return allowBrowsers(mux)
+}
+
+// ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.
+func ping(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.WriteHeader(http.StatusNoContent)
 }
 
 // allowBrowsers lets any web page call next.
