@@ -62,6 +62,7 @@ type replies struct {
 	data       [][]byte // by gateway; each is nil or one of chunks
 	counts     [wire.Unknown + 1]int
 	scratch    []byte
+	urgent     bool // they carry no proof, and need not queue behind those that do
 }
 
 func (r *Replica) replies() *replies { return &replies{outlet: r.outlet} }
@@ -95,7 +96,7 @@ func (p *replies) flush(gateway int) {
 		chunk = nil
 	}
 	link.queued.Add(int64(len(data)))
-	p.outlet.loop.Send(roster.GatewayName(gateway), &wire.Answers{Checkpoint: p.checkpoint, Bulk: wire.Bulk{Data: data, Sent: func() {
+	p.outlet.loop.Send(roster.GatewayName(gateway), &wire.Answers{Checkpoint: p.checkpoint, Bulk: wire.Bulk{Data: data, Urgent: p.urgent, Sent: func() {
 		link.written.Add(int64(len(data)))
 		if chunk != nil {
 			chunks.Put(chunk)
@@ -116,6 +117,7 @@ func (p *replies) send() {
 
 func (r *Replica) answerAll(from roster.Node, tags []uint64, kind wire.Kind, body []byte) {
 	out := r.replies()
+	out.urgent = true
 	for _, tag := range tags {
 		out.add(originOf(from, tag), kind, body)
 	}

@@ -44,6 +44,8 @@ type Bulk struct {
 	// Sent, if set, lets the sender reuse Data and gauge the link. The transport
 	// calls it, from any goroutine, once the message is written or dropped.
 	Sent func() `cbor:"-"`
+	// Urgent sends a small message on the control lane, past the others of its kind.
+	Urgent bool `cbor:"-"`
 }
 
 func (b *Bulk) bulk() *Bulk { return b }
@@ -88,7 +90,12 @@ func specOf(m any) *spec {
 }
 
 // LaneOf returns the lane that m travels on.
-func LaneOf(m any) Lane { return specOf(m).lane }
+func LaneOf(m any) Lane {
+	if b, ok := m.(bulky); ok && b.bulk().Urgent {
+		return Control
+	}
+	return specOf(m).lane
+}
 
 // Encode returns the two parts of m. bulk is m's own slice, not a copy.
 func Encode(m any) (head, bulk []byte, err error) {
