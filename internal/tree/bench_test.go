@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -20,6 +22,7 @@ import (
 var (
 	benchLeaves  = flag.Int("leaves", 20_000_000, "leaves in the benchmarks' tree")
 	benchInserts = flag.Int("inserts", 150_000, "inserts in a benchmark's round")
+	benchSteps   = flag.String("steps", "1", "the share of those inserts in each step, such as 0.5,0.3,0.2")
 )
 
 const (
@@ -110,10 +113,75 @@ func (m *meter) run(b *testing.B, step func() error) {
 	m.cpu, m.bytes = m.cpu+cpuAfter-cpu, m.bytes+bytesAfter-bytes
 }
 
+// benchStep is one step of every round, and what it has cost.
+type benchStep struct {
+	from, to     int // among the round's candidates
+	fork, check  meter
+	witnessBytes int
+}
+
+// newBenchSteps reads the flag. The last step takes what rounding leaves.
+func newBenchSteps(b *testing.B) (steps []benchStep) {
+	total, from := 0.0, 0
+	for field := range strings.SplitSeq(*benchSteps, ",") {
+		share, err := strconv.ParseFloat(field, 64)
+		if total += share; err != nil || share <= 0 || total > 1+1e-9 {
+			b.Fatalf("-steps %s: want positive shares that add up to 1", *benchSteps)
+		}
+		to := int(total * float64(*benchInserts))
+		steps, from = append(steps, benchStep{from: from, to: to}), to
+	}
+	steps[len(steps)-1].to = *benchInserts
+	return steps
+}
+
+// run builds and checks the step. draft is nil for a round's first.
+func (s *benchStep) run(b *testing.B, t *Tree, draft *Overlay, checked *witness.Round, round uint64, candidates []proof.Leaf, more bool) (o *Overlay) {
+	candidates = candidates[s.from:s.to]
+	var parts []Part
+	var mu sync.Mutex
+	emit := func(p Part) { mu.Lock(); parts = append(parts, p); mu.Unlock() }
+	s.fork.run(b, func() (err error) {
+		if draft == nil {
+			o, err = t.Fork(nil, round, candidates, emit)
+		} else {
+			o, err = t.Extend(draft, candidates, emit)
+		}
+		return err
+	})
+	leaves := make([][]proof.Leaf, len(parts))
+	for i, p := range parts {
+		leaves[i], s.witnessBytes = picked(p, candidates, round), s.witnessBytes+len(p.Witness)
+	}
+	s.check.run(b, func() error {
+		return inParallel(len(parts), runtime.GOMAXPROCS(0), func(i int) error {
+			return checked.Step(parts[i].First, parts[i].Last, leaves[i], parts[i].Witness, more)
+		})
+	})
+	return o
+}
+
+// reportSteps gives what some steps cost together: for each of their inserts,
+// and in wall time for each round.
+func reportSteps(b *testing.B, prefix string, steps []benchStep, inserts float64) {
+	sums := map[string]float64{}
+	for _, s := range steps {
+		sums["fork-cpu-ns"] += float64(s.fork.cpu) / inserts
+		sums["check-cpu-ns"] += float64(s.check.cpu) / inserts
+		sums["fork-garbage-B"] += float64(s.fork.bytes) / inserts
+		sums["witness-B"] += float64(s.witnessBytes) / inserts
+		sums["fork-wall-ms"] += s.fork.wall.Seconds() * 1000 / float64(b.N)
+		sums["check-wall-ms"] += s.check.wall.Seconds() * 1000 / float64(b.N)
+	}
+	for unit, sum := range sums {
+		b.ReportMetric(sum, prefix+unit)
+	}
+}
+
 // BenchmarkRound takes a leader through whole rounds, and checks them as a
 // certifier does. Use -benchtime 20x or more, to include compaction.
 func BenchmarkRound(b *testing.B) {
-	store, rng := &synthetic{leaves: *benchLeaves}, rand.New(rand.NewPCG(1, 1))
+	store, rng, steps := &synthetic{leaves: *benchLeaves}, rand.New(rand.NewPCG(1, 1)), newBenchSteps(b)
 	t, roots := New(proof.Standard, store), new(proof.Roots)
 	defer t.Close()
 	if err := inParallel(proof.Subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
@@ -124,8 +192,8 @@ func BenchmarkRound(b *testing.B) {
 	}
 	s := t.Start(syntheticRounds, 0, 255, roots)
 	loaded := t.MemoryBytes()
-	var admit, fork, replay, check, prove, fold meter
-	var overlayBytes, witnessBytes, proofBytes int
+	var admit, replay, prove, fold meter
+	var overlayBytes, proofBytes int
 	for b.Loop() {
 		candidates, round := crowd(rng, proof.Hash{}, 0, *benchInserts), s.Round()+1
 		var o *Overlay
@@ -137,22 +205,11 @@ func BenchmarkRound(b *testing.B) {
 			}
 		}
 		admit.run(b, func() error { return warmAll(s, candidates) })
-		var parts []Part
-		var mu sync.Mutex
-		fork.run(b, func() (err error) {
-			o, err = t.Fork(nil, round, candidates, func(p Part) { mu.Lock(); parts = append(parts, p); mu.Unlock() })
-			return err
-		})
-		leaves := make([][]proof.Leaf, len(parts))
-		for i, p := range parts {
-			leaves[i], witnessBytes = picked(p, candidates, round), witnessBytes+len(p.Witness)
+		o = nil
+		checked := witness.NewRound(proof.Standard, round)
+		for i := range steps {
+			o = steps[i].run(b, t, o, checked, round, candidates, i < len(steps)-1)
 		}
-		check.run(b, func() error {
-			return inParallel(len(parts), runtime.GOMAXPROCS(0), func(i int) error {
-				_, _, err := witness.Check(proof.Standard, parts[i].First, parts[i].Last, round, leaves[i], parts[i].Witness)
-				return err
-			})
-		})
 		store.rounds = append(store.rounds, o.Leaves())
 		prove.run(b, func() (err error) {
 			if s, err = t.Certify(o, &o.roots); err != nil {
@@ -170,13 +227,14 @@ func BenchmarkRound(b *testing.B) {
 		fold.run(b, func() error { t.Fold(); return nil })
 	}
 	inserts := float64(b.N * *benchInserts)
-	for name, m := range map[string]meter{"admit": admit, "fork": fork, "replay": replay, "check": check, "prove": prove, "fold": fold} {
+	for name, m := range map[string]meter{"admit": admit, "replay": replay, "prove": prove, "fold": fold} {
 		b.ReportMetric(float64(m.cpu)/inserts, name+"-cpu-ns")
 	}
-	b.ReportMetric(float64(fork.bytes)/inserts, "fork-garbage-B")
-	b.ReportMetric(fork.wall.Seconds()*1000/float64(b.N), "fork-wall-ms")
+	reportSteps(b, "", steps, inserts)
+	if len(steps) > 1 {
+		reportSteps(b, "last-", steps[len(steps)-1:], float64(b.N*(*benchInserts-steps[len(steps)-1].from)))
+	}
 	b.ReportMetric(float64(overlayBytes)/inserts, "overlay-B")
-	b.ReportMetric(float64(witnessBytes)/inserts, "witness-B")
 	b.ReportMetric(float64(proofBytes)/inserts, "proof-B")
 	b.ReportMetric(float64(loaded)/(1<<20), "loaded-MiB")
 	b.ReportMetric(float64(t.MemoryBytes())/(1<<20), "final-MiB")

@@ -11,29 +11,36 @@ import (
 	"keelstone.example/keelstone/proof/witness"
 )
 
-// appendWitness writes a witness straight from the format's description.
+// appendWitness writes the witness of a round that has one step.
 func appendWitness(w []byte, shape proof.Shape, subtree uint8, depth int, old, added []proof.Leaf) []byte {
+	return appendStep(w, shape, subtree, depth, old, nil, added)
+}
+
+// appendStep writes a step's witness straight from the format's description.
+func appendStep(w []byte, shape proof.Shape, subtree uint8, depth int, old, earlier, added []proof.Leaf) []byte {
 	capacity := shape.Capacity(subtree)
 	if len(added) == 0 {
-		hash := treetest.HashAt(shape, capacity, depth, slices.Clone(old))
+		hash := treetest.HashAt(shape, capacity, depth, slices.Concat(old, earlier))
 		return append(w, hash[:]...)
 	}
-	if len(old) <= capacity {
-		return appendBucket(w, shape, slices.SortedFunc(slices.Values(old), proof.ChainOrder), added)
+	if len(old)+len(earlier) <= capacity {
+		return appendBucket(w, shape, slices.SortedFunc(slices.Values(old), proof.ChainOrder), len(earlier), added)
 	}
 	w = append(w, 0xff)
 	for side := range byte(2) {
-		elsewhere := func(leaf proof.Leaf) bool { return leaf.ID.Bit(depth) != side }
-		w = appendWitness(w, shape, subtree, depth+1, slices.DeleteFunc(slices.Clone(old), elsewhere), slices.DeleteFunc(slices.Clone(added), elsewhere))
+		here := func(leaves []proof.Leaf) []proof.Leaf {
+			return slices.DeleteFunc(slices.Clone(leaves), func(leaf proof.Leaf) bool { return leaf.ID.Bit(depth) != side })
+		}
+		w = appendStep(w, shape, subtree, depth+1, here(old), here(earlier), here(added))
 	}
 	return w
 }
 
-func appendBucket(w []byte, shape proof.Shape, old, added []proof.Leaf) []byte {
+func appendBucket(w []byte, shape proof.Shape, old []proof.Leaf, earlier int, added []proof.Leaf) []byte {
 	tags, chain := treetest.Bucket(shape, old)
 	w = append(append(w, byte(len(old))), tags...)
 	clashes := func(leaf proof.Leaf) bool { return proof.FindTag(tags, shape.Tag(leaf.ID)) < len(old) }
-	if len(old) > 0 && len(old)+len(added) <= shape.Capacity(added[0].ID[0]) && !slices.ContainsFunc(added, clashes) {
+	if len(old) > 0 && len(old)+earlier+len(added) <= shape.Capacity(added[0].ID[0]) && !slices.ContainsFunc(added, clashes) {
 		return append(w, chain[:]...)
 	}
 	return appendLeaves(w, old)
@@ -87,13 +94,19 @@ func (e example) accepts(t *testing.T, added []proof.Leaf, w []byte) bool {
 	if err != nil || before[0] != e.before {
 		return false
 	}
+	e.wantRoot(t, added, after[0])
+	return true
+}
+
+// wantRoot checks that new leaves in ID order are fit to add, and give a root.
+func (e example) wantRoot(t *testing.T, added []proof.Leaf, after proof.Hash) {
+	t.Helper()
 	if !slices.Equal(treetest.Winners(e.old, added, 3), added) {
 		t.Fatal("a witness inserts a leaf that is repeated, unsorted or of another round")
 	}
-	if after[0] != treetest.Roots(e.shape, slices.Concat(e.old, added))[0] {
+	if after != treetest.Roots(e.shape, slices.Concat(e.old, added))[0] {
 		t.Fatal("a witness leads to a root that its leaves do not give")
 	}
-	return true
 }
 
 // alterations yields b with one bit of each byte flipped, cut short, and extended.
@@ -175,7 +188,7 @@ func TestDishonestBucketsAreRefused(t *testing.T) {
 		return proof.Leaf{ID: proof.Hash{subtree, id}, Round: round}
 	}
 	added := []proof.Leaf{leaf(0, 9, 3)}
-	bucket := func(old ...proof.Leaf) []byte { return appendBucket([]byte{1}, shape, old, added) }
+	bucket := func(old ...proof.Leaf) []byte { return appendBucket([]byte{1}, shape, old, 0, added) }
 	honest := bucket(leaf(0, 2, 1), leaf(0, 1, 2))
 	if _, _, err := witness.Check(shape, 0, 0, 3, added, honest); err != nil {
 		t.Fatal(err)
