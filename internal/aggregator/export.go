@@ -28,13 +28,13 @@ func (r *Replica) Applied() (header proof.Header, span proof.ShardCut, ok bool) 
 // leafstore's ScanFrom does. It comes after all other work: while a round is
 // being built or the replica is behind, it does nothing and reports false. done
 // runs on the loop, unless the tree is reloaded first.
-func (r *Replica) Export(start uint16, round uint64, done func(leaves []proof.Leaf, next int, err error)) bool {
+func (r *Replica) Export(start proof.Hash, round uint64, done func(leaves []proof.Leaf, next proof.Hash, err error)) bool {
 	l := r.ledger
 	if !l.loaded() || l.building || round > l.round() || l.upkeep.behind() || l.scans >= maxAuditScans {
 		return false
 	}
 	var leaves []proof.Leaf
-	var next int
+	var next proof.Hash
 	l.scans++
 	l.run(func() (err error) {
 		leaves, next, err = l.store.ScanFrom(start, 0, round, exportLeaves)
@@ -43,7 +43,7 @@ func (r *Replica) Export(start uint16, round uint64, done func(leaves []proof.Le
 		l.scans--
 		r.noteDamage(err)
 		if errors.Is(err, leafstore.ErrNotHeld) {
-			err = fmt.Errorf("a split has taken subtree %d away", start>>8)
+			err = fmt.Errorf("a split has taken subtree %d away", start[0])
 		}
 		done(leaves, next, err)
 	})

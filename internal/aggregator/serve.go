@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/tree"
 	"keelstone.example/keelstone/internal/wire"
@@ -20,7 +21,7 @@ const (
 
 // maxSentLeaves bounds one message. A page is at least one whole 16-bit prefix,
 // and ground IDs can make that larger than any message may be.
-var maxSentLeaves = 1 << 19
+var maxSentLeaves = 1 << 17
 
 var (
 	errBusy    = errors.New("the replica is busy; try again")
@@ -93,11 +94,10 @@ func (r *Replica) serveLeaves(from roster.Node, m *wire.LeavesRequest) {
 			}
 			to = head
 		}
-		leaves, next, err := l.store.ScanFrom(m.Start, m.From, to, pageLeaves)
-		if err == nil && 0 <= m.Skip && m.Skip <= len(leaves) {
-			end := min(m.Skip+maxSentLeaves, len(leaves))
-			reply.Cannot, reply.Next, reply.More = false, next, end < len(leaves)
-			reply.Data = wire.AppendLeaves(nil, leaves[m.Skip:end])
+		leaves, next, more, err := l.store.ScanPart(leafstore.Part{Start: m.Start, PageLeaves: pageLeaves, Skip: m.Skip, MaxLeaves: maxSentLeaves}, m.From, to)
+		if err == nil {
+			reply.Cannot, reply.Next, reply.More = false, next, more
+			reply.Data = wire.AppendLeaves(nil, leaves)
 		}
 		return err
 	})

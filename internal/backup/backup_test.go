@@ -24,7 +24,7 @@ var check = inspecttest.Check
 
 func quiet(string, float64) {}
 
-// running stands for a replica's process. It is busy at first, and gives each subtree in two pages.
+// running stands for a replica's process. It is busy at first, and gives pages of a few leaves.
 type running struct {
 	*inspecttest.Replica
 	asked int
@@ -36,19 +36,20 @@ func (r *running) Head(context.Context) (feed.Head, error) {
 	return feed.Head{Round: 250, Last: 255}, nil
 }
 
-func (r *running) Leaves(_ context.Context, _ uint64, start uint16) (page []proof.Leaf, next int, err error) {
+func (r *running) Leaves(_ context.Context, _ uint64, start proof.Hash) (page []proof.Leaf, next proof.Hash, err error) {
 	if r.asked++; r.asked < 3 {
-		return nil, 0, feed.ErrBusy
+		return nil, start, feed.ErrBusy
 	}
-	err = r.Source.Scan(uint8(start>>8), func(batch []proof.Leaf) error {
-		for _, leaf := range batch {
-			if leaf.ID[1]&0x80 == uint8(start) {
-				page = append(page, leaf)
-			}
-		}
+	err = r.Source.Scan(start[0], func(batch []proof.Leaf) error {
+		page = append(page, batch...)
 		return nil
 	})
-	return r.alter(page), int(start) + 0x80, err
+	page = slices.DeleteFunc(page, func(leaf proof.Leaf) bool { return leaf.ID.Compare(start) < 0 })
+	const most = 5
+	if next = (proof.Hash{start[0] + 1}); len(page) > most {
+		page, next = page[:most], page[most].ID
+	}
+	return r.alter(page), next, err
 }
 
 func start(t *testing.T) *running {

@@ -79,8 +79,8 @@ func (t *taker) verifyRounds() (*proof.Roots, int64, error) {
 func (t *taker) copySubtree(source feed.Source, subtree uint8, root proof.Hash) error {
 	var encoded []byte
 	leaves, err := inspect.Subtree(t.ctx, root, func(visit func([]proof.Leaf) error) error {
-		for start := int(subtree) << 8; start>>8 == int(subtree); {
-			page, next, err := source.Leaves(t.ctx, t.Round, uint16(start))
+		for start := (proof.Hash{subtree}); start[0] == subtree; {
+			page, next, err := source.Leaves(t.ctx, t.Round, start)
 			if err == nil {
 				err = visit(page)
 			}

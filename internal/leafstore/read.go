@@ -1,8 +1,6 @@
 package leafstore
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -93,72 +91,4 @@ func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf)
 		dst = dst[:start+len(kept)]
 	}
 	return dst, nil
-}
-
-// Scan visits a subtree's leaves of the rounds from to to, inclusive, in ID
-// order. Each batch is all the leaves of one 16-bit prefix, and is valid only
-// during the call. An error from visit ends the scan, and is returned as it is.
-func (s *Store) Scan(subtree uint8, from, to uint64, visit func([]proof.Leaf) error) error {
-	first, last := prefixRange(subtree)
-	return s.scan(selectPrefixes(first, last, from, to), visit)
-}
-
-func (s *Store) scan(sel selection, visit func([]proof.Leaf) error) error {
-	var group []proof.Leaf
-	err := s.eachView(sel, func(v *view) error {
-		for src := v.source(s.space); src != nil; {
-			batch, err := src.next()
-			if err != nil || len(batch) == 0 {
-				return s.blameRead(v.subtree(), err)
-			}
-			for len(batch) > 0 {
-				prefix := prefixOf(&batch[0])
-				if len(group) > 0 && prefixOf(&group[0]) != prefix {
-					if err := visit(group); err != nil {
-						return err
-					}
-					group = group[:0]
-				}
-				n := throughPrefix(batch, prefix)
-				group, batch = append(group, batch[:n]...), batch[n:]
-			}
-		}
-		return nil
-	})
-	if err != nil || len(group) == 0 {
-		return err
-	}
-	return visit(group)
-}
-
-func (v *view) source(sp *space) source {
-	var recent source
-	if len(v.recent) > 0 {
-		slices.SortFunc(v.recent, func(a, b proof.Leaf) int { return bytes.Compare(a.ID[:], b.ID[:]) })
-		recent = &sliceSource{v.recent}
-	}
-	sc := &v.scratch
-	return merge(sc, recent, v.mem.source(sc, v.sel), v.delta.source(sp, sc, v.sel), v.base.source(sp, sc, v.sel))
-}
-
-var errPageFull = errors.New("the page is full")
-
-// ScanFrom returns one page of a Scan: the leaves of whole 16-bit prefixes from
-// start up to, but not including, next. It exceeds maxLeaves only to finish its
-// first prefix, and stops at the end of start's subtree.
-func (s *Store) ScanFrom(start uint16, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next int, err error) {
-	last := start | 0xff
-	next = int(last) + 1
-	err = s.scan(selectPrefixes(start, last, from, to), func(group []proof.Leaf) error {
-		if len(leaves) > 0 && len(leaves)+len(group) > maxLeaves {
-			next = int(prefixOf(&group[0]))
-			return errPageFull
-		}
-		leaves = append(leaves, group...)
-		return nil
-	})
-	if err != nil && !errors.Is(err, errPageFull) {
-		return nil, int(start), err
-	}
-	return leaves, next, nil
 }

@@ -34,6 +34,7 @@ func TestReadsAndScansMatchTheModel(t *testing.T) {
 			}
 			from := rng.Uint64N(to + 1)
 			checkPages(t, s, subtree, from, to, 1+rng.IntN(200), m.leaves(subtree, from, to))
+			checkParts(t, s, Part{Start: uint16(subtree) << 8, PageLeaves: 1 + rng.IntN(200), MaxLeaves: 1 + rng.IntN(100)}, from, to, m.leaves(subtree, from, to))
 			all := m.leaves(subtree, 0, to)
 			for _, bits := range []int{8, 9 + rng.IntN(16), 24 + rng.IntN(56), 256} {
 				if len(all) > 0 {
@@ -54,22 +55,6 @@ func checkRead(t *testing.T, s *Store, prefix proof.Hash, bits int, to uint64, a
 	want := slices.DeleteFunc(slices.Clone(all), func(l proof.Leaf) bool { return !hasPrefix(l.ID, prefix, bits) })
 	if got[0] != (proof.Leaf{}) || !slices.Equal(got[1:], want) {
 		t.Fatalf("%d bits of %v up to round %d: read %d leaves, want %d", bits, prefix, to, len(got)-1, len(want))
-	}
-}
-
-func checkPages(t *testing.T, s *Store, subtree uint8, from, to uint64, maxLeaves int, want []proof.Leaf) {
-	t.Helper()
-	for start := int(subtree) << 8; start < (int(subtree)+1)<<8; {
-		page, next, err := s.ScanFrom(uint16(start), from, to, maxLeaves)
-		must(t, err)
-		n := throughPrefix(want, uint16(next-1))
-		if next <= start || !slices.Equal(page, want[:n]) {
-			t.Fatalf("prefixes %#x to %#x: got %d leaves, want %d", start, next, len(page), n)
-		}
-		if n > maxLeaves && prefixOf(&page[0]) != prefixOf(&page[n-1]) {
-			t.Fatalf("a page of several prefixes has %d leaves, over the limit of %d", n, maxLeaves)
-		}
-		start, want = next, want[n:]
 	}
 }
 

@@ -35,22 +35,22 @@ func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
 	return head, nil
 }
 
-func (f replicaFeed) Leaves(ctx context.Context, round uint64, start uint16) ([]proof.Leaf, int, error) {
+func (f replicaFeed) Leaves(ctx context.Context, round uint64, start proof.Hash) ([]proof.Leaf, proof.Hash, error) {
 	type page struct {
 		leaves []proof.Leaf
-		next   int
+		next   proof.Hash
 		err    error
 	}
 	read := make(chan page, 1)
 	if err := f.try(ctx, func() bool {
-		return f.replica.Export(start, round, func(leaves []proof.Leaf, next int, err error) { read <- page{leaves, next, err} })
+		return f.replica.Export(start, round, func(leaves []proof.Leaf, next proof.Hash, err error) { read <- page{leaves, next, err} })
 	}); err != nil {
-		return nil, 0, err
+		return nil, start, err
 	}
 	select {
 	case p := <-read:
 		return p.leaves, p.next, p.err
 	case <-ctx.Done():
-		return nil, 0, ctx.Err()
+		return nil, start, ctx.Err()
 	}
 }

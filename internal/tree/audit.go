@@ -16,8 +16,6 @@ const (
 	// auditPageBytes is the size at which a page ends. One more piece of a tree
 	// of the standard shape takes under 1 MiB, however deep its buckets lie.
 	auditPageBytes = witness.MaxPageBytes / 2
-
-	prefixesPerSubtree = 1 << 8
 )
 
 // Audit proves, from the stored leaves alone, that round To's tree is round
@@ -28,9 +26,10 @@ type Audit struct {
 	From, To uint64
 	Old, New *proof.Roots // of the two rounds
 
-	// Scan returns about maxLeaves leaves with rounds from to to, in ID order: all
-	// those of the 16-bit prefixes from start up to next, which is at least one.
-	Scan func(start uint16, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next int, err error)
+	// Scan returns up to maxLeaves leaves with rounds from to to, in ID order: all
+	// those from start up to next. They are at least two, unless next is the start
+	// of another subtree.
+	Scan func(start proof.Hash, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next proof.Hash, err error)
 }
 
 // Page returns the page that starts at cursor, which is zero for the first, and
@@ -76,28 +75,25 @@ func (p *pager) pass(at insert.Position) {
 	p.done = p.cursor.IsZero()
 }
 
-func prefixOf(id *proof.Hash) int { return int(id[0])<<8 | int(id[1]) }
-
 // addScan scans once, and adds pieces until the scan, the subtree or the page ends.
 func (p *pager) addScan() error {
-	subtree, start := insert.At(&p.cursor, proof.TopDepth), prefixOf(&p.cursor)
-	leaves, end, err := p.Scan(uint16(start), 0, p.To, auditPageLeaves)
+	subtree := insert.At(&p.cursor, proof.TopDepth)
+	leaves, end, err := p.Scan(p.cursor, 0, p.To, auditPageLeaves)
 	if err != nil {
 		return fmt.Errorf("scanning subtree %d for an audit: %w", subtree.Start[0], err)
 	}
 	p.scanned += len(leaves)
-	leaves = leaves[:subtree.Count(leaves)]
-	if end <= start || insert.CheckLeaves(subtree, leaves, 0, p.To) != nil {
+	if insert.CheckLeaves(subtree, leaves, 0, p.To) != nil || subtree.Holds(&end) && (len(leaves) < 2 || !insert.Less(&leaves[len(leaves)-1].ID, &end)) {
 		return &DamageError{subtree.Start[0]}
 	}
-	end = min(end, prefixOf(&subtree.Start)+prefixesPerSubtree)
-	for len(leaves) > 0 && insert.Less(&leaves[0].ID, &p.cursor) {
-		leaves = leaves[1:]
-	}
-	for !p.done && prefixOf(&p.cursor) < end && len(p.page) < auditPageBytes {
+	for first := true; !p.done && subtree.Holds(&p.cursor) && len(p.page) < auditPageBytes; first = false {
+		// A position that reaches past the scan is left to the next, if this one has made progress.
 		at := insert.Widest(p.cursor)
-		for at.Depth < 16 && prefixOf(&at.Start)+1<<(16-at.Depth) > end || at.Count(leaves) > pieceLeaves {
+		for at.Count(leaves) > pieceLeaves || first && at.Holds(&end) {
 			at.Depth++
+		}
+		if at.Holds(&end) {
+			break
 		}
 		n := at.Count(leaves)
 		p.addPiece(at, leaves[:n])

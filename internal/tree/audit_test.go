@@ -55,12 +55,12 @@ func TestAuditBetweenAnyRounds(t *testing.T) {
 	})
 }
 
-// TestAuditOfACrowd has one 16-bit prefix that is larger than a page.
+// TestAuditOfACrowd has one 16-bit prefix that is larger than a page, and than a scan.
 func TestAuditOfACrowd(t *testing.T) {
 	rng, prefix := rand.New(rand.NewPCG(2, 2)), proof.Hash{255, 255, 9, 9, 9}
 	w := newWorld(t, rng, proof.Standard, treetest.Winners(nil, crowd(rng, prefix, 8, 20), 0))
 	genesis := w.tip
-	w.auditAllPairs([]*version{genesis, w.advance(crowd(rng, prefix, 36, 35000)), w.advance(crowd(rng, prefix, 36, 3000))}, 1<<20)
+	w.auditAllPairs([]*version{genesis, w.advance(crowd(rng, prefix, 36, 35000)), w.advance(crowd(rng, prefix, 36, 3000))}, 1<<20, 2*pieceLeaves)
 }
 
 func TestAuditShowsRewrittenHistory(t *testing.T) {

@@ -284,13 +284,12 @@ func BenchmarkAudit(b *testing.B) {
 	batches, count := oneSubtree(b)
 	a := Audit{Shape: proof.Standard, From: syntheticRounds - 2, To: syntheticRounds - 1, Old: &proof.Roots{1: {1}}, New: new(proof.Roots)}
 	all := slices.Concat(batches...)
-	a.Scan = func(start uint16, _, _ uint64, maxLeaves int) ([]proof.Leaf, int, error) {
-		from, _ := slices.BinarySearchFunc(all, int(start), func(leaf proof.Leaf, prefix int) int { return prefixOf(&leaf.ID) - prefix })
-		next, to := int(start), from
-		for ; next < 2*prefixesPerSubtree && to-from < maxLeaves; next++ {
-			to += len(batches[next%prefixesPerSubtree])
+	a.Scan = func(start proof.Hash, _, _ uint64, maxLeaves int) ([]proof.Leaf, proof.Hash, error) {
+		from, _ := slices.BinarySearchFunc(all, start, func(leaf proof.Leaf, id proof.Hash) int { return leaf.ID.Compare(id) })
+		if to := from + maxLeaves; to < len(all) {
+			return all[from:to], all[to].ID, nil
 		}
-		return all[from:to], next, nil
+		return all[from:], proof.Hash{2}, nil
 	}
 	for b.Loop() {
 		for auditor := witness.NewAuditor(a.Shape, proof.Header{Round: a.From}, proof.Header{Round: a.To}); !auditor.Done(); {

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"time"
 
 	"keelstone.example/keelstone/internal/wire"
@@ -42,14 +41,14 @@ func (c Client) Head(ctx context.Context) (head Head, err error) {
 }
 
 // Leaves implements Source.
-func (c Client) Leaves(ctx context.Context, round uint64, start uint16) ([]proof.Leaf, int, error) {
-	body, header, err := c.get(ctx, fmt.Sprintf("%s?round=%d&start=%d", leavesPath, round, start))
+func (c Client) Leaves(ctx context.Context, round uint64, start proof.Hash) ([]proof.Leaf, proof.Hash, error) {
+	body, header, err := c.get(ctx, fmt.Sprintf("%s?round=%d&start=%s", leavesPath, round, start))
 	if err != nil {
-		return nil, 0, err
+		return nil, start, err
 	}
-	next, err := strconv.Atoi(header.Get(nextHeader))
-	if err != nil || next <= int(start) {
-		return nil, 0, fmt.Errorf("%s sent a page that does not say where the next starts", c.Address)
+	next, err := proof.ParseHash(header.Get(nextHeader))
+	if err != nil || next[0] == start[0] && next.Compare(start) <= 0 {
+		return nil, start, fmt.Errorf("%s sent a page that does not say where the next starts", c.Address)
 	}
 	leaves, err := wire.ParseLeaves(body)
 	return leaves, next, err

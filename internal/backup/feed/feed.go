@@ -21,7 +21,7 @@ import (
 )
 
 // Prefix starts every path of the feed.
-const Prefix = "/backup/v1/"
+const Prefix = "/backup/v2/"
 
 const (
 	headPath   = Prefix + "head"   // a Head, in JSON
@@ -30,8 +30,8 @@ const (
 
 	scheme  = "Keelstone-Node "
 	maxSkew = time.Minute
-	// maxPage is far above a page: one 16-bit prefix of 20 billion leaves is 22 MB.
-	maxPage = 256 << 20
+	// maxPage is far above a page, which is about a megabyte.
+	maxPage = 16 << 20
 )
 
 // Head is the round that a replica has applied, and its subtrees then.

@@ -23,8 +23,9 @@ var ErrBusy = errors.New("the replica is busy, or still loading its tree")
 // Source is a running replica.
 type Source interface {
 	Head(ctx context.Context) (Head, error)
-	// Leaves returns those up to round, from one 16-bit prefix until the next.
-	Leaves(ctx context.Context, round uint64, start uint16) (leaves []proof.Leaf, next int, err error)
+	// Leaves returns a page of those up to round, from the ID start until next. That
+	// is in another subtree once start's has ended.
+	Leaves(ctx context.Context, round uint64, start proof.Hash) (leaves []proof.Leaf, next proof.Hash, err error)
 }
 
 type server struct {
@@ -65,7 +66,7 @@ func (s *server) head(ctx context.Context, w http.ResponseWriter, _ *http.Reques
 
 func (s *server) leaves(ctx context.Context, w http.ResponseWriter, r *http.Request) error {
 	round, roundErr := strconv.ParseUint(r.FormValue("round"), 10, 64)
-	start, startErr := strconv.ParseUint(r.FormValue("start"), 10, 16)
+	start, startErr := proof.ParseHash(r.FormValue("start"))
 	if err := errors.Join(roundErr, startErr); err != nil {
 		return err
 	}
@@ -73,12 +74,12 @@ func (s *server) leaves(ctx context.Context, w http.ResponseWriter, r *http.Requ
 		return ErrBusy
 	}
 	defer s.paging.Unlock()
-	leaves, next, err := s.source.Leaves(ctx, round, uint16(start))
+	leaves, next, err := s.source.Leaves(ctx, round, start)
 	if err != nil {
 		return err
 	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(pagePatience)) // a recorder has none
-	w.Header().Set(nextHeader, strconv.Itoa(next))
+	w.Header().Set(nextHeader, next.String())
 	w.Header().Set("Content-Length", strconv.Itoa(len(leaves)*proof.LeafSize))
 	_, _ = w.Write(wire.AppendLeaves(nil, leaves)) // the client sees a short page, and asks again
 	return nil

@@ -79,19 +79,15 @@ func (s *Store) Scan(subtree uint8, upTo uint64, batch int) func(func([]proof.Le
 	}
 }
 
-// Pager returns an audit's Scan, whose pages end after at most limit leaves.
-func (s *Store) Pager(limit int) func(start uint16, from, to uint64, maxLeaves int) ([]proof.Leaf, int, error) {
-	return func(start uint16, _, to uint64, maxLeaves int) (leaves []proof.Leaf, next int, err error) {
-		for _, leaf := range s.Under(proof.Hash{byte(start >> 8)}, proof.TopDepth, to) {
-			prefix := int(binary.BigEndian.Uint16(leaf.ID[:]))
-			if prefix > next && len(leaves) >= min(limit, maxLeaves) {
-				return leaves, prefix, nil
-			}
-			if prefix >= int(start) {
-				leaves, next = append(leaves, leaf), prefix
-			}
+// Pager returns an audit's Scan, whose pages end after limit leaves, or two.
+func (s *Store) Pager(limit int) func(start proof.Hash, from, to uint64, maxLeaves int) ([]proof.Leaf, proof.Hash, error) {
+	return func(start proof.Hash, _, to uint64, maxLeaves int) ([]proof.Leaf, proof.Hash, error) {
+		leaves := s.Under(proof.Hash{start[0]}, proof.TopDepth, to)
+		first, _ := slices.BinarySearchFunc(leaves, proof.Leaf{ID: start}, byID)
+		if end := first + max(2, min(limit, maxLeaves)); end < len(leaves) {
+			return leaves[first:end], leaves[end].ID, nil
 		}
-		return leaves, int(start|0xff) + 1, nil
+		return leaves[first:], proof.Hash{start[0] + 1}, nil
 	}
 }
 
