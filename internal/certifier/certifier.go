@@ -6,7 +6,7 @@
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
 //   - Nothing is signed after a start until four peers have said what they
-//     know. Damaged state is lost state.
+//     know. State that parity cannot correct is lost state.
 //   - A leaf can only come from a spend whose signature this certifier checked.
 //   - Memory is bounded for each shard, whatever its replicas send.
 package certifier

@@ -37,6 +37,7 @@ var regressions = map[uint64]string{
 	73384:  "a replica that had reloaded its tree was ready too soon",
 	97222:  "a leader far behind the certified rounds kept the lead, and admitted spends",
 	138371: "the only replica with the last entry waited for a round that no peer had reached",
+	140920: "a flipped bit in its handovers made a certifier forget its lock",
 	142685: "a replica with a damaged entry chased the start of its peers' logs",
 	157923: "a read after a failed sync was taken for damage",
 	161285: "a shard would not give its heir leaves from before its own birth",
