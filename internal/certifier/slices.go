@@ -209,14 +209,15 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error 
 }
 
 // reject drops a build that has a bad part, and the entries that the part used:
-// the fault may lie in them, and an honest leader will send them again.
+// the fault may lie in them, and an honest leader will send them again. Spoiled
+// entries go too, or each would cost that leader another try.
 func (c *checker) reject(s *shard, b *build, p *part, err error) {
 	badSlices.Inc()
 	c.env.Log.Warn("refused a slice", "from", s.leader, "round", b.round, "error", err)
 	s.drop(b)
 	s.discard(func(index uint64) bool {
 		_, used := slices.BinarySearch(p.uses, uint16(index-p.Base))
-		return used && index-p.Base < wire.MaxSliceEntries
+		return used && index-p.Base < wire.MaxSliceEntries || s.spoiled(index)
 	})
 }
 

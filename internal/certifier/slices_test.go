@@ -210,6 +210,17 @@ func TestAnEntryThatSpoiledASliceIsFetchedAgain(t *testing.T) {
 	want[ballot.SliceHeld](r)
 }
 
+func TestOneRefusalClearsEverySpoiledEntry(t *testing.T) {
+	r := newRig(t, Config{})
+	for index := range uint64(2) {
+		r.send(follower, &wire.Ahead{Index: index + 1, Bulk: wire.Bulk{Data: make([]byte, proof.SpendSize)}})
+	}
+	r.deliver(r.slice(0, r.entry(0, 1, 1)))
+	wantNo[ballot.SliceHeld](r)
+	r.deliver(r.slice(0, r.entry(0, 2, 1)))
+	want[ballot.SliceHeld](r)
+}
+
 func TestAPausedCertifierSkipsToTheNewestRound(t *testing.T) {
 	r := newRig(t, Config{})
 	r.JobTime = simloop.Span{Min: time.Millisecond, Max: time.Millisecond}

@@ -93,6 +93,12 @@ func (b *spendBuffer) discard(unwanted func(index uint64) bool) {
 	b.flushed = min(b.flushed, b.queued)
 }
 
+// spoiled reports whether an entry has a bad spend, which no honest leader sends.
+func (b *spendBuffer) spoiled(index uint64) bool {
+	e := b.entries[index]
+	return e != nil && slices.Contains(e.valid, false)
+}
+
 func (c *checker) addSpends(from roster.Node, m *wire.Ahead) {
 	s, count := c.shardOf(from), len(m.Data)/proof.SpendSize
 	if s == nil || count == 0 || count > wire.MaxEntrySpends || len(m.Data)%proof.SpendSize != 0 {
