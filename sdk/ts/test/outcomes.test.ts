@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
@@ -9,7 +10,9 @@ import { network, vector } from "./vectors.js";
 
 type Answer = Omit<MessageInitShape<typeof pb.AnswerSchema>, "$typeName">;
 /** What meets a try. The last step of a script repeats. */
-type Step = Answer | "hang up";
+type Step = Answer | "hang up" | Late;
+/** An answer that takes time. A silent gateway answers no probe meanwhile. */
+type Late = { afterMs: number; silent: boolean; answer: Answer };
 
 function proofOf(name: string, outcome: pb.Outcome) {
   const { file } = vector("files", name);
@@ -36,10 +39,21 @@ const acceptance = { shard: 0, term: 1n, index: 5n, deadline: 1n };
 
 function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
   const tried: string[] = [];
-  const next = (url: string) => steps[Math.min(tried.push(new URL(url).port), steps.length) - 1] as Step;
+  const silences = new Map<string, Promise<unknown>>();
+  const probe = async (url: string) => silences.get(new URL(url).port);
+  async function next(url: string): Promise<Answer | "hang up"> {
+    const { port } = new URL(url);
+    const step = steps[Math.min(tried.push(port), steps.length) - 1] as Step;
+    if (step === "hang up" || !("afterMs" in step)) return step;
+    const wait = sleep(step.afterMs);
+    if (step.silent) silences.set(port, wait);
+    await wait;
+    return step.answer;
+  }
   const platform: sdk.Platform = {
     async fetch(url) {
-      const step = next(String(url));
+      if (String(url).endsWith("/ping")) return probe(String(url)).then(() => new Response(null, { status: 204 }));
+      const step = await next(String(url));
       if (step === "hang up") throw new TypeError("fetch failed");
       const body = toBinary(pb.AnswerSchema, create(pb.AnswerSchema, step));
       return new Response(body, { headers: { "Content-Type": "application/proto" } });
@@ -55,12 +69,15 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
         send,
       };
       const fire = (handler: unknown, event = {}) => setImmediate(() => (handler as (event: object) => void)(event));
+      function reply(answers: (Answer & { tag: bigint })[]) {
+        const response = create(pb.ExchangeResponseSchema, { answers });
+        fire(socket.onmessage, { data: toBinary(pb.ExchangeResponseSchema, response).buffer });
+      }
       function send(message: unknown) {
-        for (const { tag } of fromBinary(pb.ExchangeRequestSchema, message as Uint8Array).requests) {
-          const step = next(url);
-          if (step === "hang up") return void fire(socket.onclose);
-          const response = create(pb.ExchangeResponseSchema, { answers: [{ ...step, tag }] });
-          fire(socket.onmessage, { data: toBinary(pb.ExchangeResponseSchema, response).buffer });
+        const { requests } = fromBinary(pb.ExchangeRequestSchema, message as Uint8Array);
+        if (requests.length === 0) void probe(url).then(() => reply([]));
+        for (const { tag } of requests) {
+          void next(url).then((step) => (step === "hang up" ? fire(socket.onclose) : reply([{ ...step, tag }])));
         }
       }
       queueMicrotask(() => fire(socket.onopen));
@@ -122,6 +139,43 @@ for (const carrier of ["single calls", "a stream"]) {
       async (via, tried) => {
         assert.equal((await via.spend(spend)).outcome, "certified");
         assert.deepEqual(tried.toSorted(), ["1", "2"]);
+      },
+    );
+
+    const slow = (answer: Answer): Late => ({ afterMs: 2500, silent: false, answer });
+    const silent = (answer: Answer): Late => ({ ...slow(answer), silent: true });
+    const overloaded = refused(pb.Refusal.OVERLOADED);
+
+    scenario("a slow round causes no second try", [slow(certified.answer)], {}, async (via, tried) => {
+      assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["certified", 1]);
+    });
+
+    scenario(
+      "a silent gateway is not waited for, and is left",
+      [silent({ outcome: pb.Outcome.CERTIFIED }), certified.answer],
+      {},
+      async (via, tried, client) => {
+        assert.equal((await via.spend(spend)).outcome, "certified");
+        assert.equal(client.wrongAnswers, 0); // the first gateway's lie was still to come
+        await via.spend(spend);
+        assert(tried.length === 3 && tried[0] !== tried[1] && tried[1] === tried[2], `tried ${tried}`);
+      },
+    );
+
+    scenario("a silent gateway may still answer", [silent(certified.answer), overloaded], {}, async (via, tried) => {
+      assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["certified", 2]);
+    });
+
+    scenario("a spend is refused once both its tries are", [silent(overloaded), overloaded], {}, async (via, tried) => {
+      assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["refused", 2]);
+    });
+
+    scenario(
+      "a refusal does not speak for a try that a silent gateway holds",
+      [silent({ outcome: pb.Outcome.UNKNOWN }), overloaded],
+      { timeoutMs: 3000 },
+      async (via) => {
+        assert.equal((await via.spend(spend)).outcome, "unknown");
       },
     );
 

@@ -3,9 +3,10 @@ import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { Freshness, State } from "../verify/verifier.js";
-import { type Gateway, NeverSentError, type Rotation } from "./gateway.js";
+import { type Gateway, NeverSentError } from "./gateway.js";
 import { LookupRequest, type Reply, type Request, type Rules, SpendRequest } from "./request.js";
 import { type Accepted, messageOf, type SpendResult } from "./result.js";
+import type { Rotation } from "./rotation.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
@@ -25,18 +26,26 @@ export interface Settings extends Rules {
   readonly patienceMs: number;
 }
 
-/** Makes one try and returns its last reply. A stream also passes on the interim "accepted". */
+/** What a carrier reports before a try ends. */
+export interface Progress {
+  /** A stream passes on the interim "accepted". */
+  interim(reply: Reply): void;
+  /** The gateway has fallen silent. The try goes on. */
+  silent(): void;
+}
+
+/** Makes one try and returns its last reply. */
 export type Carrier = (
   gateway: Gateway,
   request: Request<unknown>,
   signal: AbortSignal,
-  interim: (reply: Reply) => void,
+  progress: Progress,
 ) => Promise<Reply>;
 
 /** Carries each try as its own HTTP request. */
-export const singleCalls: Carrier = async (gateway, request, signal) => {
+export const singleCalls: Carrier = async (gateway, request, signal, progress) => {
   try {
-    return await request.call(gateway, signal);
+    return await gateway.pulse.watch(progress.silent, () => request.call(gateway, signal));
   } catch (error) {
     const { code, rawMessage, cause } = ConnectError.from(error);
     if (code === Code.Unauthenticated) return unauthorized(rawMessage);
@@ -90,9 +99,9 @@ export class Courier {
     const left = () => giveUp - performance.now();
     // Only the gateway that took a spend knows its deadline, so it gets time to report an expiry.
     const patience = this.#settings.patienceMs + (request instanceof SpendRequest ? 7 * this.#settings.roundMs : 0);
-    let gateway = this.#rotation.current;
+    let gateway = this.#rotation.start();
     for (let tries = 1; !signal?.aborted; tries++) {
-      const result = await within(Math.min(patience, left()), signal, (s) => this.#try(request, gateway, s));
+      const result = await within(Math.min(patience, left()), signal, (s) => this.#hedgedTry(request, gateway, s));
       if (result) return result;
       if (signal?.aborted || !request.worthRetrying()) break;
       gateway = this.#rotation.after(gateway);
@@ -105,9 +114,35 @@ export class Courier {
     return request.standing();
   }
 
-  async #try<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal) {
+  /**
+   * Makes one try. If its gateway falls silent meanwhile, the others are tried beside it. A result from either side
+   * ends both, but a refusal speaks only for its own try, and so waits for the other.
+   */
+  #hedgedTry<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal): Promise<T | undefined> {
+    return new Promise((resolve) => {
+      let second: Promise<T | undefined> | undefined;
+      const hedge = () => {
+        second ??= this.#tryOthers(request, gateway, signal);
+        void second.then((result) => result && resolve(result));
+      };
+      void this.#try(request, gateway, signal, hedge).then((result) => resolve(result ?? second));
+    });
+  }
+
+  /** Goes on from the gateway after a silent one until one answers or refuses for good, or each has been tried. */
+  async #tryOthers<T>(request: Request<T>, silent: Gateway, signal: AbortSignal): Promise<T | undefined> {
+    for (const gateway of this.#rotation.others(silent)) {
+      const result = await this.#try(request, gateway, signal, () => {});
+      if (result) this.#rotation.move(silent, gateway);
+      if (result || signal.aborted || !request.worthRetrying()) return result;
+    }
+    return undefined;
+  }
+
+  async #try<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal, silent: () => void) {
     try {
-      const reply = await this.#carrier(gateway, request, signal, (interim) => request.judge(interim, undefined));
+      const interim = (reply: Reply) => void request.judge(reply, undefined);
+      const reply = await this.#carrier(gateway, request, signal, { interim, silent });
       const { checkpoint } = reply;
       return request.judge(reply, checkpoint.length ? await this.#trust.round(gateway, checkpoint, signal) : undefined);
     } catch (error) {

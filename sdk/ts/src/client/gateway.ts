@@ -1,6 +1,8 @@
 import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
+import { Pulse } from "./pulse.js";
+import { within } from "./time.js";
 
 /** The part of a WebSocket that a stream uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -25,6 +27,11 @@ export const webPlatform: Platform = {
 /** Bounds the response to a single call. A list of handovers is the largest. */
 const MAX_RESPONSE_BYTES = 4 << 20;
 
+/** Longer than on a stream, since each probe of single calls is an HTTP request. */
+const PROBE_AFTER_MS = 500;
+/** How long a probe, or a question about a gateway's fitness, is waited for. */
+const ASK_TIMEOUT_MS = 3000;
+
 /** A request failed before any of it was sent. */
 export class NeverSentError extends Error {}
 
@@ -33,6 +40,8 @@ export class Gateway {
   readonly url: string;
   readonly rpc: Rpc<typeof Service>;
   readonly platform: Platform;
+  /** Watches the single calls. */
+  readonly pulse = new Pulse(PROBE_AFTER_MS, () => void this.#ping());
   readonly #token: string | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {
@@ -49,10 +58,29 @@ export class Gateway {
     return this.platform.openSocket(`${this.url.replace(/^http/, "ws")}/${Service.typeName}/Exchange`, protocols);
   }
 
+  /** Whether it sees fresh rounds and a leader for every shard. */
+  fit(): Promise<boolean> {
+    return within(ASK_TIMEOUT_MS, undefined, (signal) => this.rpc.status({}, { signal })).then(
+      ({ paused, nodes, cut }) => !paused && nodes.filter((node) => node.up && node.leader).length >= cut.length,
+      () => false,
+    );
+  }
+
+  /** It carries no token, so a browser needs no preflight. Any response is a sign of life. */
+  #ping(): Promise<void> {
+    return within(ASK_TIMEOUT_MS, undefined, (signal) =>
+      this.platform.fetch(`${this.url}/ping`, { signal, redirect: "error" }),
+    ).then(
+      () => this.pulse.hear(),
+      () => {},
+    );
+  }
+
   async #send(input: Parameters<typeof fetch>[0], init: RequestInit | undefined): Promise<Response> {
     const headers = new Headers(init?.headers);
     if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
     const response = await this.platform.fetch(input, { ...init, headers, redirect: "error" });
+    this.pulse.hear();
     // A stream of rounds has no end. Its reader hangs up when no round verifies in time.
     const endless = response.ok && headers.get("Content-Type") === "application/connect+proto";
     const body = endless ? response.body : response.body?.pipeThrough(limit(MAX_RESPONSE_BYTES));
@@ -80,27 +108,4 @@ function checkUrl(address: string): string {
     throw new TypeError(`gateway "${address}" is not on loopback: use https://`);
   }
   return url.origin + url.pathname.replace(/\/$/, "");
-}
-
-/** Which gateway to try first. It stays with one for as long as that one answers. */
-export class Rotation {
-  readonly gateways: readonly Gateway[];
-  #current: number;
-
-  constructor(gateways: readonly Gateway[]) {
-    if (gateways.length === 0) throw new TypeError("no gateways: list their URLs in the network file");
-    this.gateways = gateways;
-    this.#current = Math.floor(Math.random() * gateways.length);
-  }
-
-  get current(): Gateway {
-    return this.gateways[this.#current] as Gateway;
-  }
-
-  /** Returns the gateway after one that failed. Many failures of one gateway move the rotation once. */
-  after(failed: Gateway): Gateway {
-    const next = (this.gateways.indexOf(failed) + 1) % this.gateways.length;
-    if (failed === this.current) this.#current = next;
-    return this.gateways[next] as Gateway;
-  }
 }

@@ -2,8 +2,9 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { check, InvalidError } from "../verify/errors.js";
-import { unauthorized } from "./courier.js";
+import { type Progress, unauthorized } from "./courier.js";
 import { type Gateway, NeverSentError, type Socket } from "./gateway.js";
+import { Pulse } from "./pulse.js";
 import type { Reply, Request, Streamed } from "./request.js";
 import { unlessAborted, within } from "./time.js";
 
@@ -13,6 +14,7 @@ const MAX_BATCH = 256;
 /** An answer may lean on any of the last four checkpoints that the gateway sent. */
 const KEPT_CHECKPOINTS = 4;
 const CONNECT_TIMEOUT_MS = 6000;
+const PROBE_AFTER_MS = 300;
 const REVIEW_MS = 500;
 /** A gateway sends at least a heartbeat a second while it owes answers. */
 const MAX_SILENT_REVIEWS = 6;
@@ -31,11 +33,13 @@ export class Link {
   readonly #opening: Promise<Reply | undefined>;
   readonly #waiting = new Map<bigint, Waiter>();
   readonly #reviews: ReturnType<typeof setInterval>;
+  readonly #pulse = new Pulse(PROBE_AFTER_MS, () => this.#probe());
   #unsent: (Streamed & { tag: bigint })[] = [];
   #kept: { round: bigint; checkpoint: Uint8Array }[] = [];
   #nextTag = 0n;
   #silentReviews = 0;
   #users = 0;
+  #opened = false;
   #closed = false;
 
   /** `wanted` says whether to stay open while idle. */
@@ -56,7 +60,11 @@ export class Link {
     return this.#closed;
   }
 
-  async send(request: Request<unknown>, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
+  send(request: Request<unknown>, signal: AbortSignal, progress: Progress): Promise<Reply> {
+    return this.#pulse.watch(progress.silent, () => this.#exchange(request, signal, progress.interim));
+  }
+
+  async #exchange(request: Request<unknown>, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
     const tag = this.#nextTag++;
     this.#users++;
     try {
@@ -83,6 +91,7 @@ export class Link {
   }
 
   async #open(signal: AbortSignal): Promise<Reply | undefined> {
+    const began = performance.now();
     const opened = new Promise((resolve, reject) => {
       this.#socket.onopen = resolve;
       this.#socket.onclose = this.#socket.onerror = (event: unknown) => {
@@ -92,6 +101,9 @@ export class Link {
     });
     try {
       await unlessAborted(opened, signal);
+      this.#opened = true;
+      this.#pulse.measure((performance.now() - began) / 2); // opening takes at least two round trips
+      this.#pulse.hear();
       return undefined;
     } catch {
       const abandoned = this.#users === 0;
@@ -111,6 +123,11 @@ export class Link {
     );
   }
 
+  /** A gateway answers an empty message at once. */
+  #probe(): void {
+    if (this.#opened && !this.#closed) this.#socket.send(new Uint8Array());
+  }
+
   #flush(): void {
     const unsent = this.#unsent;
     this.#unsent = [];
@@ -122,6 +139,7 @@ export class Link {
 
   #receive(data: unknown): void {
     this.#silentReviews = 0;
+    this.#pulse.hear();
     try {
       check(data instanceof ArrayBuffer && data.byteLength <= MAX_MESSAGE_BYTES, "a message is text, or too large");
       for (const answer of fromBinary(pb.ExchangeResponseSchema, new Uint8Array(data)).answers) this.#deliver(answer);

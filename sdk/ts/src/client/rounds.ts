@@ -2,8 +2,9 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import { check } from "../verify/errors.js";
 import type { CertifiedRound, Consistency } from "../verify/verifier.js";
 import { type CallOptions, checkRound, type Settings } from "./courier.js";
-import type { Gateway, Rotation } from "./gateway.js";
+import type { Gateway } from "./gateway.js";
 import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
+import type { Rotation } from "./rotation.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
@@ -45,7 +46,7 @@ export class Rounds {
   async status({ signal, timeoutMs = STATUS_TIMEOUT_MS }: CallOptions): Promise<Status> {
     let best: Status | undefined;
     const failures = new Failures(this.#trust);
-    let gateway = this.#rotation.current;
+    let gateway = this.#rotation.start();
     for (const _ of this.#rotation.gateways) {
       try {
         const status = await within(timeoutMs, signal, (s) => this.#statusOf(gateway, s));
@@ -87,7 +88,7 @@ export class Rounds {
     let next = checkRound(from);
     let previous: CertifiedRound | undefined;
     let failures = new Failures(this.#trust);
-    for (let gateway = this.#rotation.current; !signal?.aborted; gateway = this.#rotation.after(gateway)) {
+    for (let gateway = this.#rotation.start(); !signal?.aborted; gateway = this.#rotation.after(gateway)) {
       const watchdog = new Watchdog(this.#settings.patienceMs, signal);
       try {
         for await (const { checkpoint } of gateway.rpc.watchRounds({ from: BigInt(next) }, watchdog)) {
@@ -135,7 +136,7 @@ export class Rounds {
   async #persist<T>(options: CallOptions, ask: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
     const { signal, timeoutMs = this.#settings.timeoutMs } = options;
     const failures = new Failures(this.#trust);
-    for (let gateway = this.#rotation.current; ; gateway = this.#rotation.after(gateway)) {
+    for (let gateway = this.#rotation.start(); ; gateway = this.#rotation.after(gateway)) {
       try {
         return await within(Math.min(this.#settings.patienceMs, timeoutMs - failures.ms), signal, (s) =>
           ask(gateway, s),

@@ -2,9 +2,10 @@ import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { State } from "../verify/verifier.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
-import { type Gateway, Rotation } from "./gateway.js";
+import type { Gateway } from "./gateway.js";
 import { Link } from "./link.js";
 import type { Accepted, SpendResult } from "./result.js";
+import { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
 
 /** The most that a gateway holds for one stream. */
@@ -36,13 +37,13 @@ export class Stream {
   constructor(settings: Settings, trust: Trust, gateways: readonly Gateway[], options: StreamOptions) {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
-    this.#courier = new Courier(settings, trust, rotation, (gateway, request, signal, interim) => {
+    this.#courier = new Courier(settings, trust, rotation, (gateway, request, signal, progress) => {
       let link = this.#links.get(gateway);
       if (!link || link.closed) {
         link = new Link(gateway, () => rotation.current === gateway);
         this.#links.set(gateway, link);
       }
-      return link.send(request, signal, interim);
+      return link.send(request, signal, progress);
     });
   }
 
