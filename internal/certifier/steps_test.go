@@ -142,12 +142,20 @@ func TestASliceMayHave256StepsAndNoMore(t *testing.T) {
 	}
 }
 
+// refused delivers a slice that must not be held under any name.
+func (r *rig) refused(s slice) slice {
+	r.t.Helper()
+	r.deliver(s)
+	wantNo[ballot.SliceHeld](r)
+	return s
+}
+
 // cheatWith delivers the parts that forge makes of an honest slice of three steps.
 func cheatWith(forge func(r *rig, s slice) []*wire.SlicePart) func(*rig) slice {
 	return func(r *rig) slice {
 		s := r.threeSteps()
 		s.Parts = forge(r, s)
-		return r.delivered(s)
+		return r.refused(s)
 	}
 }
 
@@ -178,9 +186,11 @@ var dishonestSteps = map[string]func(r *rig) slice{
 	"no last step": cheatWith(func(_ *rig, s slice) []*wire.SlicePart {
 		return edit(s.Parts, func(p *wire.SlicePart) { p.More = true })
 	}),
-	"steps after the last": cheatWith(func(_ *rig, s slice) []*wire.SlicePart {
-		return edit(s.Parts, func(p *wire.SlicePart) { p.More = false })
-	}),
+	"steps after the last": func(r *rig) slice {
+		s := r.threeSteps()
+		edit(s.Parts, func(p *wire.SlicePart) { p.More = false })
+		return r.delivered(s) // its first step is a slice, with other roots
+	},
 	"a last step with one part that has more": cheatWith(func(_ *rig, s slice) []*wire.SlicePart {
 		s.Step(2)[0].More = true
 		return s.Parts
@@ -193,21 +203,21 @@ var dishonestSteps = map[string]func(r *rig) slice{
 		return slices.Concat(s.Step(0), s.Step(1)[1:], s.Step(1)[1:2], s.Step(2))
 	}),
 	"a step that starts from another tree": func(r *rig) slice {
-		first, e := r.threeSteps(), r.entry(0, 3, 60)
-		s := r.sliceOn(r.leaves[0][1:], 0, e) // it has lost an old leaf
-		s.entries, s.Leaves = first.entries, slices.Concat(s.Leaves, first.Leaves[:60])
-		s.Parts = slices.Concat(first.Step(0), posingAs(first, 1, false, s.Parts))
-		return r.delivered(s)
+		e := r.entry(0, 2, 60)
+		honest, s := r.stepsOn(r.leaves[0], 0, nil, []*wire.Ahead{e}), r.sliceOn(r.leaves[0][1:], 0, e)
+		s.Parts = slices.Concat(honest.Step(0), posingAs(honest, 1, false, s.Parts))
+		return r.refused(s)
 	},
 	"one state in two steps": func(r *rig) slice {
-		s, again := r.stepped(r.entry(0, 2, 60), r.entry(0, 3, 1)), r.slice(0, r.entry(0, 2, 60))
-		again.Parts = slices.Concat(s.Step(0), posingAs(s, 1, false, again.Parts))
-		return r.delivered(again)
+		e := r.entry(0, 2, 1)
+		first, s := r.stepsOn(r.leaves[0], 0, []*wire.Ahead{e}, nil), r.slice(0, e)
+		s.Parts = slices.Concat(first.Step(0), posingAs(first, 1, false, s.Parts))
+		return r.refused(s)
 	},
 	"an unsigned spend in an early step": func(r *rig) slice {
 		e := r.entry(0, 2, 10)
 		e.Data[5*proof.SpendSize-1] ^= 1
-		return r.delivered(r.stepped(e, r.entry(0, 3, 10)))
+		return r.refused(r.stepped(e, r.entry(0, 3, 10)))
 	},
 }
 

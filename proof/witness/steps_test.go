@@ -164,6 +164,18 @@ func TestEarlierLeavesCountTowardsTheirBucket(t *testing.T) {
 	}
 }
 
+func TestABucketCannotStandForMoreEarlierLeavesThanFit(t *testing.T) {
+	rng, leaves := rand.New(rand.NewPCG(4, 4)), make([]proof.Leaf, 300)
+	for i := range leaves {
+		leaves[i].ID = treetest.Near(rng, proof.Hash{}, proof.TopDepth)
+	}
+	leaves = treetest.Winners(nil, leaves, 3)
+	e := example{shape: proof.Standard, before: proof.EmptyRoots()[0]}
+	if e.acceptsSteps(t, e.stepAfter(nil, leaves[1:]), e.stepAfter(nil, leaves[:1])) {
+		t.Fatal("a subtree that an earlier step split is accepted as an empty bucket")
+	}
+}
+
 // The verifier keeps no leaves of a last step, so it could not tell a repeat.
 func TestNoStepFollowsTheLast(t *testing.T) {
 	forEachSteppedExample(func(e example, steps []step) {

@@ -68,6 +68,10 @@ var bugs = []bug{
 	plant("owner-signatures-not-checked",
 		"internal/sigcheck/sigcheck.go", `ok[i] = ok[i] && spendAt`, `ok[i] = spendAt`),
 
+	// Steps. The simulation's leaders forge none, so the verifier's refusals have direct tests.
+	plant("steps-chained-in-the-order-sent",
+		"internal/tree/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
+
 	// Claims and marks.
 	plant("accepted-before-the-mark",
 		"internal/intake/lead.go", `		l.leading.marker.Commit(l.commit)`, `		l.leading.marker.Commit(l.commit)
