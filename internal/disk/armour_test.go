@@ -44,6 +44,17 @@ func TestACellSurvivesTheLossOfAWholeCopy(t *testing.T) {
 	}
 }
 
+func TestAFileDamagedBeyondItsParityIsCorrupt(t *testing.T) {
+	fs := NewMem()
+	must(t, WriteFile(fs, "f", []byte("value")))
+	for i := range int64(2 * maxErrors) {
+		must(t, fs.FlipBit("f", 8*i))
+	}
+	if got, err := ReadFile(fs, "f"); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("read %q, %v", got, err)
+	}
+}
+
 // problems counts what an inspection of the file f and the cell finds.
 func problems(fs FS) (n int) {
 	count := func(string, error) { n++ }
