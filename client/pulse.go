@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"time"
 )
@@ -110,6 +111,7 @@ func (p *pulse) checkAt(due time.Time) {
 }
 
 func (p *pulse) check() {
+	runtime.Gosched() // a timer jumps the queue in which the connection's reader may be waiting
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	switch now := time.Now(); {
