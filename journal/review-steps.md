@@ -1,0 +1,73 @@
+# Review of rounds in steps
+
+The reviewer is a model that wrote none of the code under review. It read commits 2459add and f60017f, and every change to an existing test from fc66d87 to 051d4d8.
+
+## Safety
+
+It found no way to make an honest certifier hold a slice with wrong roots or a wrong count of leaves. [The witness page](../docs/witness.md) has the argument. It found no wrong proof after `Extend`.
+
+| Check | Result |
+|---|---|
+| 19 mutations of the verifier, the tree and the certifier, one rule each | Each fails a direct test. One guard, without which a hostile step panics the verifier, had no test at first |
+| `FuzzSteps`, 1.8 million inputs | Nothing |
+| The race detector: unit tests, and two shards of real processes at 4,000 spends a second | Nothing |
+| 300 seeds of the simulation, after the fixes below | All pass |
+| Four planted bugs | The simulation catches one, `steps-chained-in-the-order-sent`. With the other three, slices of several steps are refused or never held, and 300 seeds still pass. So only direct tests show that steps work |
+
+## Bugs in the certifier, fixed
+
+| Bug | Test |
+|---|---|
+| After a lost step, later ones could fill the shard's memory. The step was then turned away each time it was sent again | `TestALostStepGetsInPastTheLaterOnesThatFillTheMemory` |
+| The 72 bytes kept for each 4-byte reference were charged after the bound was applied, so waiting parts could grow far past it | `TestTheLeavesOfEarlierStepsStayWithinTheBound` |
+| Parts with no bytes cost nothing, so 65,536 could wait for each slice, and the loop looks through them at every message | `TestEmptyPartsAreBoundedInNumber` |
+| A step whose parts disagreed on `More` was held or not by the order of its jobs. The roots were right either way | `TestDishonestSlicesGetNoVote` |
+
+## Bugs in the pacing, open at 051d4d8
+
+Each case offers one of two simulated shards 2,000 spends a second for 20 s. The shard is up throughout.
+
+| Case | Before steps | With steps |
+|---|---|---|
+| 600 ms each way to the certifiers | All 40,000 certified | 1,720 certified; 2,080 accepted spends expired |
+| Parts take 600 ms | All certified | 1,632 certified; 4,675 expired |
+| Three certifiers lose each first step, and ask for it | All certified | 6,546 certified; 520 expired |
+| One of five honest certifiers takes 780 a second, and two liars answer `StepDone` but hold nothing | 18,680 certified; none expired | 7,960 certified; 2,000 expired. With the two silent, 25,323 and none |
+
+1. A leader that is shedding says `Overloaded`, and the sequencer then never gives it a long wait or a booking. If it is late for a reason other than size, it stays late and so stays overloaded. Sending the flag only when the shard's last slice was in ends the expiries of the first two cases.
+2. The window's limit in `nextStep` does not yield to deadlines, as the cap does. Yielding five rounds ahead ends those of the third, but fails the test of a tenfold overload.
+3. A late or booked shard's drafts are for the wrong round, and are dropped. Its slices are then one window each, so it certifies about a quarter of the load at most, even with both changes.
+4. With two liars, five `StepDone` messages are three honest ones. The window follows the third fastest honest certifier, while a slice needs the fifth. Missed rounds do not shrink the window.
+
+## Changed tests
+
+### The five checks of the simulation that had been weakened
+
+Each is compared with the check before it was first weakened.
+
+| Check | Verdict |
+|---|---|
+| Seed 31001: a leader cut off from the sequencer | As strict. The excuse is gone, and a new fault loses a leader's slices |
+| Seed 9856: lost disks during a split | As strict. Both exemptions are gone, and a new fault stops the heirs at their split |
+| Seed 140920: a certifier with flipped bits | Stricter. Its conduct is checked across restarts again, and a new fault flips bits in any certifier without counting it as faulty |
+| Seed 92932: a quorum that needs a liar | Still weaker than at first, and much stricter than at fc66d87. One shard is excused for one round, if every sound certifier vouched for its slice and fewer than five did in all. That takes three faulty certifiers, which is beyond the promise. They need not lie, which the excuse at fc66d87 required of one |
+| Seed 15314: time to drain | Still weaker than the first flat 30 s, which a limited rate cannot meet, and stricter than at fc66d87. Only the spends of a shard that has used its whole rate, less 10 s, may wait longer. Each acceptance counts once |
+
+### The others
+
+| Change | Verdict |
+|---|---|
+| `check_rounds.go` explains a root by a part and its slice's earlier steps | As strict. The parts only suggest leaves: the model must still reach each root, and refuses a state bound twice |
+| `throttle_test.go` removed with the throttle | Weaker as it landed. Settling at capacity moved to a test of the whole shard, which asks for 75% in place of 85%, and limits the link but never the processor. Recovery was checked only at a quarter of capacity, and one slow round not at all. `recovery_test.go` now checks those two |
+| `prove_test.go` calls `pace` | As strict. The test fakes the end of a delivery, and a real one calls `pace`. It used to pass only because the throttle queued an empty delivery each round |
+| `sequencer/shards_test.go`: a stuck shard | Stricter. No round from 3 to 60 may be held up, where four of 29 could, and the shard must get back in |
+| `tree/world_test.go` builds rounds in steps | Stricter. The same checks, and half of the rounds have several steps |
+| `rare_test.go` uses the allowance; the simulation's `minStep`, relayed faults and themes | As strict, or stricter |
+| Planted `leader-stays-when-left-out` now removes every handover | Weaker as it landed: no test of the aggregator failed without the rule of three missed rounds. `TestALeaderThatRoundsKeepLeavingOutHandsOver` now does |
+| Planted `proof-from-an-overlay` | As strict: it follows the code's text |
+| `TestALeaderWhoseSlicesGetNowhereHandsOver` | Stricter on time: two rounds, where it had two minutes. It no longer waits for the clients' answers |
+| `TestAFlippedBitNeverBringsBackAnOldValue` | Stricter for cells, as every copy is hit. It lost the package's only check that a damaged file gives `ErrCorrupt`, which `TestAFileDamagedBeyondItsParityIsCorrupt` restores |
+| The leaf store's pace, fault and scan tests | Stricter: 1.5 times the median in place of 2, a second life with slow merges, and exact page ends. `checkNoLeak` rightly counts the blocks of a merge in progress |
+| The tests of backups, audits, clients, the gateway, the TypeScript SDK and the storage benchmark | As strict: new signatures and added cases |
+| The *requeue* scenario, unchanged | Slightly easier: its count now includes the spends of a dropped draft |
+| The reviewer's own edits to `witness_test.go`, `slices_test.go` and `rig_test.go` | Not judged here. They share helpers with the new tests, and change no assertion |
