@@ -1,10 +1,12 @@
 package sim
 
 import (
-	"math/bits"
+	"cmp"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/proof"
 )
 
 // offered names a shard's slices for one round.
@@ -13,36 +15,33 @@ type offered struct {
 	round uint64
 }
 
-// holders is the certifiers whose word for each slice has reached a sequencer.
-// A liar that gives the wrong count of leaves has vouched for another slice.
-type holders map[offered]map[ballot.SliceHeld]ballot.Seats
+// holders is what each certifier last told one sequencer of each slice.
+type holders map[offered][proof.CommitteeSize]ballot.SliceHeld
 
 func (h holders) note(seat int, m *ballot.SliceHeld) {
 	key := offered{m.Shard, m.Round}
-	if h[key] == nil {
-		h[key] = map[ballot.SliceHeld]ballot.Seats{}
-	}
-	seats := h[key][*m]
-	seats.Add(seat)
-	h[key][*m] = seats
+	words := h[key]
+	words[seat] = *m
+	h[key] = words
 }
 
 // shortOfHolders reports whether a shard did all that it could for a round, and
 // the committee failed it: every certifier in working order vouched for its
 // slice, and fewer than five did in all. That takes three faulty certifiers.
-func (r *run) shortOfHolders(slice offered, closed time.Duration) bool {
-	var sound ballot.Seats
-	for _, m := range r.certifiers() {
-		if m.sound() && m.unsoundAt < closed {
-			sound.Add(m.id.Index)
+func (l *life) shortOfHolders(slice offered, closed time.Duration) bool {
+	words := l.holders[slice]
+	var vouched ballot.SliceHeld
+	for _, m := range l.m.run.certifiers() {
+		if !m.sound() || m.unsoundAt >= closed {
+			continue
+		}
+		word := words[m.id.Index]
+		if vouched = cmp.Or(vouched, word); word.Inserted == 0 || word != vouched {
+			return false
 		}
 	}
-	for _, seats := range r.holders[slice] {
-		if sound != 0 && seats&sound == sound && bits.OnesCount8(uint8(seats)) < quorum {
-			return true
-		}
-	}
-	return false
+	agreeing := slices.DeleteFunc(words[:], func(word ballot.SliceHeld) bool { return word != vouched })
+	return vouched.Inserted > 0 && len(agreeing) < quorum
 }
 
 // sound reports whether a certifier is honest, running, and under no fault.

@@ -74,7 +74,8 @@ func (c *rounds) closing(m *wire.SliceRequest) {
 	}
 }
 
-func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
+// proposed takes a header from a sequencer, which is nil if it is a rogue.
+func (c *rounds) proposed(by *life, in proof.Ballot, b chain.Block) {
 	hash := b.Header.Hash()
 	if _, seen := c.blocks[hash]; seen {
 		return
@@ -82,7 +83,7 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
 		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime &&
-			!c.run.shortOfHolders(offered{span.Shard, b.Header.Round}, p.closed)
+			(by == nil || !by.shortOfHolders(offered{span.Shard, b.Header.Round}, p.closed))
 	}
 	c.blocks[hash] = p
 }

@@ -59,6 +59,7 @@ type life struct {
 	status  wire.Status
 	floor   uint64          // a round that every honest certifier knew when it started
 	owed    map[uint64]bool // tags that it has accepted and not answered
+	holders holders
 	started bool
 	badSync bool // one has failed
 }
@@ -77,7 +78,7 @@ func (m *machine) certifies() bool { return m.id.Role == roster.Certifier }
 func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
-	l := &life{Loop: env.Loop, m: m, owed: map[uint64]bool{}}
+	l := &life{Loop: env.Loop, m: m, owed: map[uint64]bool{}, holders: holders{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
@@ -116,7 +117,7 @@ func (l *life) Handle(from roster.Node, message any) {
 	case *wire.Submit:
 		l.m.run.spends.delivered(m)
 	case *ballot.SliceHeld:
-		l.m.run.holders.note(from.Index, m)
+		l.holders.note(from.Index, m)
 	}
 	if l.m.lie == honest || !l.tellLie(from, message) {
 		l.node.Handle(from, message)

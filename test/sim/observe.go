@@ -22,7 +22,7 @@ func (r *run) observe(from *life, to string, message any) {
 	case *wire.Status:
 		r.onStatus(from, *message)
 	case *ballot.Prepare:
-		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
+		r.rounds.proposed(from, message.Open.Ballot, message.Proposal.Block)
 	case *wire.SliceRequest:
 		if to == m.Name { // other shards may be asked rounds ahead
 			r.rounds.closing(message)

@@ -60,14 +60,13 @@ type run struct {
 	drain    drain
 	rounds   *rounds
 	spends   *spends
-	holders  holders
 	logs     map[uint16]*shardLog
 }
 
 // Run simulates one seed. If log is not nil it gets the nodes' logs and each
 // fault, and with messages set, every message sent too.
 func Run(seed uint64, log io.Writer, messages bool) (result Result) {
-	r := &run{plan: newPlan(seed), log: log, holders: holders{}, logs: map[uint16]*shardLog{}}
+	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}
 	defer func() {
