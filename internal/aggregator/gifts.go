@@ -138,10 +138,11 @@ func (r *Replica) fetchGifts() {
 	})
 }
 
-// dropGift deletes what the store still holds of a gift.
+// dropGift deletes what the store still holds of a gift, once no job that began
+// before the split is left to read it.
 func (r *Replica) dropGift(g gift) {
 	l := r.ledger
-	if l.upkeep.flushing || len(missing(l.store, g.ShardCut)) > int(g.Last-g.First) {
+	if l.upkeep.flushing || l.building || l.earlier > 0 || len(missing(l.store, g.ShardCut)) > int(g.Last-g.First) {
 		return
 	}
 	l.upkeep.flushing = true

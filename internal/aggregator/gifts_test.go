@@ -1,15 +1,18 @@
 package aggregator
 
 import (
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 const giftFirst = 100
@@ -142,5 +145,30 @@ func TestAnHeirIsReadyOnlyOnceItsInheritanceIsOnDisk(t *testing.T) {
 		if round, _ := heir.ledger.store.Round(uint8(s)); round < n.round {
 			t.Fatalf("subtree %d is on disk to round %d, and the split was in round %d", s, round, n.round)
 		}
+	}
+}
+
+// slowLoop holds back the next job, if it is asked to.
+type slowLoop struct {
+	loop.Loop
+	by time.Duration
+}
+
+func (l *slowLoop) Go(work, done func()) {
+	by := l.by
+	l.by = 0
+	l.After(by, func() { l.Loop.Go(work, done) })
+}
+
+func TestAGiftOutlastsTheJobsThatBeganBeforeItsSplit(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(5, 60)
+	n.startSplit()
+	l := n.replica(n.follower(0)).ledger
+	l.env.Loop = &slowLoop{l.env.Loop, 15 * time.Second}
+	round, read := l.round(), errors.New("it has not run")
+	l.run(func() error { return l.store.Scan(200, 0, round, func([]proof.Leaf) error { return nil }) }, func(err error) { read = err })
+	if n.untilGiftIsDropped(); read != nil {
+		t.Fatalf("the range is dropped, and the read: %v", read)
 	}
 }

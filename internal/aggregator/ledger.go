@@ -37,6 +37,8 @@ type ledger struct {
 	scans  int
 
 	jobs    int
+	splits  int    // applied since the tree was loaded
+	earlier int    // jobs that began before the last of those
 	retired func() // runs once the last job is done
 }
 
@@ -77,9 +79,12 @@ func (l *ledger) run(work func() error, done func(error)) {
 		return
 	}
 	l.jobs++
+	splits := l.splits
 	var err error
 	l.env.Go(func() { err = work() }, func() {
-		l.jobs--
+		if l.jobs--; splits != l.splits {
+			l.earlier--
+		}
 		switch {
 		case l.retired == nil:
 			done(err)

@@ -100,6 +100,7 @@ func (r *Replica) narrow(oldLast uint8) {
 		return nil
 	}, func(error) {
 		r.env.Log.Info("shard split", "round", round.Header.Round, "first", span.First, "last", span.Last)
+		l.splits, l.earlier = l.splits+1, l.jobs
 		if l.building = false; l.loaded() {
 			l.snap = snap
 			r.advance()

@@ -43,6 +43,7 @@ var regressions = map[uint64]string{
 	161285:  "a shard would not give its heir leaves from before its own birth",
 	2011403: "clients that came back after a refusal got less than the configured rate",
 	2024747: "a certifier cleared a past leader's bad spends one refusal at a time",
+	2030299: "a read that began before a split found its range dropped",
 }
 
 func pass(t *testing.T, seed uint64) Result {
