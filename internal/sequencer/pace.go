@@ -80,7 +80,8 @@ func (p *pace) note(cfg Config, g *gather, sl *slice) {
 	case p.stuck && sl.lead > 0 && !sl.in:
 		p.rest = stuckRest
 	case long && !sl.in:
-		p.rest, p.shrink, p.stuck = slowRest, maxShrink, sl.Shard != 0
+		checked := sl.ready != nil && sl.holders().Blocking() // so it is the committee that is short, and no booking would help
+		p.rest, p.shrink, p.stuck = slowRest, maxShrink, sl.Shard != 0 && !checked
 	case long:
 		p.rest = slowRest
 	case sl.in:

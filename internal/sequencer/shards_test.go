@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -192,4 +193,20 @@ func TestASplitGivesTheTopOfARangeToANewShard(t *testing.T) {
 		t.Fatal("the new shard's spends are not certified")
 	}
 	n.wantAllIn(2 * time.Second)
+}
+
+func TestAShardIsNotBookedForWhatTheCommitteeLacked(t *testing.T) {
+	n := newNet(t, 21, 2, Config{})
+	n.wantRounds(1, time.Second)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*ballot.SliceHeld); ok && m.Shard == 1 && p.From.Name >= roster.CertifierName(4) {
+			p.Drop = true
+		}
+	}
+	n.wantRounds(5, 10*time.Second) // a miss, a long wait, and the rest after it
+	n.hook = nil
+	n.wantRounds(1, 3*time.Second)
+	if n.includes(6, 1) || !n.includes(7, 1) {
+		t.Fatalf("cuts %v then %v, want it in as soon as five hold its slice", n.rounds[6].Cut, n.rounds[7].Cut)
+	}
 }

@@ -44,6 +44,8 @@ var regressions = map[uint64]string{
 	2011403: "clients that came back after a refusal got less than the configured rate",
 	2024747: "a certifier cleared a past leader's bad spends one refusal at a time",
 	2030299: "a read that began before a split found its range dropped",
+
+	1000011239: "a shard was booked rounds ahead because the committee was short",
 }
 
 func pass(t *testing.T, seed uint64) Result {
