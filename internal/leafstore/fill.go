@@ -20,9 +20,6 @@ type Filler struct {
 	drops   int // of the subtree, when the fill began
 	writer  runWriter
 	err     error
-
-	staggers bool         // the subtree was not held
-	diverted []proof.Leaf // for the deltas
 }
 
 // Fill starts to bring a subtree to a round. The caller adds every leaf up to
@@ -33,7 +30,7 @@ func (s *Store) Fill(subtree uint8, round uint64) *Filler {
 	defer s.mu.RUnlock()
 	first, last := prefixRange(subtree)
 	return &Filler{
-		store: s, subtree: subtree, round: round, drops: s.subtrees[subtree].drops, staggers: !s.subtrees[subtree].held(),
+		store: s, subtree: subtree, round: round, drops: s.subtrees[subtree].drops,
 		writer: runWriter{store: s, first: first, last: last, target: max(1, s.options.PartitionLeaves*3/4)},
 	}
 }
@@ -49,7 +46,7 @@ func (f *Filler) Add(leaves []proof.Leaf) error {
 			return f.abort(fmt.Errorf("a leaf is of the later round %d", leaves[i].Round))
 		}
 	}
-	if err := f.writer.add(f.divert(leaves)); err != nil {
+	if err := f.writer.add(leaves); err != nil {
 		return f.abort(err)
 	}
 	return nil
@@ -115,14 +112,9 @@ func (f *Filler) install(pieces []piece) error {
 	defer s.work.Unlock()
 	t := &s.subtrees[f.subtree]
 	if s.failed == nil && t.drops == f.drops && !t.held() {
-		parts := partitionsOf(pieces, f.writer.last, f.round)
-		if err := f.writeDeltas(parts); err != nil {
-			s.releasePieces(pieces)
-			return err
-		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		t.parts, t.head = parts, f.round
+		t.parts, t.head = partitionsOf(pieces, f.writer.last, f.round), f.round
 		return nil
 	}
 	defer s.releasePieces(pieces)

@@ -20,7 +20,6 @@ type segment struct {
 	salt    uint64
 	file    disk.File
 	size    int64  // bytes that the file system has set aside
-	zeroed  int64  // bytes that have been written at some time
 	used    int64  // bytes of records
 	highest uint64 // the highest index of any record in it, replaced ones included
 }
@@ -33,7 +32,6 @@ type shelf struct {
 	retired  []*segment // holding nothing of use
 	sequence uint64     // the highest in any name
 	tidying  bool
-	zeroing  bool // the spare, which must not be used meanwhile
 }
 
 func (s *shelf) files() []*segment {
@@ -47,7 +45,7 @@ func (s *shelf) files() []*segment {
 // makeRoom moves on to the spare if n bytes do not fit the tail, and reports
 // whether there is a tail. With no spare the tail just grows, which is slower.
 func (s *shelf) makeRoom(n int64) bool {
-	if s.spare != nil && !s.zeroing && (s.tail == nil || s.tail.used > 0 && s.tail.used+n > s.tail.size) {
+	if s.spare != nil && (s.tail == nil || s.tail.used > 0 && s.tail.used+n > s.tail.size) {
 		s.tail, s.spare = s.spare, nil
 		s.segments = append(s.segments, s.tail)
 	}
@@ -85,7 +83,7 @@ func (l *Log) Tidy() *Job {
 	if l.spare == nil {
 		next, keep = l.nameSpare(), min(keep, len(l.retired)-1)
 	} else if len(l.retired) <= keep {
-		return l.zeroSpare()
+		return nil
 	}
 	taken := len(l.retired) - max(keep, 0)
 	dead := l.retired[:taken:taken]
@@ -96,26 +94,6 @@ func (l *Log) Tidy() *Job {
 		Done: func() error {
 			if l.tidying = false; err == nil && next != nil {
 				l.spare = next
-			}
-			return err
-		},
-	}
-}
-
-// zeroSpare returns a job that fills the spare with zeros as far as the tail is used.
-func (l *Log) zeroSpare() *Job {
-	const chunk = 256 << 10
-	s := l.spare
-	if l.tail == nil || s.zeroed+chunk > min(s.size, l.tail.used) {
-		return nil
-	}
-	l.tidying, l.zeroing = true, true
-	var err error
-	return &Job{
-		Run: func() { err = s.store(disk.AlignedBuffer(chunk), s.zeroed) },
-		Done: func() error {
-			if l.tidying, l.zeroing = false, false; err == nil {
-				s.zeroed += chunk
 			}
 			return err
 		},
@@ -154,7 +132,6 @@ func (l *Log) prepare(s, old *segment) (err error) {
 	var reserved int64
 	if old != nil {
 		s.file, reserved = old.file, old.size/disk.Align*disk.Align
-		s.zeroed = reserved
 		if err = l.fs.Rename(old.name, s.name); err != nil {
 			err = errors.Join(err, old.file.Close(), l.fs.Remove(old.name))
 		}
