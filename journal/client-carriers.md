@@ -83,3 +83,5 @@ The Go client's side of the last row is 132 to 145 µs. So 120,000 single calls 
 gateways and 17 of clients, which is a projection. That profile is flat: HTTP/2's goroutines, allocation and the
 collector. `GOGC=400` gave 5%. Two guesses were wrong: that protobuf on HTTP/2 would beat JSON on HTTP/1.1, and that
 resuming a TLS session would save most of a handshake.
+
+[single-calls.md](single-calls.md) has what was later done to make them cheaper.

@@ -1,0 +1,69 @@
+# Not waiting for a silent gateway
+
+**The problem.** On 64 machines, a gateway whose machine went silent gave a p99 of 2.7 to 2.96 s, against a limit of 3. Its clients
+took 2 s to hang up. Hanging up sooner would cost a phone with a long round trip every connection that it made.
+
+**Decision.** Separate trying elsewhere from hanging up. The first can be quick, since being wrong costs one duplicate, which the
+leader joins to the original. The second stays at 2 s. The rule is in [docs/api.md](../docs/api.md#a-silent-gateway).
+
+## What triggers a second try
+
+| Option | Verdict |
+|---|---|
+| A spend has waited longer than usual | Dropped on paper. It cannot fire before 1.3 s, so a spend that never arrived takes 2.6 s, and slow certification would double the load |
+| Faster heartbeats from the gateway | Dropped on paper. They give no round trip, and single calls have none |
+| Nothing heard from that gateway on *any* of the process's connections | Dropped. It would spare `bench` false alarms that real terminals would have |
+| **A probe is overdue by this connection's own round trip** | Chosen |
+
+The round trip is a decaying maximum, not TCP's mean and variance: a busy connection is seldom probed, and one late reply should count
+at once. Go's HTTP/2 does not show its pings, so the client watches the socket's reads and knows when the transport will have pinged.
+A browser has no pings at all, hence `GET /ping`.
+
+## Figures
+
+Three gateways, one shard and `bench` on 8 cores of a busy 32-core EPYC virtual machine, over TLS on loopback. 4,500 spends a second
+for 11 s, four fifths as single calls, on 150 connections. One gateway got SIGSTOP after about 5 s. Without the fault, p99 was 1.05 s.
+
+| | Worst second's p99, ms | Longest wait, ms |
+|---|---|---|
+| Before, three runs | 6,594; 2,836; 6,696 | 7,017; 6,604; 6,807 |
+| After, alternating with those | 1,095; 1,105; 1,098 | 1,135; 1,146; 1,129 |
+| After, stopped at five points 0.2 s apart | 1,308; 1,469; 1,100; 1,085; 1,402 | 1,400; 1,523; 1,168; 1,145; 1,483 |
+
+The middle row flatters: the stop came early in a round, so the second tries made the same round. The last row shows the true cost, up
+to 0.5 s. The histories of the middle row passed the checker. None of this has been run on separate machines.
+
+Requests that the gateways answered, beyond those that `bench` made, on the same 8 cores:
+
+| Load | Extra requests |
+|---|---|
+| Every certificate 3 s late | 0 of 42,382 |
+| 150,000 a second on streams, with 60% refused | 0 of 1,591,611 |
+| 22,000 to 30,000 a second, mostly calls: `bench` and gateways out of CPU | 0.02%, 0.2%, 3.0%, 2.1% |
+| The same before the change, at 30,000; one run, which collapsed | 15%, probably from hanging up |
+
+## What went wrong
+
+- **A failover shook hands once for each waiting call.** Go's transport dials for every request that finds no connection, and learns only
+  afterwards that HTTP/2 needed one. That was so before too, and probably explains waits of over 6 s in the first row. A limit of one
+  dial cures it, but would make calls through an HTTP/1.1 proxy take turns, so those have a transport of their own.
+- **Dialling put off the verdict.** Each new connection restarted the probe's clock. A stopped process still accepts connections, so a
+  client that dialled it steadily never found it silent, and waited 5.8 s.
+- **The first version moved a client as soon as it saw silence.** A false alarm could then move it from a good gateway to the dead one. It
+  now moves only to a gateway that has answered.
+- **A client short of CPU blamed the gateway.** The check already waited longer if its timer was late. But Go runs a timer's goroutine
+  ahead of the queue in which the reader is stuck, so it never was: 13%, 16%, 9% and 2% of requests went twice. Yielding first gave the
+  third row above, in alternating runs.
+
+## Going home
+
+A client's home is the gateway that it was dealt. Returning blindly would cost a request half a second each time that home was still
+down, and 4 s if it was up but cut off from a shard. So the client first asks for its status, off the path of any request. A stream moves
+as it does for silence, but sends nothing twice: the old connection stays until it has answered what it holds.
+
+## What is left
+
+- If the second gateway is silent too, that try is not itself hedged, and waits for the 2 s or for its dial to time out.
+- A gateway that answers probes but has lost its shards is found only by its refusals, after 4 s.
+- A lone spend from a browser costs its gateway about one more HTTP request, by estimate. Node's `fetch` speaks HTTP/1.1, so there
+  the probe takes a second connection.
