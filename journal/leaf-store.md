@@ -63,6 +63,60 @@ There is no difference to see. This machine's ext4 has no journal, so the cost t
 
 Reuse brings its own danger. After a lost write, a block still holds some older run's pages, with good checksums. Each page's checksum is therefore seeded with its run and position.
 
+## Level writes
+
+"Steady writes" above was not enough. On twelve shards a replica's writes climbed from 484 to 728 B an insert in 20 minutes, and single rounds were eleven times the median. The benchmark had never shown it, because it held all 256 subtrees at 150,000 a round. Taught to be one shard (`-subtrees 21 -log`: 164M leaves, 12,300 a round), it showed four causes:
+
+| Cause | Size |
+|---|---|
+| A merge was a whole partition | 12.5 MB, where a round's share of merging is 4.5 MB |
+| Deltas start empty, so flushes start cheap | 408 B in the first minute and 690 in the twentieth. It settles near 775 only after 40 minutes |
+| The journal was written at commits | Up to eight rounds' leaves at once, and 24 rounds' when the load crossed 32,768 a round |
+| The log zeroed 64 MiB at a time | See [the log's files](log-files.md#zeros-again) |
+
+All of these are 20 minutes of that shard:
+
+| Option | B an insert, least and most in a minute | Largest round over the median | Memory | Disk, B a leaf |
+|---|---|---|---|---|
+| As it was (c6d4f36) | 408 to 696 | 8.4 | 116 MB | 65.3 |
+| The same with partitions of 40,000 leaves (`-partition`) | 394 to 715 | 2.3 | 127 MB | 72.5 |
+| Merges in pieces, and a level allowance. Chosen | 747 to 760 | 1.25 | 115 MB | 65.7 |
+| The same, and a genesis written with staggered deltas (01846d4) | 748 to 803 | 1.34 | 115 MB | 65.7 |
+
+Small partitions waste half a block in each run, and cannot go below one prefix, which is already 2 MB. A merge in pieces needed no new layout: the unfinished run is like a fill that is not committed. Its one hard part is the leaves that come meanwhile. They may be journaled before the merge ends, so the new partitions inherit that, and replay passes over what the merge took. That is why the format is version 2.
+
+**A level start means writing early what could wait.** The first 20 minutes now write 755 B an insert where they wrote 575. Any flat schedule must, unless the settled cost falls, so the question was what those bytes should buy. The staggered genesis spends them on rewriting genesis leaves in deltas, which buys nothing, and it cannot help a store that exists. We expected it to be the flatter of the two. It was not; probably its even stagger is not the shape that the schedule settles into. Merging ahead keeps the deltas small: over 100 minutes, no span of five wrote more than 760 B, where the old schedule's settled ones wrote 761 to 778. The very first merges do rewrite a partition for a handful of new leaves, as they did before at half the rate.
+
+Merges cannot simply take what flushes leave. Fewer merges make larger deltas, which make dearer flushes, so that rule runs away once it is a little short. Hence the debt that raises the allowance. With only that debt and no level, a scaled run at a share of 1/64 rose from 90 B to 875 before it came back to 520.
+
+### Which memtable to flush
+
+On four subtrees for 7,200 rounds, settled:
+
+| Rule | B an insert | Reads a bucket |
+|---|---|---|
+| The fullest | 767 | 1.92 |
+| At intervals that go with the square root of the delta | 734 | 1.99 |
+| The same, but a first delta is priced as a mean one. Chosen | 750 | 1.91 |
+
+The second gives a merged partition a delta again almost at once, and the disk is short of reads. Both square-root rules keep the journal longer, for 1% more disk.
+
+### What went wrong on the way
+
+- A merge that was hurried, because IDs were ground to its partition, was not charged for. The test of light load caught it at 8,219 B a round.
+- Counting the allowance in leaves let minutes drift from 736 to 762 B, probably as rounds took more bytes on a page. It is now charged by the pages written. The manifest is left out, or an idle day would be a debt of gigabytes.
+- With uneven traffic the largest round was 1.70 times the median. We blamed the flushes that a burst forces, and let them wait while memory allows: 1.77. Taking the typical round from 32 rounds, not 16, gave 1.49, so it was more likely bursts close together.
+- The first test of level minutes was scaled down to partitions of 12,000 leaves, and failed at 692 to 745 B. There a run's part page and fences cost 40 B an insert, which the model leaves out. It now uses partitions of 49,000. A store whose partitions are that small for real drifts likewise.
+- Of six bugs planted in the new paths, one passed the crash at every write: forgetting that carried leaves were journaled. The next commit had always journaled them again. It has a test of its own.
+
+Light load pays for the level start too: 10 inserts a round on 100M leaves pass 18 KB a round to `write`, up from 13. By the kernel's count it is 43 KB, against 21 and 37 in two runs before.
+
+## A crowded prefix
+
+Scans gave a whole 16-bit prefix at a time, though nothing that loads a tree needed that. With 5 million IDs in one, a scan took 1,407 MB of heap. It now passes on the batches of its merge, and takes 7 MB. Backups and audits page by a whole ID.
+
+A copy between replicas keeps its messages, which name a prefix and a number of leaves to skip, so that replicas of two releases can still repair each other. It holds only the part that it sends, 47 MB of heap for that prefix, but reads the skipped leaves each time: 10.4 s for the 39 parts. A whole ID in the request would cure that too. A genesis file is still read a prefix at a time, as its leaves are the operator's own.
+
 ## Small things
 
 - A page drops the ID bytes that its leaves share, and stores rounds as offsets of the least width. That gives 63 to 65 B a leaf. A fixed record would take 68, and three replicas of 290M would have had no room to spare.

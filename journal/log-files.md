@@ -18,9 +18,28 @@ We expected appending to be much slower than overwriting, since each sync must t
 
 The guess was wrong, or at least not shown: the gain is 0.3 ms at best, and the tail belongs to the neighbours. This machine's ext4 turned out to have no journal, so the cost that we feared cannot arise on it. Most servers do have one, and we could not measure there.
 
-We chose zeroed and direct. It is never clearly worse, and it takes no page cache at all. It doubles the bytes written until the log reaches its full length and segments start to be reused. Segments start at 1 MiB and double, so a quiet network pays almost nothing.
+We chose zeroed and direct at first, and later [gave up the zeros](#zeros-again). It is never clearly worse, and it takes no page cache at all. It doubles the bytes written until the log reaches its full length and segments start to be reused. Segments start at 1 MiB and double, so a quiet network pays almost nothing.
 
 At first no segment was ever reused. The next one was prepared as soon as the last was taken, and a segment that died a moment later was deleted because a spare already existed. A test that counts file creations saw 150 where it allowed 2. Up to three dead segments are now kept.
+
+## Zeros again
+
+On twelve shards, a replica whose mean round was 11 MB wrote 100 MB in one. That was a new segment's 64 MiB of zeros on top of a large merge. With `benchmarks/storage -log` as one such shard:
+
+| Way | The log's B an insert, first six minutes; later | Largest round with the store, over the median |
+|---|---|---|
+| Zeroed in one go (c6d4f36) | 380 to 570; 200 | 16, with the old store |
+| Zeroed at the pace of use (9b2f697) | 400; 200 | 1.40 |
+| Reserved with `fallocate`. Chosen | 200; 200 | 1.19 |
+
+Pacing removes the bursts but not the step, seven minutes in, when segments begin to be reused. So we timed the syncs again, this time also on an ext4 that has a journal, in a loop device: 160 KiB and a sync, 600 times each way, three times in turn.
+
+| File system | Zeroed: p50, p99 in ms | Reserved |
+|---|---|---|
+| No journal | 0.30 to 0.34, 0.52 to 0.62 | 0.36 to 0.37, 0.61 to 3.9 |
+| Journal | 0.41 to 0.44, 0.73 to 0.81 | 0.98 to 1.10, 1.5 to 2.9 |
+
+So the cost that we first feared is real, and is about 0.6 ms a sync. It is paid only for a log's first gigabyte, on a wait of over a second, and we took it for level writes.
 
 ## How to survive damage
 

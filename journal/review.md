@@ -35,7 +35,7 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | A prepare certificate's ancestors are not signed. A liar can strip them from a lock that a starting certifier adopts. If that certificate was also never marked, its sequencer is lost, and two other certifiers stay silent, the next ballot finds no base until a sixth answers | Argued, not reproduced. It needs all of those together, and is not a fork. Refusing such a lock would weaken the catch-up that safety rests on |
 | A liar can still fill its 64 waiting messages on each connection with bad signatures, and draw a slice four times a second | That slows a node by a bounded amount. Not measured |
 | A lying aggregator or gateway can still decode to much memory | Progress already assumes that they only crash |
-| A scan of the leaf store still holds one whole 16-bit prefix in memory. Several million IDs ground to one, at 65,536 hashes each, would strain a 2 GiB cap at each restart, and past 3.7 million a running replica cannot be backed up | The cure is a full ID as the cursor of scans, copies and backups, which is too wide a change to make unmeasured. Quotas on spends are the only defence so far. The most serious thing left |
+| A scan of the leaf store still holds one whole 16-bit prefix in memory. Several million IDs ground to one, at 65,536 hashes each, would strain a 2 GiB cap at each restart, and past 3.7 million a running replica cannot be backed up | The cure is a full ID as the cursor of scans, copies and backups, which is too wide a change to make unmeasured. Since done, but for the time that a copy takes: see [the leaf store](leaf-store.md#a-crowded-prefix) |
 | One lying gateway fails an audit, or drags it out with tiny pages | It gives an error, never a false pass. Name another gateway |
 
 ## Design
