@@ -91,7 +91,9 @@ func (l *ledger) top() (*tree.Overlay, proof.Position) {
 // dropOverlays keeps the first n. The spends of the others stay in the tail.
 func (l *ledger) dropOverlays(n int) {
 	for _, o := range l.overlays[n:] {
-		requeued.Add(float64(len(o.Leaves())))
+		if !o.open() {
+			requeued.Add(float64(len(o.Leaves())))
+		}
 	}
 	clear(l.overlays[n:])
 	l.overlays = l.overlays[:n]

@@ -66,6 +66,7 @@ type leader struct {
 	reach     reach
 	schedule  schedule
 	window    window
+	doubts    doubts
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -153,7 +154,7 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.resend(from, m)
 		a.noteNeed(from.Index, m.Round)
 	case *wire.StepDone:
-		if a.window.done(from.Index, m, a.env.Elapsed()) {
+		if now := a.env.Elapsed(); a.doubts.believe(from.Index, m, now) && a.window.done(from.Index, m, now) {
 			a.r.advance()
 		}
 	case *wire.Echo:
@@ -169,6 +170,9 @@ func (a *leader) handle(from roster.Node, m any) bool {
 func (a *leader) tick() {
 	a.proposeRecords()
 	a.shrinkPending()
+	if probe := a.window.distance.probe(a.env.Elapsed()); probe != nil {
+		loop.Broadcast(a.env, a.env.Roster().Certifiers(), probe)
+	}
 }
 
 func (a *leader) propose(e *entry) (ok bool) {

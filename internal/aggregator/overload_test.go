@@ -74,7 +74,7 @@ func TestALeaderOfferedMoreThanItsLinkCarriesShedsTheRest(t *testing.T) {
 		bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
 		t.Logf("offered %d a second: %d certified, %d refused, %d expired; the other shard waited up to %v",
 			offered, bound, refused, count(flooded, wire.Expired), worst)
-		if bound+refused != len(flooded) || refused == 0 || bound < seconds*capacity*3/4 {
+		if bound+refused != len(flooded) || refused == 0 || bound < seconds*capacity*85/100 {
 			t.Errorf("want about %d certified, and all the rest refused", seconds*capacity)
 		}
 		if worst > 1600*time.Millisecond {

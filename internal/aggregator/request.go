@@ -3,6 +3,7 @@ package aggregator
 import (
 	"cmp"
 
+	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
@@ -24,6 +25,8 @@ func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
 	}
 	if a.request == nil || rank(m, a.request) > 0 {
 		a.noteClose(m)
+	} else if !a.owed {
+		a.doubts.compare(ballot.Seats(m.Lacking), a.env.Elapsed())
 	}
 	a.request, a.requester, a.owed = m, from.Name, true
 	a.env.Send(from.Name, &wire.SliceBuilding{Ballot: m.Ballot, Round: m.Round, Overloaded: a.shedding()})

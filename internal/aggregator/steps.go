@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -52,13 +51,15 @@ func (a *leader) noteClose(m *wire.SliceRequest) {
 		extra = a.env.Network.RoundLength
 	}
 	a.schedule.closed, a.schedule.upTo, a.schedule.finishBy = now, a.ledger.tail.end(), now+extra
-	loop.Broadcast(a.env, a.env.Roster().Certifiers(), a.window.distance.probe(now))
 }
 
 // draft adds a step to the round that has not closed yet, if one is due.
 func (a *leader) draft() {
 	l, now, length := a.ledger, a.env.Elapsed(), a.env.Network.RoundLength
 	if n := len(l.overlays); n > 0 && l.overlays[n-1].split != nil {
+		return
+	}
+	if a.request != nil && a.request.Patient { // which round it will be asked for next is not known
 		return
 	}
 	gap := min(max((a.schedule.closed+length-now).Abs(), length/shortestGap), length/longestGap)
@@ -70,7 +71,11 @@ func (a *leader) draft() {
 
 // finish ends the slice that the sequencer has asked for, or catches up first.
 func (a *leader) finish() {
-	now, last := a.env.Elapsed(), a.nextStep(max(a.window.room(), minWindow))
+	now, limit := a.env.Elapsed(), max(a.window.room(), minWindow)
+	if a.request.Patient {
+		limit = math.MaxInt
+	}
+	last := a.nextStep(limit)
 	if last.full && last.cut.Index < a.schedule.upTo && now < a.schedule.finishBy {
 		if !a.tryStep(a.nextStep(a.window.step())) && !a.schedule.timer {
 			a.schedule.timer = true
@@ -82,7 +87,9 @@ func (a *leader) finish() {
 		a.r.log.Handover()
 	}
 	fault.Point("kill.before-slice")
-	a.takeStep(last, false).ballot = a.request.Ballot
+	sl := a.takeStep(last, false)
+	sl.ballot = a.request.Ballot
+	a.doubts.expect(wire.StepDone{Build: sl.label.Build, Step: sl.label.Step})
 }
 
 // step is a stretch of the log for a slice to take next.
@@ -148,7 +155,7 @@ func (a *leader) takeStep(s step, more bool) *slice {
 		}}
 	}
 	sl.label.More, sl.weight, a.schedule.stepped = more, sl.weight+s.weight, a.env.Elapsed()
-	if sl.label.Paced = more || s.weight > minWindow; sl.label.Paced {
+	if sl.label.Paced = more || sl.label.Step > 0 || s.weight > minWindow || s.weight > 0 && len(a.window.flights) > 0; sl.label.Paced {
 		a.window.launch(sl.label.Build, sl.label.Step, s.weight, a.env.Elapsed())
 	}
 	a.r.build(s.cut, sl)

@@ -15,7 +15,7 @@ const (
 	// about how late an overloaded shard's slice is.
 	flightTime = 200 * time.Millisecond
 	// lostAfter is when a step that has had no answer stops taking up room.
-	lostAfter = 8 * flightTime
+	lostAfter = 4 * time.Second
 
 	// rateMemory is about how much waiting the rate is an average over.
 	rateMemory = time.Second
@@ -44,7 +44,8 @@ type flight struct {
 	build   uint64
 	step    uint8
 	weight  int
-	load    int // its weight and all that was ahead of it
+	load    int  // its weight and all that was ahead of it
+	least   bool // the window could not have been smaller
 	start   time.Duration
 	checked ballot.Seats
 }
@@ -87,7 +88,8 @@ func (w *window) room() int { return w.size - w.load() }
 func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flights) == 0 }
 
 func (w *window) launch(build uint64, step uint8, weight int, now time.Duration) {
-	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, start: now})
+	least := w.size == minWindow && weight <= wire.MaxEntrySpends
+	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, start: now})
 }
 
 // review shrinks the window as soon as the oldest step is late.
@@ -100,8 +102,8 @@ func (w *window) review(now time.Duration) {
 
 // measure is the window that a flight which ended now would call for.
 func (w *window) measure(f *flight, now time.Duration) int {
-	growth := w.allowed().Seconds() / max(now-f.start, time.Millisecond).Seconds()
-	return int(float64(f.load)*min(growth, maxGrowth)) + minWindow
+	growth := flightTime.Seconds() / max(now-f.start-w.distance.roundTrip(), time.Millisecond).Seconds()
+	return max(int(float64(f.load)*min(growth, maxGrowth)), minWindow)
 }
 
 // done counts a certifier's word for a step and those sent before it, and
@@ -123,6 +125,7 @@ func (w *window) done(seat int, m *wire.StepDone, now time.Duration) bool {
 // in time cannot shrink the window, as it may have had little to carry.
 func (w *window) land(f *flight, now time.Duration) {
 	took := now - f.start
+	w.distance.noteStep(took, f.least && took > w.allowed(), now)
 	if size := w.measure(f, now); size > w.size || took > w.allowed() {
 		w.size = size
 	}
@@ -130,29 +133,4 @@ func (w *window) land(f *flight, now time.Duration) {
 	kept := math.Exp(-wait / rateMemory.Seconds())
 	w.landed, w.waited, w.lastLanding = w.landed*kept+float64(f.weight), w.waited*kept+wait, now
 	stepSeconds.Observe(took.Seconds())
-}
-
-// distance times a message to the five nearest certifiers and back. The steps
-// cannot show it: a slow one may have queued behind the leader's own proofs.
-type distance struct {
-	nonce            uint64
-	sent             time.Duration
-	heard            ballot.Seats
-	latest, previous time.Duration
-}
-
-// roundTrip ignores one slow answer.
-func (d *distance) roundTrip() time.Duration { return min(d.latest, d.previous) }
-
-func (d *distance) probe(now time.Duration) *wire.Echo {
-	d.nonce, d.sent, d.heard = d.nonce+1, now, 0
-	return &wire.Echo{Nonce: d.nonce}
-}
-
-func (d *distance) hear(seat int, m *wire.Echo, now time.Duration) {
-	if m.Nonce == d.nonce && !d.heard.Quorum() {
-		if d.heard.Add(seat); d.heard.Quorum() {
-			d.previous, d.latest = d.latest, now-d.sent
-		}
-	}
 }

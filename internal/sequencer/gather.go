@@ -112,8 +112,10 @@ func (s *Sequencer) ask(cut proof.ShardCut, lead int) *slice {
 	for between := parent.Header.Round + 1; between < round; between++ {
 		steps = append(steps, wire.Step{Round: between, Cut: parent.Cut})
 	}
+	p := s.pace(cut.Shard)
 	sl := &slice{ShardCut: cut, old: parent.Roots[cut.First : int(cut.Last)+1], lead: lead, request: &wire.SliceRequest{
-		Ballot: a.open.Ballot, Round: round, Steps: steps, MaxSpends: max(s.cfg.MaxSpends>>s.pace(cut.Shard).shrink, 1),
+		Ballot: a.open.Ballot, Round: round, Steps: steps, MaxSpends: max(s.cfg.MaxSpends>>p.shrink, 1),
+		Patient: lead > 0 || p.dueLongWait(),
 	}}
 	a.asked[cut.Shard] = sl
 	s.persist(func() bool { return a.asked[cut.Shard] == sl && !sl.in }, func() { s.chase(sl) })
@@ -123,10 +125,12 @@ func (s *Sequencer) ask(cut proof.ShardCut, lead int) *slice {
 // chase asks for a slice that is not in. The shard is asked even if it has
 // built one, since a new leader must build it again.
 func (s *Sequencer) chase(sl *slice) {
-	loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), sl.request)
+	request := *sl.request
 	if sl.ready != nil {
+		request.Lacking = ^uint8(sl.holders())
 		s.sendExcept(sl.holders(), s.queryMessage(sl))
 	}
+	loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), &request)
 }
 
 func (s *Sequencer) queryMessage(sl *slice) *ballot.SliceQuery {

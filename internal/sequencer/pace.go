@@ -34,7 +34,8 @@ type pace struct {
 	took   time.Duration // for its last slice to be in, if under a round
 	missed bool          // it was building for the last round, but too late
 	slow   int           // how many of the last slices that came in did so slowly
-	stuck  bool          // it missed a long wait, and has not been in since
+	sheds  bool          // it said then that it was overloaded, so nobody waits long for it
+	stuck  bool          // it missed its second chance, and has not been in since
 	rest   int           // rounds until it may have a long wait, or if stuck a booking
 	shrink int           // its cap is MaxSpends >> shrink
 	skip   bool          // its slice went missing, so the next round leaves it out
@@ -55,15 +56,18 @@ func (p *pace) patience(cfg Config, g *gather, sl *slice) time.Duration {
 		return short
 	case sl.lead > 0: // a few short rounds may be less than it is known to need
 		return max(short, sl.began+min(sl.needs, long)-g.closed)
-	case sl.overloaded:
+	case sl.request.Patient:
+		return long
+	case p.sheds && !p.stuck:
 		return usualPatience(cfg, g)
 	case !p.missed:
 		return min(max(usualPatience(cfg, g), min(2*p.took, cfg.RoundLength)), max(long, g.typical+short))
-	case p.rest == 0 && !p.stuck:
-		return long
 	}
 	return short
 }
+
+// dueLongWait reports whether the next slice is to have a long wait.
+func (p *pace) dueLongWait() bool { return p.missed && p.rest == 0 && !p.stuck && !p.sheds }
 
 // usualPatience grows with the time that the typical shard took: when all are
 // slow, none is late. Shards share the certifiers' bandwidth, so under a heavy
@@ -74,7 +78,7 @@ func usualPatience(cfg Config, g *gather) time.Duration {
 
 // note records how a slice that was due in g did.
 func (p *pace) note(cfg Config, g *gather, sl *slice) {
-	long := sl.building && !sl.overloaded && sl.lead == 0 && p.missed && p.rest == 0 && !p.stuck
+	long := sl.building && sl.lead == 0 && sl.request.Patient
 	p.rest = max(p.rest-1, 0)
 	switch {
 	case p.stuck && sl.lead > 0 && !sl.in:
@@ -82,12 +86,14 @@ func (p *pace) note(cfg Config, g *gather, sl *slice) {
 	case long && !sl.in:
 		checked := sl.ready != nil && sl.holders().Blocking() // so it is the committee that is short, and no booking would help
 		p.rest, p.shrink, p.stuck = slowRest, maxShrink, sl.Shard != 0 && !checked
+	case p.sheds && p.missed && sl.building && !sl.in && !p.stuck:
+		p.rest, p.shrink, p.stuck = 0, maxShrink, true
 	case long:
 		p.rest = slowRest
 	case sl.in:
 		p.shrink = max(p.shrink-1, 0)
 	}
-	p.missed, p.took = sl.building && !sl.in, 0
+	p.missed, p.took, p.sheds = sl.building && !sl.in, 0, sl.overloaded && sl.Shard != 0
 	if sl.took < cfg.RoundLength {
 		p.took = sl.took
 	}

@@ -48,6 +48,11 @@ type SliceRequest struct {
 	// Steps runs from the sequencer's newest certified round to Round-1.
 	Steps     []Step
 	MaxSpends int
+	// Patient says that the shard has been late, and now has time for its whole backlog.
+	Patient bool
+	// Lacking has a bit for each certifier that has not said that it holds the
+	// slice, when a request is repeated after its answer.
+	Lacking uint8
 }
 
 // SliceBuilding acknowledges a SliceRequest at once, so that the sequencer can

@@ -97,9 +97,10 @@ var bugs = []bug{
 			snap, err = l.tree.Certify(o.Overlay, round.Roots)
 		}`),
 	plant("requeue-dropped",
-		"internal/aggregator/apply.go", `		requeued.Add(float64(len(o.Leaves())))`, `		for _, e := range l.tail.between(l.tail.after, o.cut.Index) {
+		"internal/aggregator/apply.go", `		if !o.open() {`, `		for _, e := range l.tail.between(l.tail.after, o.cut.Index) {
 			e.deadline = 0
-		}`),
+		}
+		if !o.open() {`),
 	plant("overlay-known-by-round-alone",
 		"internal/aggregator/apply.go", ` && l.overlays[0].cut == span.Position`, ``),
 	plant("expired-spend-certified",

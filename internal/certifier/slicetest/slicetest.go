@@ -42,8 +42,8 @@ func Leaves(round uint64, entries ...*wire.Ahead) (leaves []proof.Leaf) {
 // Slice is what a shard's leader sends for one round.
 type Slice struct {
 	Parts  []*wire.SlicePart // in order of step, then of range
-	Roots  []proof.Hash // of subtrees First to Last
-	Leaves []proof.Leaf // inserted
+	Roots  []proof.Hash      // of subtrees First to Last
+	Leaves []proof.Leaf      // inserted
 }
 
 // Build returns the slice that adds entries to a tree of old leaves in one step.
