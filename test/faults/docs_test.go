@@ -16,7 +16,7 @@ func matches(t *testing.T, suffix, pattern string) (found []string) {
 	t.Helper()
 	re := regexp.MustCompile(pattern)
 	err := fs.WalkDir(repository, ".", func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && (entry.Name() == "node_modules" || entry.Name() == ".git") {
+		if err == nil && entry.IsDir() && (entry.Name() == "node_modules" || entry.Name() == ".git") {
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, suffix) {
