@@ -14,6 +14,10 @@ func (a *leader) admit(batch []spend) {
 		a.screenAgain(batch...)
 		return
 	}
+	if a.r.waking() {
+		a.r.sendBack(batch)
+		return
+	}
 	l := a.ledger
 	refusal := a.closed()
 	if refusal == 0 && a.overloaded() {

@@ -27,7 +27,7 @@ func (r *Replica) lookup(from roster.Node, m *wire.Lookup) {
 	switch {
 	case n > wire.MaxEntrySpends || len(m.Data) != n*len(proof.Hash{}):
 		r.refuseAll(from, m.Tags, wire.Invalid)
-	case !r.caughtUp || !l.loaded():
+	case !r.upToDate() || !l.loaded():
 		r.answerAll(from, m.Tags, wire.Again, nil)
 	case p.lookups+n > maxLookups || r.leader != nil && r.leader.shedsLookups(n):
 		r.refuseAll(from, m.Tags, wire.Overloaded)

@@ -47,7 +47,12 @@ type request struct {
 
 func newNetwork(t *testing.T, shards int) *network {
 	t.Helper()
-	options := simloop.Options{Shards: shards, Shape: proof.Shape{TagBits: 3, Capacities: [4]int{2, 3, 2, 4}}}
+	return newNetworkOf(t, simloop.Options{Shards: shards})
+}
+
+func newNetworkOf(t *testing.T, options simloop.Options) *network {
+	t.Helper()
+	options.Shape = proof.Shape{TagBits: 3, Capacities: [4]int{2, 3, 2, 4}}
 	if *showLogs {
 		options.Log = os.Stderr
 	}

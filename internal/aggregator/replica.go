@@ -60,10 +60,11 @@ type Replica struct {
 
 	term     uint64  // in which the log says that we lead; 0 if we do not
 	leader   *leader // set once a leading replica has caught up
-	caughtUp bool    // since it loaded the tree, it has applied what five certifiers knew of
+	caughtUp bool    // since it loaded the tree or overslept, it has applied what five certifiers knew of
 	room     int     // the weight of uncertified spends that memory and disk allow
 	recent   float64 // about the most leaves a second that a recent round held
 
+	tickedAt  time.Duration
 	restUntil time.Duration // it handed over for missing rounds, and leaves the lead to others until then
 
 	heardDirectly *wire.SliceRequest // the last that came by no relay
@@ -97,6 +98,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	r.restore("starting")
+	r.tickedAt = env.Elapsed()
 	loop.Every(env, tickEvery, r.tick)
 	return r, nil
 }
@@ -135,6 +137,7 @@ func (r *Replica) dispatch(from roster.Node, m any) {
 }
 
 func (r *Replica) tick() {
+	r.wake()
 	r.rounds.tick()
 	if r.ledger.loaded() {
 		r.log.SetEligible(r.eligible())
@@ -158,7 +161,7 @@ func (r *Replica) Ready() bool {
 	if r.born() && !r.settled() {
 		return false
 	}
-	return r.caughtUp && l.loaded() && r.log.CaughtUp() && r.rounds.fresh() && l.round()+maxLag >= r.rounds.heardOf
+	return r.upToDate() && l.loaded() && r.log.CaughtUp() && r.rounds.fresh() && l.round()+maxLag >= r.rounds.heardOf
 }
 
 // Leader reports whether the replica leads its shard.

@@ -33,8 +33,9 @@ type rounds struct {
 	heardOf   uint64        // the newest verified, stored or not
 	learnedAt time.Duration // when latest last rose; 0 if it has not
 
-	// A disk may be old, so the committee says how far there is to catch up.
+	// A disk may be old, or the process held up, so the committee says how far there is to catch up.
 	nonce    uint64
+	polledAt time.Duration
 	answered [proof.CommitteeSize]bool
 
 	offers  []offer
@@ -49,7 +50,8 @@ type rounds struct {
 type offer struct {
 	chain.Round
 	handovers []proof.Handover
-	seat      int // of the certifier that gave it as its newest since we started, or -1
+	seat      int    // of the certifier that gave it as its newest, or -1
+	nonce     uint64 // of the poll that it answers
 }
 
 func openRounds(env loop.Env, genesis chain.Block, changed func()) (*rounds, error) {
@@ -63,14 +65,27 @@ func openRounds(env loop.Env, genesis chain.Block, changed func()) (*rounds, err
 	}
 	s := &rounds{
 		env: env, history: stored, verifier: proof.NewShapedVerifier(env.Network, env.Shape), changed: changed,
-		latest: stored.Latest(), nonce: env.Rand().Uint64(),
+		latest: stored.Latest(),
 	}
 	s.heardOf = s.latest.Header.Round
+	s.poll()
 	s.tick()
 	return s, s.verifier.Learn(stored.Handovers()...)
 }
 
 func (s *rounds) number() uint64 { return s.latest.Header.Round }
+
+// poll forgets what the certifiers have answered, so that each tick asks them again.
+func (s *rounds) poll() {
+	s.nonce, s.polledAt, s.answered = s.env.Rand().Uint64(), s.env.Elapsed(), [proof.CommitteeSize]bool{}
+}
+
+// count notes an offer that answers the present poll.
+func (s *rounds) count(o offer) {
+	if o.seat >= 0 && o.nonce == s.nonce {
+		s.answered[o.seat] = true
+	}
+}
 
 func (s *rounds) polled() bool {
 	n := 0
@@ -135,7 +150,7 @@ func (s *rounds) handle(from roster.Node, m any) {
 			s.take(offer{Round: round, seat: -1})
 		}
 	case *wire.Latest:
-		o := offer{m.Round, m.Handovers, -1}
+		o := offer{m.Round, m.Handovers, -1, m.ID}
 		if from.Role == roster.Certifier && m.ID == s.nonce && !s.answered[from.Index] {
 			o.seat = from.Index
 		}
@@ -161,8 +176,8 @@ func (s *rounds) take(o offer) {
 		if len(s.offers) < maxOffers {
 			s.offers = append(s.offers, o)
 		}
-	case o.seat >= 0:
-		s.answered[o.seat] = true
+	default:
+		s.count(o)
 	}
 }
 
@@ -185,9 +200,7 @@ func (s *rounds) store() {
 		s.storing, s.latest = false, s.history.Latest()
 		for _, o := range offers {
 			s.heardOf = max(s.heardOf, o.Header.Round)
-			if o.seat >= 0 {
-				s.answered[o.seat] = true
-			}
+			s.count(o)
 			if o.Header.Round == s.damaged && damaged == s.damaged {
 				s.damaged = 0
 			}

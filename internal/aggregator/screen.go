@@ -57,6 +57,8 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 	switch {
 	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
 		a.r.refuseAll(from, m.Tags, wire.Invalid)
+	case a.r.waking():
+		a.r.answerAll(from, m.Tags, wire.Again, nil)
 	case q.len()+q.screening >= min(maxArrivals, max(a.r.room, minRoom)) || a.overloaded() && a.closed() == 0:
 		a.r.refuseAll(from, m.Tags, wire.Overloaded)
 	default:
