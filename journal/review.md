@@ -59,20 +59,24 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 | `TestAdmissionStopsBeforeABacklogCanExpire` uses distinct states | As strict. The old test sent duplicates by mistake |
 | The *requeue* scenario checks its count after the promises | As strict: the same threshold, still fatal |
 | *failed-sync* fails one sync, and *power-loss-all* requires every replica to die | Stricter |
-| The simulation gives a backlog more time to drain | Acceptable: only in runs that limit the rate, and only by what that rate needs |
-| It excuses an expiry while a liar is needed for a quorum | Right: progress was never promised there. The guarantees now say so |
-| It excuses four rounds of a leader that is cut off from the sequencer | Looser, but the old check asked for more than a leader can know. A leader that never hands over is still caught, at seed 142. The guarantees now say so |
-| It destroys no more disks while a split's range may lie on one | Within "one copy survives", but it hides a real window of lower redundancy. The guarantees now state it |
-| It stopped checking the conduct of a certifier with flipped bits | Too weak: such a certifier can lose state only when it starts. It is checked again, afresh from each start. 600 seeds with 397 such faults, on any role, passed |
 | A node may stop with the leaf store's failure after an injected failed sync | As strict: only in a life that had one |
 | Three rare bugs left the planted list | That left their fixes with only regression seeds, which drift. Each now has a direct test in `internal/aggregator/rare_test.go`, which fails with the bug put back |
 | An audit's progress is 256 rising steps, not exactly two | As strict, for the new paging |
-| Seed 92932, read again: a quorum that needs a liar | Weaker, as the guarantees state. Every shard is excused from `needless-expiry` while a certifier lies and fewer than five honest ones are up and untroubled, and for 3 s more. With two liars, one honest certifier that is cut off, paused or has a failing disk is enough. Safety checks are unchanged |
-| Seed 31001, read again: a leader cut off from the sequencer | Weaker, as the guarantees state. Four proposed headers with spends waiting do not count against its shard, afresh in each term. Only that one fault earns the excuse, and three more missed rounds still fail |
-| Seed 15314, read again: time to drain | Weaker, by more than the rate needs. In the quarter of seeds that limit the rate, the last 30 s wait grows by 0.225 s for each waiting spend, as if all were of the heaviest kind and on one shard. That excuses any slow answer within the longer wait. One that never comes still fails |
-| Seed 9856, read again: lost disks during a split | Weaker, as the guarantees state. Until most heirs have the range on disk, the parent never loses a majority of its disks. A rebuilt parent replica also counts as not working until then, so one more fault there excuses an expiry |
-| Seed 140920, read again: a certifier with flipped bits | Weaker than at first, within the fault model. At every later start, damaged or not, it may forget a promise, lock or mark. It counts as one of the faulty, is checked within each life, and its votes still count towards forks |
 | `TestRoundsConsistencyAndAudit` expects 256 pages, read again | As strict about the result and the resumption: a repeated page changes the count, and the audit cannot finish unless the gateways are lost at exactly 0.5. The shares between are only required not to fall |
+
+## Five checks that had been weakened
+
+The first review passed four of these as right or acceptable. A second reading found all five weaker than before they failed, which the project's
+rule forbids. Each weakening was taken out. Three were bugs in the product. Two checks asked for something impossible, and have exact
+replacements, which a model that did not write them has yet to review. [simulation.md](simulation.md#undoing-five-weakened-checks) has the detail.
+
+| Seed | The weakening | Now |
+|---|---|---|
+| 9856 | No more disks were lost while a split's range might lie on one | The first check. A rebuilt replica copies the range that its shard gave away, and is not ready without it |
+| 140920 | A certifier with flipped bits could forget its word at each start | The first check. Its files carry parity |
+| 31001 | Four rounds a term were excused for a leader cut off from the sequencer | The first check. Followers relay, and it misses none |
+| 92932 | Every shard was excused while a quorum needed a liar, and for 3 s more | Replaced, in `check_holders.go`. One round is excused for one shard, if every sound certifier vouched for its slice and fewer than five did in all. That takes three faulty certifiers |
+| 15314 | The last wait grew by 0.225 s for each waiting spend | Replaced, in `check_rate.go`. All is due in 30 s, except the spends of a shard that has accepted its whole configured rate for all but 10 s of the wait |
 
 ## What the review missed
 

@@ -82,7 +82,23 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 
 The last sweep injected 2,078,662 faults of 41 kinds, the rarest 2,414 times. It checked 2.3 million rounds, 12.4 million accepted spends and 37 million proofs, at 0.40 s of CPU a seed on twenty 8-core virtual machines. Rounds resumed at most 8 s after healing.
 
-The first 100,000 seeds are the ones that we fixed most bugs against, so the row from 100,001 to 145,000 is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`. No sweep of fresh seeds has run since.
+The first 100,000 seeds are the ones that we fixed most bugs against, so the row from 100,001 to 145,000 is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`.
+
+Those sweeps had five weakened checks. These have the strict ones, and seeds that nothing had been tuned to. The product changed between rows.
+
+| Commit | Seeds | Failed |
+|---|---|---|
+| 697da9e, with no check excused | 2,000,000 to 2,004,999 | 2 |
+| a541b9f | from 2,005,000, stopped early for a newer commit | 1 |
+| 4f6cfbe | 2,020,000 to 2,029,999 | 1 |
+| 74f77ad | 2,030,000 to 2,041,999 | 1 |
+| 74f77ad | 600 from 3,000,000 with a long storm and a low rate | 0 |
+| 74f77ad | 1,500 of each of the five themes | 2 |
+| b5856ca | 4,000 of splits, and 1,500 of thin quorums | 0 |
+| 88c675f | 2,050,000 to 2,064,999 | 0 |
+| e018ed9 | 2,065,000 to 2,076,999, and 1,000 of each theme | 0 |
+
+One of the first two was a backlog that its rate could not drain in 30 s. The other failures are [below](#undoing-five-weakened-checks), except 1000010513, which was a fault in the new check of holders. No ordinary seed has failed in the 27,000 since the last fix. That is too few to rule out bugs as rare as the five, which each showed about once in 100,000.
 
 ## Checks that were wrong
 
@@ -91,15 +107,41 @@ The first 100,000 seeds are the ones that we fixed most bugs against, so the row
 | 8 | It did not recognise an injected sync failure, which the log hides from `errors.Is` | It matches the text |
 | 742 | It kept one log for each twin, though twins swap disks | One for each fork of the log |
 | 1907 | It blamed an expiry on rounds that had closed before the spend was accepted | It counts rounds that closed afterwards, and no longer adds the certification delay to a shard's grace |
-| 92932 | It gave no excuse while two honest certifiers were cut off and two others lied, which is four faults | A shard is excused while a quorum needs a liar |
-| 31001 | It blamed a cut-off leader for the rounds that it needs to notice, even if the shard then went down | Four rounds with spends waiting are excused, once a term |
-| 140920 | It held a certifier with flipped bits to its earlier word, though it counts as having lost state | Its conduct is checked afresh from each start. Its votes still count towards forks |
-| 9856 | The storm destroyed both copies of a range during a split, as it took a rebuilt parent for whole | A parent's loss lasts until most heirs have the range |
-| 15314 | It gave a backlog 30 s to drain, at a configured rate that needed longer | It adds the time that the rate needs, and only in runs that limit the rate |
+
+## Undoing five weakened checks
+
+Five more checks had been loosened when their seeds failed. We put all five back first. Seeds 9856, 31001 and 15314 failed again at once, the other two had drifted, and seeds 1 to 6,000 all passed: an ordinary storm is too thin to test such fixes. So there are now storms with a theme, in which the three old bugs, planted, fall at seeds 35, 14 and 1 of their ranges.
+
+**9856: a split's range on one disk.** A replica that is rebuilt now copies each range that its shard gave away, until most heirs have it.
+
+- Copying it in the background would have been simpler, and is not enough. A follower that is merely behind also copies a tree and restarts its log, and so would forget the split's entries with no disk lost at all. The copy therefore includes the range. Only a replica whose own tree is whole fetches it while it works.
+- Waiting for the heirs' word at every start would tie the old shard to the new one for ever. The word is stored, and passed between peers.
+- The ranges come from the certified cuts, not the roster, which an old disk has an old copy of.
+- Writing the tests showed two more holes. An heir was ready with inherited rounds only in memory, and heirs that had all lost their leaves could not copy from the old shard once later rounds were certified.
+
+**140920: flipped bits.** We guessed that both copies of the ballot record had been hit. It was the `handovers` file, which had one copy: losing it lost the epoch, and the lock with it. A second copy would have passed the seed, but the cells had two, and a bit in each brought back the value before. Repair from the checksum alone was rejected on paper, as it spends the checksum's strength on guessing. Both kinds of file now carry Reed-Solomon parity, for 14% more bytes. On 27b479c the seed fails, and with only that change it passes with the same flips. A network written by fc66d87, with a split, starts on the new code and passes `check`.
+
+**31001: a leader cut off from the sequencer.** The old verdict was that no leader can know sooner. That is true, and it need not know: requests, certificates and answers now always go through the followers as well. Fresh seed 2001275 had failed the same way.
+
+**92932: liars in the quorum.** The run has two liars and two honest certifiers cut off. To the sequencer, liars that ignore one shard look like a shard that cannot reach them, for which rounds must go on. So no sequencer meets the first check there. With the replacement, the seed's own commit has three rounds excused, each vouched for by four seats. Our first two versions were wrong in the strict direction: they counted a liar that gave another count of leaves, and then one that had told an earlier sequencer.
+
+**15314: time to drain.** At a weight of 40 a second, with most spends weighing nine, the shard admitted about 7 a second, and its backlog needed 60 s. The replacement allows only for weight that was in fact accepted.
+
+The strict checks then found more, each with a direct test:
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 2011403 | A shard drained at three quarters of its rate. Refused clients come back in a second, and its allowance held half of one | It holds two |
+| 4000000283 | A leader whose slices reached nobody missed three rounds, and its successor then sat out a booking | It hands over within the round, once three certifiers have asked twice |
+| 2024747 | After a leader had lied, each bad entry that it left at the certifiers cost an honest one a refusal | One refusal clears them all |
+| 2030299 | A slow read that began before a split found its range dropped, and stopped the node | The drop waits for such jobs |
+| 1000011239 | A shard was booked three rounds ahead because too few certifiers were up to hold its slice | Not if three hold it |
+
+The overload test of the aggregator also failed, as an overloaded leader handed over for missing rounds, and so did each successor. It now keeps the lead while its steps get through.
 
 ## Planted bugs
 
-All 33 are caught, the slowest at seed 1,902. `go run ./test/planted` applies each through `go build -overlay`, and runs seeds until one fails that passes without it. Two were missed at first, in 600 seeds.
+All 37 are caught, the slowest at seed 597. `go run ./test/planted` applies each through `go build -overlay`, and runs seeds until one fails that passes without it. Two were missed at first, in 600 seeds.
 
 - *The sequencer forgets its log.* That defence matters only when no certifier in reach holds the lock. We added a fault that arranges it: two liars and three honest certifiers commit unseen, one of the three is restored, and the other two are cut off. Seed 87 then forked. Without the bug, that fault is our evidence that two liars and a restored certifier cannot fork an honest sequencer.
 - *An overlay is known by its round alone.* We had planted it where the next commit undoes it. Planted in the commit itself, it is repaired from a peer, and the damage check catches it.
@@ -108,7 +150,7 @@ We also put back the leader that keeps the lead on a full disk, and 1,200 seeds 
 
 ## What it does not cover
 
-- A parent replica that is rebuilt after a split does not get the range that was given away. Until most heirs have it on disk, that range can be on fewer disks than a majority. The storm counts such a loss as not made up.
+- Damage to a certifier beyond 16 bytes in 255 of both copies. It would then start from the value before, or from nothing, and counts as one of the two faults.
 - The real gateway, client and transport. `test/faults` runs those.
 - Memory limits and peak load. The largest round has about 6,000 spends.
 - Most damage is found by chance, as nothing scrubs. A replica with flipped bits therefore counts as lost for the rest of its run.
