@@ -33,12 +33,15 @@ type carrier interface {
 	close()
 }
 
-func (s *shared) dial(ctx context.Context, g *gateway) (carrier, error) {
+// dial opens a stream. A WebSocket calls hear whenever bytes arrive, as a message
+// may take seconds to cross a full link. gRPC does not: its bytes include the
+// answers to pings, which a proxy gives even when its gateway is dead.
+func (s *shared) dial(ctx context.Context, g *gateway, hear func()) (carrier, error) {
 	if s.options.Carrier == GRPC {
 		return s.dialGRPC(ctx, g.url)
 	}
 	dialer := websocket.Dialer{
-		NetDialContext:   s.options.Dial,
+		NetDialContext:   heardDial(s.options.Dial, hear),
 		TLSClientConfig:  s.tls,
 		HandshakeTimeout: 2 * dialTimeout,
 		Subprotocols:     []string{pb.Subprotocol},

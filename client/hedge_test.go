@@ -75,6 +75,38 @@ func TestTheFirstGatewayMayStillAnswerAfterItsSilence(t *testing.T) {
 	})
 }
 
+func TestAFalseAlarmPutsOffSecondTriesForAWhile(t *testing.T) {
+	everyWay(t, func(t *testing.T, w *world) {
+		submitters := w.watchSubmits()
+		home := w.home(submitters)
+		// The gateway is found silent and speaks again, before the other can be reached.
+		w.wires[1-home].frozen.Store(true)
+		w.spendThroughLull("alarm", home)
+		w.wires[1-home].frozen.Store(false)
+		w.spendAfter("settle", time.Second)
+		submitters()
+
+		w.spendThroughLull("cautious", home)
+		if got := submitters(); !slices.Equal(got, []int{home}) {
+			t.Fatalf("just after a false alarm, the spend went through gateways %v", got)
+		}
+		time.Sleep(11 * time.Second) // single calls also get a new connection, whose round trip is short
+		w.spendAfter("later", 3*time.Second)
+		w.spendThroughLull("bold", home)
+		if got := submitters(); len(got) != 2 {
+			t.Fatalf("long after a false alarm, the spend went through gateways %v", got)
+		}
+	})
+}
+
+// spendThroughLull spends while nothing comes from a gateway for a second. The
+// round takes longer, so that later probes bring the round trip down again.
+func (w *world) spendThroughLull(name string, gateway int) {
+	w.wires[gateway].deaf.Store(true)
+	time.AfterFunc(time.Second, func() { w.wires[gateway].deaf.Store(false) })
+	w.spendAfter(name, 5*time.Second)
+}
+
 func TestSlowRoundsAndSlowLinksCauseNoSecondTry(t *testing.T) {
 	for _, delay := range []time.Duration{0, 40 * time.Millisecond, 400 * time.Millisecond} {
 		everyWay(t, func(t *testing.T, w *world) {

@@ -198,7 +198,7 @@ func FuzzStreamAnswers(f *testing.F) {
 				t.Fatalf("believed %+v", r)
 			}
 		}}}
-		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil)}
+		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil, new(caution))}
 		stream.slots = []*slot{{request: request{spend: s.mine, id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
 		_ = l.readAnswers(offline, message, stream.take) // most messages are errors
 	})

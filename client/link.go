@@ -42,18 +42,24 @@ type link struct {
 // dialLink connects to the gateway whose turn it is.
 func (s *Stream) dialLink(ctx context.Context, turn uint32) (*link, error) {
 	g, began := s.client.gatewayIn(s.order, turn), time.Now()
-	c, err := s.client.dial(ctx, g)
-	if err != nil {
-		return nil, err
-	}
 	l := &link{
-		shared: s.client.shared, gateway: g, carrier: c, turn: turn,
+		shared: s.client.shared, gateway: g, turn: turn,
 		failed: make(chan error, 1), ended: make(chan struct{}), wake: make(chan struct{}, 1),
 	}
-	l.pulse = newPulse(l.probe)
+	l.pulse = newPulse(l.probe, &s.caution)
+	var err error
+	if l.carrier, err = s.client.dial(ctx, g, l.hear); err != nil {
+		return nil, err
+	}
 	l.pulse.greeted(began.Add(time.Since(began) / 2)) // opening takes at least two round trips
 	l.pulse.hear()
 	return l, nil
+}
+
+// hear notes a sign of life.
+func (l *link) hear() {
+	l.silent.Store(0)
+	l.pulse.hear()
 }
 
 func (l *link) fail(err error) {
@@ -168,8 +174,7 @@ func (l *link) read(ctx context.Context, take takeFunc, judging *sync.Mutex) err
 		if err != nil {
 			return err
 		}
-		l.silent.Store(0)
-		l.pulse.hear()
+		l.hear()
 		judging.Lock()
 		err = l.readAnswers(ctx, message, take)
 		l.pulse.hear() // time spent in the caller's OnResult is not the gateway's silence

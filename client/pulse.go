@@ -22,7 +22,8 @@ const (
 // once, however long its proofs take, so only one that owes answers and leaves
 // a probe overdue is silent.
 type pulse struct {
-	probe func() // never blocks
+	probe   func() // never blocks
+	caution *caution
 
 	mu        sync.Mutex
 	owed      int       // tries in flight
@@ -36,8 +37,8 @@ type pulse struct {
 	declare   context.CancelFunc // ends silence
 }
 
-func newPulse(probe func()) *pulse {
-	p := &pulse{probe: probe}
+func newPulse(probe func(), c *caution) *pulse {
+	p := &pulse{probe: probe, caution: c}
 	p.silence, p.declare = context.WithCancel(context.Background())
 	return p
 }
@@ -87,6 +88,9 @@ func (p *pulse) hear() {
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.silence.Err() != nil {
+		p.caution.falseAlarm(now)
+	}
 	probedAt := p.probedAt
 	p.restart(now)
 	if !probedAt.IsZero() {
@@ -134,7 +138,7 @@ func (p *pulse) check() {
 
 func (p *pulse) grace() time.Duration {
 	if !p.measured {
-		return firstGrace
+		return p.caution.extend(firstGrace)
 	}
-	return minGrace + 2*p.roundTrip
+	return p.caution.extend(minGrace + 2*p.roundTrip)
 }

@@ -42,6 +42,7 @@ type Stream struct {
 	options StreamOptions
 	stop    context.CancelFunc
 	stopped chan struct{}
+	caution caution // shared by its links
 
 	// judging is held while answers and timeouts are handled and reported. It
 	// guards the fields of a slot that is in use, and comes before mu.

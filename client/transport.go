@@ -35,7 +35,7 @@ type transport struct {
 }
 
 func (s *shared) newTransport(secure bool) *transport {
-	t := &transport{http1: s.newHTTP(), http2: s.newHTTP(), pulse: newPulse(func() {})}
+	t := &transport{http1: s.newHTTP(), http2: s.newHTTP(), pulse: newPulse(func() {}, new(caution))}
 	t.http1.Protocols.SetHTTP1(true)
 	t.http2.Protocols.SetHTTP1(secure) // offered only to learn that it is all there is
 	t.http2.Protocols.SetHTTP2(secure)
@@ -60,7 +60,7 @@ func (s *shared) newTransport(secure bool) *transport {
 		t.pulse.greeted(time.Now())
 		corked := cork.New(conn)
 		corked.Cork()
-		return heardConn{corked, t.pulse}, nil
+		return heardConn{corked, t.pulse.hear}, nil
 	}
 	return t
 }
@@ -96,16 +96,28 @@ func (t *transport) closeIdle() {
 	t.http1.CloseIdleConnections()
 }
 
-// heardConn tells a pulse of everything that arrives.
+// heardConn reports everything that arrives.
 type heardConn struct {
 	net.Conn
-	pulse *pulse
+	hear func()
 }
 
 func (c heardConn) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	if n > 0 {
-		c.pulse.hear()
+		c.hear()
 	}
 	return n, err
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func heardDial(dial dialFunc, hear func()) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return heardConn{conn, hear}, nil
+	}
 }

@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"net"
-	"strings"
 	"sync/atomic"
 	"time"
 )
@@ -21,13 +20,12 @@ func (w *world) dial(ctx context.Context, network, address string) (net.Conn, er
 	if err != nil {
 		return nil, err
 	}
-	path := &w.wires[0]
-	if strings.HasSuffix(address, "1") {
-		path = &w.wires[1]
-	}
+	path := &w.wires[gatewayAt(address)]
 	path.dials.Add(1)
 	return path.connect(w.t.Context(), far), nil
 }
+
+func gatewayAt(address string) int { return int(address[len(address)-1] - '0') }
 
 // connect returns the client's end of a wire to far.
 func (p *wires) connect(ctx context.Context, far net.Conn) net.Conn {

@@ -55,6 +55,36 @@ Requests that the gateways answered, beyond those that `bench` made, on the same
   ahead of the queue in which the reader is stuck, so it never was: 13%, 16%, 9% and 2% of requests went twice. Yielding first gave the
   third row above, in alternating runs.
 
+## Full links
+
+On separate machines, second tries made a general overload worse. Two gateways both had saturated links, with queues of seconds and some
+loss, and were offered 200,000 spends a second on 5,300 WebSocket streams. Of 3.0 million spends, the client without second tries got
+2.5 to 2.7 million certified, and the one with them 1.7 to 2.0 million. The gateways saw about a quarter more spends than were offered.
+A full link looks like silence, so everything went again through the other gateway, whose link was as full.
+
+`client/saturation_test.go` models this on a simulated clock: 160 streams, 800 spends a second for 15 s, and for each gateway one queue
+of 1,500-byte packets with 3% loss. The links can carry about 90% of the load in the first column, and 70% in the others. Each cell is the
+share certified, then the spends that reached a shard beyond those offered: medians of three runs, with the options behind switches.
+
+| Client | Queue of 50 ms | Queue of 200 ms | Queue without limit |
+|---|---|---|---|
+| No second tries | 98%, +63% | 49%, +175% | 37%, +223% |
+| Second tries, as they were | 80%, +172% | 29%, +281% | 32%, +314% |
+| A. A late greeting from the second gateway puts the try off by as much | 81%, +166% | 33%, +247% | 34%, +295% |
+| B. After a false alarm, a probe gets 1 s, for 10 s | 84%, +166% | 32%, +263% | 31%, +319% |
+| C. After a false alarm, no second try for 10 s | 90%, +129% | 35%, +255% | 31%, +309% |
+| D. Any byte is a sign of life | 94%, +90% | 77%, +86% | 100%, +0% |
+| A, B and D | 97%, +70% | 82%, +72% | 100%, +0% |
+| C and D | 98%, +67% | 80%, +77% | 100%, +0% |
+| **As built: D, and B with 2 s** (five runs) | 98%, +66% | 80%, +73% | 100%, +0% |
+
+D does most, and beats having no second tries, because it also stops the client from hanging up on a message that is still arriving.
+The 2 s stand in for C because a TypeScript call never hangs up, and must still get away. A was dropped: it gained little, and would
+slow a real failover, when thousands of handshakes make greetings late. A false alarm is remembered by its own stream, or for single calls
+by its own gateway, so that one bad connection does not slow a whole process's escape.
+
+The model has no congestion control, and no limit towards the gateway. The change has not been run on separate machines.
+
 ## Going home
 
 A client's home is the gateway that it was dealt. Returning blindly would cost a request half a second each time that home was still
@@ -63,6 +93,9 @@ as it does for silence, but sends nothing twice: the old connection stays until 
 
 ## What is left
 
+- The TypeScript SDK and Go's gRPC streams see only whole messages, so on full links they get about row C, which is still worse than no
+  second tries. Smaller messages from a gateway whose writes are slow might give them D.
+- A gateway that dies within 10 s of a false alarm costs that connection 2 to 2.5 s.
 - If the second gateway is silent too, that try is not itself hedged, and waits for the 2 s or for its dial to time out.
 - A gateway that answers probes but has lost its shards is found only by its refusals, after 4 s.
 - A lone spend from a browser costs its gateway about one more HTTP request, by estimate. Node's `fetch` speaks HTTP/1.1, so there

@@ -166,6 +166,18 @@ for (const carrier of ["single calls", "a stream"]) {
       assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["certified", 2]);
     });
 
+    // The second lull is longer than the round trip that the first suggests would excuse.
+    const lull = (afterMs: number): Late => ({ afterMs, silent: true, answer: certified.answer });
+    scenario(
+      "a false alarm puts off the next second try",
+      [slow(certified.answer), lull(900), overloaded, lull(1900)],
+      {},
+      async (via, tried) => {
+        for (let i = 0; i < 3; i++) assert.equal((await via.spend(spend)).outcome, "certified");
+        assert.equal(tried.length, 4);
+      },
+    );
+
     scenario("a spend is refused once both its tries are", [silent(overloaded), overloaded], {}, async (via, tried) => {
       assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["refused", 2]);
     });

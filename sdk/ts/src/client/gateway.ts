@@ -1,6 +1,7 @@
 import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
+import { Caution } from "./caution.js";
 import { Pulse } from "./pulse.js";
 import { within } from "./time.js";
 
@@ -41,7 +42,7 @@ export class Gateway {
   readonly rpc: Rpc<typeof Service>;
   readonly platform: Platform;
   /** Watches the single calls. */
-  readonly pulse = new Pulse(PROBE_AFTER_MS, () => void this.#ping());
+  readonly pulse = new Pulse(PROBE_AFTER_MS, new Caution(), () => void this.#ping());
   readonly #token: string | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {

@@ -2,6 +2,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { check, InvalidError } from "../verify/errors.js";
+import type { Caution } from "./caution.js";
 import { type Progress, unauthorized } from "./courier.js";
 import { type Gateway, NeverSentError, type Socket } from "./gateway.js";
 import { Pulse } from "./pulse.js";
@@ -33,7 +34,7 @@ export class Link {
   readonly #opening: Promise<Reply | undefined>;
   readonly #waiting = new Map<bigint, Waiter>();
   readonly #reviews: ReturnType<typeof setInterval>;
-  readonly #pulse = new Pulse(PROBE_AFTER_MS, () => this.#probe());
+  readonly #pulse: Pulse;
   #unsent: (Streamed & { tag: bigint })[] = [];
   #kept: { round: bigint; checkpoint: Uint8Array }[] = [];
   #nextTag = 0n;
@@ -43,8 +44,9 @@ export class Link {
   #closed = false;
 
   /** `wanted` says whether to stay open while idle. */
-  constructor(gateway: Gateway, wanted: () => boolean) {
+  constructor(gateway: Gateway, caution: Caution, wanted: () => boolean) {
     this.#gateway = gateway;
+    this.#pulse = new Pulse(PROBE_AFTER_MS, caution, () => this.#probe());
     this.#socket = gateway.openSocket();
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onmessage = (event) => this.#receive(event.data);

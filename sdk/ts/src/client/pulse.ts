@@ -1,3 +1,5 @@
+import type { Caution } from "./caution.js";
+
 /** A probe is overdue after this and two round trips, or after FIRST_GRACE_MS while the round trip is not known. */
 const MIN_GRACE_MS = 200;
 const FIRST_GRACE_MS = 1000;
@@ -10,6 +12,7 @@ const STALL_MS = 50;
  */
 export class Pulse {
   readonly #probeAfterMs: number;
+  readonly #caution: Caution;
   readonly #probe: () => void;
   /** One for each try in flight. */
   readonly #watchers = new Set<{ onSilence(): void }>();
@@ -20,8 +23,9 @@ export class Pulse {
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   /** Calls `probe` when a gateway that owes answers has said nothing for `probeAfterMs`. */
-  constructor(probeAfterMs: number, probe: () => void) {
+  constructor(probeAfterMs: number, caution: Caution, probe: () => void) {
     this.#probeAfterMs = probeAfterMs;
+    this.#caution = caution;
     this.#probe = probe;
   }
 
@@ -44,6 +48,8 @@ export class Pulse {
   /** Notes a word from the gateway. The round trip rises at once and falls slowly, so a late link is given longer. */
   hear(): void {
     this.#quietFrom = performance.now();
+    if (this.#silent) this.#caution.falseAlarm();
+    this.#silent = false;
     if (this.#probedAt === undefined) return;
     this.measure(this.#quietFrom - this.#probedAt);
     this.#restart();
@@ -72,7 +78,8 @@ export class Pulse {
       this.#checkIn(untilProbe);
     } else if (this.#probedAt === undefined) {
       this.#probedAt = performance.now();
-      this.#checkIn(this.#roundTripMs === undefined ? FIRST_GRACE_MS : MIN_GRACE_MS + 2 * this.#roundTripMs);
+      const graceMs = this.#roundTripMs === undefined ? FIRST_GRACE_MS : MIN_GRACE_MS + 2 * this.#roundTripMs;
+      this.#checkIn(this.#caution.extend(graceMs));
       this.#probe();
     } else if (lateMs > STALL_MS) {
       this.#checkIn(MIN_GRACE_MS); // the reply may be waiting to be read

@@ -1,6 +1,7 @@
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { State } from "../verify/verifier.js";
+import { Caution } from "./caution.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
 import type { Gateway } from "./gateway.js";
 import { Link } from "./link.js";
@@ -37,10 +38,11 @@ export class Stream {
   constructor(settings: Settings, trust: Trust, gateways: readonly Gateway[], options: StreamOptions) {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
+    const caution = new Caution();
     this.#courier = new Courier(settings, trust, rotation, (gateway, request, signal, progress) => {
       let link = this.#links.get(gateway);
       if (!link || link.closed) {
-        link = new Link(gateway, () => rotation.current === gateway);
+        link = new Link(gateway, caution, () => rotation.current === gateway);
         this.#links.set(gateway, link);
       }
       return link.send(request, signal, progress);
