@@ -91,6 +91,9 @@ func (l *ledger) top() (*tree.Overlay, proof.Position) {
 // dropOverlays keeps the first n. The spends of the others stay in the tail.
 func (l *ledger) dropOverlays(n int) {
 	for _, o := range l.overlays[n:] {
+		if o.slice != nil {
+			o.slice.over.Store(true)
+		}
 		if !o.open() {
 			requeued.Add(float64(len(o.Leaves())))
 		}
@@ -178,6 +181,12 @@ func (r *Replica) commit(round chain.Round, span proof.ShardCut) bool {
 	entries := l.tail.take(span.Index)
 	fault.Point("kill.after-commit")
 	r.noteRound(len(o.Leaves()))
+	if o.slice != nil {
+		o.slice.over.Store(true)
+	}
+	if r.leader != nil && o.slice != nil {
+		r.leader.stragglers.excuse(o.slice, r.env.Elapsed())
+	}
 	if r.leader != nil {
 		r.leader.resolve(entries)
 		r.shareBuckets(o)

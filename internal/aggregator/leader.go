@@ -58,15 +58,16 @@ type leader struct {
 	gate        gate
 	arrivals    arrivals
 
-	request   *wire.SliceRequest // the newest
-	requester string
-	owed      bool // request has not been answered since it last came
-	resent    [proof.CommitteeSize]resent
-	wasted    int // slices built since one of ours was certified
-	reach     reach
-	schedule  schedule
-	window    window
-	doubts    doubts
+	request    *wire.SliceRequest // the newest
+	requester  string
+	owed       bool // request has not been answered since it last came
+	resent     [proof.CommitteeSize]resent
+	wasted     int // slices built since one of ours was certified
+	reach      reach
+	schedule   schedule
+	window     window
+	doubts     doubts
+	stragglers stragglers
 
 	sequencer *sequencer.Sequencer // in shard 0
 	records   []*entry             // of the sequencer's, that the log has not taken yet
@@ -154,7 +155,9 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.resend(from, m)
 		a.noteNeed(from.Index, m.Round)
 	case *wire.StepDone:
-		if now := a.env.Elapsed(); a.doubts.believe(from.Index, m, now) && a.window.done(from.Index, m, now) {
+		if now := a.env.Elapsed(); a.doubts.believe(from.Index, m, now) {
+			a.window.done(from.Index, m, now)
+			a.stragglers.done(from.Index, m, now)
 			a.r.advance()
 		}
 	case *wire.Echo:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
@@ -23,6 +24,8 @@ type slice struct {
 	after  uint64         // the log index that its parent round reached
 	weight int
 
+	over atomic.Bool // it is certified or dropped, so a certifier that is behind can skip it
+
 	mu    sync.Mutex // guards the rest while a step is being built
 	parts []*wire.SlicePart
 	sent  int // parts go out in order, so that a simulation replays
@@ -35,6 +38,9 @@ func (s *slice) add(p tree.Part, base uint64, places []place) {
 	part.Refs = make([]byte, 0, len(p.Picks)*wire.RefSize)
 	for _, pick := range p.Picks {
 		part.Refs = wire.AppendRef(part.Refs, places[pick].entry, places[pick].slot)
+	}
+	if !part.Paced || part.PartLast != part.Last { // that one draws the StepDone
+		part.Stale = s.over.Load
 	}
 	tamperPart(&part)
 

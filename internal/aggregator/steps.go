@@ -137,6 +137,10 @@ func (a *leader) tryStep(s step) bool {
 	if o := a.ledger.draft(); o != nil && o.slice.label.Step == math.MaxUint8-1 || !a.window.fits(s.weight) {
 		return false
 	}
+	if now := a.env.Elapsed(); a.stragglers.awaited(now) {
+		a.window.hold(now)
+		return false
+	}
 	a.takeStep(s, true)
 	return true
 }
@@ -157,6 +161,7 @@ func (a *leader) takeStep(s step, more bool) *slice {
 	sl.label.More, sl.weight, a.schedule.stepped = more, sl.weight+s.weight, a.env.Elapsed()
 	if sl.label.Paced = more || sl.label.Step > 0 || s.weight > minWindow || s.weight > 0 && len(a.window.flights) > 0; sl.label.Paced {
 		a.window.launch(sl.label.Build, sl.label.Step, s.weight, a.env.Elapsed())
+		a.stragglers.follow(sl)
 	}
 	a.r.build(s.cut, sl)
 	return sl

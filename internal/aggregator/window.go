@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type window struct {
 	// Lately, so much weight has landed in so many seconds of waiting for it.
 	landed, waited float64
 	lastLanding    time.Duration
+	heldSince      time.Duration // the next step has been kept waiting; 0 if it has not
 }
 
 // flight is a step that five certifiers have not checked yet.
@@ -44,8 +46,9 @@ type flight struct {
 	build   uint64
 	step    uint8
 	weight  int
-	load    int  // its weight and all that was ahead of it
-	least   bool // the window could not have been smaller
+	load    int           // its weight and all that was ahead of it
+	least   bool          // the window could not have been smaller
+	due     time.Duration // when it could have started
 	start   time.Duration
 	checked ballot.Seats
 }
@@ -69,7 +72,7 @@ func (w *window) rate(now time.Duration) float64 {
 
 // waitFor is the seconds for which a flight has been the one that others wait for.
 func (w *window) waitFor(f *flight, now time.Duration) float64 {
-	return max(now-max(f.start+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
+	return max(now-max(f.due+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
 }
 
 // step is the most that one step should weigh. Two are in flight, so that the
@@ -89,8 +92,12 @@ func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flig
 
 func (w *window) launch(build uint64, step uint8, weight int, now time.Duration) {
 	least := w.size == minWindow && weight <= wire.MaxEntrySpends
-	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, start: now})
+	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, due: cmp.Or(w.heldSince, now), start: now})
+	w.heldSince = 0
 }
+
+// hold notes that a step which fits is kept waiting. That time lowers the rate.
+func (w *window) hold(now time.Duration) { w.heldSince = cmp.Or(w.heldSince, now) }
 
 // review shrinks the window as soon as the oldest step is late.
 func (w *window) review(now time.Duration) {
@@ -106,9 +113,9 @@ func (w *window) measure(f *flight, now time.Duration) int {
 	return max(int(float64(f.load)*min(growth, maxGrowth)), minWindow)
 }
 
-// done counts a certifier's word for a step and those sent before it, and
-// reports whether that made room. Two liars cannot make five.
-func (w *window) done(seat int, m *wire.StepDone, now time.Duration) bool {
+// done counts a certifier's word for a step and those sent before it. Two liars
+// cannot make five.
+func (w *window) done(seat int, m *wire.StepDone, now time.Duration) {
 	last, landed := slices.IndexFunc(w.flights, func(f flight) bool { return f.build == m.Build && f.step == m.Step }), 0
 	for i := range last + 1 {
 		f := &w.flights[i]
@@ -118,7 +125,6 @@ func (w *window) done(seat int, m *wire.StepDone, now time.Duration) bool {
 		}
 	}
 	w.flights = w.flights[landed:]
-	return landed > 0
 }
 
 // land takes the time of a step that five certifiers have checked. One that was

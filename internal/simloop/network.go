@@ -83,7 +83,11 @@ func (w *World) send(from *life, to string, m any) {
 // Send returns, so a sender that reuses its buffer is found out.
 func (w *World) travel(from *life, p *Packet, head, bulk []byte) {
 	to := p.To
+	stale := wire.StaleOf(p.Message)
 	arrive := func() {
+		if stale != nil && stale() {
+			return
+		}
 		if sender, ok := authenticate(from, to); ok {
 			w.record(sender.Name, to.Name, head, len(bulk))
 			to.Handler.Handle(sender, decode(sender, head, bulk))

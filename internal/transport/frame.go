@@ -23,6 +23,7 @@ var errMalformed = errors.New("malformed message")
 type frame struct {
 	head, bulk []byte
 	sent       func() // called when a queue is done with the frame
+	stale      func() bool
 }
 
 func (f frame) size() int { return len(f.head) + len(f.bulk) }

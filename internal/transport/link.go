@@ -80,7 +80,9 @@ func (l *link) feed(c *conn) (err error) {
 	defer heartbeat.Stop()
 	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
 	write := func(f frame, last bool) {
-		if err == nil {
+		if f.stale != nil && f.stale() {
+			dropped.WithLabelValues(laneNames[l.lane], "stale").Inc()
+		} else if err == nil {
 			err = writer.write(f)
 			sent.Add(float64(f.size()))
 		}

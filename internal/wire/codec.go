@@ -44,6 +44,9 @@ type Bulk struct {
 	// Sent, if set, lets the sender reuse Data and gauge the link. The transport
 	// calls it, from any goroutine, once the message is written or dropped.
 	Sent func() `cbor:"-"`
+	// Stale, if set, reports that the message is of no more use. The transport asks,
+	// from any goroutine, when its turn in the queue comes, and then drops it.
+	Stale func() bool `cbor:"-"`
 	// Urgent sends a small message on the control lane, past the others of its kind.
 	Urgent bool `cbor:"-"`
 }
@@ -56,6 +59,14 @@ type bulky interface{ bulk() *Bulk }
 func SentOf(m any) func() {
 	if b, ok := m.(bulky); ok {
 		return b.bulk().Sent
+	}
+	return nil
+}
+
+// StaleOf returns m's test of whether it is still worth sending, or nil.
+func StaleOf(m any) func() bool {
+	if b, ok := m.(bulky); ok {
+		return b.bulk().Stale
 	}
 	return nil
 }
