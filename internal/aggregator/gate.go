@@ -106,7 +106,13 @@ func (a *leader) congested() bool {
 	if unmarked > a.r.recent*round+minWindow && now-a.proposed[0].born > a.window.allowed() {
 		return true
 	}
-	return a.queued()+unmarked > a.window.rate(now)*round*queueRounds
+	return a.queued()+unmarked > a.queueLimit()
+}
+
+// queueLimit is the weight that may wait for a slice. It always allows a step,
+// since only steps can show that the rate has recovered.
+func (a *leader) queueLimit() float64 {
+	return max(a.window.rate(a.env.Elapsed())*a.env.Network.RoundLength.Seconds()*queueRounds, 2*minWindow)
 }
 
 // queued is the weight that is marked, and that no slice has taken.

@@ -20,6 +20,7 @@ func between(p *simloop.Packet) bool {
 
 // Shard 1 is up throughout, and its slices come in late whatever their size.
 func TestAShardWhoseSlicesAreLateLetsNothingExpire(t *testing.T) {
+	t.Parallel()
 	lost := map[string]bool{}
 	for name, hook := range map[string]func(*simloop.Packet){
 		"600 ms each way to the certifiers": func(p *simloop.Packet) {
@@ -54,6 +55,7 @@ func TestAShardWhoseSlicesAreLateLetsNothingExpire(t *testing.T) {
 // Two liars call every step done at once, and hold no slice. One of the five
 // honest certifiers takes about 780 spends a second, so that is the capacity.
 func TestLiarsCannotHideASlowCertifierFromTheWindow(t *testing.T) {
+	t.Parallel()
 	for _, lying := range []bool{false, true} {
 		n := newNetwork(t, 2)
 		var busyUntil time.Duration
@@ -64,10 +66,8 @@ func TestLiarsCannotHideASlowCertifierFromTheWindow(t *testing.T) {
 			case *ballot.SliceHeld:
 				p.Drop = p.From.Name >= "certifier-5"
 			}
-			if between(p) && p.To.Name == "certifier-0" && wire.LaneOf(p.Message) != wire.Control {
-				head, bulk, _ := wire.Encode(p.Message)
-				busyUntil = max(busyUntil, n.Elapsed()) + time.Duration(len(head)+len(bulk))*2*time.Microsecond
-				p.Delay = busyUntil - n.Elapsed()
+			if between(p) && p.To.Name == "certifier-0" {
+				n.enqueue(p, &busyUntil, 500_000)
 			}
 		}
 		var flooded []*request

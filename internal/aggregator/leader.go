@@ -156,8 +156,9 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.noteNeed(from.Index, m.Round)
 	case *wire.StepDone:
 		if now := a.env.Elapsed(); a.doubts.believe(from.Index, m, now) {
-			a.window.done(from.Index, m, now)
+			a.window.done(from.Index, m)
 			a.stragglers.done(from.Index, m, now)
+			a.reviewSteps()
 			a.r.advance()
 		}
 	case *wire.Echo:

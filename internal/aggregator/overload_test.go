@@ -13,16 +13,19 @@ import (
 // narrowLinks makes each replica of a shard send its bulk through one queue, at
 // so many bytes a second.
 func (n *network) narrowLinks(shard uint16, rate int) {
-	busyUntil := map[string]time.Duration{}
+	queues := map[string]*time.Duration{}
 	for _, node := range n.Roster.Replicas(shard) {
-		busyUntil[node.Name] = 0
+		queues[node.Name] = new(time.Duration)
 	}
-	n.Hook = func(p *simloop.Packet) {
-		if until, narrow := busyUntil[p.From.Name]; narrow && wire.LaneOf(p.Message) != wire.Control {
-			head, bulk, _ := wire.Encode(p.Message)
-			until = max(until, n.Elapsed()) + time.Duration(len(head)+len(bulk))*time.Second/time.Duration(rate)
-			busyUntil[p.From.Name], p.Delay = until, until-n.Elapsed()
-		}
+	n.Hook = func(p *simloop.Packet) { n.enqueue(p, queues[p.From.Name], rate) }
+}
+
+// enqueue delays bulk behind what a link, if there is one, is still busy with.
+func (n *network) enqueue(p *simloop.Packet, busyUntil *time.Duration, rate int) {
+	if busyUntil != nil && wire.LaneOf(p.Message) != wire.Control {
+		head, bulk, _ := wire.Encode(p.Message)
+		*busyUntil = max(*busyUntil, n.Elapsed()) + time.Duration(len(head)+len(bulk))*time.Second/time.Duration(rate)
+		p.Delay = *busyUntil - n.Elapsed()
 	}
 }
 
@@ -66,6 +69,7 @@ func count(requests []*request, kind wire.Kind) (n int) {
 
 // A spend costs this test's leader about 4.5 KB of its link.
 func TestALeaderOfferedMoreThanItsLinkCarriesShedsTheRest(t *testing.T) {
+	t.Parallel()
 	const seconds, link, capacity = 14, 4_500_000, 1000
 	for _, offered := range []int{3 * capacity / 2, 4 * capacity, 10 * capacity} {
 		n := newNetwork(t, 2)
@@ -112,5 +116,14 @@ func TestSlowWordFromTheCertifiersRefusesNothing(t *testing.T) {
 		}
 	}
 	flooded, _ := n.flood(1000, 10)
+	n.expect(wire.Bound, flooded)
+}
+
+func TestALeaderRecoversFromTheLowestRate(t *testing.T) {
+	n := newNetwork(t, 2)
+	w := &n.replica(n.leader(1)).leader.window
+	w.size, w.landed, w.waited = minWindow, 1, rateMemory.Seconds()
+	n.flood(2000, 1)
+	flooded, _ := n.flood(2000, 3)
 	n.expect(wire.Bound, flooded)
 }

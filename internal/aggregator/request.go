@@ -44,7 +44,7 @@ func rank(a, b *wire.SliceRequest) int {
 // done, the one that it will ask for next.
 func (a *leader) speculate() {
 	l, m := a.ledger, a.request
-	a.window.review(a.env.Elapsed())
+	a.reviewSteps()
 	switch {
 	case !a.r.born():
 	case !a.owed || m.Round <= l.round():

@@ -53,6 +53,15 @@ func (a *leader) noteClose(m *wire.SliceRequest) {
 	a.schedule.closed, a.schedule.upTo, a.schedule.finishBy = now, a.ledger.tail.end(), now+extra
 }
 
+// reviewSteps brings the window up to date with what the certifiers have said.
+func (a *leader) reviewSteps() {
+	now := a.env.Elapsed()
+	if a.stragglers.review(a.shedding(), now) {
+		a.window.size = minWindow // it was measured without them
+	}
+	a.window.review(a.stragglers.awaited(now), now)
+}
+
 // draft adds a step to the round that has not closed yet, if one is due.
 func (a *leader) draft() {
 	l, now, length := a.ledger, a.env.Elapsed(), a.env.Network.RoundLength
@@ -63,7 +72,7 @@ func (a *leader) draft() {
 		return
 	}
 	gap := min(max((a.schedule.closed+length-now).Abs(), length/shortestGap), length/longestGap)
-	s := a.nextStep(a.window.step())
+	s := a.nextStep(min(a.window.step(), int(a.queueLimit()/2)))
 	if s.full || s.weight >= a.r.cfg.MinStep && now-a.schedule.stepped >= gap {
 		a.tryStep(s)
 	}
@@ -135,10 +144,6 @@ func (a *leader) nextStep(limit int) (s step) {
 // tryStep takes a step that is not the last, if the window has room for it.
 func (a *leader) tryStep(s step) bool {
 	if o := a.ledger.draft(); o != nil && o.slice.label.Step == math.MaxUint8-1 || !a.window.fits(s.weight) {
-		return false
-	}
-	if now := a.env.Elapsed(); a.stragglers.awaited(now) {
-		a.window.hold(now)
 		return false
 	}
 	a.takeStep(s, true)

@@ -1,7 +1,6 @@
 package aggregator
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -38,7 +37,6 @@ type window struct {
 	// Lately, so much weight has landed in so many seconds of waiting for it.
 	landed, waited float64
 	lastLanding    time.Duration
-	heldSince      time.Duration // the next step has been kept waiting; 0 if it has not
 }
 
 // flight is a step that five certifiers have not checked yet.
@@ -46,9 +44,8 @@ type flight struct {
 	build   uint64
 	step    uint8
 	weight  int
-	load    int           // its weight and all that was ahead of it
-	least   bool          // the window could not have been smaller
-	due     time.Duration // when it could have started
+	load    int  // its weight and all that was ahead of it
+	least   bool // the window could not have been smaller
 	start   time.Duration
 	checked ballot.Seats
 }
@@ -72,7 +69,7 @@ func (w *window) rate(now time.Duration) float64 {
 
 // waitFor is the seconds for which a flight has been the one that others wait for.
 func (w *window) waitFor(f *flight, now time.Duration) float64 {
-	return max(now-max(f.due+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
+	return max(now-max(f.start+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
 }
 
 // step is the most that one step should weigh. Two are in flight, so that the
@@ -92,15 +89,16 @@ func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flig
 
 func (w *window) launch(build uint64, step uint8, weight int, now time.Duration) {
 	least := w.size == minWindow && weight <= wire.MaxEntrySpends
-	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, due: cmp.Or(w.heldSince, now), start: now})
-	w.heldSince = 0
+	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, start: now})
 }
 
-// hold notes that a step which fits is kept waiting. That time lowers the rate.
-func (w *window) hold(now time.Duration) { w.heldSince = cmp.Or(w.heldSince, now) }
-
-// review shrinks the window as soon as the oldest step is late.
-func (w *window) review(now time.Duration) {
+// review lands the steps that five certifiers have done, with those awaited, and
+// shrinks the window as soon as the oldest of the rest is late.
+func (w *window) review(awaited ballot.Seats, now time.Duration) {
+	for len(w.flights) > 0 && w.flights[0].checked.Quorum() && awaited&^w.flights[0].checked == 0 {
+		w.land(&w.flights[0], now)
+		w.flights = w.flights[1:]
+	}
 	if len(w.flights) > 0 && now-w.flights[0].start > w.allowed() {
 		w.size = min(w.size, w.measure(&w.flights[0], now))
 	}
@@ -113,18 +111,12 @@ func (w *window) measure(f *flight, now time.Duration) int {
 	return max(int(float64(f.load)*min(growth, maxGrowth)), minWindow)
 }
 
-// done counts a certifier's word for a step and those sent before it. Two liars
-// cannot make five.
-func (w *window) done(seat int, m *wire.StepDone, now time.Duration) {
-	last, landed := slices.IndexFunc(w.flights, func(f flight) bool { return f.build == m.Build && f.step == m.Step }), 0
+// done counts a certifier's word for a step and those sent before it.
+func (w *window) done(seat int, m *wire.StepDone) {
+	last := slices.IndexFunc(w.flights, func(f flight) bool { return f.build == m.Build && f.step == m.Step })
 	for i := range last + 1 {
-		f := &w.flights[i]
-		if f.checked.Add(seat); f.checked.Quorum() {
-			w.land(f, now)
-			landed++
-		}
+		w.flights[i].checked.Add(seat)
 	}
-	w.flights = w.flights[landed:]
 }
 
 // land takes the time of a step that five certifiers have checked. One that was
