@@ -85,3 +85,5 @@ A tenth of the traffic forged, replayed or ground left p99 at 1,572 ms on a new 
 ## What binds now
 
 Cores. At 240,000 a second about 30 of 32 are busy. `bench` and the gateways take a third of that, mostly in socket calls and the scheduler, and the eight signature checks take a fifth.
+
+The throttle of section 3 and the pause of section 2 were later replaced: see [steps](steps.md) and [overload](overload.md).

@@ -59,6 +59,14 @@ round after the ninth takes over 130 ms.
 On twelve real shards near capacity, that rule left out healthy ones, and probably booked them, since *slow* was measured against the first slice in. It is now
 measured against the median ([scale-out.md](scale-out.md)).
 
+## A stuck shard
+
+A shard that never finished was never booked, and held up one round in sixteen by 2 s. It is now booked after its one long wait has failed, and the
+later long waits are gone: none of rounds 3 to 60 takes over 130 ms.
+
+I considered dropping the first long wait too, since a leader now [sizes its own slice](overload.md). Then a shard that needs 1.9 s whatever its load
+is first in at round 5, not 2, which is half its spends' deadline. It stays, except for a leader that says that it is overloaded.
+
 ## What is left
 
-A shard that is stuck, or needs over 2 s for a quarter of the cap, is never booked. It holds up one round in sixteen by 2 s.
+A stuck shard still costs the others 0.5 s and 2 s once, and then, like a dead one, 100 ms a round. That 100 ms used to be hidden by the others' own slices.

@@ -1,0 +1,82 @@
+# Shedding load when a link is full
+
+**Decision.** The certifiers acknowledge each [step](steps.md), the leader keeps 200 ms of them in flight, and it refuses spends once a round
+and a half of work is waiting. It never needs to know whether cores, its link or the certifiers are the limit.
+
+## The problem
+
+Two shards offered 280,000/s certified 99,000/s, and 345,917 accepted spends expired. The old throttle cut the rate when a *resolved* round
+had been late, and an overloaded shard's rounds had stopped resolving. Meanwhile each missed slice stayed in the queue ahead of the next,
+larger one, and near their deadline the cap gave way and made it larger still.
+
+It was reproduced on 17 machines by holding one of two shards to 1 Gbit/s, and offering each shard 60,000/s for 25 s. The free shard's share is 1.5 million.
+
+| | Certified | Refused | Expired | Unknown | Refusals, p99 |
+|---|---|---|---|---|---|
+| fc66d87 | 1,505,689 | 702,386 | **462,596** | 344,122 | 7.9 s |
+| The window (f60017f) | 1,966,637 | 1,044,579 | 0 | 0 | 2.6 s |
+| And refusals on the control lane (baf3419) | 1,957,138 | 1,053,977 | 0 | 0 | 0.43 s |
+| And steps giving way to queued proofs (not committed) | 1,915,111 | 1,096,856 | 0 | 0 | 0.29 s |
+
+The narrow link was full in the last, at 120 MB/s. Giving way only moved the steps to the end of the round, where twice as many rounds were missed.
+
+## Finding the rule
+
+This was done in simulation, with a leader whose bulk goes through one 4.5 MB/s queue, which is about 1,000 spends a second. Cells are spends certified
+of a possible 14,000 or so. One shared queue is harsher than TCP, which was useful.
+
+| Version | 1.5 times that offered | 4 times | 10 times | What the trace showed |
+|---|---|---|---|---|
+| A window, with the round trip taken from small steps | 10,438 | 7,280 | | A small step behind the leader's own proofs looked like 455 ms of distance, and the window grew to match |
+| The round trip from an echo; last steps and dropped ones counted too | 15,504 | Missed most rounds | | Admission followed the window, so each time it reopened, a flood of log entries shut it again |
+| Admission by a rate averaged over a second of waiting | 15,441 | 10,398 | **0** | The log's own traffic filled the link, so no step landed and nothing was learnt |
+| **And refusing while the log is 200 ms late** | 15,099 | 16,499 | 18,148 | The other shard still had one 2 s wait, so an overloaded leader now says that it is |
+
+The log's rule applies only beyond a usual round's spends. Otherwise any slow sync would refuse some.
+
+## Lateness that no window cures
+
+The [review](review-steps.md) broke that version four ways. Cells are certified of 40,000, and expired.
+
+| Case | Before steps | f60017f | Now |
+|---|---|---|---|
+| 600 ms each way to the certifiers | 40,000 | 1,720, and 2,080 | 36,160, and 0 |
+| Only the parts take 600 ms | 40,000 | 1,632, and 4,675 | 38,640, and 0 |
+| Three certifiers lose each first step | 40,000 | 6,546, and 520 | 38,880, and 0 |
+| Two liars call every step done, beside one slow honest certifier | 18,680 | 7,960, and 2,000 | 24,573, and 0 |
+
+The window shrank to nothing, so the leader shed load, so it got no long wait, so it stayed late. Now two misses book it, a booked or long-awaited slice
+takes the whole backlog, and 2 s of late steps at the smallest window count as distance. The first three rows still refuse 3 to 10%, where the old code
+refused none. I took that for never letting a spend expire on a full link.
+
+Against the liars I first tried refusing while a shard is left out. That expired 6,920 and cost the first three rows up to 6,400 more refusals, since
+the harm was done before the first miss. What worked was the sequencer's list of who does not hold the slice, which names the liars.
+
+## Five for each shard is not five for all
+
+On 64 machines, 700,000/s held at p99 1.67 s, and 800,000/s stopped the rounds altogether for over 20 s. Every slice was held by five certifiers, and
+attempts still timed out. A header needs five that each hold *all twelve* slices. Each leader ran at the pace of its own quickest five, and up to 192 MB queued
+for the other two, who were a different two for each shard.
+
+| Version | 900,000/s for 15 s on those machines | Two shards in simulation, each with its own two narrow links |
+|---|---|---|
+| e018ed9 | 6.7M certified, 4.5M unknown, 3 failed attempts | |
+| Drop stale parts from queues; hold steps back for a straggler (990754c) | 12.1M certified, 17,494 unknown, none failed | 7 rounds in 35 s |
+| Hold the last step back too (not committed) | | 21 rounds in 21 s, and then 7 in 35 after an unrelated change |
+| **Once a round waits for a straggler, size the window by it** | See [scaling](../docs/scaling.md) | 21 in 21 s, at each of three loads |
+
+Holding back left the window at what the quickest five had earned, so each release buried the straggler again. Always waiting for all seven was not an option,
+as two dead or slow ones must cost nothing. A round that is kept waiting is the evidence that a straggler is needed, and a round certified without it that it is not.
+
+## When the gateways are the limit
+
+Two gateways with full links, 200,000/s for 15 s: the old aggregators certified 2.96, 2.18 and 2.55 million, and the new 2.50, 2.53, 2.60, 2.61 and 2.73. So the throttle's
+reading of late proofs was doing nothing that the rule "refuse while proofs are a round late" does not. The first comparison said 2.96 against 1.71, and I blamed the aggregators.
+It was noise plus the clients' new [second tries](silent-gateways.md).
+
+## What is left
+
+- The first second of a flood is admitted on a guess of 80,000 a second. On a link under about 100 Mbit/s that may be more than ten rounds can clear.
+- If a certifier dies while every certification takes over 200 ms, the leaders take it for a straggler until the next certificate, and part of one round's spends wait for the next.
+  Two liars could bring that about every few rounds. Argued, not measured.
+- An overloaded shard costs the others about 200 ms a round.
