@@ -103,7 +103,7 @@ func (e *episode) start(dir string) {
 	if e.leaves < 0 {
 		e.leaves = smallGenesis * (e.number % 2)
 	}
-	config := testnet.Config{Binary: e.binary, Dir: dir, Patience: e.patience, Init: []string{
+	config := testnet.Config{Binary: cmp.Or(e.oldBinary, e.binary), Dir: dir, Patience: e.patience, Init: []string{
 		"--gateways", "2", "--shards", strconv.Itoa(shards), "--replicas", strconv.Itoa(e.replicas), "--leaves", strconv.Itoa(e.leaves),
 	}}
 	if e.memoryCap != "" {
@@ -126,6 +126,12 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	e.Await("the load to start", func() bool {
 		return e.Leader(0).Metric("keelstone_aggregator_leaves") > float64(e.leaves) || bench.Done()
 	})
+	if e.oldBinary != "" {
+		e.step = "the upgrade"
+		e.upgrade()
+		e.heal()
+		e.requireWhole()
+	}
 	for _, name := range hand {
 		if ctx.Err() != nil || bench.Done() {
 			break
@@ -202,6 +208,7 @@ func (e *episode) healNodes(nodes []*node) {
 
 // progress requires spends to be certified on every shard while the fault lasts.
 func (e *episode) progress() {
+	time.Sleep(e.dwell)
 	e.linger(2 * time.Second)
 	e.logf("certified in round %d", e.probes.certify(false))
 }

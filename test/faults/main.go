@@ -34,8 +34,8 @@ type settings struct {
 	rate                      float64
 	leaves, shards, replicas  int
 	memoryCap                 string
-	patience                  time.Duration
-	binary, dir               string
+	patience, dwell           time.Duration
+	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
 }
 
@@ -53,7 +53,9 @@ func main() {
 	flag.IntVar(&s.replicas, "replicas", 3, "replicas of each shard: 3 or 5")
 	flag.StringVar(&s.memoryCap, "memory-cap", "", "cap each aggregator at this `size`")
 	flag.DurationVar(&s.patience, "patience", testnet.DefaultPatience, "how long a network may take to recover")
+	flag.DurationVar(&s.dwell, "dwell", 0, "keep each tolerable fault this much longer; over ten rounds shows a shard that starves")
 	flag.StringVar(&s.binary, "binary", "", "a keelstone built with -tags faults (default: build one)")
+	flag.StringVar(&s.oldBinary, "upgrade-from", "", "start each network on the older keelstone at this absolute `path`, and upgrade it under load")
 	flag.StringVar(&s.dir, "dir", "", "where to make the run's folder (default the system's temporary one)")
 	flag.BoolVar(&s.light, "light", false, "for peak load: record no proofs, and trust bench's signatures")
 	flag.BoolVar(&s.keep, "keep", false, "keep the folders of clean episodes too")
