@@ -27,7 +27,9 @@ func (h holders) note(seat int, m *ballot.SliceHeld) {
 
 // shortOfHolders reports whether a shard did all that it could for a round, and
 // the committee failed it: every certifier in working order vouched for its
-// slice, and fewer than five did in all. That takes three faulty certifiers.
+// slice, fewer than five did in all, and a liar was among those that did not.
+// That takes three faulty certifiers. If none lies, the sequencer can see that
+// it has no quorum.
 func (l *life) shortOfHolders(slice offered, closed time.Duration) bool {
 	words := l.holders[slice]
 	var vouched ballot.SliceHeld
@@ -40,8 +42,9 @@ func (l *life) shortOfHolders(slice offered, closed time.Duration) bool {
 			return false
 		}
 	}
+	withheld := slices.ContainsFunc(l.m.run.certifiers(), func(m *machine) bool { return m.lie != honest && words[m.id.Index] != vouched })
 	agreeing := slices.DeleteFunc(words[:], func(word ballot.SliceHeld) bool { return word != vouched })
-	return vouched.Inserted > 0 && len(agreeing) < quorum
+	return vouched.Inserted > 0 && withheld && len(agreeing) < quorum
 }
 
 // sound reports whether a certifier is honest, running, and under no fault.

@@ -46,6 +46,7 @@ var regressions = map[uint64]string{
 	2030299: "a read that began before a split found its range dropped",
 
 	1000011239: "a shard was booked rounds ahead because the committee was short",
+	5000001871: "liars kept rounds going without a shard, beside a certifier that was cut off",
 }
 
 func pass(t *testing.T, seed uint64) Result {
