@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -200,7 +201,7 @@ func (c *spends) accept(from *life, a wire.Answer) {
 		c.earliest[a.Tag] = deadline
 	}
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
-	if from.owed[a.Tag] = true; c.accepted[word] != 0 || r.plan.mode == twoFaced {
+	if from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed()); c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
 	}
 	r.saw("accepted")

@@ -85,15 +85,17 @@ func (r *run) lastErrands() {
 }
 
 // unanswered also asks each replica for every round up to round. It passes over
-// the spends of the shards that are excused.
+// the spends of the shards that are excused, unless they were accepted answerLimit
+// ago: a rate delays only admission.
 func (r *run) unanswered(round uint64, excused func(shard uint16) bool) (what string) {
 	g := r.gateway
+	overdue := func(accepted time.Duration) bool { return r.Elapsed()-accepted > answerLimit }
 	for _, m := range r.machines {
 		if have := g.readers.complete[m.Name]; !m.certifies() && have < round {
 			g.node.Env.Send(m.Name, &wire.RoundsRequest{From: have + 1, Count: wire.MaxRounds})
 			what = fmt.Sprintf("%s does not serve round %d", m, have+1)
 		}
-		if len(m.life.owed) > 0 && !excused(m.id.Shard) {
+		if owed := slices.Collect(maps.Values(m.life.owed)); len(owed) > 0 && (!excused(m.id.Shard) || overdue(slices.Min(owed))) {
 			what = fmt.Sprintf("%s has not answered %d spends that it accepted", m, len(m.life.owed))
 		}
 	}
@@ -101,7 +103,7 @@ func (r *run) unanswered(round uint64, excused func(shard uint16) bool) (what st
 	if i := slices.IndexFunc(g.errands, waits); i >= 0 {
 		return fmt.Sprintf("a client still waits for %v (a spend: %v) %s", g.errands[i].id, g.errands[i].spend != nil, g.errands[i].replica)
 	}
-	if slices.ContainsFunc(r.spends.open, func(a acceptance) bool { return !excused(a.shard) }) {
+	if slices.ContainsFunc(r.spends.open, func(a acceptance) bool { return !excused(a.shard) || overdue(r.spends.accepted[a]) }) {
 		return fmt.Sprintf("%d accepted spends are neither certified nor expired", len(r.spends.open))
 	}
 	if what == "" {

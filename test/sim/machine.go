@@ -57,8 +57,8 @@ type life struct {
 	m       *machine
 	node    loop.Handler
 	status  wire.Status
-	floor   uint64          // a round that every honest certifier knew when it started
-	owed    map[uint64]bool // tags that it has accepted and not answered
+	floor   uint64                   // a round that every honest certifier knew when it started
+	owed    map[uint64]time.Duration // when it accepted each tag that it has not answered
 	holders holders
 	started bool
 	badSync bool // one has failed
@@ -78,7 +78,7 @@ func (m *machine) certifies() bool { return m.id.Role == roster.Certifier }
 func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
-	l := &life{Loop: env.Loop, m: m, owed: map[uint64]bool{}, holders: holders{}}
+	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, holders: holders{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
