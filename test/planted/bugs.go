@@ -71,6 +71,14 @@ var bugs = []bug{
 	// Steps. The simulation's leaders forge none, so the verifier's refusals have direct tests.
 	plant("steps-chained-in-the-order-sent",
 		"internal/tree/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
+	plant("slice-of-several-steps-never-held",
+		"internal/certifier/slices.go", `b.subtrees(); !p.More {`, `b.subtrees(); !p.More && p.Step == 0 {`).in(sim.Calm),
+	plant("later-steps-refused",
+		"internal/certifier/slices.go", `leaves, m.Data, m.More)`, `leaves, m.Data, false)`).in(sim.Calm),
+	plant("only-the-last-step-counted",
+		"internal/certifier/slices.go", `	b.inserted += p.leaves()`, `	if !p.More {
+		b.inserted += p.leaves()
+	}`).in(sim.Calm),
 
 	// Claims and marks.
 	plant("accepted-before-the-mark",

@@ -23,7 +23,12 @@ func (r *run) observe(from *life, to string, message any) {
 		r.onStatus(from, *message)
 	case *ballot.Prepare:
 		r.rounds.proposed(from, message.Open.Ballot, message.Proposal.Block)
+	case *wire.SliceReady:
+		r.checkOffer(m, message)
+	case *ballot.SliceHeld:
+		r.offers.held(m.id.Index, *message)
 	case *wire.SliceRequest:
+		r.offers.asked(message)
 		if to == m.Name { // other shards may be asked rounds ahead
 			r.rounds.closing(message)
 		}

@@ -91,7 +91,7 @@ func newPlan(seed uint64) plan {
 		sendGap:        oneOf(rng, 150*ms, 300*ms, 600*ms),
 		hotSubtrees:    oneOf(rng, 2, 6, 20),
 	}
-	if rng.IntN(50) == 0 {
+	if rng.IntN(50) == 0 || seed/themeSeeds*themeSeeds == Calm {
 		p.mode = calm
 	}
 	p.store.LagRounds = oneOf(rng, 1, 4, 4, 12)

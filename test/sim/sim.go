@@ -24,6 +24,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/simloop"
 )
 
@@ -58,6 +59,7 @@ type run struct {
 	gateway  *gateway
 	storm    storm
 	drain    drain
+	offers   offers
 	rounds   *rounds
 	spends   *spends
 	logs     map[uint16]*shardLog
@@ -67,6 +69,7 @@ type run struct {
 // fault, and with messages set, every message sent too.
 func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
+	r.offers.vouched = map[ballot.SliceHeld]ballot.Seats{}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}
 	defer func() {

@@ -7,6 +7,7 @@ const (
 	FlippedCertifiers
 	LostSlices
 	ThinQuorums
+	Calm
 
 	themeSeeds = 1_000_000_000
 )
@@ -18,6 +19,7 @@ var themes = map[uint64][]func(*run){
 		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
 	},
 	CutLeaders:        {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	Calm:              nil, // no faults, whatever mode the seed draws
 	LostSlices:        {(*run).loseLeadersSlices},
 	ThinQuorums:       {(*run).isolateCertifier, (*run).duplicateMessages},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
