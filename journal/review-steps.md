@@ -12,7 +12,7 @@ It found no way to make an honest certifier hold a slice with wrong roots or a w
 | `FuzzSteps`, 1.8 million inputs | Nothing |
 | The race detector: unit tests, and two shards of real processes at 4,000 spends a second | Nothing |
 | 300 seeds of the simulation, after the fixes below | All pass |
-| Four planted bugs | The simulation catches one, `steps-chained-in-the-order-sent`. With the other three, slices of several steps are refused or never held, and 300 seeds still pass. So only direct tests show that steps work |
+| Four planted bugs | The simulation catches one, `steps-chained-in-the-order-sent`. With the other three, slices of several steps are refused or never held, and 300 seeds still pass. It has since gained a check for that: see [the second review](#a-second-review) |
 
 ## Bugs in the certifier, fixed
 
@@ -71,3 +71,43 @@ Each is compared with the check before it was first weakened.
 | The tests of backups, audits, clients, the gateway, the TypeScript SDK and the storage benchmark | As strict: new signatures and added cases |
 | The *requeue* scenario, unchanged | Slightly easier: its count now includes the spends of a dropped draft |
 | The reviewer's own edits to `witness_test.go`, `slices_test.go` and `rig_test.go` | Not judged here. They share helpers with the new tests, and change no assertion |
+
+## A second review
+
+The reviewer is another model that wrote none of the code. It read commits e018ed9, 8c72e86, 990754c and c4d3e6f, and every change to an existing test from a2e967a to c4d3e6f.
+
+### Bugs in the pacing
+
+| Bug | Shown by | At c4d3e6f |
+|---|---|---|
+| One liar that gives `StepDone` late, or just often enough to be waited for again, sets the window | With certification at 1.5 s, 12,800 of 60,000 spends are certified, and 59,600 if it is silent | Open; new in that commit |
+| Two liars that never call a slice's last step done are never doubted | Beside one slow honest certifier, 1,556 accepted spends expire | Open |
+| A step that was held through a pause of 30 s left the rate at 19 a second. No slice was then large enough to measure it again | 164 of 10,000 certified, 20 s after the pause | Fixed |
+| An idle leader kept its last paced slices, with their witnesses | Still held five rounds later | Fixed |
+
+By reading, it found no data race, no part dropped as stale that was still needed, and nothing that two liars gain through `Echo`.
+
+### The two replaced checks
+
+| Check | Was the first check wrong? | Verdict |
+|---|---|---|
+| Seed 92932, `check_holders.go` | Yes: it asked for progress with three faulty certifiers, where liars look like a shard that is down. That seed now passes it, but 2 of 2,300 seeds of thin quorums do not. One of them, 5000001871, is now a regression seed | Both corrections are right, as each counts only what the sequencer can count. It also excused three crashes with no liar, which the argument does not cover. Tightened: a liar must have withheld its word |
+| Seed 15314, `check_rate.go` | Yes: the seed still fails a flat 30 s, while its shard admits all that its rate allows | It also excused spends that were already accepted, which no rate delays. Tightened: each has 30 s from its acceptance |
+
+With both tightened, 1,000 ordinary seeds, 1,000 of thin quorums and 1,000 calm ones pass.
+
+### Slices of several steps
+
+In a run with no faults, five certifiers must now hold each slice within a second of its offer, with the leader's count of leaves, unless its ballot has ended. Three bugs are planted: such slices are never held, later steps are refused, and only the last step is counted. The first calm seed catches each.
+
+### The other changed tests
+
+| Change | Verdict |
+|---|---|
+| `overload_test.go` asks for 85% of capacity, up from 75% | Stricter, and back to the throttle's figure |
+| `enqueue` in `overload_test.go` and `late_test.go`; `newNetworkOf` | As strict: the same rates and assertions |
+| Planted `requeue-dropped` | As strict: it follows the code's text, and drops the same entries |
+| `docs_test.go` skips only folders named `.git` | Stricter. A file of that name used to end the walk |
+| `wires_test.go` and `liar_test.go` in the client | As strict: a helper and a new argument |
+| The simulated network drops stale parts on arrival | Harsher than the transport, which drops them only before they are written |
+| The rest | Added cases and regression seeds only |
