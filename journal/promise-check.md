@@ -2,7 +2,7 @@
 
 The tester is a model that wrote none of the product. It ran real processes over loopback, on 14 cores of a shared AMD EPYC machine.
 
-**Result.** No run broke one of the five promises. Two further guarantees failed when the nodes were short of processor time.
+**Result.** No checked record broke one of the five promises. Two further guarantees failed when the nodes were short of processor time.
 
 ## What failed, at 6ae625b
 
@@ -19,6 +19,8 @@ The harness found the first: with `--seed 50114 --rate 50000 --light --shards 3 
 
 1. **Forgeries turn overload into collapse.** A leader spends about 65% of its time on signatures, and over 50% on checking failed batches singly. The queue in front of that is bounded by count (400,000) and not by time, and the admitted rate is applied only after it. That this queue is what times spends out is inferred from the code.
 2. **Accepted spends expire though no shard is down.** No leader changed. In the first of the three runs no attempt had failed by round 22, and shard 1 had finished 10 steps, against 101 and 63 for the others. The cause was not found. Clients were told *expired*, so the first promise holds.
+
+Both remain at 5f8b498, which changed the window. With forgeries, 158,493 were certified and 542,701 unknown. With two certifiers killed, three runs expired 7,649, 0 and 5,104. The plain runs recorded no history.
 
 ## The promises, and what checks each
 
