@@ -50,7 +50,8 @@ takes the whole backlog, and 2 s of late steps at the smallest window count as d
 refused none. I took that for never letting a spend expire on a full link.
 
 Against the liars I first tried refusing while a shard is left out. That expired 6,920 and cost the first three rows up to 6,400 more refusals, since
-the harm was done before the first miss. What worked was the sequencer's list of who does not hold the slice, which names the liars.
+the harm was done before the first miss. Naming the liars from the sequencer's list of who lacks the slice worked (e018ed9), until a
+second review had them skip only the last step. The rule for stragglers, below, covers both, so that code is gone.
 
 ## Five for each shard is not five for all
 
@@ -63,10 +64,18 @@ for the other two, who were a different two for each shard.
 | e018ed9 | 6.7M certified, 4.5M unknown, 3 failed attempts | |
 | Drop stale parts from queues; hold steps back for a straggler (990754c) | 12.1M certified, 17,494 unknown, none failed | 7 rounds in 35 s |
 | Hold the last step back too (not committed) | | 21 rounds in 21 s, and then 7 in 35 after an unrelated change |
-| **Once a round waits for a straggler, size the window by it** | See [scaling](../docs/scaling.md) | 21 in 21 s, at each of three loads |
+| Size the window by the straggler, once the leader sees a round wait for it (c4d3e6f) | | 21 in 21 s, at each of three loads |
+| **The same, on the sequencer's word** | See [scaling](../docs/scaling.md) | The same |
 
 Holding back left the window at what the quickest five had earned, so each release buried the straggler again. Always waiting for all seven was not an option,
 as two dead or slow ones must cost nothing. A round that is kept waiting is the evidence that a straggler is needed, and a round certified without it that it is not.
+
+The leader cannot see that evidence for itself. With certification at 1.5 s every round looks kept waiting, and one liar took 80% of a shard's capacity by being late. Only the sequencer knows
+that five are lacking.
+
+I also excused a straggler only at the moment of the certificate, if it was then 200 ms behind. A window that waits for a *dead* certifier sends only small last steps, which are certified in
+less than that, so it waited for ever. The [independent fault test](promise-check.md) met this as up to 23,080 expiries when two certifiers were killed in an overload. One that answers no echo is
+now never waited for, and the excuse comes whenever the 200 ms are up.
 
 ## When the gateways are the limit
 
@@ -77,6 +86,7 @@ It was noise plus the clients' new [second tries](silent-gateways.md).
 ## What is left
 
 - The first second of a flood is admitted on a guess of 80,000 a second. On a link under about 100 Mbit/s that may be more than ten rounds can clear.
-- If a certifier dies while every certification takes over 200 ms, the leaders take it for a straggler until the next certificate, and part of one round's spends wait for the next.
-  Two liars could bring that about every few rounds. Argued, not measured.
+- Liars can slow a shard for the 30 s after a round has really waited for an honest straggler. Argued, not measured.
+- Forgeries in an overload, without AVX-512. With all nodes on 4 cores, 50,000/s offered and 2% of them forged, 158,493 were certified in 30 s and 542,701 ended unknown. Bounding the queue for
+  signature checks in time made that 301,120 and 393,396, against 485,438 and none with no forgeries. A failed batch is checked again one by one, and the leaders starve their own followers.
 - An overloaded shard costs the others about 200 ms a round.

@@ -184,9 +184,6 @@ func (r *Replica) commit(round chain.Round, span proof.ShardCut) bool {
 	if o.slice != nil {
 		o.slice.over.Store(true)
 	}
-	if r.leader != nil && o.slice != nil {
-		r.leader.stragglers.excuse(o.slice, r.env.Elapsed())
-	}
 	if r.leader != nil {
 		r.leader.resolve(entries)
 		r.shareBuckets(o)

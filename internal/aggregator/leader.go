@@ -66,7 +66,6 @@ type leader struct {
 	reach      reach
 	schedule   schedule
 	window     window
-	doubts     doubts
 	stragglers stragglers
 
 	sequencer *sequencer.Sequencer // in shard 0
@@ -155,15 +154,13 @@ func (a *leader) handle(from roster.Node, m any) bool {
 		a.resend(from, m)
 		a.noteNeed(from.Index, m.Round)
 	case *wire.StepDone:
-		if now := a.env.Elapsed(); a.doubts.believe(from.Index, m, now) {
-			a.window.done(from.Index, m)
-			a.stragglers.done(from.Index, m, now)
-			a.reviewSteps()
-			a.r.advance()
-		}
+		a.window.done(from.Index, m, a.env.Elapsed())
+		a.reviewSteps()
+		a.r.advance()
 	case *wire.Echo:
 		if from.Role == roster.Certifier {
 			a.window.distance.hear(from.Index, m, a.env.Elapsed())
+			a.stragglers.heardAt[from.Index] = a.env.Elapsed()
 		}
 	default:
 		return a.sequencer != nil && a.sequencer.Handle(from, m)

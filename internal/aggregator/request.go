@@ -3,7 +3,6 @@ package aggregator
 import (
 	"cmp"
 
-	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
@@ -12,6 +11,12 @@ import (
 const maxKeptSlice = 50_000 // leaves; a larger slice's witness is freed once the next is asked for
 
 func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
+	if from.Shard == 0 && m.Straggling {
+		if a.stragglers.heed(a.env.Elapsed()) {
+			a.window.size = minWindow // it was measured without them
+		}
+		return
+	}
 	if from.Shard != 0 || len(m.Steps) == 0 || a.request != nil && rank(m, a.request) < 0 {
 		return
 	}
@@ -25,8 +30,6 @@ func (a *leader) takeRequest(from roster.Node, m *wire.SliceRequest) {
 	}
 	if a.request == nil || rank(m, a.request) > 0 {
 		a.noteClose(m)
-	} else if !a.owed {
-		a.doubts.compare(ballot.Seats(m.Lacking), a.env.Elapsed())
 	}
 	a.request, a.requester, a.owed = m, from.Name, true
 	a.env.Send(from.Name, &wire.SliceBuilding{Ballot: m.Ballot, Round: m.Round, Overloaded: a.shedding()})

@@ -22,12 +22,15 @@ const (
 	// maxArrivals bounds the spends being screened. A new leader gets two or
 	// three rounds' worth at once, as the gateways send again what is pending.
 	maxArrivals = 400_000
+	// maxScreenWait bounds them in time too, as forgeries make screening several times slower.
+	maxScreenWait = 500 * time.Millisecond
 )
 
 // spend is a submitted spend on its way to the log.
 type spend struct {
 	origin
 	raw     *proof.Spend
+	came    time.Duration
 	id      proof.Hash
 	signed  bool           // its signature is good, and id is set
 	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
@@ -45,6 +48,11 @@ type arrivals struct {
 
 func (q *arrivals) len() int { return len(q.spends) - q.head }
 
+// full reports whether more would be too many, or wait too long.
+func (q *arrivals) full(room int, now time.Duration) bool {
+	return q.len()+q.screening >= min(maxArrivals, max(room, minRoom)) || q.len() > gatherSpends && now-q.spends[q.head].came > maxScreenWait
+}
+
 // drop removes the first n, and reuses the space once most of it is free.
 func (q *arrivals) drop(n int) {
 	if q.head += n; q.head >= q.len() {
@@ -53,17 +61,17 @@ func (q *arrivals) drop(n int) {
 }
 
 func (a *leader) submit(from roster.Node, m *wire.Submit) {
-	q := &a.arrivals
+	q, now := &a.arrivals, a.env.Elapsed()
 	switch {
 	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
 		a.r.refuseAll(from, m.Tags, wire.Invalid)
 	case a.r.waking():
 		a.r.answerAll(from, m.Tags, wire.Again, nil)
-	case q.len()+q.screening >= min(maxArrivals, max(a.r.room, minRoom)) || a.overloaded() && a.closed() == 0:
+	case q.full(a.r.room, now) || a.overloaded() && a.closed() == 0:
 		a.r.refuseAll(from, m.Tags, wire.Overloaded)
 	default:
 		for i, tag := range m.Tags {
-			q.spends = append(q.spends, spend{origin: originOf(from, tag), raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
+			q.spends = append(q.spends, spend{origin: originOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
 		}
 		a.gather(gatherSpends)
 	}

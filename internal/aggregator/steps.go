@@ -56,9 +56,7 @@ func (a *leader) noteClose(m *wire.SliceRequest) {
 // reviewSteps brings the window up to date with what the certifiers have said.
 func (a *leader) reviewSteps() {
 	now := a.env.Elapsed()
-	if a.stragglers.review(a.shedding(), now) {
-		a.window.size = minWindow // it was measured without them
-	}
+	a.stragglers.excuse(a.window.flights, a.ledger.span.Index, now)
 	a.window.review(a.stragglers.awaited(now), now)
 }
 
@@ -96,9 +94,7 @@ func (a *leader) finish() {
 		a.r.log.Handover()
 	}
 	fault.Point("kill.before-slice")
-	sl := a.takeStep(last, false)
-	sl.ballot = a.request.Ballot
-	a.doubts.expect(wire.StepDone{Build: sl.label.Build, Step: sl.label.Step})
+	a.takeStep(last, false).ballot = a.request.Ballot
 }
 
 // step is a stretch of the log for a slice to take next.
@@ -165,8 +161,7 @@ func (a *leader) takeStep(s step, more bool) *slice {
 	}
 	sl.label.More, sl.weight, a.schedule.stepped = more, sl.weight+s.weight, a.env.Elapsed()
 	if sl.label.Paced = more || sl.label.Step > 0 || s.weight > minWindow || s.weight > 0 && len(a.window.flights) > 0; sl.label.Paced {
-		a.window.launch(sl.label.Build, sl.label.Step, s.weight, a.env.Elapsed())
-		a.stragglers.follow(sl)
+		a.window.launch(wire.StepDone{Build: sl.label.Build, Step: sl.label.Step}, s, a.env.Elapsed())
 	}
 	a.r.build(s.cut, sl)
 	return sl

@@ -63,3 +63,20 @@ func TestTwoSlowCertifiersHoldUpNoShard(t *testing.T) {
 		t.Errorf("a spend waited %v", worst)
 	}
 }
+
+// The five that are left are all needed, and one of them is slow.
+func TestTwoCertifiersThatDieInAnOverloadAreNotWaitedFor(t *testing.T) {
+	t.Parallel()
+	const seconds = 20
+	n := newNetwork(t, 2)
+	n.narrowPairs(500_000, map[uint16][]int{0: {0}, 1: {0}})
+	n.After(3*time.Second, func() {
+		n.Node(roster.CertifierName(5)).Kill()
+		n.Node(roster.CertifierName(6)).Kill()
+	})
+	flooded := n.floodBoth(2000, seconds)
+	bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
+	if t.Log(bound, "certified"); bound+refused != len(flooded) || bound < seconds*2*1000*3/4 {
+		t.Errorf("want the links' worth certified, and all the rest refused; %d expired", count(flooded, wire.Expired))
+	}
+}

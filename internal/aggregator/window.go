@@ -39,15 +39,16 @@ type window struct {
 	lastLanding    time.Duration
 }
 
-// flight is a step that five certifiers have not checked yet.
+// flight is a step that is still waited for.
 type flight struct {
-	build   uint64
-	step    uint8
+	name    wire.StepDone
+	cut     uint64 // the log index that it reaches
 	weight  int
 	load    int  // its weight and all that was ahead of it
 	least   bool // the window could not have been smaller
 	start   time.Duration
 	checked ballot.Seats
+	fifth   time.Duration // when five had; 0 until then
 }
 
 // newWindow starts from the weight a second that the shard has lately certified.
@@ -87,9 +88,9 @@ func (w *window) room() int { return w.size - w.load() }
 
 func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flights) == 0 }
 
-func (w *window) launch(build uint64, step uint8, weight int, now time.Duration) {
-	least := w.size == minWindow && weight <= wire.MaxEntrySpends
-	w.flights = append(w.flights, flight{build: build, step: step, weight: weight, load: w.load() + weight, least: least, start: now})
+func (w *window) launch(name wire.StepDone, s step, now time.Duration) {
+	least := w.size == minWindow && s.weight <= wire.MaxEntrySpends
+	w.flights = append(w.flights, flight{name: name, cut: s.cut.Index, weight: s.weight, load: w.load() + s.weight, least: least, start: now})
 }
 
 // review lands the steps that five certifiers have done, with those awaited, and
@@ -112,10 +113,13 @@ func (w *window) measure(f *flight, now time.Duration) int {
 }
 
 // done counts a certifier's word for a step and those sent before it.
-func (w *window) done(seat int, m *wire.StepDone) {
-	last := slices.IndexFunc(w.flights, func(f flight) bool { return f.build == m.Build && f.step == m.Step })
+func (w *window) done(seat int, m *wire.StepDone, now time.Duration) {
+	last := slices.IndexFunc(w.flights, func(f flight) bool { return f.name == *m })
 	for i := range last + 1 {
-		w.flights[i].checked.Add(seat)
+		f := &w.flights[i]
+		if f.checked.Add(seat); f.fifth == 0 && f.checked.Quorum() {
+			f.fifth = now
+		}
 	}
 }
 

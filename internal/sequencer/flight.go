@@ -107,6 +107,9 @@ func (s *Sequencer) onLacking(from roster.Node, m *ballot.Lacking) {
 	for _, sl := range f.slices {
 		if sl.in && slices.Contains(m.Shards, sl.Shard) {
 			s.env.Send(from.Name, s.queryMessage(sl))
+			if f.prepareVotes != nil && s.env.Elapsed()-f.since >= resendEvery { // a liar alone cannot delay it so
+				s.reportStragglers(sl)
+			}
 		}
 	}
 }

@@ -34,6 +34,7 @@ type slice struct {
 	needs          time.Duration      // the time that the booking allows for
 	building       bool               // a leader has acknowledged the request
 	overloaded     bool               // and has said so
+	straggling     bool               // it has been told that its round waits for some certifiers
 	leader         string
 	began          time.Duration // when that leader first did
 	ready          *wire.SliceReady
@@ -125,12 +126,22 @@ func (s *Sequencer) ask(cut proof.ShardCut, lead int) *slice {
 // chase asks for a slice that is not in. The shard is asked even if it has
 // built one, since a new leader must build it again.
 func (s *Sequencer) chase(sl *slice) {
-	request := *sl.request
-	if sl.ready != nil {
-		request.Lacking = ^uint8(sl.holders())
-		s.sendExcept(sl.holders(), s.queryMessage(sl))
+	loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), sl.request)
+	if sl.ready == nil {
+		return
 	}
-	loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), &request)
+	s.sendExcept(sl.holders(), s.queryMessage(sl))
+	if sl.holders().Blocking() && s.env.Elapsed()-sl.began > resendEvery {
+		s.reportStragglers(sl)
+	}
+}
+
+// reportStragglers tells a shard, once for each slice, to slow down for them.
+func (s *Sequencer) reportStragglers(sl *slice) {
+	if notice := *sl.request; !sl.straggling {
+		sl.straggling, notice.Straggling = true, true
+		loop.Broadcast(s.env, s.env.Roster().Replicas(sl.Shard), &notice)
+	}
 }
 
 func (s *Sequencer) queryMessage(sl *slice) *ballot.SliceQuery {

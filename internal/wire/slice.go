@@ -50,9 +50,9 @@ type SliceRequest struct {
 	MaxSpends int
 	// Patient says that the shard has been late, and now has time for its whole backlog.
 	Patient bool
-	// Lacking has a bit for each certifier that has not said that it holds the
-	// slice, when a request is repeated after its answer.
-	Lacking uint8
+	// Straggling makes this a notice, and no request: the round is kept waiting for
+	// certifiers that lack the slice, which others have long had.
+	Straggling bool
 }
 
 // SliceBuilding acknowledges a SliceRequest at once, so that the sequencer can
