@@ -19,9 +19,10 @@ func (a *leader) admit(batch []spend) {
 		return
 	}
 	l := a.ledger
+	var overload bottleneck
 	refusal := a.closed()
-	if refusal == 0 && a.overloaded() {
-		refusal = wire.Overloaded
+	if refusal == 0 {
+		overload = a.overloaded()
 	}
 	out, credit := a.r.replies(), a.gate.spends.credit(a.env.Elapsed())
 	var stale []spend
@@ -38,8 +39,12 @@ func (a *leader) admit(batch []spend) {
 			out.add(s.origin, wire.Again, nil)
 		case refusal != 0:
 			out.refuse(s.origin, refusal)
-		case float64(e.weight()) >= credit || s.costly && !a.warm(s.id):
-			out.refuse(s.origin, wire.Overloaded)
+		case overload != "":
+			out.shed(s.origin, overload)
+		case float64(e.weight()) >= credit:
+			out.shed(s.origin, rateSpent)
+		case s.costly && !a.warm(s.id):
+			out.shed(s.origin, readsBehind)
 		default:
 			a.add(e, s)
 		}

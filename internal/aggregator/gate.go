@@ -26,8 +26,24 @@ const (
 
 	// Admission stops when this many rounds' work waits for a slice to take it.
 	queueRounds = 1.5
+	// stallRounds is how long the usual traffic may gather behind a log that is late.
+	stallRounds = 2
 	// recentDecay is what a round leaves of the rate that earlier ones showed.
 	recentDecay = 0.8
+)
+
+// bottleneck is why a spend is refused as overloaded. It is a metric's label.
+type bottleneck string
+
+const (
+	screeningBehind bottleneck = "screening"
+	readsBehind     bottleneck = "reads"
+	logBehind       bottleneck = "log"
+	slicesBehind    bottleneck = "slices"
+	roundsBehind    bottleneck = "rounds"
+	proofsBehind    bottleneck = "proofs"
+	rateSpent       bottleneck = "rate"
+	memoryShort     bottleneck = "memory"
 )
 
 // gate admits no more than can be certified in time.
@@ -53,13 +69,13 @@ func (a *leader) closed() wire.Reason {
 	return 0
 }
 
-// overloaded reports whether more spends would come too fast or too late.
-func (a *leader) overloaded() bool {
-	if !a.pastLimits() {
-		return false
+// overloaded returns what would make more spends come too fast or too late, if anything.
+func (a *leader) overloaded() bottleneck {
+	b := a.pastLimits()
+	if b != "" {
+		a.gate.shedUntil = a.env.Elapsed() + time.Second
 	}
-	a.gate.shedUntil = a.env.Elapsed() + time.Second
-	return true
+	return b
 }
 
 // shedding reports whether spends were refused as overloaded just now.
@@ -78,35 +94,58 @@ func (a *leader) shedsLookups(n int) bool {
 	return false
 }
 
-func (a *leader) pastLimits() bool {
+func (a *leader) pastLimits() bottleneck {
+	g, now, round := &a.gate, a.env.Elapsed(), a.env.Network.RoundLength
+	waiting := a.ledger.prover.deliveries
+	switch {
 	// Proofs that wait five rounds need a disk read each, and then never catch up.
-	if waiting := a.ledger.prover.deliveries; len(waiting) > 0 && a.env.Elapsed()-waiting[0].since > a.env.Network.RoundLength {
-		return true
+	case len(waiting) > 0 && now-waiting[0].since > round:
+		return proofsBehind
+	case a.lagging() || a.nearDeadline():
+		return roundsBehind
+	case a.floodsLog():
+		return logBehind
+	case a.queued()+weigh(a.proposed) > a.queueLimit():
+		return slicesBehind
+	case g.spends.credit(now) <= 0:
+		return rateSpent
+	case g.backlog >= a.r.room || g.waiters >= maxWaiters || a.strained():
+		return memoryShort
 	}
-	if a.lagging() || a.congested() {
-		return true
+	return ""
+}
+
+// floodsLog reports whether the log is late with over a usual round's work. A link
+// that is full of log entries carries no steps, so the slices learn of it too late.
+func (a *leader) floodsLog() bool {
+	if weigh(a.proposed) <= a.r.recent*a.env.Network.RoundLength.Seconds()+minWindow {
+		return false
 	}
-	g := &a.gate
-	if g.spends.credit(a.env.Elapsed()) <= 0 || g.backlog >= a.r.room || g.waiters >= maxWaiters || a.strained() {
-		return true
+	late := a.env.Elapsed() - a.proposed[0].born
+	return late > a.window.allowed() && !a.stalled(late)
+}
+
+// stalled reports whether a late log is no sign of overload: the leader has not
+// been overloaded lately, and no more spends have gathered than usually come.
+func (a *leader) stalled(late time.Duration) bool {
+	round, spends := a.env.Network.RoundLength, 0
+	if until := a.gate.shedUntil; until != 0 && a.env.Elapsed() < until+deadlineRounds*round {
+		return false
 	}
+	for _, e := range a.proposed {
+		spends += len(e.leaves)
+	}
+	return float64(spends) <= a.r.recent*(round+min(late, stallRounds*round)).Seconds()
+}
+
+// nearDeadline reports whether the oldest waiting spends have few rounds left.
+func (a *leader) nearDeadline() bool {
 	for _, e := range a.ledger.tail.entries {
 		if len(e.leaves) > 0 && !e.resolved {
 			return e.deadline <= a.ledger.round()+safetyRounds
 		}
 	}
 	return false
-}
-
-// congested reports whether the slices, or the log itself, are behind. A link
-// that is full of log entries carries no steps, so the slices learn of it too late.
-func (a *leader) congested() bool {
-	now, round := a.env.Elapsed(), a.env.Network.RoundLength.Seconds()
-	unmarked := weigh(a.proposed)
-	if unmarked > a.r.recent*round+minWindow && now-a.proposed[0].born > a.window.allowed() {
-		return true
-	}
-	return a.queued()+unmarked > a.queueLimit()
 }
 
 // queueLimit is the weight that may wait for a slice. It always allows a step,

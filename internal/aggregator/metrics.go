@@ -26,6 +26,9 @@ var (
 	markSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
 
 	answers = answerCounters()
+	shed    = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: metricPrefix + "shed_total", Help: "Spends refused as overloaded, by what was behind.",
+	}, []string{"bottleneck"})
 )
 
 const metricPrefix = "keelstone_aggregator_"

@@ -1,10 +1,12 @@
 package aggregator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -126,4 +128,37 @@ func TestALeaderRecoversFromTheLowestRate(t *testing.T) {
 	n.flood(2000, 1)
 	flooded, _ := n.flood(2000, 3)
 	n.expect(wire.Bound, flooded)
+}
+
+// Spends cannot be marked without a follower and five certifiers. At 1.5 s the
+// leader would take the committee for lost.
+func TestAShortStallOfTheLogRefusesNothing(t *testing.T) {
+	for name, stalled := range map[string]func(*network) []roster.Node{
+		"followers": func(n *network) []roster.Node {
+			return slices.DeleteFunc(slices.Clone(n.Roster.Replicas(1)), func(r roster.Node) bool { return r.Name == n.leader(1) })
+		},
+		"certifiers": func(n *network) []roster.Node { return n.Roster.Certifiers()[:3] },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			n.flood(4000, 3)
+			nodes := stalled(n)
+			for _, node := range nodes {
+				n.Node(node.Name).Pause()
+			}
+			var during []*request
+			for range 12 {
+				during = append(during, n.submit(n.freshIn(1, 400)...)...)
+				n.Run(100 * time.Millisecond)
+			}
+			for _, node := range nodes {
+				n.Node(node.Name).Resume()
+			}
+			after, _ := n.flood(4000, 1)
+			n.await("all are answered", during, answered)
+			if refused := count(append(during, after...), wire.Refused); refused > 0 {
+				t.Errorf("%d were refused", refused)
+			}
+		})
+	}
 }

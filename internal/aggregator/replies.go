@@ -83,6 +83,12 @@ func (p *replies) add(to origin, kind wire.Kind, body []byte) {
 
 func (p *replies) refuse(to origin, why wire.Reason) { p.add(to, wire.Refused, []byte{byte(why)}) }
 
+// shed refuses a spend as overloaded.
+func (p *replies) shed(to origin, why bottleneck) {
+	shed.WithLabelValues(string(why)).Inc()
+	p.refuse(to, wire.Overloaded)
+}
+
 func (p *replies) flush(gateway int) {
 	data, link := p.data[gateway], &p.outlet.links[gateway]
 	if data == nil {
@@ -126,6 +132,11 @@ func (r *Replica) answerAll(from roster.Node, tags []uint64, kind wire.Kind, bod
 
 func (r *Replica) refuseAll(from roster.Node, tags []uint64, why wire.Reason) {
 	r.answerAll(from, tags, wire.Refused, []byte{byte(why)})
+}
+
+func (r *Replica) shedAll(from roster.Node, tags []uint64, why bottleneck) {
+	shed.WithLabelValues(string(why)).Add(float64(len(tags)))
+	r.refuseAll(from, tags, wire.Overloaded)
 }
 
 // sendBack tells the gateways to submit spends again, to whoever leads.

@@ -67,9 +67,13 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 		a.r.refuseAll(from, m.Tags, wire.Invalid)
 	case a.r.waking():
 		a.r.answerAll(from, m.Tags, wire.Again, nil)
-	case q.full(a.r.room, now) || a.overloaded() && a.closed() == 0:
-		a.r.refuseAll(from, m.Tags, wire.Overloaded)
+	case q.full(a.r.room, now):
+		a.r.shedAll(from, m.Tags, screeningBehind)
 	default:
+		if overload := a.overloaded(); overload != "" && a.closed() == 0 {
+			a.r.shedAll(from, m.Tags, overload)
+			return
+		}
 		for i, tag := range m.Tags {
 			q.spends = append(q.spends, spend{origin: originOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
 		}
@@ -201,7 +205,7 @@ func (a *leader) readBucket(s spend) {
 	})
 	if !queued {
 		out := a.r.replies()
-		out.refuse(s.origin, wire.Overloaded)
+		out.shed(s.origin, readsBehind)
 		out.send()
 	}
 }
