@@ -55,7 +55,7 @@ func main() {
 	flag.DurationVar(&s.patience, "patience", testnet.DefaultPatience, "how long a network may take to recover")
 	flag.DurationVar(&s.dwell, "dwell", 0, "keep each tolerable fault this much longer; over ten rounds shows a shard that starves")
 	flag.StringVar(&s.binary, "binary", "", "a keelstone built with -tags faults (default: build one)")
-	flag.StringVar(&s.oldBinary, "upgrade-from", "", "start each network on the older keelstone at this absolute `path`, and upgrade it under load")
+	flag.StringVar(&s.oldBinary, "upgrade-from", "", "start each network on the older keelstone at this `path`, and upgrade it under load")
 	flag.StringVar(&s.dir, "dir", "", "where to make the run's folder (default the system's temporary one)")
 	flag.BoolVar(&s.light, "light", false, "for peak load: record no proofs, and trust bench's signatures")
 	flag.BoolVar(&s.keep, "keep", false, "keep the folders of clean episodes too")
@@ -86,6 +86,11 @@ func run(s settings) error {
 		}
 	} else if s.binary, err = filepath.Abs(s.binary); err != nil {
 		return err
+	}
+	if s.oldBinary != "" {
+		if s.oldBinary, err = filepath.Abs(s.oldBinary); err != nil {
+			return err
+		}
 	}
 	// The first interrupt lets each episode finish its scenario and its check.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
