@@ -1,10 +1,60 @@
 # An independent check of the promises
 
-The tester is a model that wrote none of the product. It ran real processes over loopback, on 14 cores of a shared AMD EPYC machine.
+The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the second, at 08e3658, on 32.
 
-**Result.** No checked record broke one of the five promises. Two further guarantees failed when the nodes were short of processor time.
+**Result, at 08e3658.** No checked record broke one of the five promises. Killing two certifiers in an overload no longer expires spends. **One failure remains:** without AVX-512 IFMA, forgeries in an overload leave about a third of the spends *unknown*, when they should be refused.
 
-## What failed, at 6ae625b
+## The second check, at 08e3658
+
+Each is `go run ./test/faults` with these flags, and was run once. The first four overlapped, so the machine was busy.
+
+| Flags | Faults | Spends | Verdict |
+|---|---|---|---|
+| `--seed 50115 --rate 7000 --light`: every scenario | 113 | 4,853,036 | Passed |
+| `--seed 61207 --rate 4000 --shards 3 --dwell 8s`: every scenario, with every proof | 113 | 5,439,830 | Passed |
+| `--seed 50109 --rate 40000 --light --hand 5`, with `--only` | 39 | 13,802,449 | Passed |
+| `--upgrade-from OLD --seed 50108 --rate 25000 --light --shards 2 --leaves 2000000 --hand 1 --only '^(kill-all\|power-loss-all)$'`, from fc66d87 | 2, after 2 upgrades | 3,783,156 | Passed |
+| `--seed 61208 --rate 150000 --light --shards 1 --leaves 20000000 --memory-cap 2GiB --only requeue` | 1 | 1,060,048 | Passed |
+| Seed 50114 as in the first check: `purego`, with the nodes on four cores | 2 | 14,020,782 | Passed, but see below |
+
+The simulation passed 7,800 seeds: 3,000 each from 930001 and 940001, and 300 of each theme, from 1000930001 to 6000930001. It caught all 40 planted bugs.
+
+### The two overloads again
+
+The setup is the first check's, below, with two gateways. Each run offered 1,514,845 spends. Two networks ran at once, on separate cores.
+
+| Case | Certified | Unknown | Expired |
+|---|---|---|---|
+| No fault | 357,763 | 0 | 0 |
+| Two certifiers killed; four runs | 440,114; 441,676; 448,818; 440,350 | 0 | 0 |
+| 2% forged; three runs | 234,523; 255,196; 231,344 | **519,211; 483,301; 409,176** | 0 |
+| 2% forged, with IFMA, where this is no overload | 1,500,000 | 0 | 0 |
+| 2% forged, in a trial build with `resendAfter` at 8 s; two runs | 332,939; 314,019 | 0; 2 | 0 |
+
+The last run in the second and third rows recorded a history. Both passed the checker, with the read-back.
+
+**The gateway's resends cause the unknowns.** It sends a spend again after 2 s without an answer (`resendAfter`), and marks it as maybe logged. From then on no refusal is final. The spend goes again every 500 ms until it is 10 s old, and ends *unknown*. The gateways resent 3.2 million requests in each of the first two forged runs, against 44,000 with no fault.
+
+The trial build changed only that constant, and resent under 400. It is not a fix: its median refusal took 1.7 s or more, and its slowest over 7 s. So a starved leader answers far later than its 500 ms bound on the signature queue suggests. Where that time goes was not found. Those two forged runs also changed leader once and twice, with no node down.
+
+Seed 50114 meets the same thing, as the harness sends 1% forgeries. It certified 5,523 spends a second and left 1,637,655 of 13,482,972 unknown. Its four rounds of probes took 40 to 80 s each. They passed narrowly, since the limit of a minute applies to each probe in turn.
+
+### Gaps
+
+The table of promises below omits these.
+
+| Promise | Checked by |
+|---|---|
+| The brief: dropping 300,000 speculative spends loses and duplicates none | *requeue* with seed 61208, which re-queued 454,032 |
+| The brief: a crash between signing and storing lands on the certified root | *die-sequencer-certified* and the other kill points |
+| The brief: disk writes a round do not grow | Not checked here |
+| A dead shard delays only its own spends; a failed sync stops the node; flipped bits are repaired | The scenarios, though none bounds the delay |
+| A leader cut off from the sequencer misses no round | The simulation's theme from 2000000000 |
+| A leader sheds what its link cannot carry | Not checked here. The guarantees promise it, and the README's limits say that it does not |
+
+The harness has no bound on unknowns, so it cannot see the remaining failure. The README's limits do not name that failure either.
+
+## What failed in the first check, at 6ae625b
 
 Both use three shards, built with `-tags purego` (the signature code of a machine without AVX-512 IFMA). All certifiers and aggregators share four cores, which certify about 14,000 spends a second, and are offered 50,000. Gateways and bench have other cores.
 
@@ -20,7 +70,7 @@ The harness found the first: with `--seed 50114 --rate 50000 --light --shards 3 
 1. **Forgeries turn overload into collapse.** A leader spends about 65% of its time on signatures, and over 50% on checking failed batches singly. The queue in front of that is bounded by count (400,000) and not by time, and the admitted rate is applied only after it. That this queue is what times spends out is inferred from the code.
 2. **Accepted spends expire though no shard is down.** No leader changed. In the first of the three runs no attempt had failed by round 22, and shard 1 had finished 10 steps, against 101 and 63 for the others. The cause was not found. Clients were told *expired*, so the first promise holds.
 
-Both remain at 5f8b498, which changed the window. With forgeries, 158,493 were certified and 542,701 unknown. With two certifiers killed, three runs expired 7,649, 0 and 5,104. The plain runs recorded no history.
+Both remained at 5f8b498, which changed the window. With forgeries, 158,493 were certified and 542,701 unknown. With two certifiers killed, three runs expired 7,649, 0 and 5,104. The plain runs recorded no history.
 
 ## The promises, and what checks each
 
@@ -37,7 +87,7 @@ Both remain at 5f8b498, which changed the window. With forgeries, 158,493 were c
 | Overload is refused quickly | The runs above. With a history, bench saturates first unless the nodes have few cores |
 | Latency targets, audits, backup and restore, tokens and TLS, the TypeScript SDK, memory at 200M leaves | Not checked here |
 
-## What passed
+## What passed in the first check
 
 Each is `go run ./test/faults` with these flags, and `--light` unless it says otherwise. Most also have `--only`.
 
