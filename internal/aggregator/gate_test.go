@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -67,4 +68,42 @@ func TestALastingShortageOfMemoryIsFullAndNotAnOverload(t *testing.T) {
 	strained = false
 	n.until("it takes spends again", n.open)
 	n.certify(1, 20)
+}
+
+// Every job takes 0.3 s here, as on a leader that is short of cores.
+func TestSpendsThatCannotBeScreenedInTimeAreRefused(t *testing.T) {
+	n := newNetwork(t, 1)
+	spends := n.fresh(30_000)
+	n.JobTime = simloop.Span{Min: 150 * time.Millisecond, Max: 150 * time.Millisecond}
+	var flood []*request
+	for batch := range slices.Chunk(spends, wire.MaxEntrySpends) {
+		flood = append(flood, n.submit(batch...)...)
+	}
+	n.Run(3 * maxScreenWait)
+	if q := &n.replica(n.leader(0)).leader.arrivals; q.len() > gatherSpends || q.screening > maxScreeners*minBatch*2 {
+		t.Errorf("%d spends still wait, and %d are in jobs", q.len(), q.screening)
+	}
+	n.await("all are answered", flood, answered)
+	if bound, refused := count(flood, wire.Bound), count(flood, wire.Refused); bound == 0 || bound+refused != len(flood) {
+		t.Errorf("%d certified and %d refused, of %d", bound, refused, len(flood))
+	}
+}
+
+func TestBatchesFollowTheTimeThatJobsTake(t *testing.T) {
+	var q arrivals
+	for _, job := range []struct {
+		spends int
+		took   time.Duration
+		want   int
+	}{
+		{1024, jobTime / 10, maxBatch},
+		{5, jobTime / 2, maxBatch},
+		{2048, 4 * jobTime, 512},
+		{512, 100 * jobTime, minBatch},
+		{minBatch, 0, 2 * minBatch},
+	} {
+		if q.noteJob(job.spends, job.took); q.batchLimit() != job.want {
+			t.Errorf("after %+v, a batch is %d", job, q.batchLimit())
+		}
+	}
 }

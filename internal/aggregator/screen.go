@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
@@ -19,6 +20,10 @@ const (
 	gatherSpends = 1024
 	maxBatch     = 2 * gatherSpends
 	maxScreeners = 8 // jobs at once
+	// Batches shrink, down to minBatch, so that a job takes about jobTime at most.
+	// Jobs that share too few cores would otherwise hold seconds of work between them.
+	minBatch = 64
+	jobTime  = 100 * time.Millisecond
 	// maxArrivals bounds the spends being screened. A new leader gets two or
 	// three rounds' worth at once, as the gateways send again what is pending.
 	maxArrivals = 400_000
@@ -43,6 +48,7 @@ type arrivals struct {
 	head      int
 	screening int // spends in jobs
 	jobs      int
+	batch     int // the most that a job takes; 0 until one has ended
 	timer     bool
 }
 
@@ -51,6 +57,17 @@ func (q *arrivals) len() int { return len(q.spends) - q.head }
 // full reports whether more would be too many, or wait too long.
 func (q *arrivals) full(room int, now time.Duration) bool {
 	return q.len()+q.screening >= min(maxArrivals, max(room, minRoom)) || q.len() > gatherSpends && now-q.spends[q.head].came > maxScreenWait
+}
+
+func (q *arrivals) batchLimit() int { return cmp.Or(q.batch, gatherSpends) }
+
+// noteJob sizes the next batches. A job that was in time cannot shrink them.
+func (q *arrivals) noteJob(spends int, took time.Duration) {
+	fits := int(time.Duration(spends) * jobTime / max(took, time.Microsecond))
+	if took <= jobTime {
+		fits = max(fits, q.batchLimit())
+	}
+	q.batch = min(max(fits, minBatch), 2*q.batchLimit(), maxBatch)
 }
 
 // drop removes the first n, and reuses the space once most of it is free.
@@ -86,8 +103,9 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 // stepping down sends them back.
 func (a *leader) gather(enough int) {
 	q := &a.arrivals
+	a.shedLate()
 	for q.len() >= enough && q.jobs < maxScreeners && a.ledger.loaded() {
-		n := min(q.len(), maxBatch)
+		n := min(q.len(), q.batchLimit())
 		a.screen(slices.Clone(q.spends[q.head:][:n]))
 		q.drop(n)
 	}
@@ -101,11 +119,22 @@ func (a *leader) gather(enough int) {
 	}
 }
 
+// shedLate refuses what has waited twice the bound. A queue that was let in
+// within it can take far longer to empty, and the gateways would send it all again.
+func (a *leader) shedLate() {
+	q, out := &a.arrivals, a.r.replies()
+	out.urgent = true
+	for before := a.env.Elapsed() - 2*maxScreenWait; q.len() > gatherSpends && q.spends[q.head].came < before; q.drop(1) {
+		out.shed(q.spends[q.head].origin, screeningBehind)
+	}
+	out.send()
+}
+
 // screen checks signatures and looks the states up, in a job. It answers
 // forgeries and spent states there, and hands the rest to admit.
 func (a *leader) screen(batch []spend) {
 	l, q, n := a.ledger, &a.arrivals, len(batch)
-	view := l.view()
+	view, start := l.view(), a.env.Elapsed()
 	q.jobs, q.screening = q.jobs+1, q.screening+n
 	var unread []spend
 	l.run(func() error {
@@ -116,6 +145,7 @@ func (a *leader) screen(batch []spend) {
 		return nil
 	}, func(error) {
 		q.jobs, q.screening = q.jobs-1, q.screening-n
+		q.noteJob(n, a.env.Elapsed()-start)
 		for _, s := range unread {
 			a.readBucket(s)
 		}

@@ -27,6 +27,9 @@ func (d *dispatcher) takeAnswers(b answerBatch) {
 		case try == probeTry:
 			d.takeProbe(r, a, b.evidence)
 		default:
+			if a.Kind == wire.Refused || a.Kind == wire.Again {
+				r.untold &^= tryBit(try)
+			}
 			d.takeAnswer(r, a, b.evidence, try == r.try && r.path != 0)
 		}
 	}
@@ -55,7 +58,7 @@ func (d *dispatcher) takeAnswer(r *request, a wire.Answer, evidence *round, pres
 	case a.Kind == wire.Again:
 		d.endTry(r, sweepEvery)
 	default:
-		r.maybeLogged = true
+		r.doubt = true
 		d.endTry(r, sweepEvery)
 	}
 }
@@ -67,7 +70,7 @@ func (d *dispatcher) endTry(r *request, retryAfter time.Duration) {
 // accept keeps the first acceptance, as its deadline is the one promised.
 func (d *dispatcher) accept(r *request, shard uint16, body []byte) {
 	position, deadline, err := wire.ParseAccepted(body)
-	r.maybeLogged = true
+	r.doubt = true
 	if err != nil || deadline == 0 || r.accepted.deadline != 0 {
 		return
 	}
@@ -79,7 +82,7 @@ func (d *dispatcher) accept(r *request, shard uint16, body []byte) {
 
 func (d *dispatcher) takeRefusal(r *request, reason wire.Reason) {
 	// No try of a forged spend can have been logged.
-	if r.lookup || !r.maybeLogged || (reason == wire.Invalid && r.accepted.deadline == 0) {
+	if r.lookup || !r.maybeLogged() || (reason == wire.Invalid && r.accepted.deadline == 0) {
 		d.finish(r, refused(shardRefusal(reason)), d.timing.briefHold)
 	} else {
 		d.endTry(r, 2*recheckEvery)

@@ -174,6 +174,32 @@ func TestNeverRefusedAfterATryThatMayHaveGotThrough(t *testing.T) {
 	}
 }
 
+func TestRefusedOnceEveryTryIsRefused(t *testing.T) {
+	for _, arrives := range []bool{true, false} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			var firstRefusal func()
+			n.Do(func() {
+				n.Shards[0].Refusing = wire.Full
+				n.Lose = func(from, to string, m any) bool {
+					if _, is := m.(*wire.Answers); !is || firstRefusal != nil {
+						return false
+					}
+					firstRefusal = func() { n.Arrive(from, to, m) }
+					return true
+				}
+			})
+			term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+			term.after(3*time.Second, nil) // later tries are refused meanwhile
+			if arrives {
+				firstRefusal()
+				term.after(time.Second, outcomes{1: refused})
+			} else {
+				term.after(8*time.Second, outcomes{1: unknown})
+			}
+		})
+	}
+}
+
 func TestShardWithoutALeader(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		n.Do(func() { n.Shards[1].Down = [3]bool{true, true, true} })

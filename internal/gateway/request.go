@@ -64,11 +64,24 @@ type request struct {
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32
 	pushedAs            uint64
-	// maybeLogged is set once a try has ended without the shard's word that it logged nothing.
-	maybeLogged bool
+	// untold has a bit for each try until the shard says that it logged nothing of it.
+	untold uint32
+	// doubt is set once no such word can show that the spend is not logged.
+	doubt bool
 	// settledAt is when a certified round first decided an accepted spend.
 	settledAt, probedAt instant
 }
+
+func tryBit(try uint8) uint32 { return 1 << (try % 32) }
+
+// nextTry starts a try.
+func (r *request) nextTry() {
+	r.try = max(r.try+1, probeTry+1)
+	r.doubt = r.doubt || r.untold&tryBit(r.try) != 0 // the two could not be told apart
+	r.untold |= tryBit(r.try)
+}
+
+func (r *request) maybeLogged() bool { return r.doubt || r.untold != 0 }
 
 // probeTry marks the lookup that asks what became of an accepted spend.
 const probeTry = 0

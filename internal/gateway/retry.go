@@ -115,7 +115,7 @@ func (d *dispatcher) attendUnaccepted(r *request, rt *route) {
 // giveUp refuses a spend if it is certain that nothing was logged.
 func (d *dispatcher) giveUp(r *request, why *pb.Failure) {
 	final := refused(why)
-	if r.maybeLogged || r.path != 0 {
+	if r.maybeLogged() {
 		final = reply{outcome: pb.Outcome_OUTCOME_UNKNOWN, failure: noAnswer}
 	}
 	d.finish(r, final, d.timing.briefHold)

@@ -71,8 +71,7 @@ func (d *dispatcher) send(r *request, rt *route) {
 	if r.try != probeTry {
 		resentTotal.Inc()
 	}
-	r.maybeLogged = r.maybeLogged || r.path != 0
-	r.try = max(r.try+1, probeTry+1)
+	r.nextTry()
 	r.path, r.sentAt = p.path, d.now
 	d.push(rt, p, r, r.try, body)
 }

@@ -195,6 +195,12 @@ func (s sender) Send(to string, m any) {
 	}
 }
 
+// Arrive gives a gateway a message that Lose kept back.
+func (n *Network) Arrive(from, to string, m any) {
+	node, _ := n.roster.Node(from)
+	n.Do(func() { n.deliver(node, to, m) })
+}
+
 func (n *Network) deliver(from roster.Node, to string, m any) {
 	if g := n.gateways[to]; g != nil && (n.Lose == nil || !n.Lose(from.Name, to, m)) {
 		g.inbox <- func() { g.Handle(from, m) }
