@@ -65,7 +65,7 @@ for the other two, who were a different two for each shard.
 | Drop stale parts from queues; hold steps back for a straggler (990754c) | 12.1M certified, 17,494 unknown, none failed | 7 rounds in 35 s |
 | Hold the last step back too (not committed) | | 21 rounds in 21 s, and then 7 in 35 after an unrelated change |
 | Size the window by the straggler, once the leader sees a round wait for it (c4d3e6f) | | 21 in 21 s, at each of three loads |
-| **The same, on the sequencer's word** | See [scaling](../docs/scaling.md) | The same |
+| **The same, on the sequencer's word** | 11.0M certified, none unknown, on another set of machines (08e3658) | The same |
 
 Holding back left the window at what the quickest five had earned, so each release buried the straggler again. Always waiting for all seven was not an option,
 as two dead or slow ones must cost nothing. A round that is kept waiting is the evidence that a straggler is needed, and a round certified without it that it is not.
@@ -83,10 +83,45 @@ Two gateways with full links, 200,000/s for 15 s: the old aggregators certified 
 reading of late proofs was doing nothing that the rule "refuse while proofs are a round late" does not. The first comparison said 2.96 against 1.71, and I blamed the aggregators.
 It was noise plus the clients' new [second tries](silent-gateways.md).
 
+## A stall is not a flood
+
+Twenty minutes at a quarter of capacity refused 13,031 spends, and nothing said which rule had done it. I suspected the rate, which falls during a stall.
+So refusals got a counter by bottleneck, and I paused each kind of node under 37,500/s on one machine. Pausing a leader or a gateway refused nothing. It was the
+log's rule, whenever marks stopped. It also compared weight with a count of leaves, so it fired early.
+
+| Rule | Refused with the followers paused 0.8, 1.3, 2.2 s | Three certifiers paused 1.3, 2.2 s | The narrow link at 4 times its capacity |
+|---|---|---|---|
+| One usual round (a863f91) | 1,116; 3,577; 8,139 | 16,442; 23,781 | 16,259 certified |
+| Three usual rounds | | | 13,502, and 7,190 neither certified nor refused |
+| The usual traffic for as long as the log is late, by weight | 0; 0; 0 | 0; 298 | 15,803; the leader handed over |
+| The same, counting spends | | | 9,520 |
+| **That, only for a leader that has refused nothing for ten rounds** | 0; 0; 0 | 0; 2,155 | 16,259 |
+
+On a full link, any slack in this rule feeds the queue that it guards. A leader's own recent refusals are the best evidence of which case it is in. The narrow-link
+test is sensitive to small changes, which suggests that the margin there is thin.
+
+## Forgeries in an overload
+
+Without AVX-512, all nodes on 4 cores, 50,000/s offered for 30 s, 2% of them forged. A failed batch is checked again one by one, and the leaders starve their own followers.
+At first 158,493 were certified and 542,701 ended unknown. I bounded the queue for signature checks in time, and took the rest for starvation. The
+[independent tester](promise-check.md) found the loop: after 2 s the gateway sends a spend again, and from then on no refusal is final, so it kept sending for 10 s.
+
+The 2 s came from two places that the bound missed. Eight jobs of 2,048 held about 1.5 core-seconds, and a queue let in within 500 ms took longer than that to empty.
+
+| Version; each includes the second | Certified, thousands | Unknown, thousands |
+|---|---|---|
+| The bound alone (08e3658) | 229 to 258 | 287; 355; 471 |
+| The gateway refuses once every try is refused | 248 | 200 |
+| Refuse what has queued 1 s | 216 to 243 | 199; 249; 356; 424 |
+| Batches sized for 100 ms | 328 | 58 |
+| Both, timing only the signature checks | 265 to 322 | 44; 56; 127; 146 |
+| **Both, timing the whole job** | 288 to 318 | 0; 0; 9 |
+
+I expected timing only the checks to be better, as a smaller batch cannot shorten a wait for a worker. But it does shorten the other jobs' waits. With no forgeries
+the change cost about 1%: 339,000 and 344,000 against 346,000 twice. The slowest refusals still take 8 to 10 s.
+
 ## What is left
 
 - The first second of a flood is admitted on a guess of 80,000 a second. On a link under about 100 Mbit/s that may be more than ten rounds can clear.
 - Liars can slow a shard for the 30 s after a round has really waited for an honest straggler. Argued, not measured.
-- Forgeries in an overload, without AVX-512. With all nodes on 4 cores, 50,000/s offered and 2% of them forged, 158,493 were certified in 30 s and 542,701 ended unknown. Bounding the queue for
-  signature checks in time made that 301,120 and 393,396, against 485,438 and none with no forgeries. A failed batch is checked again one by one, and the leaders starve their own followers.
 - An overloaded shard costs the others about 200 ms a round.

@@ -80,8 +80,8 @@ The reviewer is another model that wrote none of the code. It read commits e018e
 
 | Bug | Shown by | At c4d3e6f |
 |---|---|---|
-| One liar that gives `StepDone` late, or just often enough to be waited for again, sets the window | With certification at 1.5 s, 12,800 of 60,000 spends are certified, and 59,600 if it is silent | Open; new in that commit |
-| Two liars that never call a slice's last step done are never doubted | Beside one slow honest certifier, 1,556 accepted spends expire | Open |
+| One liar that gives `StepDone` late, or just often enough to be waited for again, sets the window | With certification at 1.5 s, 12,800 of 60,000 spends are certified, and 59,600 if it is silent | New in that commit. Fixed in a863f91 |
+| Two liars that never call a slice's last step done are never doubted | Beside one slow honest certifier, 1,556 accepted spends expire | Open. Fixed in a863f91 |
 | A step that was held through a pause of 30 s left the rate at 19 a second. No slice was then large enough to measure it again | 164 of 10,000 certified, 20 s after the pause | Fixed |
 | An idle leader kept its last paced slices, with their witnesses | Still held five rounds later | Fixed |
 

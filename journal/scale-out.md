@@ -24,19 +24,30 @@ stream runs reached 550,000/s with no change. Sending each slice to only five ce
 
 A shorter wait for a ping's answer would find a silent gateway sooner still. I kept 1.5 s, because a phone whose round trip is longer
 than that wait can lose every connection. Sending the spend to a second gateway without dropping the first would avoid the trade,
-and was not tried.
+and was [built later](silent-gateways.md).
 
 A single call costs a gateway about 160 µs, spread over Go's HTTP/2 server, the scheduler and system calls; our own code is about a
 tenth. More gateways were the cheaper answer.
 
+## The first result, and what replaced it
+
+That build (f17eb45 to fc66d87) met the marks narrowly or not at all. Each gap became its own entry.
+
+| | Then | Now | Entry |
+|---|---|---|---|
+| p99 at 150,000/s, single calls | 1,362 ms | 1,080 | [steps](steps.md), [single calls](single-calls.md) |
+| p99 at 400,000/s | 1,659 | 1,080 | [steps](steps.md) |
+| Highest rate under 2 s, with 1, 2, 4, 8 and 12 shards, in thousands | 140, 210, 260, 500, 500 | 150, 240, 340, 600, 600 | |
+| A leader offered more than its link carries | Collapsed: 345,917 accepted spends expired | Refuses the rest | [overload](overload.md) |
+| Leaf store, B an insert over 20 minutes | 484, climbing to 728; rounds up to 11 times the median | 749 to 766; up to 1.3 times | [leaf store](leaf-store.md), [log files](log-files.md) |
+| A silent gateway | 2,959 ms | 1,052 | [silent gateways](silent-gateways.md) |
+| A silent sequencer | 2,074 ms | 1,367 | |
+| Three sites | 1,787 ms | 1,198 | [steps](steps.md) |
+
+The columns come from different sets of machines of one kind, so small differences mean nothing. 700,000/s passed on one set and was 3% refused on the next.
+
 ## What is left
 
-- **A leader past its link's capacity collapses instead of shedding load.** With two shards, one on a slow machine, 280,000/s certified
-  under 100,000/s, and 345,917 accepted spends expired. With four, 520,000/s did much the same. In the first, the leader's marks took
-  782 ms and its slices kept missing their rounds. Its admission rate adapts when a round with its spends is resolved, which is just what
-  had stopped; that is my reading of the code, not a tested cause. Twelve shards at 650,000/s refused 5% and expired nothing.
-- The table of rate against shards is noisy. Its runs were short, and for most of them other tests of ours kept eleven more machines busy,
-  which may have shared hosts. Two further runs gave no report, because the one before had overrun their start.
-- A shard's leader stays where a failover or restart put it, so its replicas should be the same size.
-- Clients do not return to a gateway that has come back, so the load stays uneven until they reconnect.
-- Three sites pass 1.8 s by only 13 ms, and a silent gateway passes 3 s by 41 ms.
+- Every certifier takes in every spend, so their links cap the network near 650,000/s whatever the shards. Sending each slice to only five would raise that by two fifths.
+- The table of rate against shards is noisy: its runs were short, and each was made once.
+- A shard's leader stays where a failover or restart put it, so its replicas should be the same size. Leaders moved during the runs with four and eight shards, and I did not find out when or why.

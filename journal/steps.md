@@ -42,11 +42,13 @@ time to the close (1.9 bits) and are not equal (4.6 bits for a last step of the 
 | Setting | Before (fc66d87) | After |
 |---|---|---|
 | 17 machines, 2 shards, 100,000/s, one 15 s run each (f60017f) | p99 1,170 ms | 1,032 ms |
-| 64 machines, 150,000/s as single calls | 1,362 ms | [about 1,050](../docs/scaling.md) |
-| The same, 400,000/s | 1,659 ms | about 1,080 |
+| 64 machines, 150,000/s as single calls | 1,362 ms | [1,080](../docs/scaling.md) |
+| The same, 400,000/s | 1,659 ms | 1,080 |
 | A Zen 3 without AVX-512, offered 150,000/s, far past what it can do; three runs each, alternately (ed13c32) | 72,000, 81,000 and 86,000/s certified | 70,000, 80,000 and 82,000/s |
+| The same, on a noisier day (fdce556) | 63,000, 78,000 and 59,000/s | 61,000, 69,000 and 67,000/s |
+| That machine at 45,000/s, in those runs | 2% refused; p99 1,124 and 1,582 ms | 1,172, 1,129 and 1,802 ms |
 
-The last row is the price: where cores bind, the extra hashing costs about 3% of capacity, which is inside the spread of those runs.
+The Zen 3 rows are the price: where cores bind, the extra hashing costs about 3% of capacity, which is inside the spread of those runs. With one shard on that shared machine, the noise hid any gain in p99.
 
 Steps also made two things needless, and they are gone: the pause in the stream of spends at each close, and the throttle that cut the
 admitted rate when rounds were late.
