@@ -1,8 +1,60 @@
 # An independent check of the promises
 
-The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the second, at 08e3658, on 32.
+The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the second and third on 32.
 
-**Result, at 08e3658.** No checked record broke one of the five promises. Killing two certifiers in an overload no longer expires spends. **One failure remains:** without AVX-512 IFMA, forgeries in an overload leave about a third of the spends *unknown*, when they should be refused.
+**Result, at fdce556.** No checked record broke one of the five promises, and no refused spend was found bound. **One failure remains, though smaller:** without AVX-512 IFMA, forgeries in an overload leave 1% to 7% of the spends *unknown*, down from about a third. The slowest 1% of refusals now take about 10 s or more. The cause is a queue in the connection from gateway to leader.
+
+## The third check, at fdce556
+
+Each is the fault harness with these flags, and was run once. The first three overlapped with each other and with the simulation.
+
+| Flags | Faults | Spends | Verdict |
+|---|---|---|---|
+| `--seed 50115 --rate 7000 --light --parallel 4`: every scenario | 113 | 5,029,993 | Passed |
+| `--seed 50109 --rate 40000 --light --parallel 2 --hand 5`, with `--only` | 39 | 14,059,613 | Passed |
+| `--seed 72301 --rate 8000 --light --hand 4 --faults 20 --dwell 5s`, with `--only`: paused, cut, mute, deaf, stuttering and slow-disk leaders; paused and deaf gateways | 20 | 1,725,705 | Passed |
+| Seed 50114 as in the first check: `purego`, with the nodes on four cores | 2 | 6,734,733 | Passed, but 396,399 were unknown |
+
+The simulation passed 4,500 seeds from 960001. It does not run the gateway, so it says nothing of the gateway's new rule for refusals.
+
+### The overloads
+
+The setup is the second check's. Each run offered 1,514,845 spends, and none expired. Up to three networks ran at once, on separate cores.
+
+| Case | Certified | Unknown | p99 of refusals |
+|---|---|---|---|
+| No fault | 348,313 | 0 | 1.1 s |
+| Two certifiers killed | 434,358 | 0 | 0.8 s |
+| 2% forged; three runs | 317,609; 344,008; 338,420 | **22,543; 109,212; 62,227** | **9.6 to 11.2 s** |
+| 2% forged, and each shard's leader paused once for 2.5 s | 353,143 | **22,203** | **10.1 s** |
+| 2% forged, in trial builds that only add timers; four runs | 316,164 to 351,348 | 15,232 to 202,170 | 10.7 to 12.1 s |
+| 2% forged, in a trial build with `maxBacklogMessages` at 1,024; three runs | 283,319; 288,836; 280,191 | 25; 0; 0 | 1.7 to 1.8 s |
+
+The last run in the third row and the run in the fourth recorded a history. Both passed the checker, with the read-back. Each held over 1.1 million refusals, and the gateways resent over a million requests.
+
+**Spends wait in the connection, where the leader cannot time them.** The transport stops reading a connection while 64 of its messages wait for the loop (`maxBacklogMessages`). A gateway sends a small message as often as every 2 ms. A starved loop takes them more slowly than that, and the rest gather in the sockets and the gateway's queue. The leader starts a spend's clock only when it takes the message, so neither bound on screening sees that wait. The gateway resends after 2 s, which lengthens the queue.
+
+| Measured in the builds with timers | Result |
+|---|---|
+| A callback's wait for the leader's loop | Mean about 25 ms; never over 0.5 s |
+| A screening job | Mean about 150 ms |
+| An answer's wait to be written to the gateway | Never over 1 s |
+| A gateway's message of spends or lookups, until it is written | 7% to 10% waited over 2 s |
+| Unread bytes in a leader's socket | Up to 2.1 MB |
+| A try's acceptance or refusal | 26% to 61% came after 2 s, or after the next try |
+
+The last trial changed only that constant. It removed nearly all unknowns, and certified about 15% fewer. Its slowest refusals still took 4 to 6 s. It recorded no history and ran no other test, so it shows the cause and is not a checked fix.
+
+The harness still has no bound on unknowns, and the README's limits still do not name this failure.
+
+### Review of fdce556 and 08e3658
+
+- No path was found that refuses a spend which one of its tries logged. An aggregator answers *Again* or *Refused* only before it proposes the spend, when the proposal was not taken, or to a rival. A logged spend that loses its leader gets *Unknown*. This rests on the transport delivering a message at most once.
+- `shedLate` answers each spend that it drops, and batch sizing cannot stop the screening. A refusal of an accepted spend, resent after a failover, never reaches the client.
+- A job's time includes its wait for the loop. One slow job, even of a few spends, cuts batches to 64, and at least five quick ones must follow to restore them. No run showed harm from that.
+- `shedLate` does not ask whether the leader is waking. A leader paused for over 1 s with over 1,024 spends waiting refuses them as overloaded, where *Again* would serve. The refusal is true. This was read from the code, and not reproduced.
+
+Not repeated at this commit: upgrades, *requeue* at peak load, records with every proof, the simulation's themes and the planted bugs.
 
 ## The second check, at 08e3658
 
