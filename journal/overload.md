@@ -115,10 +115,17 @@ The 2 s came from two places that the bound missed. Eight jobs of 2,048 held abo
 | Refuse what has queued 1 s | 216 to 243 | 199; 249; 356; 424 |
 | Batches sized for 100 ms | 328 | 58 |
 | Both, timing only the signature checks | 265 to 322 | 44; 56; 127; 146 |
-| **Both, timing the whole job** | 288 to 318 | 0; 0; 9 |
+| Both, timing the whole job (fdce556) | 288 to 318 | 0; 0; 9 |
+| The same, in the tester's runs | 318 to 344 | 23; 62; 109 |
+| **That, and 256 of a gateway's messages in the loop's queue, not 64** | 254 to 279 | 0; 0; 0; 0 |
+| That, with 512 | 253 to 276 | 0; 0; 0; 0 |
 
 I expected timing only the checks to be better, as a smaller batch cannot shorten a wait for a worker. But it does shorten the other jobs' waits. With no forgeries
-the change cost about 1%: 339,000 and 344,000 against 346,000 twice. The slowest refusals still take 8 to 10 s.
+the change cost about 1%: 339,000 and 344,000 against 346,000 twice.
+
+I took my three runs at fdce556 for a cure, though their slowest refusals took 10 s. The tester found a third queue: a starved leader read the gateways' messages more slowly than they came,
+so up to 2 MB waited in the socket, where no bound could see it. Reading more at a time certifies about 15% fewer in this case. I took that, as a client can act on a refusal,
+whose p99 fell from 4 to 11 s to 1.8 s. The slowest still take up to 7.5 s.
 
 ## What is left
 

@@ -103,7 +103,9 @@ func (a *leader) submit(from roster.Node, m *wire.Submit) {
 // stepping down sends them back.
 func (a *leader) gather(enough int) {
 	q := &a.arrivals
-	a.shedLate()
+	if !a.r.waking() { // admit sends those round again
+		a.shedLate()
+	}
 	for q.len() >= enough && q.jobs < maxScreeners && a.ledger.loaded() {
 		n := min(q.len(), q.batchLimit())
 		a.screen(slices.Clone(q.spends[q.head:][:n]))

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 )
 
@@ -21,6 +22,9 @@ const (
 	// the receiver, so no peer can bury another's messages or fill the memory.
 	maxBacklogBytes    = 16 << 20
 	maxBacklogMessages = 64
+	// A gateway sends a small message every 2 ms. A leader that is short of cores must
+	// still take them in, as it cannot refuse what waits unseen in the connection.
+	maxGatewayBacklog = 256
 )
 
 // Listen starts accepting peers on listener, which Close closes. It is called once.
@@ -114,6 +118,10 @@ func (t *Transport) receive(ctx context.Context, c *conn) error {
 	c.socket.in = bufio.NewReaderSize(timed{c.socket.Conn}, bufferSize(c.lane))
 	reader := frameReader{r: c.tls, sender: c.peer.Role}
 	backlog := semaphore.NewWeighted(maxBacklogBytes)
+	least := maxBacklogBytes / maxBacklogMessages
+	if c.peer.Role == roster.Gateway {
+		least = maxBacklogBytes / maxGatewayBacklog
+	}
 	received := receivedBytes.WithLabelValues(laneNames[c.lane])
 	for {
 		f, err := reader.read()
@@ -130,7 +138,7 @@ func (t *Transport) receive(ctx context.Context, c *conn) error {
 		if err != nil {
 			return fmt.Errorf("%w from %s: %w", errMalformed, c.peer.Name, err)
 		}
-		weight := int64(min(max(f.size(), maxBacklogBytes/maxBacklogMessages), maxBacklogBytes))
+		weight := int64(min(max(f.size(), least), maxBacklogBytes))
 		if !backlog.TryAcquire(weight) {
 			if err := backlog.Acquire(ctx, weight); err != nil {
 				return err

@@ -228,6 +228,23 @@ func TestBacklogIsBoundedByLane(t *testing.T) {
 	next[wire.Status](t, inbox, leader)
 }
 
+func TestAGatewayHasALongerBacklog(t *testing.T) {
+	c := newCluster(t)
+	from, _ := c.start(roster.GatewayName(0))
+	posted := make(chan func(), 4096)
+	c.open(c.config(leader)).Listen(c.listeners[leader], Receiver{Deliver: func(roster.Node, any) {}, Post: func(f func()) { posted <- f }})
+	for range maxGatewayBacklog {
+		from.Send(leader, &wire.Submit{})
+	}
+	for i := range maxGatewayBacklog {
+		select {
+		case <-posted:
+		case <-time.After(time.Minute):
+			t.Fatalf("only %d messages were taken in", i)
+		}
+	}
+}
+
 func TestQueueIsBounded(t *testing.T) {
 	q := newQueue(4 * frameOverhead)
 	if !q.push(frame{bulk: make([]byte, 10*frameOverhead)}) || q.push(frame{}) {
