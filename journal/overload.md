@@ -100,6 +100,8 @@ log's rule, whenever marks stopped. It also compared weight with a count of leav
 On a full link, any slack in this rule feeds the queue that it guards. A leader's own recent refusals are the best evidence of which case it is in. The narrow-link
 test is sensitive to small changes, which suggests that the margin there is thin.
 
+The next twenty minutes on many machines refused nothing. That fits, but does not prove that this rule caused the 13,031.
+
 ## Forgeries in an overload
 
 Without AVX-512, all nodes on 4 cores, 50,000/s offered for 30 s, 2% of them forged. A failed batch is checked again one by one, and the leaders starve their own followers.

@@ -35,7 +35,7 @@ That build (f17eb45 to fc66d87) met the marks narrowly or not at all. Each gap b
 
 | | Then | Now | Entry |
 |---|---|---|---|
-| p99 at 150,000/s, single calls | 1,362 ms | 1,080 | [steps](steps.md), [single calls](single-calls.md) |
+| p99 at 150,000/s, single calls | 1,362 ms | 1,083 | [steps](steps.md), [single calls](single-calls.md) |
 | p99 at 400,000/s | 1,659 | 1,080 | [steps](steps.md) |
 | Highest rate under 2 s, with 1, 2, 4, 8 and 12 shards, in thousands | 140, 210, 260, 500, 500 | 150, 240, 340, 600, 600 | |
 | A leader offered more than its link carries | Collapsed: 345,917 accepted spends expired | Refuses the rest | [overload](overload.md) |
@@ -50,4 +50,4 @@ The columns come from different sets of machines of one kind, so small differenc
 
 - Every certifier takes in every spend, so their links cap the network near 650,000/s whatever the shards. Sending each slice to only five would raise that by two fifths.
 - The table of rate against shards is noisy: its runs were short, and each was made once.
-- A shard's leader stays where a failover or restart put it, so its replicas should be the same size. Leaders moved during the runs with four and eight shards, and I did not find out when or why.
+- A shard's leader stays where a failover or restart put it, so its replicas should be the same size. Even a new network is not always led by its first replicas: two of twelve shards were not in one start.
