@@ -1,8 +1,46 @@
 # An independent check of the promises
 
-The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the second and third on 32.
+The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the others on 32.
 
-**Result, at fdce556.** No checked record broke one of the five promises, and no refused spend was found bound. **One failure remains, though smaller:** without AVX-512 IFMA, forgeries in an overload leave 1% to 7% of the spends *unknown*, down from about a third. The slowest 1% of refusals now take about 10 s or more. The cause is a queue in the connection from gateway to leader.
+**Result, at 3addbc9.** No checked record broke one of the five promises, and both fault runs passed. **The failure with forgeries in an overload did not recur:** five runs left no spend *unknown*, down from 1% to 7%. A sixth, with paused leaders, left one. The fix certifies about 11% fewer in that case. The p99 of refusals fell from about 10 s to under 2 s with two gateways, but the slowest still take 5 to 8 s. The harness still has no bound on unknowns, so it would not see the failure return.
+
+## The fourth check, at 3addbc9
+
+Each is `go run ./test/faults` with these flags, and was run once. The two shared 24 cores.
+
+| Flags | Faults | Spends | Verdict |
+|---|---|---|---|
+| `--seed 50115 --rate 7000 --light --parallel 4`: every scenario | 113 | 4,967,492 | Passed |
+| `--seed 50109 --rate 40000 --light --parallel 2 --hand 5`, with `--only` | 39 | 13,989,769 | Passed |
+
+### The overloads
+
+The setup is the second check's: `purego`, certifiers and aggregators on four cores, and two gateways. Gateways and bench share four more. Each run offered 1,514,845 spends. None expired, and none got a wrong answer. All but the last ran beside the fault runs, on separate cores.
+
+| Case | Certified | Unknown | p99 of refusals | Slowest refusal |
+|---|---|---|---|---|
+| No fault | 334,192 | 0 | 1.3 s | 3.2 s |
+| Two certifiers killed | 435,335 | 0 | 1.2 s | 3.7 s |
+| 2% forged; three runs | 279,065; 309,955; 302,754 | 0; 0; 0 | 1.7 to 1.8 s | 5.8; 4.8; 7.8 s |
+| 2% forged, and each shard's leader paused once for 2.5 s | 294,591 | 1 | 3.3 s | 9.4 s |
+| 2% forged, with 16 gateways. Bench fell up to 1 s behind | 282,376 | 0 | 2.4 s | 8.4 s |
+| The same, with 24 cores for gateways and bench | 274,826 | 0 | 1.8 s | 5.3 s |
+
+The second run in the third row and the run in the fourth recorded a history. Both passed the checker, with the read-back of 1,530,612 states. The one unknown was not traced. The promises allow it, as a leader was lost.
+
+In the third row no leader stepped down, and the gateways resent 40,000 to 50,000 requests a run, down from over a million. Without forgeries, the slowest refusals took longer than in the third check's 2.0 s and 1.3 s. That is one run of each, on a busy machine.
+
+### Review of 3addbc9, and gaps
+
+- Neither change touches what is logged or signed. The bound of 16 MiB a connection stays.
+- **Sixteen gateways can now fill a leader's loop.** Its queue holds 4,096 callbacks, and each gateway's connection may take 256. It took 64 gateways before. Timers, finished jobs and other peers' messages wait in the same queue. `init` allows 200 gateways, and the scaling guide uses 11. The runs with 16 showed no harm and no leader stepped down, but the queue's depth was not measured. More than 16 were not tried.
+- The wait in the connection is shorter, but still has no bound in time. The slowest refusals are close to the 10 s at which a spend ends *unknown*. A leader with fewer cores, or more forgeries, was not tried.
+- The new test shows only that 256 messages are taken in. It does not check that the next one waits. The commit adds no test that a waking leader skips `shedLate`.
+- The harness has no bound on unknowns or on the time to refuse. Only these runs check the fix as a client sees it.
+- The README's limits now say that a refusal can take seconds on starved nodes. They no longer contradict the guarantee that a leader sheds what its link cannot carry. That guarantee is still not checked here.
+- The list of promises covers the brief's five. Disk writes a round, and 200M leaves under a memory cap, are still not checked here.
+
+Not repeated at this commit: seed 50114, the simulation, upgrades, *requeue* at peak load, records with every proof and the planted bugs.
 
 ## The third check, at fdce556
 
