@@ -133,4 +133,6 @@ whose p99 fell from 4 to 11 s to 1.8 s. The slowest still take up to 7.5 s.
 
 - The first second of a flood is admitted on a guess of 80,000 a second. On a link under about 100 Mbit/s that may be more than ten rounds can clear.
 - Liars can slow a shard for the 30 s after a round has really waited for an honest straggler. Argued, not measured.
+- Sixteen gateways can now fill the loop's queue of 4,096, where it took 64. Two runs with 16 showed no harm.
+- Near the memory cap, with certification at 1.5 s, refusals outlast a slow spell. I did not find the cause, or try the first release there.
 - An overloaded shard costs the others about 200 ms a round.

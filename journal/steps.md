@@ -42,13 +42,16 @@ time to the close (1.9 bits) and are not equal (4.6 bits for a last step of the 
 | Setting | Before (fc66d87) | After |
 |---|---|---|
 | 17 machines, 2 shards, 100,000/s, one 15 s run each (f60017f) | p99 1,170 ms | 1,032 ms |
+| One Zen 5 machine, 200M leaves, 150,000/s; three runs each, alternately (3addbc9) | 1,116 to 1,132 ms | 1,029 to 1,037 ms |
+| The same, with certification at 1.5 s | 2,514 ms | 2,565 ms |
+| The same, offered 600,000/s | 263,000, 265,000 and 207,000/s certified | 234,000, 247,000 and 250,000/s |
 | 64 machines, 150,000/s as single calls | 1,362 ms | [1,080](../docs/scaling.md) |
 | The same, 400,000/s | 1,659 ms | 1,080 |
 | A Zen 3 without AVX-512, offered 150,000/s, far past what it can do; three runs each, alternately (ed13c32) | 72,000, 81,000 and 86,000/s certified | 70,000, 80,000 and 82,000/s |
 | The same, on a noisier day (fdce556) | 63,000, 78,000 and 59,000/s | 61,000, 69,000 and 67,000/s |
 | That machine at 45,000/s, in those runs | 2% refused; p99 1,124 and 1,582 ms | 1,172, 1,129 and 1,802 ms |
 
-The Zen 3 rows are the price: where cores bind, the extra hashing costs about 3% of capacity, which is inside the spread of those runs. With one shard on that shared machine, the noise hid any gain in p99.
+The overloads are the price: where cores bind, the extra hashing costs 3 to 6% of capacity by the medians of two sets, and nothing by the third. That is inside the spread of those runs. Slow certification is 50 ms slower, perhaps because proofs are then made while a step is built; I did not profile it. With one shard on the shared Zen 3, the noise hid any gain in p99.
 
 Steps also made two things needless, and they are gone: the pause in the stream of spends at each close, and the throttle that cut the
 admitted rate when rounds were late.
