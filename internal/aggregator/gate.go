@@ -46,6 +46,8 @@ const (
 	memoryShort     bottleneck = "memory"
 )
 
+var bottlenecks = []bottleneck{screeningBehind, readsBehind, logBehind, slicesBehind, roundsBehind, proofsBehind, rateSpent, memoryShort}
+
 // gate admits no more than can be certified in time.
 type gate struct {
 	spends  allowance // of weight

@@ -26,9 +26,7 @@ var (
 	markSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
 
 	answers = answerCounters()
-	shed    = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: metricPrefix + "shed_total", Help: "Spends refused as overloaded, by what was behind.",
-	}, []string{"bottleneck"})
+	shed    = shedCounters()
 )
 
 const metricPrefix = "keelstone_aggregator_"
@@ -54,6 +52,15 @@ func answerCounters() (byKind [wire.Unknown + 1]prometheus.Counter) {
 		byKind[kind] = vec.WithLabelValues(name)
 	}
 	return byKind
+}
+
+func shedCounters() map[bottleneck]prometheus.Counter {
+	vec := promauto.NewCounterVec(prometheus.CounterOpts{Name: metricPrefix + "shed_total", Help: "Spends refused as overloaded, by what was behind."}, []string{"bottleneck"})
+	counters := map[bottleneck]prometheus.Counter{}
+	for _, b := range bottlenecks {
+		counters[b] = vec.WithLabelValues(string(b))
+	}
+	return counters
 }
 
 func (r *Replica) export(s wire.Status) {

@@ -85,7 +85,7 @@ func (p *replies) refuse(to origin, why wire.Reason) { p.add(to, wire.Refused, [
 
 // shed refuses a spend as overloaded.
 func (p *replies) shed(to origin, why bottleneck) {
-	shed.WithLabelValues(string(why)).Inc()
+	shed[why].Inc()
 	p.refuse(to, wire.Overloaded)
 }
 
@@ -135,7 +135,7 @@ func (r *Replica) refuseAll(from roster.Node, tags []uint64, why wire.Reason) {
 }
 
 func (r *Replica) shedAll(from roster.Node, tags []uint64, why bottleneck) {
-	shed.WithLabelValues(string(why)).Add(float64(len(tags)))
+	shed[why].Add(float64(len(tags)))
 	r.refuseAll(from, tags, wire.Overloaded)
 }
 
