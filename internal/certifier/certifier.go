@@ -37,8 +37,8 @@ const (
 // Config holds a certifier's settings. The zero Config is the default.
 type Config struct {
 	// Approved reports whether this certifier's operator agrees to hand over to
-	// a committee. If it is nil, the roster's committee is approved.
-	Approved func(proof.Committee) bool
+	// next at the end of that epoch. If it is nil, the roster's committee is approved.
+	Approved func(epoch uint32, next proof.Committee) bool
 	// Workers bounds the checks that run at once. The default follows the
 	// number of processors, so a simulation sets it.
 	Workers int
@@ -66,7 +66,7 @@ type Certifier struct {
 // Start loads the certifier's state and starts catching up from its peers.
 func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Approved == nil {
-		cfg.Approved = func(next proof.Committee) bool { return next == env.Roster().Committee() }
+		cfg.Approved = func(_ uint32, next proof.Committee) bool { return next == env.Roster().Committee() }
 	}
 	if cfg.Workers <= 0 {
 		// One processor is left for the loop, so that votes never queue behind checks.

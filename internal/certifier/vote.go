@@ -57,7 +57,7 @@ func (c *Certifier) promise(open *ballot.Open) error {
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli()}
-	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(next) {
+	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
 	return r
@@ -177,7 +177,7 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		if err := p.Next.Check(); err != nil {
 			return err
 		}
-		if !c.cfg.Approved(*p.Next) {
+		if !c.cfg.Approved(c.voter.Epoch.Number, *p.Next) {
 			return fmt.Errorf("round %d hands over to a committee that this certifier's operator has not approved", h.Round)
 		}
 	}

@@ -97,7 +97,7 @@ func (n *node) startLogic(env loop.Env) (logic, error) {
 }
 
 // approves reports whether this certifier's own operator has agreed to next.
-func (n *node) approves(next proof.Committee) bool {
+func (n *node) approves(_ uint32, next proof.Committee) bool {
 	approved, err := n.folder.Approved()
 	if err != nil {
 		n.log.Error("cannot read the approved committee", "error", err)

@@ -54,7 +54,7 @@ func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	n.Hook, n.lag = n.watch, func() int { return n.Rand().IntN(3) }
 	for _, c := range n.Roster.Certifiers() {
 		n.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
-			return certifier.Start(env, certifier.Config{Workers: 2, Approved: func(next proof.Committee) bool {
+			return certifier.Start(env, certifier.Config{Workers: 2, Approved: func(_ uint32, next proof.Committee) bool {
 				return n.approve == nil || n.approve(c.Index, next)
 			}})
 		})
