@@ -65,7 +65,7 @@ type Prepare struct {
 	Proposal Proposal
 }
 
-// Commit asks for a CommitVote. The other answer is Refusal.
+// Commit asks for a CommitVote. The other answer is Refusal. SignCommit makes one.
 type Commit struct {
 	Open     Open
 	Prepared Prepared

@@ -25,6 +25,8 @@ type Prepared struct {
 	Next *proof.Committee
 	// Ancestors were uncertified when Block was prepared. The oldest is first.
 	Ancestors []chain.Block
+	// Endorsement is set in a Commit, and so in a lock.
+	Endorsement *Endorsement `cbor:",omitempty"`
 }
 
 // Rank returns the certificate's rank. Nil stands for the epoch's base.

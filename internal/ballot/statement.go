@@ -12,6 +12,7 @@ const (
 	openDomain    = "keelstone/open1"
 	statusDomain  = "keelstone/status1"
 	prepareDomain = "keelstone/prepare1"
+	endorseDomain = "keelstone/endorse1"
 )
 
 // Epoch is one committee's time in office. Ballots and locks do not outlive it.

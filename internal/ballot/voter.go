@@ -33,6 +33,8 @@ type State struct {
 	Tip     Tip
 	// Lock is the highest prepare certificate committed to. Nil is the base.
 	Lock *Prepared
+	// Floor is the lowest base that it builds on. It is zero until a Release.
+	Floor Rank
 }
 
 // Output is what a Voter asks of its caller.
@@ -125,6 +127,9 @@ func (v *Voter) checkFirst(b proof.Ballot, p *Proposal, judge Judge) error {
 	if err := v.Epoch.justifies(b, p.Base.Rank(), p.Statuses); err != nil {
 		return err
 	}
+	if p.Base.Rank().Compare(v.State.Floor) < 0 {
+		return errors.New("the first header's base ranks below a certified round")
+	}
 	if err := v.Epoch.Verify(&p.Base); err != nil {
 		return err
 	}
@@ -195,7 +200,7 @@ func (e Epoch) justifies(b proof.Ballot, base Rank, statuses []Status) error {
 }
 
 // Commit locks a prepare certificate of ballot b, and votes to certify each of
-// its blocks, oldest first.
+// its blocks, oldest first. The caller has checked its endorsement.
 func (v *Voter) Commit(b proof.Ballot, p *Prepared) (Output, error) {
 	if !v.promised(b) {
 		return Output{}, ErrPromised
@@ -210,7 +215,8 @@ func (v *Voter) Commit(b proof.Ballot, p *Prepared) (Output, error) {
 }
 
 // Adopt raises the lock to a peer's, which makes a certifier that may have lost
-// state no less strict than it was. The peer's promise must be opened first.
+// state no less strict than it was. The peer's promise must be opened first,
+// and the caller has checked the lock's endorsement.
 func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 	if lock.Rank().Compare(v.State.Lock.Rank()) <= 0 {
 		return Output{}, nil
@@ -222,6 +228,33 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 		return Output{}, err
 	}
 	return Output{Changed: v.raiseLock(lock)}, nil
+}
+
+// Release gives up a stranded lock: one that has no endorsement, and does not
+// reach down to certified, the newest certified round. Only stored state of
+// version 1 holds a lock with no endorsement, and that may have come from a liar
+// who left out its ancestors. Nobody else need have them, so with three such
+// locks no ballot would ever find a base.
+//
+// Nothing on the disk tells that lock from one that a lying sequencer had
+// certified in secret. So past certified, the rounds up to the lock are kept only
+// by shard 0's log, which holds all that an honest sequencer sent a Commit for.
+// Up to certified, the floor keeps them whatever the sequencer does.
+func (v *Voter) Release(certified chain.Round) Output {
+	lock := v.State.Lock
+	if lock == nil || lock.Endorsement != nil {
+		return Output{}
+	}
+	newest, floor := v.Epoch.Base, Rank{}
+	if v.Epoch.holds(certified.Header) {
+		newest, floor = certified.Header, Rank{certified.Certificate.Ballot, certified.Header.Round}
+	}
+	_, reaches := lock.Above(newest)
+	if reaches || lock.Block.Header.Round <= newest.Round {
+		return Output{}
+	}
+	v.State.Lock, v.State.Floor = nil, floor
+	return Output{Changed: true}
 }
 
 func (v *Voter) raiseLock(p *Prepared) bool {

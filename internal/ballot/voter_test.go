@@ -270,3 +270,51 @@ func TestNothingStandsOnAHandoverInItsOwnEpoch(t *testing.T) {
 	s.prepare(1, "h", s.cert(0, "h"), "012").refused("not in epoch 1")
 	s.prepare(1, "ha", s.cert(0, "h"), "012").agreed()
 }
+
+func TestOnlyAStrandedLockIsReleased(t *testing.T) {
+	p := newProps()
+	lock := func(name string, ancestors int, endorsement *Endorsement) *Prepared {
+		l := p.prepared(1, name, []int{0, 1, 2})
+		l.Ancestors, l.Endorsement = l.Ancestors[len(l.Ancestors)-ancestors:], endorsement
+		return l
+	}
+	for name, c := range map[string]struct {
+		lock      *Prepared
+		certified string
+		released  bool
+	}{
+		"no lock":                {nil, "a", false},
+		"behind":                 {lock("a", 0, nil), "aa", false},
+		"certified":              {lock("aa", 0, nil), "aa", false},
+		"on the certified round": {lock("aa", 0, nil), "a", false},
+		"on the genesis":         {lock("a", 0, nil), "", false},
+		"with its ancestors":     {lock("aaa", 2, nil), "", false},
+		"endorsed":               {lock("aaa", 0, &Endorsement{}), "a", false},
+		"with no ancestors":      {lock("aaa", 0, nil), "a", true},
+		"with too few":           {lock("aaa", 1, nil), "", true},
+	} {
+		v := Voter{p.epoch, State{Promise: ballotOf(2), Lock: c.lock}}
+		out := v.Release(chain.Round{Block: p.block(c.certified)})
+		if out.Changed != c.released || (v.State.Lock != c.lock) != c.released || v.State.Promise != ballotOf(2) {
+			t.Errorf("%s: changed is %v, leaving lock %v and promise %v", name, out.Changed, v.State.Lock.Rank(), v.State.Promise)
+		}
+	}
+}
+
+func TestAReleasedLockLetsNobodyForkACertifiedRound(t *testing.T) {
+	s := newStage(t)
+	s.open(1, "012").agreed()
+	s.prepare(1, "a", s.genesis(), "012").agreed()
+	s.commit(1, s.cert(1, "a"), "012").agreed()
+	s.prepare(1, "aa", s.genesis(), "012").agreed()
+	s.prepare(1, "aaa", s.genesis(), "012").agreed()
+	stripped := s.cert(1, "aaa")
+	stripped.Ancestors = nil
+	certified := chain.Round{Block: s.block("a"), Certificate: proof.Certificate{Ballot: ballotOf(1)}}
+	s.ask("012", func(_ int, v *Voter) (Output, error) { return v.Adopt(stripped) }).agreed()
+	s.ask("012", func(_ int, v *Voter) (Output, error) { return v.Release(certified), nil }).agreed()
+
+	s.open(2, "012").agreed()
+	s.prepare(2, "b", s.genesis(), "012").refused("below a certified round")
+	s.prepare(2, "ab", s.cert(1, "a"), "012").agreed()
+}

@@ -30,7 +30,7 @@ type Inquiry struct {
 }
 
 // Knowledge is all that a certifier can prove to a peer. A liar can only leave
-// things out.
+// things out: each part is signed whole, and an old one raises nothing.
 type Knowledge struct {
 	Nonce     uint64
 	Handovers []proof.Handover
@@ -92,6 +92,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	c.catchUp.answered.Add(from.Index)
 	if !c.catchUp.done && c.catchUp.answered.Len() >= peersNeeded {
 		c.catchUp.done = true
+		c.releaseStrandedLock()
 		c.registry.Activate()
 		c.env.Log.Info("caught up", "round", c.latestRound().Header.Round, "epoch", c.voter.Epoch.Number, "seated", c.seated)
 		c.sendStatus()
@@ -108,15 +109,5 @@ func (c *Certifier) merge(m *Knowledge) error {
 		return err
 	}
 	c.registry.Merge(m.Fence)
-	if m.Open == nil || m.Open.Epoch < c.voter.Epoch.Number {
-		return nil
-	}
-	if err := c.promise(m.Open); err != nil {
-		return err
-	}
-	out, err := c.voter.Adopt(m.Lock)
-	if out.Changed {
-		c.store.changed()
-	}
-	return err
+	return c.adoptBallot(m.Open, m.Lock)
 }

@@ -19,7 +19,7 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(handoversFile, err)
 	}
 	var state saved
-	if err := decode(disk.InspectCell(files, ballotFile, report), &state); err != nil {
+	if err := state.decode(disk.InspectCell(files, ballotFile, report)); err != nil {
 		report(ballotFile, err)
 		return network.Genesis
 	}

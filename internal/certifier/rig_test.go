@@ -170,7 +170,11 @@ func (r *rig) advance(slices ...slice) {
 	}
 }
 
-func (r *rig) commit() { r.send(sequencer, &ballot.Commit{Open: r.open, Prepared: r.base}) }
+func (r *rig) commitOf(p ballot.Prepared) *ballot.Commit {
+	return ballot.SignCommit(r.epoch, r.open, p, r.Keys[sequencer])
+}
+
+func (r *rig) commit() { r.send(sequencer, r.commitOf(r.base)) }
 
 func (r *rig) certified() *wire.Certified {
 	votes := r.votes(r.epoch.CommitStatement(r.open.Ballot, r.base.Block.Header))

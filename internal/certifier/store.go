@@ -18,7 +18,11 @@ import (
 const (
 	ballotFile    = "ballot"
 	handoversFile = "handovers"
-	storeVersion  = 1
+
+	handoversVersion = 1
+	// ballotVersion 2 added the lock's endorsement and the floor. Version 1 reads
+	// as version 2 without them.
+	ballotVersion = 2
 
 	// ballotCapacity fits a lock, its ancestors and a certified round, with 256 shards.
 	ballotCapacity = 192 << 10
@@ -96,13 +100,13 @@ func (s *store) save(state saved, handovers []proof.Handover, start time.Duratio
 func (s *store) write(state saved, handovers []proof.Handover) error {
 	fault.Point("certifier.kill.before-sync")
 	if handovers != nil {
-		if err := disk.WriteFile(s.env.FS, handoversFile, encode(handovers)); errors.Is(err, disk.ErrFull) {
+		if err := disk.WriteFile(s.env.FS, handoversFile, wire.Pack(handoversVersion, handovers)); errors.Is(err, disk.ErrFull) {
 			return errNoRoom // each try writes and syncs a new file
 		} else if err != nil {
 			return err
 		}
 	}
-	err := s.cell.Store(encode(state))
+	err := s.cell.Store(state.encode())
 	fault.Point("certifier.kill.after-sync")
 	return err
 }
@@ -134,14 +138,17 @@ func (s *store) close() error {
 	return s.cell.Close()
 }
 
-func encode(v any) []byte { return wire.Pack(storeVersion, v) }
+func (s saved) encode() []byte { return wire.Pack(ballotVersion, s) }
 
-// decode leaves v as it is if nothing has been stored.
-func decode(data []byte, v any) error {
+// decode leaves s as it is if nothing has been stored.
+func (s *saved) decode(data []byte) error {
 	if len(data) == 0 {
 		return nil
 	}
-	return wire.Unpack(storeVersion, data, v)
+	if data[0] == 1 {
+		return wire.Unpack(1, data, s)
+	}
+	return wire.Unpack(ballotVersion, data, s)
 }
 
 // load restores what the disk holds. What is damaged beyond correction is left
@@ -157,7 +164,7 @@ func (c *Certifier) load() error {
 		return err
 	}
 	var state saved
-	if err := decode(data, &state); err != nil {
+	if err := state.decode(data); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, cell: cell, snapshot: func() saved {
@@ -187,8 +194,11 @@ func (c *Certifier) loadHandovers() error {
 }
 
 func learnHandovers(data []byte, verifier *proof.Verifier) error {
+	if len(data) == 0 {
+		return nil
+	}
 	var handovers []proof.Handover
-	if err := decode(data, &handovers); err != nil {
+	if err := wire.Unpack(handoversVersion, data, &handovers); err != nil {
 		return err
 	}
 	return verifier.Learn(handovers...)

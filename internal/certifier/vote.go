@@ -208,6 +208,10 @@ func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
 		return
 	}
 	round := m.Prepared.Block.Header.Round
+	if err := c.voter.Epoch.CheckEndorsement(&m.Prepared, c.env.Roster()); err != nil {
+		c.refuse(round, err)
+		return
+	}
 	out, err := c.voter.Commit(m.Open.Ballot, &m.Prepared)
 	if err != nil {
 		c.refuse(round, err)

@@ -190,7 +190,7 @@ func TestLostStateIsTakenFromPeers(t *testing.T) {
 			r.advance()
 			claim := fence.SignClaim(r.Network.ID, r.Keys[shard1], 1, 9, 0, 0)
 			for _, peer := range []string{subject, "certifier-1", "certifier-2", "certifier-3"} {
-				r.Node(sequencer).Env.Send(peer, &ballot.Commit{Open: r.open, Prepared: r.base})
+				r.Node(sequencer).Env.Send(peer, r.commitOf(r.base))
 				r.Node(sequencer).Env.Send(peer, r.certified())
 				r.Node(shard1).Env.Send(peer, &fence.Ask{Claim: claim})
 			}
@@ -262,10 +262,11 @@ func TestTheLargestStateFitsItsFile(t *testing.T) {
 		round.Cut[i].Shard, round.Cut[i].Position = 1<<16-1, proof.Position{Term: huge, Index: huge}
 	}
 	lock := &ballot.Prepared{Votes: make([]proof.Vote, proof.CommitteeSize), Block: round.Block, Next: round.Next}
+	lock.Endorsement = &ballot.Endorsement{}
 	for range ballot.MaxAncestors {
 		lock.Ancestors = append(lock.Ancestors, round.Block)
 	}
-	if size := len(encode(saved{State: ballot.State{Lock: lock}, Open: &r.open, Latest: &round})); size > ballotCapacity {
+	if size := len(saved{State: ballot.State{Lock: lock}, Open: &r.open, Latest: &round}.encode()); size > ballotCapacity {
 		t.Fatalf("%d bytes do not fit in %d", size, ballotCapacity)
 	}
 }
@@ -277,8 +278,8 @@ func FuzzMessages(f *testing.F) {
 	s := r.slice(0, r.entry(0, 1, 2))
 	seeds := []any{s.entries[0], s.Parts[0], &r.open, r.prepareOf(r.child(0, s)), &ballot.SliceQuery{Open: r.open}, &Inquiry{Epoch: 3}}
 	r.advance(s)
-	seeds = append(seeds, &ballot.Commit{Open: r.open, Prepared: r.base}, r.certified(),
-		&Knowledge{Nonce: r.subject().catchUp.nonce, Open: &r.open, Lock: &r.base, Latest: &r.certified().Round})
+	seeds = append(seeds, r.commitOf(r.base), r.certified(),
+		&Knowledge{Nonce: r.subject().catchUp.nonce, Open: &r.open, Lock: &r.commitOf(r.base).Prepared, Latest: &r.certified().Round})
 	for _, m := range seeds {
 		head, bulk, err := wire.Encode(m)
 		if err != nil {

@@ -89,7 +89,7 @@ func (s *Sequencer) propose(f *flight) {
 func (s *Sequencer) prepareMessage(f *flight) *ballot.Prepare {
 	a := s.attempt
 	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: f.block, Next: f.next}
-	p.Base.Ancestors = nil // they matter only to a lock
+	p.Base.Ancestors, p.Base.Endorsement = nil, nil // they matter only to a lock
 	if f.round() > a.base.Block.Header.Round+1 {
 		p.Parent = &f.parent
 	}
@@ -166,7 +166,7 @@ func (s *Sequencer) commit(f *flight) {
 	a := s.attempt
 	f.since = s.env.Elapsed()
 	f.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, f.prepared)...)
-	m := &ballot.Commit{Open: a.open, Prepared: *f.prepared}
+	m := ballot.SignCommit(s.epoch, a.open, *f.prepared, s.env.Key)
 	s.persist(func() bool { return s.flight(f.round()) == f }, func() { s.sendExcept(f.commitVotes.Voted, m) })
 	fault.Point("sequencer.kill.committing")
 }

@@ -51,7 +51,7 @@ func (l *lies) overhear(s *Sequencer, from roster.Node, m any) {
 		if l.prepareVotes.Voted.Quorum() && l.commitVotes == nil {
 			l.rival.Votes = l.prepareVotes.Votes(0)
 			l.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(l.rival.Ballot, &l.rival)...)
-			s.sendExcept(0, &ballot.Commit{Open: l.attempt.open, Prepared: l.rival})
+			s.sendExcept(0, ballot.SignCommit(s.epoch, l.attempt.open, l.rival, s.env.Key))
 		}
 	case *ballot.CommitVote:
 		if l.commitVotes == nil {

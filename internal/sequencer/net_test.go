@@ -43,6 +43,13 @@ type net struct {
 }
 
 func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
+	n := newCommittee(t, seed, shards, cfg)
+	n.elect()
+	return n
+}
+
+// newCommittee returns a net in which shard 0 has no leader yet.
+func newCommittee(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	options := simloop.Options{Shards: shards}
 	if *logFlag {
 		options.Log = os.Stderr
@@ -63,7 +70,6 @@ func newNet(t *testing.T, seed uint64, shards int, cfg Config) *net {
 		n.addShard()
 	}
 	n.Run(300 * time.Millisecond) // the certifiers find each other
-	n.elect()
 	return n
 }
 

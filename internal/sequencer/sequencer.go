@@ -8,7 +8,8 @@
 //
 // Two rules tie the sequencer to the log, so that its successor can finish
 // what it started even if certifiers have lost state:
-//   - Commit is sent only once the prepare certificate is marked.
+//   - Commit is sent only once the prepare certificate is marked. It is signed,
+//     so a certifier cannot be made to lock one in any other way.
 //   - A round's certificate is logged ahead of any prepare certificate that
 //     leaves that round out of its ancestors, so history never has a hole.
 package sequencer

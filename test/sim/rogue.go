@@ -83,7 +83,7 @@ func (b *rogueBallot) lowest(enough bool) []ballot.Status {
 }
 
 func (g *rogue) commit(b *rogueBallot, p *ballot.Prepared) {
-	m := &ballot.Commit{Open: b.open, Prepared: *p}
+	m := ballot.SignCommit(g.epoch, b.open, *p, g.node.Key)
 	g.run.rounds.committing(m)
 	g.send(m)
 }

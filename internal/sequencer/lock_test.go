@@ -1,0 +1,108 @@
+package sequencer
+
+import (
+	"archive/zip"
+	"io/fs"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/simloop"
+)
+
+// offerUnmarkedLock leaves shard 0 dead, with round 2 certified, and rounds 3 and
+// 4 prepared but not marked. Certifier 6 has kept back its answer to each peer's
+// start, and now gives it. The lock in it is round 4's certificate as a Prepare
+// carries it: without round 3, which nobody alive can then supply.
+func (n *net) offerUnmarkedLock() {
+	liar := n.certifier(6)
+	liar.Crash()
+	nonces := map[int]uint64{}
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*certifier.Inquiry); ok {
+			asker, _ := n.Roster.Node(p.From.Name)
+			nonces[asker.Index] = m.Nonce
+		}
+		if _, ok := p.Message.(*certifier.Knowledge); ok && p.From == liar {
+			p.Drop = true
+		}
+	}
+	liar.Restart()
+	for seat := range 6 {
+		n.certifier(seat).Restart()
+	}
+	n.wantRounds(2, 3*time.Second)
+	n.Run(100 * ms)
+	n.markDelay = time.Hour
+	var seen *ballot.Prepare
+	for seen == nil || seen.Proposal.Base.Block.Header.Round < 4 {
+		seen = untilSent[ballot.Prepare](n)
+	}
+	n.leader.Kill()
+	n.hook, n.markDelay = nil, 3*ms
+	for seat := range 6 {
+		liar.Env.Send(n.certifier(seat).Name, &certifier.Knowledge{Nonce: nonces[seat], Open: &seen.Open, Lock: &seen.Proposal.Base})
+	}
+	n.Run(100 * ms)
+}
+
+func TestALiarCannotLockItsPeersOnAnUnmarkedRound(t *testing.T) {
+	n := newNet(t, 60, 1, Config{})
+	n.offerUnmarkedLock()
+	n.elect()
+	n.wantRounds(3, 3*time.Second)
+	n.wantAllIn(2 * time.Second)
+}
+
+// The archive holds the certifiers' ballot files and shard 0's log as release 2
+// left them after offerUnmarkedLock, with no spends. It had then certified
+// nothing for 40 s, in two more terms and with every node restarted.
+func TestANetworkWithStrandedLocksResumesOnItsOwnChain(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/stranded-v2.zip")
+	must(t, err)
+	defer archive.Close()
+	n := newCommittee(t, 60, 1, Config{})
+	for _, c := range n.Roster.Certifiers() {
+		node := n.Node(c.Name)
+		node.Crash()
+		node.Disk = disk.NewMem()
+		data, err := fs.ReadFile(archive, c.Name+"/ballot")
+		must(t, err)
+		must(t, disk.Replace(node.Disk, "ballot", func(f disk.File) error {
+			_, err := f.WriteAt(data, 0)
+			return err
+		}))
+	}
+	names, err := fs.Glob(archive, "log/*")
+	must(t, err)
+	for _, name := range names {
+		data, err := fs.ReadFile(archive, name)
+		must(t, err)
+		r, err := parseRecord(data)
+		must(t, err)
+		n.records = append(n.records, data)
+		if r.Certified != nil {
+			n.announced(*r.Certified) // so a rival of it would fail the test
+		}
+	}
+	if n.round() != 2 {
+		t.Fatalf("the archive ends at round %d", n.round())
+	}
+
+	for _, c := range n.Roster.Certifiers() {
+		n.Node(c.Name).Restart()
+	}
+	n.term = 3
+	n.elect()
+	n.wantRounds(3, 3*time.Second)
+	n.wantAllIn(2 * time.Second)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
