@@ -7,6 +7,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/operator"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/proof"
@@ -51,8 +55,12 @@ func newReplaceCommand() *cobra.Command {
 		Short: "Give a seat to a new key (run by the network's operator)",
 		Long: `Shuts a certifier's key out, writes a folder for its successor, and waits until the
 old committee has certified the new one. That happens once five certifiers'
-operators have run "keelstone certifier approve", best beforehand: until then the
-network runs on six. Old proofs and old network files keep working.
+operators have run "keelstone certifier approve", best beforehand, and the newcomer
+has started, which proves that it holds the key. Until then the network runs on
+six. Old proofs and old network files keep working.
+
+If only the start of a newcomer with its own key is missing, the command says so
+and ends after 10 s. The seat passes when the newcomer starts.
 
 Without --public-key, the new key is made here.` + rerunHelp,
 		Example: `  keelstone certifier replace --dir net --seat 3 --public-key $NEW_KEY`,
@@ -64,9 +72,17 @@ Without --public-key, the new key is made here.` + rerunHelp,
 				return err
 			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				n, epoch, err := o.ReplaceCertifier(ctx, seat.seat, seat.key, host)
-				return map[string]any{"name": n.Name, "public_key": proof.HexBytes(n.Key), "epoch": epoch, "folder": o.FolderOf(n)},
-					fmt.Sprintf("the committee has handed over: the new %s sits from epoch %d", n.Name, epoch), err
+				r, err := o.ReplaceCertifier(ctx, seat.seat, seat.key, host)
+				if err != nil {
+					return nil, "", err
+				}
+				n := r.Node
+				result := map[string]any{"name": n.Name, "public_key": proof.HexBytes(n.Key), "epoch": r.Epoch, "seated": r.Seated, "folder": o.FolderOf(n)}
+				if !r.Seated {
+					return result, fmt.Sprintf("approved, but NOT YET SEATED: epoch %d begins when the new %s starts with its key\n"+
+						"then run this command again, to add the handover to network.json", r.Epoch, n.Name), nil
+				}
+				return result, fmt.Sprintf("the committee has handed over: the new %s sits from epoch %d", n.Name, r.Epoch), nil
 			})
 		},
 	}
@@ -81,9 +97,12 @@ func newApproveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "approve --seat N --public-key KEY FOLDER...",
 		Short: "Agree to a new key for a seat (run by each certifier's operator)",
-		Long: `Lets the certifier in FOLDER vote for a committee in which the seat has this key,
-and every other seat the key that it last approved. A running certifier sees it at
-once. Get the key from the newcomer itself, not from the network's operator.`,
+		Long: `Signs, with the key of the certifier in FOLDER, its consent to one change: the
+committee in office, with this key in this seat. The consent replaces any earlier
+one, and lapses when the committee changes. A running certifier sees it at once.
+To withdraw it, delete approved.json.
+
+Get the key from the newcomer itself, not from the network's operator.`,
 		Example: `  keelstone certifier approve --seat 3 --public-key $NEW_KEY net/certifier-0`,
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
@@ -106,21 +125,33 @@ func approve(cmd *cobra.Command, f seatFlags, dirs []string) error {
 	approved := map[string]proof.Committee{}
 	var text strings.Builder
 	for _, folder := range folders {
-		committee, err := folder.Approved()
+		next, err := approveSeat(folder, f)
 		if err != nil {
 			return err
 		}
-		committee[f.seat] = f.key
-		if err := folder.Approve(committee); err != nil {
-			return err
-		}
-		approved[folder.Name] = committee
-		fmt.Fprintf(&text, "%s approves %s for seat %d\n", folder.Name, f.key, f.seat)
+		approved[folder.Name] = next
+		fmt.Fprintf(&text, "%s approves %s for seat %d, after epoch %d\n", folder.Name, f.key, f.seat, len(folder.Network.Handovers))
 		for seat, key := range folder.Roster.Committee() {
-			if seat != f.seat && key != committee[seat] {
-				warn(cmd, "%s has not approved the roster's key for seat %d, %s; its vote counts only once it has", folder.Name, seat, key)
+			if seat != f.seat && key != next[seat] {
+				warn(cmd, "%s has not seen the roster's key for seat %d, %s, take office; if it does, approve again", folder.Name, seat, key)
 			}
 		}
 	}
-	return emit(cmd, map[string]any{"approved": approved}, text.String())
+	fingerprint := folders[0].Fingerprint()
+	fmt.Fprintf(&text, "network fingerprint %s", fingerprint)
+	return emit(cmd, map[string]any{"approved": approved, "fingerprint": fingerprint}, text.String())
+}
+
+// approveSeat takes the other six keys from the committee that certificates
+// prove to be in office. The roster and an earlier approved.json have no say, as
+// the network's operator can write both.
+func approveSeat(folder *config.Folder, f seatFlags) (proof.Committee, error) {
+	handovers, err := certifier.StoredHandovers(disk.OS(folder.Path(config.DataDir)), folder.Network)
+	if err != nil {
+		return proof.Committee{}, fmt.Errorf("%s cannot tell which committee is in office: %w", folder.Name, err)
+	}
+	folder.Network.Handovers = handovers
+	next := ballot.CurrentEpoch(folder.Network, handovers).Committee
+	next[f.seat] = f.key
+	return next, folder.Approve(next)
 }

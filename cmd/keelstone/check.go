@@ -77,7 +77,7 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 	}
 	err = emit(cmd, map[string]any{
 		"intact": r.Err() == nil, "node": f.Name, "round": r.Latest.Round, "root": r.Latest.Root, "tree_round": r.TreeRound,
-		"subtrees": r.Subtrees, "leaves": r.Leaves, "log_entries": r.LogEntries,
+		"subtrees": r.Subtrees, "leaves": r.Leaves, "log_entries": r.LogEntries, "fingerprint": f.Fingerprint(),
 		"damage": append([]inspect.Damage{}, r.Damage...), "unlisted": r.Unlisted,
 	}, describeCheck(f, r))
 	if err == nil && r.Err() != nil {
@@ -88,6 +88,7 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 
 func describeCheck(f *config.Folder, r *inspect.Result) string {
 	var text strings.Builder
+	fmt.Fprintf(&text, "network fingerprint %s\n", f.Fingerprint())
 	role := f.Self().Role
 	if role == roster.Aggregator || role == roster.Certifier {
 		fmt.Fprintf(&text, "newest certified round %d, root %s\n", r.Latest.Round, r.Latest.Root)

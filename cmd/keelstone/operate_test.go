@@ -61,9 +61,12 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u.run(1, "certifier replace --dir net --seat 4")
 
 	approve(5)
-	u.want(u.run(0, "certifier replace --dir net --seat 3 --public-key %s", key), "epoch", 1)
+	u.want(u.run(0, "certifier replace --dir net --seat 3 --public-key %s", key), "epoch", 1, "seated", false)
+	// Nobody has yet shown that they can sign with the key.
+	u.want(u.run(0, "status NET"), "epoch", 0, "paused", false)
 	u.check(os.Rename(u.path("newcomer"), u.path("net/certifier-3/node.key")))
 	u.awaitReady("certifier-3")
+	u.want(u.run(0, "certifier replace --dir net --seat 3 --public-key %s", key), "epoch", 1, "seated", true)
 
 	// With two others down, no round is certified without the newcomer.
 	u.check(syscall.Kill(u.pid("certifier-0"), syscall.SIGKILL))

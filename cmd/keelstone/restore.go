@@ -63,7 +63,7 @@ func describeRestore(r backup.Restored, dir string) string {
 	case roster.Gateway:
 		lines = append(lines, "check its tokens.json: a backup's copy has any token that was revoked since")
 	case roster.Certifier:
-		lines = append(lines, "check its approved.json; and a certifier on old state counts as one of the two faults")
+		lines = append(lines, "a certifier on old state counts as one of the two faults")
 	}
 	return strings.Join(append(lines, "start it with: keelstone node "+dir), "\n")
 }

@@ -25,14 +25,16 @@ var (
 	keyFiles = []string{config.KeyFile, config.TLSKeyFile, setup.AuthorityKeyFile}
 	// config.json is last: until it is restored, a folder is not a node's.
 	settingFiles = []string{
-		config.NetworkFile, config.GenesisFile, config.RosterFile, config.ApprovedFile, config.TLSCertFile,
+		config.NetworkFile, config.GenesisFile, config.RosterFile, config.TLSCertFile,
 		config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
 	}
 )
 
-// allowed reports whether a backup may hold a file of this name.
+// allowed reports whether a backup may hold a file of this name. Consent is
+// neither taken nor restored, since it may have been withdrawn, but a backup by
+// an earlier release holds its file.
 func allowed(name string) bool {
-	return slices.Contains(keyFiles, name) || slices.Contains(settingFiles, name) ||
+	return slices.Contains(keyFiles, name) || slices.Contains(settingFiles, name) || name == config.ApprovedFile ||
 		fs.ValidPath(name) && strings.HasPrefix(name, config.DataDir+"/") && !strings.ContainsRune(name, 0)
 }
 

@@ -26,7 +26,7 @@ const (
 	RosterFile   = "roster.json"
 	GenesisFile  = "genesis.json"
 	ShareFile    = "genesis.share" // an aggregator's imported leaves
-	ApprovedFile = "approved.json" // the committee that a certifier's operator agrees to
+	ApprovedFile = "approved.json" // a certifier's signed consent to the next committee
 	TLSCertFile  = "tls.crt"       // a gateway's, towards clients
 	TLSKeyFile   = "tls.key"
 	TokensFile   = "tokens.json"
@@ -175,34 +175,10 @@ func (f *Folder) Create(key ed25519.PrivateKey) error {
 	if err == nil && key != nil {
 		err = WriteKey(f.Path(KeyFile), key)
 	}
-	if err == nil && f.Self().Role == roster.Certifier {
-		err = f.Approve(f.Roster.Committee())
-	}
 	if err == nil && f.Self().Role != roster.Operator {
 		err = os.Mkdir(f.Path(DataDir), 0o700)
 	}
 	return err
-}
-
-type approvedFile struct {
-	Version   int             `json:"version"`
-	Committee proof.Committee `json:"committee"`
-}
-
-// Approved returns the one committee that this certifier may hand over to.
-// Only one is approved at a time, so a retired key cannot be voted back in.
-func (f *Folder) Approved() (proof.Committee, error) {
-	var a approvedFile
-	err := ReadJSON(f.Path(ApprovedFile), &a)
-	return a.Committee, err
-}
-
-// Approve replaces the approved committee. A running certifier sees it at once.
-func (f *Folder) Approve(c proof.Committee) error {
-	if err := c.Check(); err != nil {
-		return err
-	}
-	return WriteJSON(f.Path(ApprovedFile), approvedFile{Version, c})
 }
 
 // NodeDirs lists the node folders directly under dir, in order of name.

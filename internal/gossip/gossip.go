@@ -21,6 +21,8 @@ type Reply struct {
 	// The rest is told only to the operator.
 	Ready  bool
 	Latest *wire.Latest // nil from a gateway
+	// Consents is set by a certifier whose operator has approved the roster's committee.
+	Consents bool
 }
 
 // Encode returns the reply as it is sent.

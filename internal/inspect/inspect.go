@@ -101,7 +101,7 @@ func (r *Result) checkSettings(f *config.Folder) {
 	}
 	_, err := f.Key()
 	check(config.KeyFile, err)
-	_, err = f.Approved()
+	_, err = f.Consent()
 	check(config.ApprovedFile, err)
 	_, err = f.Effective(config.Settings{})
 	check(config.UpFile, err)

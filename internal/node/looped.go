@@ -65,7 +65,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		err = config.SyncDir(n.folder.Dir)
 	}
 	if err == nil {
-		l.logic, err = n.startLogic(env)
+		l.logic, err = n.startLogic(life, env)
 	}
 	if err != nil {
 		return nil, transport.Receiver{}, err
@@ -77,9 +77,9 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	return l, transport.Receiver{Deliver: l.logic.Handle, Post: l.runner.Post}, nil
 }
 
-func (n *node) startLogic(env loop.Env) (logic, error) {
+func (n *node) startLogic(life context.Context, env loop.Env) (logic, error) {
 	if n.folder.Self().Role == roster.Certifier {
-		return certifier.Start(env, certifier.Config{Approved: n.approves})
+		return certifier.Start(env, certifier.Config{Approved: startConsent(life, n).approves})
 	}
 	leaves, err := n.genesisLeaves()
 	if err != nil {
@@ -94,15 +94,6 @@ func (n *node) startLogic(env loop.Env) (logic, error) {
 		Log:            logConfig(n.settings.MemoryCap),
 		Strained:       strained.Load,
 	})
-}
-
-// approves reports whether this certifier's own operator has agreed to next.
-func (n *node) approves(_ uint32, next proof.Committee) bool {
-	approved, err := n.folder.Approved()
-	if err != nil {
-		n.log.Error("cannot read the approved committee", "error", err)
-	}
-	return err == nil && approved == next
 }
 
 // genesisLeaves returns nil if the replica must copy its leaves from a peer.

@@ -117,6 +117,7 @@ func (n *node) answer(from roster.Node, signed []byte) []byte {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 		defer cancel()
 		reply.Ready, _ = n.ready(ctx)
+		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok {
 			reply.Latest = l.latest(ctx, from)
 		}

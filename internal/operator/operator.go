@@ -79,6 +79,8 @@ func (o *Operator) Close() error {
 type Survey struct {
 	// Current holds the nodes that use the operator's roster, and Ready those that are also ready.
 	Current, Ready map[string]bool
+	// Consenting counts the certifiers that have approved that roster's committee.
+	Consenting int
 	// Latest is the newest certified round that any of them knows, verified.
 	Latest chain.Block
 }
@@ -103,6 +105,9 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		}
 		if bytes.Equal(reply.Roster, o.SignedRoster) {
 			s.Current[nodes[i].Name], s.Ready[nodes[i].Name] = true, reply.Ready
+			if reply.Consents {
+				s.Consenting++
+			}
 		} else if theirs, err := o.OpenRoster(reply.Roster); err == nil && theirs.Version >= o.Roster.Version {
 			if err := o.catchUp(nodes[i].Name, theirs, reply.Roster); err != nil {
 				return nil, err

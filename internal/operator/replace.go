@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
+	"time"
 
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/roster"
@@ -45,14 +46,30 @@ func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, er
 	return change.Joining[0], err
 }
 
+// newcomerPatience is how long a replacement that five certifiers have approved
+// waits for a newcomer whose operator holds its key.
+const newcomerPatience = 10 * time.Second
+
+// Replacement is how far a seat has come on its way to a new key.
+type Replacement struct {
+	Node roster.Node
+	// Epoch is the one in which the newcomer sits, or will once it is started.
+	Epoch  uint32
+	Seated bool
+}
+
 // ReplaceCertifier gives a seat to a new key, and waits until the old committee
-// has certified the new one, which it does once five certifiers' operators have
-// approved it. A zero key is made here; an empty host is the seat's present one.
-// It returns the new certifier and the epoch in which it sits.
-func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.PublicKey, host string) (roster.Node, uint32, error) {
+// has certified the new one. That happens once five certifiers' operators have
+// approved it, and the newcomer runs and so proves its key. A zero key is made
+// here; an empty host is the seat's present one.
+//
+// A newcomer with a key of its own may be waiting for this command to end before
+// it takes its folder. So if only its start is missing, the wait ends unseated,
+// and the certifiers finish by themselves.
+func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.PublicKey, host string) (Replacement, error) {
 	name := roster.CertifierName(seat)
 	if err := o.checkHosts(host != "" || o.Spread(), "--host"); err != nil {
-		return roster.Node{}, 0, err
+		return Replacement{}, err
 	}
 	_, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
 		old, _ := d.roster.Node(name)
@@ -69,7 +86,7 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 		return d.replace(old, public, cmp.Or(host, setup.HostOf(old)))
 	})
 	if err != nil && !errors.Is(err, errDone) {
-		return roster.Node{}, 0, err
+		return Replacement{}, err
 	}
 	n, _ := o.Roster.Node(name)
 	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
@@ -77,13 +94,22 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
-	err = o.await(ctx, "five certifiers to approve the new committee", func(*Survey) bool {
-		return o.committee() == o.Roster.Committee()
+	seated := func() bool { return o.committee() == o.Roster.Committee() }
+	giveUp := time.Now().Add(newcomerPatience)
+	err = o.await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *Survey) bool {
+		onlyTheStartIsMissing := key != (proof.PublicKey{}) && s.Consenting >= proof.Quorum && !s.Current[name]
+		if !onlyTheStartIsMissing {
+			giveUp = time.Now().Add(newcomerPatience)
+		}
+		return seated() || time.Now().After(giveUp)
 	})
-	if err == nil {
-		err = o.listHandovers()
+	if err != nil {
+		return Replacement{}, err
 	}
-	return n, o.verifier.Epoch(), err
+	if !seated() {
+		return Replacement{Node: n, Epoch: o.verifier.Epoch() + 1}, nil
+	}
+	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, o.listHandovers()
 }
 
 // listHandovers adds the known handovers to the public network file and the
@@ -118,7 +144,7 @@ func (o *Operator) checkVacancy(s *Survey, seat int) error {
 	inForce, asked := o.committee(), o.Roster.Committee()
 	for other := range inForce {
 		if other != seat && inForce[other] != asked[other] {
-			return fmt.Errorf("the replacement of %s is still waiting for approval: finish that first", roster.CertifierName(other))
+			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first", roster.CertifierName(other))
 		}
 	}
 	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {

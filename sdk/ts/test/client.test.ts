@@ -165,10 +165,10 @@ describe("a network with two shards and two gateways", () => {
       "--public-key",
       newcomer.publicKey,
     );
-    await until("the new epoch", async () => (await client.latest()).header.epoch === 1);
+    await replacing;
     await writeFile(join(local.dir, "certifier-3", "node.key"), newcomer.toPem(), { mode: 0o600 });
     local.restart("certifier-3");
-    await replacing;
+    await until("the new epoch", async () => (await client.latest()).header.epoch === 1);
 
     const result = await client.spend(local.fresh());
     assert(result.outcome === "certified");
