@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bufio"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -16,6 +15,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/transport/lobby"
 	"keelstone.example/keelstone/internal/wire"
 )
 
@@ -27,9 +27,16 @@ const socketBuffer = 256 << 10
 // to make progress, and batches them once it is given buffers.
 type socket struct {
 	net.Conn
-	in  *bufio.Reader
-	out *bufio.Writer
+	in  io.Reader
+	out io.Writer
 }
+
+// newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
+func newSocket(raw net.Conn) *socket {
+	return &socket{Conn: raw, in: io.LimitReader(timed{raw}, maxHandshakeBytes), out: timed{raw}}
+}
+
+func (s *socket) trust() { s.in = timed{s.Conn} }
 
 // timed is a socket without its buffers.
 type timed struct{ net.Conn }
@@ -44,19 +51,8 @@ func (t timed) Write(p []byte) (int, error) {
 	return t.Conn.Write(p)
 }
 
-func (s *socket) Read(p []byte) (int, error) {
-	if s.in != nil {
-		return s.in.Read(p)
-	}
-	return timed{s.Conn}.Read(p)
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	if s.out != nil {
-		return s.out.Write(p)
-	}
-	return timed{s.Conn}.Write(p)
-}
+func (s *socket) Read(p []byte) (int, error)  { return s.in.Read(p) }
+func (s *socket) Write(p []byte) (int, error) { return s.out.Write(p) }
 
 func bufferSize(lane wire.Lane) int {
 	if lane == wire.Control {
@@ -98,7 +94,7 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
-	c := &conn{socket: &socket{Conn: raw}, peer: peer, lane: lane}
+	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
 	c.tls = tls.Client(c.socket, t.tlsConfig(func(key ed25519.PublicKey) error {
 		if !key.Equal(peer.Key) {
 			return fmt.Errorf("the node at %s does not hold the key of %s", peer.Address, peer.Name)
@@ -112,6 +108,8 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 		c.close()
 		return nil, err
 	}
+	c.socket.trust()
+	t.door.recognise(peer.Name, raw)
 	return c, nil
 }
 
@@ -124,24 +122,41 @@ func sharePort(_, _ string, raw syscall.RawConn) error {
 }
 
 // greet is the accepting side of dial.
-func (t *Transport) greet(raw net.Conn) (*conn, error) {
-	defer time.AfterFunc(silenceLimit, func() { raw.Close() }).Stop()
-	c := &conn{socket: &socket{Conn: raw}}
-	c.tls = tls.Server(c.socket, t.tlsConfig(func(key ed25519.PublicKey) error {
+func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, silenceLimit)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	c := &conn{socket: newSocket(raw)}
+	config := t.tlsConfig(func(key ed25519.PublicKey) error {
 		var known bool
 		if c.peer, known = t.config.Roster().ByKey(key); !known {
 			return errors.New("its key is not in the roster")
 		}
 		return nil
-	}))
+	})
+	// This runs once the caller's first message is whole, and before any cryptography.
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+		return nil, guest.AwaitTurn(ctx)
+	}
+	c.tls = tls.Server(c.socket, config)
 	lane, err := c.readByte()
 	if err != nil {
 		return nil, err
 	}
-	if c.lane = wire.Lane(lane); c.lane >= allLanes && c.lane != exchangeLane {
-		return nil, fmt.Errorf("%s asked for unknown lane %d", c.peer.Name, lane)
+	c.lane = wire.Lane(lane)
+	if !mayUse(c.peer.Role, c.lane) {
+		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
 	}
+	c.socket.trust()
 	return c, c.writeByte(0)
+}
+
+// mayUse keeps a peer from gaining a budget on each lane that its role has no use for.
+func mayUse(role roster.Role, lane wire.Lane) bool {
+	if lane == secondBurst {
+		lane = wire.Burst
+	}
+	return lane == exchangeLane || wire.SendsOn(role, lane)
 }
 
 // tlsConfig trusts keys, not certificates. The handshake proves that the peer

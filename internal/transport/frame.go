@@ -3,18 +3,13 @@ package transport
 import (
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 const frameHeader = 8
 
-// maxMinorBulk bounds the bulk of every role but the aggregator, so that a
-// lying certifier or gateway cannot make a node allocate much.
-const maxMinorBulk = 4 << 20
+// maxKeptHead bounds the buffer that a connection keeps between frames.
+const maxKeptHead = 256 << 10
 
 // errMalformed marks what no honest peer sends.
 var errMalformed = errors.New("malformed message")
@@ -27,6 +22,8 @@ type frame struct {
 }
 
 func (f frame) size() int { return len(f.head) + len(f.bulk) }
+
+func (f frame) isStale() bool { return f.stale != nil && f.stale() }
 
 // frameWriter writes frames without copying their bulk.
 type frameWriter struct {
@@ -45,30 +42,40 @@ func (fw *frameWriter) write(f frame) error {
 	return err
 }
 
-// frameReader reads the frames of one sender.
+// frameSize is what a frame's header announces.
+type frameSize struct{ head, bulk int }
+
+func (s frameSize) total() int { return s.head + s.bulk }
+
+// frameReader reads each frame in two steps, so that its caller can refuse it,
+// or wait for room, before any memory is taken.
 type frameReader struct {
 	r      io.Reader
-	sender roster.Role
 	header [frameHeader]byte
 	head   []byte
 }
 
-// read returns a frame whose bulk is the caller's, and whose head lasts until the next read.
-func (fr *frameReader) read() (frame, error) {
+func (fr *frameReader) readSize() (frameSize, error) {
 	if _, err := io.ReadFull(fr.r, fr.header[:]); err != nil {
-		return frame{}, err
+		return frameSize{}, err
 	}
-	headSize, bulkSize := binary.BigEndian.Uint32(fr.header[:]), binary.BigEndian.Uint32(fr.header[4:])
-	if headSize > wire.MaxHead || bulkSize > wire.MaxBulk || fr.sender != roster.Aggregator && bulkSize > maxMinorBulk {
-		return frame{}, fmt.Errorf("%w: %d+%d bytes is over the bound", errMalformed, headSize, bulkSize)
+	head, bulk := binary.BigEndian.Uint32(fr.header[:]), binary.BigEndian.Uint32(fr.header[4:])
+	return frameSize{int(head), int(bulk)}, nil
+}
+
+// readBody returns a frame whose bulk is the caller's, and whose head lasts until the next read.
+func (fr *frameReader) readBody(size frameSize) (frame, error) {
+	head := fr.head
+	if cap(head) < size.head {
+		head = make([]byte, size.head)
 	}
-	if cap(fr.head) < int(headSize) {
-		fr.head = make([]byte, headSize)
+	if cap(head) <= maxKeptHead {
+		fr.head = head
 	}
-	f := frame{head: fr.head[:headSize]}
+	f := frame{head: head[:size.head]}
 	_, err := io.ReadFull(fr.r, f.head)
-	if err == nil && bulkSize > 0 {
-		f.bulk = make([]byte, bulkSize)
+	if err == nil && size.bulk > 0 {
+		f.bulk = make([]byte, size.bulk)
 		_, err = io.ReadFull(fr.r, f.bulk)
 	}
 	return f, err

@@ -4,8 +4,9 @@ import (
 	"bufio"
 	"context"
 	"errors"
-	"io"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/wire"
 )
@@ -25,6 +26,12 @@ func newLink(t *Transport, key linkKey) *link {
 	return &link{t: t, linkKey: key, queue: newQueue(maxQueued[key.lane]), redial: make(chan struct{}, 1)}
 }
 
+func (l *link) dropStale() {
+	if count := l.queue.dropStale(); count > 0 {
+		dropped.WithLabelValues(laneNames[l.lane], "stale").Add(float64(count))
+	}
+}
+
 func (l *link) run() {
 	if l.peer == l.t.config.Name {
 		l.loopBack()
@@ -36,7 +43,7 @@ func (l *link) run() {
 		c, err := l.t.dial(l.t.ctx, peer, l.lane)
 		l.report(&down, err)
 		if err == nil {
-			l.t.broke(peer, l.lane, l.feed(c))
+			l.t.broke(peer, l.lane, l.feed(c), func() {})
 			wait = minRedial
 		} else {
 			l.queue.drain(func(frame, bool) { dropped.WithLabelValues(laneNames[l.lane], "peer_down").Inc() })
@@ -70,17 +77,13 @@ func (l *link) feed(c *conn) (err error) {
 	context.AfterFunc(ctx, c.close)
 	out := bufio.NewWriterSize(timed{c.socket.Conn}, bufferSize(l.lane))
 	c.socket.out = out
-	// The peer's heartbeats are read below TLS. Their content means nothing,
-	// and TLS could answer a bad record with an alert, racing with our writes.
-	l.t.tasks.Go(func() {
-		_, err := io.CopyBuffer(struct{ io.Writer }{io.Discard}, timed{c.socket.Conn}, make([]byte, 256))
-		hangUp(errors.Join(err, io.EOF))
-	})
+	l.t.tasks.Go(func() { hangUp(hearBeats(ctx, c)) })
+	l.t.tasks.Go(func() { hangUp(l.t.watchRoster(ctx, c.peer)) })
 	heartbeat := time.NewTicker(heartbeatEvery)
 	defer heartbeat.Stop()
 	writer, sent := frameWriter{w: c.tls}, sentBytes.WithLabelValues(laneNames[l.lane])
 	write := func(f frame, last bool) {
-		if f.stale != nil && f.stale() {
+		if f.isStale() {
 			dropped.WithLabelValues(laneNames[l.lane], "stale").Inc()
 		} else if err == nil {
 			err = writer.write(f)
@@ -95,15 +98,28 @@ func (l *link) feed(c *conn) (err error) {
 		case <-l.queue.ready:
 			l.queue.drain(write)
 		case <-heartbeat.C:
-			if !l.t.current(c.peer) {
-				return errReplaced
-			}
 			write(frame{}, true)
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
 	}
 	return err
+}
+
+// hearBeats reads the peer's heartbeats until they stop. It reads below TLS: their
+// content means nothing, and TLS could answer a bad record with an alert, racing
+// with our writes. Its pace keeps a peer that sends more from using up a core.
+func hearBeats(ctx context.Context, c *conn) error {
+	pace := rate.NewLimiter(rate.Every(10*time.Millisecond), 16)
+	beats := make([]byte, 256)
+	for {
+		if _, err := (timed{c.socket.Conn}).Read(beats); err != nil {
+			return err
+		}
+		if err := pace.Wait(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 // loopBack delivers what the node sends to itself, decoded like any other message.

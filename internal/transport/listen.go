@@ -8,23 +8,8 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
-
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/transport/lobby"
 	"keelstone.example/keelstone/internal/wire"
-)
-
-const (
-	// maxHandshakes bounds the connections that have not yet shown a key.
-	maxHandshakes = 512
-	// A connection is not read while this much of what it delivered waits for
-	// the receiver, so no peer can bury another's messages or fill the memory.
-	maxBacklogBytes    = 16 << 20
-	maxBacklogMessages = 64
-	// A gateway sends a small message every 2 ms. A leader that is short of cores must
-	// still take them in, as it cannot refuse what waits unseen in the connection.
-	maxGatewayBacklog = 256
 )
 
 // Listen starts accepting peers on listener, which Close closes. It is called once.
@@ -35,115 +20,129 @@ func (t *Transport) Listen(listener net.Listener, receiver Receiver) {
 	t.tasks.Go(func() { t.accept(listener) })
 }
 
+// accept never waits for a caller, so the kernel's queue keeps moving in a flood.
 func (t *Transport) accept(listener net.Listener) {
-	handshakes := semaphore.NewWeighted(maxHandshakes)
-	complain := &rate.Sometimes{Interval: 5 * time.Second}
-	for handshakes.Acquire(t.ctx, 1) == nil {
+	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if err != nil {
-			handshakes.Release(1)
-			complain.Do(func() { t.config.Log.Warn("cannot accept a connection", "error", err) })
+			t.complain("accept", "cannot accept a connection", "error", err)
 			time.Sleep(minRedial)
 			continue
 		}
-		t.tasks.Go(func() {
-			defer raw.Close()
-			defer context.AfterFunc(t.ctx, func() { raw.Close() })()
-			c, err := t.greet(raw)
-			handshakes.Release(1)
-			if err != nil {
-				rejected.WithLabelValues("handshake").Inc()
-			} else if err = t.serve(c); errors.Is(err, errMalformed) {
-				rejected.WithLabelValues("message").Inc()
-			} else {
-				return
-			}
-			complain.Do(func() { t.config.Log.Warn("hung up on a peer", "address", raw.RemoteAddr().String(), "error", err) })
-		})
+		guest := t.door.enter(raw)
+		t.tasks.Go(func() { t.attend(raw, guest) })
 	}
 }
 
-// serve runs an accepted connection until it breaks.
+// attend runs an accepted connection from its handshake to its end.
+func (t *Transport) attend(raw net.Conn, guest *lobby.Guest) {
+	defer raw.Close()
+	c, err := t.greet(raw, guest)
+	guest.Leave()
+	if err != nil {
+		t.reject("handshake", raw.RemoteAddr().String(), err)
+		return
+	}
+	t.door.recognise(c.peer.Name, raw)
+	switch err := t.serve(c); {
+	case errors.Is(err, errMalformed):
+		t.reject("message", c.peer.Name, err)
+	case errors.Is(err, errTooSlow):
+		t.reject("slow", c.peer.Name, err)
+	}
+}
+
+func (t *Transport) reject(reason, peer string, err error) {
+	rejected.WithLabelValues(reason).Inc()
+	t.complain(reason, "hung up on a peer", "peer", peer, "error", err)
+}
+
+// serve reads a peer's connection until it breaks, and returns why it did.
 func (t *Transport) serve(c *conn) error {
-	if c.lane == exchangeLane {
-		return t.answer(c)
+	ctx, hangUp := context.WithCancelCause(t.ctx)
+	defer hangUp(nil)
+	context.AfterFunc(ctx, c.close)
+	b := t.admit(c, hangUp)
+	if err := b.reading.Acquire(ctx, 1); err != nil {
+		return context.Cause(ctx)
 	}
-	t.admit(c)
-	ctx, cancel := context.WithCancel(t.ctx)
-	t.tasks.Go(func() {
-		beat(ctx, c)
-		cancel()
-	})
-	err := t.receive(ctx, c)
-	cancel()
-	c.close()
-	t.broke(c.peer, c.lane, err)
-	return err
+	defer b.reading.Release(1)
+	t.tasks.Go(func() { hangUp(t.watchRoster(ctx, c.peer)) })
+	in := &intake{frames: frameReader{r: c.tls}, budget: b, hangUp: hangUp}
+	if c.lane == exchangeLane {
+		hangUp(t.answer(ctx, c, in))
+		return context.Cause(ctx)
+	}
+	t.tasks.Go(func() { hangUp(beat(ctx, c)) })
+	hangUp(t.receive(ctx, c, in))
+	// The news of the break waits for the receiver too, so it is paid for like a message.
+	release, err := b.reserve(t.ctx, 0)
+	if err == nil {
+		t.broke(c.peer, c.lane, context.Cause(ctx), release)
+	}
+	return context.Cause(ctx)
 }
 
-// admit makes c the peer's only connection on its lane, and wakes our own links to it.
-func (t *Transport) admit(c *conn) {
+// admit makes c the peer's only connection on its lane, and returns that lane's
+// budget. It wakes our own links to the peer, which has evidently started.
+func (t *Transport) admit(c *conn, hangUp context.CancelCauseFunc) *budget {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	key := linkKey{c.peer.Name, c.lane}
-	if old := t.inbound[key]; old != nil {
-		old.close()
+	b := t.budgets[key]
+	if b == nil {
+		b = newBudget(c.peer.Role, c.lane)
+		t.budgets[key] = b
 	}
-	t.inbound[key] = c
+	b.hangUpNewest(errSuperseded)
+	b.hangUpNewest = hangUp
 	for lane := range allLanes {
 		if l := t.links[linkKey{c.peer.Name, lane}]; l != nil {
 			signal(l.redial)
 		}
 	}
+	return b
 }
 
 // beat sends heartbeats until ctx ends or c breaks.
-func beat(ctx context.Context, c *conn) {
+func beat(ctx context.Context, c *conn) error {
 	for {
 		select {
 		case <-time.After(heartbeatEvery):
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
-		if c.writeByte(0) != nil {
-			return
+		if err := c.writeByte(0); err != nil {
+			return err
 		}
 	}
 }
 
-func (t *Transport) receive(ctx context.Context, c *conn) error {
+func (t *Transport) receive(ctx context.Context, c *conn, in *intake) error {
 	c.socket.in = bufio.NewReaderSize(timed{c.socket.Conn}, bufferSize(c.lane))
-	reader := frameReader{r: c.tls, sender: c.peer.Role}
-	backlog := semaphore.NewWeighted(maxBacklogBytes)
-	least := maxBacklogBytes / maxBacklogMessages
-	if c.peer.Role == roster.Gateway {
-		least = maxBacklogBytes / maxGatewayBacklog
-	}
 	received := receivedBytes.WithLabelValues(laneNames[c.lane])
 	for {
-		f, err := reader.read()
-		switch {
-		case err != nil:
+		f, release, err := in.next(ctx)
+		if err != nil {
 			return err
-		case !t.current(c.peer):
+		}
+		if !t.current(c.peer) {
+			release()
 			return errReplaced
-		case f.size() == 0 || t.cutOff("in", c.peer.Name):
+		}
+		if t.cutOff("in", c.peer.Name) {
+			release()
 			continue
 		}
 		received.Add(float64(f.size()))
 		m, err := wire.Decode(c.peer.Role, f.head, f.bulk)
 		if err != nil {
-			return fmt.Errorf("%w from %s: %w", errMalformed, c.peer.Name, err)
+			release()
+			return fmt.Errorf("%w: %w", errMalformed, err)
 		}
-		weight := int64(min(max(f.size(), least), maxBacklogBytes))
-		if !backlog.TryAcquire(weight) {
-			if err := backlog.Acquire(ctx, weight); err != nil {
-				return err
-			}
-		}
-		t.deliver(c.peer, m, func() { backlog.Release(weight) })
+		t.deliver(c.peer, m, release)
 	}
 }

@@ -41,23 +41,53 @@ func (q *queue) push(f frame) bool {
 	return fits
 }
 
-// drain removes the waiting frames and calls use on each. It lets go of each
-// frame as it is used, so a long batch does not pin the memory of its start.
+// drain removes the frames that are waiting now, one at a time, and calls use on each.
 func (q *queue) drain(use func(f frame, last bool)) {
 	q.mu.Lock()
-	frames := q.frames
-	q.frames = nil
+	waiting := len(q.frames)
 	q.mu.Unlock()
-	for i, f := range frames {
-		use(f, i == len(frames)-1)
-		if f.sent != nil {
-			f.sent()
+	for i := range waiting {
+		f, left, ok := q.popIf(func(frame) bool { return true })
+		if !ok {
+			return
 		}
-		frames[i] = frame{}
-		q.mu.Lock()
-		q.bytes -= f.size() + frameOverhead
-		q.mu.Unlock()
+		use(f, left == 0 || i == waiting-1)
+		q.release(f)
 	}
+}
+
+// dropStale removes the oldest frames while they are stale, and counts them. Left
+// until their turn, they would let a peer that reads slowly pin a full queue of memory.
+func (q *queue) dropStale() int {
+	for count := 0; ; count++ {
+		f, _, ok := q.popIf(frame.isStale)
+		if !ok {
+			return count
+		}
+		q.release(f)
+	}
+}
+
+// popIf removes the oldest frame if it is wanted. It counts against the limit until it is released.
+func (q *queue) popIf(wanted func(frame) bool) (f frame, left int, ok bool) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if len(q.frames) == 0 || !wanted(q.frames[0]) {
+		return frame{}, len(q.frames), false
+	}
+	f = q.frames[0]
+	q.frames[0] = frame{}
+	q.frames = q.frames[1:]
+	return f, len(q.frames), true
+}
+
+func (q *queue) release(f frame) {
+	if f.sent != nil {
+		f.sent()
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.bytes -= f.size() + frameOverhead
 }
 
 // size counts the frames that are waiting or being used, in bytes.

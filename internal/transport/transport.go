@@ -8,6 +8,9 @@
 // Delivery is at most once, and in order within a connection. Send never
 // blocks: a message is dropped if its peer is down or its queue is full.
 //
+// Every connection has an owner, whose limits apply before memory is taken. Until
+// it has shown a key, that is its host (door.go). Then it is the peer (budget.go).
+//
 // After the handshake the dialler sends its lane as one byte, then frames:
 //
 //	head length (u32) | bulk length (u32) | head | bulk
@@ -22,6 +25,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/fault"
 	"keelstone.example/keelstone/internal/roster"
@@ -78,13 +83,16 @@ type Transport struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
+	door   *door
+
+	complaints sync.Map // a *rate.Sometimes for each topic
 
 	receiver  Receiver      // set once, before listening is closed
 	listening chan struct{} // closed by Listen
 
 	mu      sync.RWMutex
 	links   map[linkKey]*link
-	inbound map[linkKey]*conn
+	budgets map[linkKey]*budget
 }
 
 // New returns a transport that can send at once, and receives after Listen.
@@ -94,8 +102,8 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		config: config, cert: cert, listening: make(chan struct{}),
-		links: map[linkKey]*link{}, inbound: map[linkKey]*conn{},
+		config: config, cert: cert, door: newDoor(), listening: make(chan struct{}),
+		links: map[linkKey]*link{}, budgets: map[linkKey]*budget{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t, nil
@@ -119,12 +127,7 @@ func (t *Transport) enqueue(to string, m any, sent func()) bool {
 	if t.cutOff("out", to) {
 		return false
 	}
-	l := t.link(linkKey{to, lane})
-	if lane == wire.Burst && l != nil {
-		if other := t.link(linkKey{to, secondBurst}); other != nil && other.queue.size() < l.queue.size() {
-			l = other
-		}
-	}
+	l := t.linkFor(to, lane)
 	switch {
 	case l == nil:
 		dropped.WithLabelValues(laneNames[lane], "unknown_peer").Inc()
@@ -134,6 +137,27 @@ func (t *Transport) enqueue(to string, m any, sent func()) bool {
 		return true
 	}
 	return false
+}
+
+// linkFor returns the link with the shortest queue that serves lane, or nil.
+func (t *Transport) linkFor(to string, lane wire.Lane) *link {
+	first := t.link(linkKey{to, lane})
+	if first == nil {
+		return nil
+	}
+	first.dropStale()
+	if lane != wire.Burst {
+		return first
+	}
+	second := t.link(linkKey{to, secondBurst})
+	if second == nil {
+		return first
+	}
+	second.dropStale()
+	if second.queue.size() < first.queue.size() {
+		return second
+	}
+	return first
 }
 
 // link finds or starts the link for key. It returns nil if there can be none.
@@ -188,6 +212,28 @@ func (t *Transport) current(peer roster.Node) bool {
 	return ok && now.Key.Equal(peer.Key) && now.Address == peer.Address
 }
 
+// watchRoster returns once ctx ends or the roster drops peer's key, whatever
+// peer's connection is in the middle of.
+func (t *Transport) watchRoster(ctx context.Context, peer roster.Node) error {
+	for {
+		select {
+		case <-time.After(heartbeatEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !t.current(peer) {
+			return errReplaced
+		}
+	}
+}
+
+// complain logs a warning, but few on one topic, so that nobody can fill the
+// log or drown out another topic.
+func (t *Transport) complain(topic, message string, attributes ...any) {
+	sometimes, _ := t.complaints.LoadOrStore(topic, &rate.Sometimes{Interval: 5 * time.Second})
+	sometimes.(*rate.Sometimes).Do(func() { t.config.Log.Warn(message, attributes...) })
+}
+
 // cutOff reports whether a fault control silently loses what travels in the
 // given direction: link.out and link.in for every peer, link.out.NAME and
 // link.in.NAME for one.
@@ -209,18 +255,27 @@ func (t *Transport) deliver(from roster.Node, m any, handled func()) {
 	}
 }
 
-// broke reports the end of a connection that had been established.
-func (t *Transport) broke(peer roster.Node, lane wire.Lane, err error) {
+// broke reports the end of a connection that had been established, and calls
+// handled once the receiver has taken the news or needs none.
+func (t *Transport) broke(peer roster.Node, lane wire.Lane, err error, handled func()) {
 	if t.ctx.Err() != nil {
+		handled()
 		return
 	}
 	broken.WithLabelValues(laneNames[lane]).Inc()
 	t.config.Log.Debug("connection broke", "peer", peer.Name, "lane", laneNames[lane], "error", err)
+	if !t.isListening() || t.cutOff("in", peer.Name) {
+		handled()
+		return
+	}
+	t.deliver(peer, &wire.Disconnected{}, handled)
+}
+
+func (t *Transport) isListening() bool {
 	select {
 	case <-t.listening:
-		if !t.cutOff("in", peer.Name) {
-			t.deliver(peer, &wire.Disconnected{}, func() {})
-		}
+		return true
 	default:
+		return false
 	}
 }

@@ -195,14 +195,11 @@ func TestSilentPeerIsNoticedByBothEnds(t *testing.T) {
 		c := newCluster(t)
 		from, own := c.start(leader)
 		from.Send(certifier, &wire.Ahead{})
-		raw, err := c.listeners[certifier].Accept()
+		mute, err := greetNext(c.open(c.config(certifier)), c.listeners[certifier])
 		if err != nil {
 			t.Fatal(err)
 		}
-		defer raw.Close()
-		if _, err := c.open(c.config(certifier)).greet(raw); err != nil {
-			t.Fatal(err)
-		}
+		defer mute.close()
 		next[wire.Disconnected](t, own, certifier)
 	})
 }
@@ -217,10 +214,10 @@ func TestBacklogIsBoundedByLane(t *testing.T) {
 		Deliver: func(from roster.Node, m any) { inbox <- delivery{from.Name, m} },
 		Post:    func(f func()) { posted <- f },
 	})
-	for range 10 * maxBacklogMessages {
+	for range 10 * allowances[roster.Aggregator].backlogMessages {
 		from.Send(certifier, &wire.Ahead{})
 	}
-	for range maxBacklogMessages {
+	for range allowances[roster.Aggregator].backlogMessages {
 		<-posted
 	}
 	from.Send(certifier, &wire.Status{})
@@ -233,10 +230,10 @@ func TestAGatewayHasALongerBacklog(t *testing.T) {
 	from, _ := c.start(roster.GatewayName(0))
 	posted := make(chan func(), 4096)
 	c.open(c.config(leader)).Listen(c.listeners[leader], Receiver{Deliver: func(roster.Node, any) {}, Post: func(f func()) { posted <- f }})
-	for range maxGatewayBacklog {
+	for range 256 {
 		from.Send(leader, &wire.Submit{})
 	}
-	for i := range maxGatewayBacklog {
+	for i := range 256 {
 		select {
 		case <-posted:
 		case <-time.After(time.Minute):
@@ -264,7 +261,11 @@ func FuzzFrames(f *testing.F) {
 	f.Add([]byte{0, 0, 0, 2, 0, 0, 0, 1, 1, 2, 3})
 	f.Add(bytes.Repeat([]byte{255}, frameHeader))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		got, err := (&frameReader{r: bytes.NewReader(data), sender: roster.Gateway}).read()
+		if bytes.HasPrefix(data, make([]byte, frameHeader)) {
+			return // a heartbeat, which is not handed on
+		}
+		in := intake{frames: frameReader{r: bytes.NewReader(data)}, budget: newBudget(roster.Gateway, wire.Data), hangUp: func(error) {}}
+		got, _, err := in.next(t.Context())
 		if err != nil {
 			if !errors.Is(err, errMalformed) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
 				t.Fatal(err)

@@ -45,7 +45,7 @@ type Bulk struct {
 	// calls it, from any goroutine, once the message is written or dropped.
 	Sent func() `cbor:"-"`
 	// Stale, if set, reports that the message is of no more use. The transport asks,
-	// from any goroutine, when its turn in the queue comes, and then drops it.
+	// from any goroutine, while the message waits in its queue, and then drops it.
 	Stale func() bool `cbor:"-"`
 	// Urgent sends a small message on the control lane, past the others of its kind.
 	Urgent bool `cbor:"-"`
@@ -106,6 +106,13 @@ func LaneOf(m any) Lane {
 		return Control
 	}
 	return specOf(m).lane
+}
+
+// SendsOn reports whether a node of the given role has any message for lane.
+func SendsOn(sender roster.Role, lane Lane) bool {
+	return slices.ContainsFunc(byKind[:], func(s *spec) bool {
+		return s != nil && s.lane == lane && slices.Contains(s.senders, sender)
+	})
 }
 
 // Encode returns the two parts of m. bulk is m's own slice, not a copy.
