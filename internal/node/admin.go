@@ -41,8 +41,7 @@ func (n *node) serveAdmin(listener net.Listener) {
 	}
 	mux.Handle("/faults", fault.Handler())
 	mux.Handle("/faults/", fault.Handler())
-	server := http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute}
-	n.fail(server.Serve(listener))
+	n.fail(newAdminServer(mux).Serve(listener))
 }
 
 func (n *node) ready(ctx context.Context) (bool, error) {
@@ -56,14 +55,19 @@ func (n *node) ready(ctx context.Context) (bool, error) {
 // the admin port is opened to them for its metrics.
 func localOnly(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		remote, _ := netip.ParseAddrPort(r.RemoteAddr)
-		local, _ := netip.ParseAddrPort(fmt.Sprint(r.Context().Value(http.LocalAddrContextKey)))
-		if !remote.Addr().IsLoopback() && (!remote.IsValid() || remote.Addr() != local.Addr()) {
+		if !sameMachine(r.RemoteAddr, fmt.Sprint(r.Context().Value(http.LocalAddrContextKey))) {
 			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
 			return
 		}
 		next(w, r)
 	}
+}
+
+// sameMachine reports whether a connection's two addresses are of one machine.
+func sameMachine(remoteAddress, localAddress string) bool {
+	remote, _ := netip.ParseAddrPort(remoteAddress)
+	local, _ := netip.ParseAddrPort(localAddress)
+	return remote.Addr().IsLoopback() || remote.IsValid() && remote.Addr() == local.Addr()
 }
 
 func verdict(w http.ResponseWriter, good bool, word string) {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	dto "github.com/prometheus/client_model/go"
+	"golang.org/x/sync/singleflight"
 
 	"keelstone.example/keelstone/internal/backup"
 	"keelstone.example/keelstone/internal/config"
@@ -22,9 +23,6 @@ import (
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/tree"
 )
-
-// maxScrapes bounds the scrapes that run at once.
-const maxScrapes = 4
 
 var (
 	readyGauge     = gauge("node_ready", "1 if the node is caught up and can do its job.")
@@ -58,7 +56,7 @@ func (n *node) metrics() http.Handler {
 	self := n.folder.Self()
 	infoGauge.WithLabelValues(self.Name, self.Role.String(), n.folder.Network.ID.String(), release.Version()).Set(1)
 	memoryCapGauge.Set(float64(n.settings.MemoryCap))
-	return promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+	gather := func() (any, error) {
 		n.measure()
 		families, err := prometheus.DefaultGatherer.Gather()
 		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool {
@@ -66,7 +64,14 @@ func (n *node) metrics() http.Handler {
 			owner, owned := owners[family]
 			return owned && owner != self.Role
 		}), err
-	}), promhttp.HandlerOpts{MaxRequestsInFlight: maxScrapes})
+	}
+	// Scrapes that overlap share one gathering, and hold nothing that another needs
+	// while they are sent. Compressing would take a megabyte for each.
+	var gathering singleflight.Group
+	return promhttp.HandlerFor(prometheus.GathererFunc(func() ([]*dto.MetricFamily, error) {
+		families, err, _ := gathering.Do("", gather)
+		return families.([]*dto.MetricFamily), err
+	}), promhttp.HandlerOpts{DisableCompression: true})
 }
 
 // measure sets the gauges that nothing else keeps up to date.
