@@ -12,16 +12,16 @@ import (
 )
 
 func init() {
-	wire.Register[Open](40, wire.Control, roster.Aggregator)
-	wire.Register[Prepare](41, wire.Control, roster.Aggregator)
-	wire.Register[Commit](42, wire.Control, roster.Aggregator)
-	wire.Register[SliceQuery](43, wire.Control, roster.Aggregator)
-	wire.Register[Promised](44, wire.Control, roster.Certifier)
-	wire.Register[PrepareVote](45, wire.Control, roster.Certifier)
-	wire.Register[CommitVote](46, wire.Control, roster.Certifier)
-	wire.Register[Refusal](47, wire.Control, roster.Certifier)
-	wire.Register[Lacking](48, wire.Control, roster.Certifier)
-	wire.Register[SliceHeld](49, wire.Control, roster.Certifier)
+	wire.Register[Open]()
+	wire.Register[Prepare]()
+	wire.Register[Commit]()
+	wire.Register[SliceQuery]()
+	wire.Register[Promised]()
+	wire.Register[PrepareVote]()
+	wire.Register[CommitVote]()
+	wire.Register[Refusal]()
+	wire.Register[Lacking]()
+	wire.Register[SliceHeld]()
 }
 
 // Open starts a ballot. It is signed so that certifiers can show it to others

@@ -12,8 +12,8 @@ import (
 )
 
 func init() {
-	wire.Register[Inquiry](55, wire.Control, roster.Certifier)
-	wire.Register[Knowledge](56, wire.Control, roster.Certifier)
+	wire.Register[Inquiry]()
+	wire.Register[Knowledge]()
 }
 
 const (

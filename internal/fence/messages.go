@@ -3,7 +3,6 @@ package fence
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 )
 
@@ -44,11 +43,11 @@ type Ping struct{ Nonce uint64 }
 type Pong struct{ Nonce uint64 }
 
 func init() {
-	wire.Register[Ask](70, wire.Control, roster.Aggregator)
-	wire.Register[Granted](71, wire.Control, roster.Certifier)
-	wire.Register[Note](72, wire.Control, roster.Aggregator)
-	wire.Register[Noted](73, wire.Control, roster.Certifier)
-	wire.Register[Refused](74, wire.Control, roster.Certifier)
-	wire.Register[Ping](75, wire.Control, roster.Aggregator)
-	wire.Register[Pong](76, wire.Control, roster.Certifier)
+	wire.Register[Ask]()
+	wire.Register[Granted]()
+	wire.Register[Note]()
+	wire.Register[Noted]()
+	wire.Register[Refused]()
+	wire.Register[Ping]()
+	wire.Register[Pong]()
 }

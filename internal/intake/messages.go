@@ -4,7 +4,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
@@ -54,10 +53,10 @@ type Fetched struct {
 }
 
 func init() {
-	wire.Register[Signal](80, wire.Control, roster.Aggregator)
-	wire.Register[Append](81, wire.Data, roster.Aggregator)
-	wire.Register[Fetch](82, wire.Control, roster.Aggregator)
-	wire.Register[Fetched](83, wire.Data, roster.Aggregator)
+	wire.Register[Signal]()
+	wire.Register[Append]()
+	wire.Register[Fetch]()
+	wire.Register[Fetched]()
 }
 
 // Raft numbers its members from one.

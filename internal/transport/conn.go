@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -106,7 +107,7 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 	}
 	if err != nil {
 		c.close()
-		return nil, err
+		return nil, t.explainRefusal(peer, err)
 	}
 	c.socket.trust()
 	t.door.recognise(peer.Name, raw)
@@ -134,14 +135,16 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 		}
 		return nil
 	})
+	var mismatch error
 	// This runs once the caller's first message is whole, and before any cryptography.
-	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		mismatch = t.compareVersions(hello.SupportedProtos)
 		return nil, guest.AwaitTurn(ctx)
 	}
 	c.tls = tls.Server(c.socket, config)
 	lane, err := c.readByte()
 	if err != nil {
-		return nil, err
+		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
 	}
 	c.lane = wire.Lane(lane)
 	if !mayUse(c.peer.Role, c.lane) {
@@ -162,7 +165,7 @@ func mayUse(role roster.Role, lane wire.Lane) bool {
 // tlsConfig trusts keys, not certificates. The handshake proves that the peer
 // holds the key in its certificate, and check decides whether that key may talk.
 func (t *Transport) tlsConfig(check func(ed25519.PublicKey) error) *tls.Config {
-	protocol := fmt.Sprintf("keelstone/%d/%x", wire.Version, t.config.Network[:])
+	protocol := t.protocol(wire.Version)
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{t.cert},

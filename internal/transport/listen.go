@@ -42,6 +42,10 @@ func (t *Transport) attend(raw net.Conn, guest *lobby.Guest) {
 	defer raw.Close()
 	c, err := t.greet(raw, guest)
 	guest.Leave()
+	if errors.Is(err, errOtherVersion) {
+		t.reject("version", raw.RemoteAddr().String(), err)
+		return
+	}
 	if err != nil {
 		t.reject("handshake", raw.RemoteAddr().String(), err)
 		return
@@ -139,6 +143,12 @@ func (t *Transport) receive(ctx context.Context, c *conn, in *intake) error {
 		}
 		received.Add(float64(f.size()))
 		m, err := wire.Decode(c.peer.Role, f.head, f.bulk)
+		if errors.Is(err, wire.ErrUnknownKind) {
+			release()
+			unknownKinds.Inc()
+			t.complain("kind", "skipped a message", "peer", c.peer.Name, "error", err)
+			continue
+		}
 		if err != nil {
 			release()
 			return fmt.Errorf("%w: %w", errMalformed, err)

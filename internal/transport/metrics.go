@@ -16,7 +16,8 @@ var (
 	receivedBytes = counter("received_bytes", "Message bytes read from peers.", "lane")
 	dropped       = counter("dropped_messages", "Messages that were never sent.", "lane", "reason")
 	broken        = counter("broken_connections", "Connections with peers that ended.", "lane")
-	rejected      = counter("rejected_connections", "Connections ended for a bad handshake, or a bad or slow message.", "reason")
+	rejected      = counter("rejected_connections", "Connections ended for a bad handshake, another version of the protocol, or a bad or slow message.", "reason")
+	unknownKinds  = counter("unknown_messages", "Messages that were skipped, as this build does not know their kind.").WithLabelValues()
 )
 
 // A series that first appears at 1 shows no increase, so alerts would miss it.
@@ -27,6 +28,7 @@ func init() {
 	rejected.WithLabelValues("handshake")
 	rejected.WithLabelValues("message")
 	rejected.WithLabelValues("slow")
+	rejected.WithLabelValues("version")
 }
 
 func counter(name, help string, labels ...string) *prometheus.CounterVec {

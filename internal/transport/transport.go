@@ -1,6 +1,7 @@
 // Package transport carries messages between nodes over TCP.
 //
-// Both ends of a connection prove their roster key with TLS 1.3. A node dials
+// Both ends of a connection prove their roster key with TLS 1.3, and compare
+// their networks and their versions of the protocol (version.go). A node dials
 // one connection for each peer and lane that it sends on, so bulk never delays
 // a vote. Messages flow only from the dialler; the other end sends back nothing
 // but heartbeats, and either end hangs up when the other falls silent.

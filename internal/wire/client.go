@@ -4,15 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() {
-	Register[Submit](15, Data, roster.Gateway)
-	Register[Lookup](16, Data, roster.Gateway)
-	Register[Answers](17, Data, roster.Aggregator)
-	Register[Status](18, Control, roster.Aggregator, roster.Certifier, roster.Gateway)
+	Register[Submit]()
+	Register[Lookup]()
+	Register[Answers]()
+	Register[Status]()
 }
 
 // Submit hands up to MaxEntrySpends unchecked spends to a shard's leader. Data

@@ -1,8 +1,8 @@
 // Package wire defines what nodes send each other.
 //
-// A message is a Go struct registered under a kind, with the roles that may
-// send it. It travels as a head (version, kind, CBOR body) and, if it embeds
-// Bulk, raw bytes that no encoder copies.
+// A message is a Go struct. messages.go lists each with its kind, its lane and the
+// roles that may send it. It travels as a head (version, kind, CBOR body) and,
+// if it embeds Bulk, raw bytes that no encoder copies.
 package wire
 
 import (
@@ -15,9 +15,6 @@ import (
 
 	"keelstone.example/keelstone/internal/roster"
 )
-
-// Version is the first byte of every message.
-const Version = 1
 
 // Bounds on one message.
 const (
@@ -71,11 +68,12 @@ func StaleOf(m any) func() bool {
 	return nil
 }
 
+// ErrUnknownKind marks a message that this build has no type for. Its receiver skips it.
+var ErrUnknownKind = errors.New("message of an unknown kind")
+
 type spec struct {
-	kind    byte
-	lane    Lane
-	senders []roster.Role
-	typ     reflect.Type
+	listing
+	typ reflect.Type
 }
 
 var (
@@ -83,13 +81,15 @@ var (
 	byType = map[reflect.Type]*spec{}
 )
 
-// Register makes *T a message that only senders may send. It is called from init.
-func Register[T any](kind byte, lane Lane, senders ...roster.Role) {
-	if byKind[kind] != nil {
-		panic(fmt.Sprintf("wire: kind %d registered twice", kind))
+// Register ties *T to its line in the list of messages. It is called from init.
+func Register[T any]() {
+	typ := reflect.TypeFor[T]()
+	i := slices.IndexFunc(messages, func(l listing) bool { return l.name == typ.String() })
+	if i < 0 {
+		panic(fmt.Sprintf("wire: add %v to the list in messages.go", typ))
 	}
-	s := &spec{kind, lane, senders, reflect.TypeFor[T]()}
-	byKind[kind], byType[reflect.TypeFor[*T]()] = s, s
+	s := &spec{messages[i], typ}
+	byKind[s.kind], byType[reflect.PointerTo(typ)] = s, s
 }
 
 func specOf(m any) *spec {
@@ -110,8 +110,8 @@ func LaneOf(m any) Lane {
 
 // SendsOn reports whether a node of the given role has any message for lane.
 func SendsOn(sender roster.Role, lane Lane) bool {
-	return slices.ContainsFunc(byKind[:], func(s *spec) bool {
-		return s != nil && s.lane == lane && slices.Contains(s.senders, sender)
+	return slices.ContainsFunc(messages, func(l listing) bool {
+		return l.lane == lane && slices.Contains(l.senders, sender)
 	})
 }
 
@@ -134,10 +134,13 @@ func Encode(m any) (head, bulk []byte, err error) {
 // Decode returns the message that a node of the given role sent. The message
 // keeps bulk, but not head.
 func Decode(sender roster.Role, head, bulk []byte) (any, error) {
-	if len(head) < 2 || head[0] != Version || byKind[head[1]] == nil {
-		return nil, errors.New("message of an unknown version or kind")
+	if len(head) < 2 || head[0] != Version {
+		return nil, errors.New("message of another version")
 	}
 	s := byKind[head[1]]
+	if s == nil {
+		return nil, fmt.Errorf("%w: %d", ErrUnknownKind, head[1])
+	}
 	if !slices.Contains(s.senders, sender) {
 		return nil, fmt.Errorf("a %v may not send %v", sender, s.typ)
 	}

@@ -10,11 +10,11 @@ import (
 )
 
 func init() {
-	Register[LeavesRequest](20, Control, roster.Aggregator)
-	Register[Leaves](21, Background, roster.Aggregator)
-	Register[Buckets](22, Background, roster.Aggregator)
-	Register[Heir](23, Control, roster.Aggregator)
-	Register[Relay](28, Control, roster.Aggregator)
+	Register[LeavesRequest]()
+	Register[Leaves]()
+	Register[Buckets]()
+	Register[Heir]()
+	Register[Relay]()
 }
 
 // LeavesRequest asks a replica for one page of a subtree's leaves of rounds

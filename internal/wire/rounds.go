@@ -2,21 +2,19 @@ package wire
 
 import (
 	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() {
-	readers := []roster.Role{roster.Aggregator, roster.Gateway, roster.Operator}
-	Register[Certified](6, Control, roster.Aggregator)
-	Register[LatestRequest](7, Control, readers...)
-	Register[Latest](8, Control, roster.Certifier, roster.Aggregator)
-	Register[RoundsRequest](9, Control, readers...)
-	Register[Rounds](10, Background, roster.Aggregator)
-	Register[ConsistencyRequest](11, Control, roster.Gateway)
-	Register[Consistency](12, Background, roster.Aggregator)
-	Register[AuditRequest](13, Control, roster.Gateway)
-	Register[AuditPage](14, Background, roster.Aggregator)
+	Register[Certified]()
+	Register[LatestRequest]()
+	Register[Latest]()
+	Register[RoundsRequest]()
+	Register[Rounds]()
+	Register[ConsistencyRequest]()
+	Register[Consistency]()
+	Register[AuditRequest]()
+	Register[AuditPage]()
 }
 
 // MaxRounds bounds the rounds in one Rounds message.

@@ -4,19 +4,18 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() {
-	Register[Ahead](1, Data, roster.Aggregator)
-	Register[SliceRequest](2, Control, roster.Aggregator)
-	Register[SliceReady](3, Control, roster.Aggregator)
-	Register[SlicePart](4, Burst, roster.Aggregator)
-	Register[SliceBuilding](19, Control, roster.Aggregator)
-	Register[SliceNeed](5, Control, roster.Certifier)
-	Register[StepDone](35, Control, roster.Certifier)
-	Register[Echo](36, Control, roster.Aggregator, roster.Certifier)
+	Register[Ahead]()
+	Register[SliceRequest]()
+	Register[SliceReady]()
+	Register[SlicePart]()
+	Register[SliceBuilding]()
+	Register[SliceNeed]()
+	Register[StepDone]()
+	Register[Echo]()
 }
 
 // Bounds on log entries and slices.
