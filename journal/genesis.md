@@ -14,6 +14,8 @@ Up to 512 leaves toss real coins, by counting bits. More use an integer approxim
 
 ## Importing a list
 
+The lax quoting and the lists with no header that are described here proved wrong: see [strict-import.md](strict-import.md).
+
 A row that is skipped or misread leaves a spent state spendable, and nothing later will notice. So the reader is generous about form, and stops at any doubt about content.
 
 - A row above the data is a title only if a known header follows it, or if it is one cell with nothing like a hash. Otherwise a typing mistake in the first row of a list with no header would drop that row in silence.

@@ -35,7 +35,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&f.Round, "round", time.Second, "length of a round")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
-	flags.StringVar(&f.Import, "import", "", "put the spent states in this CSV or JSON Lines `file` in the genesis")
+	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload, or state_id and payload")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	require(cmd, "dir")

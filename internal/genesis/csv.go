@@ -1,170 +1,173 @@
 package genesis
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/csv"
 	"errors"
 	"io"
-	"log/slog"
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
+
+	"keelstone.example/keelstone/proof"
 )
 
-const addHeader = "put a header row above the states that names the columns state_id and payload"
-
-var (
-	// hashLike finds what may be a hash, or a damaged one. A row with it is
-	// never taken for a title or a comment.
-	hashLike = regexp.MustCompile(`[0-9a-fA-F]{20}|[0-9][eE]\+[0-9]`)
-	wholeRow = regexp.MustCompile(`[0-9a-fA-F]{64}.*[0-9a-fA-F]{64}`)
-)
+// hashLike finds what may be a hash: whole, cut short, or made a number by a
+// spreadsheet. It is how text that is to be skipped is told from a state.
+var hashLike = regexp.MustCompile(`[0-9a-fA-F]{20,64}|[0-9][eE]\+[0-9]`)
 
 func newCSVReader(r io.Reader, separator rune) *csv.Reader {
 	c := csv.NewReader(r)
-	c.Comma, c.FieldsPerRecord, c.LazyQuotes, c.ReuseRecord = separator, -1, true, true
+	c.Comma = separator
+	c.ReuseRecord = true
+	c.FieldsPerRecord = -1                 // table checks it, since blank rows and comments may be narrower
 	c.TrimLeadingSpace = separator != '\t' // which would swallow empty cells
 	return c
 }
 
-// findSeparator returns the one under which a header or a row appears soonest.
-func findSeparator(sample []byte) rune {
-	best, soonest := ',', len(sample)+1
-	for _, separator := range ",;\t| " {
-		c := newCSVReader(bytes.NewReader(sample), separator)
-		for cells, err := c.Read(); err == nil; cells, err = c.Read() {
-			// A title's words could pass for a header with spaces between.
-			header := isHeader(cells) && (separator != ' ' || len(cells) == 2)
-			if line, _ := c.FieldPos(0); header || len(hashColumns(cells)) >= 2 {
-				if line < soonest {
-					best, soonest = separator, line
-				}
-				break
-			}
-		}
+// readCSV reads titles, a header, and then rows.
+func readCSV(text *bufio.Reader, rows *rowParser) error {
+	separator, titles, err := skipTitles(text)
+	if err != nil {
+		return err
 	}
-	return best
-}
-
-func hashColumns(cells []string) (columns []int) {
-	for i, cell := range cells {
-		if _, err := parseHash(cell); err == nil {
-			columns = append(columns, i)
-		}
-	}
-	return columns
-}
-
-func isHeader(cells []string) bool {
-	at, _ := findFields(cells)
-	return at[stateField] >= 0 && at[payloadField] >= 0 && !slices.ContainsFunc(cells, hashLike.MatchString)
-}
-
-func readCSV(text *meter, separator rune, table *table) error {
-	c := newCSVReader(text, separator)
+	m := &meter{from: text, line: titles + 1}
+	c := newCSVReader(m, separator)
+	t := table{rows: rows}
 	for {
-		next := text.lineAt(c.InputOffset())
+		next := m.advance(c.InputOffset())
 		cells, err := c.Read()
+		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
+			return lineError(titles+uint64(bad.StartLine), `%v; put quotes around the whole cell, and write each quote inside it as ""`, bad.Err)
+		}
 		switch {
 		case errors.Is(err, io.EOF):
-			return table.finish()
+			return nil
 		case errors.Is(err, errLongRow):
 			return lineError(next, "%v", err)
 		case err != nil:
 			return err
 		}
+		if separator == ' ' {
+			cells = slices.DeleteFunc(cells, isBlank) // left by spaces at the end of a line
+		}
 		line, _ := c.FieldPos(0)
-		if err := table.read(uint64(line), cells); err != nil {
+		if err := t.read(titles+uint64(line), cells); err != nil {
 			return err
 		}
 	}
 }
 
-// table interprets rows of cells: titles, perhaps a header, then states.
+// skipTitles reads up to the header, and returns its separator and the number
+// of lines above it. Titles are taken a line at a time, and not as CSV, so that
+// a quote in one cannot run on into the rows.
+func skipTitles(text *bufio.Reader) (separator rune, titles uint64, err error) {
+	sample, _ := text.Peek(text.Buffered()) // what is buffered cannot fail
+	rest := string(sample)
+	for line := range strings.Lines(rest) {
+		if isFilled(line) {
+			if separator, ok := headerSeparator(rest); ok {
+				_, err := text.Discard(len(sample) - len(rest))
+				return separator, titles, err
+			}
+		}
+		titles++
+		if !isTitle(line) {
+			return 0, 0, lineError(titles, "the row has no header above it that names the columns %s", neededNames)
+		}
+		rest = rest[len(line):]
+	}
+	if isBlank(string(sample)) {
+		return 0, 0, errNoRows
+	}
+	return 0, 0, lineError(1, "the file must be CSV or JSON, in UTF-8 or in UTF-16 with a byte order mark, and start by naming %s", neededNames)
+}
+
+// isTitle reports whether a line above the header can be skipped. It may have
+// one hash after a label, such as a network's ID, since a state needs two.
+func isTitle(line string) bool {
+	hashes := hashLike.FindAllStringIndex(line, 2)
+	if len(hashes) != 1 {
+		return len(hashes) == 0
+	}
+	label := strings.TrimRight(line[:hashes[0][0]], "xX") // as in 0x
+	return strings.ContainsFunc(label, unicode.IsLetter)
+}
+
+// headerSeparator finds the separator under which text starts with a header.
+func headerSeparator(text string) (rune, bool) {
+	for _, separator := range ",;\t| " {
+		cells, err := newCSVReader(strings.NewReader(text), separator).Read()
+		if err != nil || !isHeader(cells) {
+			continue
+		}
+		// Spaces cannot mark an empty cell, and are found inside notes and
+		// titles. So they only separate columns that all hold hashes.
+		if separator != ' ' || !slices.ContainsFunc(cells, isOtherName) {
+			return separator, true
+		}
+	}
+	return 0, false
+}
+
+func isHeader(cells []string) bool {
+	c := findColumns(cells)
+	return c.complete() && !slices.ContainsFunc(cells, hashLike.MatchString)
+}
+
+func isBlank(cell string) bool { return trim(cell) == "" }
+
+func isFilled(cell string) bool { return !isBlank(cell) }
+
+func isOtherName(cell string) bool {
+	_, known := fieldNamed(cell)
+	return !known && isFilled(cell)
+}
+
+// table interprets the header and the rows below it.
 type table struct {
-	add     func(row) error
-	log     *slog.Logger
-	started bool
-	columns [2]int
-	// doubt is about a row above the start that is a title only if a header
-	// follows. Otherwise it is a bad row, or a header with unknown names.
-	doubt error
+	rows    *rowParser
+	header  []string
+	columns columns
 }
 
 func (t *table) read(line uint64, cells []string) error {
+	// Two stray quotes make valid CSV, with all the rows between in one cell.
 	for _, cell := range cells {
-		if _, later, ok := strings.Cut(cell, "\n"); ok && wholeRow.MatchString(later) {
-			return lineError(line, "a quote is not closed, and swallows the rows after it")
+		if strings.Contains(cell, "\n") && hashLike.MatchString(cell) {
+			return lineError(line, "a quote runs on past the end of the line, and swallows a hash; close it or remove it")
 		}
 	}
-	if !t.started {
-		return t.readPreamble(line, cells)
-	}
-	var values [2]string
-	for f, column := range t.columns {
-		if column < len(cells) {
-			values[f] = cells[column]
-		}
-	}
-	r, err := parseRow(line, values)
 	switch {
-	case err == nil:
-		return t.add(r)
-	case filled(cells) == 0 || isComment(cells):
+	case t.header == nil:
+		return t.readHeader(line, cells)
+	case !slices.ContainsFunc(cells, isFilled):
 		return nil
+	case strings.HasPrefix(trim(cells[0]), "#") && !slices.ContainsFunc(cells, hashLike.MatchString):
+		return t.readComment(line, cells)
+	case len(cells) == len(t.header) && len(cells[t.columns[payloadField][0]]) >= 2*proof.HashSize:
+		// The usual row, which is spared the slow search for names below.
 	case isHeader(cells): // of another list, joined on
 		return t.readHeader(line, cells)
+	case len(cells) != len(t.header):
+		return lineError(line, "the header has %d cells, but this row has %d; add what is missing, or put quotes around a cell that holds the separator", len(t.header), len(cells))
 	}
-	return err
+	return t.rows.parse(line, &t.columns, cells)
 }
 
-func (t *table) readHeader(line uint64, cells []string) (err error) {
-	if t.columns, err = findFields(cells); err != nil {
-		return lineError(line, "%v", err)
-	}
-	t.started = true
-	return nil
+func (t *table) readHeader(line uint64, cells []string) error {
+	t.header = slices.Clone(cells)
+	t.columns = findColumns(cells)
+	return t.columns.check(line, cells)
 }
 
-func (t *table) readPreamble(line uint64, cells []string) error {
-	hashes := hashColumns(cells)
-	switch {
-	case isHeader(cells):
-		return t.readHeader(line, cells)
-	case len(hashes) >= 2 && t.doubt != nil:
-		return t.doubt
-	case len(hashes) > 2:
-		return lineError(line, "the row has %d hashes; %s", len(hashes), addHeader)
-	case len(hashes) == 2:
-		t.started, t.columns = true, [2]int(hashes)
-		t.log.Warn("the list has no header, so each row's first hash is taken as the state ID; if that is wrong, add a header and import it again",
-			"line", line, "state_id", trim(cells[hashes[0]]), "payload", trim(cells[hashes[1]]))
-		return t.read(line, cells)
-	case t.doubt != nil || isComment(cells):
-	case slices.ContainsFunc(cells, hashLike.MatchString):
-		t.doubt = lineError(line, "the row must have a state ID and a payload, of 64 hex digits each, but is %.160q", strings.Join(cells, ","))
-	case filled(cells) > 1:
-		t.doubt = lineError(line, "%.80q is neither a state nor a known header; remove it, or %s", strings.Join(cells, ","), addHeader)
+// readComment skips a comment, unless it may be the header of another list,
+// whose rows would then be read by the wrong columns.
+func (t *table) readComment(line uint64, cells []string) error {
+	c := findColumns(cells)
+	if c.has(payloadField) && !slices.Equal(cells, t.header) {
+		return lineError(line, "the row may be a comment or a new header; remove the row, or its #")
 	}
 	return nil
-}
-
-func (t *table) finish() error {
-	if t.started {
-		return nil
-	}
-	return t.doubt
-}
-
-func filled(cells []string) (n int) {
-	for _, cell := range cells {
-		if trim(cell) != "" {
-			n++
-		}
-	}
-	return n
-}
-
-func isComment(cells []string) bool {
-	return strings.HasPrefix(trim(cells[0]), "#") && !slices.ContainsFunc(cells, hashLike.MatchString)
 }

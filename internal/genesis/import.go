@@ -3,10 +3,8 @@ package genesis
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"os"
 	"path/filepath"
 
@@ -20,8 +18,6 @@ type ImportOptions struct {
 	Progress func(read, total int64)
 	// Context, if set, can cancel the import.
 	Context context.Context
-	// Log gets a warning if the list does not say which column is which.
-	Log *slog.Logger
 	// SortLeaves is how many rows are sorted in memory at once, at 72 bytes
 	// each. Default 2,097,152.
 	SortLeaves int
@@ -65,7 +61,8 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	rows := sorter{dir: filepath.Dir(sharePath), limit: cmp.Or(options.SortLeaves, 1<<21)}
 	defer rows.close()
 	ctx := cmp.Or(options.Context, context.Background())
-	if err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, cmp.Or(options.Log, slog.Default()), rows.add); err == nil {
+	err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, rows.add)
+	if err == nil {
 		leaves, err = writeShare(sharePath, 0, 255, func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) })
 	}
 	if err != nil {
@@ -73,8 +70,6 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	}
 	return leaves, nil
 }
-
-var errNoRows = errors.New("it lists no spent states; leave out --import to start with none")
 
 // distinct yields each state once, in ID order.
 func (s *sorter) distinct(ctx context.Context, add func(*proof.Leaf) error) error {

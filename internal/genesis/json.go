@@ -1,18 +1,25 @@
 package genesis
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"maps"
+	"slices"
 )
 
 // readJSON reads a sequence of objects, bare as in JSON Lines or inside arrays.
-func readJSON(text *meter, add func(row) error) error {
-	d, inArray := json.NewDecoder(text), false
+func readJSON(text *bufio.Reader, rows *rowParser) error {
+	m := &meter{from: text, line: 1}
+	d := json.NewDecoder(m)
+	d.UseNumber()
+	inArray := false
 	for {
 		d.More() // moves past blank space, to the line of the next token
-		line := text.lineAt(d.InputOffset())
 		token, err := d.Token()
+		line := m.advance(d.InputOffset())
 		switch {
 		case errors.Is(err, io.EOF) && !inArray:
 			return nil
@@ -20,16 +27,12 @@ func readJSON(text *meter, add func(row) error) error {
 			return badJSON(line, err)
 		case token == json.Delim('[') && !inArray, token == json.Delim(']'):
 			inArray = !inArray
-			continue
 		case token != json.Delim('{'):
-			return lineError(line, `each row must be an object like {"state_id": "...", "payload": "..."}`)
-		}
-		r, err := readObject(d, text.lineAt(d.InputOffset()))
-		if err != nil {
-			return err
-		}
-		if err := add(r); err != nil {
-			return err
+			return lineError(line, "each row must be an object with the keys %s", neededNames)
+		default:
+			if err := readObject(d, line, rows); err != nil {
+				return err
+			}
 		}
 	}
 }
@@ -46,33 +49,46 @@ func badJSON(line uint64, err error) error {
 
 // readObject reads on from an object's opening brace. It goes key by key
 // because decoding into a map would hide a key that is given twice.
-func readObject(d *json.Decoder, line uint64) (row, error) {
-	var keys []string
-	var values []json.RawMessage
+func readObject(d *json.Decoder, line uint64, rows *rowParser) error {
+	var keys, values []string
 	for {
 		token, err := d.Token()
 		if err != nil {
-			return row{}, badJSON(line, err)
+			return badJSON(line, err)
 		}
 		key, ok := token.(string)
 		if !ok {
 			break // the closing brace
 		}
-		var value json.RawMessage
+		var value any
 		if err := d.Decode(&value); err != nil {
-			return row{}, badJSON(line, err)
+			return badJSON(line, err)
 		}
-		keys, values = append(keys, key), append(values, value)
-	}
-	at, err := findFields(keys)
-	if err != nil {
-		return row{}, lineError(line, "%v", err)
-	}
-	var cells [2]string
-	for f, i := range at {
-		if i >= 0 && json.Unmarshal(values[i], &cells[f]) != nil {
-			return row{}, lineError(line, "%v must be a string of 64 hex digits, but is %.80s", field(f), values[i])
+		if holdsState(value) {
+			return lineError(line, "%.40q has states inside it; give each state an object of its own, one a line or all in one array", key)
 		}
+		text, ok := value.(string)
+		if !ok {
+			text = fmt.Sprintf("<not a string: %v>", value) // which no field accepts
+		}
+		keys = append(keys, key)
+		values = append(values, text)
 	}
-	return parseRow(line, cells)
+	c := findColumns(keys)
+	if err := c.check(line, keys); err != nil {
+		return err
+	}
+	return rows.parse(line, &c, values)
+}
+
+// holdsState reports whether a value has a row inside it, at any depth.
+func holdsState(value any) bool {
+	switch value := value.(type) {
+	case []any:
+		return slices.ContainsFunc(value, holdsState)
+	case map[string]any:
+		c := findColumns(slices.Collect(maps.Keys(value)))
+		return c.complete() || holdsState(slices.Collect(maps.Values(value)))
+	}
+	return false
 }

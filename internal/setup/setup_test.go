@@ -69,7 +69,7 @@ func TestLocalNetworkKeepsToLoopbackAndAHundredPorts(t *testing.T) {
 func TestGeneratedAndImportedLeavesGiveTheDefinedRoot(t *testing.T) {
 	generated := genesis.Generated{Leaves: 3000, Seed: 7}
 	var leaves []proof.Leaf
-	var list []byte
+	list := []byte("state_id,payload\n")
 	for i := range generated.Leaves {
 		leaves = append(leaves, generated.Leaf(i))
 		list = fmt.Appendf(list, "%s,%s\n", leaves[i].ID, leaves[i].Payload)

@@ -1,0 +1,155 @@
+package genesis
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+	"unicode"
+
+	"filippo.io/edwards25519"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// field is a value that a row can give, in a CSV column or under a JSON key.
+type field int
+
+const (
+	stateField field = iota
+	ownerField
+	sourceField
+	payloadField
+	fieldCount
+)
+
+func (f field) String() string { return [...]string{"state_id", "owner", "source", "payload"}[f] }
+
+// fieldNames are the accepted names, without case, spaces or punctuation.
+// "state", "state_hash" and "id" are not here: an older system would put its
+// source hashes under them, and those protect nothing when taken for state IDs.
+var fieldNames = map[string]field{
+	"stateid": stateField, "stateidhex": stateField, "spentstateid": stateField,
+	"owner": ownerField, "ownerkey": ownerField,
+	"source": sourceField, "sourcehash": sourceField,
+	"payload": payloadField, "payloadhash": payloadField, "payloadhex": payloadField,
+}
+
+func fieldNamed(name string) (field, bool) {
+	plain := strings.Map(func(r rune) rune {
+		if unicode.IsLetter(r) || unicode.IsDigit(r) {
+			return unicode.ToLower(r)
+		}
+		return -1
+	}, name)
+	f, ok := fieldNames[plain]
+	return f, ok
+}
+
+const neededNames = "owner, source and payload, or state_id and payload (a source hash is not a state ID)"
+
+// columns says where each field is among a row's values: nowhere if the list
+// does not give it, and in several places if the list is ambiguous.
+type columns [fieldCount][]int
+
+func findColumns(names []string) (c columns) {
+	for i, name := range names {
+		if f, ok := fieldNamed(name); ok {
+			c[f] = append(c[f], i)
+		}
+	}
+	return c
+}
+
+func (c *columns) has(f field) bool { return len(c[f]) > 0 }
+
+// derivesID reports whether the state ID can be computed. An owner with no
+// source, or the reverse, is just another column, such as a person's name.
+func (c *columns) derivesID() bool { return c.has(ownerField) && c.has(sourceField) }
+
+// complete reports whether the columns give both a state and its payload.
+func (c *columns) complete() bool {
+	return c.has(payloadField) && (c.has(stateField) || c.derivesID())
+}
+
+// check refuses names that do not say where each value is.
+func (c *columns) check(line uint64, names []string) error {
+	if !c.complete() {
+		return lineError(line, "the row must name %s, but has %.40q", neededNames, names[:min(len(names), 10)])
+	}
+	for f, at := range c {
+		if len(at) > 1 {
+			return lineError(line, "%v is given twice, as %.40q and %.40q; keep only the right one", field(f), names[at[0]], names[at[1]])
+		}
+	}
+	return nil
+}
+
+// rowParser turns the values of CSV rows and JSON objects into states.
+type rowParser struct {
+	add   func(row) error
+	count uint64
+}
+
+// checkedOwners is how many rows have their owner checked to be a key. Half of
+// all hashes are not keys, so a column of addresses or of sources is soon found
+// out. Checking costs several times as much as the rest of a row's import.
+const checkedOwners = 1000
+
+// parse reads one row, whose columns have passed check.
+func (p *rowParser) parse(line uint64, c *columns, values []string) error {
+	var hashes [fieldCount]proof.Hash
+	for f := range fieldCount {
+		if !c.has(f) || (f == ownerField || f == sourceField) && !c.derivesID() {
+			continue
+		}
+		hash, err := parseHash(values[c[f][0]])
+		if err != nil {
+			return lineError(line, "%v %v", f, err)
+		}
+		hashes[f] = hash
+	}
+	id := hashes[stateField]
+	if c.derivesID() {
+		owner := proof.PublicKey(hashes[ownerField])
+		if p.count < checkedOwners && !isKey(owner) {
+			return lineError(line, "owner %v is not an Ed25519 public key; give the key itself, not an address or a hash", owner)
+		}
+		id = proof.StateID(owner, hashes[sourceField])
+		if c.has(stateField) && id != hashes[stateField] {
+			return lineError(line, "state_id is %v, but the owner and the source give %v; correct the row, or remove the wrong column", hashes[stateField], id)
+		}
+	}
+	p.count++
+	return p.add(row{id, hashes[payloadField], line})
+}
+
+func isKey(key proof.PublicKey) bool {
+	_, err := new(edwards25519.Point).SetBytes(key[:])
+	return err == nil
+}
+
+// trim removes the padding and quoting that people and spreadsheets add, as in
+// ="00ab" and '00ab.
+func trim(value string) string {
+	return strings.TrimFunc(value, func(r rune) bool {
+		return unicode.IsSpace(r) || r == '"' || r == '\'' || r == '=' || r == '\ufeff' || r == '\u200b'
+	})
+}
+
+var scientific = regexp.MustCompile(`^[0-9]([.,][0-9]+)?[eE]\+[0-9]+$`)
+
+// parseHash also takes PostgreSQL's \x prefix. Its error reads on from a field's name.
+func parseHash(value string) (proof.Hash, error) {
+	value = trim(value)
+	hash, err := proof.ParseHash(strings.TrimPrefix(value, `\x`))
+	switch {
+	case err == nil:
+		return hash, nil
+	case value == "":
+		return hash, errors.New("is missing; complete the row or remove it")
+	case scientific.MatchString(value):
+		return hash, fmt.Errorf("is %.80q: a spreadsheet made it a number; export the list again with this column as text", value)
+	}
+	return hash, fmt.Errorf("must be 64 hex digits, but is %.80q (%d characters)", value, len([]rune(value)))
+}
