@@ -14,7 +14,7 @@ import (
 func init() {
 	register(groupOperate, func() *cobra.Command {
 		return newGroupCommand("token", "Manage clients' access tokens",
-			newAddTokenCommand(), newListTokensCommand(), newRevokeTokenCommand(), newPublishTokensCommand())
+			newAddTokenCommand(), newListTokensCommand(), newRevokeTokenCommand(), newPublishTokensCommand(), newOpenCommand())
 	})
 }
 
@@ -45,14 +45,17 @@ func newAddTokenCommand() *cobra.Command {
 		Use:   "add --dir D NAME",
 		Short: "Make a token, and print its secret once",
 		Long: `Makes a token that every gateway honours, each counting its limits separately.
-Only its hash is stored. From the first token on, callers without one can only read.`,
-		Example: `  keelstone token add --dir net corner-shop --rate 20`,
+Only its hash is stored. Callers without a token cannot spend or audit. The first
+token ends the openness of a local network.`,
+		Example: `  keelstone token add --dir net corner-shop --rate 20
+  keelstone token add --dir net regulator --audit`,
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().Float64Var(&token.Rate, "rate", gateway.DefaultTokenRate, "requests a second")
 	cmd.Flags().IntVar(&token.Burst, "burst", 0, "requests that it may save up (default: two seconds' worth)")
 	cmd.Flags().IntVar(&token.Quota, "quota", 0, "spends a day (default: a tenth of a day at its rate)")
 	cmd.Flags().IntVar(&token.Streams, "streams", 0, "streams that it may have open (default: a tenth of its rate, and at least 16)")
+	cmd.Flags().BoolVar(&token.Audit, "audit", false, "let it audit, and so download every leaf of the ledger")
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
 		if !(token.Rate > 0) {
 			return nil, "", usagef("--rate must be above 0")
@@ -74,9 +77,13 @@ func newListTokensCommand() *cobra.Command {
 		tokens, err := gateway.ListTokens(t.Master)
 		var text strings.Builder
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-		fmt.Fprintln(table, "NAME\tRATE\tBURST\tQUOTA\tSTREAMS")
+		fmt.Fprintln(table, "NAME\tRATE\tBURST\tQUOTA\tSTREAMS\tAUDIT")
 		for _, token := range tokens {
-			fmt.Fprintf(table, "%s\t%g\t%d\t%d\t%d\n", token.Name, token.Rate, token.Burst, token.Quota, token.Streams)
+			audit := "no"
+			if token.Audit {
+				audit = "yes"
+			}
+			fmt.Fprintf(table, "%s\t%g\t%d\t%d\t%d\t%s\n", token.Name, token.Rate, token.Burst, token.Quota, token.Streams, audit)
 		}
 		table.Flush()
 		return map[string]any{"tokens": append([]gateway.Token{}, tokens...)}, text.String(), err
@@ -91,6 +98,18 @@ func newRevokeTokenCommand() *cobra.Command {
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
 		err := t.Edit(func(path string) error { return gateway.RevokeToken(path, args[0]) })
 		return map[string]string{"revoked": args[0]}, "revoked " + args[0], err
+	})
+}
+
+func newOpenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "open --dir D", Short: "Let anyone spend and audit on a local development network",
+		Long: `Lets every caller spend and audit with no token and no limits, until the next
+"token add". init does this for a new local network. Put no proxy in front of one.`,
+		Example: `  keelstone token open --dir net`,
+	}
+	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
+		return map[string]bool{"open": true}, "open: whoever reaches its gateways can spend and audit", t.Open()
 	})
 }
 

@@ -13,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/supervisor"
 	"keelstone.example/keelstone/proof"
 )
@@ -75,6 +77,7 @@ func supervise(cmd *cobra.Command, dir string, settings config.Settings) error {
 	if err != nil {
 		return err
 	}
+	warnOfClosedGateways(cmd, dir)
 	// A script that closes our output once it has read "ready" must not end the network.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	nodes, err := startNodes(cmd, dir, settings)
@@ -90,6 +93,17 @@ func supervise(cmd *cobra.Command, dir string, settings config.Settings) error {
 		<-cmd.Context().Done()
 	}
 	return errors.Join(err, nodes.Stop())
+}
+
+// warnOfClosedGateways names the gateways in dir that will be ready, but refuse every spend.
+func warnOfClosedGateways(cmd *cobra.Command, dir string) {
+	folders, _ := config.NodeDirs(dir) // starting the nodes reports any error
+	for _, folder := range folders {
+		n, _ := roster.ParseName(filepath.Base(folder))
+		if n.Role == roster.Gateway && !config.Exists(filepath.Join(folder, config.TokensFile)) {
+			warn(cmd, "%s has no %s, so it takes no spends; %s", filepath.Base(folder), config.TokensFile, gateway.HowToAdmit)
+		}
+	}
 }
 
 // startNodes starts the nodes in dir, and returns once they take spends.

@@ -95,15 +95,3 @@ func (c *Conn) Close() error {
 	c.flush()
 	return c.Conn.Close()
 }
-
-// Listener accepts connections that can be corked.
-type Listener struct{ net.Listener }
-
-// Accept returns a *Conn.
-func (l Listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return New(conn), nil
-}

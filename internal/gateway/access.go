@@ -3,8 +3,10 @@ package gateway
 import (
 	"fmt"
 	"hash/maphash"
+	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/time/rate"
 
@@ -16,60 +18,40 @@ import (
 // a bucket by a keyed hash, so that nobody can choose whose to share.
 const addressBuckets = 1 << 16
 
-// caller is a token, or an address that shows none. It outlives reloads of the
-// tokens file, which change only its limits.
-type caller struct {
-	limits  atomic.Pointer[limits]
-	streams atomic.Int32
-}
-
-// limits is immutable, though its limiters count. The zero value limits nothing.
-type limits struct {
-	revoked             bool
-	rate, shared, quota *rate.Limiter
-	streams             int
-}
-
-// admit counts one request, or says why it is refused.
-func (c *caller) admit(spend bool, at instant) *pb.Failure {
-	l := c.limits.Load()
-	if l.rate == nil && !l.revoked {
-		return nil
-	}
-	// The caller's own rate comes first, so that a flood does not use up what is shared.
-	switch now := processStart.Add(at); {
-	case l.revoked || (spend && l.quota.Burst() == 0):
-		return needsToken
-	case !l.rate.AllowN(now, 1) || (l.shared != nil && !l.shared.AllowN(now, 1)):
-		return overRate
-	case spend && !l.quota.AllowN(now, 1):
-		return overQuota
-	}
-	return nil
-}
-
-// access decides who is calling.
+// access decides who is calling, and gives each caller the limits of the tokens file.
+//
+// Every right comes from something that the file says. So a file that is missing
+// or broken gives none, and where a caller connects from gives none either.
 type access struct {
-	seed             maphash.Seed
-	streams          atomic.Int32
-	anonymousStreams atomic.Int32
+	seed maphash.Seed
+	// callLife is how long a caller's budget expects its calls to wait, at worst.
+	callLife                  time.Duration
+	streams, anonymousStreams atomic.Int32
+	memory, anonymousMemory   budget
+	file                      watchedFile // belongs to reload
 
-	mu        sync.RWMutex
-	file      watchedFile
-	public    bool    // it listens off loopback
-	policy    *policy // nil until there is a file
-	tokens    map[proof.Hash]*caller
-	addresses map[uint64]*caller
-	anonymous Anonymous
+	mu     sync.RWMutex
+	public bool // it listens off loopback
+	policy *policy
+	// unauthorized is needsToken, or noTokens while the file is missing or broken.
+	unauthorized *pb.Failure
+	tokens       map[proof.Hash]*caller
+	addresses    map[uint64]*caller
+	everyone     caller // the only caller of an open network
 	// Shared by all addresses.
 	anonymousRate, anonymousQuota *rate.Limiter
-	unlimited                     caller
 }
 
-func newAccess(path string) (*access, error) {
-	a := &access{seed: maphash.MakeSeed(), file: watchedFile{path: path}, addresses: map[uint64]*caller{}}
-	a.unlimited.limits.Store(&limits{streams: maxStreams})
-	a.setAnonymous(DefaultAnonymous)
+func newAccess(path string, t timing) (*access, error) {
+	a := &access{
+		seed: maphash.MakeSeed(), callLife: t.unacceptedLife, file: watchedFile{path: path},
+		addresses: map[uint64]*caller{}, policy: closedPolicy(), unauthorized: noTokens,
+	}
+	a.memory.limit.Store(maxMemory)
+	a.anonymousMemory.parent = &a.memory
+	a.everyone.memory.parent = &a.memory
+	a.everyone.memory.limit.Store(maxMemory)
+	a.apply()
 	return a, a.reload()
 }
 
@@ -77,96 +59,143 @@ func (a *access) goPublic() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.public = true
+	a.apply()
 }
 
-// reload is called from one goroutine at a time.
+func (a *access) hasFile() bool {
+	a.mu.RLock()
+	defer a.mu.RUnlock()
+	return a.unauthorized != noTokens
+}
+
+// isOpen reports whether anyone may do anything. The caller holds mu.
+func (a *access) isOpen() bool { return a.policy.Open && !a.public }
+
+// reload is called from one goroutine at a time. If the file has gone or is
+// broken, callers without a token can no longer spend. The tokens already read
+// stay, or a file caught in the middle of a copy would stop every shop.
 func (a *access) reload() error {
-	if changed, err := a.file.refresh(); !changed {
-		return err
+	changed, err := a.file.refresh()
+	if !changed && err == nil {
+		return nil
 	}
-	p, err := parsePolicy(a.file.data)
-	if err != nil {
-		return fmt.Errorf("%s: %w", a.file.path, err)
+	var p *policy
+	if err == nil {
+		p, err = parsePolicy(a.file.data)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	if err != nil {
+		a.policy.Open, a.policy.Anonymous.Quota, a.unauthorized = false, 0, noTokens
+		a.apply()
+		return fmt.Errorf("%s: %w", a.file.path, err)
+	}
+	a.policy, a.unauthorized = p, needsToken
+	a.apply()
+	return nil
+}
+
+// apply gives every caller its limits under the present policy. The caller holds mu.
+func (a *access) apply() {
 	tokens := map[proof.Hash]*caller{}
-	for _, t := range p.Tokens {
-		c, old := a.tokens[t.Hash], &limits{}
+	for _, t := range a.policy.Tokens {
+		c := a.tokens[t.Hash]
 		if c == nil {
-			c = &caller{}
-		} else {
-			old = c.limits.Load()
+			c = &caller{memory: budget{parent: &a.memory}}
 		}
-		c.limits.Store(&limits{rate: retune(old.rate, t.Rate, t.Burst), quota: daily(old.quota, t.Quota), streams: t.Streams})
+		a.limitToken(c, t)
 		tokens[t.Hash] = c
 	}
 	for hash, c := range a.tokens {
 		if tokens[hash] == nil {
-			c.limits.Store(&limits{revoked: true})
+			c.revoke()
 		}
 	}
-	a.policy, a.tokens = p, tokens
-	a.setAnonymous(p.Anonymous)
-	a.unlimited.limits.Store(&limits{revoked: true}) // for streams that are already open
-	return nil
-}
+	a.tokens = tokens
 
-func (a *access) setAnonymous(n Anonymous) {
-	a.anonymous = n
-	a.anonymousRate = retune(a.anonymousRate, n.TotalRate, int(2*n.TotalRate))
+	n := a.policy.Anonymous
+	burst := int(2 * n.TotalRate)
+	a.anonymousRate = retune(a.anonymousRate, n.TotalRate, burst)
 	a.anonymousQuota = daily(a.anonymousQuota, n.Quota)
+	a.anonymousMemory.limit.Store(min(max(minAnonymousMemory, int64(burst)*callCost), maxMemory/2))
 	for _, c := range a.addresses {
-		a.limitAddress(c, c.limits.Load().rate)
+		a.limitAddress(c)
+	}
+
+	if a.isOpen() {
+		a.everyone.limits.Store(&limits{connections: maxConnections, streams: maxStreams, audits: maxAudits})
+	} else {
+		a.everyone.revoke()
 	}
 }
 
-func (a *access) limitAddress(c *caller, old *rate.Limiter) {
-	n := a.anonymous
-	c.limits.Store(&limits{rate: retune(old, n.Rate, n.Burst), shared: a.anonymousRate, quota: a.anonymousQuota, streams: n.Streams})
-}
-
-// retune returns old if its settings are these, so that a reload refills only what it changes.
-func retune(old *rate.Limiter, perSecond float64, burst int) *rate.Limiter {
-	if old != nil && old.Limit() == rate.Limit(perSecond) && old.Burst() == burst {
-		return old
+func (a *access) limitToken(c *caller, t Token) {
+	l, calls := a.resize(c, t.Rate, t.Burst, t.Streams)
+	l.quota = daily(l.quota, t.Quota)
+	l.unauthorized = needsToken
+	// Over HTTP/1.1, each call and each stream has a connection of its own.
+	l.connections = min(calls, maxTokenConnections) + l.streams
+	if t.Audit {
+		l.audits = maxTokenAudits
 	}
-	return rate.NewLimiter(rate.Limit(perSecond), burst)
+	c.limits.Store(l)
 }
 
-func daily(old *rate.Limiter, quota int) *rate.Limiter {
-	return retune(old, float64(quota)/secondsADay, quota)
+func (a *access) limitAddress(c *caller) {
+	n := a.policy.Anonymous
+	l, _ := a.resize(c, n.Rate, n.Burst, n.Streams)
+	l.shared, l.quota, l.unauthorized = a.anonymousRate, a.anonymousQuota, a.unauthorized
+	c.limits.Store(l)
 }
 
-// identify returns nil for a token that the tokens file does not list.
-func (a *access) identify(token, remote string) *caller {
+// resize gives c the budget that its rate and streams need, so that a caller who
+// keeps to those does not meet it. It returns the start of c's new limits, and
+// how many calls it may be expected to have waiting.
+func (a *access) resize(c *caller, perSecond float64, burst, streams int) (l *limits, calls int) {
+	old := c.limits.Load()
+	if old == nil {
+		old = &limits{}
+	}
+	l = &limits{rate: retune(old.rate, perSecond, burst), refusals: refusalsFor(old.refusals, perSecond), quota: old.quota, streams: min(streams, maxStreams)}
+	calls = int(min(float64(burst)+perSecond*a.callLife.Seconds(), maxPending))
+	bytes := minCallerMemory + int64(calls)*callCost + int64(l.streams)*(callCost+messageCost+fairBacklog)
+	c.memory.limit.Store(min(bytes, maxMemory*3/4))
+	return l, calls
+}
+
+// identify returns who answers for a request. For a token that the tokens file
+// does not list, that is its address.
+func (a *access) identify(token string, address netip.Addr) (c *caller, unknownToken bool) {
 	a.mu.RLock()
-	c, known := a.tokens[hashSecret(token)], a.policy != nil
-	open := !known && !a.public
-	a.mu.RUnlock()
 	switch {
-	case open:
-		return &a.unlimited
-	case known && token != "":
-		return c
+	case a.isOpen():
+		c = &a.everyone
+	case token != "":
+		c = a.tokens[hashSecret(token)]
+		// Without the file it may be a good one, and the refusal of a spend says so.
+		unknownToken = c == nil && a.unauthorized != noTokens
 	}
-	bucket := maphash.Comparable(a.seed, addressOf(remote)) % addressBuckets
+	a.mu.RUnlock()
+	if c != nil {
+		return c, false
+	}
+	bucket := maphash.Comparable(a.seed, address) % addressBuckets
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if c = a.addresses[bucket]; c == nil {
-		c = &caller{}
-		a.limitAddress(c, nil)
+	c = a.addresses[bucket]
+	if c == nil {
+		c = &caller{anonymous: true, memory: budget{parent: &a.anonymousMemory}}
+		a.limitAddress(c)
 		a.addresses[bucket] = c
 	}
-	return c
+	return c, unknownToken
 }
 
 // openStream counts a stream, if there is room. Callers without a token get at most a quarter of it.
 func (a *access) openStream(c *caller) bool {
-	l := c.limits.Load()
 	all := a.streams.Add(1)
-	room := int(c.streams.Add(1)) <= l.streams && all <= maxStreams
-	if l.shared != nil && a.anonymousStreams.Add(1) > maxStreams/4 {
+	room := int(c.streams.Add(1)) <= c.limits.Load().streams && all <= maxStreams
+	if c.anonymous && a.anonymousStreams.Add(1) > maxStreams/4 {
 		room = false
 	}
 	openStreams.Inc()
@@ -179,7 +208,7 @@ func (a *access) openStream(c *caller) bool {
 func (a *access) closeStream(c *caller) {
 	a.streams.Add(-1)
 	c.streams.Add(-1)
-	if c.limits.Load().shared != nil {
+	if c.anonymous {
 		a.anonymousStreams.Add(-1)
 	}
 	openStreams.Dec()

@@ -29,6 +29,13 @@ func addToken(t *testing.T, path string, token gateway.Token) string {
 	return secret
 }
 
+func openToAll(t *testing.T, path string) {
+	t.Helper()
+	if err := gateway.OpenToAll(path); err != nil {
+		t.Fatal(err)
+	}
+}
+
 func withTokens(t *testing.T, test func(t *testing.T, n *gatewaytest.Network, path string)) {
 	synctest.Test(t, func(t *testing.T) {
 		test(t, gatewaytest.New(t, 1, 1), filepath.Join(t.TempDir(), "tokens.json"))
@@ -84,7 +91,9 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 				t.Fatalf("%s: got %s, want %s and no secret", when, got, want)
 			}
 		}
-		want("on loopback with no file", "Spend", "", body, "OUTCOME_ACCEPTED")
+		want("on loopback with no file", "Spend", "", body, "keelstone token open")
+		openToAll(t, path)
+		want("once open", "Spend", "", body, "OUTCOME_ACCEPTED")
 		secret := addToken(t, path, gateway.Token{Name: "shop"})
 		want("with no token", "Spend", "", body, "REFUSAL_UNAUTHORIZED")
 		want("reading with no token", "Status", "", "{}", `"nodes"`)

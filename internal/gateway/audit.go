@@ -35,6 +35,7 @@ type auditLane struct {
 func laneRoom(page []byte) int64 { return min(int64(len(page)), auditLaneBytes) }
 
 func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.ServerStream[pb.AuditResponse]) error {
+	from := visitOf(ctx).caller
 	var cursor proof.Hash
 	if r.Cursor != "" {
 		if err := parseField("cursor", r.Cursor, &cursor); err != nil {
@@ -43,6 +44,11 @@ func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.
 	}
 	if err := s.checkRange(ctx, r.From, r.To); err != nil {
 		return err
+	}
+	running := from.audits.Add(1)
+	defer from.audits.Add(-1)
+	if int(running) > from.limits.Load().audits {
+		return exhausted("this token has too many audits running; wait for one to end")
 	}
 	select {
 	case s.audits <- struct{}{}:
@@ -98,6 +104,10 @@ func (l *auditLane) hold(ctx context.Context, page []byte) error {
 
 func (l *auditLane) sendTo(ctx context.Context, stream *connect.ServerStream[pb.AuditResponse]) error {
 	for page := range l.pages {
+		// The right may be taken away in the middle of an audit.
+		if err := visitOf(ctx).caller.mayAudit(); err != nil {
+			return err
+		}
 		if err := sendInTime(ctx, stream, &pb.AuditResponse{Page: page}); err != nil {
 			return err
 		}

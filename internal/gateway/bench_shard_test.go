@@ -185,12 +185,15 @@ func (s *benchShard) certify() {
 	s.gateway.Handle(s.node, &wire.Status{Ready: true, Leader: true, Term: 1})
 }
 
+const benchTokensEnv = "KEELSTONE_BENCH_TOKENS"
+
 // runBenchGateway prints its address, then its CPU time for each line of input.
 // It uses TLS if there is a certificate in folder.
 func runBenchGateway(folder string) {
 	shard := &benchShard{benchTree: newBenchTree(), inbox: make(chan any, 1<<16), instant: slices.Contains(os.Args, "instant")}
 	shard.node = roster.Node{Name: roster.AggregatorName(0, 0), Role: roster.Aggregator}
 	config := gateway.Config{Network: shard.chain.Network, Roster: func() *roster.Roster { return &roster.Roster{} }}
+	config.TokensFile = os.Getenv(benchTokensEnv)
 	if folder != "" {
 		config.CertFile, config.KeyFile = certificatePaths(folder)
 	}

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/gateway"
 )
 
 var (
@@ -39,8 +41,12 @@ func startBenchGateway(b *testing.B, secure bool, args ...string) *benchGateway 
 		folder = b.TempDir()
 		g.url, g.roots = "https://", writeCertificate(b, folder)
 	}
+	tokens := filepath.Join(b.TempDir(), "tokens.json")
+	if err := gateway.OpenToAll(tokens); err != nil {
+		b.Fatal(err)
+	}
 	process := exec.Command(os.Args[0], args...)
-	process.Env, process.Stderr = append(os.Environ(), benchGatewayEnv+"="+folder), os.Stderr
+	process.Env, process.Stderr = append(os.Environ(), benchGatewayEnv+"="+folder, benchTokensEnv+"="+tokens), os.Stderr
 	input, _ := process.StdinPipe()
 	output, _ := process.StdoutPipe()
 	if err := process.Start(); err != nil {

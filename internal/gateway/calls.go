@@ -88,6 +88,9 @@ func (g *Gateway) call(ctx context.Context, from *caller, o *order, returnAccept
 	}
 	if why != nil {
 		countFinal(refused(why), o.lookup, 0)
+		if why == flooding {
+			connectionOf(ctx).hangUpOn(from)
+		}
 		return spellOut(o.id, refused(why))
 	}
 	select {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -30,6 +31,8 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	c := &socketCarrier{conn: conn}
 	defer conn.Close()
 	conn.SetReadLimit(pb.MaxRequestBytes)
+	stopWatching := c.watch(connectionOf(r.Context()).drop)
+	defer stopWatching()
 	var malformed *malformedError
 	if err := g.exchange(c, visitOf(r.Context()).caller); errors.As(err, &malformed) {
 		goodbye := websocket.FormatCloseMessage(websocket.CloseUnsupportedData, "each message must be a binary ExchangeRequest")
@@ -40,7 +43,50 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 type socketCarrier struct {
 	conn    *websocket.Conn
 	message bytes.Buffer
+	heardAt atomic.Int64 // an instant: the last whole message, ping or pong
 }
+
+// watch pings a quiet client, and calls drop if it has vanished. Until then its
+// stream holds one of its token's places, and TCP may take a quarter of an hour
+// to notice, or for ever behind a proxy.
+func (c *socketCarrier) watch(drop func()) (stop func()) {
+	c.hear()
+	controls := newProbeLimiter()
+	hearControl := func(string) error {
+		c.hear()
+		if !controls.Allow() {
+			return errFlooding
+		}
+		return nil
+	}
+	pong := c.conn.PingHandler()
+	c.conn.SetPongHandler(hearControl)
+	c.conn.SetPingHandler(func(data string) error { return errors.Join(hearControl(data), pong(data)) })
+
+	ended := make(chan struct{})
+	go func() {
+		for {
+			quiet := clock() - instant(c.heardAt.Load())
+			if quiet >= vanishedAfter {
+				drop()
+				return
+			}
+			next := time.After(quietAfter - quiet%quietAfter)
+			if quiet >= quietAfter {
+				// If this cannot be sent, no pong comes.
+				_ = c.conn.WriteControl(websocket.PingMessage, nil, time.Now().Add(vanishedAfter-quiet))
+			}
+			select {
+			case <-next:
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return func() { close(ended) }
+}
+
+func (c *socketCarrier) hear() { c.heardAt.Store(int64(clock())) }
 
 func (c *socketCarrier) receive() (pb.Batch, error) {
 	kind, reader, err := c.conn.NextReader()
@@ -52,6 +98,7 @@ func (c *socketCarrier) receive() (pb.Batch, error) {
 	}
 	c.message.Reset()
 	_, err = c.message.ReadFrom(reader)
+	c.hear()
 	return c.message.Bytes(), err
 }
 
@@ -77,6 +124,8 @@ func (g *Gateway) serveGRPC(ctx context.Context, stream *connect.BidiStream[pb.B
 		return malformed.error
 	case malformed != nil:
 		return connect.NewError(connect.CodeInvalidArgument, err)
+	case errors.Is(err, errFlooding):
+		v.connection.hangUpOn(v.caller)
 	case errors.Is(err, errCutOff):
 		return connect.NewError(connect.CodeUnavailable, err)
 	}

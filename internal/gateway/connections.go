@@ -1,51 +1,215 @@
 package gateway
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"net"
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"keelstone.example/keelstone/internal/cork"
 )
 
-// connections bounds the HTTP connections, in all and from one address. One
-// that becomes a WebSocket counts as a stream from then on.
+// connections are the clients' sockets, from their accepting to their close.
+//
+// A connection is a stranger, and belongs to its address, until it shows a token.
+// Since every token's connection starts that way, refusing new ones when there
+// is no room would let idle sockets lock everyone out. So a new connection is
+// always taken, and an old stranger is dropped to make room for it.
 type connections struct {
+	room int // bounds total
+	// strangerRoom bounds the strangers' bytes.
+	strangerRoom int64
+
 	mu        sync.Mutex
 	total     int
-	byAddress map[netip.Addr]int
+	strangers strangers
 }
 
-func (c *connections) track(conn net.Conn, state http.ConnState) {
-	change := 1
-	switch state {
-	case http.StateNew:
-	case http.StateHijacked, http.StateClosed:
-		change = -1
-	default:
+// newConnections is given how many sockets the process can spare.
+func newConnections(room int) *connections {
+	return &connections{room: room, strangerRoom: int64(min(maxStrangers, room/2)) * connectionCost}
+}
+
+// connection is one client's socket.
+type connection struct {
+	*cork.Conn
+	all      *connections
+	address  netip.Addr
+	born     instant
+	deadline *time.Timer // drops it
+	used     atomic.Bool // it has made a call
+
+	// owner is the token that it counts against, or nil while it is a stranger.
+	owner atomic.Pointer[caller]
+	// shared is set once a second token has used it, which shows a proxy.
+	shared atomic.Bool
+	calls  atomic.Int32
+	// unfinished is the bytes that a stranger has sent outside any call, since its last.
+	unfinished atomic.Int64
+	// overdraft is the bytes held by calls that their callers could not pay for.
+	overdraft atomic.Int64
+
+	// These are guarded by all.mu.
+	gone   bool
+	place  *list.Element // among its address's strangers
+	weight int64         // the bytes that it counts for there
+}
+
+// clientListener accepts connections into a table of them.
+type clientListener struct {
+	net.Listener
+	all *connections
+}
+
+func (l clientListener) Accept() (net.Conn, error) {
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	dropIfVanished(socket)
+	c := &connection{Conn: cork.New(socket), all: l.all, address: addressOf(socket.RemoteAddr().String()), born: clock()}
+	l.all.mu.Lock()
+	c.deadline = time.AfterFunc(firstCallTimeout, c.drop)
+	l.all.total++
+	l.all.strangers.add(c)
+	l.all.mu.Unlock()
+	c.reweigh()
+	return c, nil
+}
+
+// reweigh updates what a stranger counts for, and drops strangers until the rest fit.
+func (c *connection) reweigh() {
+	// Past this much, the HTTP server and TLS refuse a request themselves.
+	unfinished := min(c.unfinished.Load(), 2*maxHeaderBytes)
+	weight := connectionCost + c.overdraft.Load() + unfinishedByteCost*max(0, unfinished-freeBytes)
+
+	all := c.all
+	var evicted []*connection
+	all.mu.Lock()
+	all.strangers.weigh(c, weight)
+	for all.strangers.bytes > all.strangerRoom || (all.total > all.room && all.strangers.bytes > 0) {
+		victim := all.strangers.mostDispensable()
+		all.forget(victim)
+		evicted = append(evicted, victim)
+	}
+	all.mu.Unlock()
+	for _, victim := range evicted {
+		evictedTotal.Inc()
+		victim.drop()
+	}
+}
+
+// forget stops counting c. The caller holds mu.
+func (all *connections) forget(c *connection) {
+	if c.gone {
 		return
 	}
-	if !c.count(addressOf(conn.RemoteAddr().String()), change) && state == http.StateNew {
-		conn.Close()
+	c.gone = true
+	c.deadline.Stop()
+	all.total--
+	all.strangers.remove(c)
+	if owner := c.owner.Load(); owner != nil {
+		owner.connections.Add(-1)
 	}
 }
 
-// count reports whether the connections are within their bounds.
-func (c *connections) count(address netip.Addr, change int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.byAddress == nil {
-		c.byAddress = map[netip.Addr]int{}
+// Read charges a stranger for handshakes and headers, which are held before any handler runs.
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.owner.Load() == nil && c.calls.Load() == 0 {
+		unfinished := c.unfinished.Add(int64(n))
+		if unfinished > freeBytes {
+			c.reweigh()
+		}
 	}
-	c.total += change
-	if c.byAddress[address] += change; c.byAddress[address] == 0 {
-		delete(c.byAddress, address)
+	return n, err
+}
+
+// beginCall notes that a request's headers have arrived, and from whom.
+func (c *connection) beginCall(from *caller) {
+	c.calls.Add(1)
+	if !c.used.Load() {
+		c.extendDeadline()
 	}
-	openConnections.Add(float64(change))
-	return c.total <= maxConnections && c.byAddress[address] <= maxAddressConnections
+	owner := c.owner.Load()
+	switch {
+	case owner == nil:
+		if !from.anonymous {
+			c.passTo(from)
+		}
+		paidFor := c.unfinished.Swap(0) // the call's own cost covers its headers
+		if paidFor > freeBytes {
+			c.reweigh()
+		}
+	case owner != from && !from.anonymous:
+		c.shared.Store(true)
+	}
+}
+
+func (c *connection) endCall() { c.calls.Add(-1) }
+
+func (c *connection) extendDeadline() {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.used.Store(true)
+	if !c.gone {
+		c.deadline.Reset(c.born + connectionLife - clock())
+	}
+}
+
+// passTo gives a stranger to a token. If the token has all the connections that
+// it may, this one still serves it, but only while there is room for strangers.
+func (c *connection) passTo(token *caller) {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	if c.place == nil || int(token.connections.Load()) >= token.limits.Load().connections {
+		return
+	}
+	c.all.strangers.remove(c)
+	token.connections.Add(1)
+	c.owner.Store(token)
+}
+
+// overdraw charges the connection itself, or refunds it, and reports whether it is within its budget.
+func (c *connection) overdraw(bytes int64) bool {
+	overdraft := c.overdraft.Add(bytes)
+	if c.owner.Load() == nil {
+		c.reweigh()
+	}
+	return overdraft <= maxOverdraft
+}
+
+// hangUpOn ends the handler that calls it, with no answer. It drops the connection
+// too, unless that carries another token's calls, as a proxy's does.
+func (c *connection) hangUpOn(offender *caller) {
+	owner := c.owner.Load()
+	if owner == nil || (owner == offender && !c.shared.Load()) {
+		hungUpTotal.Inc()
+		c.drop()
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// drop closes the socket without waiting to send anything.
+func (c *connection) drop() {
+	c.leave()
+	c.Conn.Conn.Close()
+}
+
+func (c *connection) Close() error {
+	c.leave()
+	return c.Conn.Close()
+}
+
+func (c *connection) leave() {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	c.all.forget(c)
 }
 
 // addressOf returns what counts as one client: an IPv4 address, or an IPv6 /64.
@@ -58,11 +222,13 @@ func addressOf(hostPort string) netip.Addr {
 	return address
 }
 
-type socketKey struct{}
+type connectionKey struct{}
 
-func withSocket(ctx context.Context, conn net.Conn) context.Context {
-	return context.WithValue(ctx, socketKey{}, beneathTLS(conn))
+func withConnection(ctx context.Context, conn net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, beneathTLS(conn))
 }
+
+func connectionOf(ctx context.Context) *connection { return ctx.Value(connectionKey{}).(*connection) }
 
 func beneathTLS(conn net.Conn) net.Conn {
 	if secure, ok := conn.(*tls.Conn); ok {
@@ -71,13 +237,13 @@ func beneathTLS(conn net.Conn) net.Conn {
 	return conn
 }
 
-// corkHTTP2 joins the writes of connections that speak HTTP/2. HTTP/1.1 and
-// WebSockets already write each answer whole.
-func corkHTTP2(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if socket, ok := r.Context().Value(socketKey{}).(*cork.Conn); ok && r.ProtoMajor == 2 {
-			socket.Cork()
-		}
-		next.ServeHTTP(w, r)
-	})
+// countHTTP keeps the metric of connections. One that becomes a WebSocket shows as a stream.
+func countHTTP(_ net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		openConnections.Inc()
+	case http.StateHijacked, http.StateClosed:
+		openConnections.Dec()
+	default:
+	}
 }

@@ -14,11 +14,18 @@ var (
 	shardDown  = refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
 	notYet     = refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
 	needsToken = refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, "this needs a valid access token; ask the gateway's operator for one")
+	noTokens   = refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, "this gateway has no usable tokens.json, so it is closed; "+HowToAdmit)
 	overRate   = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "over the rate limit; slow down")
-	overQuota  = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 60_000, "over the daily quota of spends; try again later")
+	// flooding is for a caller who has stayed far over its limits, and is hung up on.
+	flooding  = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "far over the rate limit; slow down")
+	overQuota = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 60_000, "over the daily quota of spends; try again later")
 
 	noAnswer = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
 )
+
+// HowToAdmit is what the operator of a gateway that has no tokens file must do.
+const HowToAdmit = "its operator must put the file back, or run `keelstone token add`, " +
+	"or for a local development network `keelstone token open --dir D`"
 
 const unprovenMessage = "the deadline round was certified while the shard was down, and its cut stops short of the spend; " +
 	"this is unproven, so send the same spend again"

@@ -24,11 +24,11 @@ type replies struct {
 
 func newReplies() *replies { return &replies{lastID: rand.Uint64(), waiting: map[uint64]chan any{}} }
 
-// expect returns a request ID and where its reply will come, or nil if too many are waiting.
-func (r *replies) expect() (uint64, chan any) {
+// expect returns a request ID and where its reply will come, or nil if room are waiting.
+func (r *replies) expect(room int) (uint64, chan any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.waiting) >= maxFetches {
+	if len(r.waiting) >= room {
 		return 0, nil
 	}
 	r.lastID++
@@ -53,8 +53,12 @@ func exhausted(message string) error {
 // fetch asks one replica after another, until check passes a reply.
 func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
+	room := maxFetches
+	if visitOf(ctx).caller.anonymous {
+		room /= 2
+	}
 	for _, replica := range replicas {
-		id, arrived := g.replies.expect()
+		id, arrived := g.replies.expect(room)
 		if arrived == nil {
 			return exhausted(overloaded.Message)
 		}

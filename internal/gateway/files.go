@@ -24,7 +24,7 @@ func (f *watchedFile) refresh() (changed bool, err error) {
 		if f.info == nil && errors.Is(err, fs.ErrNotExist) {
 			return false, nil
 		}
-		f.info = nil
+		f.info, f.data = nil, nil
 		return false, err
 	}
 	if f.info != nil && os.SameFile(f.info, info) && f.info.ModTime().Equal(info.ModTime()) && f.info.Size() == info.Size() {
@@ -32,6 +32,7 @@ func (f *watchedFile) refresh() (changed bool, err error) {
 	}
 	data, err := os.ReadFile(f.path)
 	if err != nil {
+		f.info, f.data = nil, nil
 		return false, err
 	}
 	changed = f.data == nil || !bytes.Equal(data, f.data)

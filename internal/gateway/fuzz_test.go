@@ -15,7 +15,7 @@ import (
 )
 
 func FuzzPolicy(f *testing.F) {
-	seed, _ := json.Marshal(policy{policyVersion, DefaultAnonymous, []Token{{Name: "shop", Hash: proof.Hash{1}, Rate: 1, Burst: 1}}})
+	seed, _ := json.Marshal(policy{Version: policyVersion, Anonymous: DefaultAnonymous, Tokens: []Token{{Name: "shop", Hash: proof.Hash{1}, Rate: 1, Burst: 1}}})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, err := parsePolicy(data)
@@ -60,7 +60,8 @@ func FuzzExchange(f *testing.F) {
 		d, from := newDispatcher(g, 0, maxPending, nil), &caller{}
 		d.now, d.table.serial = clock(), 0
 		from.limits.Store(&limits{})
-		s := &session{outbox: newOutbox(func() {}, &g.sessions.backlog), carrier: &oneMessage{message}, caller: from, dispatcher: d}
+		from.memory.limit.Store(maxMemory)
+		s := g.newSession(&oneMessage{message}, from, d)
 		defer s.retire()
 		readErr := s.read()
 		d.takeInbox()

@@ -15,6 +15,8 @@
 //     before, even if its shard is down.
 //   - Only verified checkpoints are served, and only a certified cut routes.
 //   - A dispatcher never waits for a client. One that does not read is cut off.
+//   - Memory is charged to a connection (connections.go) or to a caller (door.go)
+//     before it is taken, and callers without a token cannot use up the rest's.
 package gateway
 
 import (
@@ -27,7 +29,6 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/keelstone/internal/cork"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -43,9 +44,8 @@ type Config struct {
 	// CertFile and KeyFile hold the PEM certificate chain and key for clients'
 	// TLS, which is required off loopback. They are reloaded when they change.
 	CertFile, KeyFile string
-	// TokensFile holds the access policy, and is reloaded when it changes. Until
-	// it exists, a gateway on loopback has no rate limits, and any other has
-	// DefaultAnonymous.
+	// TokensFile holds the access policy, and is reloaded when it changes.
+	// Without it nobody can spend or audit.
 	TokensFile string
 	// Explorer, if not nil, serves every path outside the API.
 	Explorer http.Handler
@@ -67,6 +67,7 @@ type Gateway struct {
 	access      *access
 	keyPair     *keyPair // nil without TLS
 	dispatchers dispatchers
+	connections *connections
 	sessions    sessions
 	audits      chan struct{} // holds a token for each running audit
 	server      *http.Server
@@ -84,19 +85,23 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		config.Log = slog.Default()
 	}
 	g := &Gateway{
-		config:  config,
-		sender:  sender,
-		timing:  timingFor(config.Network.RoundLength),
-		health:  newHealth(),
-		replies: newReplies(),
-		audits:  make(chan struct{}, maxAudits),
+		config:      config,
+		sender:      sender,
+		timing:      timingFor(config.Network.RoundLength),
+		health:      newHealth(),
+		replies:     newReplies(),
+		connections: newConnections(connectionRoom()),
+		audits:      make(chan struct{}, maxAudits),
 	}
 	var err error
 	if g.ledger, err = newLedger(config.Network, g.timing.pausedAfter); err != nil {
 		return nil, err
 	}
-	if g.access, err = newAccess(config.TokensFile); err != nil {
+	if g.access, err = newAccess(config.TokensFile, g.timing); err != nil {
 		return nil, err
+	}
+	if !g.access.hasFile() {
+		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + HowToAdmit)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		if g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile); err != nil {
@@ -175,7 +180,7 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	if !loopback {
 		g.access.goPublic()
 	}
-	l = cork.Listener{Listener: l}
+	l = clientListener{l, g.connections}
 	switch {
 	case g.keyPair != nil:
 		err = g.server.ServeTLS(l, "", "")
@@ -244,7 +249,7 @@ func (g *Gateway) catchUp(tick int) {
 
 func (g *Gateway) reloadFiles() {
 	if err := g.access.reload(); err != nil {
-		g.config.Log.Error("keeping the previous access policy", "error", err)
+		g.config.Log.Error("keeping the previous tokens, and taking no spends without one", "error", err)
 	}
 	if g.keyPair != nil {
 		if err := g.keyPair.reload(); err != nil {

@@ -17,6 +17,8 @@ var (
 	openStreams       = gauge("streams", "Open streams of every kind.")
 	resentTotal       = counter("resent_total", "Requests sent to a shard again.")
 	cutOffTotal       = counter("cut_off_total", "Streams closed because their client did not read.")
+	hungUpTotal       = counter("hung_up_total", "Connections and streams closed because their caller stayed far over its limits.")
+	evictedTotal      = counter("evicted_total", "Connections without a token that were closed to make room.")
 	streamWritesTotal = counter("stream_writes_total", "Messages written to Exchange streams.")
 
 	spendsTotal   = counters("spends_total", "Spends, by final outcome.", "outcome", pb.Outcome_name)

@@ -30,19 +30,14 @@ func isPlain(r *http.Request) bool {
 		(h["Connect-Protocol-Version"] == nil || h.Get("Connect-Protocol-Version") == "1")
 }
 
-// servePlain answers the calls that the SDKs make, and leaves every other to the
-// RPC library. A spend waits for a round, and through the library it would hold
-// twice the stack and several more objects for all that time.
-func servePlain[Request any](g *Gateway, answer func(context.Context, *caller, *Request) (*pb.Answer, error), library http.Handler) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		var from *caller
-		if isPlain(r) {
-			from = g.access.identify(tokenOf(r), r.RemoteAddr)
-		}
-		if from == nil {
-			library.ServeHTTP(w, r)
-			return
-		}
+// plainHandler serves a call for which isPlain holds.
+type plainHandler func(w http.ResponseWriter, r *http.Request, from *caller)
+
+// servePlain answers the calls that the SDKs make without the RPC library. A
+// spend waits for a round, and through the library it would hold twice the
+// stack and several more objects for all that time.
+func servePlain[Request any](answer func(context.Context, *caller, *Request) (*pb.Answer, error)) plainHandler {
+	return func(w http.ResponseWriter, r *http.Request, from *caller) {
 		var a *pb.Answer
 		request := new(Request)
 		err := readPlain(r, request)
@@ -54,6 +49,17 @@ func servePlain[Request any](g *Gateway, answer func(context.Context, *caller, *
 		}
 		if err != nil {
 			_ = errorWriter.Write(w, r, err) // the caller may have gone
+		}
+	}
+}
+
+// or leaves every call that is not plain to library.
+func (plain plainHandler) or(library http.Handler) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if v := visitOf(r.Context()); isPlain(r) && !v.unknownToken {
+			plain(w, r, v.caller)
+		} else {
+			library.ServeHTTP(w, r)
 		}
 	}
 }

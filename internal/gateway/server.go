@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -30,15 +29,23 @@ func (g *Gateway) newServer() *http.Server {
 	protocols.SetHTTP2(true)
 	protocols.SetUnencryptedHTTP2(true)
 	server := &http.Server{
-		Handler:        corkHTTP2(g.newHandler()),
-		ConnContext:    withSocket,
+		Handler:        g.newDoor(),
+		ConnContext:    withConnection,
 		Protocols:      protocols,
 		ReadTimeout:    readTimeout,
 		WriteTimeout:   readTimeout + g.timing.acceptedLife + writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
-		HTTP2:          &http.HTTP2Config{MaxConcurrentStreams: maxConnectionCalls, WriteByteTimeout: writeTimeout},
-		ConnState:      new(connections).track,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: maxConnectionCalls,
+			MaxReadFrameSize:     maxFrameBytes,
+			WriteByteTimeout:     writeTimeout,
+			SendPingTimeout:      quietAfter,
+			PingTimeout:          vanishedAfter - quietAfter,
+		},
+		ConnState: countHTTP,
+		// "OPTIONS *" must pass the door like any other request.
+		DisableGeneralOptionsHandler: true,
 		// Anyone can cause a failed handshake, so those stay out of the usual log.
 		ErrorLog: slog.NewLogLogger(g.config.Log.Handler(), slog.LevelDebug),
 	}
@@ -48,7 +55,7 @@ func (g *Gateway) newServer() *http.Server {
 	return server
 }
 
-func (g *Gateway) newHandler() http.Handler {
+func (g *Gateway) newDoor() *door {
 	options := connect.WithHandlerOptions(
 		connect.WithCodec(pb.Codec{}),
 		connect.WithCodec(jsonCodec{"json"}),
@@ -66,19 +73,27 @@ func (g *Gateway) newHandler() http.Handler {
 		}
 	})
 
+	plain := map[string]plainHandler{
+		keelstonev1connect.GatewaySpendProcedure:  servePlain(g.spend),
+		keelstonev1connect.GatewayLookupProcedure: servePlain(g.lookup),
+	}
+
 	mux := http.NewServeMux()
 	mux.Handle(prefix, g.guard(calls, metered))
-	mux.Handle(keelstonev1connect.GatewaySpendProcedure, servePlain(g, g.spend, g.guard(calls, selfMetered)))
-	mux.Handle(keelstonev1connect.GatewayLookupProcedure, servePlain(g, g.lookup, g.guard(calls, selfMetered)))
+	for path, handler := range plain {
+		mux.Handle(path, handler.or(g.guard(calls, selfMetered)))
+	}
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, g.guard(calls, streaming))
-	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, streaming))
+	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, auditing))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))
-	mux.HandleFunc("GET /ping", ping)
+	mux.HandleFunc("GET "+pingPath, ping)
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
-	return allowBrowsers(mux)
+	return &door{access: g.access, plain: plain, routes: allowBrowsers(mux), overBudget: allowBrowsers(http.HandlerFunc(refuseOverBudget))}
 }
+
+const pingPath = "/ping"
 
 // ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.
 func ping(w http.ResponseWriter, _ *http.Request) {
@@ -95,13 +110,16 @@ func allowBrowsers(next http.Handler) http.Handler {
 		MaxAge:         int(2 * time.Hour / time.Second),
 	}).Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPost && r.Header["Origin"] == nil {
-			next.ServeHTTP(w, r) // no page asks and no cache keeps the answer, so it needs no headers
-		} else {
+		if needsCORS(r) {
 			browsers.ServeHTTP(w, r)
+		} else {
+			next.ServeHTTP(w, r)
 		}
 	})
 }
+
+// needsCORS is false when no page asks and no cache keeps the answer.
+func needsCORS(r *http.Request) bool { return r.Method != http.MethodPost || r.Header["Origin"] != nil }
 
 // callKind says how guard limits a call.
 type callKind uint8
@@ -109,47 +127,57 @@ type callKind uint8
 const (
 	metered     callKind = iota // counts as one request
 	selfMetered                 // its handler meters it, as a refusal is one of its outcomes
-	streaming                   // counts as one request and one open stream, and has no time limit
+	streaming                   // counts as one request and one open stream, and lasts as long as its connection
+	auditing                    // is streaming, for those who have the right
 )
-
-// visit is what a handler knows of its HTTP request.
-type visit struct {
-	caller  *caller
-	control *http.ResponseController
-}
-
-type visitKey struct{}
-
-func visitOf(ctx context.Context) visit { return ctx.Value(visitKey{}).(visit) }
 
 var errorWriter = connect.NewErrorWriter()
 
-// guard identifies the caller and applies its limits.
+// guard applies the caller's rights and rates, before the call's body is read.
 func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		from := g.access.identify(tokenOf(r), r.RemoteAddr)
-		v := visit{from, http.NewResponseController(w)}
-		var err error
-		switch {
-		case from == nil:
-			err = connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
-		case isForm(r):
-			err = connect.NewError(connect.CodeInvalidArgument, errors.New("send the header 'Content-Type: application/json'"))
-		case kind != selfMetered && from.admit(false, clock()) != nil:
-			err = exhausted(overRate.Message)
-		case kind != streaming:
-		case !g.access.openStream(from):
-			err = exhausted("too many open streams; close some, or try again later")
-		default:
-			defer g.access.closeStream(from)
-			err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))
+		v := visitOf(r.Context())
+		err := v.check(r, kind)
+		if err == nil && (kind == streaming || kind == auditing) {
+			if g.access.openStream(v.caller) {
+				defer g.access.closeStream(v.caller)
+				err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))
+			} else {
+				err = exhausted("too many open streams; close some, or try again later")
+			}
 		}
 		if err != nil {
 			_ = errorWriter.Write(w, r, err) // the caller may have gone
 			return
 		}
-		next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), visitKey{}, v)))
+		next.ServeHTTP(w, r)
 	})
+}
+
+// check counts a call against its caller's rate, and says why it may not go on.
+func (v *visit) check(r *http.Request, kind callKind) error {
+	if v.unknownToken {
+		v.countRefusal()
+		return connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
+	}
+	if isForm(r) {
+		v.countRefusal()
+		return connect.NewError(connect.CodeInvalidArgument, errors.New("send the header 'Content-Type: application/json'"))
+	}
+	if kind == selfMetered {
+		return nil
+	}
+	why := v.caller.admit(false, clock())
+	if why == flooding {
+		v.connection.hangUpOn(v.caller)
+	}
+	if why != nil {
+		return exhausted(overRate.Message)
+	}
+	if kind == auditing {
+		return v.caller.mayAudit()
+	}
+	return nil
 }
 
 // isForm reports whether r has the content type that curl gives a body by

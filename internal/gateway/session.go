@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
@@ -27,16 +29,28 @@ type session struct {
 	carrier      carrier
 	caller       *caller
 	dispatcher   *dispatcher
-	draining     atomic.Bool  // the client has sent its last request
-	writingSince atomic.Int64 // an instant; zero between writes
+	probes       *rate.Limiter // messages that hold no request
+	draining     atomic.Bool   // the client has sent its last request
+	writingSince atomic.Int64  // an instant; zero between writes
 }
 
 var errCutOff = errors.New("the gateway closed the stream; open another and send what is pending again")
 
+var errFlooding = errors.New(flooding.Message)
+
+func (g *Gateway) newSession(c carrier, from *caller, d *dispatcher) *session {
+	out := newOutbox(c.abort, &g.sessions.backlog, &from.memory)
+	return &session{outbox: out, carrier: c, caller: from, dispatcher: d, probes: newProbeLimiter()}
+}
+
+// newProbeLimiter allows far more signs of life than a client has use for. They
+// count against no caller's rate, but each costs the gateway a read and a write.
+func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
+
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
 func (g *Gateway) exchange(c carrier, from *caller) error {
-	s := &session{outbox: newOutbox(c.abort, &g.sessions.backlog), carrier: c, caller: from, dispatcher: g.dispatchers.next()}
+	s := g.newSession(c, from, g.dispatchers.next())
 	defer s.retire()
 	if !g.sessions.add(s) {
 		return errCutOff
@@ -54,6 +68,9 @@ func (g *Gateway) exchange(c carrier, from *caller) error {
 	} else {
 		s.close()
 	}
+	if errors.Is(err, errFlooding) {
+		hungUpTotal.Inc()
+	}
 	if writeErr := <-written; errors.Is(err, io.EOF) {
 		return writeErr
 	}
@@ -64,33 +81,51 @@ func (g *Gateway) exchange(c carrier, from *caller) error {
 type malformedError struct{ error }
 
 func (s *session) read() error {
-	var r pb.StreamRequest
 	for {
 		message, err := s.carrier.receive()
 		if err != nil {
 			return err
 		}
+		requests, err := s.admitAll(message)
+		if err != nil {
+			return err
+		}
+		if requests == 0 && !s.probes.Allow() {
+			return errFlooding
+		}
 		if len(message) == 0 {
 			s.flush() // the client asks for a sign of life
 		}
-		now := clock()
-		for len(message) > 0 {
-			var item []byte
-			if item, message, err = message.Next(); item == nil && err == nil {
-				break
-			}
-			if r = (pb.StreamRequest{}); err == nil {
-				err = r.UnmarshalVTUnsafe(item)
-			}
-			if err != nil {
-				return &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
-			}
-			if why := s.admit(&r, now); why != nil {
-				countFinal(refused(why), len(r.StateId) > 0, 0)
-				s.deliver(r.Tag, refused(why), now, s.dispatcher.timing.briefHold)
-			}
+	}
+}
+
+// admitAll admits or refuses each request of a message, and counts them.
+func (s *session) admitAll(message pb.Batch) (requests int, err error) {
+	now := clock()
+	var r pb.StreamRequest
+	for ; len(message) > 0; requests++ {
+		var item []byte
+		item, message, err = message.Next()
+		if item == nil && err == nil {
+			break
+		}
+		if err == nil {
+			r = pb.StreamRequest{}
+			err = r.UnmarshalVTUnsafe(item)
+		}
+		if err != nil {
+			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
+		}
+		why := s.admit(&r, now)
+		if why != nil {
+			countFinal(refused(why), len(r.StateId) > 0, 0)
+			s.deliver(r.Tag, refused(why), now, s.dispatcher.timing.briefHold)
+		}
+		if why == flooding {
+			return requests, errFlooding
 		}
 	}
+	return requests, nil
 }
 
 // admit passes a request to the dispatcher, or says why not.

@@ -31,6 +31,8 @@ type Token struct {
 	Quota int `json:"quota"`
 	// Streams is how many it may have open.
 	Streams int `json:"streams"`
+	// Audit is the right to that call, which gives away every leaf of the ledger.
+	Audit bool `json:"audit"`
 }
 
 // Anonymous limits the callers that show no token.
@@ -44,15 +46,16 @@ type Anonymous struct {
 	Quota     int     `json:"quota"`
 }
 
-// DefaultAnonymous applies off loopback until there is a tokens file. A new
-// file starts with the same limits, but a Quota of zero.
-var DefaultAnonymous = Anonymous{Rate: 50, Burst: 200, Streams: 16, TotalRate: 5000, Quota: 100_000}
+// DefaultAnonymous is what a new tokens file starts with, and what applies
+// while there is none. It allows no spends.
+var DefaultAnonymous = Anonymous{Rate: 50, Burst: 200, Streams: 16, TotalRate: 5000}
 
 // DefaultTokenRate is the Rate of a token that is added without one.
 const DefaultTokenRate = 100
 
 const (
-	policyVersion = 1
+	// Version 1 had neither "open" nor "audit", so it reads as giving neither.
+	policyVersion = 2
 	secretPrefix  = "kst_"
 	secondsADay   = 24 * 60 * 60
 	maxTokenRate  = 1e7
@@ -60,7 +63,11 @@ const (
 
 // policy is the tokens file.
 type policy struct {
-	Version   int       `json:"version"`
+	Version int `json:"version"`
+	// Open marks a local development network, where anyone may do anything. It is
+	// kept here, and not in config.json, so that the write which adds the first
+	// token also ends it, and so that no loss of a file can bring it back.
+	Open      bool      `json:"open,omitzero"`
 	Anonymous Anonymous `json:"anonymous"`
 	Tokens    []Token   `json:"tokens"`
 }
@@ -85,8 +92,11 @@ func parsePolicy(data []byte) (*policy, error) {
 }
 
 func (p *policy) check() error {
-	if p.Version != policyVersion {
-		return fmt.Errorf("version is %d, and must be %d", p.Version, policyVersion)
+	if p.Version < 1 || p.Version > policyVersion {
+		return fmt.Errorf("version is %d, and this release reads versions 1 to %d", p.Version, policyVersion)
+	}
+	if p.Open && len(p.Tokens) > 0 {
+		return errors.New("a network that has tokens cannot be open; revoke them first")
 	}
 	if a := p.Anonymous; min(a.Rate, a.TotalRate) < 0 || max(a.Rate, a.TotalRate) > maxTokenRate || min(a.Burst, a.Streams, a.Quota) < 0 {
 		return fmt.Errorf("anonymous: no limit may be negative, nor a rate over %g", maxTokenRate)
@@ -111,7 +121,8 @@ func (p *policy) check() error {
 func hashSecret(secret string) proof.Hash { return sha256.Sum256([]byte(secret)) }
 
 // AddToken adds a token to a tokens file, which it creates if need be, and
-// returns its secret. A limit of zero gets a default that suits the rate.
+// returns its secret. A limit of zero gets a default that suits the rate. An open
+// network stops being so.
 func AddToken(path string, t Token) (secret string, err error) {
 	secret = secretPrefix + rand.Text()
 	t.Hash = hashSecret(secret)
@@ -120,12 +131,22 @@ func AddToken(path string, t Token) (secret string, err error) {
 	t.Quota = cmp.Or(t.Quota, int(t.Rate*secondsADay/10)+1)
 	t.Streams = cmp.Or(t.Streams, max(16, int(t.Rate/10)))
 	if err := editPolicy(path, func(p *policy) error {
+		p.Open = false
 		p.Tokens = append(p.Tokens, t)
 		return nil
 	}); err != nil {
 		return "", err
 	}
 	return secret, nil
+}
+
+// OpenToAll makes a tokens file, which it creates if need be, say that callers
+// need no token and have no limits. Only a gateway on loopback obeys that.
+func OpenToAll(path string) error {
+	return editPolicy(path, func(p *policy) error {
+		p.Open = true
+		return nil
+	})
 }
 
 // RevokeToken removes a token. A running gateway stops honouring it within a
@@ -150,12 +171,15 @@ func ListTokens(path string) ([]Token, error) {
 	return p.Tokens, nil
 }
 
+// closedPolicy stands in for a tokens file that does not exist.
+func closedPolicy() *policy {
+	return &policy{Version: policyVersion, Anonymous: DefaultAnonymous, Tokens: []Token{}}
+}
+
 func loadPolicy(path string) (*policy, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		p := &policy{Version: policyVersion, Anonymous: DefaultAnonymous}
-		p.Anonymous.Quota = 0
-		return p, nil
+		return closedPolicy(), nil
 	}
 	if err != nil {
 		return nil, err
@@ -199,6 +223,7 @@ func writeEdited(to *os.File, path string, edit func(*policy) error) error {
 	if err := errors.Join(edit(p), p.check()); err != nil {
 		return err
 	}
+	p.Version = policyVersion
 	encoder := json.NewEncoder(to)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(p)

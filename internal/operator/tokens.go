@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/setup"
 )
@@ -20,6 +21,8 @@ type Tokens struct {
 	Copies []string
 	// Remote is set if the copies must still be taken to other machines.
 	Remote bool
+	// local is set if the network's gateways were made to listen on loopback.
+	local bool
 }
 
 // FindTokens finds the token files under dir, the folder that init wrote. If
@@ -29,11 +32,11 @@ func FindTokens(dir string) (*Tokens, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tokens{Master: f.Path(config.TokensFile)}
+	site := setup.NewSite(f)
+	t := &Tokens{Master: f.Path(config.TokensFile), local: !site.Spread()}
 	switch f.Self().Role {
 	case roster.Gateway:
 	case roster.Operator:
-		site := setup.NewSite(f)
 		t.Remote = site.Spread()
 		for _, n := range f.Roster.Gateways() {
 			if folder := filepath.Join(filepath.Dir(f.Dir), site.Path(n)); config.Exists(folder) {
@@ -70,6 +73,14 @@ func (t *Tokens) Edit(edit func(path string) error) error {
 		return err
 	}
 	return t.Publish()
+}
+
+// Open lets anyone use a local network that has no tokens.
+func (t *Tokens) Open() error {
+	if !t.local {
+		return errors.New("only a local development network can be open; admit clients with `keelstone token add`")
+	}
+	return t.Edit(gateway.OpenToAll)
 }
 
 // Publish replaces each copy with the master file.

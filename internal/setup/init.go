@@ -15,6 +15,7 @@ import (
 
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/proof"
 )
@@ -205,7 +206,20 @@ func (b *builder) writeFolders() error {
 			return err
 		}
 	}
-	return nil
+	if b.site.Spread() {
+		return nil
+	}
+	return b.openToAll()
+}
+
+// openToAll lets anyone use a local network, until it is given a token. The
+// operator's file is the one that gateways which join later get.
+func (b *builder) openToAll() error {
+	err := gateway.OpenToAll(b.site.Operator.Path(config.TokensFile))
+	for _, n := range b.site.Operator.Roster.Gateways() {
+		err = errors.Join(err, gateway.OpenToAll(filepath.Join(b.scratch, b.site.Path(n), config.TokensFile)))
+	}
+	return err
 }
 
 // publish moves the folders out of the scratch folder, then writes network.json.

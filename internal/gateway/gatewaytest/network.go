@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"sync"
 	"testing"
 	"time"
@@ -102,10 +103,17 @@ func (n *Network) Every(interval time.Duration, f func()) {
 }
 
 // Start runs a gateway until the test ends or Stop, and waits until it has heard from the network.
+// Unless config names a tokens file, the gateway is open to all.
 func (n *Network) Start(index int, config gateway.Config) *Gateway {
 	n.t.Helper()
 	config.Name, config.Network, config.Log = roster.GatewayName(index), n.Public(), slog.New(slog.DiscardHandler)
 	config.Roster = func() *roster.Roster { return n.roster }
+	if config.TokensFile == "" {
+		config.TokensFile = filepath.Join(n.t.TempDir(), "tokens.json")
+		if err := gateway.OpenToAll(config.TokensFile); err != nil {
+			n.t.Fatal(err)
+		}
+	}
 	started, err := gateway.New(config, sender{n, config.Name})
 	if err != nil {
 		n.t.Fatal(err)

@@ -1,0 +1,183 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"net/http"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+)
+
+// door is the handler that every request meets first, whatever its path. It
+// finds out who is calling, and charges them for the memory that the request
+// will hold, before any of its body is read.
+type door struct {
+	access *access
+	// plain, by path, is a short cut past routes for the calls that carry the load.
+	plain              map[string]plainHandler
+	routes, overBudget http.Handler
+}
+
+// visit is what a handler knows of its HTTP request.
+type visit struct {
+	caller       *caller
+	unknownToken bool
+	connection   *connection
+	control      *http.ResponseController
+}
+
+type visitKey struct{}
+
+func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
+
+// countRefusal notes a refusal that is the caller's fault, and may hang up.
+func (v *visit) countRefusal() {
+	if v.caller.refuse(overRate, clock()) == flooding {
+		v.connection.hangUpOn(v.caller)
+	}
+}
+
+func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	conn := connectionOf(r.Context())
+	from, unknownToken := d.access.identify(tokenOf(r), conn.address)
+	conn.beginCall(from)
+	defer conn.endCall()
+	if r.ProtoMajor == 2 {
+		conn.Cork() // HTTP/1.1 and WebSockets already write each answer whole
+	}
+	if clock()-conn.born > retireAfter {
+		w.Header().Set("Connection", "close") // HTTP/2 makes this a GOAWAY
+	}
+
+	cost := costOf(r)
+	if !from.memory.take(cost) {
+		d.turnAway(w, r, from)
+		return
+	}
+	defer from.memory.refund(cost)
+
+	// A plain call with a token does without finish, which would add a frame to
+	// each answer. The token's rate and the write timeout bound what it leaves.
+	if plain := d.plain[r.URL.Path]; plain != nil && !from.anonymous && isPlain(r) && !needsCORS(r) {
+		plain(w, r, from)
+		return
+	}
+	serve(d.routes, w, r, &visit{caller: from, unknownToken: unknownToken, connection: conn})
+}
+
+func costOf(r *http.Request) int64 {
+	cost := callCost + headerBytes(r)
+	if r.URL.Path == keelstonev1connect.GatewayExchangeProcedure {
+		cost += messageCost
+	}
+	return cost
+}
+
+func headerBytes(r *http.Request) int64 {
+	bytes := len(r.Host) + 2*len(r.RequestURI) + headerCost*len(r.Trailer)
+	for name, values := range r.Header {
+		for _, value := range values {
+			bytes += headerCost + len(name) + len(value)
+		}
+	}
+	return int64(bytes)
+}
+
+// turnAway answers a request that its caller cannot pay for. That too takes
+// memory until the answer is read, so the connection pays.
+func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *caller) {
+	v := &visit{caller: from, connection: connectionOf(r.Context())}
+	cost := callCost + headerBytes(r)
+	affordable := v.connection.overdraw(cost)
+	defer v.connection.overdraw(-cost)
+	if !affordable {
+		v.connection.hangUpOn(from)
+	}
+	// A client with a token sends these two without it, and they cost no more
+	// than a refusal. So a flood from its address must not stop them.
+	if r.Method == http.MethodOptions || r.URL.Path == pingPath {
+		serve(d.routes, w, r, v)
+		return
+	}
+	v.countRefusal()
+	serve(d.overBudget, w, r, v)
+}
+
+var errOverBudget = exhausted("too much is unfinished for this caller; wait for its other calls to end")
+
+func refuseOverBudget(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 1 {
+		w.Header().Set("Connection", "close") // or the server would first wait for the body
+	}
+	_ = errorWriter.Write(w, r, errOverBudget) // the caller may have gone
+}
+
+// serve runs a handler, and returns once the request holds no more memory.
+func serve(next http.Handler, w http.ResponseWriter, r *http.Request, v *visit) {
+	v.control = http.NewResponseController(w)
+	r = r.WithContext(context.WithValue(r.Context(), visitKey{}, v))
+	if r.ProtoMajor == 2 && r.Method != http.MethodPost {
+		r.Body.Close() // no handler reads it, and HTTP/2 would keep what arrives
+	}
+	if r.Method == http.MethodPost && r.URL.Path != keelstonev1connect.GatewayExchangeProcedure {
+		body := &meteredBody{ReadCloser: r.Body, from: v.caller}
+		defer body.refund()
+		r.Body = body
+	}
+	next.ServeHTTP(w, r)
+	if r.ProtoMajor == 2 {
+		finish(r, v.control)
+	}
+}
+
+// finish waits until an HTTP/2 answer is written. The server would do that after
+// the handler's return, where a client that grants no window could keep a
+// thousand calls on each connection that nobody pays for.
+func finish(r *http.Request, control *http.ResponseController) {
+	r.Body.Close()
+	_ = control.Flush() // the caller may have gone
+}
+
+// meteredBody is the body of a call with one message. No real one is over
+// smallBody, so one that gets that far pays for the largest, and only a few may.
+type meteredBody struct {
+	io.ReadCloser
+	from  *caller
+	read  int
+	large bool // it has been charged as such
+	err   error
+}
+
+var errTooLarge = exhausted("the message is larger than 64 KiB")
+
+func (b *meteredBody) Read(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.read += n
+	if b.read > smallBody && !b.large {
+		b.large = true
+		affordable := b.from.memory.charge(messageCost)
+		others := b.from.largeBodies.Add(1) - 1
+		if !affordable || others >= maxLargeBodies {
+			b.err = errOverBudget
+		}
+	}
+	// The RPC library refuses a message that is too large, but reads it to its end first.
+	if b.read > 2*pb.MaxRequestBytes {
+		b.err = errTooLarge
+	}
+	if b.err != nil {
+		return n, b.err
+	}
+	return n, err
+}
+
+func (b *meteredBody) refund() {
+	if b.large {
+		b.from.memory.refund(messageCost)
+		b.from.largeBodies.Add(-1)
+	}
+}
