@@ -136,7 +136,7 @@ func (v *Voter) checkFirst(b proof.Ballot, p *Proposal, judge Judge) error {
 	if p.Block.Header == p.Base.Block.Header {
 		return nil // an honest certifier judged it when it was first prepared
 	}
-	return checkChild(p.Base.Block, p, judge)
+	return v.checkChild(p.Base.Block, p, judge)
 }
 
 // checkLater applies the rule for every other header: it is the tip's child.
@@ -162,15 +162,19 @@ func (v *Voter) checkLater(tip Tip, p *Proposal, judge Judge) error {
 	if err := parent.Check(); err != nil {
 		return err
 	}
-	return checkChild(parent, p, judge)
+	return v.checkChild(parent, p, judge)
 }
 
-func checkChild(parent chain.Block, p *Proposal, judge Judge) error {
+func (v *Voter) checkChild(parent chain.Block, p *Proposal, judge Judge) error {
 	if err := p.Block.CheckChild(parent); err != nil {
 		return err
 	}
 	if err := (chain.Round{Block: p.Block, Next: p.Next}).Check(); err != nil {
 		return err
+	}
+	// Every client keeps each handover for good, so none may be had for nothing.
+	if p.Next != nil && *p.Next == v.Epoch.Committee {
+		return fmt.Errorf("round %d hands over to the committee that is in office", p.Block.Header.Round)
 	}
 	return judge(parent, p)
 }

@@ -53,7 +53,7 @@ var bugs = []bug{
 		"internal/ballot/voter.go", `if p.Parent != nil {
 		return ErrEarly
 	}`, `if p.Parent != nil {
-		return checkChild(*p.Parent, p, judge)
+		return v.checkChild(*p.Parent, p, judge)
 	}`),
 	plant("votes-not-verified",
 		"internal/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
