@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"time"
 
 	"keelstone.example/keelstone/internal/fence"
 	"keelstone.example/keelstone/internal/roster"
@@ -88,6 +89,10 @@ type SliceHeld struct {
 	Name     proof.Hash
 	Inserted uint64
 }
+
+// MaxClockLead is how far ahead of a certifier's clock a header may be dated,
+// unless it is dated no later than its parent.
+const MaxClockLead = 5 * time.Second
 
 // Reply starts each answer in a ballot.
 type Reply struct {

@@ -26,9 +26,6 @@ import (
 )
 
 const (
-	// MaxClockLead is how far ahead of this certifier's clock a header may be dated.
-	MaxClockLead = 5 * time.Second
-
 	tickEvery   = 50 * time.Millisecond
 	statusEvery = 250 * time.Millisecond
 	maxWorkers  = 16

@@ -170,8 +170,8 @@ func (l lackingSlices) Error() string {
 // for every changed subtree and every new leaf.
 func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	h := p.Block.Header
-	if h.Time > max(c.env.Now().Add(MaxClockLead).UnixMilli(), parent.Header.Time) {
-		return fmt.Errorf("round %d is dated over %v ahead of this certifier's clock: check the clocks", h.Round, MaxClockLead)
+	if h.Time > max(c.env.Now().Add(ballot.MaxClockLead).UnixMilli(), parent.Header.Time) {
+		return fmt.Errorf("round %d is dated over %v ahead of this certifier's clock: check the clocks", h.Round, ballot.MaxClockLead)
 	}
 	if p.Next != nil {
 		if err := p.Next.Check(); err != nil {

@@ -60,9 +60,23 @@ func TestARefusalProvesTheHigherBallot(t *testing.T) {
 
 func TestAHeaderFromTheFutureIsRefused(t *testing.T) {
 	r := newRig(t, Config{})
-	r.Node(subject).ClockOffset = -MaxClockLead - time.Second
+	r.Node(subject).ClockOffset = -ballot.MaxClockLead - time.Second
 	r.prepare(r.child(0))
 	r.wantRefusal("check the clocks")
+}
+
+func TestASequencerCannotEndAnEpochWithNoChangeOfCommittee(t *testing.T) {
+	r := newRig(t, Config{Approved: func(uint32, proof.Committee) bool { return true }})
+	propose := func() {
+		parent, sitting := r.base.Block, r.epoch.Committee
+		m := r.prepareOf(parent.Child(0, parent.Cut, parent.Roots, 0, &sitting))
+		m.Proposal.Next = &sitting
+		r.send(sequencer, m)
+		r.wantRefusal("in office")
+	}
+	propose() // as the ballot's first header
+	r.advance()
+	propose() // and as a later one
 }
 
 func TestAnUnapprovedCommitteeIsRefused(t *testing.T) {

@@ -1,7 +1,6 @@
 package sequencer
 
 import (
-	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/ballot"
@@ -98,19 +97,6 @@ func (s *Sequencer) heard(from roster.Node, r ballot.Reply) bool {
 	return true
 }
 
-// medianTime is the median of the certifiers' clocks, in Unix milliseconds. At
-// least five have been heard, so it lies between two honest ones.
-func (s *Sequencer) medianTime() int64 {
-	var clocks []int64
-	for seat, clock := range s.attempt.clocks {
-		if s.attempt.heard.Has(seat) {
-			clocks = append(clocks, clock)
-		}
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2] + s.env.Elapsed().Milliseconds()
-}
-
 // successor returns the roster's committee if it is time to hand over to it:
 // it is not the one in office, and five certifiers say that they approve.
 func (s *Sequencer) successor() *proof.Committee {
@@ -199,6 +185,7 @@ func (s *Sequencer) fail(reason string) {
 			s.handoverAfter = s.env.Elapsed() + handoverBackoff
 		}
 		s.blameMissing(f)
+		s.blameDate(f)
 	}
 	pause := min(time.Duration(s.failures)*resendEvery/2, maxBackoff)
 	if reason == "no_quorum" {

@@ -296,7 +296,7 @@ func (s *Sequencer) seal(g *gather) {
 	next := s.successor()
 	a.gather = nil
 	s.launch(&flight{
-		parent: g.parent, block: g.parent.Child(s.medianTime(), cut, &roots, leaves, next), next: next,
+		parent: g.parent, block: g.parent.Child(s.date(), cut, &roots, leaves, next), next: next,
 		slices: g.slices, closed: g.closed, release: g.closed + s.cfg.CertifyDelay,
 	})
 	if s.attempt == a {

@@ -84,6 +84,7 @@ type Sequencer struct {
 	due           bool // a tick has passed since the last close
 	paces         map[uint16]*pace
 	handoverAfter time.Duration // a failed handover is not tried again before this
+	heldBackUntil time.Duration // until then, headers are dated to suit the slowest clock
 	lies          lies
 }
 

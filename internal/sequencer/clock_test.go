@@ -1,0 +1,92 @@
+package sequencer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/simloop"
+)
+
+// lead is how far ahead of the true time the newest round is dated.
+func (n *net) lead() time.Duration {
+	return time.UnixMilli(n.latest().Header.Time).Sub(simloop.Start.Add(n.Elapsed()))
+}
+
+func (n *net) wantTrueDates(within time.Duration) {
+	n.t.Helper()
+	if !n.RunUntil(within, func() bool { return n.lead().Abs() < 50*ms }) {
+		n.t.Fatalf("round %d is dated %v off", n.round(), n.lead())
+	}
+}
+
+func TestWrongClocksAmongTheLastFiveDoNotStopRounds(t *testing.T) {
+	for _, offsets := range [][2]time.Duration{
+		{-30 * time.Second, 0}, {-6 * time.Second, -time.Hour}, {-time.Hour, time.Hour}, {time.Hour, time.Hour},
+	} {
+		t.Run(fmt.Sprint(offsets), func(t *testing.T) {
+			n := newNet(t, 70, 1, Config{})
+			n.wantRounds(2, 2*time.Second)
+			n.certifier(5).Crash()
+			n.certifier(6).Crash()
+			n.certifier(0).ClockOffset, n.certifier(1).ClockOffset = offsets[0], offsets[1]
+			n.wantRounds(40, 45*time.Second)
+			if attempt := n.sequencer.ballot.Attempt; attempt > 2 || n.lead() > 0 {
+				t.Fatalf("in attempt %d, dated %v ahead", attempt, n.lead())
+			}
+			n.wantAllIn(2 * time.Second)
+
+			n.certifier(5).Restart()
+			n.certifier(6).Restart()
+			n.wantTrueDates(3 * time.Second)
+		})
+	}
+}
+
+// The liars' clocks are right, so the sequencer cannot see whose votes it needs.
+func TestASlowClockAndTwoLiarsDoNotStopRounds(t *testing.T) {
+	for _, refuse := range []bool{false, true} {
+		t.Run(fmt.Sprint("refuse=", refuse), func(t *testing.T) {
+			n := newNet(t, 71, 1, Config{})
+			n.certifier(0).ClockOffset = -time.Hour
+			n.hook = func(p *simloop.Packet) {
+				m, ok := p.Message.(*ballot.PrepareVote)
+				if !ok {
+					return
+				}
+				if p.From != n.certifier(5) && p.From != n.certifier(6) {
+					p.Delay = 5 * ms // the liars answer first
+					return
+				}
+				p.Message, p.Drop = &ballot.Refusal{Reply: m.Reply, Round: m.Round, Reason: "no"}, !refuse
+			}
+			n.wantRounds(50, 65*time.Second)
+			n.wantAllIn(6 * time.Second)
+		})
+	}
+}
+
+func TestLiarsCannotHoldDatesBackWhileFiveClocksAreRight(t *testing.T) {
+	n := newNet(t, 72, 1, Config{})
+	n.certifier(5).ClockOffset, n.certifier(6).ClockOffset = -time.Hour, -time.Hour
+	n.wantRounds(3, 3*time.Second)
+	n.wantTrueDates(time.Second)
+	n.hook = drop[ballot.PrepareVote] // an attempt fails, but not for its date
+	n.Run(5500 * ms)
+	n.hook = nil
+	n.wantTrueDates(3 * time.Second)
+}
+
+func TestFourFastClocksDateNoRoundInTheFuture(t *testing.T) {
+	n := newNet(t, 73, 1, Config{})
+	for seat := range 4 {
+		n.certifier(seat).ClockOffset = time.Hour
+	}
+	for range 20 {
+		n.wantRounds(1, 6*time.Second)
+		if n.lead() > ballot.MaxClockLead {
+			t.Fatalf("round %d is dated %v ahead", n.round(), n.lead())
+		}
+	}
+}
