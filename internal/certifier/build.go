@@ -25,7 +25,7 @@ type build struct {
 	buildID
 	steps  map[int]*arrivals
 	closed time.Duration // when a part of the last step first came
-	paced  int           // steps up to the latest that the leader waits for and has sent all of
+	owed   int           // steps up to the latest whose last part has come; the leader waits to hear of them
 
 	waiting   []*part // in no job yet
 	step      int     // being checked
@@ -65,8 +65,8 @@ func (b *build) add(p *part, now time.Duration) {
 		a.covered[i] = true
 		a.count++
 	}
-	if p.Paced && p.PartLast == p.Last {
-		b.paced = max(b.paced, int(p.Step)+1)
+	if p.PartLast == p.Last {
+		b.owed = max(b.owed, int(p.Step)+1)
 	}
 	b.waiting = append(b.waiting, p)
 }

@@ -117,8 +117,8 @@ func (c *checker) forgetSettled(s *shard) {
 		if b.round <= c.settled.Header.Round {
 			staleSlices.Inc()
 			s.drop(b)
-			if b.paced > b.step {
-				c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: uint8(b.paced - 1)})
+			if b.owed > b.step {
+				c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: uint8(b.owed - 1)})
 			}
 		}
 	}

@@ -79,7 +79,7 @@ func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
 		return
 	}
 	if m.Round <= c.settled.Header.Round {
-		if m.Paced && m.PartLast == m.Last {
+		if m.PartLast == m.Last {
 			c.env.Send(from.Name, &wire.StepDone{Build: m.Build, Step: m.Step})
 		}
 		return
@@ -230,9 +230,7 @@ func (c *checker) accept(s *shard, b *build, p *part) {
 	if b.step, b.unchecked = b.step+1, b.subtrees(); !p.More {
 		c.hold(s, b)
 	}
-	if p.Paced {
-		c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: p.Step})
-	}
+	c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: p.Step})
 }
 
 // hold keeps the name of a slice whose last step has been checked.

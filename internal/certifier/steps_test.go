@@ -55,10 +55,9 @@ func TestStepsMayComeInAnyOrderAndTwice(t *testing.T) {
 	r.wantVote(block)
 }
 
-func TestTheLeaderHearsOfEachPacedStepOnceItIsChecked(t *testing.T) {
+func TestTheLeaderHearsOfEachStepOnceItIsChecked(t *testing.T) {
 	r := newRig(t, Config{})
 	s := r.threeSteps()
-	edit(s.Parts, func(p *wire.SlicePart) { p.Paced = p.More })
 	r.send(sequencer, messages(s.entries)...)
 	for step := range uint8(2) {
 		r.send(sequencer, messages(s.Step(step)[1:])...)
@@ -71,14 +70,15 @@ func TestTheLeaderHearsOfEachPacedStepOnceItIsChecked(t *testing.T) {
 	}
 	r.send(sequencer, messages(s.Step(2))...)
 	want[ballot.SliceHeld](r)
-	wantNo[wire.StepDone](r)
+	if done := want[wire.StepDone](r); done.Step != 2 {
+		t.Fatalf("after the last step it says %+v", done)
+	}
 }
 
 // The leader's window would otherwise stay full of steps that nobody will check.
 func TestTheLeaderHearsOfStepsWhoseRoundWentOnWithoutThem(t *testing.T) {
 	r := newRig(t, Config{})
 	s := r.threeSteps()
-	edit(s.Parts, func(p *wire.SlicePart) { p.Paced = true })
 	r.send(sequencer, messages(slices.Concat(s.Step(0), s.Step(1)))...) // without their spends
 	wantNo[wire.StepDone](r)
 	r.advance()

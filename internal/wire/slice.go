@@ -89,7 +89,7 @@ type SlicePart struct {
 	Build               uint64 // random; tells attempts at one round apart
 	Step                uint8
 	More                bool // another step follows
-	Paced               bool // the leader waits for this step's StepDone
+	Paced               bool `cbor:"-"` // the leader's own note that it waits for this step's StepDone
 	First, Last         uint8
 	PartFirst, PartLast uint8
 	// Refs names the part's new leaves, in ID order. See AppendRef.
