@@ -95,6 +95,7 @@ func TestAStoppedNetworkComesBackFromItsBackups(t *testing.T) {
 		u.check(os.RemoveAll(dir))
 		u.run(0, "restore %s --from %s.backup", dir, filepath.Base(dir))
 	}
+	u.run(0, "resume --last-state %s", strings.Join(dirs, " "))
 	u.start("up --dir net").await("ready")
 	u.want(u.spend(3, 1, 2, ""), "round", first["round"])
 	u.spend(0, 2, 1, "")

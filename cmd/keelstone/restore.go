@@ -25,8 +25,9 @@ func newRestoreCommand() *cobra.Command {
 exists keeps its own settings, roster and keys. A running aggregator's backup also
 fits the other replicas of its shard.
 
-The node catches up from its peers before it votes or answers. Never run two copies
-of one node.`,
+A restored certifier or replica waits until peers that were not restored vouch for
+the newest round, and catches up before it votes or answers. If the whole network
+was restored, see "keelstone resume". Never run two copies of one node.`,
 		Example: `  keelstone restore net/aggregator-0-1 --from shard-0.backup --replace
   keelstone node net/aggregator-0-1`,
 		Args: cobra.ExactArgs(1),
@@ -49,6 +50,8 @@ of one node.`,
 	return cmd
 }
 
+const waitsForPeers = "it will wait for peers that were not restored; if there are none, see `keelstone resume --help`"
+
 func describeRestore(r backup.Restored, dir string) string {
 	lines := []string{"restored " + describeBackup(r.Manifest)}
 	if r.SetAside != "" {
@@ -63,7 +66,9 @@ func describeRestore(r backup.Restored, dir string) string {
 	case roster.Gateway:
 		lines = append(lines, "check its tokens.json: a backup's copy has any token that was revoked since")
 	case roster.Certifier:
-		lines = append(lines, "a certifier on old state counts as one of the two faults")
+		lines = append(lines, "a certifier on old state counts as one of the two faults", waitsForPeers)
+	case roster.Aggregator:
+		lines = append(lines, waitsForPeers)
 	}
 	return strings.Join(append(lines, "start it with: keelstone node "+dir), "\n")
 }

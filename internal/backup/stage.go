@@ -10,6 +10,7 @@ import (
 	"path"
 
 	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/backup/vouch"
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/history"
@@ -39,7 +40,12 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 	if err := found.Err(); err != nil {
 		return nil, fmt.Errorf("%w:\n%w", ErrDamaged, err)
 	}
-	if f.Self().Role == roster.Aggregator {
+	role := f.Self().Role
+	if role == roster.Aggregator || role == roster.Certifier {
+		// The mark moves into place with the data, so no crash leaves one without the other.
+		err = vouch.MarkRestored(disk.OS(f.Path(config.DataDir)))
+	}
+	if err == nil && role == roster.Aggregator {
 		err = indexHistory(f)
 	}
 	return found, err

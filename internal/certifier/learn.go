@@ -5,8 +5,20 @@ import (
 	"io/fs"
 
 	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
+
+// Learn takes a certified round and the handovers that lead to it. If the whole
+// committee was restored, no peer can tell a certifier of these.
+func (c *Certifier) Learn(latest *wire.Latest) error {
+	err := c.verifier.Learn(latest.Handovers...)
+	c.followEpoch()
+	if err != nil {
+		return err
+	}
+	return c.learnRound(&latest.Round)
+}
 
 // StoredHandovers returns the handovers that the network file and a certifier's
 // files prove, oldest first. The certifier may be running.

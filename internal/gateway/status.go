@@ -59,6 +59,9 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 		if node.Leader && r.Refusing != 0 {
 			node.Detail = shardRefusal(r.Refusing).Message
 		}
+		if r.Restored {
+			node.Detail = "restored or wiped; waits for intact peers, or for `keelstone resume --last-state`"
+		}
 		response.Nodes = append(response.Nodes, node)
 	}
 	return response, nil

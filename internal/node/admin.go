@@ -27,11 +27,7 @@ func (n *node) serveAdmin(listener net.Listener) {
 		_, err := n.ready(r.Context())
 		verdict(w, err == nil, "live")
 	})
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
-		ready, _ := n.ready(r.Context())
-		w.Header().Set(config.KeyHeader, n.folder.PublicKey.String())
-		verdict(w, ready, "ready")
-	})
+	mux.HandleFunc("GET /readyz", n.serveReadiness)
 	mux.Handle("/debug/pprof/", localOnly(pprof.Index))
 	mux.Handle("/debug/pprof/profile", localOnly(pprof.Profile))
 	mux.Handle("/debug/pprof/symbol", localOnly(pprof.Symbol))
@@ -42,6 +38,17 @@ func (n *node) serveAdmin(listener net.Listener) {
 	mux.Handle("/faults", fault.Handler())
 	mux.Handle("/faults/", fault.Handler())
 	n.fail(newAdminServer(mux).Serve(listener))
+}
+
+func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
+	ctx, cancel := context.WithTimeout(r.Context(), probePatience)
+	defer cancel()
+	ready, _ := n.ready(ctx)
+	w.Header().Set(config.KeyHeader, n.folder.PublicKey.String())
+	verdict(w, ready, "ready")
+	if l, ok := n.service.(*looped); ok && !ready {
+		fmt.Fprint(w, l.waiting(ctx))
+	}
 }
 
 func (n *node) ready(ctx context.Context) (bool, error) {

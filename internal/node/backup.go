@@ -11,13 +11,16 @@ import (
 
 // replicaFeed gives a backup what it asks of a replica, through the replica's loop.
 type replicaFeed struct {
-	loop    *looped
-	replica *aggregator.Replica
+	loop *looped
 }
 
-// try runs start on the loop. If that declines, the replica is busy.
-func (f replicaFeed) try(ctx context.Context, start func() bool) error {
-	if started, err := f.loop.ask(ctx, start); !started {
+// try runs start on the loop. If that declines, or has no replica yet, the node is busy.
+func (f replicaFeed) try(ctx context.Context, start func(*aggregator.Replica) bool) error {
+	started, err := f.loop.ask(ctx, func() bool {
+		replica, ok := f.loop.gate.Logic().(*aggregator.Replica)
+		return ok && start(replica)
+	})
+	if !started {
 		return errors.Join(feed.ErrBusy, err)
 	}
 	return nil
@@ -25,8 +28,8 @@ func (f replicaFeed) try(ctx context.Context, start func() bool) error {
 
 func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
 	var head feed.Head
-	if err := f.try(ctx, func() bool {
-		header, span, loaded := f.replica.Applied()
+	if err := f.try(ctx, func(replica *aggregator.Replica) bool {
+		header, span, loaded := replica.Applied()
 		head = feed.Head{Round: header.Round, First: span.First, Last: span.Last}
 		return loaded
 	}); err != nil {
@@ -42,8 +45,8 @@ func (f replicaFeed) Leaves(ctx context.Context, round uint64, start proof.Hash)
 		err    error
 	}
 	read := make(chan page, 1)
-	if err := f.try(ctx, func() bool {
-		return f.replica.Export(start, round, func(leaves []proof.Leaf, next proof.Hash, err error) { read <- page{leaves, next, err} })
+	if err := f.try(ctx, func(replica *aggregator.Replica) bool {
+		return replica.Export(start, round, func(leaves []proof.Leaf, next proof.Hash, err error) { read <- page{leaves, next, err} })
 	}); err != nil {
 		return nil, start, err
 	}

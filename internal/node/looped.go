@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/backup/feed"
+	"keelstone.example/keelstone/internal/backup/vouch"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/disk"
@@ -23,7 +24,7 @@ import (
 
 // logic is a certifier or an aggregator. Its methods run on the loop.
 type logic interface {
-	loop.Handler
+	vouch.Logic
 	Ready() bool
 }
 
@@ -36,7 +37,7 @@ type leader interface {
 // looped is the service of a role that runs on a loop.
 type looped struct {
 	runner *loop.Runner
-	logic  logic
+	gate   *vouch.Gate // holds the logic, once that has started
 	// toOperator takes what the logic sends to the operator, who has no address.
 	toOperator chan any
 	// feed serves an aggregator's backups.
@@ -65,27 +66,37 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		err = config.SyncDir(n.folder.Dir)
 	}
 	if err == nil {
-		l.logic, err = n.startLogic(life, env)
+		l.gate, err = vouch.Open(env, disk.OS(n.folder.Dir), func(vouched *wire.Latest) (vouch.Logic, error) {
+			if n.folder.Self().Role == roster.Certifier {
+				return n.startCertifier(life, env, vouched)
+			}
+			return n.startReplica(env, vouched)
+		})
 	}
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
-	if replica, ok := l.logic.(*aggregator.Replica); ok {
-		l.feed = feed.Handler(key, replicaFeed{l, replica})
+	if n.folder.Self().Role == roster.Aggregator {
+		l.feed = feed.Handler(key, replicaFeed{l})
 	}
 	go func() { n.fail(l.runner.Run(life)) }()
-	return l, transport.Receiver{Deliver: l.logic.Handle, Post: l.runner.Post}, nil
+	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
 }
 
-func (n *node) startLogic(life context.Context, env loop.Env) (logic, error) {
-	if n.folder.Self().Role == roster.Certifier {
-		return certifier.Start(env, certifier.Config{Approved: startConsent(life, n).approves})
+func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {
+	c, err := certifier.Start(env, certifier.Config{Approved: startConsent(life, n).approves})
+	if err == nil && vouched != nil {
+		err = c.Learn(vouched)
 	}
+	return c, err
+}
+
+func (n *node) startReplica(env loop.Env, vouched *wire.Latest) (logic, error) {
 	leaves, err := n.genesisLeaves()
 	if err != nil {
 		return nil, err
 	}
-	return aggregator.Start(env, aggregator.Config{
+	replica, err := aggregator.Start(env, aggregator.Config{
 		Genesis:        n.folder.Genesis,
 		Leaves:         leaves,
 		CertifyDelay:   time.Duration(n.settings.CertifyDelay),
@@ -94,6 +105,10 @@ func (n *node) startLogic(life context.Context, env loop.Env) (logic, error) {
 		Log:            logConfig(n.settings.MemoryCap),
 		Strained:       strained.Load,
 	})
+	if err == nil && vouched != nil {
+		replica.Handle(n.folder.Self(), vouched)
+	}
+	return replica, err
 }
 
 // genesisLeaves returns nil if the replica must copy its leaves from a peer.
@@ -121,14 +136,33 @@ func (l *looped) ask(ctx context.Context, question func() bool) (bool, error) {
 	}
 }
 
-func (l *looped) ready(ctx context.Context) (bool, error) { return l.ask(ctx, l.logic.Ready) }
+func (l *looped) ready(ctx context.Context) (bool, error) {
+	return l.ask(ctx, func() bool {
+		running, ok := l.gate.Logic().(logic)
+		return ok && running.Ready()
+	})
+}
+
+// waiting says what a restored node waits for, if anything.
+func (l *looped) waiting(ctx context.Context) string {
+	var reason string
+	waits, _ := l.ask(ctx, func() bool {
+		reason = l.gate.Waiting()
+		return reason != ""
+	})
+	if !waits {
+		return ""
+	}
+	return reason
+}
 
 func (l *looped) stop(ctx context.Context) {
-	replica, ok := l.logic.(leader)
-	if !ok {
-		return
-	}
+	var replica leader
 	leading, _ := l.ask(ctx, func() bool {
+		replica, _ = l.gate.Logic().(leader)
+		if replica == nil {
+			return false
+		}
 		replica.Handover()
 		return replica.Leader()
 	})
@@ -140,7 +174,13 @@ func (l *looped) stop(ctx context.Context) {
 
 // latest asks the logic, in the operator's name, for its newest certified round.
 func (l *looped) latest(ctx context.Context, operator roster.Node) *wire.Latest {
-	go l.runner.Post(func() { l.logic.Handle(operator, &wire.LatestRequest{}) })
+	asked, _ := l.ask(ctx, func() bool {
+		l.gate.Handle(operator, &wire.LatestRequest{})
+		return l.gate.Logic() != nil
+	})
+	if !asked {
+		return nil
+	}
 	select {
 	case m := <-l.toOperator:
 		latest, _ := m.(*wire.Latest)

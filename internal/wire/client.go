@@ -111,6 +111,8 @@ func ParseAccepted(body []byte) (at proof.Position, deadline uint64, err error) 
 type Status struct {
 	Ready bool   // caught up and fresh
 	Round uint64 // the newest certified round applied
+	// Restored is set while a node whose data was restored or wiped waits for peers to vouch.
+	Restored bool
 	// The rest is about replicas. Of two that claim to lead, the higher Term does.
 	Leader   bool
 	Term     uint64

@@ -96,4 +96,7 @@ var messages = []listing{
 	// A certifier that catches up.
 	{55, "certifier.Inquiry", Control, from{certifier}},
 	{56, "certifier.Knowledge", Control, from{certifier}},
+
+	// A node that was restored or wiped. It is answered with a wire.Latest.
+	{120, "vouch.Request", Control, from{certifier, aggregator}},
 }

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/keelstone/internal/config"
+)
+
+// lapsed is a stopped network that ran on after each of its nodes was backed up.
+type lapsed struct {
+	*user
+	later object // a spend that no backup holds
+}
+
+func newLapsed(t *testing.T) lapsed {
+	n := lapsed{user: newUser(t)}
+	up := n.up("")
+	n.spend(0, 1, 1, "")
+	up.interrupt()
+	for _, name := range n.names("*") {
+		n.run(0, "backup net/%s --out %[1]s.backup", name)
+	}
+	up = n.start("up --dir net").await("ready")
+	n.later = n.spend(0, 2, 1, "")
+	up.interrupt()
+	return n
+}
+
+// names lists the nodes that match a pattern.
+func (u *user) names(pattern string) (names []string) {
+	dirs, err := config.NodeDirs(u.path("net"))
+	u.check(err)
+	for _, dir := range dirs {
+		if match, _ := filepath.Match(pattern, filepath.Base(dir)); match {
+			names = append(names, filepath.Base(dir))
+		}
+	}
+	return names
+}
+
+func (n lapsed) restore(pattern string) {
+	for _, name := range n.names(pattern) {
+		n.run(0, "restore net/%s --from %[1]s.backup --replace", name)
+	}
+}
+
+func (n lapsed) wipe(pattern string) {
+	for _, name := range n.names(pattern) {
+		n.check(os.RemoveAll(n.path("net/" + name + "/data")))
+	}
+}
+
+// wantNoRounds starts the network, and requires that it does not take the later
+// spend's state a second time. It returns the running network.
+func (n lapsed) wantNoRounds() *process {
+	n.Helper()
+	up := n.start("up --dir net")
+	n.eventually("every node to report", func() bool {
+		status := n.start("status NET --timeout 1s --json")
+		return status.wait() == 0 && !strings.Contains(status.stdout.String(), `"up":false`)
+	})
+	again := n.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(2), hash(2))
+	if again.wait() == 0 {
+		n.Fatalf("a state was spent twice, first in round %v:\n%s", n.later["round"], &again.stdout)
+	}
+	n.want(n.run(0, "status NET"), "paused", true)
+	return up
+}
+
+func (n lapsed) readiness(name string) string {
+	f, err := config.Load(n.path("net/" + name))
+	n.check(err)
+	response, err := http.Get("http://" + f.AdminAddress() + "/readyz")
+	n.check(err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	n.check(err)
+	return string(body)
+}
+
+func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
+	n := newLapsed(t)
+	n.restore("*")
+	up := n.wantNoRounds()
+	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+		log, err := os.ReadFile(n.path("net/" + name + "/log"))
+		n.check(err)
+		detail, _ := n.node(name)["detail"].(string)
+		for where, text := range map[string]string{"log": string(log), "status": detail, "readiness": n.readiness(name)} {
+			if !strings.Contains(text, "resume --last-state") {
+				t.Errorf("the %s of %s does not say what it waits for: %s", where, name, text)
+			}
+		}
+	}
+	up.interrupt()
+
+	// Neither a restart nor a second backup ends the wait, even one taken after the operator's statement.
+	folders := "net/" + strings.Join(n.names("*"), " net/")
+	n.run(exitUsage, "resume %s", folders)
+	n.run(0, "resume --last-state net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4 net/aggregator-0-0 net/aggregator-0-1")
+	for _, name := range n.names("*") {
+		n.check(os.Remove(n.path(name + ".backup")))
+		n.run(0, "backup net/%s --out %[1]s.backup", name)
+	}
+	n.restore("*-[0-4]")
+	up = n.wantNoRounds()
+
+	n.run(0, "resume --last-state %s", folders)
+	up.await("ready")
+	n.spend(3, 1, 2, "")
+}
+
+func TestWipedAndRestoredNodesCertifyNoRoundTwice(t *testing.T) {
+	t.Parallel()
+	for name, wiped := range map[string]string{"certifiers and one replica wiped": "aggregator-0-2", "certifiers and two replicas wiped": "aggregator-0-[12]"} {
+		t.Run(name, func(t *testing.T) {
+			n := newLapsed(t)
+			n.restore("aggregator-*")
+			n.wipe("certifier-*")
+			n.wipe(wiped)
+			n.wantNoRounds()
+		})
+	}
+}
+
+func TestARestoredCommitteeResumesFromAnIntactShard(t *testing.T) {
+	n := newLapsed(t)
+	n.restore("certifier-*")
+	n.restore("aggregator-0-2")
+	n.start("up --dir net").await("ready")
+	n.want(n.spend(3, 2, 2, ""), "round", n.later["round"])
+	n.spend(0, 3, 1, "")
+	for _, name := range n.names("*") {
+		n.awaitReady(name)
+	}
+}
+
+func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
+	n := newLapsed(t)
+	n.restore("aggregator-*")
+	n.run(0, "resume --last-state net/aggregator-0-0")
+	n.wantNoRounds()
+}
