@@ -20,8 +20,8 @@ const (
 	handoversFile = "handovers"
 
 	handoversVersion = 1
-	// ballotVersion 2 added the lock's endorsement and the floor. Version 1 reads
-	// as version 2 without them.
+	// ballotVersion 2 added the lock's endorsement, the floor and the seal. Version 1
+	// reads as version 2 without them.
 	ballotVersion = 2
 
 	// ballotCapacity fits a lock, its ancestors and a certified round, with 256 shards.
@@ -40,6 +40,7 @@ type saved struct {
 	State  ballot.State
 	Open   *ballot.Open
 	Latest *chain.Round // rides along: no signature waits for it
+	Seal   proof.Hash   // of the tip
 }
 
 // store keeps a certifier's state durable, with one sync at a time. Changes
@@ -168,10 +169,11 @@ func (c *Certifier) load() error {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
 	c.store = &store{env: c.env, cell: cell, snapshot: func() saved {
-		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest}
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal()}
 	}}
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
+		c.checkSeal(state.Seal)
 	}
 	if err := c.learnRound(state.Latest); err != nil {
 		c.lost(err)
