@@ -81,26 +81,9 @@ func missingKeys(f *config.Folder) []string {
 // CreateFile durably makes a file that only its owner can read. It has its name
 // only once it is whole, and never replaces another.
 func CreateFile(name string, write func(io.Writer) error) error {
-	taken := fmt.Errorf("%s exists, and is never overwritten: choose another name", name)
-	if config.Exists(name) {
-		return taken
+	err := disk.CreatePath(name, 0o600, write)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and is never overwritten: choose another name", name)
 	}
-	f, err := os.CreateTemp(filepath.Dir(name), filepath.Base(name)+".*"+disk.TempSuffix)
-	if err != nil {
-		return err
-	}
-	defer os.Remove(f.Name())
-	if err = write(f); err == nil {
-		err = f.Sync()
-	}
-	if err := errors.Join(err, f.Close()); err != nil {
-		return err
-	}
-	if os.Link(f.Name(), name) == nil {
-		return config.SyncDir(filepath.Dir(name))
-	}
-	if config.Exists(name) {
-		return taken
-	}
-	return config.Rename(f.Name(), name) // on a file system without links
+	return err
 }

@@ -3,12 +3,11 @@ package config
 import (
 	"bytes"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/x509"
 	"encoding/json"
 	"encoding/pem"
-	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -32,15 +31,7 @@ func Exists(path string) bool {
 // WriteFile durably replaces a file that people read or edit. After a crash it
 // has its old contents or its new ones.
 func WriteFile(path string, data []byte, mode fs.FileMode) error {
-	temp := path + "." + rand.Text() + disk.TempSuffix
-	if err := createFile(temp, data, mode); err != nil {
-		return err
-	}
-	if err := Rename(temp, path); err != nil {
-		_ = os.Remove(temp) // the rename's error is the one to report
-		return err
-	}
-	return nil
+	return disk.ReplacePath(path, mode, contents(data))
 }
 
 // Rename durably moves a file or a folder.
@@ -54,16 +45,11 @@ func Rename(from, to string) error {
 // SyncDir makes a folder's entries durable.
 func SyncDir(dir string) error { return disk.OS(dir).SyncDir(".") }
 
-func createFile(path string, data []byte, mode fs.FileMode) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
-	if err != nil {
+func contents(data []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(data)
 		return err
 	}
-	_, err = f.Write(data)
-	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
-		return errors.Join(err, os.Remove(path))
-	}
-	return nil
 }
 
 // WriteJSON is WriteFile for a value that has a "version" field.
@@ -134,10 +120,7 @@ func WriteKey(path string, key any) error {
 	if err != nil {
 		return err
 	}
-	if err := createFile(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
-		return err
-	}
-	return SyncDir(filepath.Dir(path))
+	return disk.CreatePath(path, 0o600, contents(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})))
 }
 
 // ReadKey reads an Ed25519 key that WriteKey, or OpenSSL, wrote.

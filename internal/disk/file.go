@@ -28,7 +28,12 @@ func replace(fs FS, name string, contents []byte) error {
 
 // Replace is WriteFile for contents that write puts into an empty file.
 func Replace(fs FS, name string, write func(File) error) error {
-	temp := name + TempSuffix
+	return writeWhole(fs, name, name+TempSuffix, write)
+}
+
+// writeWhole is the one way that a file is written in one step. The contents are
+// synced before they take the name, and the name before success is reported.
+func writeWhole(fs FS, name, temp string, write func(File) error) error {
 	f, err := fs.Create(temp)
 	if err != nil {
 		return err

@@ -8,13 +8,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"regexp"
 	"slices"
 
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -191,31 +192,17 @@ func loadPolicy(path string) (*policy, error) {
 	return p, nil
 }
 
-// editPolicy replaces the file in one step. Creating the temporary file is also
-// the lock, so that two edits at once cannot undo a revocation.
+// editPolicy replaces the file in one step, and under a lock, so that two edits
+// at once cannot undo a revocation.
 func editPolicy(path string, edit func(*policy) error) error {
-	next, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	err := disk.EditPath(path, 0o600, func(to io.Writer) error { return writeEdited(to, path, edit) })
 	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s is being changed; try again, or remove %[1]s.new if an earlier change was interrupted", path)
+		return fmt.Errorf("%s is being changed; try again, or remove %s if an earlier change was interrupted", path, path+disk.LockSuffix)
 	}
-	if err != nil {
-		return err
-	}
-	defer next.Close()
-	if err := errors.Join(writeEdited(next, path, edit), next.Sync()); err != nil {
-		return errors.Join(err, os.Remove(next.Name()))
-	}
-	if err := os.Rename(next.Name(), path); err != nil {
-		return err
-	}
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
+	return err
 }
 
-func writeEdited(to *os.File, path string, edit func(*policy) error) error {
+func writeEdited(to io.Writer, path string, edit func(*policy) error) error {
 	p, err := loadPolicy(path)
 	if err != nil {
 		return err
