@@ -14,7 +14,8 @@ import (
 // maxCheckpoints bounds the verified checkpoints that a client remembers.
 const maxCheckpoints = 64
 
-// round is a verified checkpoint.
+// round is a checkpoint whose votes are valid. Its epoch may end at any time, so
+// each use of it checks that it is current, or gets its history path.
 type round struct {
 	*proof.Certified
 	checkpoint proof.Checkpoint
@@ -25,8 +26,9 @@ type checkpoints struct {
 	verifier *proof.Verifier
 	newest   atomic.Uint64 // written under mu
 
-	mu    sync.RWMutex
-	known map[string]*round // by binary form
+	mu          sync.RWMutex
+	known       map[string]*round // by binary form
+	newestEpoch uint32            // of round newest
 }
 
 func newCheckpoints(network *proof.Network) *checkpoints {
@@ -50,7 +52,7 @@ func (c *checkpoints) verify(encoded []byte) (*round, error) {
 	if err != nil {
 		return nil, err
 	}
-	certified, err := c.verifier.Verify(checkpoint)
+	certified, err := c.verifier.VerifyVotes(checkpoint)
 	if err != nil {
 		return nil, err
 	}
@@ -59,11 +61,21 @@ func (c *checkpoints) verify(encoded []byte) (*round, error) {
 	}
 	r = &round{certified, checkpoint}
 	c.known[string(encoded)] = r
-	c.newest.Store(max(c.newest.Load(), r.Round()))
+	// A later epoch outranks any round number, which retired keys may have made up.
+	if checkpoint.Epoch > c.newestEpoch || checkpoint.Epoch == c.newestEpoch && checkpoint.Round > c.newest.Load() {
+		c.newestEpoch = checkpoint.Epoch
+		c.newest.Store(checkpoint.Round)
+	}
 	return r, nil
 }
 
-// verifyRound verifies a checkpoint that came from g.
+// checkCurrent returns proof.ErrStale for a round of a finished epoch. That is
+// no lie: an honest answer may be on its way when the committee changes.
+func (c *checkpoints) checkCurrent(r *round) error {
+	return c.verifier.CheckCurrent(&r.checkpoint.Header)
+}
+
+// verifyRound verifies the votes of a checkpoint that came from g.
 func (s *shared) verifyRound(ctx context.Context, g *gateway, encoded []byte) (r *round, err error) {
 	err = s.withHandovers(ctx, g, func() (err error) {
 		r, err = s.rounds.verify(encoded)

@@ -9,9 +9,10 @@
 //   - Certified, Conflict, Spent, Unspent and a proven Expired come from a proof
 //     for the caller's own state ID, checked against a committee certificate.
 //     What the gateway calls the outcome plays no part.
-//   - Unspent and a proven Expired are never older than Options.MaxAge, and no
-//     Unspent or Expired is older than a round that this client had verified
-//     before it asked.
+//   - An answer is taken only from the newest epoch that the client knows. An
+//     older round is read only with a history path to its epoch's handover.
+//   - Unspent and Expired are never older than Options.MaxAge, nor than a round
+//     that this client had verified before it asked.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
 //     reported Refused if one of its tries may have been logged.
 //   - A request is in flight at two gateways only if the first fell silent.

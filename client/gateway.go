@@ -76,10 +76,15 @@ func neverSent(err error) bool {
 	return errors.As(err, &op) && op.Op == "dial"
 }
 
-// hopeless reports whether err is about the request, so that no gateway will do better.
+// hopeless reports whether err blames the request or its token, so that trying again will not help.
 func hopeless(err error) bool {
+	return connect.CodeOf(err) == connect.CodeInvalidArgument || denied(err)
+}
+
+// denied reports whether err says that the token is missing, unknown, or lacks a right.
+func denied(err error) bool {
 	code := connect.CodeOf(err)
-	return code == connect.CodeInvalidArgument || code == connect.CodeUnauthenticated
+	return code == connect.CodeUnauthenticated || code == connect.CodePermissionDenied
 }
 
 // pause waits, and reports whether ctx is still live.

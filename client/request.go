@@ -66,7 +66,7 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 	case len(a.Proof) > 0:
 		err = s.readProof(r, a, evidence, result)
 	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
-		err = r.readCut(a.Failure.GetCut(), evidence, result)
+		err = s.readCut(r, a.Failure.GetCut(), evidence, result)
 	case a.Outcome == pb.Outcome_OUTCOME_ACCEPTED && r.deadline != 0:
 		*result = r.result(Accepted)
 		return interim
@@ -92,6 +92,9 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, result *Result) error {
 	if evidence == nil {
 		return errors.New("a proof comes without its checkpoint")
+	}
+	if err := s.rounds.checkCurrent(evidence); err != nil {
+		return err
 	}
 	// An expiry is as of the deadline that this answer names: the spend may have
 	// been accepted twice, by way of two gateways.
@@ -125,7 +128,7 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 }
 
 // readCut checks an expiry that has no absence proof.
-func (r *request) readCut(shards []*pb.ShardCut, evidence *round, result *Result) error {
+func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, result *Result) error {
 	if evidence == nil || r.deadline == 0 {
 		return errors.New("an expiry comes without its checkpoint or its deadline")
 	}
@@ -133,8 +136,17 @@ func (r *request) readCut(shards []*pb.ShardCut, evidence *round, result *Result
 	if cut.Check() != nil || cut.Hash() != evidence.checkpoint.Cut {
 		return errors.New("an expiry comes with a cut that is not its round's")
 	}
-	// Staleness, not a lie: this gateway may know only of another acceptance.
-	if covered, _ := cut.Of(r.shard); evidence.Round() < max(r.deadline, r.minRound) || covered.Index >= r.position.Index {
+	if err := s.rounds.checkCurrent(evidence); err != nil {
+		return err
+	}
+	fresh := proof.Freshness{MinRound: max(r.deadline, r.minRound), MaxAge: s.options.MaxAge}
+	if err := fresh.Check(evidence.checkpoint.Header); err != nil {
+		return err
+	}
+	// Staleness, not a lie: this gateway may know only of another acceptance, or
+	// the state may have moved to another shard.
+	owner := cut.Owner(r.id[0])
+	if owner.Shard != r.shard || owner.Index >= r.position.Index {
 		return fmt.Errorf("%w: round %d does not show that the spend expired", proof.ErrStale, evidence.Round())
 	}
 	*result = r.result(Expired)

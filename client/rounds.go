@@ -5,9 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
-
-	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
@@ -65,6 +62,9 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
+	if err := c.rounds.checkCurrent(r); err != nil {
+		return Status{}, fmt.Errorf("%s: %w", g.url, err)
+	}
 	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}
 	for _, n := range response.Nodes {
 		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail)})
@@ -74,26 +74,27 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
-	seen := c.rounds.newest.Load()
-	return c.getRound(ctx, nil, func(_ *gateway, got uint64) error {
-		if got < seen {
-			return fmt.Errorf("%w: round %d, after round %d was certified", proof.ErrStale, got, seen)
+	fresh := proof.Freshness{MinRound: c.rounds.newest.Load()}
+	return c.getRound(ctx, nil, func(_ context.Context, _ *gateway, got *round) error {
+		if err := c.rounds.checkCurrent(got); err != nil {
+			return err
 		}
-		return nil
+		return fresh.Check(got.Header())
 	})
 }
 
 // Round returns one certified round.
 func (c *Client) Round(ctx context.Context, number uint64) (proof.Checkpoint, error) {
-	return c.getRound(ctx, &number, func(g *gateway, got uint64) error {
-		if got != number {
-			return c.badAnswer(g, fmt.Errorf("asked for round %d, and got round %d", number, got))
+	return c.getRound(ctx, &number, func(ctx context.Context, g *gateway, got *round) error {
+		if got.Round() != number {
+			return c.badAnswer(g, fmt.Errorf("asked for round %d, and got round %d", number, got.Round()))
 		}
-		return nil
+		_, err := c.historyPath(ctx, g, got.checkpoint)
+		return err
 	})
 }
 
-func (c *Client) getRound(ctx context.Context, number *uint64, check func(*gateway, uint64) error) (checkpoint proof.Checkpoint, err error) {
+func (c *Client) getRound(ctx context.Context, number *uint64, check func(context.Context, *gateway, *round) error) (checkpoint proof.Checkpoint, err error) {
 	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
 		response, err := g.rpc.GetRound(ctx, &pb.GetRoundRequest{Round: number})
 		if err != nil {
@@ -101,7 +102,7 @@ func (c *Client) getRound(ctx context.Context, number *uint64, check func(*gatew
 		}
 		r, err := c.verifyRound(ctx, g, response.Checkpoint)
 		if err == nil {
-			err = check(g, r.Round())
+			err = check(ctx, g, r)
 		}
 		if err == nil {
 			checkpoint = r.checkpoint
@@ -118,19 +119,29 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 		if err != nil {
 			return err
 		}
-		return c.withHandovers(ctx, g, func() error {
-			got, err := proof.ParseConsistency(response.Proof)
-			if err == nil && (got.From.Round != from || got.To.Round != to) {
-				err = fmt.Errorf("asked about rounds %d to %d, and got %d to %d", from, to, got.From.Round, got.To.Round)
-			}
-			if err == nil {
-				err = c.rounds.verifier.VerifyConsistency(got)
-			}
-			if err == nil {
-				verified = got
-			}
+		got, err := proof.ParseConsistency(response.Proof)
+		if err != nil {
+			return c.badAnswer(g, err)
+		}
+		if got.From.Round != from || got.To.Round != to {
+			return c.badAnswer(g, fmt.Errorf("asked about rounds %d to %d, and got %d to %d", from, to, got.From.Round, got.To.Round))
+		}
+		if _, err := c.verifyRound(ctx, g, got.To.Append(nil)); err != nil {
 			return err
-		})
+		}
+		got.HistoryPath, err = c.historyPath(ctx, g, got.To)
+		if err != nil {
+			return err
+		}
+		err = c.rounds.verifier.VerifyConsistency(got)
+		if errors.Is(err, proof.ErrNeedsRefresh) {
+			return err // another call has just learned that the epoch is over
+		}
+		if err != nil {
+			return c.badAnswer(g, err)
+		}
+		verified = got
+		return nil
 	})
 	return verified, err
 }
@@ -139,72 +150,64 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 // naming the one before. It rides out pauses and lost gateways, and returns
 // when ctx ends, visit fails, or the gateways give only bad answers.
 func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error {
-	var previous proof.Hash
-	var stopped error
-	watch := func(ctx context.Context, g *gateway, progress func()) error {
-		stream, err := g.rpc.WatchRounds(ctx, &pb.WatchRoundsRequest{From: new(from)})
-		if err != nil {
-			return err
-		}
-		defer stream.Close()
-		for stream.Receive() {
-			r, err := c.verifyRound(ctx, g, stream.Msg().Checkpoint)
-			if err != nil {
-				return err
-			}
-			if r.Round() != from || (!previous.IsZero() && r.checkpoint.Previous != previous) {
-				return c.badAnswer(g, fmt.Errorf("round %d does not follow the rounds before %d", r.Round(), from))
-			}
-			if stopped = visit(r.checkpoint); stopped != nil {
-				return nil
-			}
-			from, previous = from+1, r.checkpoint.Hash()
-			progress()
-		}
-		return errors.Join(errors.New("the gateway stopped sending rounds"), stream.Err())
-	}
+	w := &roundWatch{client: c, visit: visit, next: from}
 	for {
-		switch err := c.persist(ctx, c.tryTimeout(), watch); {
+		switch err := c.persist(ctx, c.tryTimeout(), w.follow); {
 		case err == nil:
-			return stopped
+			return w.stopped
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case hopeless(err) || errors.Is(err, ErrBadAnswer):
+		case errors.Is(err, ErrRefused) || errors.Is(err, ErrBadAnswer):
 			return err
 		}
 	}
 }
 
-// persist runs try on one gateway after another until it succeeds. It gives up
-// on a gateway after patience without progress, and altogether after
-// Options.Timeout without progress.
-func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
-	var failure error
-	giveUp, notFound := time.Now().Add(c.options.Timeout), 0
-	for turn := c.firstTurn(); ; turn++ {
-		g := c.gateway(turn)
-		tryCtx, cancel := context.WithCancel(ctx)
-		watchdog := time.AfterFunc(patience, cancel)
-		err := try(tryCtx, g, func() {
-			watchdog.Reset(patience)
-			giveUp, failure = time.Now().Add(c.options.Timeout), nil
-		})
-		watchdog.Stop()
-		cancel()
-		if err == nil || hopeless(err) {
+// roundWatch is how far a WatchRounds has come.
+type roundWatch struct {
+	client   *Client
+	visit    func(proof.Checkpoint) error
+	next     uint64     // the first round not yet visited
+	previous proof.Hash // of the round before it; zero at the start
+	stopped  error      // from visit
+}
+
+// follow takes rounds from one gateway. It returns nil once visit has failed.
+func (w *roundWatch) follow(ctx context.Context, g *gateway, progress func()) error {
+	c := w.client
+	stream, err := g.rpc.WatchRounds(ctx, &pb.WatchRoundsRequest{From: new(w.next)})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	var held []proof.Checkpoint
+	batch := 1 // doubles, so that even a gateway that stalls soon gets a round through
+	want, parent := w.next, w.previous
+	for stream.Receive() {
+		r, err := c.verifyRound(ctx, g, stream.Msg().Checkpoint)
+		if err != nil {
 			return err
 		}
-		if errors.Is(err, ErrBadAnswer) {
-			failure = err
-		} else if !errors.Is(failure, ErrBadAnswer) {
-			failure = fmt.Errorf("%s: %w", g.url, err)
+		if r.Round() != want || (!parent.IsZero() && r.checkpoint.Previous != parent) {
+			return c.badAnswer(g, fmt.Errorf("round %d does not follow the rounds before %d", r.Round(), want))
 		}
-		if connect.CodeOf(err) == connect.CodeNotFound {
-			notFound++
+		want, parent = want+1, r.checkpoint.Hash()
+		held = append(held, r.checkpoint)
+		if _, needed := c.needsPath(r.Header()); needed && len(held) < batch {
+			continue
 		}
-		c.move(turn, turn+1)
-		if notFound == len(c.gateways) || time.Now().After(giveUp) || !pause(ctx, minRetryWait) {
-			return failure
+		if _, err := c.historyPath(ctx, g, r.checkpoint); err != nil {
+			return err
 		}
+		for _, checkpoint := range held {
+			w.stopped = w.visit(checkpoint)
+			if w.stopped != nil {
+				return nil
+			}
+			progress()
+		}
+		w.next, w.previous, held = want, parent, held[:0]
+		batch = min(2*batch, roundsPerPath)
 	}
+	return errors.Join(errors.New("the gateway stopped sending rounds"), stream.Err())
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+
+	"keelstone.example/keelstone/internal/exactjson"
 )
 
 // Any two quorums share three certifiers, so one of them is honest.
@@ -29,11 +31,20 @@ func (c Committee) Append(dst []byte) []byte {
 	return dst
 }
 
-// Check reports an empty seat, or a key that holds two and would vote twice.
+// UnmarshalJSON reads exactly seven keys.
+func (c *Committee) UnmarshalJSON(data []byte) error {
+	return exactjson.List(data, c[:], "a committee's keys")
+}
+
+// Check reports an empty seat, a key that nobody can sign for, or a key that
+// holds two seats and would vote twice.
 func (c Committee) Check() error {
 	for i, key := range c {
 		if key == (PublicKey{}) {
 			return invalid("committee: seat %d has no key", i)
+		}
+		if !key.Usable() {
+			return invalid("committee: nobody can sign for the key of seat %d, %s", i, key)
 		}
 		for j := range i {
 			if c[j] == key {

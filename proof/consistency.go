@@ -51,6 +51,10 @@ type Consistency struct {
 	From Header
 	To   Checkpoint
 	Path []Hash // RFC 6962 audit path of From in To.History, leaf first; empty if the rounds are equal
+
+	// HistoryPath leads from To to the handover that ended its epoch, if that is
+	// finished. A proof file holds it beside the binary form, which does not.
+	HistoryPath []Hash
 }
 
 // Append appends the binary form.
@@ -83,10 +87,18 @@ func ParseConsistency(b []byte) (Consistency, error) {
 	return c, r.finish("consistency proof")
 }
 
-// VerifyConsistency checks To's certificate and that To descends from From.
-// The caller checks that these are the rounds that it asked about.
+// VerifyConsistency checks To as VerifyWithPath does, and that it descends from
+// From. The caller checks that these are the rounds that it asked about.
 func (v *Verifier) VerifyConsistency(c Consistency) error {
-	to, err := v.Verify(c.To)
+	if err := v.checkConsistency(c); err != nil {
+		return err
+	}
+	return v.checkTrusted(c.To, c.HistoryPath)
+}
+
+// checkConsistency checks all but whether To's signers are still to be trusted.
+func (v *Verifier) checkConsistency(c Consistency) error {
+	to, err := v.VerifyVotes(c.To)
 	if err != nil {
 		return err
 	}
@@ -98,7 +110,10 @@ func (v *Verifier) VerifyConsistency(c Consistency) error {
 
 // Descends checks that from is this round's header, or an ancestor of it.
 func (c *Certified) Descends(from Header, path []Hash) error {
-	to := c.Header()
+	return descends(c.Header(), from, path)
+}
+
+func descends(to, from Header, path []Hash) error {
 	if from == to && len(path) == 0 {
 		return nil
 	}

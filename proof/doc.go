@@ -15,5 +15,6 @@
 //   - Every hash and signature has its own domain, and every field a fixed width.
 //   - Every byte of a proof reaches the root or a signature, or has one valid value.
 //   - A verifier returns the answer. It is never told what answer to expect.
+//   - Keys that have left the committee prove nothing by themselves.
 //   - No root, however it was built, proves two answers for one state.
 package proof

@@ -18,7 +18,11 @@ const (
 type File struct {
 	Version   int        `json:"version"`
 	Kind      string     `json:"kind"`
-	Handovers []HexBytes `json:"handovers,omitzero"` // of every epoch before the checkpoint's
+	Handovers []HexBytes `json:"handovers,omitzero"` // of every epoch before the checkpoint's, and of its own with a HistoryPath
+
+	// HistoryPath leads from the checkpoint to the handover that ended its epoch.
+	// With one, the file never needs a refresh.
+	HistoryPath []Hash `json:"history_path,omitempty"`
 
 	// In a state file.
 	StateID    *Hash    `json:"state_id,omitzero"`
@@ -54,7 +58,11 @@ func (v *Verifier) StateFile(c Checkpoint, id Hash, stateProof []byte, spend *Sp
 
 // ConsistencyFile packs a consistency proof.
 func (v *Verifier) ConsistencyFile(c Consistency) *File {
-	return &File{Version: Version, Kind: KindConsistency, Handovers: v.packHandovers(c.To.Epoch), Proof: c.Append(nil)}
+	epoch := c.To.Epoch
+	if len(c.HistoryPath) > 0 {
+		epoch++
+	}
+	return &File{Version: Version, Kind: KindConsistency, Handovers: v.packHandovers(epoch), HistoryPath: c.HistoryPath, Proof: c.Append(nil)}
 }
 
 func (v *Verifier) packHandovers(epoch uint32) (packed []HexBytes) {
@@ -90,8 +98,27 @@ type Finding struct {
 	From       Header     // of a consistency file: the earlier round
 }
 
-// VerifyFile learns the file's handovers and verifies its proof.
+// VerifyFile learns the file's handovers and verifies its proof. A file with no
+// fault but that too many of its signers have retired is ErrNeedsRefresh.
 func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
+	found, err := v.Claim(f)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.checkTrusted(found.Checkpoint, f.HistoryPath); err != nil {
+		return nil, err
+	}
+	if found.Kind == KindState && !found.Answer.Spent {
+		if err := fresh.Check(found.Checkpoint.Header); err != nil {
+			return nil, err
+		}
+	}
+	return found, nil
+}
+
+// Claim returns what a file would show if retired keys could be trusted. That
+// is no proof: it is the question for a refresh to ask.
+func (v *Verifier) Claim(f *File) (*Finding, error) {
 	if f.Kind != KindState && f.Kind != KindConsistency {
 		return nil, invalid(`proof file: "kind" is %q, want %q or %q`, f.Kind, KindState, KindConsistency)
 	}
@@ -108,7 +135,7 @@ func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
 		}
 	}
 	if f.Kind == KindState {
-		return v.verifyStateFile(f, fresh)
+		return v.stateClaim(f)
 	}
 	if f.StateID != nil || f.Checkpoint != nil || f.Spend != nil {
 		return nil, invalid("proof file: a consistency file has a state file's fields")
@@ -117,13 +144,13 @@ func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := v.VerifyConsistency(c); err != nil {
+	if err := v.checkConsistency(c); err != nil {
 		return nil, err
 	}
 	return &Finding{Kind: KindConsistency, Checkpoint: c.To, From: c.From}, nil
 }
 
-func (v *Verifier) verifyStateFile(f *File, fresh Freshness) (*Finding, error) {
+func (v *Verifier) stateClaim(f *File) (*Finding, error) {
 	if f.StateID == nil {
 		return nil, invalid(`proof file: it has no "state_id"`)
 	}
@@ -131,11 +158,11 @@ func (v *Verifier) verifyStateFile(f *File, fresh Freshness) (*Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	round, err := v.Verify(c)
+	round, err := v.VerifyVotes(c)
 	if err != nil {
 		return nil, err
 	}
-	answer, err := round.State(*f.StateID, f.Proof, fresh)
+	answer, err := round.State(*f.StateID, f.Proof, Freshness{})
 	if err != nil {
 		return nil, err
 	}

@@ -3,6 +3,7 @@ package proof
 import (
 	"encoding/hex"
 
+	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
@@ -24,6 +25,14 @@ var signatureRule = &ed25519.Options{Verify: &ed25519.VerifyOptions{
 // that Keelstone has: ZIP-215, with keys of small order refused.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
 	return ed25519.VerifyWithOptions(k[:], message, signature[:], signatureRule)
+}
+
+// Usable reports whether the key is a curve point, in its one canonical
+// encoding, and not of small order. Every key made from a private key is.
+func (k PublicKey) Usable() bool {
+	encoded := curve.CompressedEdwardsY(k)
+	point, err := curve.NewEdwardsPoint().SetCompressedY(&encoded)
+	return err == nil && encoded.IsCanonicalVartime() && !point.IsSmallOrder()
 }
 
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }

@@ -3,6 +3,8 @@ package proof
 import (
 	"cmp"
 	"encoding/binary"
+
+	"keelstone.example/keelstone/internal/exactjson"
 )
 
 // Sizes and bounds of the state tree.
@@ -75,6 +77,9 @@ func tagAt(tags []byte, i int) uint16 { return binary.BigEndian.Uint16(tags[i*Ta
 
 // Roots are the hashes of the subtrees at TopDepth.
 type Roots [Subtrees]Hash
+
+// UnmarshalJSON reads exactly one hash for each subtree.
+func (r *Roots) UnmarshalJSON(data []byte) error { return exactjson.List(data, r[:], "subtree roots") }
 
 // EmptyRoots returns the subtree roots of a tree with no leaves.
 func EmptyRoots() *Roots {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // Verifier checks checkpoints against one network's committees. It is safe for
@@ -13,8 +14,10 @@ type Verifier struct {
 	genesis Header
 	first   Committee
 
-	mu        sync.RWMutex
-	handovers []Handover // handovers[e] ends epoch e. Only appended to
+	// Entry e ends epoch e. The list is only appended to, under mu. Readers take
+	// no lock, as a client consults it for every answer.
+	handovers atomic.Pointer[[]Handover]
+	mu        sync.Mutex
 }
 
 // NewVerifier returns a verifier that trusts network and nothing else.
@@ -23,16 +26,22 @@ func NewVerifier(network *Network) *Verifier { return NewShapedVerifier(network,
 // NewShapedVerifier is NewVerifier for tests that use a tiny tree.
 func NewShapedVerifier(network *Network, shape Shape) *Verifier {
 	v := &Verifier{shape: shape, genesis: network.Genesis, first: network.Committee}
+	v.handovers.Store(new([]Handover))
 	// Network.Check reports a bad handover. Here it only leaves its epoch unknown.
 	_ = v.Learn(network.Handovers...)
 	return v
 }
 
 // Handovers returns every handover learned so far, oldest first.
-func (v *Verifier) Handovers() []Handover {
-	v.mu.RLock()
-	defer v.mu.RUnlock()
-	return slices.Clip(v.handovers)
+func (v *Verifier) Handovers() []Handover { return slices.Clip(*v.handovers.Load()) }
+
+// Handover returns the handover that ended an epoch, if that is known to be finished.
+func (v *Verifier) Handover(epoch uint32) (Handover, bool) {
+	handovers := v.Handovers()
+	if uint64(epoch) >= uint64(len(handovers)) {
+		return Handover{}, false
+	}
+	return handovers[epoch], true
 }
 
 // Epoch returns the newest epoch whose committee is known.
@@ -61,30 +70,32 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 	defer v.mu.Unlock()
 	checked := -1 // the newest epoch whose handover this call has verified
 	for _, h := range handovers {
+		known := *v.handovers.Load()
 		if h.NextCommittee != h.Next.Hash() {
 			return invalid("handover: round %d does not name this committee", h.Round)
 		}
-		if int64(h.Epoch) <= int64(checked) && h.Header == v.handovers[h.Epoch].Header {
+		if int64(h.Epoch) <= int64(checked) && h.Header == known[h.Epoch].Header {
 			continue
 		}
 		if err := h.Next.Check(); err != nil {
 			return err
 		}
-		if err := v.check(v.handovers, h.Checkpoint); err != nil {
+		if err := v.check(known, h.Checkpoint); err != nil {
 			return err
 		}
-		if int(h.Epoch) == len(v.handovers) {
+		if int(h.Epoch) == len(known) {
 			h.Votes = slices.Clone(h.Votes)
-			v.handovers = append(v.handovers, h)
+			v.handovers.Store(new(append(known, h)))
 		}
 		checked = int(h.Epoch)
 	}
 	return nil
 }
 
-// Verify checks that the committee of the checkpoint's epoch certified it. It
-// costs five signature checks, so keep the result for the round's proofs.
-func (v *Verifier) Verify(c Checkpoint) (*Certified, error) {
+// VerifyVotes checks only that the committee of the checkpoint's epoch signed
+// it, even if all of those keys have since retired. It is for a caller that
+// ties old rounds to newer ones itself, or only passes them on. Others use Verify.
+func (v *Verifier) VerifyVotes(c Checkpoint) (*Certified, error) {
 	if err := v.check(v.Handovers(), c); err != nil {
 		return nil, err
 	}

@@ -33,7 +33,10 @@ removed. It trusts not even the committee, and reads a witness of every insert.
 With --follow it checks each round as it comes, from A (default: the newest) to B
 (default: until interrupted), and compares what every gateway says. If two
 certificates disagree it prints evidence, which "keelstone verify" accepts, and
-exits with 1.`,
+exits with 1. A gateway that lies or fails gets a warning, and the rest go on.
+
+Unless the network is open to all, an audit needs a --token that was made with
+"keelstone token add --audit". --headers-only does not.`,
 		Example: `  keelstone audit --network net/network.json --from 0 --to 10
   keelstone audit --network net/network.json --follow --out evidence.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -85,7 +88,7 @@ func (f *auditFlags) runOnce(cmd *cobra.Command, c *client.Client) error {
 
 func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *client.Client) (err error) {
 	o := monitor.Options{
-		Any: c, To: f.span.to, HeadersOnly: f.headersOnly,
+		Network: network, Any: c, To: f.span.to, HeadersOnly: f.headersOnly,
 		Warn: func(err error) { warn(cmd, "%v", err) },
 		Checked: func(from, to proof.Header) {
 			say(cmd, "round %d checked: root %s, %s leaves since round %d", to.Round, to.Root, count(to.Leaves-from.Leaves), from.Round)

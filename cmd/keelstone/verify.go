@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -14,6 +15,8 @@ import (
 
 func init() { register(groupUse, newVerifyCommand) }
 
+const exitNeedsRefresh exitCode = 7
+
 func newVerifyCommand() *cobra.Command {
 	var network networkFlags
 	var fresh proof.Freshness
@@ -22,7 +25,10 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check a proof file, offline",
 		Long: `Checks a file that spend, lookup or consistency wrote with --out, against nothing
 but the network file, and prints what that command printed. It also checks the
-evidence of a fork from "audit --follow".`,
+evidence of a fork from "audit --follow".
+
+Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
+(run "keelstone refresh").`,
 		Example: `  keelstone verify --network net/network.json spent.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -35,6 +41,9 @@ evidence of a fork from "audit --follow".`,
 				return err
 			}
 			result, err := verifyFile(n, data, fresh)
+			if errors.Is(err, proof.ErrNeedsRefresh) {
+				return reportNeedsRefresh(cmd, args[0], data, err)
+			}
 			if err != nil {
 				return fmt.Errorf("%s does not verify: %w", args[0], err)
 			}
@@ -45,6 +54,19 @@ evidence of a fork from "audit --follow".`,
 	cmd.Flags().Uint64Var(&fresh.MinRound, "min-round", 0, "take \"unspent\" only as of this `round` or later")
 	cmd.Flags().DurationVar(&fresh.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent (default: any age)")
 	return cmd
+}
+
+// reportNeedsRefresh prints no part of the file's answer, which is unproven.
+func reportNeedsRefresh(cmd *cobra.Command, path string, data []byte, why error) error {
+	advice := "It is shown neither true nor false. `keelstone refresh` asks the network to prove it again."
+	if _, isFork := evidence.Parse(data); isFork {
+		advice = "Retired keys could have made it. Evidence cannot be refreshed: it holds only for a network file from the time when it was found."
+	}
+	message := fmt.Sprintf("%s %v. %s", path, why, advice)
+	if err := emit(cmd, map[string]string{"outcome": "needs_refresh", "error": message}, message); err != nil {
+		return err
+	}
+	return exitNeedsRefresh
 }
 
 // readProof reads a file, or as much of it as shows that it is too large.
@@ -70,8 +92,13 @@ func verifyFile(network *proof.Network, data []byte, fresh proof.Freshness) (fmt
 	if err != nil {
 		return nil, err
 	}
+	return newFileResult(found), nil
+}
+
+// newFileResult returns what the command that wrote a file printed.
+func newFileResult(found *proof.Finding) fmt.Stringer {
 	if found.Kind == proof.KindConsistency {
-		return newSpanResult(found.From, found.Checkpoint.Header), nil
+		return newSpanResult(found.From, found.Checkpoint.Header)
 	}
 	a := found.Answer
 	r := client.Result{StateID: a.ID, Payload: a.Payload, Round: a.Round, AsOfRound: a.AsOf, Checkpoint: &found.Checkpoint}
@@ -86,5 +113,5 @@ func verifyFile(network *proof.Network, data []byte, fresh proof.Freshness) (fmt
 	default:
 		r.Outcome = client.Conflict
 	}
-	return newStateResult(r), nil
+	return newStateResult(r)
 }

@@ -70,8 +70,33 @@ type Wallet struct {
 	Issuer  proof.PublicKey
 }
 
+// Refresh renews the proofs that too few of today's certifiers signed. It is
+// the remedy when Check returns proof.ErrNeedsRefresh.
+func (w Wallet) Refresh(ctx context.Context, v Voucher) (Voucher, error) {
+	if _, err := w.Client.Latest(ctx); err != nil { // which learns who sits today
+		return v, err
+	}
+	transfers := slices.Clone(v.Transfers)
+	for i, t := range transfers {
+		_, err := w.Client.Verifier().VerifyFile(&t.Proof, proof.Freshness{})
+		if !errors.Is(err, proof.ErrNeedsRefresh) {
+			continue
+		}
+		file, err := w.Client.Refresh(ctx, &t.Proof)
+		if err != nil {
+			return v, fmt.Errorf("transfer %d: %w", i, err)
+		}
+		transfers[i].Proof = *file
+	}
+	return Voucher{v.Terms, transfers}, nil
+}
+
 // Transfer hands a voucher on. Only a certified spend adds to its history. Calling it again is safe.
 func (w Wallet) Transfer(ctx context.Context, v Voucher, key ed25519.PrivateKey, to proof.PublicKey) (Voucher, client.Result, error) {
+	v, err := w.Refresh(ctx, v)
+	if err != nil {
+		return v, client.Result{}, err
+	}
 	holding, err := v.Check(w.Client.Verifier(), w.Issuer)
 	if err != nil {
 		return v, client.Result{}, err

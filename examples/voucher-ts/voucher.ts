@@ -8,6 +8,7 @@ import {
   fromHex,
   type Hash,
   hashOf,
+  NeedsRefreshError,
   type OwnerKey,
   type ProofFile,
   type SpendResult,
@@ -52,14 +53,34 @@ export function check(verifier: Verifier, issuer: Hash, voucher: Voucher): Holdi
   return holding;
 }
 
+/** Renews the proofs that too few of today's certifiers signed. It is the remedy when check throws NeedsRefreshError. */
+export async function refresh(client: Client, voucher: Voucher): Promise<Voucher> {
+  await client.latest(); // which learns who sits today
+  const transfers = [];
+  for (const { to, proof } of voucher.transfers) {
+    transfers.push({ to, proof: needsRefresh(client.verifier, proof) ? await client.refresh(proof) : proof });
+  }
+  return { ...voucher, transfers };
+}
+
+function needsRefresh(verifier: Verifier, proof: ProofFile): boolean {
+  try {
+    verifyProofFile(verifier, proof);
+    return false;
+  } catch (error) {
+    return error instanceof NeedsRefreshError;
+  }
+}
+
 /** Hands a voucher on. Only a certified spend gives the new owner a voucher. Calling it again is safe. */
 export async function transfer(
   client: Client,
   issuer: Hash,
-  voucher: Voucher,
+  held: Voucher,
   key: OwnerKey,
   to: Hash,
 ): Promise<{ result: SpendResult; voucher?: Voucher }> {
+  const voucher = await refresh(client, held);
   const holding = check(client.verifier, issuer, voucher);
   if (holding.owner !== key.publicKey) throw new Error("this key does not hold the voucher");
   const result = await client.spend(key.sign(client.network.id, holding.source, next(holding, to).source));

@@ -7,6 +7,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"time"
+
+	"keelstone.example/keelstone/internal/exactjson"
 )
 
 // A histogram counts in ticks. Each row of cells covers twice the span of the
@@ -103,16 +105,23 @@ func (h *Histogram) percentile(percent, all uint64) *float64 {
 
 type histogramJSON struct {
 	Longest int64       `json:"longest_ns"`
-	Cells   [][2]uint64 `json:"cells"` // cell and count
+	Cells   []cellCount `json:"cells"` // cell and count
 }
 
 // MarshalJSON writes the cells in use.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
 	out := histogramJSON{Longest: h.longest.Load()}
 	for cell, count := range h.cells() {
-		out.Cells = append(out.Cells, [2]uint64{uint64(cell), count})
+		out.Cells = append(out.Cells, cellCount{uint64(cell), count})
 	}
 	return json.Marshal(out)
+}
+
+// cellCount is a cell's number and its count.
+type cellCount [2]uint64
+
+func (c *cellCount) UnmarshalJSON(data []byte) error {
+	return exactjson.List(data, c[:], "the numbers of a histogram's cell")
 }
 
 // UnmarshalJSON reads what MarshalJSON writes.

@@ -6,10 +6,19 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/exactjson"
 	"keelstone.example/keelstone/proof"
 )
 
 const reportVersion = 1
+
+// Tallies holds a Tally for each kind of request.
+type Tallies [kinds]Tally
+
+// UnmarshalJSON reads exactly one for each kind.
+func (t *Tallies) UnmarshalJSON(data []byte) error {
+	return exactjson.List(data, t[:], "kinds of request")
+}
 
 // Counts are how requests ended. The others add up to Offered.
 type Counts struct {
@@ -67,7 +76,7 @@ type Report struct {
 	CPU         time.Duration `json:"cpu_ns"`
 
 	Seconds     []Second                       `json:"seconds"`
-	Kinds       [kinds]Tally                   `json:"kinds"` // of all but fresh spends
+	Kinds       Tallies                        `json:"kinds"` // of all but fresh spends
 	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
 	RefusalWait Histogram                      `json:"refusal_wait"`
 	SendLag     Histogram                      `json:"send_lag"`

@@ -163,6 +163,6 @@ func (r Round) Verify(v *proof.Verifier) error {
 	if handover, ok := r.Handover(); ok {
 		return v.Learn(handover)
 	}
-	_, err := v.Verify(r.Checkpoint())
+	_, err := v.VerifyVotes(r.Checkpoint())
 	return err
 }

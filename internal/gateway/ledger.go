@@ -77,7 +77,7 @@ func (l *ledger) verify(c proof.Checkpoint) (*round, error) {
 	if r := l.kept(c.Round); r != nil && r.Header() == c.Header {
 		return r, nil
 	}
-	certified, err := l.verifier.Verify(c)
+	certified, err := l.verifier.VerifyVotes(c)
 	if err != nil {
 		return nil, err
 	}

@@ -133,7 +133,9 @@ func TestConsistency(t *testing.T) {
 		if !reflect.DeepEqual(got, sample().Consistency(from, to)) {
 			t.Fatalf("%d to %d is not RFC 6962's path", from, to)
 		}
-		must(t, verifier.VerifyConsistency(got))
+		round, err := verifier.VerifyVotes(got.To)
+		must(t, err)
+		must(t, round.Descends(got.From, got.Path))
 	}
 	for to := range uint64(35) {
 		for from := range to + 1 {

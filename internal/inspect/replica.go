@@ -97,7 +97,7 @@ func Rounds(f *config.Folder, limit uint64, workers int, visit func(chain.Round)
 			return visit(round)
 		}
 		group.Go(func() error {
-			_, err := verifier.Verify(round.Checkpoint())
+			_, err := verifier.VerifyVotes(round.Checkpoint())
 			blame(round, err)
 			return nil
 		})

@@ -20,18 +20,26 @@ const (
 	// further is compared once it catches up, which is enough: headers are chained.
 	window     = 1 << 14
 	retryAfter = time.Second
+	// settleAfter is how long a handover must go undisputed before every gateway
+	// is held to it.
+	settleAfter = time.Minute
 )
+
+// errOtherHistory takes a certificate that disagrees with those seen, which no gateway can make alone.
+var errOtherHistory = errors.New("the committee certified another history between them")
 
 // Source is what the monitor needs of a client.
 type Source interface {
 	Round(ctx context.Context, number uint64) (proof.Checkpoint, error)
 	WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error
 	Audit(ctx context.Context, from, to uint64, progress func(float64)) (client.Audit, error)
-	Handovers() []proof.Handover
+	Consistency(ctx context.Context, from, to uint64) (proof.Consistency, error)
+	Verifier() *proof.Verifier
 }
 
 // Options say what to follow.
 type Options struct {
+	Network *proof.Network
 	// Gateways has a client for each gateway alone, and Any one that uses them all.
 	Gateways []Source
 	Any      Source
@@ -71,7 +79,8 @@ type monitor struct {
 }
 
 // Follow checks rounds until To is checked or ctx ends, and returns the last one
-// checked. Its error is a *ForkError, or says that an audit failed.
+// checked. Its error is a *ForkError, or says that every gateway failed an
+// audit or refused it. What only some gateways do is passing trouble.
 func Follow(ctx context.Context, o Options) (proof.Header, error) {
 	m := &monitor{Options: o, fresh: make(chan struct{}, 1), newest: o.From.Header}
 	following, fail := context.WithCancelCause(ctx)
@@ -81,6 +90,7 @@ func Follow(ctx context.Context, o Options) (proof.Header, error) {
 	for _, gateway := range o.Gateways {
 		watchers.Go(func() { m.watch(following, gateway) })
 	}
+	watchers.Go(func() { m.shareHandovers(following) })
 	checked := m.check(following)
 	fail(nil)
 	watchers.Wait()
@@ -102,8 +112,50 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 		if c, err := gateway.Round(ctx, next); err == nil {
 			m.observe(c, gateway)
 		}
+		if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
+			m.examine(ctx, stray.Checkpoint, gateway)
+		}
 		if ctx.Err() == nil {
 			m.Warn(err)
+		}
+	}
+}
+
+// examine takes a finished epoch's round that its gateway could not tie to the
+// handover. Retired keys can sign any number of those, so it is a fork only if
+// it differs from the true round and has three signers who still sit.
+func (m *monitor) examine(ctx context.Context, stray proof.Checkpoint, source Source) {
+	genuine, err := m.Any.Consistency(ctx, stray.Round, stray.Round)
+	if err != nil {
+		return // watch comes upon the round again
+	}
+	network := *m.Network
+	network.Handovers = source.Verifier().Handovers()
+	side := evidence.NewSide(genuine.To, network.Handovers)
+	side.HistoryPath = genuine.HistoryPath
+	fork := evidence.New(side, evidence.NewSide(stray, network.Handovers))
+	if _, err := fork.Verify(&network); err == nil {
+		m.fail(&ForkError{stray.Round, fork})
+	}
+}
+
+// shareHandovers tells each client of the handovers that any has learned, or a
+// gateway that hid them could go on with retired keys. It waits first: a client
+// told at once of one side of a fork would refuse the other, and the evidence with it.
+func (m *monitor) shareHandovers(ctx context.Context) {
+	sources := append([]Source{m.Any}, m.Gateways...)
+	for ctx.Err() == nil {
+		var longest []proof.Handover
+		for _, source := range sources {
+			if known := source.Verifier().Handovers(); len(known) > len(longest) {
+				longest = known
+			}
+		}
+		sleep(ctx, settleAfter)
+		for _, source := range sources {
+			verifier := source.Verifier()
+			news := longest[min(int(verifier.Epoch()), len(longest)):]
+			_ = verifier.Learn(news...) // only another history fails, and observe reports that
 		}
 	}
 }
@@ -114,7 +166,7 @@ func (m *monitor) observe(c proof.Checkpoint, source Source) {
 	defer m.mu.Unlock()
 	for _, round := range []uint64{c.Round, c.Round - 1, c.Round + 1} {
 		if other := m.seen[round%window]; other != nil && evidence.Conflict(other.Header, c.Header) {
-			sides := evidence.New(evidence.NewSide(other.Checkpoint, other.source.Handovers()), evidence.NewSide(c, source.Handovers()))
+			sides := evidence.New(evidence.NewSide(other.Checkpoint, other.source.Verifier().Handovers()), evidence.NewSide(c, source.Verifier().Handovers()))
 			m.fail(&ForkError{min(c.Round, other.Round), sides})
 			return
 		}
@@ -150,7 +202,9 @@ func (m *monitor) check(ctx context.Context) proof.Header {
 		case err == nil:
 			m.Checked(checked, newest)
 			checked = newest
-		case errors.Is(err, client.ErrBadAnswer):
+		case errors.Is(err, client.ErrRefused):
+			m.fail(err)
+		case errors.Is(err, client.ErrAuditFailed) || errors.Is(err, errOtherHistory):
 			m.fail(fmt.Errorf("rounds %d to %d fail their audit: %w", checked.Round, newest.Round, err))
 		default:
 			m.Warn(err)
@@ -168,8 +222,9 @@ func (m *monitor) audit(ctx context.Context, from, to proof.Header) error {
 	if err != nil {
 		return err
 	}
-	if m.observe(audit.To, m.Any); audit.From != from || audit.To.Header != to {
-		return fmt.Errorf("%w: it audited another history", client.ErrBadAnswer)
+	m.observe(audit.To, m.Any)
+	if audit.From != from || audit.To.Header != to {
+		return errOtherHistory
 	}
 	return nil
 }

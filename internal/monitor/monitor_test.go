@@ -42,7 +42,11 @@ func (g gateway) Audit(_ context.Context, from, to uint64, _ func(float64)) (cli
 	return client.Audit{From: g.rounds[from].Header, To: g.rounds[to].Checkpoint()}, g.auditErr
 }
 
-func (gateway) Handovers() []proof.Handover { return nil }
+func (gateway) Consistency(context.Context, uint64, uint64) (proof.Consistency, error) {
+	return proof.Consistency{}, errors.New("not served")
+}
+
+func (gateway) Verifier() *proof.Verifier { return proof.NewVerifier(history(0).Network) }
 
 // history has rounds 0 to 5. Those from 3 on depend on branch.
 func history(branch byte) *chaintest.Chain {
@@ -92,8 +96,8 @@ func TestForksGiveEvidence(t *testing.T) {
 }
 
 func TestFailedAuditEndsIt(t *testing.T) {
-	last, err := follow(t, 5, false, gateway{history(0).Rounds, client.ErrBadAnswer})
-	if !errors.Is(err, client.ErrBadAnswer) || last.Round != 0 {
+	last, err := follow(t, 5, false, gateway{history(0).Rounds, client.ErrAuditFailed})
+	if !errors.Is(err, client.ErrAuditFailed) || last.Round != 0 {
 		t.Fatalf("ended at round %d, %v", last.Round, err)
 	}
 }

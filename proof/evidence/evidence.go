@@ -8,6 +8,10 @@
 // different committees. The sides conflict if they are different headers of one
 // round, or if they are of consecutive rounds and the later does not name the
 // earlier as its predecessor.
+//
+// Retired keys can sign anything, so they are no evidence. A side from an epoch
+// that the network file shows finished needs a "history_path", as in a proof
+// file, or three signers who still sit.
 package evidence
 
 import (
@@ -27,6 +31,8 @@ const MaxSize = 2 * proof.MaxFileSize
 type Side struct {
 	Handovers  []proof.HexBytes `json:"handovers,omitzero"`
 	Checkpoint proof.HexBytes   `json:"checkpoint"`
+	// HistoryPath leads to the network file's handover, for a side that is in its history.
+	HistoryPath []proof.Hash `json:"history_path,omitempty"`
 }
 
 // Fork is an evidence file.
@@ -68,23 +74,33 @@ func (f *Fork) Encode() []byte {
 	return append(data, '\n')
 }
 
-// Verify returns the two certified rounds, if they do conflict.
+// Verify returns the two certified rounds, if they do conflict. Its error is
+// proof.ErrNeedsRefresh if they do, but retired keys could have made a side.
 func (f *Fork) Verify(network *proof.Network) (rounds [2]proof.Checkpoint, err error) {
 	if f.Version != proof.Version || f.Kind != Kind || len(f.Sides) != len(rounds) {
 		return rounds, fmt.Errorf("%w evidence: not two sides in version %d", proof.ErrInvalid, proof.Version)
 	}
+	var handovers [2][]proof.Handover
 	for i, side := range f.Sides {
-		if rounds[i], err = side.verify(*network); err != nil {
+		rounds[i], handovers[i], err = side.verifyVotes(*network)
+		if err != nil {
 			return rounds, err
 		}
 	}
 	if !Conflict(rounds[0].Header, rounds[1].Header) {
 		return rounds, fmt.Errorf("%w evidence: its two rounds do not conflict", proof.ErrInvalid)
 	}
+	trusted := proof.NewVerifier(network)
+	for i, side := range f.Sides {
+		if err := checkTrusted(trusted, rounds[i], handovers[i], side.HistoryPath); err != nil {
+			return rounds, err
+		}
+	}
 	return rounds, nil
 }
 
-func (s Side) verify(network proof.Network) (proof.Checkpoint, error) {
+// verifyVotes checks a side by its own handovers, and returns them.
+func (s Side) verifyVotes(network proof.Network) (proof.Checkpoint, []proof.Handover, error) {
 	network.Handovers = nil // they may be of the other side's history
 	verifier := proof.NewVerifier(&network)
 	for _, encoded := range s.Handovers {
@@ -93,14 +109,36 @@ func (s Side) verify(network proof.Network) (proof.Checkpoint, error) {
 			err = verifier.Learn(h)
 		}
 		if err != nil {
-			return proof.Checkpoint{}, err
+			return proof.Checkpoint{}, nil, err
 		}
 	}
 	c, err := proof.ParseCheckpoint(s.Checkpoint)
-	if err == nil {
-		_, err = verifier.Verify(c)
+	if err != nil {
+		return c, nil, err
 	}
-	return c, err
+	if _, err := verifier.VerifyVotes(c); err != nil {
+		return c, nil, err
+	}
+	return c, verifier.Handovers()[:c.Epoch], nil
+}
+
+// checkTrusted judges a side at the first of its certificates that is not one of
+// the trusted handovers. Whoever could forge that one could forge all after it.
+func checkTrusted(trusted *proof.Verifier, c proof.Checkpoint, handovers []proof.Handover, historyPath []proof.Hash) error {
+	if len(historyPath) > 0 {
+		return trusted.CheckHistoryPath(c.Header, historyPath)
+	}
+	for _, h := range handovers {
+		known, finished := trusted.Handover(h.Epoch)
+		if finished && known.Header != h.Header {
+			return trusted.CheckSigners(h.Checkpoint)
+		}
+	}
+	known, finished := trusted.Handover(c.Epoch)
+	if !finished || c.Round == 0 || c.Header == known.Header {
+		return nil
+	}
+	return trusted.CheckSigners(c)
 }
 
 // SignedBoth lists the seats whose votes are in both rounds' certificates, if

@@ -89,10 +89,22 @@ func LoadNetwork(path string) (*Network, error) {
 	if err := json.Unmarshal(data, n); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if len(n.Committee) != seats {
-		return nil, fmt.Errorf("%s does not list seven certifiers", path)
+	if err := checkCommittee(n.Committee); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return n, nil
+}
+
+func checkCommittee(keys []Hash) error {
+	if len(keys) != seats {
+		return errors.New("it does not list seven certifiers")
+	}
+	for seat, key := range keys {
+		if !usable(key) || slices.Contains(keys[:seat], key) {
+			return fmt.Errorf("the key of seat %d is repeated, or nobody can sign for it", seat)
+		}
+	}
+	return nil
 }
 
 // epochs verifies checkpoints. Epoch e has committees[e] and, once it is over, ends[e].
@@ -104,6 +116,8 @@ type epochs struct {
 
 func newEpochs(n *Network) *epochs { return &epochs{network: n, committees: [][]Hash{n.Committee}} }
 
+// verify checks a checkpoint's votes, even if their keys have retired. That is
+// enough for the checker, which ties every round to the newest.
 func (e *epochs) verify(p checkpoint) error {
 	epoch := int(p.Epoch)
 	switch {
@@ -142,10 +156,10 @@ func (e *epochs) learn(handover []byte) error {
 	}
 	var keys []Hash
 	for key := range slices.Chunk(packed, 32) {
-		if Hash(key) == (Hash{}) || slices.Contains(keys, Hash(key)) {
-			return errors.New("a key is zero or repeated")
-		}
 		keys = append(keys, Hash(key))
+	}
+	if err := checkCommittee(keys); err != nil {
+		return err
 	}
 	if hash(committeeTag, packed) != p.NextCommittee {
 		return errors.New("its keys are not the certified ones")

@@ -24,6 +24,17 @@ type vector struct {
 	}
 }
 
+func readVectors[V any](t *testing.T, file string) (vectors []V) {
+	data, err := os.ReadFile("../vectors/" + file + ".json")
+	if err == nil {
+		err = json.Unmarshal(data, &vectors)
+	}
+	if err != nil || len(vectors) == 0 {
+		t.Fatalf("%s: %d cases, %v", file, len(vectors), err)
+	}
+	return vectors
+}
+
 // TestTheVerifierAgreesWithThePublishedVectors also shows that docs/formats.md is enough to write one from.
 func TestTheVerifierAgreesWithThePublishedVectors(t *testing.T) {
 	network, err := LoadNetwork("../vectors/network.json")
@@ -52,15 +63,7 @@ func TestTheVerifierAgreesWithThePublishedVectors(t *testing.T) {
 			return err == nil, from.Round == v.Answer.From && to.Round == v.Answer.To
 		},
 	} {
-		var vectors []vector
-		data, err := os.ReadFile("../vectors/" + file + ".json")
-		if err == nil {
-			err = json.Unmarshal(data, &vectors)
-		}
-		if err != nil || len(vectors) == 0 {
-			t.Fatalf("%s: %d cases, %v", file, len(vectors), err)
-		}
-		for _, v := range vectors {
+		for _, v := range readVectors[vector](t, file) {
 			e, learned := newEpochs(network), true
 			for _, handover := range v.Handovers {
 				learned = learned && e.learn(handover) == nil

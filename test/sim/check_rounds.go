@@ -218,7 +218,7 @@ func (c *rounds) shown(from *machine, checkpoint proof.Checkpoint) *proof.Certif
 		c.run.failf("uncertified-round", "%s shows a round %d that five certifiers did not commit", from, checkpoint.Round)
 		return nil
 	}
-	certified, err := c.verifier.Verify(checkpoint)
+	certified, err := c.verifier.VerifyVotes(checkpoint)
 	if err == nil && checkpoint.Round > 0 && len(checkpoint.Votes) < quorum {
 		c.run.failf("bad-certificate", "%s shows round %d with %d votes", from, checkpoint.Round, len(checkpoint.Votes))
 	}

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"errors"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )
 
@@ -46,7 +48,8 @@ func (d *readers) receive(g *gateway, from roster.Node, message any) {
 			return
 		}
 		r.saw("consistency-proofs")
-		if err := r.rounds.verifier.VerifyConsistency(m.Proof); err != nil {
+		// A replica's proof may be of any epoch, however long its signers have been retired.
+		if err := r.rounds.verifier.VerifyConsistency(m.Proof); err != nil && !errors.Is(err, proof.ErrNeedsRefresh) {
 			r.failf("bad-proof", "%s gives a consistency proof: %v", from.Name, err)
 		}
 	case *wire.AuditPage:

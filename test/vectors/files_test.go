@@ -47,12 +47,12 @@ func fileCases(t *testing.T) []fileCase {
 		return v.StateFile(rounds[round].Checkpoint(), id, aliceTree(network).Prove(id), spend)
 	}
 	valid := func(name string, f *proof.File, want answer) fileCase {
-		return fileCase{verdict: verdict{name, true}, File: f.Encode(), State: want}
+		return fileCase{verdict: verdict{Name: name, Valid: true}, File: f.Encode(), State: want}
 	}
 	invalid := func(name string, change func(*proof.File)) fileCase {
 		f := state(5, alice.ID, new(spend))
 		change(f)
-		return fileCase{verdict: verdict{name, false}, File: f.Encode()}
+		return fileCase{verdict: verdict{Name: name}, File: f.Encode()}
 	}
 	consistency := v.ConsistencyFile(world().Consistency(1, 13))
 	return []fileCase{
@@ -60,7 +60,7 @@ func fileCases(t *testing.T) []fileCase {
 		valid("a conflict", state(3, alice.ID, &rival), spent(alice)),
 		valid("a lookup in the second epoch", state(5, alice.ID, nil), spent(alice)),
 		valid("unspent", state(3, unrelated.StateID(), nil), unspent),
-		{verdict: verdict{"consistency", true}, File: consistency.Encode(), Span: spanOf(rounds[1].Header, rounds[13].Header)},
+		{verdict: verdict{Name: "consistency", Valid: true}, File: consistency.Encode(), Span: spanOf(rounds[1].Header, rounds[13].Header)},
 		invalid("unknown version", func(f *proof.File) { f.Version++ }),
 		invalid("unknown kind", func(f *proof.File) { f.Kind = "receipt" }),
 		invalid("no state ID", func(f *proof.File) { f.StateID = nil }),
@@ -69,6 +69,6 @@ func fileCases(t *testing.T) []fileCase {
 		invalid("a spend of another state", func(f *proof.File) { f.Spend = &unrelated }),
 		invalid("a forged spend", func(f *proof.File) { f.Spend[proof.SpendPayloadOffset]++ }),
 		invalid("consistency, with a state ID", func(f *proof.File) { *f = *consistency; f.StateID = &alice.ID }),
-		{verdict: verdict{"a key in upper case", false}, File: bytes.Replace(state(2, alice.ID, nil).Encode(), []byte("state_id"), []byte("STATE_ID"), 1)},
+		{verdict: verdict{Name: "a key in upper case"}, File: bytes.Replace(state(2, alice.ID, nil).Encode(), []byte("state_id"), []byte("STATE_ID"), 1)},
 	}
 }

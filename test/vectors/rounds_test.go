@@ -63,10 +63,10 @@ func TestCheckpoints(t *testing.T) {
 func checkpointCases() []checkpointCase {
 	rounds, first, second := world().Rounds, chaintest.NewKeys("vectors"), world().Keys
 	valid := func(name string, c proof.Checkpoint, h ...proof.HexBytes) checkpointCase {
-		return checkpointCase{verdict{name, true}, h, c.Append(nil), c.Header, c.Hash()}
+		return checkpointCase{verdict{Name: name, Valid: true}, h, c.Append(nil), c.Header, c.Hash()}
 	}
 	raw := func(name string, b []byte, h ...proof.HexBytes) checkpointCase {
-		return checkpointCase{verdict: verdict{name, false}, Handovers: h, Checkpoint: b}
+		return checkpointCase{verdict: verdict{Name: name}, Handovers: h, Checkpoint: b}
 	}
 	invalid := func(name string, c proof.Checkpoint, h ...proof.HexBytes) checkpointCase {
 		return raw(name, c.Append(nil), h...)
@@ -95,7 +95,7 @@ func checkpointCases() []checkpointCase {
 		valid("an epoch's last round", rounds[4].Checkpoint()),
 		valid("an epoch's last round, with its handover known", rounds[4].Checkpoint(), known),
 		valid("the next epoch", rounds[5].Checkpoint(), known),
-		valid("an old round, with a repeated handover", rounds[2].Checkpoint(), known, known),
+		valid("the next epoch, with a repeated handover", rounds[5].Checkpoint(), known, known),
 		invalid("another genesis", proof.Checkpoint{Header: edit(0, func(h *proof.Header) { h.Leaves++ })}),
 		invalid("the genesis with votes", first.Sign(rounds[0].Header)),
 		invalid("no votes", proof.Checkpoint{Header: header}),
@@ -158,12 +158,12 @@ func TestConsistency(t *testing.T) {
 func consistencyCases() []consistencyCase {
 	valid := func(name string, from, to uint64) consistencyCase {
 		p := world().Consistency(from, to)
-		return consistencyCase{verdict{name, true}, handovers(), p.Append(nil), spanOf(p.From, p.To.Header)}
+		return consistencyCase{verdict{Name: name, Valid: true}, handovers()[:p.To.Epoch], p.Append(nil), spanOf(p.From, p.To.Header)}
 	}
 	invalid := func(name string, from, to uint64, change func(*proof.Consistency)) consistencyCase {
 		p := world().Consistency(from, to)
 		change(&p)
-		return consistencyCase{verdict{name, false}, handovers(), p.Append(nil), span{}}
+		return consistencyCase{verdict{Name: name}, handovers()[:p.To.Epoch], p.Append(nil), span{}}
 	}
 	// resigned has the committee certify a round whose history holds the changed From.
 	resigned := func(p *proof.Consistency) {

@@ -38,9 +38,9 @@ func TestSpends(t *testing.T) {
 func spendCases() []spendCase {
 	network, key := world().Network.ID, chaintest.Key("alice")
 	valid := func(name string, s proof.Spend) spendCase {
-		return spendCase{verdict{name, true}, s[:], nil, s.StateID(), proof.AppendSpendMessage(nil, network, s.StateID(), s.Payload())}
+		return spendCase{verdict{Name: name, Valid: true}, s[:], nil, s.StateID(), proof.AppendSpendMessage(nil, network, s.StateID(), s.Payload())}
 	}
-	invalid := func(name string, b []byte) spendCase { return spendCase{verdict: verdict{name, false}, Spend: b} }
+	invalid := func(name string, b []byte) spendCase { return spendCase{verdict: verdict{Name: name}, Spend: b} }
 	good := aliceSpend(network)
 	ordinary := valid("ordinary", good)
 	ordinary.Seed = key.Seed()

@@ -58,7 +58,7 @@ var bucket = []proof.Leaf{leaf(9, 0xa1, 0), leaf(3, 0xb2, 2), leaf(4, 0xc3, 2), 
 
 func honest(name string, leaves []proof.Leaf, id proof.Hash, want answer) stateCase {
 	tree := chaintest.NewTree(proof.Standard, leaves)
-	return stateCase{verdict{name, true}, tree.Root(), rootRound, id, tree.Prove(id), want}
+	return stateCase{verdict{Name: name, Valid: true}, tree.Root(), rootRound, id, tree.Prove(id), want}
 }
 
 func crowd(n int) (leaves []proof.Leaf) {
@@ -93,7 +93,7 @@ func alteredCases() (cases []stateCase) {
 	good := honest("", bucket, bucket[3].ID, answer{})
 	add := func(name string, p []byte) {
 		c := good
-		c.verdict, c.Proof = verdict{name, false}, p
+		c.verdict, c.Proof = verdict{Name: name}, p
 		cases = append(cases, c)
 	}
 	const tagsAt = 2 + proof.TopDepth*proof.HashSize + 1
@@ -132,7 +132,7 @@ func dishonestCases() []stateCase {
 			root = proof.NodeHash(pair[0], pair[1])
 		}
 		p := proof.AppendStateProof(nil, proof.Standard, target.ID, siblings, tags, proof.Hash{}, leaves)
-		return stateCase{verdict{name, false}, root, rootRound, target.ID, p, answer{}}
+		return stateCase{verdict{Name: name}, root, rootRound, target.ID, p, answer{}}
 	}
 	control := forge("a made-up root that breaks no rule", 15, nil, leaf(4, 0xb2, 3), target)
 	control.Valid, control.Answer = true, spent(target)

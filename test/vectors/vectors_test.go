@@ -10,6 +10,7 @@ package vectors
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"os"
 	"testing"
@@ -22,6 +23,8 @@ var update = flag.Bool("update", false, "rewrite the vector files")
 type verdict struct {
 	Name  string `json:"name"`
 	Valid bool   `json:"valid"`
+	// NeedsRefresh marks a case that is not valid, and must not be called false either.
+	NeedsRefresh bool `json:"needs_refresh,omitzero"`
 }
 
 func (v verdict) verdictOf() verdict { return v }
@@ -59,8 +62,10 @@ func run[C interface{ verdictOf() verdict }](t *testing.T, name string, built []
 	}
 	for _, c := range cases {
 		t.Run(c.verdictOf().Name, func(t *testing.T) {
-			if err := verify(t, proof.NewVerifier(network), c); (err == nil) != c.verdictOf().Valid {
-				t.Errorf("valid is %v, and the verifier says: %v", c.verdictOf().Valid, err)
+			want := c.verdictOf()
+			err := verify(t, proof.NewVerifier(network), c)
+			if (err == nil) != want.Valid || errors.Is(err, proof.ErrNeedsRefresh) != want.NeedsRefresh {
+				t.Errorf("want %+v, and the verifier says: %v", want, err)
 			}
 		})
 	}

@@ -14,12 +14,12 @@ export type {
   SpendResult,
   Unknown,
 } from "./client/result.js";
-export { BadAnswerError, UnavailableError } from "./client/result.js";
+export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
 export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";
-export { InvalidError, StaleError, UnknownEpochError } from "./verify/errors.js";
+export { InvalidError, NeedsRefreshError, StaleError, UnknownEpochError } from "./verify/errors.js";
 export { type Finding, type ProofFile, toProofFile, verifyProofFile } from "./verify/file.js";
 export type { HistoryStep } from "./verify/history.js";
 export { MAX_FILE_BYTES } from "./verify/json.js";

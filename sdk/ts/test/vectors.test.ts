@@ -4,6 +4,7 @@ import { describe, test } from "node:test";
 import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
 import { fromHex, InvalidError, toHex } from "../src/index.js";
+import { claimOf } from "../src/verify/file.js";
 import { openState } from "../src/verify/state.js";
 import { network, read, type Vector, vector, vectors } from "./vectors.js";
 
@@ -52,14 +53,36 @@ const checks: Record<string, (v: Vector) => void> = {
     else assert.deepEqual(stateAnswer(found.outcome === "spent" ? found : undefined), v.state);
     assert.deepEqual(sdk.toProofFile(found), v.file);
   },
+  retired(v) {
+    assert.deepEqual(sdk.toProofFile(sdk.verifyProofFile(verifierFor(v), v.file)), v.file);
+  },
+  networks(v) {
+    new sdk.Verifier(sdk.parseNetwork(v.file));
+  },
 };
 
 for (const [file, check] of Object.entries(checks)) {
   describe(`${file}.json`, () => {
-    for (const v of vectors(file))
-      test(v.name, () => (v.valid ? check(v) : assert.throws(() => check(v), InvalidError)));
+    for (const v of vectors(file)) {
+      const error = v.needs_refresh ? sdk.NeedsRefreshError : InvalidError;
+      test(v.name, () => (v.valid ? check(v) : assert.throws(() => check(v), error)));
+    }
   });
 }
+
+describe("retired.json, online", () => {
+  for (const v of vectors("retired")) {
+    test(v.name, () => {
+      const take = () => {
+        const verifier = verifierFor(v);
+        const { claim } = claimOf(verifier, v.file);
+        verifier.requireCurrent(claim.kind === "state" ? claim.asOf : claim.to);
+      };
+      if (v.online) take();
+      else assert.throws(take, v.valid || v.needs_refresh ? sdk.StaleError : Error);
+    });
+  }
+});
 
 /** Each prefix of the bytes, the bytes with one more, and the bytes with a bit of each in turn flipped. */
 function* alterations(hex: string): Generator<Uint8Array> {

@@ -5,6 +5,8 @@ import { parseNetwork } from "../src/index.js";
 export interface Vector {
   name: string;
   valid: boolean;
+  needs_refresh?: boolean;
+  online: boolean;
   spend: string;
   private_seed?: string;
   state_id: string;

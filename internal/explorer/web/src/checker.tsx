@@ -6,8 +6,8 @@ import {
   type Finding,
   InvalidError,
   MAX_FILE_BYTES,
+  NeedsRefreshError,
   parseHash,
-  Verifier,
   verifyProofFile,
 } from "@keelstone/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
@@ -19,7 +19,7 @@ const LOOKUP_TIMEOUT_MS = 6000;
 
 type Verdict =
   | { kind: "waiting" }
-  | { kind: "failed"; title: string; detail: string }
+  | { kind: "failed" | "outdated"; title: string; detail: string }
   | { kind: "found"; finding: Finding; fileName?: string };
 
 async function lookUp(client: Client, text: string): Promise<Verdict> {
@@ -39,9 +39,14 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
   try {
     // One byte over the limit is enough to be refused, without reading all of a huge file.
     const bytes = new Uint8Array(await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
-    // A verifier of its own, so that a stranger's file teaches the page's client nothing.
-    return { kind: "found", finding: verifyProofFile(new Verifier(client.network), bytes), fileName: file.name };
+    // A verifier of its own, so that a stranger's file teaches the page's client nothing. It starts from all that the
+    // client has learned, since keys may have retired after the network file was written.
+    return { kind: "found", finding: verifyProofFile(client.verifier.copy(), bytes), fileName: file.name };
   } catch (error) {
+    if (error instanceof NeedsRefreshError) {
+      const advice = "It is shown neither true nor false. Run keelstone refresh on it, or look its state up here.";
+      return { kind: "outdated", title: `${file.name} needs a refresh`, detail: `${sentence(error)} ${advice}` };
+    }
     return { kind: "failed", title: `${file.name} does not verify`, detail: sentence(error) };
   }
 }
@@ -106,8 +111,8 @@ export function Checker({ client }: { client: Client }) {
       </form>
       <div id="verdict" aria-live="polite">
         {verdict?.kind === "waiting" && <p class="muted">Verifying…</p>}
-        {verdict?.kind === "failed" && (
-          <Banner tone="bad" title={verdict.title}>
+        {(verdict?.kind === "failed" || verdict?.kind === "outdated") && (
+          <Banner tone={verdict.kind === "failed" ? "bad" : "warn"} title={verdict.title}>
             {verdict.detail}
           </Banner>
         )}

@@ -1,9 +1,12 @@
 import type { Hash } from "../verify/bytes.js";
+import type { ProofFile } from "../verify/file.js";
+import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, type State, Verifier } from "../verify/verifier.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings, singleCalls } from "./courier.js";
 import { Gateway, type Platform, webPlatform } from "./gateway.js";
+import { refresh } from "./refresh.js";
 import type { Accepted, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
@@ -30,8 +33,10 @@ export interface ClientOptions {
  *
  * - "certified", "conflict", "spent", "unspent" and a proven "expired" come from a proof for the caller's own state ID,
  *   checked against a committee certificate.
- * - "unspent" is never older than maxAgeMs. Neither it nor "expired" is older than a round that this client had
- *   verified before it asked.
+ * - An answer is taken only from the newest epoch that the client knows. An older round is read only with a history
+ *   path to its epoch's handover.
+ * - "unspent" and "expired" are never older than maxAgeMs, nor than a round that this client had verified before it
+ *   asked.
  * - A spend is never reported "refused" if one of its tries may have been logged.
  * - "accepted", "refused", "unknown" and the deadline behind "expired" cannot be proved, and are the gateway's word.
  */
@@ -94,6 +99,11 @@ export class Client {
   /** Proves a state spent or unspent, or throws. */
   lookup(stateId: Hash, options: LookupOptions = {}): Promise<State> {
     return this.#courier.lookup(stateId, options);
+  }
+
+  /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
+  refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
+    return refresh(this, file, options);
   }
 
   /** Opens a stream, for a terminal or server with many requests. */

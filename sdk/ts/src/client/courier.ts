@@ -4,7 +4,7 @@ import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { Freshness, State } from "../verify/verifier.js";
 import { type Gateway, NeverSentError } from "./gateway.js";
-import { LookupRequest, type Reply, type Request, type Rules, SpendRequest } from "./request.js";
+import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
 import { type Accepted, messageOf, type SpendResult } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
@@ -144,7 +144,10 @@ export class Courier {
       const interim = (reply: Reply) => void request.judge(reply, undefined);
       const reply = await this.#carrier(gateway, request, signal, { interim, silent });
       const { checkpoint } = reply;
-      return request.judge(reply, checkpoint.length ? await this.#trust.round(gateway, checkpoint, signal) : undefined);
+      const evidence = checkpoint.length ? await this.#trust.round(gateway, checkpoint, signal) : undefined;
+      // Not a lie: an honest answer may be on its way when the committee changes.
+      if (evidence && restsOnRound(reply)) this.#trust.verifier.requireCurrent(evidence);
+      return request.judge(reply, evidence);
     } catch (error) {
       if (error instanceof NeverSentError) request.unsent(error);
       else request.lost(this.#trust.blame(gateway, error));

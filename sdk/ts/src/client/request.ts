@@ -24,6 +24,11 @@ export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "accept
   readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut">;
 };
 
+/** Whether a reply's checkpoint is its evidence. */
+export function restsOnRound({ proof, outcome }: Reply): boolean {
+  return proof.length > 0 || outcome === pb.Outcome.EXPIRED;
+}
+
 /** A request as a stream carries it, less its tag. */
 export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint };
 
@@ -217,9 +222,11 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     check(evidence && at, "an expiry comes without its checkpoint or its deadline");
     const cut = reply.failure?.cut ?? [];
     check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
-    const covered = cut.find((c) => c.shard === at.shard)?.index ?? 0n;
-    if (evidence.header.round < Math.max(at.deadline, this.#minRound) || covered >= at.index) {
-      // Not a lie: this gateway may know only of another acceptance.
+    evidence.requireFresh({ minRound: Math.max(at.deadline, this.#minRound), maxAgeMs: this.rules.maxAgeMs });
+    const subtree = Number.parseInt(this.stateId.slice(0, 2), 16);
+    const owner = cut.find((c) => c.first <= subtree && subtree <= c.last);
+    if (owner?.shard !== at.shard || owner.index >= at.index) {
+      // Not a lie: this gateway may know only of another acceptance, or the state may have moved to another shard.
       throw new StaleError(`round ${evidence.header.round} does not show that the spend expired`);
     }
     return { ...this.#about(), outcome: "expired", proven: false, asOf: evidence };

@@ -55,6 +55,11 @@ export class BadAnswerError extends Error {
   override name = "BadAnswerError";
 }
 
+/** The network does not give a proof file's answer: the file is false, or its "unspent" has been overtaken. */
+export class AnswerDiffersError extends Error {
+  override name = "AnswerDiffersError";
+}
+
 /** No gateway gave an answer to a read in time. */
 export class UnavailableError extends Error {
   override name = "UnavailableError";

@@ -9,6 +9,8 @@ import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
 const STATUS_TIMEOUT_MS = 3000;
+/** The most rounds of a finished epoch that a watch holds back, so that one history path serves for them all. */
+const ROUNDS_PER_PATH = 64;
 
 export interface NodeStatus {
   readonly name: string;
@@ -68,8 +70,12 @@ export class Rounds {
     return this.#persist(options, async (gateway, signal) => {
       const { checkpoint } = await gateway.rpc.getRound(request, { signal });
       const round = await this.#trust.round(gateway, checkpoint, signal);
-      if (number === undefined) round.requireFresh({ minRound });
-      else check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
+      if (number !== undefined) {
+        check(round.header.round === number, `asked for round ${number}, and got round ${round.header.round}`);
+        return this.#trust.withPath(gateway, round, signal);
+      }
+      this.#trust.verifier.requireCurrent(round);
+      round.requireFresh({ minRound });
       return round;
     });
   }
@@ -78,9 +84,11 @@ export class Rounds {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
     return this.#persist(options, async (gateway, signal) => {
       const { proof } = await gateway.rpc.consistency(request, { signal });
-      const got = await this.#trust.withHandovers(gateway, signal, () => this.#trust.verifier.consistency(proof));
+      const got = await this.#trust.withHandovers(gateway, signal, () =>
+        this.#trust.verifier.claimedConsistency(proof),
+      );
       check(got.from.round === from && got.to.header.round === to, "the consistency proof is of other rounds");
-      return got;
+      return { ...got, to: await this.#trust.withPath(gateway, got.to, signal) };
     });
   }
 
@@ -91,10 +99,7 @@ export class Rounds {
     for (let gateway = this.#rotation.start(); !signal?.aborted; gateway = this.#rotation.after(gateway)) {
       const watchdog = new Watchdog(this.#settings.patienceMs, signal);
       try {
-        for await (const { checkpoint } of gateway.rpc.watchRounds({ from: BigInt(next) }, watchdog)) {
-          const round = await this.#trust.round(gateway, checkpoint, watchdog.signal);
-          const follows = round.header.round === next && (!previous || round.header.previous === previous.hash);
-          check(follows, `round ${round.header.round} does not follow the rounds before ${next}`);
+        for await (const round of this.#follow(gateway, next, previous, watchdog)) {
           yield round;
           if (signal?.aborted) return;
           [next, previous, failures] = [next + 1, round, new Failures(this.#trust)];
@@ -103,7 +108,8 @@ export class Rounds {
       } catch (error) {
         if (signal?.aborted) return;
         failures.add(gateway, error);
-        if (failures.hopeless || (failures.worst instanceof BadAnswerError && failures.ms > timeoutMs)) {
+        const allRefuse = failures.refusing.size === this.#rotation.gateways.length;
+        if (allRefuse || (failures.worst instanceof BadAnswerError && failures.ms > timeoutMs)) {
           throw failures.worst;
         }
       } finally {
@@ -113,11 +119,33 @@ export class Rounds {
     }
   }
 
+  /** One gateway's rounds from `from` on. Each names the one before, so a history path speaks for all held before it. */
+  async *#follow(gateway: Gateway, from: number, previous: CertifiedRound | undefined, watchdog: Watchdog) {
+    let parent = previous;
+    let held: CertifiedRound[] = [];
+    let batch = 1; // doubles, so that even a gateway that stalls soon gets a round through
+    for await (const { checkpoint } of gateway.rpc.watchRounds({ from: BigInt(from) }, watchdog)) {
+      const round = await this.#trust.round(gateway, checkpoint, watchdog.signal);
+      const next = parent ? parent.header.round + 1 : from;
+      const follows = round.header.round === next && (!parent || round.header.previous === parent.hash);
+      check(follows, `round ${round.header.round} does not follow the rounds before ${next}`);
+      parent = round;
+      held.push(round);
+      if (this.#trust.verifier.needsPath(round) && held.length < batch) continue;
+      await this.#trust.withPath(gateway, round, watchdog.signal);
+      yield* held;
+      held = [];
+      batch = Math.min(2 * batch, ROUNDS_PER_PATH);
+    }
+  }
+
   async #statusOf(gateway: Gateway, signal: AbortSignal): Promise<Status> {
     const status = await gateway.rpc.status({}, { signal });
     check(status.latest, "the status has no round");
+    const latest = await this.#trust.round(gateway, status.latest.checkpoint, signal);
+    this.#trust.verifier.requireCurrent(latest);
     return {
-      latest: await this.#trust.round(gateway, status.latest.checkpoint, signal),
+      latest,
       gateway: printable(status.gateway),
       paused: status.paused,
       nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail }) => ({
@@ -145,19 +173,24 @@ export class Rounds {
         signal?.throwIfAborted();
         failures.add(gateway, error);
       }
-      const nobodyHasIt = failures.notFound === this.#rotation.gateways.length;
-      if (failures.hopeless || nobodyHasIt || !(failures.ms + 2 * MIN_RETRY_MS < timeoutMs)) throw failures.worst;
+      const all = this.#rotation.gateways.length;
+      if (
+        failures.refusing.size === all ||
+        failures.lacking.size === all ||
+        !(failures.ms + 2 * MIN_RETRY_MS < timeoutMs)
+      )
+        throw failures.worst;
       await pause(MIN_RETRY_MS, signal);
     }
   }
 }
 
-/** A run of failed tries. A false answer outranks a missing one. */
+/** A run of failed tries. A false answer outranks a refusal, and that a missing answer. */
 class Failures {
   worst: Error = new UnavailableError("no gateway answers");
-  /** The request itself is at fault, so no gateway will do better. */
-  hopeless = false;
-  notFound = 0;
+  /** The gateways that blame the request or its token, and those that lack the round. One alone may be lying. */
+  readonly refusing = new Set<Gateway>();
+  readonly lacking = new Set<Gateway>();
   readonly #trust: Trust;
   readonly #began = performance.now();
 
@@ -172,12 +205,13 @@ class Failures {
   add(gateway: Gateway, failure: unknown): void {
     const error = this.#trust.blame(gateway, failure);
     const { code, rawMessage } = ConnectError.from(error);
-    this.hopeless = code === Code.InvalidArgument || code === Code.Unauthenticated;
-    if (code === Code.NotFound) this.notFound++;
+    const denied = code === Code.Unauthenticated || code === Code.PermissionDenied;
+    if (denied || code === Code.InvalidArgument) this.refusing.add(gateway);
+    if (code === Code.NotFound) this.lacking.add(gateway);
     if (error instanceof BadAnswerError) {
       this.worst = error;
-    } else if (!(this.worst instanceof BadAnswerError)) {
-      const refusal = code === Code.Unauthenticated ? "unauthorized" : undefined;
+    } else if (!(this.worst instanceof BadAnswerError) && (this.refusing.size === 0 || this.refusing.has(gateway))) {
+      const refusal = denied ? "unauthorized" : undefined;
       this.worst = new UnavailableError(`${gateway.url}: ${messageOf(rawMessage)}`, refusal);
     }
   }

@@ -1,5 +1,6 @@
 import { toHex } from "../verify/bytes.js";
-import { InvalidError, UnknownEpochError } from "../verify/errors.js";
+import type { Header } from "../verify/checkpoint.js";
+import { check, InvalidError, UnknownEpochError } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
 import type { Gateway } from "./gateway.js";
 import { BadAnswerError } from "./result.js";
@@ -14,6 +15,7 @@ export class Trust {
   /** The highest round verified. "Unspent" is never accepted from before it. */
   newest = 0;
   wrongAnswers = 0;
+  #newestEpoch = 0;
   readonly #known = new Map<string, CertifiedRound>();
   readonly #learning = new Map<Gateway, Promise<void>>();
 
@@ -21,16 +23,35 @@ export class Trust {
     this.verifier = verifier;
   }
 
+  /** Checks a checkpoint's votes. The caller goes on to `requireCurrent` or `withPath`. */
   round(gateway: Gateway, checkpoint: Uint8Array, signal: AbortSignal): Promise<CertifiedRound> {
     return this.withHandovers(gateway, signal, () => {
       // The epoch is in the key because a handover can disown a round that verified before it was known.
       const key = `${this.verifier.epoch} ${toHex(checkpoint)}`;
-      const round = this.#known.get(key) ?? this.verifier.checkpoint(checkpoint);
+      const round = this.#known.get(key) ?? this.verifier.claimedCheckpoint(checkpoint);
       if (this.#known.size >= MAX_CHECKPOINTS) this.#known.clear();
       this.#known.set(key, round);
-      this.newest = Math.max(this.newest, round.header.round);
+      this.#note(round.header);
       return round;
     });
+  }
+
+  /** Gets a finished epoch's round its history path. Any other round needs none. */
+  async withPath(gateway: Gateway, round: CertifiedRound, signal: AbortSignal): Promise<CertifiedRound> {
+    const last = this.verifier.lastRoundOf(round.header.epoch);
+    if (!last || !this.verifier.needsPath(round)) return round;
+    const request = { from: BigInt(round.header.round), to: BigInt(last.round) };
+    const { proof } = await gateway.rpc.consistency(request, { signal });
+    const path = this.verifier.claimedConsistency(proof).path.map((step) => step.sibling);
+    check(path.length > 0, `round ${round.header.round} comes with an empty history path`);
+    return this.verifier.trusted(round, path);
+  }
+
+  /** A later epoch outranks any round number, which retired keys may have made up. */
+  #note({ epoch, round }: Header): void {
+    if (epoch < this.#newestEpoch) return;
+    this.newest = epoch > this.#newestEpoch ? round : Math.max(this.newest, round);
+    this.#newestEpoch = epoch;
   }
 
   /** Runs `verify`, and asks the gateway for any committee that it lacks. */

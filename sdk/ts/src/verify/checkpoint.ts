@@ -1,10 +1,12 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { Domain, type Hash, hashIn, integer, join, type Reader, toHex, ZERO_HASH } from "./bytes.js";
 import { check } from "./errors.js";
-import { verifySignature } from "./signature.js";
+import { usableKey, verifySignature } from "./signature.js";
 
 export const COMMITTEE_SIZE = 7;
 export const QUORUM = 5;
+/** How many of a finished epoch's votes must come from keys of the newest committee, so that one of them is honest. */
+export const SITTING_SIGNERS = COMMITTEE_SIZE - QUORUM + 1;
 
 export interface Header {
   readonly network: Hash;
@@ -109,6 +111,8 @@ export function encodeHandover(handover: Handover): Uint8Array {
 export function checkCommittee(keys: readonly Hash[]): void {
   check(keys.length === COMMITTEE_SIZE, `a committee must have ${COMMITTEE_SIZE} keys`);
   check(new Set([ZERO_HASH, ...keys]).size === COMMITTEE_SIZE + 1, "a committee has a repeated or empty key");
+  for (const [seat, key] of keys.entries())
+    check(usableKey(key), `nobody can sign for the key of seat ${seat}, ${key}`);
 }
 
 export function checkVotes({ header, term, attempt, votes }: Checkpoint, committee: readonly Hash[]): void {

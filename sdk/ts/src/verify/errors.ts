@@ -3,9 +3,14 @@ export class InvalidError extends Error {
   override name = "InvalidError";
 }
 
-/** A true proof of "unspent" is older than the caller allows. Ask again. */
+/** "Unspent" is older than the caller allows, or a gateway answered from a finished epoch. Ask again. */
 export class StaleError extends Error {
   override name = "StaleError";
+}
+
+/** A proof is well formed, but rests on retired keys. It is shown neither true nor false: `client.refresh` finds out. */
+export class NeedsRefreshError extends Error {
+  override name = "NeedsRefreshError";
 }
 
 /** A checkpoint is from a committee that the verifier has not learned. Give it the handovers. */

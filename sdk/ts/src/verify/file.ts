@@ -1,6 +1,6 @@
-import { fromHex, parseHash, toHex } from "./bytes.js";
+import { fromHex, type Hash, parseHash, toHex } from "./bytes.js";
 import { check } from "./errors.js";
-import { type Json, list, parseFile } from "./json.js";
+import { type Fields, type Json, list, parseFile } from "./json.js";
 import { encodeSpend, parseSpend, type Spend, stateId, verifySpend } from "./spend.js";
 import type { Consistency, Freshness, State, StateProof, Verifier } from "./verifier.js";
 
@@ -9,6 +9,7 @@ export interface ProofFile {
   readonly version: 1;
   readonly kind: "state" | "consistency";
   readonly handovers?: readonly string[];
+  readonly history_path?: readonly string[];
   readonly state_id?: string;
   readonly checkpoint?: string;
   readonly spend?: string;
@@ -24,8 +25,13 @@ export type Finding = (State & Requested) | Consistency;
 
 /** Packs any result that carries a proof. */
 export function toProofFile(proven: (StateProof & Requested) | Consistency): ProofFile {
-  const handovers = (proven.kind === "state" ? proven.asOf : proven.to).handovers.map(toHex);
-  const head = { version: 1, kind: proven.kind, ...(handovers.length > 0 && { handovers }) } as const;
+  const { handovers, historyPath } = proven.kind === "state" ? proven.asOf : proven.to;
+  const head = {
+    version: 1,
+    kind: proven.kind,
+    ...(handovers.length > 0 && { handovers: handovers.map(toHex) }),
+    ...(historyPath.length > 0 && { history_path: historyPath }),
+  } as const;
   if (proven.kind === "consistency") return { ...head, proof: toHex(proven.proof) };
   return {
     ...head,
@@ -36,18 +42,35 @@ export function toProofFile(proven: (StateProof & Requested) | Consistency): Pro
   };
 }
 
-/** Checks a proof file offline, and returns what it proves. The caller checks that this is what it asked. */
+/**
+ * Checks a proof file offline, and returns what it proves. The caller checks that this is what it asked. A file with no
+ * fault but that too many of its signers have retired throws NeedsRefreshError.
+ */
 export function verifyProofFile(verifier: Verifier, file: Json, freshness: Freshness = {}): Finding {
+  const { claim, historyPath } = claimOf(verifier, file);
+  if (claim.kind === "consistency") return { ...claim, to: verifier.trusted(claim.to, historyPath) };
+  const asOf = verifier.trusted(claim.asOf, historyPath);
+  if (claim.outcome === "unspent") asOf.requireFresh(freshness);
+  return { ...claim, asOf };
+}
+
+/** What a file would show if retired keys could be trusted. That is no proof: it is the question for a refresh to ask. */
+export function claimOf(verifier: Verifier, file: Json): { claim: Finding; historyPath: Hash[] } {
   const f = parseFile(file, "the proof file");
+  const historyPath = list(f.history_path, "history_path").map((hash) => parseHash(hash, "a history path's hash"));
+  return { claim: readClaim(verifier, f), historyPath };
+}
+
+function readClaim(verifier: Verifier, f: Fields): Finding {
   check(f.kind === "state" || f.kind === "consistency", 'the proof file\'s kind must be "state" or "consistency"');
   for (const handover of list(f.handovers, "handovers")) verifier.learn(fromHex(handover, "a handover"));
   const proof = fromHex(f.proof, "the proof");
   if (f.kind === "consistency") {
     check((f.state_id ?? f.checkpoint ?? f.spend ?? null) === null, "a consistency file has a state file's keys");
-    return verifier.consistency(proof);
+    return verifier.claimedConsistency(proof);
   }
-  const round = verifier.checkpoint(fromHex(f.checkpoint, "the checkpoint"));
-  const state = round.state(parseHash(f.state_id, "the state ID"), proof, freshness);
+  const round = verifier.claimedCheckpoint(fromHex(f.checkpoint, "the checkpoint"));
+  const state = round.state(parseHash(f.state_id, "the state ID"), proof);
   if ((f.spend ?? null) === null) return state;
   const spend = parseSpend(fromHex(f.spend, "the spend"));
   check(stateId(spend.owner, spend.source) === state.stateId, "the file's spend is of another state");

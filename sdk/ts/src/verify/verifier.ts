@@ -11,8 +11,9 @@ import {
   readCheckpoint,
   readHandover,
   readHeader,
+  SITTING_SIGNERS,
 } from "./checkpoint.js";
-import { check, StaleError, UnknownEpochError } from "./errors.js";
+import { check, NeedsRefreshError, StaleError, UnknownEpochError } from "./errors.js";
 import { checkDescent, type HistoryStep } from "./history.js";
 import type { Network } from "./network.js";
 import { type Bucket, openState, type PathStep } from "./state.js";
@@ -60,8 +61,11 @@ class CertifiedRound {
   readonly header: Header;
   /** The seats whose votes are in the certificate. The genesis has none. */
   readonly signers: readonly number[];
+  /** Leads to the handover that ended this round's epoch, or is empty. With one, a proof never needs a refresh. */
+  readonly historyPath: readonly Hash[];
 
-  constructor(checkpoint: Checkpoint, handovers: readonly Handover[]) {
+  constructor(checkpoint: Checkpoint, handovers: readonly Handover[], historyPath: readonly Hash[] = []) {
+    this.historyPath = historyPath;
     this.#checkpoint = checkpoint;
     this.#handovers = handovers;
     this.header = checkpoint.header;
@@ -74,7 +78,7 @@ class CertifiedRound {
     return encodeCheckpoint(this.#checkpoint);
   }
 
-  /** The binary forms of the handovers that lead to this round's committee. */
+  /** The binary forms of the handovers that lead to this round's committee, and of the one that historyPath leads to. */
   get handovers(): Uint8Array[] {
     return this.#handovers.map(encodeHandover);
   }
@@ -102,7 +106,12 @@ class CertifiedRound {
 
 export type { CertifiedRound };
 
-/** Checks certificates for one network, offline, and remembers each committee that it learns. */
+/**
+ * Checks certificates for one network, offline, and remembers each committee that it learns.
+ *
+ * At most two members of the sitting committee lie, but nothing is assumed of a key that has left it. So a finished
+ * epoch's certificate shows nothing by itself: see `trusted` and `requireCurrent`.
+ */
 export class Verifier {
   readonly network: Network;
   /** Entry e ends epoch e. */
@@ -123,13 +132,76 @@ export class Verifier {
     this.#learn(Reader.whole(handover, "handover", readHandover));
   }
 
-  /** Verifies a checkpoint in binary form. */
-  checkpoint(checkpoint: Uint8Array): CertifiedRound {
-    return this.#verify(Reader.whole(checkpoint, "checkpoint", readCheckpoint));
+  /** A verifier that knows what this one does now, and learns apart from it. */
+  copy(): Verifier {
+    const copy = new Verifier({ ...this.network, handovers: [] });
+    copy.#handovers.push(...this.#handovers);
+    return copy;
+  }
+
+  /** The round that ended an epoch, if that is known to be finished. */
+  lastRoundOf(epoch: number): Header | undefined {
+    return this.#handovers[epoch]?.checkpoint.header;
+  }
+
+  /** Verifies a checkpoint in binary form, by the rule of `trusted`. */
+  checkpoint(checkpoint: Uint8Array, historyPath: readonly Hash[] = []): CertifiedRound {
+    return this.trusted(this.claimedCheckpoint(checkpoint), historyPath);
   }
 
   /** Verifies a consistency proof in binary form. The caller checks that its rounds are the ones wanted. */
-  consistency(proof: Uint8Array): Consistency {
+  consistency(proof: Uint8Array, historyPath: readonly Hash[] = []): Consistency {
+    const claim = this.claimedConsistency(proof);
+    return { ...claim, to: this.trusted(claim.to, historyPath) };
+  }
+
+  /**
+   * The offline rule. A finished epoch's round passes with a history path to that epoch's handover, or while three of
+   * its signers still sit. Otherwise it throws NeedsRefreshError.
+   */
+  trusted(round: CertifiedRound, historyPath: readonly Hash[] = []): CertifiedRound {
+    const { header } = round;
+    if (historyPath.length > 0) {
+      const last = this.lastRoundOf(header.epoch);
+      check(last, `a history path comes without the handover that ended epoch ${header.epoch}`);
+      checkDescent(header, last, historyPath);
+      const checkpoint = Reader.whole(round.checkpoint, "checkpoint", readCheckpoint);
+      return new CertifiedRound(checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
+    }
+    if (!this.needsPath(round)) return round;
+    const then = this.#keysOf(header.epoch);
+    const now = this.#keysOf(this.epoch);
+    const sitting = then.filter((key, seat) => round.signers.includes(seat) && now.includes(key));
+    if (sitting.length >= SITTING_SIGNERS) return round;
+    throw new NeedsRefreshError(
+      `round ${header.round} was signed in epoch ${header.epoch}, and fewer than ${SITTING_SIGNERS} of its signers still sit`,
+    );
+  }
+
+  /** Whether a round's certificate is all that speaks for it, and is a finished epoch's. */
+  needsPath({ header, hash }: CertifiedRound): boolean {
+    const last = this.lastRoundOf(header.epoch);
+    return last !== undefined && header.round !== 0 && hash !== headerHash(last);
+  }
+
+  /**
+   * The rule for a gateway's answers. Throws StaleError unless the round is from the newest epoch known, or is the very
+   * handover that opened it, which is the newest round until the new committee has certified one.
+   */
+  requireCurrent({ header, hash }: CertifiedRound): void {
+    if (header.epoch === this.epoch) return;
+    const opening = this.lastRoundOf(this.epoch - 1);
+    if (opening && hash === headerHash(opening)) return;
+    throw new StaleError(`round ${header.round} is from epoch ${header.epoch}, and epoch ${this.epoch} has begun`);
+  }
+
+  /** Checks only the votes, whose keys may all have retired. Give the result to `trusted` or `requireCurrent`. */
+  claimedCheckpoint(checkpoint: Uint8Array): CertifiedRound {
+    return this.#verify(Reader.whole(checkpoint, "checkpoint", readCheckpoint));
+  }
+
+  /** Checks all of a consistency proof but whether its signers have retired. Give its `to` to `trusted`. */
+  claimedConsistency(proof: Uint8Array): Consistency {
     const { from, later, path } = Reader.whole(proof, "consistency proof", (r) => ({
       from: readHeader(r),
       later: readCheckpoint(r),
@@ -166,11 +238,15 @@ export class Verifier {
     if (epoch > this.epoch) throw new UnknownEpochError(`the handover to epoch ${epoch}'s committee is missing`);
     const opening = this.#handovers[epoch - 1];
     check(!opening || round > opening.checkpoint.header.round, `round ${round} is from before epoch ${epoch} began`);
-    const last = this.#handovers[epoch]?.checkpoint.header;
+    const last = this.lastRoundOf(epoch);
     check(
       !last || headerHash(header) === headerHash(last) || (round < last.round && header.nextCommittee === ZERO_HASH),
       `round ${round} contradicts the handover that ended epoch ${epoch}`,
     );
-    return opening?.next ?? this.network.committee;
+    return this.#keysOf(epoch);
+  }
+
+  #keysOf(epoch: number): readonly Hash[] {
+    return this.#handovers[epoch - 1]?.next ?? this.network.committee;
   }
 }

@@ -1,0 +1,89 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"connectrpc.com/connect"
+)
+
+// ErrRefused means that every gateway turned down a read of rounds, or an audit,
+// for its arguments or its token.
+var ErrRefused = errors.New("refused")
+
+// persist runs try on one gateway after another until it succeeds. It gives up
+// on a gateway after patience without progress, and altogether after
+// Options.Timeout without progress. No one gateway can end it, by what it says
+// or by using up the time.
+func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
+	run := newFailures(time.Now())
+	for turn := c.firstTurn(); ; turn++ {
+		g := c.gateway(turn)
+		tryCtx, cancel := context.WithCancel(ctx)
+		watchdog := time.AfterFunc(patience, cancel)
+		progressed := time.Time{}
+		err := try(tryCtx, g, func() {
+			watchdog.Reset(patience)
+			progressed = time.Now()
+		})
+		watchdog.Stop()
+		cancel()
+		if err == nil {
+			return nil
+		}
+		if !progressed.IsZero() {
+			run = newFailures(progressed)
+		}
+		run.add(g, err)
+		c.move(turn, turn+1)
+		if len(run.refused) == len(c.gateways) {
+			return fmt.Errorf("%w by %w", ErrRefused, run.worst)
+		}
+		outOfTime := time.Since(run.since) > c.options.Timeout && run.tries >= min(2, len(c.gateways))
+		if len(run.lacking) == len(c.gateways) || outOfTime || !pause(ctx, minRetryWait) {
+			return run.worst
+		}
+	}
+}
+
+// failures are the tries that have failed since the last progress.
+type failures struct {
+	since   time.Time
+	tries   int
+	worst   error
+	refused map[*gateway]bool
+	lacking map[*gateway]bool // they do not have the round
+}
+
+func newFailures(since time.Time) *failures {
+	return &failures{since: since, refused: map[*gateway]bool{}, lacking: map[*gateway]bool{}}
+}
+
+func (f *failures) add(g *gateway, err error) {
+	f.tries++
+	if hopeless(err) {
+		f.refused[g] = true
+	}
+	if connect.CodeOf(err) == connect.CodeNotFound {
+		f.lacking[g] = true
+	}
+	if !errors.Is(err, ErrBadAnswer) {
+		err = fmt.Errorf("%s: %w", g.url, err)
+	}
+	if f.worst == nil || gravity(err) >= gravity(f.worst) {
+		f.worst = err
+	}
+}
+
+// gravity ranks a false answer over a refusal, and that over no answer.
+func gravity(err error) int {
+	switch {
+	case errors.Is(err, ErrBadAnswer):
+		return 2
+	case hopeless(err):
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,60 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// ErrAnswerDiffers means that the network does not give a proof file's answer:
+// the file is false, or its "unspent" has been overtaken.
+var ErrAnswerDiffers = errors.New("the network does not give this file's answer")
+
+// Refresh proves a file's answer again under the newest committee, for a file
+// that is proof.ErrNeedsRefresh or soon may be. A state is looked up again. A
+// consistency proof keeps its rounds, and gains a history path.
+func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {
+	// A verifier of its own, so that a stranger's file teaches the client nothing.
+	claim, err := proof.NewVerifier(c.network).Claim(file)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.Latest(ctx); err != nil { // which learns every handover
+		return nil, err
+	}
+	if claim.Kind == proof.KindConsistency {
+		return c.refreshConsistency(ctx, claim)
+	}
+	return c.refreshState(ctx, claim)
+}
+
+func (c *Client) refreshState(ctx context.Context, claim *proof.Finding) (*proof.File, error) {
+	was := claim.Answer
+	now, err := c.Lookup(ctx, was.ID, 0)
+	if err != nil {
+		return nil, err
+	}
+	if was.Spent && now.Outcome == Unspent {
+		return nil, fmt.Errorf("%w: the state is unspent as of round %d", ErrAnswerDiffers, now.AsOfRound)
+	}
+	if now.Outcome == Spent && (!was.Spent || now.Payload != was.Payload || now.Round != was.Round) {
+		return nil, fmt.Errorf("%w: the state was bound to %v in round %d", ErrAnswerDiffers, now.Payload, now.Round)
+	}
+	if !was.Spent && now.AsOfRound < was.AsOf {
+		return nil, fmt.Errorf("%w: it is as of round %d, and the network's is as of round %d", ErrAnswerDiffers, was.AsOf, now.AsOfRound)
+	}
+	return c.Verifier().StateFile(*now.Checkpoint, was.ID, now.Proof, claim.Spend), nil
+}
+
+func (c *Client) refreshConsistency(ctx context.Context, claim *proof.Finding) (*proof.File, error) {
+	now, err := c.Consistency(ctx, claim.From.Round, claim.Checkpoint.Round)
+	if err != nil {
+		return nil, err
+	}
+	if now.To.Header != claim.Checkpoint.Header {
+		return nil, fmt.Errorf("%w: its round %d is another", ErrAnswerDiffers, now.To.Round)
+	}
+	return c.Verifier().ConsistencyFile(now), nil
+}

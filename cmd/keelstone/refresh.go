@@ -1,0 +1,59 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/proof"
+)
+
+func init() { register(groupUse, newRefreshCommand) }
+
+func newRefreshCommand() *cobra.Command {
+	var (
+		network networkFlags
+		out     proofOut
+	)
+	cmd := &cobra.Command{
+		Use:   "refresh --network F PROOF --out PROOF",
+		Short: "Prove a file's answer again, under the newest committee",
+		Long: `Once fewer than three of a proof's signers still sit, "keelstone verify" asks for
+this. It gets a new proof of the same answer from the network, and prints what
+verify will print. If the network's answer is another, it writes nothing and
+exits with 1. --out may name the same file.`,
+		Example: `  keelstone refresh --network net/network.json spent.json --out spent.json`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			_, c, err := network.connect()
+			if err != nil {
+				return err
+			}
+			defer c.Close()
+			old, err := proof.LoadFile(args[0])
+			if err != nil {
+				return err
+			}
+			if err := out.check(); err != nil {
+				return err
+			}
+			file, err := c.Refresh(cmd.Context(), old)
+			if err != nil {
+				return fmt.Errorf("%s was not refreshed: %w", args[0], err)
+			}
+			found, err := c.Verifier().VerifyFile(file, proof.Freshness{})
+			if err != nil {
+				return err
+			}
+			if err := out.write(file); err != nil {
+				return err
+			}
+			result := newFileResult(found)
+			return emit(cmd, result, result.String())
+		},
+	}
+	network.add(cmd)
+	out.add(cmd)
+	require(cmd, "out")
+	return cmd
+}

@@ -1,0 +1,33 @@
+import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
+import type { Json } from "../verify/json.js";
+import { type State, Verifier } from "../verify/verifier.js";
+import type { Client } from "./client.js";
+import type { CallOptions } from "./courier.js";
+import { AnswerDiffersError } from "./result.js";
+
+/** Proves a file's answer again. A state is looked up. A consistency proof keeps its rounds, and gains a history path. */
+export async function refresh(client: Client, file: Json, options: CallOptions): Promise<ProofFile> {
+  // A verifier of its own, so that a stranger's file teaches the client nothing.
+  const { claim } = claimOf(new Verifier(client.network), file);
+  await client.latest(options); // which learns every handover
+  if (claim.kind === "consistency") {
+    const now = await client.consistency(claim.from.round, claim.to.header.round, options);
+    if (now.to.hash !== claim.to.hash)
+      throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
+    return toProofFile(now);
+  }
+  const now = await client.lookup(claim.stateId, options);
+  if (!sameAnswer(claim, now)) {
+    throw new AnswerDiffersError(
+      now.outcome === "spent"
+        ? `the state was bound to ${now.payload} in round ${now.round}`
+        : `the state is unspent as of round ${now.asOf.header.round}`,
+    );
+  }
+  return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
+}
+
+function sameAnswer(was: State, now: State): boolean {
+  if (was.outcome === "unspent") return now.outcome === "unspent" && now.asOf.header.round >= was.asOf.header.round;
+  return now.outcome === "spent" && now.payload === was.payload && now.round === was.round;
+}
