@@ -5,6 +5,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"keelstone.example/keelstone/internal/sigrule"
 )
 
 // PublicKey is an Ed25519 public key. Its text form is 64 hex digits.
@@ -13,18 +15,10 @@ type PublicKey [ed25519.PublicKeySize]byte
 // Signature is an Ed25519 signature. Its text form is 128 hex digits.
 type Signature [ed25519.SignatureSize]byte
 
-// signatureRule is ZIP-215, under which single and batch checks agree, except
-// that keys of small order are refused: anyone can sign for those.
-var signatureRule = &ed25519.Options{Verify: &ed25519.VerifyOptions{
-	AllowSmallOrderR:   true,
-	AllowNonCanonicalA: true,
-	AllowNonCanonicalR: true,
-}}
-
 // Verify reports whether signature is the key's over message, by the one rule
 // that Keelstone has: ZIP-215, with keys of small order refused.
 func (k PublicKey) Verify(message []byte, signature Signature) bool {
-	return ed25519.VerifyWithOptions(k[:], message, signature[:], signatureRule)
+	return ed25519.VerifyWithOptions(k[:], message, signature[:], sigrule.Options)
 }
 
 // Usable reports whether the key is a curve point, in its one canonical

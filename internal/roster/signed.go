@@ -58,7 +58,7 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 		return nil, fmt.Errorf("not a signed roster: %w", err)
 	}
 	message := slices.Concat([]byte(signingDomain), network[:], body.Bytes())
-	if len(operator) != ed25519.PublicKeySize || !ed25519.Verify(operator, message, file.Signature) {
+	if !verify(operator, message, file.Signature) {
 		return nil, errors.New("roster is not signed by this network's operator: it was edited, or belongs to another network")
 	}
 	r := new(Roster)
@@ -69,6 +69,14 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 		return nil, err
 	}
 	return r, nil
+}
+
+// verify is proof.PublicKey.Verify for a key and a signature of any length.
+func verify(key ed25519.PublicKey, message, signature []byte) bool {
+	if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
+		return false
+	}
+	return proof.PublicKey(key).Verify(message, proof.Signature(signature))
 }
 
 type nodeJSON struct {

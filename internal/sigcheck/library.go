@@ -5,19 +5,13 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"keelstone.example/keelstone/internal/sigrule"
 	"keelstone.example/keelstone/proof"
 )
 
 // libraryBatch bounds one batch equation, and so the number of signatures that
 // the library checks again one by one when one of them is bad.
 const libraryBatch = 1024
-
-// zip215 is ZIP-215, except that AllowSmallOrderA stays false.
-var zip215 = &ed25519.Options{Verify: &ed25519.VerifyOptions{
-	AllowSmallOrderR:   true,
-	AllowNonCanonicalA: true,
-	AllowNonCanonicalR: true,
-}}
 
 var libraryVerifiers = sync.Pool{New: func() any { return ed25519.NewBatchVerifierWithCapacity(libraryBatch) }}
 
@@ -31,7 +25,7 @@ func checkWithLibrary(network proof.Hash, spends []byte, ids []proof.Hash, ok []
 		for i := first; i < min(first+libraryBatch, len(ok)); i++ {
 			s := spendAt(spends, i)
 			message = proof.AppendSpendMessage(message[:0], network, ids[i], s.Payload())
-			v.AddWithOptions(s[proof.SpendOwnerOffset:proof.SpendSourceOffset], message, s[proof.SpendSignatureOffset:], zip215)
+			v.AddWithOptions(s[proof.SpendOwnerOffset:proof.SpendSourceOffset], message, s[proof.SpendSignatureOffset:], sigrule.Options)
 		}
 		_, signed := v.Verify(nil)
 		copy(ok[first:], signed)
