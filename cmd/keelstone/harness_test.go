@@ -1,22 +1,20 @@
 package main
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/config"
 	"keelstone.example/keelstone/internal/pidfile"
+	"keelstone.example/keelstone/test/testnet"
 )
 
 // With asProgram in its environment the test binary is keelstone, and so are the nodes that it starts.
@@ -29,24 +27,6 @@ func TestMain(m *testing.M) {
 		main()
 	}
 	os.Exit(m.Run())
-}
-
-// output collects what a process prints while a test reads it.
-type output struct {
-	mu   sync.Mutex
-	text bytes.Buffer
-}
-
-func (o *output) Write(p []byte) (int, error) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.Write(p)
-}
-
-func (o *output) String() string {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return o.text.String()
 }
 
 // user runs commands in a folder of their own, where the network is "net".
@@ -63,30 +43,30 @@ func newUser(t *testing.T) *user {
 
 func (u *user) path(name string) string { return filepath.Join(u.dir, name) }
 
+// process is a command that a user has started.
 type process struct {
-	*exec.Cmd
-	u              *user
-	stdout, stderr output
-	exited         chan struct{}
+	*testnet.Job
+	u    *user
+	line string
+}
+
+// program is the test binary as keelstone, in the user's folder.
+func (u *user) program() *testnet.Program {
+	self, err := os.Executable()
+	u.check(err)
+	env := append([]string{asProgram + "=1"}, u.env...)
+	return &testnet.Program{T: u.T, Binary: self, WorkDir: u.dir, Env: env, Patience: patience}
 }
 
 // start runs a command line. NET stands for the flag that names the network file.
 func (u *user) start(format string, a ...any) *process {
 	u.Helper()
-	self, err := os.Executable()
-	u.check(err)
 	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "NET", "--network net/network.json")
-	p := &process{Cmd: exec.Command(self, strings.Fields(line)...), u: u, exited: make(chan struct{})}
-	p.Dir, p.Env = u.dir, append(append(os.Environ(), asProgram+"=1"), u.env...)
-	p.Stdout, p.Stderr = &p.stdout, &p.stderr
-	u.check(p.Start())
-	go func() {
-		_ = p.Wait() // ProcessState has the exit code
-		close(p.exited)
-	}()
+	p := &process{Job: u.program().Go(strings.Fields(line)...), u: u, line: line}
 	u.Cleanup(func() {
-		if p.interrupt(); u.Failed() {
-			u.Logf("keelstone %s\n%s%s", line, &p.stdout, &p.stderr)
+		p.interrupt()
+		if u.Failed() {
+			u.Logf("keelstone %s\n%s%s", line, &p.Stdout, &p.Stderr)
 		}
 	})
 	return p
@@ -94,18 +74,16 @@ func (u *user) start(format string, a ...any) *process {
 
 func (p *process) wait() int {
 	p.u.Helper()
-	select {
-	case <-p.exited:
-	case <-time.After(patience):
-		_ = p.Process.Kill()
-		<-p.exited
-		p.u.Errorf("%v did not end", p.Args[1:])
+	stuck := time.AfterFunc(patience, func() { p.Signal(syscall.SIGKILL) })
+	code := p.Wait().Code
+	if !stuck.Stop() {
+		p.u.Errorf("%s did not end", p.line)
 	}
-	return p.ProcessState.ExitCode()
+	return code
 }
 
 func (p *process) interrupt() int {
-	_ = p.Process.Signal(syscall.SIGTERM) // fails only if it has ended
+	p.Signal(syscall.SIGTERM)
 	return p.wait()
 }
 
@@ -113,12 +91,10 @@ func (p *process) interrupt() int {
 func (p *process) await(prefix string) *process {
 	p.u.Helper()
 	p.u.eventually("a line starting with "+prefix, func() bool {
-		select {
-		case <-p.exited:
-			p.u.Fatalf("%v ended without printing %q", p.Args[1:], prefix)
-		default:
+		if p.Done() {
+			p.u.Fatalf("%s ended without printing %q", p.line, prefix)
 		}
-		return strings.Contains("\n"+p.stdout.String(), "\n"+prefix)
+		return strings.Contains("\n"+p.Stdout.String(), "\n"+prefix)
 	})
 	return p
 }
@@ -130,9 +106,9 @@ func (u *user) run(code int, format string, a ...any) (result object) {
 	u.Helper()
 	p := u.start(format+" --json", a...)
 	if got := p.wait(); got != code {
-		u.Fatalf("%v exited with %d, want %d", p.Args[1:], got, code)
+		u.Fatalf("%s exited with %d, want %d", p.line, got, code)
 	}
-	u.check(json.Unmarshal([]byte(p.stdout.String()), &result))
+	u.check(json.Unmarshal([]byte(p.Stdout.String()), &result))
 	return result
 }
 
@@ -188,10 +164,8 @@ func (u *user) running() (n int) {
 
 func (u *user) eventually(what string, done func() bool) {
 	u.Helper()
-	for start := time.Now(); !done(); time.Sleep(50 * time.Millisecond) {
-		if time.Since(start) > patience {
-			u.Fatal("gave up waiting for " + what)
-		}
+	if !u.program().Poll(done) {
+		u.Fatal("gave up waiting for " + what)
 	}
 }
 

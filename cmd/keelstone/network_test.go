@@ -46,7 +46,7 @@ func TestClientCommands(t *testing.T) {
 	u.run(1, "consistency NET --from 0 --to 99999999")
 	u.spend(1, 4, 5, "--out owner")
 
-	if code := up.interrupt(); code != 0 || u.running() != 0 || strings.Count(up.stdout.String(), "\n") != 1 {
+	if code := up.interrupt(); code != 0 || u.running() != 0 || strings.Count(up.Stdout.String(), "\n") != 1 {
 		t.Fatalf("up exited with %d, and left %d nodes running", code, u.running())
 	}
 	for name, printed := range saved {
@@ -95,14 +95,14 @@ func TestUpLooksAfterItsChildren(t *testing.T) {
 	byHand := u.start("node net/aggregator-0-1")
 	u.awaitReady("aggregator-0-1")
 	groups, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cgroup", u.pid("aggregator-0-1")))
-	if capped && !bytes.Contains(groups, []byte("/keelstone-aggregator-0-1-")) || !strings.Contains(byHand.stderr.String(), "certify_timeout=5s") {
+	if capped && !bytes.Contains(groups, []byte("/keelstone-aggregator-0-1-")) || !strings.Contains(byHand.Stderr.String(), "certify_timeout=5s") {
 		t.Fatalf("the restarted node lacks the settings of up; its groups are\n%s", groups)
 	}
 	if code := byHand.interrupt(); code != 0 {
 		t.Fatalf("node exited with %d", code)
 	}
 
-	u.check(up.Process.Kill())
+	up.Signal(syscall.SIGKILL)
 	u.eventually("the orphans to stop", func() bool { return u.running() == 0 })
 	u.start("up --dir net").await("ready")
 	u.spend(3, 3, 5, "")

@@ -62,11 +62,11 @@ func (n lapsed) wantNoRounds() *process {
 	up := n.start("up --dir net")
 	n.eventually("every node to report", func() bool {
 		status := n.start("status NET --timeout 1s --json")
-		return status.wait() == 0 && !strings.Contains(status.stdout.String(), `"up":false`)
+		return status.wait() == 0 && !strings.Contains(status.Stdout.String(), `"up":false`)
 	})
 	again := n.start("spend NET --key owner --source %s --payload %s --timeout 5s", hash(2), hash(2))
 	if again.wait() == 0 {
-		n.Fatalf("a state was spent twice, first in round %v:\n%s", n.later["round"], &again.stdout)
+		n.Fatalf("a state was spent twice, first in round %v:\n%s", n.later["round"], &again.Stdout)
 	}
 	n.want(n.run(0, "status NET"), "paused", true)
 	return up

@@ -49,7 +49,7 @@ Only its hash is stored. Callers without a token cannot spend or audit. The firs
 token ends the openness of a local network.`,
 		Example: `  keelstone token add --dir net corner-shop --rate 20
   keelstone token add --dir net regulator --audit`,
-		Args:    cobra.ExactArgs(1),
+		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().Float64Var(&token.Rate, "rate", gateway.DefaultTokenRate, "requests a second")
 	cmd.Flags().IntVar(&token.Burst, "burst", 0, "requests that it may save up (default: two seconds' worth)")

@@ -79,7 +79,7 @@ func (n *Node) Set(name string, f Fault) {
 func (n *Node) Clear(name string) { n.control(http.MethodDelete, name, nil) }
 
 func (n *Node) control(method, name string, body []byte) {
-	n.network.t.Helper()
+	n.network.T.Helper()
 	n.network.Await(fmt.Sprintf("%s to take the control %s (was it built with -tags faults?)", n.Name, name), func() bool {
 		_, err := n.admin(method, "/faults/"+name, body)
 		return err == nil || !n.Running()
@@ -95,6 +95,6 @@ func (n *Node) Faults() (faults map[string]Fault) {
 
 // AwaitFired waits until a control has had its effect.
 func (n *Node) AwaitFired(name string) {
-	n.network.t.Helper()
+	n.network.T.Helper()
 	n.network.Await(name+" to fire on "+n.Name, func() bool { return n.Faults()[name].Fired > 0 })
 }

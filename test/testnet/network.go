@@ -4,10 +4,8 @@
 package testnet
 
 import (
-	"bytes"
-	"context"
+	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -16,7 +14,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 )
 
@@ -28,7 +25,7 @@ type T interface {
 }
 
 const (
-	// DefaultPatience bounds every wait. It detects a network that is stuck, not one that is slow.
+	// DefaultPatience is a network's, unless its Config gives another.
 	DefaultPatience = time.Minute
 	pollEvery       = 50 * time.Millisecond
 )
@@ -54,18 +51,19 @@ type Config struct {
 
 // Network is a set of node processes. It is not safe for concurrent use, but Run is.
 type Network struct {
-	Config
-	t     T
+	Program
+	Dir   string
 	nodes map[string]*Node
 }
 
 // Start makes a network and waits until every node is ready. t's cleanup stops it.
 func Start(t T, config Config) *Network {
 	t.Helper()
-	if config.Patience == 0 {
-		config.Patience = DefaultPatience
+	n := &Network{
+		Program: Program{T: t, Binary: config.Binary, Env: config.Env, Patience: cmp.Or(config.Patience, DefaultPatience)},
+		Dir:     config.Dir,
+		nodes:   map[string]*Node{},
 	}
-	n := &Network{Config: config, t: t, nodes: map[string]*Node{}}
 	port := claimPorts(t)
 	t.Cleanup(n.stop)
 	n.MustRun(append([]string{"init", "--dir", n.Folder(), "--base-port", strconv.Itoa(port)}, config.Init...)...)
@@ -121,7 +119,7 @@ func (n *Network) Shards() int { return len(n.Nodes("aggregator")) / len(n.Repli
 
 // Leader waits until exactly one replica of the shard says that it leads.
 func (n *Network) Leader(shard int) *Node {
-	n.t.Helper()
+	n.T.Helper()
 	var leaders []*Node
 	n.Await(fmt.Sprintf("shard %d to have one leader", shard), func() bool {
 		leaders = slices.DeleteFunc(n.Replicas(shard), func(r *Node) bool { return !r.Leads() })
@@ -133,25 +131,23 @@ func (n *Network) Leader(shard int) *Node {
 // Await fails the test unless done comes true within the network's patience,
 // and with no node dying that was not meant to.
 func (n *Network) Await(what string, done func() bool) {
-	n.t.Helper()
-	for giveUp := time.Now().Add(n.Patience); ; time.Sleep(pollEvery) {
+	n.T.Helper()
+	inTime := n.Poll(func() bool {
 		for _, node := range n.nodes {
 			if !node.Running() && !node.mayDie {
-				n.t.Fatalf("%s died (%v) during the wait for %s:\n%s", node.Name, node.cmd.ProcessState, what, node.LastWords())
+				n.T.Fatalf("%s died (%v) during the wait for %s:\n%s", node.Name, node.cmd.ProcessState, what, node.LastWords())
 			}
 		}
-		if done() {
-			return
-		}
-		if time.Now().After(giveUp) {
-			n.t.Fatalf("waited %v for %s\n%s", n.Patience, what, n.describe())
-		}
+		return done()
+	})
+	if !inTime {
+		n.T.Fatalf("waited %v for %s\n%s", n.Patience, what, n.describe())
 	}
 }
 
 // AwaitReady waits for each node to say that it is ready.
 func (n *Network) AwaitReady(nodes ...*Node) {
-	n.t.Helper()
+	n.T.Helper()
 	for _, node := range nodes {
 		n.Await(node.Name+" to be ready", node.Ready)
 	}
@@ -176,86 +172,5 @@ func (n *Network) stop() {
 		case <-time.After(stopPatience):
 			node.Kill()
 		}
-	}
-}
-
-// Output is how a command ended.
-type Output struct {
-	Code           int
-	Stdout, Stderr string
-}
-
-// Command prepares a keelstone command, in a process group of its own so that
-// an interrupt from the terminal reaches only the test.
-func (n *Network) Command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, n.Binary, args...)
-	cmd.Env, cmd.SysProcAttr = append(os.Environ(), n.Env...), &syscall.SysProcAttr{Setpgid: true}
-	return cmd
-}
-
-// Job is a command that runs in the background.
-type Job struct {
-	cmd    *exec.Cmd
-	done   chan struct{}
-	output Output
-}
-
-// Go starts a keelstone command. The test's cleanup kills it.
-func (n *Network) Go(args ...string) *Job {
-	ctx, cancel := context.WithCancel(context.Background())
-	j := &Job{cmd: n.Command(ctx, args...), done: make(chan struct{})}
-	n.t.Cleanup(func() { cancel(); <-j.done })
-	var stdout, stderr bytes.Buffer
-	j.cmd.Stdout, j.cmd.Stderr = &stdout, &stderr
-	err := j.cmd.Start()
-	go func() {
-		defer close(j.done)
-		if err == nil {
-			err = j.cmd.Wait()
-		}
-		if _, exited := errors.AsType[*exec.ExitError](err); err != nil && !exited {
-			fmt.Fprintln(&stderr, err)
-		}
-		j.output = Output{j.cmd.ProcessState.ExitCode(), stdout.String(), stderr.String()}
-	}()
-	return j
-}
-
-// Done reports whether the command has ended.
-func (j *Job) Done() bool { return closed(j.done) }
-
-// Wait waits for the command to end.
-func (j *Job) Wait() Output {
-	<-j.done
-	return j.output
-}
-
-// Interrupt sends the command a Ctrl-C, and waits for it.
-func (j *Job) Interrupt() Output {
-	if !j.Done() {
-		_ = j.cmd.Process.Signal(os.Interrupt) // fails only if it has just ended
-	}
-	return j.Wait()
-}
-
-// Run runs a keelstone command to its end.
-func (n *Network) Run(args ...string) Output { return n.Go(args...).Wait() }
-
-// MustRun is Run for a command that must succeed.
-func (n *Network) MustRun(args ...string) Output {
-	n.t.Helper()
-	out := n.Run(args...)
-	if out.Code != 0 {
-		n.t.Fatalf("keelstone %s exited with %d:\n%s%s", strings.Join(args, " "), out.Code, out.Stdout, out.Stderr)
-	}
-	return out
-}
-
-func closed(c chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
 	}
 }

@@ -40,7 +40,7 @@ func (n *Node) Start() {
 	if n.Running() {
 		return
 	}
-	t := n.network.t
+	t := n.network.T
 	stderr, err := os.OpenFile(n.stderrPath(), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		t.Fatalf("%v", err)
@@ -70,7 +70,7 @@ func (n *Node) MayDie() { n.mayDie = true }
 
 // AwaitExit waits for the node to end by itself.
 func (n *Node) AwaitExit() {
-	n.network.t.Helper()
+	n.network.T.Helper()
 	n.MayDie()
 	n.network.Await(n.Name+" to exit", func() bool { return !n.Running() })
 }
@@ -98,7 +98,7 @@ func (n *Node) Stop() {
 	n.signal(syscall.SIGTERM)
 	n.AwaitExit()
 	if !n.cmd.ProcessState.Success() {
-		n.network.t.Fatalf("%s did not stop cleanly (%v):\n%s", n.Name, n.cmd.ProcessState, n.LastWords())
+		n.network.T.Fatalf("%s did not stop cleanly (%v):\n%s", n.Name, n.cmd.ProcessState, n.LastWords())
 	}
 }
 

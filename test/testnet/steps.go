@@ -13,7 +13,7 @@ const clockSkew = 100 * time.Millisecond
 // KillLeaderAt has a shard's leader die at a kill point, and returns it.
 // prepare, if not nil, is whatever else must be done to a leader to take it there.
 func (n *Network) KillLeaderAt(shard int, point string, prepare func(*Node)) *Node {
-	n.t.Helper()
+	n.T.Helper()
 	leader := n.Leader(shard)
 	leader.MayDie()
 	leader.Set(point, Fault{})
@@ -27,7 +27,7 @@ func (n *Network) KillLeaderAt(shard int, point string, prepare func(*Node)) *No
 // FailSpeculating fails an attempt on which two speculative rounds stand. It
 // returns how many spends the shards' leaders then re-queued.
 func (n *Network) FailSpeculating() int {
-	n.t.Helper()
+	n.T.Helper()
 	requeued := func() (sum int) {
 		for _, replica := range n.Nodes("aggregator") {
 			sum += int(replica.Metric("keelstone_aggregator_requeued_total"))
@@ -48,25 +48,25 @@ func (n *Network) FailSpeculating() int {
 // Check gives histories to the promise checker, which reads the network back,
 // and fails the test if a promise is broken.
 func (n *Network) Check(options promises.Options, histories ...string) *promises.Report {
-	n.t.Helper()
+	n.T.Helper()
 	network, err := promises.LoadNetwork(n.File())
 	if err != nil {
-		n.t.Fatalf("%v", err)
+		n.T.Fatalf("%v", err)
 	}
 	options.ClockSkew = clockSkew
 	checker, gateways := promises.New(network, options), promises.Dial(network, "")
 	defer gateways.Close()
 	if err := checker.ReadFiles(histories...); err != nil {
-		n.t.Fatalf("%v", err)
+		n.T.Fatalf("%v", err)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), 30*n.Patience)
 	defer cancel()
 	report, err := checker.Finish(ctx, gateways)
 	if err != nil {
-		n.t.Fatalf("the read-back failed: %v\n%v", err, report)
+		n.T.Fatalf("the read-back failed: %v\n%v", err, report)
 	}
 	if !report.Clean() {
-		n.t.Fatalf("%v", report)
+		n.T.Fatalf("%v", report)
 	}
 	return report
 }
