@@ -82,7 +82,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.owing[from.Index] = false
-	err := c.merge(m)
+	err := c.merge(from.Index, m)
 	c.store.sync()
 	if err != nil {
 		// It may be honest, with a newer roster. It is asked again.
@@ -99,7 +99,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	}
 }
 
-func (c *Certifier) merge(m *Knowledge) error {
+func (c *Certifier) merge(seat int, m *Knowledge) error {
 	err := c.verifier.Learn(m.Handovers...)
 	c.followEpoch() // those before a bad one are good
 	if err != nil {
@@ -108,6 +108,6 @@ func (c *Certifier) merge(m *Knowledge) error {
 	if err := c.learnRound(m.Latest); err != nil {
 		return err
 	}
-	c.registry.Merge(m.Fence)
+	c.registry.Merge(seat, m.Fence)
 	return c.adoptBallot(m.Open, m.Lock)
 }

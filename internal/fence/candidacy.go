@@ -13,6 +13,7 @@ type Candidacy struct {
 	env    loop.Env
 	claim  Claim
 	grants [roster.Seats]*Grant
+	former [roster.Seats]bool // the mark in that grant was signed by a former key
 }
 
 // NewCandidacy returns a candidacy that has asked nobody yet.
@@ -39,18 +40,33 @@ func (c *Candidacy) Add(from roster.Node, m *Granted) {
 		return
 	}
 	network, nodes := c.env.Network.ID, c.env.Roster()
-	if m.Grant.valid(network, nodes, c.claim) && m.Mark.Verify(network, nodes, c.claim.Shard) == nil {
-		c.grants[from.Index] = &m.Grant
+	if !m.Grant.valid(network, nodes, c.claim) {
+		return
 	}
+	former := !m.Mark.current(network, nodes, c.claim.Shard)
+	if former && m.Mark.Verify(network, nodes, c.claim.Shard) != nil {
+		return
+	}
+	c.grants[from.Index], c.former[from.Index] = &m.Grant, former
 }
 
 // Needed returns how far a log must reach to lead on the grants so far, and
 // false if there are under five. It is the highest mark among the five lowest:
 // any five grants include one that covers every mark noted by five.
+//
+// A former key's mark is left out unless three seats reach it. A liar could
+// have made it up, to have the candidate give up or report its log as lost.
 func (c *Candidacy) Needed() (proof.Position, bool) {
-	var marks []proof.Position
-	for _, g := range c.grants {
+	var bySeat [roster.Seats]proof.Position
+	for seat, g := range c.grants {
 		if g != nil {
+			bySeat[seat] = g.Mark
+		}
+	}
+	vouched := Vouched(bySeat, proof.Position.Compare)
+	var marks []proof.Position
+	for seat, g := range c.grants {
+		if g != nil && (!c.former[seat] || g.Mark.Compare(vouched) <= 0) {
 			marks = append(marks, g.Mark)
 		}
 	}

@@ -143,7 +143,9 @@ func TestMergeTakesOnlyWhatReplicasSigned(t *testing.T) {
 	higherTerm.Claim.Term, higherMark.Mark.Index = 6, 8
 	older := c.claim(2, 0, 1)
 	for _, rec := range []Record{higherTerm, higherMark, genuine, higherMark, {Claim: older, Mark: c.note(older, 99).Mark}, {}} {
-		c.registries[0].Merge(Export{rec})
+		for seat := 1; seat <= vouchers; seat++ {
+			c.registries[0].Merge(seat, Export{rec})
+		}
 	}
 	c.Run(time.Second)
 	c.seat(0).Crash()

@@ -16,7 +16,10 @@ func Inspect(files disk.FS, network proof.Hash, nodes *roster.Roster, report dis
 		report(recordsFile, err)
 	}
 	for _, r := range records {
-		err := r.Claim.Verify(network, nodes)
+		var err error
+		if r.Claim != (Claim{Shard: r.Claim.Shard, Term: r.Claim.Term}) { // see dropVoidClaims
+			err = r.Claim.Verify(network, nodes)
+		}
 		if r.Mark != (Mark{}) {
 			err = errors.Join(err, r.Mark.Verify(network, nodes, r.Claim.Shard))
 		}

@@ -32,6 +32,19 @@ func openRecords(env loop.Env) (*disk.Cell, Export, error) {
 	return cell, records, nil
 }
 
+// dropVoidClaims frees the shards whose stored claim nobody could outbid. What
+// takes its place is unsigned: it bars the terms up to its own, and is nobody's to lead.
+func (r *Registry) dropVoidClaims() {
+	for _, rec := range r.records {
+		if !Void(r.env.Now(), rec.Claim.Term, rec.Mark.Term) {
+			continue
+		}
+		r.env.Log.Warn("dropping a claim to an impossible term", "shard", rec.Claim.Shard, "term", rec.Claim.Term)
+		rec.Claim = Claim{Shard: rec.Claim.Shard, Term: InPlaceOfVoid(rec.Mark.Term)}
+		r.put(rec)
+	}
+}
+
 func parseRecords(value []byte) (Export, error) {
 	if len(value) == 0 {
 		return nil, nil

@@ -28,6 +28,7 @@ type Registry struct {
 	env     loop.Env
 	cell    *disk.Cell
 	records Export
+	hearsay hearsay
 	active  bool
 	closed  bool
 
@@ -48,7 +49,14 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
-	return &Registry{env: env, cell: cell, records: records}, nil
+	r := &Registry{env: env, cell: cell, records: records}
+	r.hearsay = hearsay{
+		reports:       map[uint16][roster.Seats]Record{},
+		believed:      map[uint16]Record{},
+		rosterVersion: env.Roster().Version,
+	}
+	r.dropVoidClaims()
+	return r, nil
 }
 
 // Activate starts answering replicas. A certifier calls it once it has merged its peers' records.
@@ -56,28 +64,21 @@ func (r *Registry) Activate() { r.active = true }
 
 // Claimed returns the highest claimed term of a shard and who claimed it, or zeros.
 func (r *Registry) Claimed(shard uint16) (term uint64, replica int) {
-	c := r.record(shard).Claim
+	c := r.known(shard).Claim
 	return c.Term, int(c.Replica)
 }
+
+// Confirmed is the highest term of a shard that this certifier has heard of
+// from the claimant itself or from three peers. Unlike Claimed, it never falls.
+func (r *Registry) Confirmed(shard uint16) uint64 { return r.record(shard).Claim.Term }
 
 // Export returns a copy of the records, for a starting peer to Merge.
 func (r *Registry) Export() Export { return slices.Clone(r.records) }
 
-// Merge raises the records to a peer's. It skips whatever a replica did not sign.
-func (r *Registry) Merge(peer Export) {
-	network, nodes := r.env.Network.ID, r.env.Roster()
-	for _, theirs := range peer[:min(len(peer), roster.MaxShards)] {
-		ours := r.record(theirs.Claim.Shard)
-		if theirs.Claim.Term > ours.Claim.Term && theirs.Claim.Verify(network, nodes) == nil {
-			ours.Claim = theirs.Claim
-		}
-		if m := theirs.Mark; m.Position().Compare(ours.Mark.Position()) > 0 && m.Term <= ours.Claim.Term &&
-			m.Verify(network, nodes, ours.Claim.Shard) == nil {
-			ours.Mark = m
-		}
-		r.put(ours)
-	}
-	r.flush()
+// Admits reports whether a claim counts on one node's word: a present key
+// signed it, and its term is not over the ceiling.
+func (r *Registry) Admits(c Claim) bool {
+	return c.Term <= Ceiling(r.env.Now(), r.record(c.Shard).Mark.Term) && c.Current(r.env.Network.ID, r.env.Roster())
 }
 
 // Handle takes a message, and reports whether it was one for the registry.
@@ -85,11 +86,11 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 	var reply any
 	switch m := m.(type) {
 	case *Ask:
-		if r.admits(from, m.Claim) {
+		if r.answers(from, m.Claim) {
 			reply = r.grant(m.Claim)
 		}
 	case *Note:
-		if r.admits(from, m.Claim) {
+		if r.answers(from, m.Claim) {
 			reply = r.note(m)
 		}
 	case *Ping:
@@ -117,21 +118,20 @@ func (r *Registry) Close() error {
 
 func (r *Registry) serving() bool { return r.active && !r.closed && len(r.waiting) < maxWaiting }
 
-// admits reports whether a request under claim c deserves an answer.
-func (r *Registry) admits(from roster.Node, c Claim) bool {
+// answers reports whether a request under claim c deserves an answer.
+func (r *Registry) answers(from roster.Node, c Claim) bool {
 	if !r.serving() || c.Term == 0 || from.Role != roster.Aggregator || from.Shard != c.Shard || from.Index != int(c.Replica) {
 		return false
 	}
-	return c == r.record(c.Shard).Claim || c.Verify(r.env.Network.ID, r.env.Roster()) == nil
+	return c == r.record(c.Shard).Claim || r.Admits(c)
 }
 
 func (r *Registry) grant(c Claim) any {
-	rec := r.record(c.Shard)
+	rec := r.known(c.Shard)
 	if c != rec.Claim && c.Term <= rec.Claim.Term {
 		return &Refused{rec.Claim}
 	}
-	rec.Claim = c
-	r.put(rec)
+	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
 	self, _ := r.env.Roster().Node(r.env.Name)
 	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position()}
 	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
@@ -141,7 +141,7 @@ func (r *Registry) grant(c Claim) any {
 // note does not check the mark's signature. It came from its signer over an
 // authenticated link, and whoever is shown it later does check.
 func (r *Registry) note(n *Note) any {
-	rec := r.record(n.Claim.Shard)
+	rec := r.known(n.Claim.Shard)
 	switch {
 	case n.Mark.Term != n.Claim.Term || n.Mark.Replica != n.Claim.Replica:
 		return nil
@@ -149,11 +149,7 @@ func (r *Registry) note(n *Note) any {
 		return &Refused{rec.Claim}
 	}
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
-	rec.Claim = n.Claim
-	if n.Mark.Position().Compare(rec.Mark.Position()) > 0 {
-		rec.Mark = n.Mark
-	}
-	r.put(rec)
+	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}
 }
 

@@ -14,6 +14,10 @@
 // the replicas' disks say. Claims and marks are signed by replicas, so a lying
 // certifier can withhold or replay them but cannot invent one.
 //
+// It may hold a moved replica's former key, though. So one certifier's word
+// counts only for what a present key signed, in a term up to the Ceiling.
+// Anything else counts once three certifiers say it: see Vouched.
+//
 // Registry is the certifier's half. Candidacy and Marker are the replica's.
 package fence
 
@@ -71,6 +75,11 @@ func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
 	return nil
 }
 
+// Current reports whether the claim's owner signed it with its present key.
+func (c Claim) Current(network proof.Hash, r *roster.Roster) bool {
+	return c.Term != 0 && signedNowBy(r, c.Owner(), c.message(claimTag, network), c.Signature)
+}
+
 func (c Claim) message(tag string, network proof.Hash) []byte {
 	return statement(tag, network, c.Shard, c.Replica, c.Term, c.Nonce)
 }
@@ -104,6 +113,11 @@ func (m Mark) Verify(network proof.Hash, r *roster.Roster, shard uint16) error {
 	return nil
 }
 
+// current reports whether the mark is zero or was signed by a replica's present key.
+func (m Mark) current(network proof.Hash, r *roster.Roster, shard uint16) bool {
+	return m == Mark{} || signedNowBy(r, roster.AggregatorName(shard, int(m.Replica)), m.message(network, shard), m.Signature)
+}
+
 func (m Mark) message(network proof.Hash, shard uint16) []byte {
 	return statement(markTag, network, shard, m.Replica, m.Term, m.Index)
 }
@@ -123,7 +137,7 @@ func (g Grant) message(network proof.Hash, c Claim) []byte {
 }
 
 func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
-	return signedBy(r, roster.CertifierName(int(g.Seat)), g.message(network, c), g.Signature)
+	return signedNowBy(r, roster.CertifierName(int(g.Seat)), g.message(network, c), g.Signature)
 }
 
 // Tenure shows who owns a term: a claim, and five grants in order of seat.
@@ -133,7 +147,7 @@ type Tenure struct {
 }
 
 // Verify checks that the term is the claimant's, and that a log which ends at
-// last is long enough to lead it.
+// last is long enough to lead it. Only present keys count.
 func (t *Tenure) Verify(network proof.Hash, r *roster.Roster, last proof.Position) error {
 	if len(t.Grants) != proof.Quorum {
 		return fmt.Errorf("%d grants, not %d", len(t.Grants), proof.Quorum)
@@ -148,7 +162,10 @@ func (t *Tenure) Verify(network proof.Hash, r *roster.Roster, last proof.Positio
 			return fmt.Errorf("the grant of seat %d is not signed by it", g.Seat)
 		}
 	}
-	return t.Claim.Verify(network, r)
+	if !t.Claim.Current(network, r) {
+		return fmt.Errorf("the claim is not signed by the present key of %s", t.Claim.Owner())
+	}
+	return nil
 }
 
 func statement(tag string, network proof.Hash, shard uint16, replica uint8, term, value uint64) []byte {
@@ -161,4 +178,9 @@ func statement(tag string, network proof.Hash, shard uint16, replica uint8, term
 func signedBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
 	n, ok := r.Node(name)
 	return ok && n.Signed(message, sig[:])
+}
+
+func signedNowBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
+	n, ok := r.Node(name)
+	return ok && n.SignedNow(message, sig[:])
 }

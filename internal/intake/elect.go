@@ -34,11 +34,11 @@ type election struct {
 	eligible   bool
 	silence    int           // ticks since the leader was heard
 	leaderMark uint64        // the mark that it last gave
-	claimed    uint64        // the highest term that a certifier has shown to be taken
 	notBefore  time.Duration // of the next campaign
 	asideUntil time.Duration // when patience with rivals runs out
 	doubtUntil time.Duration // words from this term's leader are not believed before then
 	doubtTerm  uint64
+	rivals     rivals
 	campaign   *campaign
 }
 
@@ -84,7 +84,9 @@ func (l *Log) jittered(d time.Duration) time.Duration {
 }
 
 // fit reports whether this replica could lead.
-func (l *Log) fit() bool { return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() }
+func (l *Log) fit() bool {
+	return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
+}
 
 // sound is fit, with no sync stalled lately. A slow disk is no bar to leading,
 // as all may be slow, but its replica gives way to one that is sound.
@@ -157,6 +159,9 @@ func (l *Log) canvass() {
 
 func (l *Log) giveUp(c *campaign) {
 	wait := tick
+	if c.candidacy != nil && c.tenure == nil {
+		l.election.rivals.giveWay()
+	}
 	if c.candidacy != nil && c.tenure == nil && !c.contested {
 		wait = restTime
 		if need, ok := c.candidacy.Needed(); ok && need.Compare(l.wal.Last()) > 0 {
@@ -172,9 +177,10 @@ func (l *Log) support(who, enough int) {
 	if c.answered |= 1 << who; bits.OnesCount8(c.answered) < enough || c.candidacy != nil {
 		return
 	}
-	term := max(l.wal.Term(), l.election.claimed) + 1
+	term := l.takenTerm() + 1
 	claim := fence.SignClaim(l.env.Network.ID, l.env.Key, l.config.Shard, term, uint8(l.self), l.nonce)
 	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed()+claimTime
+	l.election.rivals.rumoured = 0
 	c.candidacy.Ask()
 	claims.Inc()
 }
@@ -214,6 +220,7 @@ func (l *Log) tryTenure(c *campaign) {
 		}
 		return
 	}
+	l.repair.short = proof.Position{}
 	// Told to take over, a follower enters the next term at once.
 	l.wal.RaiseTerm(term - 1)
 	l.rebuild()
@@ -221,28 +228,4 @@ func (l *Log) tryTenure(c *campaign) {
 	c.tenure, c.deadline = tenure, l.env.Elapsed()+claimTime
 	l.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	l.drain()
-}
-
-// onRefused hears of a rival claim. A liar can show only one that a replica
-// signed, and the next claim is above it, so each costs one attempt at most.
-func (l *Log) onRefused(by fence.Claim) {
-	e := &l.election
-	var own fence.Claim
-	if l.leading != nil {
-		own = l.Claim()
-	} else if e.campaign != nil && e.campaign.candidacy != nil {
-		own = e.campaign.candidacy.Claim()
-	}
-	if own.Term == 0 || by == own || by.Shard != own.Shard || by.Term < own.Term || by.Verify(l.env.Network.ID, l.env.Roster()) != nil {
-		return
-	}
-	e.claimed = max(e.claimed, by.Term)
-	switch c := e.campaign; {
-	case by.Term > own.Term && l.leading != nil:
-		l.stepDown("a later term has been claimed")
-	case by.Term > own.Term:
-		l.campaignAfter(l.jittered(tick))
-	case c != nil && c.tenure == nil:
-		c.contested, c.deadline = true, min(c.deadline, l.env.Elapsed()+graceTime)
-	}
 }

@@ -2,6 +2,8 @@ package intake
 
 import (
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/proof"
 )
 
 // peers lists the other replicas.
@@ -28,6 +30,7 @@ func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 		return
 	}
 	e.silence, e.leaderMark, e.notBefore, e.asideUntil = 0, mark, 0, 0
+	l.repair.short = proof.Position{} // a leader holds all that was marked
 	if c := e.campaign; c != nil && c.candidacy == nil && c.ping == 0 {
 		e.campaign = nil
 	}

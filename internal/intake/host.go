@@ -55,6 +55,7 @@ func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
 // Certified says that a certified round has this cut. Cuts are marked, so if
 // the log holds it, it is readable without hearing from a leader.
 func (l *Log) Certified(cut proof.Position) {
+	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
 	if cut.Index > l.Marked().Index && l.wal.Contains(cut) {
 		l.mark(cut.Index)
 		l.settleLater()

@@ -29,6 +29,7 @@ type leadState struct {
 
 	handoverEnd time.Duration
 	struggling  int // ticks
+	unwitnessed int // ticks
 	invited     int // the follower last asked to take over
 }
 
@@ -84,6 +85,10 @@ func (l *Log) tickLeader() {
 	s.marker.Tick()
 	if s.ticks++; s.ticks%heartbeatTicks == 0 {
 		l.announceMark()
+	}
+	l.heedRumour()
+	if l.leading != s {
+		return
 	}
 	l.seekRelief()
 	l.continueHandover()

@@ -101,9 +101,10 @@ type Log struct {
 	nonce  uint64   // of this start
 	closed bool
 
-	wal      *wal.Log
-	readable atomic.Uint64  // the marked index, for Read
-	hostCut  proof.Position // the host's tree is synced up to here
+	wal           *wal.Log
+	readable      atomic.Uint64  // the marked index, for Read
+	hostCut       proof.Position // the host's tree is synced up to here
+	certifiedTerm uint64         // of the newest certified cut, which the log may not hold
 
 	node     *raft.RawNode
 	leader   int        // its replica number, or nobody
@@ -140,6 +141,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	if err := l.openFiles(); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
+	l.dropVoidTerm()
 	l.rebuild()
 	l.settleLater()
 	env.After(tick, l.tick)
@@ -212,7 +214,7 @@ func (l *Log) fromCertifier(from roster.Node, m any) {
 	case *fence.Noted:
 		l.onNoted(from, m)
 	case *fence.Refused:
-		l.onRefused(m.By)
+		l.onRefused(from.Index, m.By)
 	case *fence.Pong:
 		l.onPong(from.Index, m.Nonce)
 	}

@@ -163,7 +163,7 @@ func (l *Log) signal(m *pb.Message) {
 }
 
 func (l *Log) onSignal(peer int, s *Signal) {
-	if s.Term == 0 || s.Term == math.MaxUint64 {
+	if s.Term == 0 || s.Term > l.ceiling() {
 		return // to Raft, a message of term zero is a local one
 	}
 	m := s.message(peer, l.self)
@@ -193,7 +193,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 }
 
 func (l *Log) onAppend(peer int, a *Append) {
-	if a.Term == 0 || a.Term == math.MaxUint64 || a.AfterTerm > a.Term || a.After == math.MaxUint64 || a.AfterTerm == 0 && a.After != 0 {
+	if a.Term == 0 || a.Term > l.ceiling() || a.AfterTerm > a.Term || a.After == math.MaxUint64 || a.AfterTerm == 0 && a.After != 0 {
 		return
 	}
 	if a.EntryTerm != 0 {

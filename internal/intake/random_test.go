@@ -52,9 +52,13 @@ type storm struct {
 func runStorm(t *testing.T, seed uint64) (trace uint64) {
 	s := &storm{shard: newShard(t, seed, []int{3, 3, 5, 1}[seed%4]), reckless: seed%5 == 4}
 	s.backups = make([][]*disk.Mem, len(s.replicas))
-	for _, seat := range s.Rand().Perm(roster.Seats)[:s.Rand().IntN(3)] {
+	liars := s.Rand().Perm(roster.Seats)[:s.Rand().IntN(3)]
+	for _, seat := range liars {
 		s.certifiers[seat].Boot = bootLiar
 		s.certifiers[seat].Restart()
+	}
+	if seed%3 == 0 {
+		s.misuse(s.move(s.replicas[0]), liars...)
 	}
 	s.load()
 	for range 40 {

@@ -73,7 +73,7 @@ type Node struct {
 	Admin string
 	Key   ed25519.PublicKey
 	// FormerKeys are the keys that this name had before it was moved or
-	// replaced. They verify what was signed then, and open no connection.
+	// replaced. They open no connection, and give no authority: see Signed.
 	FormerKeys []ed25519.PublicKey
 }
 
@@ -120,12 +120,19 @@ func Members(shards, replicas, gateways int) []Node {
 	return append(nodes, NewNode(Operator, 0, 0))
 }
 
-// Signed reports whether the node's present key or a former one made sig.
+// SignedNow reports whether the node's present key made sig.
+func (n Node) SignedNow(message, sig []byte) bool { return verifies(n.Key, message, sig) }
+
+// Signed reports whether the node's present key or a former one made sig. That
+// shows that stored data is intact, but not that it is true: a former key may
+// be in anyone's hands, and a signature does not say when it was made.
 func (n Node) Signed(message, sig []byte) bool {
-	verifies := func(key ed25519.PublicKey) bool {
-		return len(sig) == ed25519.SignatureSize && proof.PublicKey(key).Verify(message, proof.Signature(sig))
-	}
-	return verifies(n.Key) || slices.ContainsFunc(n.FormerKeys, verifies)
+	made := func(key ed25519.PublicKey) bool { return verifies(key, message, sig) }
+	return made(n.Key) || slices.ContainsFunc(n.FormerKeys, made)
+}
+
+func verifies(key ed25519.PublicKey, message, sig []byte) bool {
+	return len(sig) == ed25519.SignatureSize && proof.PublicKey(key).Verify(message, proof.Signature(sig))
 }
 
 // Split asks shard Parent to give the subtrees from First to the end of its

@@ -150,6 +150,7 @@ type instant struct {
 	sent any
 }
 
+func (i *instant) Now() time.Time             { return simloop.Start }
 func (i *instant) Go(work, done func())       { work(); done() }
 func (i *instant) Send(_ string, message any) { i.sent = message }
 

@@ -133,6 +133,12 @@ func (l *Log) RaiseTerm(term uint64) {
 	}
 }
 
+// LowerTerm replaces a stored term that no replica can ever lead.
+func (l *Log) LowerTerm(term uint64) {
+	l.term = term
+	l.queueState()
+}
+
 // Marked is the last position that is known to be final. It is stored along
 // with later entries, so it may be lower after a restart.
 func (l *Log) Marked() proof.Position {
