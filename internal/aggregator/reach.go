@@ -60,10 +60,11 @@ func (a *leader) swamped() bool {
 func (a *leader) overhear(round uint64) { a.reach.overheard = max(a.reach.overheard, round) }
 
 // noteNeed hands over within the round if so many certifiers get none of a
-// slice that five cannot hold it. Two liars are too few for that.
+// slice that five cannot hold it. Two liars are too few for that. A swamped
+// leader's parts are only queued behind others, so it stays.
 func (a *leader) noteNeed(seat int, round uint64) {
 	c, now := &a.reach, a.env.Elapsed()
-	if a.request == nil || round != a.request.Round || a.owed || a.r.shard == 0 {
+	if a.request == nil || round != a.request.Round || a.owed || a.r.shard == 0 || a.swamped() {
 		return
 	}
 	if c.neededAt[seat] = cmp.Or(c.neededAt[seat], now); now-c.neededAt[seat] >= arrivalTime {
