@@ -146,3 +146,22 @@ func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
 	n.run(0, "resume --last-state net/aggregator-0-0")
 	n.wantNoRounds()
 }
+
+func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
+	n := newLapsed(t)
+	up := n.start("up --dir net").await("ready")
+	key := n.keygen("newcomer")
+	n.run(0, "certifier approve --seat 6 --public-key %s net/%s", key, strings.Join(n.names("certifier-[0-5]"), " net/"))
+	replace := n.start("certifier replace --dir net --seat 6 --public-key %s", key).await("five of the other")
+	n.check(os.Rename(n.path("newcomer"), n.path("net/certifier-6/node.key")))
+	replace.wait()
+	n.spend(0, 3, 1, "")
+	up.interrupt()
+
+	n.restore("certifier-[0-5]")
+	n.wipe("certifier-6")
+	n.start("up --dir net").await("ready")
+	n.spend(3, 3, 2, "")
+	n.spend(0, 4, 1, "")
+	n.want(n.run(0, "status NET"), "epoch", 1)
+}
