@@ -38,8 +38,8 @@ func (f *seatFlags) check(cmd *cobra.Command) error {
 	if f.seat < 0 || f.seat >= roster.Seats {
 		return usagef("--seat must be from 0 to %d", roster.Seats-1)
 	}
-	if cmd.Flags().Changed("public-key") && f.key == (proof.PublicKey{}) {
-		return usagef("--public-key is not a key")
+	if cmd.Flags().Changed("public-key") && !f.key.Usable() {
+		return usagef("--public-key is not a key that anyone can sign with: copy it again from what keygen printed")
 	}
 	return nil
 }

@@ -76,3 +76,11 @@ func TestApproveChangesOnlyTheSeatThatItIsGiven(t *testing.T) {
 	u.check(os.Remove(u.path("net/certifier-0/node.key")))
 	u.run(1, approve, want[3])
 }
+
+func TestAKeyThatNobodyCanSignWithIsRefusedAtOnce(t *testing.T) {
+	u := newUser(t)
+	for _, key := range []proof.PublicKey{{}, {1}, {2}} { // two of small order, and one off the curve
+		u.run(exitUsage, "certifier replace --dir net --seat 3 --public-key %s", key)
+		u.run(exitUsage, "certifier approve --seat 3 --public-key %s net/certifier-0", key)
+	}
+}
