@@ -40,7 +40,7 @@ func (e Epoch) CheckEndorsement(p *Prepared, r *roster.Roster) error {
 		return errors.New("the prepare certificate is not endorsed")
 	}
 	signer, ok := r.Node(roster.AggregatorName(0, int(p.Endorsement.Replica)))
-	if !ok || !proof.PublicKey(signer.Key).Verify(e.endorsement(p), p.Endorsement.Signature) {
+	if !ok || !signer.SignedNow(e.endorsement(p), p.Endorsement.Signature[:]) {
 		return errors.New("no sequencer endorsed the prepare certificate with these ancestors")
 	}
 	return nil

@@ -43,19 +43,47 @@ func SignOpen(e Epoch, b proof.Ballot, claim fence.Claim, key ed25519.PrivateKey
 // Owner names the replica that may send the ballot's messages.
 func (o *Open) Owner() string { return o.Claim.Owner() }
 
-// Verify checks that the owner of the ballot's term opened it, in this epoch.
+// Verify checks that the owner of the ballot's term opened it, in this epoch,
+// with its present key or a former one. That suits stored state. See Current.
 func (o *Open) Verify(e Epoch, r *roster.Roster) error {
-	if o.Epoch != e.Number {
-		return fmt.Errorf("the ballot is of epoch %d, not %d", o.Epoch, e.Number)
-	}
-	if o.Claim.Shard != 0 || o.Claim.Term != o.Ballot.Term {
-		return errors.New("the claim is not to the ballot's term in shard 0")
+	if err := o.checkForm(e); err != nil {
+		return err
 	}
 	if err := o.Claim.Verify(e.Base.Network, r); err != nil {
 		return err
 	}
 	if owner, ok := r.Node(o.Owner()); !ok || !owner.Signed(e.statement(openDomain, o.Ballot), o.Signature[:]) {
 		return fmt.Errorf("%s did not open this ballot", o.Owner())
+	}
+	return nil
+}
+
+// Current checks that the ballot may be heeded at this time. A former key opens
+// nothing. Attempts have the same ceiling as terms, which rises with the clock,
+// so whoever takes the highest is soon outbid and no attempt wraps around.
+func (o *Open) Current(e Epoch, r *roster.Roster, now time.Time) error {
+	if err := o.checkForm(e); err != nil {
+		return err
+	}
+	if o.Ballot.Attempt > fence.Ceiling(now, 0) {
+		return fmt.Errorf("attempt %d is over the ceiling", o.Ballot.Attempt)
+	}
+	owner, ok := r.Node(o.Owner())
+	if !ok || !owner.SignedNow(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+		return fmt.Errorf("the present key of %s did not open this ballot", o.Owner())
+	}
+	if !o.Claim.Current(e.Base.Network, r) {
+		return fmt.Errorf("the present key of %s did not claim term %d", o.Owner(), o.Claim.Term)
+	}
+	return nil
+}
+
+func (o *Open) checkForm(e Epoch) error {
+	if o.Epoch != e.Number {
+		return fmt.Errorf("the ballot is of epoch %d, not %d", o.Epoch, e.Number)
+	}
+	if o.Claim.Shard != 0 || o.Claim.Term != o.Ballot.Term {
+		return errors.New("the claim is not to the ballot's term in shard 0")
 	}
 	return nil
 }

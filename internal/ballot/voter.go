@@ -219,17 +219,17 @@ func (v *Voter) Commit(b proof.Ballot, p *Prepared) (Output, error) {
 }
 
 // Adopt raises the lock to a peer's, which makes a certifier that may have lost
-// state no less strict than it was. The peer's promise must be opened first,
-// and the caller has checked the lock's endorsement.
+// state no less strict than it was. The lock's five votes prove its ballot, so
+// that is promised too. The caller has checked the lock's endorsement.
 func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 	if lock.Rank().Compare(v.State.Lock.Rank()) <= 0 {
 		return Output{}, nil
 	}
-	if lock.Ballot.Compare(v.State.Promise) > 0 {
-		return Output{}, errors.New("the lock is above every proven promise")
-	}
 	if err := v.Epoch.Verify(lock); err != nil {
 		return Output{}, err
+	}
+	if lock.Ballot.Compare(v.State.Promise) > 0 {
+		v.State.Promise, v.State.Tip = lock.Ballot, Tip{}
 	}
 	return Output{Changed: v.raiseLock(lock)}, nil
 }

@@ -217,10 +217,11 @@ func TestAdoptingAPeersLock(t *testing.T) {
 	adopt := func(lock *Prepared) answers {
 		return s.ask("3", func(_ int, v *Voter) (Output, error) { return v.Adopt(lock) })
 	}
-	adopt(s.cert(1, "a")).refused("above every proven promise")
-	s.open(1, "3").agreed()
 	adopt(s.prepared(1, "b", nil)).refused("2 votes")
 	adopt(s.cert(1, "a")).agreed()
+	if promise := s.voters[3].State.Promise; promise != ballotOf(1) {
+		t.Fatalf("it is locked in ballot 1, and has promised %v", promise)
+	}
 	adopt(nil).agreed()
 
 	s.open(2, "234").agreed()

@@ -56,7 +56,7 @@ type Certifier struct {
 	latest *chain.Round // nil until a round after the genesis is known
 	voter  ballot.Voter
 	seated bool              // its key is in the epoch's committee
-	open   *ballot.Open      // proves the voter's promise; nil if there is none
+	open   *ballot.Open      // proves the voter's promise; nil if no Open of it is known
 	held   []*ballot.Prepare // of the promised ballot, by round: they wait for slices or a parent
 }
 
@@ -79,6 +79,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if c.registry, err = fence.OpenRegistry(env); err != nil {
 		return nil, errors.Join(err, c.store.close())
 	}
+	c.squarePromise()
 	c.catchUp.nonce = env.Rand().Uint64()
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {

@@ -3,21 +3,26 @@ package certifier
 import "keelstone.example/keelstone/internal/ballot"
 
 // adoptBallot raises the promise and the lock to a peer's. Either may be nil.
+//
+// An honest peer's may be signed by a replica that has since moved, or be from
+// before endorsements. So one that does not count is only passed over, and the
+// rest of the peer's answer stands.
 func (c *Certifier) adoptBallot(open *ballot.Open, lock *ballot.Prepared) error {
-	if open == nil || open.Epoch < c.voter.Epoch.Number {
-		return nil
+	// This certifier's roster may be out of date, and show a former key as present.
+	// The log would never outbid a term that only such a key had claimed.
+	if open != nil && c.registry.Confirms(open.Claim) {
+		c.promise(open)
 	}
-	if err := c.promise(open); err != nil {
-		return err
-	}
-	// An honest peer's lock may be from before endorsements, or from a replica
-	// that has since moved. So the answer still counts, as if it had no lock.
 	if c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil {
 		return nil
 	}
+	before := c.voter.State.Promise
 	out, err := c.voter.Adopt(lock)
 	if out.Changed {
 		c.store.changed()
+	}
+	if c.voter.State.Promise != before {
+		c.enterBallot(nil)
 	}
 	return err
 }

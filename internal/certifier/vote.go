@@ -17,44 +17,6 @@ import (
 // maxHeld bounds the Prepares that wait. It is as many as can be in flight.
 const maxHeld = ballot.MaxAncestors + 1
 
-// admit reports whether a message is of the promised ballot and from its owner.
-// If it proves a higher ballot, that becomes the promise.
-func (c *Certifier) admit(from roster.Node, open *ballot.Open) bool {
-	if open.Epoch > c.voter.Epoch.Number {
-		c.askPeers()
-	}
-	if !c.Ready() || open.Epoch != c.voter.Epoch.Number || open.Owner() != from.Name {
-		return false
-	}
-	if err := c.promise(open); err != nil {
-		c.env.Log.Debug("ignored a ballot", "from", from.Name, "error", err)
-		return false
-	}
-	if c.open != nil && c.open.Ballot != open.Ballot {
-		c.env.Send(from.Name, &ballot.Refusal{Reply: c.reply(open), Beaten: c.open})
-		return false
-	}
-	return c.open != nil && c.open.Owner() == from.Name
-}
-
-// promise raises the promise to open's ballot, if that is higher.
-func (c *Certifier) promise(open *ballot.Open) error {
-	if open.Ballot.Compare(c.voter.State.Promise) <= 0 {
-		return nil
-	}
-	if err := open.Verify(c.voter.Epoch, c.env.Roster()); err != nil {
-		return err
-	}
-	if _, err := c.voter.Open(open.Ballot); err != nil {
-		return err
-	}
-	proven := *open
-	c.open, c.held = &proven, nil
-	c.store.changed()
-	c.checker.unsettle(c.latestRound().Block)
-	return nil
-}
-
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
 	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli()}
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {

@@ -5,6 +5,7 @@ import (
 
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/fence"
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -31,7 +32,8 @@ type attempt struct {
 
 	refused ballot.Seats
 	heard   ballot.Seats
-	clocks  [proof.CommitteeSize]int64 // each certifier's clock in ms, less Elapsed
+	beaten  [proof.CommitteeSize]proof.Ballot // the higher ballot that each says it has promised
+	clocks  [proof.CommitteeSize]int64        // each certifier's clock in ms, less Elapsed
 	approve [proof.CommitteeSize]proof.Hash
 }
 
@@ -149,12 +151,29 @@ func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
 		}
 		return
 	}
-	higher := m.Beaten.Ballot
-	if higher.Compare(a.open.Ballot) <= 0 {
+	s.onBeaten(from, m.Beaten)
+}
+
+// onBeaten ends the attempt if a certifier has truly promised a higher ballot.
+//
+// A liar may hold a moved replica's former key, and this roster may not show the
+// move yet. So another replica's ballot in this term, which would use up
+// attempts, counts only once three certifiers report it.
+func (s *Sequencer) onBeaten(from roster.Node, open *ballot.Open) {
+	a := s.attempt
+	if open.Ballot.Compare(a.open.Ballot) <= 0 {
 		return
 	}
-	if err := m.Beaten.Verify(s.epoch, s.env.Roster()); err != nil {
-		s.badReply(from, err)
+	a.beaten[from.Index] = open.Ballot
+	higher := fence.Vouched(a.beaten, proof.Ballot.Compare)
+	if open.Ballot.Term > s.ballot.Term || open.Owner() == s.env.Name {
+		if err := open.Current(s.epoch, s.env.Roster(), s.env.Now()); err != nil {
+			s.badReply(from, err)
+		} else {
+			higher = open.Ballot
+		}
+	}
+	if higher.Compare(a.open.Ballot) <= 0 {
 		return
 	}
 	// A higher term cannot be outbid: the log is about to stop this sequencer.

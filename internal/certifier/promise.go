@@ -1,0 +1,79 @@
+package certifier
+
+import (
+	"math"
+
+	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// admit reports whether a message is of the promised ballot and from its owner.
+// If it proves a higher ballot, that becomes the promise.
+func (c *Certifier) admit(from roster.Node, open *ballot.Open) bool {
+	if open.Epoch > c.voter.Epoch.Number {
+		c.askPeers()
+	}
+	if !c.Ready() || open.Epoch != c.voter.Epoch.Number || open.Owner() != from.Name {
+		return false
+	}
+	c.promise(open)
+	if c.open == nil {
+		return false
+	}
+	if c.open.Ballot.Compare(open.Ballot) > 0 {
+		c.env.Send(from.Name, &ballot.Refusal{Reply: c.reply(open), Beaten: c.open})
+		return false
+	}
+	return c.open.Ballot == open.Ballot && c.open.Owner() == from.Name
+}
+
+// promise takes up open's ballot, if it is valid and either is above the promise
+// or proves a promise that had no Open.
+func (c *Certifier) promise(open *ballot.Open) {
+	order := open.Ballot.Compare(c.voter.State.Promise)
+	if order < 0 || order == 0 && c.open != nil {
+		return
+	}
+	if err := open.Current(c.voter.Epoch, c.env.Roster(), c.env.Now()); err != nil {
+		c.env.Log.Debug("ignored a ballot", "owner", open.Owner(), "error", err)
+		return
+	}
+	if !c.registry.Confirms(open.Claim) && !c.registry.Admits(open.Claim) {
+		c.env.Log.Debug("ignored a ballot whose term is over the ceiling", "owner", open.Owner(), "term", open.Ballot.Term)
+		return
+	}
+	if _, err := c.voter.Open(open.Ballot); err != nil {
+		return
+	}
+	c.registry.Learn(open.Claim)
+	proven := *open
+	c.enterBallot(&proven)
+}
+
+// enterBallot follows a change of the voter's promise. open proves it, or is nil.
+func (c *Certifier) enterBallot(open *ballot.Open) {
+	c.open, c.held = open, nil
+	c.store.changed()
+	c.checker.unsettle(c.latestRound().Block)
+}
+
+// squarePromise makes sure, at the start, that the stored promise can be outbid.
+// The registry is synced apart from it, and so may not hold its term.
+//
+// Stored state of version 1 may also hold a term far over the ceiling. Nobody
+// will be heard in that term again, so promising it protects nothing. It took the
+// place of a real promise, which is kept by giving up every real term known here.
+func (c *Certifier) squarePromise() {
+	state := &c.voter.State
+	settled := max(c.registry.Confirmed(0), state.Lock.Rank().Ballot.Term, c.latestRound().Certificate.Term)
+	if fence.Void(c.env.Now(), state.Promise.Term, settled) {
+		c.env.Log.Warn("dropping a promise in an impossible term", "term", state.Promise.Term)
+		state.Promise, state.Tip = proof.Ballot{Term: settled, Attempt: math.MaxUint64}, ballot.Tip{}
+		c.enterBallot(nil)
+	}
+	if c.open != nil {
+		c.registry.Learn(c.open.Claim)
+	}
+}
