@@ -56,6 +56,16 @@ func (p *Prepared) Above(certified proof.Header) ([]chain.Block, bool) {
 	return blocks[i:], true
 }
 
+// Stranded reports whether p lies past the newest certified header and lacks the
+// blocks that lead there. No ballot can build on it unless someone else has them.
+func (e Epoch) Stranded(p *Prepared, certified proof.Header) bool {
+	if !e.holds(certified) {
+		certified = e.Base
+	}
+	_, reaches := p.Above(certified)
+	return !reaches && p.Block.Header.Round > certified.Round
+}
+
 // Verify checks a Prepared from anyone: its votes, and that every part of it
 // is what the prepared header commits to.
 func (e Epoch) Verify(p *Prepared) error {

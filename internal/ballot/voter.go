@@ -234,8 +234,8 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 	return Output{Changed: v.raiseLock(lock)}, nil
 }
 
-// Release gives up a stranded lock: one that has no endorsement, and does not
-// reach down to certified, the newest certified round. Only stored state of
+// Release gives up a lock that has no endorsement, and is stranded above
+// certified, the newest certified round. Only stored state of
 // version 1 holds a lock with no endorsement, and that may have come from a liar
 // who left out its ancestors. Nobody else need have them, so with three such
 // locks no ballot would ever find a base.
@@ -246,18 +246,13 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 // Up to certified, the floor keeps them whatever the sequencer does.
 func (v *Voter) Release(certified chain.Round) Output {
 	lock := v.State.Lock
-	if lock == nil || lock.Endorsement != nil {
+	if lock == nil || lock.Endorsement != nil || !v.Epoch.Stranded(lock, certified.Header) {
 		return Output{}
 	}
-	newest, floor := v.Epoch.Base, Rank{}
+	v.State.Lock = nil
 	if v.Epoch.holds(certified.Header) {
-		newest, floor = certified.Header, Rank{certified.Certificate.Ballot, certified.Header.Round}
+		v.State.Floor = Rank{certified.Certificate.Ballot, certified.Header.Round}
 	}
-	_, reaches := lock.Above(newest)
-	if reaches || lock.Block.Header.Round <= newest.Round {
-		return Output{}
-	}
-	v.State.Lock, v.State.Floor = nil, floor
 	return Output{Changed: true}
 }
 

@@ -16,6 +16,11 @@ func (c *Certifier) adoptBallot(open *ballot.Open, lock *ballot.Prepared) error 
 	if c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil {
 		return nil
 	}
+	// For the same reason an endorsement is not enough. An honest peer sends the
+	// certified round that its lock stands on.
+	if c.voter.Epoch.Stranded(lock, c.latestRound().Header) {
+		return nil
+	}
 	before := c.voter.State.Promise
 	out, err := c.voter.Adopt(lock)
 	if out.Changed {

@@ -9,14 +9,15 @@ import (
 	"keelstone.example/keelstone/internal/simloop"
 )
 
-// pipeline returns round 2's prepare certificate, with round 1 as its ancestor.
-func (r *rig) pipeline() ballot.Prepared {
+// pipeline returns round 2's prepare certificate, with round 1 as its ancestor,
+// and round 1 as it was certified afterwards.
+func (r *rig) pipeline() (ballot.Prepared, chain.Round) {
 	r.advance()
-	first := r.base.Block
+	first := r.certified().Round
 	r.advance()
 	p := r.base
-	p.Ancestors = []chain.Block{first}
-	return p
+	p.Ancestors = []chain.Block{first.Block}
+	return p, first
 }
 
 // restartHearing restarts certifier 0, and edits what every peer tells it.
@@ -54,17 +55,29 @@ func TestAPeersLockIsAdoptedOnlyAsItWasEndorsed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, Config{})
-			lock := &r.commitOf(r.pipeline()).Prepared
+			p, first := r.pipeline()
+			lock := &r.commitOf(p).Prepared
 			wanted := lock.Rank()
 			if spoil != nil {
 				spoil(r, lock)
 				wanted = ballot.Rank{}
 			}
-			r.restartHearing(func(m *Knowledge) { m.Open, m.Lock = &r.open, lock })
+			r.restartHearing(func(m *Knowledge) { m.Open, m.Lock, m.Latest = &r.open, lock, &first })
 			if got := r.subject().voter.State.Lock.Rank(); got != wanted {
 				t.Fatalf("its lock is %v, want %v", got, wanted)
 			}
 		})
+	}
+}
+
+// The endorsement stands for one by a former key that this certifier's roster still lists.
+func TestAPeersStrandedLockIsNotAdopted(t *testing.T) {
+	r := newRig(t, Config{})
+	p, _ := r.pipeline()
+	p.Ancestors = nil
+	r.restartHearing(func(m *Knowledge) { m.Open, m.Lock = &r.open, &r.commitOf(p).Prepared })
+	if lock := r.subject().voter.State.Lock; lock != nil {
+		t.Fatalf("it locked %v", lock.Rank())
 	}
 }
 
