@@ -45,6 +45,10 @@ A claim that was never marked is dropped at start. It overwrote the last real cl
 
 Five new scripted tests of the log and the storms fail on the released code. Two more pass on it, and guard what the new rules could break. 1,500 new storms passed, a third of them with a former key, and so did 2,500 runs of 300 nonsense Raft messages.
 
+A network of real processes that the released program had stopped with the review's claim resumed under the new one, in term 1,026.
+
+The simulation's new liar found an older fault next door. It answered a leader's first mark with a lower index, which with four honest answers counted as a mark of the term, so the leader started before it could read its predecessor's last entries. Answers below the first mark are now ignored.
+
 ## Left as it is
 
 - A replica's *present* key can still stop its shard, with a false mark or false entries. Progress assumes that replicas only crash. The same goes for an old key that connects to a certifier which has not heard of the move.

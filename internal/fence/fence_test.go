@@ -268,3 +268,22 @@ func FuzzRecords(f *testing.F) {
 		}
 	})
 }
+
+// A leader takes its first mark as the sign that it can read all that its predecessors accepted.
+func TestALiarsLowAnswerIsNoFirstMark(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim := c.claim(2, 0, 1)
+	marker, seats := NewMarker(c.Node(claim.Owner()).Env, claim), c.Roster.Certifiers()
+	marker.Commit(37)
+	for _, honest := range seats[:4] {
+		marker.Add(honest, &Noted{Term: 2, Index: 37})
+	}
+	marker.Add(seats[4], &Noted{Term: 2, Index: 3})
+	if got := marker.Marked(); got != 0 {
+		t.Fatalf("index %d counts as marked in a term that began at 37", got)
+	}
+	marker.Add(seats[5], &Noted{Term: 2, Index: 37})
+	if got := marker.Marked(); got != 37 {
+		t.Fatalf("five noted 37, and %d is marked", got)
+	}
+}

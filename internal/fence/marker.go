@@ -1,6 +1,7 @@
 package fence
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type Marker struct {
 	env       loop.Env
 	claim     Claim
 	committed uint64
+	first     uint64        // the index of the term's first mark
 	mark      Mark          // the last one signed
 	sent      time.Duration // when it was last sent
 	booked    time.Duration // the marks sent so far have used up the time until then
@@ -58,6 +60,7 @@ func (m *Marker) Commit(index uint64) {
 	}
 	m.booked = max(m.booked, now) + markSpacing
 	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, m.committed)
+	m.first = cmp.Or(m.first, m.committed)
 	m.send()
 }
 
@@ -74,9 +77,10 @@ func (m *Marker) send() {
 	loop.Broadcast(m.env, m.env.Roster().Certifiers(), &Note{Claim: m.claim, Mark: m.mark, Sent: m.sent})
 }
 
-// Add counts a certifier's answer.
+// Add counts a certifier's answer. An index before the first mark is a lie, and
+// would let the leader start before it can read all that earlier terms marked.
 func (m *Marker) Add(from roster.Node, n *Noted) {
-	if n.Term != m.claim.Term || n.Index > m.mark.Index || n.Sent > m.sent {
+	if n.Term != m.claim.Term || n.Index < m.first || n.Index > m.mark.Index || n.Sent > m.sent {
 		return
 	}
 	m.noted[from.Index] = max(m.noted[from.Index], n.Index)
