@@ -9,11 +9,11 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/backup/feed"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/history"
 	"keelstone.example/keelstone/internal/inspect"
@@ -44,7 +44,7 @@ func (t *taker) runningReplica() error {
 		err = t.begin()
 	}
 	if err == nil {
-		err = t.copyFile(path.Join(config.DataDir, aggregator.HistoryDir, history.RoundsFile), size)
+		err = t.copyFile(path.Join(config.DataDir, rounds.Dir, history.RoundsFile), size)
 	}
 	for s := int(head.First); s <= int(head.Last) && err == nil; s++ {
 		t.Progress("copying leaves", float64(s-int(head.First))/float64(1+int(head.Last-head.First)))

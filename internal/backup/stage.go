@@ -9,14 +9,15 @@ import (
 	"io"
 	"path"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/backup/vouch"
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/history"
 	"keelstone.example/keelstone/internal/inspect"
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
@@ -53,7 +54,7 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 
 // indexHistory spares the node a pass over all its rounds when it starts.
 func indexHistory(f *config.Folder) error {
-	files, err := disk.Sub(disk.OS(f.Path(config.DataDir)), aggregator.HistoryDir)
+	files, err := disk.Sub(disk.OS(f.Path(config.DataDir)), rounds.Dir)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,7 @@ func unpackFile(ctx context.Context, r *reader, files disk.FS) error {
 }
 
 func unpackLeaves(ctx context.Context, r *reader, files disk.FS) (err error) {
-	if files, err = disk.Sub(files, path.Join(config.DataDir, aggregator.LeavesDir)); err != nil {
+	if files, err = disk.Sub(files, path.Join(config.DataDir, ledger.Dir)); err != nil {
 		return err
 	}
 	if len(r.body) != 2 || r.body[0] > r.body[1] {

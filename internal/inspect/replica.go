@@ -11,15 +11,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/genesis"
 	"keelstone.example/keelstone/internal/history"
 	"keelstone.example/keelstone/internal/intake"
 	"keelstone.example/keelstone/internal/intake/wal"
 	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/tree"
 	"keelstone.example/keelstone/proof"
 )
@@ -42,8 +43,8 @@ func Frozen(f *config.Folder, dir string) disk.FS {
 }
 
 func (c *replica) check(ctx context.Context) error {
-	report := c.in(config.DataDir, aggregator.LeavesDir)
-	store, err := leafstore.Inspect(Frozen(c.folder, aggregator.LeavesDir), report)
+	report := c.in(config.DataDir, ledger.Dir)
+	store, err := leafstore.Inspect(Frozen(c.folder, ledger.Dir), report)
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 		roots[round], highest = nil, max(highest, round)
 	}
 	roots[0] = c.folder.Genesis.Roots
-	report := c.in(config.DataDir, aggregator.HistoryDir)
+	report := c.in(config.DataDir, rounds.Dir)
 	_, err := Rounds(c.folder, math.MaxUint64, workers(), func(round chain.Round) error {
 		if _, wanted := roots[round.Header.Round]; wanted {
 			roots[round.Header.Round] = round.Roots
@@ -77,7 +78,7 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 		c.progress("verifying rounds", min(1, float64(round.Header.Round)/float64(highest)))
 		return ctx.Err()
 	}, report)
-	return roots, cut, errors.Join(err, history.InspectIndex(Frozen(c.folder, aggregator.HistoryDir), report))
+	return roots, cut, errors.Join(err, history.InspectIndex(Frozen(c.folder, rounds.Dir), report))
 }
 
 // Rounds is history.Inspect for an aggregator's folder, with every certificate
@@ -91,7 +92,7 @@ func Rounds(f *config.Folder, limit uint64, workers int, visit func(chain.Round)
 	}
 	var group errgroup.Group
 	group.SetLimit(workers)
-	size, err = history.Inspect(Frozen(f, aggregator.HistoryDir), f.Genesis, limit, func(round chain.Round) error {
+	size, err = history.Inspect(Frozen(f, rounds.Dir), f.Genesis, limit, func(round chain.Round) error {
 		if handover, ok := round.Handover(); ok { // before any round of the next epoch
 			blame(round, verifier.Learn(handover))
 			return visit(round)

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/backup/feed"
+	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,9 +15,9 @@ type replicaFeed struct {
 }
 
 // try runs start on the loop. If that declines, or has no replica yet, the node is busy.
-func (f replicaFeed) try(ctx context.Context, start func(*aggregator.Replica) bool) error {
+func (f replicaFeed) try(ctx context.Context, start func(*shard.Replica) bool) error {
 	started, err := f.loop.ask(ctx, func() bool {
-		replica, ok := f.loop.gate.Logic().(*aggregator.Replica)
+		replica, ok := f.loop.gate.Logic().(*shard.Replica)
 		return ok && start(replica)
 	})
 	if !started {
@@ -28,7 +28,7 @@ func (f replicaFeed) try(ctx context.Context, start func(*aggregator.Replica) bo
 
 func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
 	var head feed.Head
-	if err := f.try(ctx, func(replica *aggregator.Replica) bool {
+	if err := f.try(ctx, func(replica *shard.Replica) bool {
 		header, span, loaded := replica.Applied()
 		head = feed.Head{Round: header.Round, First: span.First, Last: span.Last}
 		return loaded
@@ -45,7 +45,7 @@ func (f replicaFeed) Leaves(ctx context.Context, round uint64, start proof.Hash)
 		err    error
 	}
 	read := make(chan page, 1)
-	if err := f.try(ctx, func(replica *aggregator.Replica) bool {
+	if err := f.try(ctx, func(replica *shard.Replica) bool {
 		return replica.Export(start, round, func(leaves []proof.Leaf, next proof.Hash, err error) { read <- page{leaves, next, err} })
 	}); err != nil {
 		return nil, start, err

@@ -7,7 +7,6 @@ import (
 	"os"
 	"time"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/backup/feed"
 	"keelstone.example/keelstone/internal/backup/vouch"
 	"keelstone.example/keelstone/internal/certifier"
@@ -17,6 +16,8 @@ import (
 	"keelstone.example/keelstone/internal/intake"
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/sequencer"
+	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/transport"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
@@ -96,19 +97,25 @@ func (n *node) startReplica(env loop.Env, vouched *wire.Latest) (logic, error) {
 	if err != nil {
 		return nil, err
 	}
-	replica, err := aggregator.Start(env, aggregator.Config{
-		Genesis:        n.folder.Genesis,
-		Leaves:         leaves,
-		CertifyDelay:   time.Duration(n.settings.CertifyDelay),
-		CertifyTimeout: time.Duration(n.settings.CertifyTimeout),
-		MemoryCap:      int64(n.settings.MemoryCap),
-		Log:            logConfig(n.settings.MemoryCap),
-		Strained:       strained.Load,
+	replica, err := shard.Start(env, shard.Config{
+		Genesis:    n.folder.Genesis,
+		Leaves:     leaves,
+		StartGuest: n.startSequencer,
+		MemoryCap:  int64(n.settings.MemoryCap),
+		Log:        logConfig(n.settings.MemoryCap),
+		Strained:   strained.Load,
 	})
 	if err == nil && vouched != nil {
 		replica.Handle(n.folder.Self(), vouched)
 	}
 	return replica, err
+}
+
+// startSequencer runs the sequencer for as long as this replica leads shard 0.
+func (n *node) startSequencer(env loop.Env, log *shard.GuestLog) shard.Guest {
+	return sequencer.Start(env, log, sequencer.Config{
+		CertifyDelay: time.Duration(n.settings.CertifyDelay), Timeout: time.Duration(n.settings.CertifyTimeout),
+	})
 }
 
 // genesisLeaves returns nil if the replica must copy its leaves from a peer.

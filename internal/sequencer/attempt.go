@@ -58,7 +58,7 @@ func (s *Sequencer) persist(wanted func() bool, send func()) {
 func (s *Sequencer) open() {
 	s.ballot.Attempt++
 	a := &attempt{
-		open:    ballot.SignOpen(s.epoch, s.ballot, s.cfg.Claim, s.env.Key),
+		open:    ballot.SignOpen(s.epoch, s.ballot, s.log.Claim(), s.env.Key),
 		opened:  s.env.Elapsed(),
 		canvass: ballot.NewCanvass(s.epoch, s.ballot),
 		asked:   map[uint16]*slice{},

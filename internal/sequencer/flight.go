@@ -145,7 +145,7 @@ func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
 	s.remember(f.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	s.cfg.Log(record{Prepared: f.prepared}.encode(), func() {
+	s.log.Append(record{Prepared: f.prepared}.encode(), func() {
 		if s.attempt == a {
 			s.onMarked(f)
 		}
@@ -210,12 +210,12 @@ func (s *Sequencer) certify(round chain.Round) {
 		s.announce(round)
 		fault.Point("sequencer.kill.announced")
 		if !s.stopped {
-			s.cfg.Log(entry, func() {})
+			s.log.Append(entry, func() {})
 		}
 		return
 	}
 	s.attempt = nil
-	s.cfg.Log(entry, func() {
+	s.log.Append(entry, func() {
 		if s.stopped {
 			return
 		}

@@ -3,7 +3,6 @@ package sequencer
 import (
 	"flag"
 	"os"
-	"slices"
 	"testing"
 	"time"
 
@@ -120,23 +119,40 @@ func (n *net) elect() {
 	n.leader.Restart()
 }
 
+// fakeLog is shard 0's log for one term.
+type fakeLog struct {
+	n        *net
+	env      loop.Env
+	claim    fence.Claim
+	known    chain.Round
+	unmarked []func()
+}
+
+func (l *fakeLog) Claim() fence.Claim                       { return l.claim }
+func (l *fakeLog) Latest() chain.Round                      { return l.known }
+func (l *fakeLog) Handovers() []proof.Handover              { return l.n.verifier.Handovers() }
+func (l *fakeLog) Round(number uint64) (chain.Round, error) { return l.n.rounds[number], nil }
+func (l *fakeLog) Records() [][]byte                        { return l.n.records }
+func (l *fakeLog) Learn(round chain.Round)                  { l.env.Send(l.env.Name, &wire.Certified{Round: round}) }
+
+func (l *fakeLog) Append(record []byte, marked func()) {
+	l.unmarked = append(l.unmarked, func() {
+		l.n.records = append(l.n.records, record)
+		marked()
+	})
+	l.env.After(l.n.markDelay, func() {
+		oldest := l.unmarked[0]
+		l.unmarked = l.unmarked[1:]
+		oldest()
+	})
+}
+
 func (n *net) bootLeader(env loop.Env) (loop.Handler, error) {
-	cfg, term := n.cfg, n.term
-	cfg.Claim = fence.SignClaim(n.Network.ID, env.Key, 0, term, uint8(term%3), 0)
-	cfg.Latest = n.rounds[max(len(n.rounds)-1-n.lag(), 0)]
-	cfg.Round = func(number uint64) (chain.Round, error) { return n.rounds[number], nil }
-	cfg.Handovers, cfg.Records = n.verifier.Handovers(), slices.Clone(n.records)
-	var unmarked [][]byte
-	var callbacks []func()
-	cfg.Log = func(record []byte, marked func()) {
-		unmarked, callbacks = append(unmarked, record), append(callbacks, marked)
-		env.After(n.markDelay, func() {
-			marked := callbacks[0]
-			n.records, unmarked, callbacks = append(n.records, unmarked[0]), unmarked[1:], callbacks[1:]
-			marked()
-		})
+	log := &fakeLog{
+		n: n, env: env, claim: fence.SignClaim(n.Network.ID, env.Key, 0, n.term, uint8(n.term%3), 0),
+		known: n.rounds[max(len(n.rounds)-1-n.lag(), 0)],
 	}
-	s := Start(env, cfg)
+	s := Start(env, log, n.cfg)
 	n.sequencer, n.shards[0].env = s, env
 	return simloop.HandlerFunc(func(from roster.Node, m any) {
 		if !s.Handle(from, m) {

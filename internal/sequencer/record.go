@@ -34,52 +34,50 @@ func parseRecord(data []byte) (r record, err error) {
 
 // replay takes up where earlier sequencers left off. It returns the rounds to
 // announce: those that they certified but may have told nobody of. It also
-// reports the opposite case, that Latest was announced and is not in the log.
-func (s *Sequencer) replay() (rounds []chain.Round, unlogged bool, err error) {
-	s.latest = s.cfg.Latest
-	handovers := slices.DeleteFunc(slices.Clone(s.cfg.Handovers), func(h proof.Handover) bool {
+// reports the opposite case, that the known round was announced and is not in the log.
+func (s *Sequencer) replay(known chain.Round) (rounds []chain.Round, unlogged bool, err error) {
+	s.latest = known
+	handovers := slices.DeleteFunc(slices.Clone(s.log.Handovers()), func(h proof.Handover) bool {
 		return h.Round > s.latest.Header.Round
 	})
 	s.enter(ballot.CurrentEpoch(s.env.Network, handovers))
 	s.advance(s.latest)
 
 	unlogged = s.latest.Header.Round > 0
-	for i, data := range s.cfg.Records {
+	for i, data := range s.log.Records() {
 		r, err := parseRecord(data)
 		if err != nil {
-			return nil, false, fmt.Errorf("sequencer record %d after round %d: %w", i, s.cfg.Latest.Header.Round, err)
+			return nil, false, fmt.Errorf("sequencer record %d after round %d: %w", i, known.Header.Round, err)
 		}
 		switch {
 		case r.Prepared != nil && r.Prepared.Block.Header.Epoch == s.epoch.Number:
 			s.remember(r.Prepared)
-		case r.Certified != nil && r.Certified.Header == s.cfg.Latest.Header:
+		case r.Certified != nil && r.Certified.Header == known.Header:
 			unlogged = false
 		case r.Certified != nil && r.Certified.Header.Previous == s.latest.Header.Hash():
 			s.advance(*r.Certified)
 			rounds = append(rounds, s.latest)
 		}
 	}
-	s.cfg.Records = nil
 	if last := s.best.Rank().Ballot; last.Term == s.ballot.Term {
 		s.ballot = last // this replica has already sequenced in this term
 	}
 	return rounds, unlogged, nil
 }
 
-// logLatest logs the certificates that an earlier sequencer announced and may
+// logAgain logs the certificates that an earlier sequencer announced and may
 // have died before logging: at most one prepare certificate's worth. This one
 // will leave them out of its ancestors, and its successor may not have heard of them.
-func (s *Sequencer) logLatest() {
-	latest := s.cfg.Latest
+func (s *Sequencer) logAgain(latest chain.Round) {
 	for n := max(latest.Header.Round, ballot.MaxAncestors+1) - ballot.MaxAncestors; n < latest.Header.Round; n++ {
-		round, err := s.cfg.Round(n)
+		round, err := s.log.Round(n)
 		if err != nil {
 			s.env.Log.Warn("cannot log a recent certificate again", "round", n, "error", err)
 			continue
 		}
-		s.cfg.Log(record{Certified: &round}.encode(), func() {})
+		s.log.Append(record{Certified: &round}.encode(), func() {})
 	}
-	s.cfg.Log(record{Certified: &latest}.encode(), func() {})
+	s.log.Append(record{Certified: &latest}.encode(), func() {})
 }
 
 // advance makes a round the latest, and starts the next epoch if it ends one.

@@ -29,35 +29,38 @@ import (
 
 // Defaults for Config.
 const (
-	DefaultRoundLength = time.Second
-	DefaultTimeout     = 4 * time.Second
-	DefaultMaxSpends   = 450_000
+	DefaultTimeout   = 4 * time.Second
+	DefaultMaxSpends = 450_000
 )
 
 // resendEvery is how long a request waits for its answer before it is repeated.
 const resendEvery = 200 * time.Millisecond
 
-// Config is what a new leader of shard 0 hands its sequencer.
-type Config struct {
-	// Claim proves that this replica owns its term.
-	Claim fence.Claim
+// Log is a replicated log that the sequencer's host leads for one term, with the
+// certified rounds that the host knows.
+type Log interface {
+	// Claim proves that the host owns its term.
+	Claim() fence.Claim
 	// Latest is the newest certified round known, and Handovers lead up to it.
-	Latest    chain.Round
-	Handovers []proof.Handover
+	Latest() chain.Round
+	Handovers() []proof.Handover
 	// Round returns a certified round shortly before Latest.
-	Round func(number uint64) (chain.Round, error)
-	// Records are all that sequencers passed to Log and that lie in the marked
+	Round(number uint64) (chain.Round, error)
+	// Records are all that sequencers passed to Append and that lie in the marked
 	// log after Latest's cut, in order.
-	Records [][]byte
-	// Log appends a record to shard 0's log. While the replica leads, it keeps
-	// records in order and drops none. It calls marked, which is never nil, on
-	// the loop once the record is marked.
-	Log func(record []byte, marked func())
-	// Certified, if set, is given each certified round, in order and on the
-	// loop, in place of a message to this replica.
-	Certified func(chain.Round)
+	Records() [][]byte
+	// Append logs a record. While the term lasts, the log keeps records in order
+	// and drops none. It calls marked, which is never nil, on the loop once the
+	// record is marked.
+	Append(record []byte, marked func())
+	// Learn is given each certified round, in order and on the loop, in place of
+	// a message to the host.
+	Learn(chain.Round)
+}
 
-	RoundLength time.Duration
+// Config is a sequencer's settings. Zero values are the defaults.
+type Config struct {
+	RoundLength time.Duration // the network's, if zero
 	// Timeout is how long a round may take from its close to its certificate.
 	// Repeated failures lengthen it, to at most double.
 	Timeout time.Duration
@@ -71,6 +74,7 @@ type Config struct {
 // Sequencer is one term's sequencer. Its methods are called on the loop.
 type Sequencer struct {
 	env loop.Env
+	log Log
 	cfg Config
 
 	latest   chain.Round
@@ -90,12 +94,13 @@ type Sequencer struct {
 
 // Start opens a ballot and closes the first round at once. The caller has
 // applied an entry of its own term, so Records is complete.
-func Start(env loop.Env, cfg Config) *Sequencer {
-	cfg.RoundLength = cmp.Or(cfg.RoundLength, DefaultRoundLength)
+func Start(env loop.Env, log Log, cfg Config) *Sequencer {
+	cfg.RoundLength = cmp.Or(cfg.RoundLength, env.Network.RoundLength)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	cfg.MaxSpends = cmp.Or(cfg.MaxSpends, DefaultMaxSpends)
-	s := &Sequencer{env: env, cfg: cfg, paces: map[uint16]*pace{}, ballot: proof.Ballot{Term: cfg.Claim.Term}}
-	recovered, unlogged, err := s.replay()
+	s := &Sequencer{env: env, log: log, cfg: cfg, paces: map[uint16]*pace{}, ballot: proof.Ballot{Term: log.Claim().Term}}
+	known := log.Latest()
+	recovered, unlogged, err := s.replay(known)
 	if err != nil {
 		s.stopped = true
 		env.Fail(err)
@@ -104,7 +109,7 @@ func Start(env loop.Env, cfg Config) *Sequencer {
 	// The host is not called back before Start has returned.
 	env.After(0, func() {
 		if unlogged && !s.stopped {
-			s.logLatest()
+			s.logAgain(known)
 		}
 		for _, round := range recovered {
 			if !s.stopped {
@@ -178,15 +183,13 @@ func (s *Sequencer) tick(at time.Duration) {
 func (s *Sequencer) announce(round chain.Round) {
 	m, nodes := &wire.Certified{Round: round}, s.env.Roster()
 	for _, n := range nodes.Aggregators() {
-		if n.Name != s.env.Name || s.cfg.Certified == nil {
+		if n.Name != s.env.Name {
 			s.env.Send(n.Name, m)
 		}
 	}
 	loop.Broadcast(s.env, nodes.Gateways(), m)
 	loop.Broadcast(s.env, nodes.Certifiers(), m)
-	if s.cfg.Certified != nil {
-		s.cfg.Certified(round)
-	}
+	s.log.Learn(round)
 }
 
 // sendExcept sends m to the certifiers that are not in done.

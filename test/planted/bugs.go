@@ -39,7 +39,7 @@ var bugs = []bug{
 	plant("certifier-signs-before-sync",
 		"internal/certifier/store.go", `s.waiting = append(s.waiting, f)`, `f()`),
 	plant("log-trimmed-past-the-stored-tree",
-		"internal/aggregator/upkeep.go", `r.log.Compact(r.spanOf(durable.Cut).Position)`, `r.log.Compact(l.span.Position)`),
+		"internal/shard/ledger/upkeep.go", `Compact(l.SpanIn(durable).Position)`, `Compact(l.Span().Position)`),
 	plant("log-checksums-not-checked",
 		"internal/intake/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
 
@@ -93,61 +93,61 @@ var bugs = []bug{
 
 	// Speculation and proofs.
 	plant("proof-from-an-overlay",
-		"internal/aggregator/apply.go", `		l.overlays = append(l.overlays[:depth], o)
+		"internal/shard/ledger/overlay.go", `		l.overlays = append(l.overlays[:depth], o)
 `, `		l.overlays = append(l.overlays[:depth], o)
-		if roots := *l.applied.Roots; len(l.overlays) == 1 && o.slice != nil && l.loaded() {
-			for s := int(l.span.First); s <= int(l.span.Last); s++ {
-				roots[s] = o.Root(uint8(s))
+		if roots := *l.applied.Roots; len(l.overlays) == 1 && o.Witness != nil && l.Loaded() {
+			for s := range l.Span().Subtrees {
+				roots[s] = o.Root(s)
 			}
-			l.snap, _ = l.tree.Certify(o.Overlay, &roots)
+			l.view.Snapshot, _ = l.tree.Certify(o.Overlay, &roots)
 		}
-`, "internal/aggregator/apply.go", `		snap, err = l.tree.Certify(o.Overlay, round.Roots)`, `		if snap = l.snap; snap.Round() < o.Round() {
-			snap, err = l.tree.Certify(o.Overlay, round.Roots)
+`, "internal/shard/ledger/apply.go", `		snapshot, err = l.tree.Certify(o.Overlay, round.Roots)`, `		if snapshot = l.view.Snapshot; snapshot.Round() < o.Round() {
+			snapshot, err = l.tree.Certify(o.Overlay, round.Roots)
 		}`),
 	plant("requeue-dropped",
-		"internal/aggregator/apply.go", `		if !o.open() {`, `		for _, e := range l.tail.between(l.tail.after, o.cut.Index) {
-			e.deadline = 0
+		"internal/shard/ledger/overlay.go", `		if !o.Open() {`, `		for _, e := range l.Between(l.tail.after, o.Cut.Index) {
+			e.Deadline = 0
 		}
-		if !o.open() {`),
+		if !o.Open() {`),
 	plant("overlay-known-by-round-alone",
-		"internal/aggregator/apply.go", ` && l.overlays[0].cut == span.Position`, ``),
+		"internal/shard/ledger/apply.go", ` && l.overlays[0].Cut == span.Position`, ``),
 	plant("expired-spend-certified",
-		"internal/aggregator/tail.go", `if e.deadline < round {`, `if false {`),
+		"internal/shard/ledger/overlay.go", `if e.Deadline < round {`, `if false {`),
 	plant("expires-a-round-early",
-		"internal/aggregator/leader.go", `e.deadline > a.ledger.round() {`, `e.deadline > a.ledger.round()+1 {`),
+		"internal/shard/ledger/tail.go", `e.Deadline <= l.Round()`, `e.Deadline <= l.Round()+1`),
 
 	// Admission and answers.
 	plant("rival-accepted",
-		"internal/aggregator/admit.go", `case pending && !first.entry.resolved:`, `case pending && !first.entry.resolved && first.entry.leaves[first.index].Payload == s.raw.Payload():`),
+		"internal/shard/admit/admit.go", `case pending && !first.batch.decided:`, `case pending && !first.batch.decided && first.batch.Leaves[first.index].Payload == s.raw.Payload():`),
 	plant("screened-against-an-old-round",
-		"internal/aggregator/admit.go", `case s.unspent != l.snap || s.unspent == nil:`, `case s.unspent == nil:`),
+		"internal/shard/admit/admit.go", `case s.unspent != snapshot || s.unspent == nil:`, `case s.unspent == nil || snapshot == nil:`),
 	plant("conflict-called-success",
-		"internal/aggregator/prove.go", `case spent && leaf.Payload == a.payload:`, `case spent && leaf.Round < 1<<60:`),
+		"internal/shard/answer/ask.go", `case spent && leaf.Payload == a.Payload:`, `case spent && leaf.Round < 1<<60:`),
 	plant("unknown-called-refused",
-		"internal/aggregator/prove.go", `		return wire.Unknown`, `		return wire.Again`),
+		"internal/shard/answer/ask.go", `wire.Unknown`, `wire.Again`),
 	plant("answers-before-catching-up",
-		"internal/aggregator/apply.go", `r.caughtUp || r.rounds.polled() && l.round() >= r.rounds.heardOf`, `true`),
+		"internal/shard/ledger/standing.go", `if l.atNewestRound() {`, `if true {`),
 	plant("admits-a-range-it-gave-away",
-		"internal/aggregator/admit.go", `case s.id[0] > a.last || !born:`, `case !born:`),
+		"internal/shard/admit/admit.go", `case s.id[0] > a.last || !born:`, `case !born:`),
 
 	// Bugs that the simulation found in the product, put back. Those that take
 	// thousands of seeds to show are left to its regression seeds.
 	plant("round-dropped-on-a-full-disk",
-		"internal/aggregator/rounds.go", `		s.keep(offers)
+		"internal/consensus/rounds/store.go", `		k.keep(candidates)
 `, ``),
 	plant("copy-stuck-across-a-split",
-		"internal/aggregator/transfer.go", `t.gone || m.Gone`, `false`,
-		"internal/aggregator/transfer.go", `!l.loaded() && t.misses > 0`, `false`),
+		"internal/shard/fetch/fetch.go", `t.Gone || m.Gone`, `false`,
+		"internal/shard/recovery/recovery.go", `!l.Loaded() && p.Misses > 0`, `false`),
 	plant("log-trimmed-past-a-copying-follower",
 		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
-		"internal/aggregator/reach.go", `if a.reach.overheard >= a.ledger.round() {`, `if false {`).in(sim.LostSlices),
+		"internal/shard/propose/proposer.go", `if p.flow.FollowerHears(p.ledger.Round()) {`, `if false {`).in(sim.LostSlices),
 	plant("rebuilt-without-the-range-it-gave-away",
-		"internal/aggregator/gifts.go", `s <= int(g.Last) && !r.released.has(g.Shard)`, `false`).in(sim.Splits),
+		"internal/shard/split/ceded.go", `if s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),
 	plant("nothing-relayed",
-		"internal/aggregator/relay.go", `		return true
+		"internal/shard/relay.go", `		return true
 	}
 	return false`, `	}
 	return false`).in(sim.CutLeaders),

@@ -4,7 +4,7 @@ import (
 	"reflect"
 	"time"
 
-	"keelstone.example/keelstone/internal/aggregator"
+	"keelstone.example/keelstone/internal/shard"
 )
 
 // holdDown keeps a machine from restarting for d.
@@ -138,7 +138,7 @@ func (r *run) handOver() {
 	}
 	r.injected("clean-shutdown", m)
 	l := m.life
-	l.After(0, l.node.(*aggregator.Replica).Handover)
+	l.After(0, l.node.(*shard.Replica).Handover)
 	r.lasting(r.between(0, 2*time.Second), func() {
 		if !l.over() {
 			r.stop(m, false, r.spell())

@@ -7,7 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/disk"
@@ -15,6 +14,9 @@ import (
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/loop"
 	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/sequencer"
+	"keelstone.example/keelstone/internal/shard"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/simloop"
 	"keelstone.example/keelstone/internal/wire"
 )
@@ -29,7 +31,7 @@ type machine struct {
 	id     roster.Node
 	leaves genesis.Source
 	life   *life
-	opened []*aggregator.Replica // one for each start
+	opened []*shard.Replica // one for each start
 
 	lie      lie  // of a certifier
 	soloist  bool // a twin that leads with no peers and no real claims
@@ -88,10 +90,12 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	if m.certifies() {
 		l.node, err = certifier.Start(env, certifier.Config{Workers: 2})
 	} else {
-		var replica *aggregator.Replica
-		replica, err = aggregator.Start(env, aggregator.Config{
-			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.intake, MaxRate: p.maxRate, MinStep: p.minStep,
-			CertifyDelay: p.certifyDelay, CertifyTimeout: p.certifyTimeout,
+		var replica *shard.Replica
+		replica, err = shard.Start(env, shard.Config{
+			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.intake, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
+			StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
+				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout})
+			},
 		})
 		if l.node = replica; err == nil {
 			m.opened = append(m.opened, replica)

@@ -9,15 +9,16 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/aggregator"
 	"keelstone.example/keelstone/internal/chain"
 	"keelstone.example/keelstone/internal/chain/chaintest"
 	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/disk"
 	"keelstone.example/keelstone/internal/genesis"
 	"keelstone.example/keelstone/internal/history"
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -69,13 +70,13 @@ func New(t testing.TB) *Replica {
 func (r *Replica) Store(scan func(subtree uint8, visit func([]proof.Leaf) error) error) {
 	r.t.Helper()
 	data := disk.OS(r.Path(config.DataDir))
-	files, err := disk.Sub(data, aggregator.HistoryDir)
+	files, err := disk.Sub(data, rounds.Dir)
 	Check(r.t, err)
 	rounds, err := history.Open(files, r.Genesis)
 	Check(r.t, err)
 	defer rounds.Close()
 	Check(r.t, rounds.Append(r.Chain.Rounds[1:]...))
-	files, err = disk.Sub(data, aggregator.LeavesDir)
+	files, err = disk.Sub(data, ledger.Dir)
 	Check(r.t, err)
 	store, err := leafstore.Open(files, leafstore.Options{BlockPages: 2})
 	Check(r.t, err)

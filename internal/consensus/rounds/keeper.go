@@ -1,0 +1,179 @@
+// Package rounds follows the certified rounds for one replica. It learns them
+// from anyone, verifies them, stores them in order, and serves them to others.
+//
+// It also knows whether those are all the rounds that there are. A disk may be
+// old and a process may have been held up, so only the committee can say that:
+// see [Keeper.Polled].
+package rounds
+
+import (
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Dir is the folder of the stored rounds in a replica's data folder.
+const Dir = "history"
+
+// MaxLag is how many rounds a replica may be behind and still answer.
+const MaxLag = 2
+
+// Config is what a Keeper needs of its host.
+type Config struct {
+	Genesis chain.Block
+	// TickEvery is how often the host calls Tick.
+	TickEvery time.Duration
+	// Changed is called whenever rounds have been verified or stored.
+	Changed func()
+	// Damaged is called for each stored round that must be fetched again.
+	Damaged func()
+}
+
+// Keeper is one replica's certified rounds. It lives on the loop.
+type Keeper struct {
+	env      loop.Env
+	cfg      Config
+	history  *history.Store
+	verifier *proof.Verifier
+
+	latest    chain.Round   // the newest stored
+	heardOf   uint64        // the newest verified, stored or not
+	learnedAt time.Duration // when latest last rose; 0 if it has not
+
+	poll     poll
+	tickedAt time.Duration
+
+	unverified []candidate
+	unsaved    []candidate // verified, but after a gap or a full disk; nobody else may have them
+	storing    bool
+	damaged    uint64 // a stored round to fetch again; 0 if none
+	turn       int    // which peer to ask next
+	serving    int    // reads for others that are running
+}
+
+// Open reads the stored rounds, and asks the committee how many there are.
+func Open(env loop.Env, cfg Config) (*Keeper, error) {
+	files, err := disk.Sub(env.FS, Dir)
+	if err != nil {
+		return nil, err
+	}
+	stored, err := history.Open(files, cfg.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	k := &Keeper{
+		env: env, cfg: cfg, history: stored, verifier: proof.NewShapedVerifier(env.Network, env.Shape),
+		latest: stored.Latest(), tickedAt: env.Elapsed(),
+	}
+	k.heardOf = k.Number()
+	k.startPoll()
+	k.Tick()
+	return k, k.verifier.Learn(stored.Handovers()...)
+}
+
+// Latest returns the newest stored round.
+func (k *Keeper) Latest() chain.Round { return k.latest }
+
+// Number returns the number of the newest stored round.
+func (k *Keeper) Number() uint64 { return k.latest.Header.Round }
+
+// HeardOf returns the number of the newest verified round, stored or not.
+func (k *Keeper) HeardOf() uint64 { return k.heardOf }
+
+// Age returns the time since a round was last stored.
+func (k *Keeper) Age() time.Duration { return k.env.Elapsed() - k.learnedAt }
+
+// Get reads a stored round. Call it from a job.
+func (k *Keeper) Get(number uint64) (chain.Round, error) { return k.history.Get(number) }
+
+// Handovers returns the last round of each finished epoch.
+func (k *Keeper) Handovers() []proof.Handover { return k.history.Handovers() }
+
+// Complete reports whether the stored rounds are all that the committee knew
+// of, but for those that are still arriving.
+func (k *Keeper) Complete() bool { return k.Polled() && k.Number()+MaxLag >= k.heardOf }
+
+// Paused reports whether, for all that this replica can tell, rounds are not being certified.
+func (k *Keeper) Paused() bool {
+	return !k.Complete() || k.learnedAt == 0 || k.Age() >= PausedAfter(k.env.Network.RoundLength)
+}
+
+// PausedAfter is how long with no new round counts as a pause: five rounds, and
+// at least five seconds.
+func PausedAfter(roundLength time.Duration) time.Duration { return 5 * max(time.Second, roundLength) }
+
+// OutOfRoom reports whether the next round is here, and found no room on the disk.
+func (k *Keeper) OutOfRoom() bool {
+	return len(k.unsaved) > 0 && k.unsaved[0].Header.Round == k.Number()+1
+}
+
+// Tick asks again for whatever is missing.
+func (k *Keeper) Tick() {
+	k.noteTick()
+	if k.OutOfRoom() {
+		k.Learn(k.unsaved[0].Round)
+	}
+	quiet := k.learnedAt == 0 || k.Age() > k.env.Network.RoundLength*3/2
+	if quiet || !k.Polled() {
+		loop.Broadcast(k.env, k.env.Roster().Certifiers(), &wire.LatestRequest{ID: k.poll.nonce})
+	}
+	if quiet || k.heardOf > k.Number() {
+		k.turn++
+		k.fetchNext()
+	}
+	if k.damaged != 0 {
+		k.turn++
+		k.fetch(k.damaged, 1)
+	}
+}
+
+func (k *Keeper) fetchNext() { k.fetch(k.Number()+1, wire.MaxRounds) }
+
+func (k *Keeper) fetch(from uint64, count int) {
+	peers := roster.Except(k.env.Roster().Aggregators(), k.env.Name)
+	if len(peers) > 0 {
+		k.env.Send(peers[k.turn%len(peers)].Name, &wire.RoundsRequest{From: from, Count: count})
+	}
+}
+
+// Handle takes the messages that carry rounds or ask for them, and ignores others.
+func (k *Keeper) Handle(from roster.Node, m any) {
+	switch m := m.(type) {
+	case *wire.Certified:
+		k.take(candidate{Round: m.Round, seat: noSeat})
+	case *wire.Rounds:
+		for _, round := range m.Rounds {
+			k.take(candidate{Round: round, seat: noSeat})
+		}
+	case *wire.Latest:
+		k.takeLatest(from, m)
+	default:
+		k.serve(from, m)
+	}
+	k.store()
+}
+
+// Learn takes a round from this process itself.
+func (k *Keeper) Learn(round chain.Round) {
+	k.take(candidate{Round: round, seat: noSeat})
+	k.store()
+}
+
+// NoteDamage reports whether err names a damaged stored round, and if so has
+// it fetched again. The lowest goes first: a round's repair reads those before it.
+func (k *Keeper) NoteDamage(err error) bool {
+	damage, ok := errors.AsType[*history.DamageError](err)
+	if ok && (k.damaged == 0 || damage.Round < k.damaged) {
+		k.env.Log.Warn("a stored round is damaged; fetching it from a peer", "round", damage.Round)
+		k.cfg.Damaged()
+		k.damaged = damage.Round
+	}
+	return ok
+}

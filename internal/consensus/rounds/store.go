@@ -1,0 +1,132 @@
+package rounds
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	maxUnverified = 4 * wire.MaxRounds
+	noSeat        = -1
+)
+
+// candidate is a round that someone says is certified.
+type candidate struct {
+	chain.Round
+	handovers []proof.Handover
+	seat      int    // of the certifier that gave it in answer to a poll, or noSeat
+	nonce     uint64 // of that poll
+}
+
+func byRound(a, b candidate) int { return cmp.Compare(a.Header.Round, b.Header.Round) }
+
+// takeLatest takes a node's newest round. Once a few are waiting it takes only
+// one from each certifier, so that a liar cannot fill the queue.
+func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
+	c := candidate{Round: m.Round, handovers: m.Handovers, seat: noSeat, nonce: m.ID}
+	answersPoll := from.Role == roster.Certifier && m.ID == k.poll.nonce && !k.poll.answered.Has(from.Index)
+	if answersPoll {
+		c.seat = from.Index
+	}
+	repeated := slices.ContainsFunc(k.unverified, func(other candidate) bool { return other.seat == c.seat })
+	if len(k.unverified) < proof.CommitteeSize || answersPoll && !repeated {
+		k.take(c)
+	}
+}
+
+func (k *Keeper) take(c candidate) {
+	number := c.Header.Round
+	wanted := number > k.Number() || number == k.damaged && number != 0
+	switch {
+	case !wanted:
+		k.count(c)
+	case len(k.unverified) < maxUnverified:
+		k.unverified = append(k.unverified, c)
+	}
+}
+
+// store verifies the waiting candidates, and stores those that come next.
+func (k *Keeper) store() {
+	if k.storing || len(k.unverified) == 0 {
+		return
+	}
+	candidates, unsaved, damaged, before := k.unverified, k.unsaved, k.damaged, k.Number()
+	k.unverified, k.storing = nil, true
+	var err error
+	k.env.Go(func() {
+		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return k.verify(c) != nil })
+		candidates = append(candidates, unsaved...)
+		slices.SortStableFunc(candidates, byRound)
+		err = k.write(candidates, damaged)
+	}, func() {
+		k.storing, k.latest = false, k.history.Latest()
+		for _, c := range candidates {
+			k.heardOf = max(k.heardOf, c.Header.Round)
+			k.count(c)
+			if c.Header.Round == k.damaged && damaged == k.damaged {
+				k.damaged = 0
+			}
+		}
+		k.keep(candidates)
+		passing := err == nil || errors.Is(err, disk.ErrFull) || k.NoteDamage(err)
+		if !passing {
+			k.env.Fail(fmt.Errorf("store certified rounds: %w", err))
+			return
+		}
+		if k.Number() > before {
+			k.learnedAt = k.env.Elapsed()
+			if k.heardOf > k.Number() {
+				k.fetchNext()
+			}
+		}
+		k.cfg.Changed()
+		k.store()
+	})
+}
+
+// verify runs in a job.
+func (k *Keeper) verify(c candidate) error {
+	if err := k.verifier.Learn(c.handovers...); err != nil {
+		return err
+	}
+	return c.Verify(k.verifier)
+}
+
+// keep holds on to the oldest of the verified, sorted rounds that were not stored.
+func (k *Keeper) keep(verified []candidate) {
+	verified = slices.DeleteFunc(verified, func(c candidate) bool { return c.Header.Round <= k.Number() })
+	verified = slices.CompactFunc(verified, func(a, b candidate) bool { return byRound(a, b) == 0 })
+	k.unsaved = slices.Clone(verified[:min(len(verified), wire.MaxRounds)])
+}
+
+// write runs in a job. verified is sorted by round.
+func (k *Keeper) write(verified []candidate, damaged uint64) error {
+	repair := slices.IndexFunc(verified, func(c candidate) bool { return c.Header.Round == damaged })
+	if repair >= 0 && damaged != 0 {
+		if err := k.history.Repair(verified[repair].Round); err != nil {
+			return err
+		}
+	}
+	var run []chain.Round
+	next := k.history.Latest().Header.Round + 1
+	for _, c := range verified {
+		if c.Header.Round == next {
+			run = append(run, c.Round)
+			next++
+		}
+	}
+	if len(run) == 0 {
+		return nil
+	}
+	fault.Point("kill.before-round-stored")
+	return k.history.Append(run...)
+}

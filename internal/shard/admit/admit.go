@@ -1,0 +1,121 @@
+package admit
+
+import (
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// admit logs the spends that are first for their states. A state is free only
+// if it is unspent in the applied snapshot and not pending past that snapshot's
+// cut, so a spend that was screened against an older one is screened again.
+func (a *Admitter) admit(spends []spend) {
+	if a.stopped || a.ledger.Standing() == ledger.Unsure {
+		a.sendBack(spends)
+		return
+	}
+	refusal, bottleneck := a.ReviewHealth(), flow.NoBottleneck
+	if refusal == 0 {
+		bottleneck = a.reviewLoad()
+	}
+	snapshot, born, credit := a.ledger.View().Snapshot, a.ledger.Born(), a.flow.Credit(a.env.Elapsed())
+	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
+	var stale []spend
+	for i := range spends {
+		s := &spends[i]
+		first, pending := a.pending[s.id]
+		switch {
+		case s.unspent != snapshot || s.unspent == nil:
+			stale = append(stale, *s)
+		case pending && !first.batch.decided:
+			a.join(first, s, out)
+		case s.id[0] > a.last || !born:
+			out.Add(s.Origin, wire.Again, nil)
+		case refusal != 0:
+			out.Refuse(s.Origin, refusal)
+		case bottleneck != flow.NoBottleneck:
+			out.Shed(s.Origin, bottleneck)
+		case float64(b.Weight()) >= credit:
+			out.Shed(s.Origin, flow.RateSpent)
+		default:
+			a.add(b, s, out)
+		}
+	}
+	if len(b.Leaves) > 0 {
+		a.log(b, out)
+	}
+	out.Send()
+	if len(stale) > 0 {
+		a.screenAgain(stale...)
+	}
+}
+
+// add makes a spend the first for its state. A bucket that it will need is read
+// now, so that closing the round need not wait for it.
+func (a *Admitter) add(b *batch, s *spend, out *answer.Replies) {
+	if s.costly {
+		id := s.id
+		queued := a.cfg.Prover.Read(func(v ledger.View, _ *answer.Replies) error { return v.Snapshot.Warm(id) }, nil)
+		if !queued {
+			out.Shed(s.Origin, flow.ReadsBehind)
+			return
+		}
+	}
+	a.pending[s.id] = slot{b, len(b.Leaves)}
+	b.wait(s.Origin, len(b.Leaves))
+	b.Add(s.id, s.raw, s.costly)
+	a.waiters++
+}
+
+func (a *Admitter) log(b *batch, out *answer.Replies) {
+	logged := a.ledger.Propose(b.Entry, func() { a.accept(b) })
+	if !logged {
+		a.forget(b)
+		for _, ask := range b.takeAsks() {
+			a.waiters--
+			out.Add(ask.Origin, wire.Again, nil)
+		}
+		return
+	}
+	fault.Point("kill.after-propose")
+	meters.Admitted.Add(float64(len(b.Leaves)))
+	a.batches = append(a.batches, b)
+	a.backlog += b.Weight()
+	a.flow.Charge(b.Weight(), a.env.Elapsed())
+}
+
+// accept tells those who wait for a marked entry that their spend is safe.
+func (a *Admitter) accept(b *batch) {
+	fault.Point("kill.before-accepted")
+	a.cfg.Marked(b.Entry)
+	meters.MarkSeconds.Observe((a.env.Elapsed() - b.ProposedAt).Seconds())
+	out, body := a.cfg.Outlet.Replies(), wire.AcceptedBody(b.At, b.Deadline)
+	for _, w := range b.waiters {
+		out.Add(w.origin(), wire.Accepted, body)
+	}
+	out.Send()
+}
+
+// join makes a spend wait for the one that is first for its state. A duplicate
+// shares its fate. A rival gets the proof that it lost, or is sent round again
+// if the first expires.
+func (a *Admitter) join(first slot, s *spend, out *answer.Replies) {
+	b := first.batch
+	duplicate := b.Leaves[first.index].Payload == s.raw.Payload()
+	if duplicate && b.Marked() {
+		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))
+	}
+	switch {
+	case a.waiters >= flow.MaxWaiters:
+		out.Add(s.Origin, wire.Unknown, nil)
+		return
+	case duplicate:
+		b.wait(s.Origin, first.index)
+	default:
+		b.rivals = append(b.rivals, s.ask(answer.Rival))
+	}
+	a.waiters++
+}

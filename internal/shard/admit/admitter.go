@@ -1,0 +1,174 @@
+// Package admit takes spends from the gateways into a shard's log, and sees that
+// each gets its answer.
+//
+// A spend is screened in a job: its signature is checked, and its state looked
+// up. If it is then the first for its state it is logged. A duplicate or a rival
+// waits for the first. Once a round decides the entry, all who wait get proofs.
+//
+// An Admitter lives for one term, and none of it is durable: the next leader
+// derives it from the log.
+package admit
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// usualPending is more than a leader has pending at peak, without a backlog.
+const usualPending = 400_000
+
+// Prover makes the proofs that spends are answered with.
+type Prover interface {
+	// Read queues work that needs a bucket from the disk, unless too much waits.
+	Read(work func(ledger.View, *answer.Replies) error, done func(error)) bool
+	// Deliver answers asks in their turn, and then calls done.
+	Deliver(asks func() []answer.Ask, done func())
+	// ProofWait is how long the oldest delivery has waited.
+	ProofWait() time.Duration
+}
+
+// Log is what admission must know of the replicated log's health.
+type Log interface {
+	Witnessed() bool
+	Trouble() error
+}
+
+// Config is what an Admitter stands on.
+type Config struct {
+	Ledger *ledger.Ledger
+	Log    Log
+	Prover Prover
+	Outlet *answer.Outlet
+	Flow   *flow.Controller
+	// Paused reports whether rounds are paused.
+	Paused func() bool
+	// Strained reports whether the process is close to its memory cap just now.
+	Strained func() bool
+	// Marked is given each entry of spends, just before they are called accepted.
+	Marked func(*ledger.Entry)
+}
+
+// Admitter admits spends for one term. It lives on the loop.
+type Admitter struct {
+	env     loop.Env
+	cfg     Config
+	ledger  *ledger.Ledger
+	flow    *flow.Controller
+	stopped bool
+
+	arrivals    arrivals
+	batches     []*batch            // the entries of spends that no applied round has passed, in log order
+	pending     map[proof.Hash]slot // the spend that is first for each state in those
+	mostPending int                 // since pending was made
+	backlog     int                 // weight that is logged and not yet answered
+	waiters     int
+	last        uint8 // the top of the range that it admits for
+}
+
+// Start returns the admitter of a new term. The ledger must have the whole log.
+func Start(env loop.Env, cfg Config) *Admitter {
+	l := cfg.Ledger
+	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, last: l.Span().Last, pending: make(map[proof.Hash]slot, l.TailSpends())}
+	for _, e := range l.Tail() {
+		if e.Split != nil {
+			a.last = min(a.last, e.Split.First-1)
+		}
+		if l.Decided(e) {
+			continue
+		}
+		// A state is logged again only once its earlier entry has expired.
+		b := &batch{Entry: e}
+		for i := range e.Leaves {
+			a.pending[e.Leaves[i].ID] = slot{b, i}
+		}
+		a.batches = append(a.batches, b)
+		a.backlog += e.Weight()
+	}
+	return a
+}
+
+// Pending returns the number of states that have an undecided spend.
+func (a *Admitter) Pending() int { return len(a.pending) }
+
+// Stop ends the term. Whoever waits is told to ask the next leader.
+func (a *Admitter) Stop() {
+	a.stopped = true
+	out := a.cfg.Outlet.Replies()
+	for _, b := range a.batches {
+		for _, ask := range b.takeAsks() {
+			out.GiveUp(ask)
+		}
+	}
+	out.Send()
+	a.sendBack(a.arrivals.waiting())
+}
+
+// sendBack tells the gateways to submit spends again, to whoever leads.
+func (a *Admitter) sendBack(spends []spend) {
+	out := a.cfg.Outlet.Replies()
+	for i := range spends {
+		out.Add(spends[i].Origin, wire.Again, nil)
+	}
+	out.Send()
+}
+
+// Applied takes each applied round. It answers those who wait for the entries
+// that the round has passed, and for those that it left behind at their deadline.
+func (a *Admitter) Applied() {
+	for _, b := range a.batches {
+		if b.decided || !a.ledger.Decided(b.Entry) {
+			continue
+		}
+		b.decided = true
+		waiters := len(b.waiters) + len(b.rivals)
+		a.cfg.Prover.Deliver(b.takeAsks, func() {
+			a.forget(b) // only now, as it takes a while
+			a.backlog -= b.Weight()
+			a.waiters -= waiters
+		})
+	}
+	cut := a.ledger.Span().Index
+	a.batches = slices.DeleteFunc(a.batches, func(b *batch) bool { return b.At.Index <= cut })
+}
+
+// forget takes a batch's states out of pending.
+func (a *Admitter) forget(b *batch) {
+	for i := range b.Leaves {
+		id := b.Leaves[i].ID
+		if a.pending[id].batch == b {
+			delete(a.pending, id)
+		}
+	}
+}
+
+// Tick gives back what a backlog made pending grow by, which a map never does.
+func (a *Admitter) Tick() {
+	a.mostPending = max(a.mostPending, len(a.pending))
+	if a.mostPending > usualPending && len(a.pending) < a.mostPending/4 {
+		pending := make(map[proof.Hash]slot, len(a.pending))
+		maps.Copy(pending, a.pending)
+		a.pending, a.mostPending = pending, 0
+	}
+}
+
+// Split logs the entry that gives the top of the range away, if none has yet, and
+// admits nothing more for it.
+func (a *Admitter) Split(split wire.Split) {
+	span := a.ledger.Span()
+	underWay := a.last != span.Last
+	if underWay || split.First <= span.First || split.First > span.Last || !a.ledger.Born() {
+		return
+	}
+	logged := a.ledger.Propose(ledger.NewSplit(split), nil)
+	if logged {
+		a.last = split.First - 1
+	}
+}

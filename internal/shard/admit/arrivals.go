@@ -1,0 +1,128 @@
+package admit
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// spend is a submitted spend on its way to the log.
+type spend struct {
+	answer.Origin
+	raw     *proof.Spend
+	came    time.Duration
+	id      proof.Hash
+	signed  bool           // its signature is good, and id is set
+	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
+	costly  bool           // its bucket must be read and shown
+}
+
+func (s *spend) ask(purpose answer.Purpose) answer.Ask {
+	return answer.Ask{Origin: s.Origin, ID: s.id, Payload: s.raw.Payload(), Purpose: purpose}
+}
+
+// arrivals is the queue in front of screening.
+type arrivals struct {
+	spends    []spend // from head on
+	head      int
+	inJobs    int // spends
+	jobs      int
+	gathering bool // a timer will screen what is waiting
+}
+
+func (q *arrivals) waiting() []spend { return q.spends[q.head:] }
+func (q *arrivals) len() int         { return len(q.spends) - q.head }
+
+// oldest returns how long the first has waited.
+func (q *arrivals) oldest(now time.Duration) time.Duration {
+	if q.len() == 0 {
+		return 0
+	}
+	return now - q.spends[q.head].came
+}
+
+// drop removes the first n, and reuses the space once most of it is free.
+func (q *arrivals) drop(n int) {
+	q.head += n
+	if q.head >= q.len() {
+		q.spends, q.head = slices.Delete(q.spends, 0, q.head), 0
+	}
+}
+
+// Submit takes a gateway's spends.
+func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
+	q, now := &a.arrivals, a.env.Elapsed()
+	switch {
+	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
+		a.cfg.Outlet.RefuseAll(from, m.Tags, wire.Invalid)
+		return
+	case a.ledger.Standing() == ledger.Unsure:
+		a.cfg.Outlet.AgainAll(from, m.Tags)
+		return
+	case a.flow.Screening.Full(q.len(), q.inJobs, a.ledger.Room(), q.oldest(now)):
+		a.cfg.Outlet.ShedAll(from, m.Tags, flow.ScreeningBehind)
+		return
+	}
+	// A leader that logs nothing at all still screens, to answer spends of spent states.
+	bottleneck := a.reviewLoad()
+	shed := bottleneck != flow.NoBottleneck && a.ReviewHealth() == 0
+	if shed {
+		a.cfg.Outlet.ShedAll(from, m.Tags, bottleneck)
+		return
+	}
+	for i, tag := range m.Tags {
+		q.spends = append(q.spends, spend{Origin: answer.OriginOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
+	}
+	a.gather(flow.GatherSpends)
+}
+
+// screenAgain queues spends whose screening a new round has overtaken.
+func (a *Admitter) screenAgain(spends ...spend) {
+	if a.stopped {
+		a.sendBack(spends)
+		return
+	}
+	a.arrivals.spends = append(a.arrivals.spends, spends...)
+	a.gather(flow.GatherSpends)
+}
+
+// gather screens the arrivals while there are at least enough, and sees that
+// the rest do not wait long. If the tree was just found damaged they stay, and
+// Stop sends them back.
+func (a *Admitter) gather(enough int) {
+	q := &a.arrivals
+	if a.ledger.Standing() != ledger.Unsure { // then admit sends them round again
+		a.shedLate()
+	}
+	for q.len() >= enough && q.jobs < flow.MaxScreeners && a.ledger.Loaded() {
+		n := min(q.len(), a.flow.Screening.Batch())
+		a.screen(slices.Clone(q.waiting()[:n]))
+		q.drop(n)
+	}
+	if q.len() == 0 || q.gathering {
+		return
+	}
+	q.gathering = true
+	a.env.After(flow.GatherFor, func() {
+		q.gathering = false
+		if !a.stopped {
+			a.gather(1)
+		}
+	})
+}
+
+func (a *Admitter) shedLate() {
+	q, out, now := &a.arrivals, a.cfg.Outlet.UrgentReplies(), a.env.Elapsed()
+	for a.flow.Screening.Hopeless(q.len(), q.oldest(now)) {
+		out.Shed(q.waiting()[0].Origin, flow.ScreeningBehind)
+		q.drop(1)
+	}
+	out.Send()
+}

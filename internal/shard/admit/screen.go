@@ -1,0 +1,129 @@
+package admit
+
+import (
+	"errors"
+	"sync"
+
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/sigcheck"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// screen checks signatures and looks the states up, in a job. It answers
+// forgeries and spent states there, and hands the rest to admit.
+func (a *Admitter) screen(spends []spend) {
+	q, n := &a.arrivals, len(spends)
+	view, start := a.ledger.View(), a.env.Elapsed()
+	q.jobs++
+	q.inJobs += n
+	var unread []spend
+	a.ledger.Run(func() error {
+		out := a.cfg.Outlet.Replies()
+		spends = checkSignatures(a.env.Network.ID, spends, out)
+		spends, unread = sift(view, spends, out)
+		out.Send()
+		return nil
+	}, func(error) {
+		q.jobs--
+		q.inJobs -= n
+		a.flow.Screening.NoteJob(n, a.env.Elapsed()-start)
+		for _, s := range unread {
+			a.readBucket(s)
+		}
+		a.admit(spends)
+		if !a.stopped {
+			a.gather(flow.GatherSpends)
+		}
+	})
+}
+
+type signatureScratch struct {
+	spends [flow.MaxBatch * proof.SpendSize]byte
+	ids    [flow.MaxBatch]proof.Hash
+	ok     [flow.MaxBatch]bool
+}
+
+var signatureScratches = sync.Pool{New: func() any { return new(signatureScratch) }}
+
+// checkSignatures returns the spends that their owners signed, and refuses the rest.
+func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []spend {
+	scratch := signatureScratches.Get().(*signatureScratch)
+	defer signatureScratches.Put(scratch)
+	unchecked := scratch.spends[:0]
+	for i := range spends {
+		if !spends[i].signed {
+			unchecked = append(unchecked, spends[i].raw[:]...)
+		}
+	}
+	count := len(unchecked) / proof.SpendSize
+	ids, ok := scratch.ids[:count], scratch.ok[:count]
+	sigcheck.Spends(network, unchecked, ids, ok)
+	good := spends[:0]
+	for _, s := range spends {
+		if !s.signed {
+			s.id, s.signed = ids[0], ok[0]
+			ids, ok = ids[1:], ok[1:]
+		}
+		if s.signed {
+			good = append(good, s)
+		} else {
+			out.Refuse(s.Origin, wire.Invalid)
+		}
+	}
+	return good
+}
+
+// sift answers the spends whose states are spent. It returns those that memory
+// shows to be unspent, or that the view is too old for, and those that need a read.
+func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []spend) {
+	rest = spends[:0]
+	for _, s := range tree.Peeking(v.Snapshot, spends, func(s *spend) *proof.Hash { return &s.id }) {
+		if !v.Span.Has(s.id[0]) {
+			out.Add(s.Origin, wire.Again, nil)
+			continue
+		}
+		clash, full := v.Snapshot.Peek(s.id)
+		s.costly = clash || full
+		var spent bool
+		var err error
+		if clash && s.unspent != v.Snapshot {
+			spent, err = out.Prove(v, s.ask(answer.Screened), false)
+		}
+		switch {
+		case spent:
+		case errors.Is(err, tree.ErrNeedsRead):
+			unread = append(unread, s)
+		case err != nil: // admit has it screened again
+			rest = append(rest, s)
+		default:
+			s.unspent = v.Snapshot
+			rest = append(rest, s)
+		}
+	}
+	return rest, unread
+}
+
+// readBucket settles from the disk whether a state with a clashing tag is spent.
+func (a *Admitter) readBucket(s spend) {
+	var spent bool
+	queued := a.cfg.Prover.Read(func(v ledger.View, out *answer.Replies) (err error) {
+		spent, err = out.Prove(v, s.ask(answer.Screened), true)
+		if err == nil {
+			s.unspent = v.Snapshot
+		}
+		return err
+	}, func(error) {
+		if !spent {
+			a.screenAgain(s)
+		}
+	})
+	if !queued {
+		out := a.cfg.Outlet.Replies()
+		out.Shed(s.Origin, flow.ReadsBehind)
+		out.Send()
+	}
+}

@@ -1,0 +1,72 @@
+package answer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// Proofs wait while maxUnsent bytes are queued for a gateway, unless it has taken
+// nothing for stuckFor, when it would only hold up the others.
+const (
+	maxUnsent = 8 << 20
+	stuckFor  = 200 * time.Millisecond
+)
+
+// Outlet is the way to the gateways. Jobs may send through it.
+type Outlet struct {
+	loop  loop.Loop
+	links [roster.MaxNodes]link
+}
+
+// link is the way to one gateway.
+type link struct {
+	queued, written atomic.Int64 // bytes, ever
+	seen            int64        // the loop's: written, when it last changed
+	seenAt          time.Duration
+}
+
+// NewOutlet returns an outlet that sends through l.
+func NewOutlet(l loop.Loop) *Outlet { return &Outlet{loop: l} }
+
+// Congested reports whether one of the gateways is working through a long queue.
+func (o *Outlet) Congested(gateways int) (congested bool) {
+	now := o.loop.Elapsed()
+	for i := range gateways {
+		link := &o.links[i]
+		written := link.written.Load()
+		if written != link.seen {
+			link.seen, link.seenAt = written, now
+		}
+		if link.queued.Load()-written > maxUnsent && now-link.seenAt < stuckFor {
+			congested = true
+		}
+	}
+	return congested
+}
+
+// AgainAll tells a gateway to send all of a message's requests again.
+func (o *Outlet) AgainAll(from roster.Node, tags []uint64) { o.answerAll(from, tags, wire.Again, nil) }
+
+// RefuseAll refuses all of a message's requests.
+func (o *Outlet) RefuseAll(from roster.Node, tags []uint64, why wire.Reason) {
+	o.answerAll(from, tags, wire.Refused, []byte{byte(why)})
+}
+
+// ShedAll refuses all of a message's spends as overloaded.
+func (o *Outlet) ShedAll(from roster.Node, tags []uint64, why flow.Bottleneck) {
+	shed[why].Add(float64(len(tags)))
+	o.RefuseAll(from, tags, wire.Overloaded)
+}
+
+func (o *Outlet) answerAll(from roster.Node, tags []uint64, kind wire.Kind, body []byte) {
+	out := o.UrgentReplies()
+	for _, tag := range tags {
+		out.Add(OriginOf(from, tag), kind, body)
+	}
+	out.Send()
+}

@@ -1,0 +1,256 @@
+// Package fetch gets certified leaves from other replicas, a page at a time.
+// What a peer sends is believed only once it gives a certified root, which is
+// for the caller to check.
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// MaxWants bounds the subtrees that are fetched at once.
+	MaxWants = 6
+	// PageTimeout is how long a source has to answer.
+	PageTimeout = 2 * time.Second
+
+	pageRetry = 20 * time.Millisecond // after a source says that it cannot
+)
+
+// Want is one subtree's leaves of the rounds From to To.
+type Want struct {
+	Subtree  uint8
+	From, To uint64
+	// Take runs in a job, for each page in order.
+	Take func(leaves []proof.Leaf, last bool) error
+
+	// Others may have the leaves too, beside the usual sources.
+	Others []roster.Node
+	// Needless, if set, reports that the leaves are no longer wanted. Undo then runs in a job.
+	Needless func() bool
+	Undo     func()
+
+	prefix  uint8  // of the next page, within the subtree
+	skip    int    // leaves of that page that have come
+	turn    int    // which source to ask
+	id      uint64 // of the request that is out; 0 if none is
+	askedAt time.Duration
+}
+
+func (w *Want) start() uint16 { return uint16(w.Subtree)<<8 | uint16(w.prefix) }
+
+// IntoStore wants what a store lacks of a subtree up to a round. It returns nil if that is nothing.
+func IntoStore(store *leafstore.Store, subtree uint8, round uint64, have uint64, held bool) *Want {
+	w := &Want{Subtree: subtree, To: round}
+	if held {
+		if have >= round {
+			return nil
+		}
+		w.From = have + 1
+	}
+	var filler *leafstore.Filler
+	w.Take = func(leaves []proof.Leaf, last bool) error {
+		if filler == nil {
+			filler = store.Fill(subtree, round)
+		}
+		err := filler.Add(leaves)
+		if err != nil || !last {
+			return err
+		}
+		return filler.Commit()
+	}
+	w.Undo = func() {
+		if filler != nil {
+			filler.Abort()
+		}
+	}
+	return w
+}
+
+// Progress is how a fetch is going.
+type Progress struct {
+	Span      ledger.Span   // as Fetch was given it
+	Misses    int           // requests in a row that got no page
+	PageAt    time.Duration // when a page last came
+	Gone      bool          // a peer has dropped part of the range
+	PeerLacks uint64        // the first round that no peer is known to have applied
+}
+
+// transfer is one call of Fetch.
+type transfer struct {
+	Progress
+	waiting, active []*Want
+	done            func(error)
+}
+
+// Fetcher fetches for one ledger, one set of wants at a time.
+type Fetcher struct {
+	env      loop.Env
+	shard    uint16
+	ledger   *ledger.Ledger
+	transfer *transfer
+	source   int // the turn of the source that last sent a page
+}
+
+// New returns the fetcher of a ledger.
+func New(env loop.Env, shard uint16, l *ledger.Ledger) *Fetcher {
+	return &Fetcher{env: env, shard: shard, ledger: l}
+}
+
+// Fetch gets wants, for the shard's span in some round, and then calls done. It
+// keeps asking until someone can answer, or the ledger is retired.
+func (f *Fetcher) Fetch(span ledger.Span, wants []*Want, done func(error)) {
+	f.transfer = &transfer{Progress: Progress{Span: span, PageAt: f.env.Elapsed()}, waiting: wants, done: done}
+	f.startWants()
+}
+
+// current returns the transfer under way, or nil.
+func (f *Fetcher) current() *transfer {
+	if f.ledger.Retired() {
+		return nil
+	}
+	return f.transfer
+}
+
+// Progress returns that of the fetch under way, or nil if none is.
+func (f *Fetcher) Progress() *Progress {
+	if f.current() == nil {
+		return nil
+	}
+	return &f.transfer.Progress
+}
+
+// sources are the shard's other replicas, and those of the shard that it was split from.
+func (f *Fetcher) sources() []roster.Node {
+	nodes := f.env.Roster()
+	peers := roster.Except(nodes.Replicas(f.shard), f.env.Name)
+	origin, wasSplit := nodes.Origin(f.shard)
+	switch {
+	case !wasSplit:
+		return peers
+	case f.ledger.Loaded(): // it is following rounds that the old shard has first
+		return slices.Concat(nodes.Replicas(origin.Parent), peers)
+	}
+	return slices.Concat(peers, nodes.Replicas(origin.Parent))
+}
+
+func (f *Fetcher) startWants() {
+	t := f.transfer
+	for len(t.active) < MaxWants && len(t.waiting) > 0 {
+		w := t.waiting[0]
+		t.waiting, t.active = t.waiting[1:], append(t.active, w)
+		w.turn = f.source
+		f.ask(w)
+	}
+	if len(t.active) == 0 {
+		f.transfer = nil
+		t.done(nil)
+	}
+}
+
+// finish ends a want, and starts the next.
+func (f *Fetcher) finish(w *Want) {
+	f.transfer.active = slices.DeleteFunc(f.transfer.active, func(other *Want) bool { return other == w })
+	f.startWants()
+}
+
+func (f *Fetcher) ask(w *Want) {
+	if w.Needless != nil && w.Needless() {
+		f.abandon(w)
+		return
+	}
+	w.id, w.askedAt = f.env.Rand().Uint64()|1, f.env.Elapsed()
+	sources := slices.Concat(f.sources(), w.Others)
+	if len(sources) > 0 {
+		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start(), From: w.From, To: w.To, Skip: w.skip})
+	}
+}
+
+func (f *Fetcher) abandon(w *Want) {
+	t := f.transfer
+	w.id = 0
+	f.ledger.Run(func() error {
+		w.Undo()
+		return nil
+	}, func(error) {
+		if f.current() == t {
+			f.finish(w)
+		}
+	})
+}
+
+// askAnother moves on to the next source.
+func (f *Fetcher) askAnother(w *Want) {
+	f.transfer.Misses++
+	if f.transfer.Misses%1000 == 100 {
+		f.env.Log.Warn("no peer can supply the leaves yet", "subtree", w.Subtree, "round", w.To)
+	}
+	w.turn++
+	f.ask(w)
+}
+
+// Tick asks again for overdue pages.
+func (f *Fetcher) Tick() {
+	if f.current() == nil {
+		return
+	}
+	for _, w := range f.transfer.active {
+		if w.id != 0 && f.env.Elapsed()-w.askedAt > PageTimeout {
+			f.askAnother(w)
+		}
+	}
+}
+
+// TakePage takes a source's answer.
+func (f *Fetcher) TakePage(m *wire.Leaves) {
+	t := f.current()
+	if t == nil {
+		return
+	}
+	i := slices.IndexFunc(t.active, func(w *Want) bool { return w.id == m.ID && w.id != 0 })
+	if i < 0 {
+		return
+	}
+	w := t.active[i]
+	w.id = 0
+	t.Gone, t.PeerLacks = t.Gone || m.Gone, max(t.PeerLacks, m.Lacks)
+	if m.Cannot || m.Next <= int(w.start()) {
+		f.env.After(pageRetry*time.Duration(1+min(t.Misses/MaxWants, 20)), func() {
+			if f.current() == t {
+				f.askAnother(w)
+			}
+		})
+		return
+	}
+	f.source, t.Misses, t.PageAt = w.turn, 0, f.env.Elapsed()
+	last := !m.More && m.Next>>8 != int(w.Subtree)
+	f.ledger.Run(func() error {
+		leaves, err := wire.ParseLeaves(m.Data)
+		if err != nil {
+			return err
+		}
+		return w.Take(leaves, last)
+	}, func(err error) {
+		switch {
+		case f.current() != t:
+		case err != nil:
+			f.transfer = nil
+			t.done(err)
+		case last:
+			f.finish(w)
+		case m.More:
+			w.skip += len(m.Data) / proof.LeafSize
+			f.ask(w)
+		default:
+			w.prefix, w.skip = uint8(m.Next), 0
+			f.ask(w)
+		}
+	})
+}

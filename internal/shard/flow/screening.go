@@ -1,0 +1,59 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// Signatures are cheaper in batches, and every spend waits for its batch.
+
+	// GatherFor is the longest that a batch is gathered.
+	GatherFor = 4 * time.Millisecond
+	// GatherSpends is a batch that is not worth adding to.
+	GatherSpends = 1024
+	// MaxBatch bounds a batch.
+	MaxBatch = 2 * GatherSpends
+	// MaxScreeners bounds the jobs that screen at once.
+	MaxScreeners = 8
+
+	// Batches shrink, down to minBatch, so that a job takes about jobTime at most.
+	// Jobs that share too few cores would otherwise hold seconds of work between them.
+	minBatch = 64
+	jobTime  = 100 * time.Millisecond
+	// maxArrivals bounds the spends being screened. A new leader gets two or
+	// three rounds' worth at once, as the gateways send again what is pending.
+	maxArrivals = 400_000
+	// maxScreenWait bounds them in time too, as forgeries make screening several times slower.
+	maxScreenWait = 500 * time.Millisecond
+)
+
+// Screening paces the checking of signatures.
+type Screening struct {
+	batch int // the most that a job takes; 0 until one has ended
+}
+
+// Full reports whether more spends would be too many, or wait too long.
+func (s *Screening) Full(queued, inJobs, room int, oldest time.Duration) bool {
+	tooMany := queued+inJobs >= min(maxArrivals, max(room, minRoom))
+	return tooMany || queued > GatherSpends && oldest > maxScreenWait
+}
+
+// Hopeless reports whether the oldest spend has waited twice the bound. A queue
+// that was let in within it can take far longer to empty, and the gateways would
+// send it all again.
+func (s *Screening) Hopeless(queued int, oldest time.Duration) bool {
+	return queued > GatherSpends && oldest > 2*maxScreenWait
+}
+
+// Batch returns the most that the next job should take.
+func (s *Screening) Batch() int { return cmp.Or(s.batch, GatherSpends) }
+
+// NoteJob sizes the next batches. A job that was in time cannot shrink them.
+func (s *Screening) NoteJob(spends int, took time.Duration) {
+	fits := int(time.Duration(spends) * jobTime / max(took, time.Microsecond))
+	if took <= jobTime {
+		fits = max(fits, s.Batch())
+	}
+	s.batch = min(max(fits, minBatch), 2*s.Batch(), MaxBatch)
+}

@@ -1,0 +1,105 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// A log entry is a version, a kind and a body.
+const (
+	entryVersion = 1
+
+	kindSpends = 1 // deadline round (8 bytes), then whole spends
+	kindRecord = 2 // a record of the sequencer's, in shard 0
+	kindSplit  = 3 // new shard (2 bytes), its first subtree (1 byte)
+
+	spendsStart = 2 + 8
+)
+
+var errBadEntry = errors.New("the log entry is of an unknown version or kind; was it written by a newer release?")
+
+// Entry is a log entry, parsed. At most one of Leaves, Record and Split is set,
+// and they never change once it is proposed.
+type Entry struct {
+	At       proof.Position
+	Deadline uint64       // the last round that may take its leaves
+	Leaves   []proof.Leaf // one for each spend, without a round
+	Record   []byte
+	Split    *wire.Split
+
+	// The rest is known only to the replica that proposed it.
+	ProposedAt time.Duration
+	costly     int    // leaves whose bucket must be read and shown
+	data       []byte // until it is marked
+	onMarked   func()
+}
+
+// NewSpends returns an entry with room for so many spends.
+func NewSpends(deadline uint64, capacity int) *Entry {
+	data := make([]byte, 0, spendsStart+capacity*proof.SpendSize)
+	data = binary.BigEndian.AppendUint64(append(data, entryVersion, kindSpends), deadline)
+	return &Entry{Deadline: deadline, Leaves: make([]proof.Leaf, 0, capacity), data: data}
+}
+
+// Add appends a spend of the state id. It is costly if its bucket must be read and shown.
+func (e *Entry) Add(id proof.Hash, spend *proof.Spend, costly bool) {
+	e.Leaves = append(e.Leaves, proof.Leaf{ID: id, Payload: spend.Payload()})
+	e.data = append(e.data, spend[:]...)
+	if costly {
+		e.costly++
+	}
+}
+
+// NewRecord returns an entry that holds a record of the sequencer's.
+func NewRecord(record []byte) *Entry {
+	return &Entry{Record: record, data: append([]byte{entryVersion, kindRecord}, record...)}
+}
+
+// NewSplit returns the entry that gives the top of the shard's range away.
+func NewSplit(split wire.Split) *Entry {
+	data := binary.BigEndian.AppendUint16([]byte{entryVersion, kindSplit}, split.Shard)
+	return &Entry{Split: &split, data: append(data, split.First)}
+}
+
+// Weight is what the entry costs to certify, in ordinary spends.
+func (e *Entry) Weight() int { return len(e.Leaves) + flow.CostlyWeight*e.costly }
+
+// Marked reports whether the entry is marked, and so can no longer be lost.
+func (e *Entry) Marked() bool { return e.data == nil }
+
+// Spends returns the signed spends of a proposal, up to the call that says it is marked.
+func (e *Entry) Spends() []byte { return SpendsOf(e.data) }
+
+// SpendsOf returns the spends in an entry's stored form, or nil if it is of another kind.
+func SpendsOf(data []byte) []byte {
+	if len(data) <= spendsStart || data[0] != entryVersion || data[1] != kindSpends {
+		return nil
+	}
+	return data[spendsStart:]
+}
+
+func parseEntry(at proof.Position, data []byte) (*Entry, error) {
+	e, spends := &Entry{At: at}, SpendsOf(data)
+	switch {
+	case len(data) == 0: // the log's own
+	case spends != nil && len(spends)%proof.SpendSize == 0:
+		e.Deadline = binary.BigEndian.Uint64(data[2:])
+		e.Leaves = make([]proof.Leaf, len(spends)/proof.SpendSize)
+		for i := range e.Leaves {
+			s := (*proof.Spend)(spends[i*proof.SpendSize:])
+			e.Leaves[i] = proof.Leaf{ID: s.StateID(), Payload: s.Payload()}
+		}
+	case len(data) > 2 && data[0] == entryVersion && data[1] == kindRecord:
+		e.Record = data[2:]
+	case len(data) == 5 && data[0] == entryVersion && data[1] == kindSplit:
+		e.Split = &wire.Split{Shard: binary.BigEndian.Uint16(data[2:]), First: data[4]}
+	default:
+		return nil, errBadEntry
+	}
+	return e, nil
+}

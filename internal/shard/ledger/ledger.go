@@ -1,0 +1,196 @@
+// Package ledger is a shard's tree as a function of its log and the certified
+// rounds. Both go in, and applied rounds come out, to subscribers.
+//
+// One function, build, turns a stretch of the log into an overlay, whether the
+// round is speculative, just certified or replayed after a restart. Dropping
+// an overlay therefore re-queues its spends without copying any: they are
+// still in the log. Proofs come only from a [View], which exists only for a
+// round whose certificate was verified and whose roots were reached.
+//
+// A Ledger is one loading of the tree. Nothing in it is ever repaired in place:
+// to recover from anything, the replica retires it and loads another.
+package ledger
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/proof"
+)
+
+// Config is what a Ledger stands on.
+type Config struct {
+	Shard     uint16
+	Log       *intake.Log
+	Rounds    *rounds.Keeper
+	MemoryCap int64 // bytes for the whole process; 0 for none
+	Host      Host
+	Repairer  Repairer
+}
+
+// Host is the replica, as far as its ledger must know it.
+type Host interface {
+	// Urgency says how much waits for the next round to be applied.
+	Urgency() Urgency
+	// Idle says that every stored round is applied and no overlay is being
+	// built, so that the host may build one.
+	Idle()
+	// Inherit gets the leaves of the next round, by subtree, while another shard's log still has them.
+	Inherit(next chain.Round, done func(leaves [][]proof.Leaf))
+}
+
+// Urgency says how much waits for a ledger. With less of it, the ledger spares
+// the disk and the processor.
+type Urgency int
+
+// The urgencies.
+const (
+	Relaxed  Urgency = iota // it only keeps a copy
+	Awaited                 // spends will be taken once it has read the whole log
+	Critical                // clients wait for each round's proofs
+)
+
+// state is where a ledger is in its life.
+type state int
+
+const (
+	loading state = iota
+	loaded
+	damaged // it proves nothing more, and is about to be retired
+	retired
+)
+
+// Ledger is one loading of the shard's tree. It lives on the loop.
+type Ledger struct {
+	env   loop.Env
+	cfg   Config
+	state state
+	store *leafstore.Store
+	tree  *tree.Tree
+
+	// These change together, when a certified round is applied.
+	view    View
+	applied chain.Round
+
+	tail     tail
+	proposed []*Entry    // by this replica, and not marked yet
+	overlays []*Overlay  // for the rounds after applied, each on the one before
+	next     chain.Round // the certified round to apply next, once read
+	building bool        // a job is forking the tree or reading next
+
+	subscribers  []func(Applied)
+	caughtUpPoll int // the poll whose newest round it has applied; 0 if none
+	room         int
+	hints        hints
+	upkeep       upkeep
+	jobs         jobs
+}
+
+// View is one certified round, for a job to prove from.
+type View struct {
+	Snapshot   *tree.Snapshot // nil if the ledger is not loaded
+	Checkpoint *proof.Checkpoint
+	Span       Span // the shard's range and log position in that round
+}
+
+// New returns a ledger with no tree yet. See Open, Load and Begin.
+func New(env loop.Env, cfg Config) *Ledger { return &Ledger{env: env, cfg: cfg} }
+
+// Loaded reports whether the ledger has a sound tree.
+func (l *Ledger) Loaded() bool { return l.state == loaded }
+
+// Retired reports whether Retire has been called.
+func (l *Ledger) Retired() bool { return l.state == retired }
+
+// View returns the newest applied round, to prove from.
+func (l *Ledger) View() View { return l.view }
+
+// Applied returns the newest applied round.
+func (l *Ledger) Applied() chain.Round { return l.applied }
+
+// Round returns the number of the newest applied round.
+func (l *Ledger) Round() uint64 { return l.applied.Header.Round }
+
+// Span returns the shard's range and log position in the newest applied round.
+func (l *Ledger) Span() Span { return l.view.Span }
+
+// Store returns the leaves on disk. Use it only in the ledger's jobs, or for what its memory knows.
+func (l *Ledger) Store() *leafstore.Store { return l.store }
+
+func (l *Ledger) setApplied(snapshot *tree.Snapshot, round chain.Round, span Span) {
+	l.view = View{Snapshot: snapshot, Checkpoint: new(round.Checkpoint()), Span: span}
+	l.applied = round
+}
+
+// jobs counts the work that uses the tree or the store, since neither may be
+// closed, nor a range dropped, under it.
+type jobs struct {
+	running     int
+	splits      int    // applied since the tree was loaded
+	beforeSplit int    // running jobs that began before the last of those
+	whenIdle    func() // set by Retire
+}
+
+// Run starts a job that uses the tree or the store. done is skipped if the
+// ledger has been retired meanwhile.
+func (l *Ledger) Run(work func() error, done func(error)) {
+	if l.Retired() {
+		return
+	}
+	l.jobs.running++
+	splits := l.jobs.splits
+	var err error
+	l.env.Go(func() { err = work() }, func() {
+		l.jobs.running--
+		if splits != l.jobs.splits {
+			l.jobs.beforeSplit--
+		}
+		switch {
+		case !l.Retired():
+			done(err)
+		case l.jobs.running == 0:
+			l.jobs.whenIdle()
+		}
+	})
+}
+
+// runAndAdvance is Run for a job that applying a round may be waiting for. done
+// reports whether the job got anywhere. If not, the next tick tries again.
+func (l *Ledger) runAndAdvance(work func() error, done func(error) bool) {
+	l.Run(work, func(err error) {
+		progressed := done(err)
+		if progressed {
+			l.Advance()
+		}
+	})
+}
+
+// After runs f once d has passed, unless the ledger has been retired.
+func (l *Ledger) After(d time.Duration, f func()) {
+	l.env.After(d, func() {
+		if !l.Retired() {
+			f()
+		}
+	})
+}
+
+// Retire takes the ledger out of service, and calls idle once no job uses it.
+func (l *Ledger) Retire(idle func()) {
+	l.state, l.view.Snapshot, l.caughtUpPoll = retired, nil, 0
+	l.jobs.whenIdle = idle
+	if l.jobs.running == 0 {
+		idle()
+	}
+}
+
+// Release frees the tree's memory. No job may be running.
+func (l *Ledger) Release() {
+	if l.tree != nil {
+		l.tree.Close()
+	}
+}

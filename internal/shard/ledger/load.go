@@ -1,0 +1,155 @@
+package ledger
+
+import (
+	"fmt"
+	"runtime"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/proof"
+)
+
+// Dir is the folder of the leaves in a replica's data folder.
+const Dir = "leaves"
+
+// maxLoaders bounds the subtrees that load at once, and so the memory for it.
+const maxLoaders = 16
+
+// Open closes the store and tree of a retired ledger that no job uses, opens
+// the store afresh, and drops some subtrees from it.
+func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8, done func(error)) {
+	l.store, l.tree = previous.store, previous.tree // so that they are closed even if this job never runs
+	l.Run(func() error {
+		if l.tree != nil {
+			l.tree.Close()
+			_ = l.store.Close() // what it had not synced is replayed
+			l.store, l.tree = nil, nil
+		}
+		files, err := disk.Sub(l.env.FS, Dir)
+		if err != nil {
+			return err
+		}
+		store, err := leafstore.Open(files, options)
+		if err != nil {
+			return err
+		}
+		for _, damage := range store.Damaged() {
+			l.env.Log.Warn("stored leaves are damaged", "error", damage)
+		}
+		l.store, l.tree = store, tree.New(l.env.Shape, store)
+		for _, subtree := range drop {
+			if err := store.Drop(subtree); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, done)
+}
+
+// Load builds the tree at a round that the store holds, and compares every root
+// with the certified one. If all agree it calls done, with what Begin takes.
+func (l *Ledger) Load(round chain.Round, done func(*tree.Snapshot)) {
+	span := l.SpanIn(round)
+	var snapshot *tree.Snapshot
+	var errs [proof.Subtrees]error
+	l.Run(func() error {
+		var group errgroup.Group
+		group.SetLimit(min(runtime.GOMAXPROCS(0), maxLoaders))
+		for subtree := range span.Subtrees {
+			group.Go(func() error {
+				errs[subtree] = l.loadSubtree(subtree, round)
+				return errs[subtree]
+			})
+		}
+		err := group.Wait()
+		if err == nil {
+			snapshot = l.tree.Start(round.Header.Round, span.First, span.Last, round.Roots)
+		}
+		return err
+	}, func(err error) {
+		if err == nil {
+			done(snapshot)
+			return
+		}
+		for _, err := range errs {
+			if err != nil {
+				l.Fail(fmt.Errorf("load the tree: %w", err))
+			}
+		}
+	})
+}
+
+func (l *Ledger) loadSubtree(subtree uint8, round chain.Round) error {
+	root, err := l.tree.Load(subtree, round.Header.Round, func(visit func([]proof.Leaf) error) error {
+		return l.store.Scan(subtree, 0, round.Header.Round, visit)
+	})
+	if err == nil && root != round.Roots[subtree] {
+		return &tree.DamageError{Subtree: subtree}
+	}
+	return err
+}
+
+// Begin puts the ledger into service at the round that Load built.
+func (l *Ledger) Begin(snapshot *tree.Snapshot, round chain.Round) {
+	span := l.SpanIn(round)
+	l.state = loaded
+	l.setApplied(snapshot, round, span)
+	l.tail, l.upkeep = tail{after: span.Index}, upkeep{durable: round}
+	l.MeasureRoom()
+	l.cfg.Log.Restore(span.Position)
+}
+
+// Missing lists the subtrees of a span that the store holds nothing of.
+func (l *Ledger) Missing(span Span) (subtrees []uint8) {
+	for subtree := range span.Subtrees {
+		if _, held := l.store.Round(subtree); !held {
+			subtrees = append(subtrees, subtree)
+		}
+	}
+	return subtrees
+}
+
+// DropStale runs in a job, after a copy that may have skipped a split. What the
+// store still holds of that split's range then stops short of the split for good,
+// and would keep the durable round, and so the log, from ever moving on.
+func (l *Ledger) DropStale(span Span, p Placement) error {
+	for subtree := range span.Above {
+		round, held := l.store.Round(subtree)
+		if !held {
+			continue
+		}
+		stale, err := l.ownedAt(round, subtree, p)
+		if stale {
+			err = l.store.Drop(subtree)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DropRange deletes what the store still holds of a range that a split took. It
+// does nothing while a job that began before the split may yet read it.
+func (l *Ledger) DropRange(span Span) {
+	gone := len(l.Missing(span)) > int(span.Last-span.First)
+	if gone || l.upkeep.flushing || l.building || l.jobs.beforeSplit > 0 {
+		return
+	}
+	l.upkeep.flushing = true
+	l.Run(func() error {
+		for subtree := range span.Subtrees {
+			if err := l.store.Drop(subtree); err != nil {
+				return err
+			}
+		}
+		return nil
+	}, func(err error) {
+		l.upkeep.flushing = false
+		l.env.Log.Info("dropped the range that another shard took", "shard", span.Shard, "error", err)
+	})
+}

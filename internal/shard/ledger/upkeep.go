@@ -1,0 +1,172 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/meters"
+)
+
+const (
+	// How many rounds replay may run ahead of each kind of upkeep.
+	maxUnfolded, maxUnflushed = 3, 10
+	// upkeepWait lets a busy round's first proofs, which have waited longest, go first.
+	upkeepWait   = 30 * time.Millisecond
+	minBusyRound = 16384 // leaves
+)
+
+// upkeep is the work that follows each applied round, off the path to its proofs.
+type upkeep struct {
+	unfolded, unflushed int // rounds
+	folding, flushing   bool
+	diskFull            bool
+	flushAll            bool        // make everything durable, not just a share
+	durable             chain.Round // the tree on disk is whole at this round
+}
+
+func (u *upkeep) behind() bool {
+	return u.unfolded > maxUnfolded || u.unflushed > maxUnflushed && !u.diskFull
+}
+
+// Durable returns the round at which the tree on disk is whole.
+func (l *Ledger) Durable() chain.Round { return l.upkeep.durable }
+
+// FlushAll has the next upkeep make every applied round durable.
+func (l *Ledger) FlushAll() { l.upkeep.flushAll = true }
+
+// Busy reports whether a round is being built, or upkeep is behind.
+func (l *Ledger) Busy() bool { return l.building || l.upkeep.behind() }
+
+// oweUpkeep follows each applied round.
+func (l *Ledger) oweUpkeep(leaves int) {
+	l.upkeep.unfolded++
+	l.upkeep.unflushed++
+	if l.cfg.Host.Urgency() == Critical && leaves >= minBusyRound {
+		l.After(upkeepWait, l.Maintain)
+		return
+	}
+	l.Maintain()
+}
+
+// Maintain folds applied overlays into the tree, writes their leaves' share to
+// disk, and lets the log forget what the disk then holds.
+func (l *Ledger) Maintain() {
+	u := &l.upkeep
+	if !l.Loaded() {
+		return
+	}
+	if u.unfolded > 0 && !u.folding {
+		l.fold()
+	}
+	if (u.unflushed > 0 || u.flushAll) && !u.flushing {
+		l.flush()
+	}
+}
+
+func (l *Ledger) fold() {
+	u := &l.upkeep
+	owed := u.unfolded
+	u.folding = true
+	l.runAndAdvance(func() error {
+		l.tree.Fold()
+		return nil
+	}, func(error) bool {
+		u.folding = false
+		u.unfolded -= owed
+		l.Maintain()
+		return true
+	})
+}
+
+func (l *Ledger) flush() {
+	u, span, placement := &l.upkeep, l.Span(), l.Placement()
+	all, owed := u.flushAll, u.unflushed
+	write := l.store.Maintain
+	if all {
+		write = l.store.Flush
+	}
+	if l.cfg.MemoryCap > 0 {
+		l.store.LimitMemtable(flow.MemtableBytes(l.cfg.MemoryCap, l.tree.MemoryBytes()))
+	}
+	u.flushing = true
+	var durable chain.Round
+	l.runAndAdvance(func() (err error) {
+		if err := write(); err != nil {
+			return err
+		}
+		fault.Point("kill.after-flush")
+		durable, err = l.ReadDurable(span, placement)
+		return err
+	}, func(err error) bool {
+		u.flushing, u.diskFull = false, errors.Is(err, disk.ErrFull)
+		if u.diskFull || errors.Is(err, history.ErrNotYet) {
+			return false
+		}
+		u.unflushed -= owed
+		if err != nil {
+			l.Fail(fmt.Errorf("write leaves: %w", err))
+			return false
+		}
+		u.durable, u.flushAll = durable, u.flushAll && !all
+		l.cfg.Log.Compact(l.SpanIn(durable).Position)
+		l.Maintain()
+		return true
+	})
+}
+
+// ReadDurable runs in a job. It returns the newest round up to which the store
+// holds all that the shard owned, given that it holds span at all.
+func (l *Ledger) ReadDurable(span Span, p Placement) (chain.Round, error) {
+	lowest := uint64(math.MaxUint64)
+	for subtree := range span.Subtrees {
+		round, _ := l.store.Round(subtree)
+		lowest = min(lowest, round)
+	}
+	// A range that a split took counts until the round of that split is on disk.
+	for subtree := range span.Above {
+		round, held := l.store.Round(subtree)
+		if !held || round >= lowest {
+			continue
+		}
+		owned, err := l.ownedAt(round, subtree, p)
+		if err != nil {
+			return chain.Round{}, err
+		}
+		if owned {
+			lowest = round
+		}
+	}
+	return l.cfg.Rounds.Get(lowest)
+}
+
+// ownedAt runs in a job. It reports whether a round's cut gives the shard a subtree.
+func (l *Ledger) ownedAt(round uint64, subtree uint8, p Placement) (bool, error) {
+	then, err := l.cfg.Rounds.Get(round)
+	return err == nil && p.Span(then.Cut).Has(subtree), err
+}
+
+// Room returns the weight of uncertified spends that memory and disk allowed
+// when they were last measured. It is zero if the replica is full.
+func (l *Ledger) Room() int { return l.room }
+
+// MeasureRoom brings Room up to date.
+func (l *Ledger) MeasureRoom() {
+	l.room = 0
+	if !l.Loaded() {
+		return
+	}
+	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
+	free, err := l.env.FS.Free()
+	meters.MemoryBytes.Set(float64(memory))
+	meters.FreeBytes.Set(float64(free))
+	if err == nil && !l.upkeep.diskFull {
+		l.room = flow.Room(l.cfg.MemoryCap, memory, free)
+	}
+}

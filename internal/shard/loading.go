@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/shard/fetch"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/prove"
+	"keelstone.example/keelstone/internal/shard/recovery"
+	"keelstone.example/keelstone/internal/shard/split"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// loading is the parts that live as long as one ledger, and are replaced with it.
+type loading struct {
+	ledger   *ledger.Ledger
+	prover   *prove.Prover
+	fetcher  *fetch.Fetcher
+	splitter *split.Splitter
+}
+
+// loadHost is the replica as its ledger and its loader see it.
+type loadHost struct{ r *Replica }
+
+func (h loadHost) NewTarget() recovery.Target {
+	r := h.r
+	r.ledger = ledger.New(r.env, ledger.Config{
+		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, Host: h, Repairer: r.loader,
+	})
+	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
+	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups})
+	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
+	r.splitter = split.New(r.env, split.Config{
+		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
+	})
+	return recovery.Target{Ledger: r.ledger, Source: r.fetcher, Ceded: r.splitter.WantCeded}
+}
+
+func (h loadHost) Unloading() {
+	r := h.r
+	r.log.SetEligible(false)
+	if r.elected != 0 {
+		r.log.Handover()
+	}
+	r.endTerm()
+}
+
+func (h loadHost) Unloaded() { h.r.announce() }
+
+func (h loadHost) Loaded() {
+	r := h.r
+	r.log.SetEligible(r.eligible())
+	r.splitter.KeepCeded()
+	r.advance()
+}
+
+func (h loadHost) Urgency() ledger.Urgency {
+	switch {
+	case h.r.term != nil:
+		return ledger.Critical
+	case h.r.elected != 0:
+		return ledger.Awaited
+	}
+	return ledger.Relaxed
+}
+
+func (h loadHost) Idle() {
+	r := h.r
+	// A replica that reloaded its tree within a term may have proposals on their
+	// way, and waits for them too: it would otherwise log their states again.
+	if r.elected != 0 && r.term == nil && r.ledger.HasWholeLog() {
+		r.beginTerm()
+	}
+	if r.term != nil {
+		r.term.proposer.Speculate()
+	}
+}
+
+func (h loadHost) Inherit(next chain.Round, done func([][]proof.Leaf)) {
+	h.r.splitter.Inherit(next, done)
+}
+
+func (h loadHost) applied(round ledger.Applied) {
+	r := h.r
+	r.traffic.Note(len(round.Leaves), r.env.Network.RoundLength)
+	if r.term != nil {
+		r.term.applied()
+	}
+}
+
+func (h loadHost) takeLookups(n int) bool {
+	return h.r.term == nil || h.r.term.flow.TakeLookups(n, h.r.env.Elapsed())
+}
+
+func (h loadHost) splitDue(s wire.Split) {
+	if h.r.term != nil {
+		h.r.term.admitter.Split(s)
+	}
+}

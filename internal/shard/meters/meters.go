@@ -1,0 +1,47 @@
+// Package meters lists the metrics of a shard's replica.
+package meters
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// The metrics. Each one's help says what it is.
+var (
+	Admitted = counter("admitted_total", "Spends that this replica logged as leader.")
+	Requeued = counter("requeued_total", "Leaves in speculative rounds that were dropped, to be built again.")
+	Repairs  = counter("repairs_total", "Damaged subtrees and rounds that had to be fetched again.")
+	Answers  = counters("answers_total", "Answers sent to gateways.", "kind")
+	Shed     = counters("shed_total", "Spends refused as overloaded, by what was behind.", "bottleneck")
+
+	Round       = gauge("round", "The newest certified round applied.")
+	Leaves      = gauge("leaves", "Leaves in the whole tree at that round.")
+	Leader      = gauge("leader", "1 while this replica leads its shard.")
+	Refusing    = gauge("refusing", "Why the leader takes no spends: 0 it does, 3 full, 4 no quorum.")
+	Backlog     = gauge("backlog", "Marked spends that no applied round has passed.")
+	AdmitRate   = gauge("admit_rate", "The most that the leader expects to certify a second, in ordinary spends.")
+	MemoryBytes = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
+	FreeBytes   = gauge("disk_free_bytes", "Free space on the data disk.")
+
+	BuildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
+	StepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five certifiers have checked it.")
+	MarkSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
+)
+
+const prefix = "keelstone_aggregator_"
+
+func counter(name, help string) prometheus.Counter {
+	return promauto.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+}
+
+func counters(name, help, label string) *prometheus.CounterVec {
+	return promauto.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+}
+
+func gauge(name, help string) prometheus.Gauge {
+	return promauto.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+}
+
+func histogram(name, help string) prometheus.Histogram {
+	return promauto.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.ExponentialBuckets(0.001, 2, 13)})
+}

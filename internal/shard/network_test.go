@@ -1,0 +1,265 @@
+package shard
+
+import (
+	"crypto/ed25519"
+	"crypto/sha256"
+	"flag"
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/sequencer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+var showLogs = flag.Bool("logs", false, "print the nodes' logs")
+
+// network is a simulated network with a gateway that the test drives.
+type network struct {
+	*simloop.World
+	t        *testing.T
+	gateway  *simloop.Node
+	verifier *proof.Verifier
+	owner    ed25519.PrivateKey
+	requests []*request // by tag
+	cut      proof.Cut
+	round    uint64
+	limits   flow.Limits // of replicas that start from now on
+}
+
+// request is one submission or lookup, and what came back.
+type request struct {
+	spend    proof.Spend
+	id       proof.Hash
+	deadline uint64 // once accepted
+	kind     wire.Kind
+	reason   wire.Reason
+	answer   proof.Answer
+	finals   int
+}
+
+func newNetwork(t *testing.T, shards int) *network {
+	t.Helper()
+	return newNetworkOf(t, simloop.Options{Shards: shards})
+}
+
+func newNetworkOf(t *testing.T, options simloop.Options) *network {
+	t.Helper()
+	options.Shape = proof.Shape{TagBits: 3, Capacities: [4]int{2, 3, 2, 4}}
+	if *showLogs {
+		options.Log = os.Stderr
+	}
+	n := &network{World: simloop.New(1, options), t: t, owner: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	n.verifier, n.cut = proof.NewShapedVerifier(n.Network, n.Shape), n.Genesis.Cut
+	for _, node := range n.Roster.Certifiers() {
+		n.Add(node.Name, func(env loop.Env) (loop.Handler, error) { return certifier.Start(env, certifier.Config{Workers: 2}) })
+	}
+	for _, node := range n.Roster.Aggregators() {
+		n.addReplica(node.Name, genesis.Generated{})
+	}
+	n.gateway = n.AddStub(roster.GatewayName(0), n.receive)
+	n.until("every shard takes spends", n.open)
+	return n
+}
+
+func (n *network) addReplica(name string, leaves genesis.Source) {
+	n.Add(name, func(env loop.Env) (loop.Handler, error) {
+		r, err := Start(env, Config{
+			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, Flow: n.limits,
+			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
+			Log:        intake.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10},
+		})
+		if err == nil {
+			n.t.Cleanup(r.Release)
+		}
+		return r, err
+	})
+}
+
+func (n *network) until(what string, done func() bool) {
+	n.t.Helper()
+	if !n.RunUntil(2*time.Minute, done) || n.Err() != nil {
+		n.t.Fatalf("waiting until %s: round %d, errors: %v", what, n.round, n.Err())
+	}
+}
+
+func (n *network) replica(name string) *Replica {
+	if node := n.Node(name); node != nil && node.Up() {
+		r, _ := node.Handler.(*Replica)
+		return r
+	}
+	return nil
+}
+
+// leader returns the name of a shard's leader, or nothing.
+func (n *network) leader(shard uint16) string {
+	for _, node := range n.Roster.Replicas(shard) {
+		if r := n.replica(node.Name); r != nil && r.term != nil {
+			return node.Name
+		}
+	}
+	return ""
+}
+
+func (n *network) follower(shard uint16) string {
+	return roster.Except(n.Roster.Replicas(shard), n.leader(shard))[0].Name
+}
+
+func (n *network) open() bool {
+	for _, span := range n.cut {
+		if r := n.replica(n.leader(span.Shard)); r == nil || r.Status().Refusing != 0 || !r.Ready() || !r.ledger.Born() {
+			return false
+		}
+	}
+	return true
+}
+
+func (n *network) receive(_ roster.Node, m any) {
+	switch m := m.(type) {
+	case *wire.Certified:
+		if m.Round.Header.Round > n.round {
+			n.cut, n.round = m.Round.Cut, m.Round.Header.Round
+		}
+	case *wire.Answers:
+		var certified *proof.Certified
+		var err error
+		if m.Checkpoint != nil {
+			certified, err = n.verifier.Verify(*m.Checkpoint)
+		}
+		for data := m.Data; len(data) > 0 && err == nil; {
+			var a wire.Answer
+			if a, data, err = wire.NextAnswer(data); err == nil {
+				err = n.requests[a.Tag].take(a, certified)
+			}
+		}
+		if err != nil {
+			n.t.Errorf("bad answer: %v", err)
+		}
+	}
+}
+
+func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
+	switch a.Kind {
+	case wire.Accepted:
+		_, q.deadline, err = wire.ParseAccepted(a.Body)
+		return err
+	case wire.Refused:
+		q.reason = wire.Reason(a.Body[0])
+	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof:
+		q.answer, err = certified.State(q.id, a.Body, proof.Freshness{})
+	}
+	q.kind, q.finals = a.Kind, q.finals+1
+	return err
+}
+
+func hashOf(v ...any) proof.Hash { return sha256.Sum256(fmt.Append(nil, v...)) }
+
+func (n *network) sign(source, payload any) proof.Spend {
+	return proof.SignSpend(n.Network.ID, n.owner, hashOf(source), hashOf(payload))
+}
+
+// fresh signs count spends of states that nothing has used.
+func (n *network) fresh(count int) []proof.Spend {
+	spends := make([]proof.Spend, count)
+	for i := range spends {
+		spends[i] = n.sign(len(n.requests)+i, "payload")
+	}
+	return spends
+}
+
+// submit sends spends to their shards' leaders.
+func (n *network) submit(spends ...proof.Spend) []*request {
+	first := len(n.requests)
+	for _, span := range n.cut {
+		m := new(wire.Submit)
+		for i, s := range spends {
+			q := &request{spend: s, id: s.StateID()}
+			if ledger.Span(span).Has(q.id[0]) {
+				m.Tags, m.Data = append(m.Tags, uint64(len(n.requests))), append(m.Data, s[:]...)
+				n.requests = append(n.requests, q)
+			}
+			if len(m.Tags) == wire.MaxEntrySpends || i == len(spends)-1 && len(m.Tags) > 0 {
+				n.gateway.Env.Send(n.leader(span.Shard), m)
+				m = new(wire.Submit)
+			}
+		}
+	}
+	return n.requests[first:]
+}
+
+func (n *network) await(what string, requests []*request, done func(*request) bool) {
+	n.t.Helper()
+	n.until(what, func() bool {
+		for len(requests) > 0 && done(requests[0]) {
+			requests = requests[1:]
+		}
+		return len(requests) == 0
+	})
+}
+
+func accepted(q *request) bool { return q.deadline != 0 }
+func answered(q *request) bool { return q.kind != 0 }
+
+// expect waits for requests to be answered, once each, with kind.
+func (n *network) expect(kind wire.Kind, requests []*request) []*request {
+	n.t.Helper()
+	n.await("all are answered", requests, answered)
+	for _, q := range requests {
+		if q.kind != kind || q.finals != 1 || kind == wire.Bound && q.answer.Payload != q.spend.Payload() {
+			n.t.Fatalf("got kind %d (reason %d) %d times with %+v, want kind %d", q.kind, q.reason, q.finals, q.answer, kind)
+		}
+	}
+	return requests
+}
+
+// certify spends count new states, a few each round.
+func (n *network) certify(rounds, count int) (all []*request) {
+	n.t.Helper()
+	for range rounds {
+		all = append(all, n.expect(wire.Bound, n.submit(n.fresh(count)...))...)
+	}
+	return all
+}
+
+// lookup asks one replica about the requests' states.
+func (n *network) lookup(name string, of []*request) []*request {
+	m, first := &wire.Lookup{MinRound: n.round}, len(n.requests)
+	for _, q := range of {
+		m.Tags, m.Data = append(m.Tags, uint64(len(n.requests))), append(m.Data, q.id[:]...)
+		n.requests = append(n.requests, &request{spend: q.spend, id: q.id})
+	}
+	n.gateway.Env.Send(name, m)
+	return n.requests[first:]
+}
+
+// proves waits for a replica to be ready, and checks that it proves each of the
+// bindings that lie in its range.
+func (n *network) proves(name string, bound []*request) {
+	n.t.Helper()
+	n.until(name+" is ready", func() bool { return n.replica(name).Ready() })
+	var own []*request
+	for _, q := range bound {
+		if n.replica(name).ledger.Span().Has(q.id[0]) {
+			own = append(own, q)
+		}
+	}
+	if len(own) == 0 {
+		n.t.Fatalf("%s owns none of the states", name)
+	}
+	for i, q := range n.expect(wire.Proof, n.lookup(name, own)) {
+		if want := own[i].answer; !q.answer.Spent || q.answer.Payload != want.Payload || q.answer.Round != want.Round {
+			n.t.Fatalf("%s proves %+v, want %+v", name, q.answer, want)
+		}
+	}
+}

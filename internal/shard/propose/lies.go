@@ -1,0 +1,36 @@
+package propose
+
+import (
+	"slices"
+
+	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// The lies that tests can make a leader tell the committee. Without the faults
+// build tag the conditions are constant, and the compiler drops them.
+
+// tamperSpends puts a payload that its owner never signed in the first spend.
+func tamperSpends(spends []byte) []byte {
+	if fault.Active("slice.unsigned") {
+		spends = slices.Clone(spends)
+		spends[proof.SpendSize-64-1] ^= 1
+	}
+	return spends
+}
+
+// tamperPart rewrites a hash of the old tree.
+func tamperPart(part *wire.SlicePart) {
+	if len(part.Refs) > 0 && fault.Active("slice.rewrite") {
+		part.Data = slices.Clone(part.Data)
+		part.Data[len(part.Data)-1] ^= 1
+	}
+}
+
+// tamperReady deletes every leaf of the shard's first subtree.
+func tamperReady(ready *wire.SliceReady) {
+	if fault.Active("slice.delete") {
+		ready.Roots[0] = proof.BucketHash(nil, proof.Hash{})
+	}
+}

@@ -1,0 +1,69 @@
+package propose
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// Bounds on what one certifier is sent again, so that a liar cannot drain the
+// shard. An honest one asks less often.
+const (
+	resendEntriesEvery = 50 * time.Millisecond
+	resendPartsEvery   = 250 * time.Millisecond
+	maxResent          = 1024 // entries at a time
+)
+
+// resent paces the answers to one certifier.
+type resent struct {
+	nextEntries, nextParts time.Duration
+	reading                bool // a job is sending entries
+}
+
+// resend gives a certifier the entries and parts that it lacks.
+func (p *Proposer) resend(to roster.Node, m *wire.SliceNeed) {
+	pace, now := &p.resent[to.Index], p.env.Elapsed()
+	if len(m.Entries) > 0 && now >= pace.nextEntries && !pace.reading {
+		pace.nextEntries, pace.reading = now+resendEntriesEvery, true
+		indexes := p.uncertified(m.Entries[:min(len(m.Entries), maxResent)])
+		p.env.Go(func() { p.sendEntries(to, indexes) }, func() { pace.reading = false })
+	}
+	for _, o := range p.ledger.Overlays() {
+		if sliceOf(o) != nil && o.Round() == m.Round && now >= pace.nextParts {
+			pace.nextParts = now + resendPartsEvery
+			for _, part := range sliceOf(o).sentParts() {
+				p.env.Send(to.Name, part)
+			}
+		}
+	}
+}
+
+// uncertified returns those of indexes that a slice could still refer to, once each.
+func (p *Proposer) uncertified(indexes []uint64) []uint64 {
+	after, marked := p.ledger.Span().Index, p.cfg.Log.Marked().Index
+	indexes = slices.Compact(slices.Sorted(slices.Values(indexes)))
+	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > marked })
+}
+
+// SendAhead streams a marked entry to the certifiers, who check its signatures while the round is open.
+func (p *Proposer) SendAhead(e *ledger.Entry) {
+	loop.Broadcast(p.env, p.env.Roster().Certifiers(), ahead(e.At.Index, e.Spends()))
+}
+
+func ahead(index uint64, spends []byte) *wire.Ahead {
+	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends)}}
+}
+
+// sendEntries runs in a job. The certifier asks again for any that cannot be read.
+func (p *Proposer) sendEntries(to roster.Node, indexes []uint64) {
+	for _, index := range indexes {
+		read, _ := p.cfg.Log.Read(index-1, index)
+		if len(read) == 1 && ledger.SpendsOf(read[0].Data) != nil {
+			p.env.Send(to.Name, ahead(index, ledger.SpendsOf(read[0].Data)))
+		}
+	}
+}

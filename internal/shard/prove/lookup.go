@@ -1,0 +1,81 @@
+package prove
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	maxLookups = 100_000 // in progress
+	maxParked  = time.Second
+)
+
+// parkedLookup waits for a round that the gateway has seen and we have not applied.
+type parkedLookup struct {
+	from  roster.Node
+	m     *wire.Lookup
+	since time.Duration
+}
+
+// Lookup answers a gateway's lookups.
+func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
+	n := len(m.Tags)
+	if n > wire.MaxEntrySpends || len(m.Data) != n*proof.HashSize {
+		p.cfg.Outlet.RefuseAll(from, m.Tags, wire.Invalid)
+		return
+	}
+	if !p.ledger.Loaded() || p.ledger.Standing() != ledger.CaughtUp {
+		p.cfg.Outlet.AgainAll(from, m.Tags)
+		return
+	}
+	taken := p.lookups+n <= maxLookups && p.cfg.TakeLookups(n)
+	if !taken {
+		p.cfg.Outlet.RefuseAll(from, m.Tags, wire.Overloaded)
+		return
+	}
+	p.lookups += n
+	if m.MinRound > p.ledger.Round() || p.ledger.Lagging() {
+		p.parked = append(p.parked, parkedLookup{from, m, p.env.Elapsed()})
+		return
+	}
+	asks := make([]answer.Ask, n)
+	for i, tag := range m.Tags {
+		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: proof.Hash(m.Data[i*proof.HashSize:]), Purpose: answer.Lookup}
+	}
+	p.prove(asks, func() { p.lookups -= n })
+}
+
+// releaseLookups answers those that waited for the round just applied.
+func (p *Prover) releaseLookups() {
+	if p.ledger.Lagging() {
+		return
+	}
+	for _, l := range p.unpark(func(l parkedLookup) bool { return l.m.MinRound <= p.ledger.Round() }) {
+		p.Lookup(l.from, l.m)
+	}
+}
+
+// Tick sends back the lookups that have waited too long for their round.
+func (p *Prover) Tick() {
+	for _, l := range p.unpark(func(l parkedLookup) bool { return p.env.Elapsed()-l.since > maxParked }) {
+		p.cfg.Outlet.AgainAll(l.from, l.m.Tags)
+	}
+}
+
+// unpark removes and returns the parked lookups that are due.
+func (p *Prover) unpark(due func(parkedLookup) bool) (taken []parkedLookup) {
+	for _, l := range p.parked {
+		if due(l) {
+			taken = append(taken, l)
+			p.lookups -= len(l.m.Tags)
+		}
+	}
+	p.parked = slices.DeleteFunc(p.parked, due)
+	return taken
+}

@@ -1,0 +1,138 @@
+package prove
+
+import (
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Bounds on the pages that a replica reads for others, which must not slow its
+// rounds. A page starts only while fewer than so many are being read.
+const (
+	maxCopyScans  = 8 // for a peer, which cannot work until it has them
+	maxOtherScans = 2 // for an audit or a backup
+
+	pageLeaves   = 1 << 16
+	backupLeaves = 1 << 14 // about a megabyte
+)
+
+// MaxSentLeaves bounds one message. A page is at least one whole 16-bit prefix,
+// and ground IDs can make that larger than any message may be.
+var MaxSentLeaves = 1 << 17
+
+const notHeld = "the replica does not hold that range at that round yet"
+
+// scan starts a job that reads leaves up to a round, and reports whether it did.
+// It does not if that round is not applied, or if limit scans already run.
+func (p *Prover) scan(limit int, round uint64, read func() error, done func(error)) bool {
+	if !p.ledger.Loaded() || round > p.ledger.Round() || p.scans >= limit {
+		return false
+	}
+	p.scans++
+	p.ledger.Run(read, func(err error) {
+		p.scans--
+		done(err)
+		p.ledger.NoteDamage(err)
+	})
+	return true
+}
+
+// scanAndSend sends m once a scan has completed it, or as it is if none can start.
+func (p *Prover) scanAndSend(limit int, round uint64, to roster.Node, m any, fill func() error) {
+	started := p.scan(limit, round, fill, func(error) { p.env.Send(to.Name, m) })
+	if !started {
+		p.env.Send(to.Name, m)
+	}
+}
+
+func (p *Prover) owns(subtree uint8) bool {
+	return p.ledger.Loaded() && p.ledger.View().Span.Has(subtree)
+}
+
+// ServeLeaves gives a peer one page of certified leaves. released is passed on to it.
+func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released []uint16) {
+	subtree, span := uint8(m.Start>>8), p.ledger.View().Span
+	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true, Released: released}, p.owns(subtree)
+	if p.ledger.Loaded() && from.Shard == span.Shard {
+		_, held := p.ledger.Store().Round(subtree)
+		reply.Gone, reply.Lacks = subtree > span.Last && !held, p.ledger.Round()+1
+	}
+	p.scanAndSend(maxCopyScans, m.To, from, reply, func() error {
+		store, to := p.ledger.Store(), m.To
+		// A range that a split took stops at the round of that split. It still
+		// serves a later round if it has had no leaf since.
+		head, held := store.Head(subtree)
+		if !owned && head < to {
+			ends, err := p.readRounds(head, to)
+			if err != nil || !held || ends[0].Roots[subtree] != ends[1].Roots[subtree] {
+				return err
+			}
+			to = head
+		}
+		part := leafstore.Part{Start: m.Start, PageLeaves: pageLeaves, Skip: m.Skip, MaxLeaves: MaxSentLeaves}
+		leaves, next, more, err := store.ScanPart(part, m.From, to)
+		if err == nil {
+			reply.Cannot, reply.Next, reply.More = false, next, more
+			reply.Data = wire.AppendLeaves(nil, leaves)
+		}
+		return err
+	})
+}
+
+// ServeAudit gives a gateway one page of the witness between two rounds.
+func (p *Prover) ServeAudit(from roster.Node, m *wire.AuditRequest) {
+	if !p.owns(m.Start[0]) || m.To > p.ledger.Round() {
+		p.env.Send(from.Name, &wire.AuditPage{ID: m.ID, Error: notHeld})
+		return
+	}
+	last := p.ledger.View().Span.Last
+	if m.OneSubtree {
+		last = m.Start[0]
+	}
+	reply := &wire.AuditPage{ID: m.ID, Error: wire.Busy, Busy: p.scans >= maxOtherScans}
+	p.scanAndSend(maxOtherScans, m.To, from, reply, func() error {
+		ends, err := p.readRounds(m.From, m.To)
+		if err == nil {
+			audit := tree.Audit{Shape: p.env.Shape, From: m.From, To: m.To, Old: ends[0].Roots, New: ends[1].Roots, Scan: p.ledger.Store().ScanFrom}
+			reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, last)
+		}
+		reply.Error = wire.ErrorText(err)
+		return err
+	})
+}
+
+// Export reads one page of the leaves up to a certified round, for a backup, as
+// leafstore's ScanFrom does. It comes after all other work: while the ledger is
+// busy it does nothing and reports false. done runs on the loop, unless the
+// ledger is retired first.
+func (p *Prover) Export(start proof.Hash, round uint64, done func(leaves []proof.Leaf, next proof.Hash, err error)) bool {
+	if p.ledger.Busy() {
+		return false
+	}
+	var leaves []proof.Leaf
+	var next proof.Hash
+	return p.scan(maxOtherScans, round, func() (err error) {
+		leaves, next, err = p.ledger.Store().ScanFrom(start, 0, round, backupLeaves)
+		return err
+	}, func(err error) {
+		if errors.Is(err, leafstore.ErrNotHeld) {
+			err = fmt.Errorf("a split has taken subtree %d away", start[0])
+		}
+		done(leaves, next, err)
+	})
+}
+
+// readRounds runs in a job.
+func (p *Prover) readRounds(from, to uint64) (ends [2]chain.Round, err error) {
+	ends[0], err = p.cfg.Round(from)
+	if err == nil {
+		ends[1], err = p.cfg.Round(to)
+	}
+	return ends, err
+}

@@ -1,0 +1,127 @@
+// Package prove serves certified state: the proofs of spends and lookups, and
+// pages of leaves. It sees only a ledger's views, so nothing speculative can reach it.
+package prove
+
+import (
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Ledger is the certified side of a ledger.Ledger.
+type Ledger interface {
+	Loaded() bool
+	Standing() ledger.Standing
+	Lagging() bool
+	Busy() bool
+	Round() uint64
+	View() ledger.View
+	Store() *leafstore.Store
+	Subscribe(func(ledger.Applied))
+
+	Run(work func() error, done func(error))
+	After(time.Duration, func())
+	Fail(error)
+	NoteDamage(error) bool
+}
+
+// Config is what a Prover stands on.
+type Config struct {
+	Ledger Ledger
+	Outlet *answer.Outlet
+	// Round reads a certified round, in a job.
+	Round func(number uint64) (chain.Round, error)
+	// TakeLookups reports whether n lookups may be answered just now.
+	TakeLookups func(n int) bool
+}
+
+// Prover answers from one ledger, and lives as long as it does.
+type Prover struct {
+	env    loop.Env
+	cfg    Config
+	ledger Ledger
+
+	deliveries deliveries
+	lookups    int // being proved or parked
+	parked     []parkedLookup
+	reads      [priorities]readQueue
+	scans      int // pages being read
+}
+
+// New returns the prover of a ledger.
+func New(env loop.Env, cfg Config) *Prover {
+	p := &Prover{env: env, cfg: cfg, ledger: cfg.Ledger}
+	p.ledger.Subscribe(func(ledger.Applied) { p.releaseLookups() })
+	return p
+}
+
+// prove answers asks from the newest applied round: from memory in one job, and
+// through the queue of reads where memory is not enough.
+func (p *Prover) prove(asks []answer.Ask, done func()) {
+	if !p.ledger.Loaded() {
+		return
+	}
+	view := p.ledger.View()
+	var stale, unread []answer.Ask
+	p.ledger.Run(func() error {
+		out := p.cfg.Outlet.Replies()
+		defer out.Send()
+		for _, a := range tree.Proving(view.Snapshot, asks, func(a *answer.Ask) *proof.Hash { return &a.ID }) {
+			_, err := out.Prove(view, a, false)
+			switch {
+			case errors.Is(err, tree.ErrStale):
+				stale = append(stale, a)
+			case errors.Is(err, tree.ErrNeedsRead):
+				unread = append(unread, a)
+			case err != nil:
+				return err
+			}
+		}
+		return nil
+	}, func(err error) {
+		if err != nil {
+			p.ledger.Fail(err)
+			return
+		}
+		p.proveFromDisk(unread...)
+		if len(stale) > 0 {
+			p.ledger.After(time.Millisecond, func() { p.prove(stale, done) })
+			return
+		}
+		done()
+	})
+}
+
+func (p *Prover) proveFromDisk(asks ...answer.Ask) {
+	out := p.cfg.Outlet.Replies()
+	for _, a := range asks {
+		priority := forSpends
+		if a.Purpose == answer.Lookup {
+			priority = forLookups
+		}
+		queued := p.read(priority, func(v ledger.View, out *answer.Replies) error {
+			_, err := out.Prove(v, a, true)
+			return err
+		}, func(err error) {
+			if errors.Is(err, tree.ErrStale) {
+				p.proveFromDisk(a)
+			}
+		})
+		switch {
+		case queued:
+		case a.Purpose == answer.Lookup:
+			out.Refuse(a.Origin, wire.Overloaded)
+		default:
+			out.GiveUp(a)
+		}
+	}
+	out.Send()
+}

@@ -1,0 +1,89 @@
+package prove
+
+import (
+	"errors"
+
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/tree"
+)
+
+// priority keeps lookups of old leaves from holding up the reads that spends need.
+type priority int
+
+const (
+	forSpends priority = iota
+	forLookups
+	priorities
+)
+
+const (
+	maxQueuedReads = 16384 // of each priority
+	readsPerJob    = 8
+)
+
+// maxReaders bounds the jobs that wait on the disk at once.
+var maxReaders = [priorities]int{forSpends: 24, forLookups: 16}
+
+// read is work that needs a bucket from the disk.
+type read struct {
+	work func(ledger.View, *answer.Replies) error // runs in a job
+	done func(error)                              // may be nil
+}
+
+type readQueue struct {
+	waiting []read
+	readers int
+}
+
+// Read queues work for a spend that needs a bucket from the disk, and reports
+// false if the queue is full. done may be nil.
+func (p *Prover) Read(work func(ledger.View, *answer.Replies) error, done func(error)) bool {
+	return p.read(forSpends, work, done)
+}
+
+func (p *Prover) read(priority priority, work func(ledger.View, *answer.Replies) error, done func(error)) bool {
+	q := &p.reads[priority]
+	if len(q.waiting) >= maxQueuedReads {
+		return false
+	}
+	if len(q.waiting) == 0 { // later on the loop, so that a batch's reads share jobs
+		p.ledger.After(0, func() { p.startReaders(priority) })
+	}
+	q.waiting = append(q.waiting, read{work, done})
+	return true
+}
+
+func (p *Prover) startReaders(priority priority) {
+	q := &p.reads[priority]
+	for len(q.waiting) > 0 && q.readers < maxReaders[priority] && p.ledger.Loaded() {
+		n := min(len(q.waiting), readsPerJob)
+		batch, errs, view := q.waiting[:n:n], make([]error, n), p.ledger.View()
+		q.waiting = q.waiting[n:]
+		q.readers++
+		p.ledger.Run(func() error {
+			out := p.cfg.Outlet.Replies()
+			for i, read := range batch {
+				errs[i] = read.work(view, out)
+			}
+			out.Send()
+			return nil
+		}, func(error) {
+			q.readers--
+			for i, read := range batch {
+				p.finishRead(read, errs[i])
+			}
+			p.startReaders(priority)
+		})
+	}
+}
+
+func (p *Prover) finishRead(r read, err error) {
+	outdated := errors.Is(err, tree.ErrStale) || errors.Is(err, tree.ErrOutOfRange)
+	if err != nil && !outdated {
+		p.ledger.Fail(err)
+	}
+	if r.done != nil {
+		r.done(err)
+	}
+}

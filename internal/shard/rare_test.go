@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// The simulation meets the cases in this file only once in thousands of seeds.
+
+// limitRate restarts shard 0 with a limit on its rate.
+func (n *network) limitRate(rate int) {
+	n.limits.MaxRate = rate
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Kill()
+		n.Node(node.Name).Restart()
+	}
+	n.until("it takes spends", n.open)
+}
+
+func TestOneLargeBatchLeavesNoDebtOnTheRate(t *testing.T) {
+	const rate = 20
+	n := newNetwork(t, 1)
+	n.limitRate(rate)
+	n.await("all are answered", n.submit(n.fresh(50*rate)...), answered)
+	n.Run(2 * time.Second)
+	n.certify(1, 1)
+}
+
+func TestClientsThatComeBackTogetherGetTheWholeRate(t *testing.T) {
+	const rate, gap, tries = 100, 1500 * time.Millisecond, 10
+	n := newNetwork(t, 1)
+	n.limitRate(rate)
+	leader := n.replica(n.leader(0)).term
+	weight := 0
+	for range tries {
+		n.submit(n.fresh(3 * rate)...)
+		before := leader.flow.Credit(n.Elapsed())
+		n.Run(20 * time.Millisecond)
+		weight += int(before - leader.flow.Credit(n.Elapsed()))
+		n.Run(gap - 20*time.Millisecond)
+	}
+	if want := int(rate * (tries - 1) * gap / time.Second); weight < want {
+		t.Fatalf("it admitted a weight of %d, and its rate allows %d", weight, want)
+	}
+}
+
+func TestTheLowestDamagedRoundIsFetchedFirst(t *testing.T) {
+	n := newNetwork(t, 1)
+	name, fetched := n.follower(0), uint64(0)
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.RoundsRequest); ok && p.From.Name == name && m.Count == 1 {
+			fetched = m.From
+		}
+	}
+	for _, round := range []uint64{5, 3, 5} {
+		n.replica(name).rounds.NoteDamage(&history.DamageError{Round: round})
+	}
+	n.until("it fetches a round", func() bool { return fetched != 0 })
+	if fetched != 3 {
+		t.Fatalf("it fetches round %d, whose repair needs round 3", fetched)
+	}
+}
+
+func TestALeaderThatCannotStoreRoundsHandsOver(t *testing.T) {
+	n := newNetwork(t, 2)
+	name := n.leader(1)
+	n.Node(name).Disk.SetFull(true)
+	n.until("a round finds no room", n.replica(name).rounds.OutOfRoom)
+	if n.replica(name).eligible() { // its log may have room for a long time yet
+		t.Fatal("it would go on leading")
+	}
+	n.until("another leads", func() bool { return n.leader(1) != name && n.open() })
+	n.expect(wire.Bound, n.submit(n.fresh(20)...))
+}

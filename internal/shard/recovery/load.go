@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"errors"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/shard/fetch"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/tree"
+)
+
+// The stages of one loading, in order. Each goes on to the next from a callback
+// of the ledger's, so retiring the ledger ends them.
+
+// then returns the callback that goes on to next unless there was an error.
+func (r *Loader) then(next func()) func(error) {
+	return func(err error) {
+		if err != nil {
+			r.target.Ledger.FailLoading(err)
+			return
+		}
+		next()
+	}
+}
+
+func (r *Loader) open(old *ledger.Ledger) {
+	drop := r.distrusted
+	r.target.Ledger.Open(old, r.cfg.Store, drop, r.then(func() {
+		r.distrusted = r.distrusted[len(drop):]
+		r.plan()
+	}))
+}
+
+// plan chooses the round to load, and whether a source must supply it.
+func (r *Loader) plan() {
+	l := r.target.Ledger
+	placement, span := l.Placement(), l.SpanIn(r.cfg.Rounds.Latest())
+	var durable chain.Round
+	var whole bool
+	l.Run(func() (err error) {
+		err = r.fillGenesis(l, span)
+		if err != nil || len(l.Missing(span)) > 0 {
+			return err
+		}
+		durable, err = l.ReadDurable(span, placement)
+		whole = err == nil && len(l.Missing(placement.Span(durable.Cut))) == 0
+		return err
+	}, func(err error) {
+		peerLacks := r.peerLacks
+		r.peerLacks = 0
+		switch {
+		case err != nil:
+			l.FailLoading(err)
+		case whole && r.canResume(durable):
+			r.load(durable)
+		case peerLacks != 0 && peerLacks <= r.cfg.Rounds.Number():
+			r.copyEarlier(peerLacks - 1)
+		default:
+			r.copyLatest()
+		}
+	})
+}
+
+// canResume reports whether the log can carry on from a tree at this round.
+func (r *Loader) canResume(round chain.Round) bool {
+	index := r.target.Ledger.SpanIn(round).Index
+	return index+1 >= r.cfg.Log.First() && index >= r.minIndex && round.Header.Round >= r.minRound
+}
+
+// fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks.
+func (r *Loader) fillGenesis(l *ledger.Ledger, span ledger.Span) error {
+	if r.cfg.Genesis == nil {
+		return nil
+	}
+	lacking := l.Missing(span)
+	for len(lacking) > 0 {
+		run := 1
+		for run < len(lacking) && lacking[run] == lacking[run-1]+1 {
+			run++
+		}
+		first, last := lacking[0], lacking[run-1]
+		r.env.Log.Info("writing the genesis leaves", "first", first, "last", last)
+		err := l.Store().FillFrom(first, last, 0, r.cfg.Genesis.Scan)
+		if errors.Is(err, disk.ErrCorrupt) {
+			r.env.Log.Warn("the genesis file is damaged; a peer must supply its leaves", "error", err)
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		lacking = lacking[run:]
+	}
+	return nil
+}
+
+// copyLatest copies the newest certified round. It does not wait for long for
+// rounds that it has only heard of: they may be in no peer's history until the
+// shard has a leader again, which may take this replica.
+func (r *Loader) copyLatest() {
+	known := r.cfg.Rounds
+	waitedEnough := known.Polled() && known.Age() > fetch.PageTimeout
+	if (known.Complete() || waitedEnough) && r.canResume(known.Latest()) {
+		r.copy(known.Latest())
+		return
+	}
+	r.target.Ledger.After(flow.Tick, r.copyLatest)
+}
+
+// copyEarlier copies an earlier round, if the log can carry on from it.
+func (r *Loader) copyEarlier(number uint64) {
+	var round chain.Round
+	r.target.Ledger.Run(func() (err error) {
+		round, err = r.cfg.Rounds.Get(number)
+		return err
+	}, r.then(func() {
+		if r.canResume(round) {
+			r.copy(round)
+			return
+		}
+		r.copyLatest()
+	}))
+}
+
+// copy brings the store to a certified round. The ceded ranges come too, and
+// before the log forgets the entries that made them.
+func (r *Loader) copy(round chain.Round) {
+	l := r.target.Ledger
+	r.target.Ceded(round, func(ceded []*fetch.Want, err error) {
+		if err != nil {
+			l.FailLoading(err)
+			return
+		}
+		placement, span := l.Placement(), l.SpanIn(round)
+		wants := append(lacking(l, span, round.Header.Round), ceded...)
+		r.env.Log.Info("copying leaves from peers", "round", round.Header.Round, "subtrees", len(wants))
+		r.target.Source.Fetch(span, wants, r.then(func() {
+			l.Run(func() error { return l.DropStale(span, placement) }, r.then(func() { r.load(round) }))
+		}))
+	})
+}
+
+// lacking wants what the store has not made durable of a span, up to a round.
+func lacking(l *ledger.Ledger, span ledger.Span, round uint64) (wants []*fetch.Want) {
+	for subtree := range span.Subtrees {
+		have, held := l.Store().Round(subtree)
+		if w := fetch.IntoStore(l.Store(), subtree, round, have, held); w != nil {
+			wants = append(wants, w)
+		}
+	}
+	return wants
+}
+
+func (r *Loader) load(round chain.Round) {
+	l, start := r.target.Ledger, r.env.Elapsed()
+	l.Load(round, func(snapshot *tree.Snapshot) {
+		if !r.canResume(round) {
+			r.Reload("the log moved on while the tree was loading")
+			return
+		}
+		r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
+		l.Begin(snapshot, round)
+		r.cfg.Host.Loaded()
+	})
+}

@@ -1,0 +1,54 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+func TestOneStallRefusesNothing(t *testing.T) {
+	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second} {
+		n := newNetwork(t, 2)
+		n.flood(4000, 3)
+		until := n.Elapsed() + stall
+		n.Hook = func(p *simloop.Packet) {
+			if _, ok := p.Message.(*wire.SlicePart); ok && p.From.Name == n.leader(1) {
+				p.Delay = max(until-n.Elapsed(), 0)
+			}
+		}
+		flooded, _ := n.flood(4000, 6)
+		if refused := count(flooded, wire.Refused); refused > 0 {
+			t.Errorf("a stall of %v had %d of %d refused", stall, refused, len(flooded))
+		}
+	}
+}
+
+func TestTheWholeLoadIsAdmittedOnceTheLinkHasRoom(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.narrowLinks(1, 4_500_000)
+	n.flood(4000, 6)
+	n.Hook = nil
+	n.flood(4000, 10)
+	flooded, _ := n.flood(4000, 2)
+	n.expect(wire.Bound, flooded)
+}
+
+// The certifiers get its slices, so only the missed rounds can tell it.
+func TestALeaderThatRoundsKeepLeavingOutHandsOver(t *testing.T) {
+	n := newNetwork(t, 2)
+	leader := n.leader(1)
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.SliceReady, *wire.Relay:
+			p.Drop = p.From.Name == leader
+		}
+	}
+	sent := n.round
+	n.submit(n.freshIn(1, 20)...)
+	n.until("another replica leads", func() bool { return n.leader(1) != leader })
+	if n.round > sent+3+1 {
+		t.Fatalf("it led from round %d to round %d", sent, n.round)
+	}
+}

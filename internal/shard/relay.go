@@ -1,0 +1,69 @@
+package shard
+
+import (
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/propose"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// relay is the loop of a replica's parts. Outside shard 0, what passes between the
+// sequencer and the leader also goes by way of each follower. It is a few kilobytes
+// a round. A leader that is cut off from the sequencer then misses no round, where
+// finding that out and changing leader would take several.
+type relay struct {
+	loop.Env
+	shard         uint16
+	heardDirectly *wire.SliceRequest // the last that came by no relay
+}
+
+// relayed reports whether a message takes that way too.
+func relayed(m any) bool {
+	switch m.(type) {
+	case *wire.SliceRequest, *wire.Certified, *wire.SliceBuilding, *wire.SliceReady:
+		return true
+	}
+	return false
+}
+
+// Send implements loop.Loop.
+func (l *relay) Send(to string, m any) {
+	l.Env.Send(to, m)
+	if l.shard != 0 && relayed(m) {
+		loop.Broadcast(l.Env, roster.Except(l.Roster().Replicas(l.shard), l.Name), wire.NewRelay(l.Name, to, m))
+	}
+}
+
+// passOn sends the leader what a follower has heard from the sequencer.
+func (l *relay) passOn(from roster.Node, m any, leader string) {
+	if request, ok := m.(*wire.SliceRequest); ok {
+		l.heardDirectly = request
+	}
+	if l.shard != 0 && relayed(m) && leader != "" && leader != l.Name {
+		l.Env.Send(leader, wire.NewRelay(from.Name, leader, m))
+	}
+}
+
+// takeRelay sends a message on its second hop, or takes it as its first sender's.
+func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
+	if wrapped.To != r.env.Name {
+		if via.Name == wrapped.From {
+			r.env.Send(wrapped.To, wrapped)
+		}
+		return
+	}
+	from, known := r.env.Roster().Node(wrapped.From)
+	m, err := wrapped.Open()
+	if !known || from.Role != roster.Aggregator || err != nil || !relayed(m) {
+		return
+	}
+	if request, ok := m.(*wire.SliceRequest); ok {
+		if r.term != nil {
+			r.term.flow.NoteOverheard(request.Round)
+		}
+		if r.relay.heardDirectly != nil && propose.Rank(request, r.relay.heardDirectly) == 0 {
+			return
+		}
+	}
+	r.route(from, m)
+}

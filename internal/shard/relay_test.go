@@ -1,0 +1,73 @@
+package shard
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+func TestALeaderCutOffFromTheSequencerMissesNoRound(t *testing.T) {
+	for name, cut := range map[string]struct{ outward, inward bool }{
+		"unheard": {outward: true}, "deaf": {inward: true}, "both": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 2)
+			leader := n.leader(1)
+			n.certify(1, 20)
+			for _, node := range n.Roster.Replicas(0) {
+				if cut.outward {
+					n.Cut(leader, node.Name)
+				}
+				if cut.inward {
+					n.Cut(node.Name, leader)
+				}
+			}
+			for range 12 {
+				n.Run(100 * time.Millisecond)
+				next := n.round + 1
+				for _, q := range n.certify(1, 20) {
+					if q.answer.Round != next || n.round != next {
+						t.Fatalf("sent for round %d, bound in round %d, and answered in round %d", next, q.answer.Round, n.round)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestALeaderWhoseSlicesGetNowhereHandsOver(t *testing.T) {
+	n := newNetwork(t, 2)
+	leader := n.leader(1)
+	n.Hook = func(p *simloop.Packet) {
+		_, part := p.Message.(*wire.SlicePart)
+		p.Drop = part && p.From.Name == leader
+	}
+	r, sent := n.replica(n.leader(0)), n.round
+	n.submit(n.fresh(20)...)
+	n.until("they are certified", func() bool { return r.ledger.Applied().Header.Leaves == 20 })
+	if n.leader(1) == leader || r.ledger.Round() > sent+2 {
+		t.Fatalf("%s leads, and spends of round %d are in round %d", n.leader(1), sent+1, r.ledger.Round())
+	}
+}
+
+func TestARelayGoesOnlyOneHopAndCarriesOnlyItsKinds(t *testing.T) {
+	n := newNetwork(t, 2)
+	from, via, to := n.leader(1), n.follower(1), n.leader(0)
+	passed := 0
+	n.Hook = func(p *simloop.Packet) {
+		if relay, ok := p.Message.(*wire.Relay); ok && strings.HasPrefix(relay.From, "nobody") {
+			passed++
+		}
+	}
+	n.Node(from).Env.Send(via, wire.NewRelay("nobody", to, &wire.SliceBuilding{}))
+	n.Node(from).Env.Send(via, wire.NewRelay(from, to, &wire.Leaves{Released: []uint16{7}}))
+	n.Node(from).Env.Send(via, &wire.Relay{From: from, To: to, Head: []byte("junk")})
+	n.Node(from).Env.Send(via, &wire.Relay{From: from, To: "nobody"})
+	n.certify(1, 20)
+	if released := n.replica(to).children.Released(); passed != 1 || len(released) > 0 {
+		t.Fatalf("another's relay took %d hops, and the leader heard of %v", passed, released)
+	}
+}

@@ -1,0 +1,168 @@
+// Package shard is one replica of a shard. It only wires the parts together and
+// routes messages to them. The parts have three lifetimes:
+//
+//	the process    the log, the certified rounds, recovery
+//	one loading    ledger, and with it prove, fetch and split
+//	one term       admit, propose and flow, and shard 0's guest
+//
+// Everything runs on the node's loop, and slow work in its jobs.
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/intake"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/shard/recovery"
+	"keelstone.example/keelstone/internal/shard/split"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Config is a replica's settings. Zero values are the defaults.
+type Config struct {
+	Genesis chain.Block
+	Leaves  genesis.Source // the genesis leaves; nil for a shard born of a split
+
+	// StartGuest, if set, is called each time this replica starts to lead shard 0.
+	StartGuest func(loop.Env, *GuestLog) Guest
+
+	MemoryCap int64 // bytes for the whole process; 0 for none
+	// Strained, if set, reports that the process is close to its cap just now,
+	// whatever the replica's own estimate says.
+	Strained func() bool
+
+	Flow  flow.Limits
+	Store leafstore.Options
+	Log   intake.Config // Shard is filled in
+}
+
+// Replica is one aggregator. Its methods run on the loop.
+type Replica struct {
+	env   loop.Env
+	cfg   Config
+	shard uint16
+
+	log      *intake.Log
+	rounds   *rounds.Keeper
+	loader   *recovery.Loader
+	children *split.Children
+	outlet   *answer.Outlet
+	relay    *relay
+	traffic  flow.Traffic
+
+	loading
+
+	elected   uint64 // the term in which the log says that we lead; 0 if we do not
+	term      *term  // set once an elected replica has read the whole log
+	leaving   bool   // the process is shutting down, and must not lead again
+	restUntil time.Duration
+}
+
+// Start opens the replica's data and starts to catch up.
+func Start(env loop.Env, cfg Config) (*Replica, error) {
+	self, ok := env.Roster().Node(env.Name)
+	if !ok {
+		return nil, fmt.Errorf("%s is not in the roster", env.Name)
+	}
+	cfg.Log.Shard = self.Shard
+	r := &Replica{env: env, cfg: cfg, shard: self.Shard, outlet: answer.NewOutlet(env), relay: &relay{Env: env, shard: self.Shard}}
+	r.env.Loop = r.relay
+
+	var err error
+	r.rounds, err = rounds.Open(env, rounds.Config{Genesis: cfg.Genesis, TickEvery: flow.Tick, Changed: r.advance, Damaged: meters.Repairs.Inc})
+	if err != nil {
+		return nil, fmt.Errorf("open the certified rounds: %w", err)
+	}
+	r.children, err = split.OpenChildren(env)
+	if err != nil {
+		return nil, err
+	}
+	r.log, err = intake.Open(env, cfg.Log, logHost{r})
+	if err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
+	r.loader.Start()
+	loop.Every(env, flow.Tick, r.tick)
+	return r, nil
+}
+
+// Handle implements loop.Handler.
+func (r *Replica) Handle(from roster.Node, m any) {
+	r.relay.passOn(from, m, r.log.Leader())
+	r.route(from, m)
+}
+
+func (r *Replica) route(from roster.Node, m any) {
+	taken := r.log.Handle(from, m) || r.term != nil && r.term.handle(from, m)
+	if taken {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Submit:
+		r.outlet.AgainAll(from, m.Tags)
+	case *wire.Lookup:
+		r.prover.Lookup(from, m)
+	case *wire.LeavesRequest:
+		r.prover.ServeLeaves(from, m, r.children.Released())
+	case *wire.AuditRequest:
+		r.prover.ServeAudit(from, m)
+	case *wire.Buckets:
+		r.ledger.TakeHint(from, m)
+	case *wire.Leaves:
+		r.children.Release(m.Released...)
+		r.fetcher.TakePage(m)
+	case *wire.Heir:
+		r.children.Report(from, m)
+	case *wire.Relay:
+		r.takeRelay(from, m)
+	default:
+		r.rounds.Handle(from, m)
+	}
+}
+
+// advance has the ledger look again at the log and the certified rounds.
+func (r *Replica) advance() { r.ledger.Advance() }
+
+func (r *Replica) tick() {
+	r.rounds.Tick()
+	if r.ledger.Loaded() {
+		r.log.SetEligible(r.eligible())
+	}
+	r.ledger.MeasureRoom()
+	r.loader.Tick()
+	r.fetcher.Tick()
+	r.prover.Tick()
+	r.splitter.Tick()
+	if r.term != nil {
+		r.term.tick()
+	}
+	r.ledger.Maintain()
+	r.advance()
+	r.announce()
+}
+
+// Release frees the tree's memory. The loop must have stopped, with no job
+// running. A process that is about to exit need not call it.
+func (r *Replica) Release() { r.ledger.Release() }
+
+// Applied returns the newest applied round and the shard's range in it. ok is
+// false while the tree is loading.
+func (r *Replica) Applied() (header proof.Header, span proof.ShardCut, ok bool) {
+	return r.ledger.Applied().Header, proof.ShardCut(r.ledger.Span()), r.ledger.Loaded()
+}
+
+// Export reads one page of leaves for a backup. See prove.Prover.Export.
+func (r *Replica) Export(start proof.Hash, round uint64, done func(leaves []proof.Leaf, next proof.Hash, err error)) bool {
+	return r.prover.Export(start, round, done)
+}

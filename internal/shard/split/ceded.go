@@ -1,0 +1,162 @@
+package split
+
+import (
+	"cmp"
+	"errors"
+	"sort"
+
+	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/shard/fetch"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/proof"
+)
+
+// cededRange is a range that a split gave to another shard. Until it is
+// released, this shard may have the only copies. So every replica holds it,
+// even one that is rebuilt after the split.
+type cededRange struct {
+	ledger.Span // the new shard and its range, as it got it
+	round       uint64
+	roots       *proof.Roots
+}
+
+// cededRanges is what one ledger knows of them.
+type cededRanges struct {
+	list    []cededRange
+	listed  bool
+	above   uint8 // list has those above this subtree
+	listing bool
+	whole   bool // since the tree was loaded, the store has had all that are not released
+}
+
+// findCeded lists the ranges that were ceded up to a round, in a job.
+func (s *Splitter) findCeded(upTo chain.Round, done func([]cededRange, error)) {
+	placement := s.ledger.Placement()
+	var found []cededRange
+	s.ledger.Run(func() (err error) {
+		found, err = s.searchCuts(upTo, placement)
+		return err
+	}, func(err error) { done(found, err) })
+}
+
+// searchCuts finds the splits in the certified cuts, since a replica on an old
+// disk may have a roster that lacks them.
+func (s *Splitter) searchCuts(upTo chain.Round, p ledger.Placement) (found []cededRange, err error) {
+	get := func(n int) chain.Round {
+		round, failed := s.cfg.Rounds.Get(uint64(n))
+		if failed != nil {
+			round, err = upTo, cmp.Or(err, failed)
+		}
+		return round
+	}
+	last := p.Span(upTo.Cut).Last
+	for last < p.Span(s.cfg.Genesis.Cut).Last {
+		n := sort.Search(int(upTo.Header.Round), func(n int) bool { return p.Span(get(n).Cut).Last <= last })
+		before, split := get(n-1), get(n)
+		if err != nil || !p.In(before) { // the rest went before this shard was born
+			break
+		}
+		found = append(found, cededRange{ledger.Span(split.Cut.Owner(last + 1)), split.Header.Round, split.Roots})
+		last = p.Span(before.Cut).Last
+	}
+	return found, err
+}
+
+// WantCeded calls done with what the store lacks of the ranges that were ceded
+// up to a round, and are not released.
+func (s *Splitter) WantCeded(upTo chain.Round, done func([]*fetch.Want, error)) {
+	s.findCeded(upTo, func(list []cededRange, err error) { done(s.wants(list), err) })
+}
+
+func (s *Splitter) wants(list []cededRange) (wants []*fetch.Want) {
+	for _, c := range list {
+		if s.cfg.Children.isReleased(c.Shard) {
+			continue
+		}
+		for subtree := range c.Subtrees {
+			if w := s.want(c, subtree); w != nil {
+				wants = append(wants, w)
+			}
+		}
+	}
+	return wants
+}
+
+// want checks the subtree's root itself, as no tree is loaded from a ceded range.
+func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
+	store := s.ledger.Store()
+	have, held := store.Head(subtree)
+	w := fetch.IntoStore(store, subtree, c.round, have, held)
+	if w == nil {
+		return nil
+	}
+	w.Others = s.env.Roster().Replicas(c.Shard)
+	w.Needless = func() bool { return s.cfg.Children.isReleased(c.Shard) }
+	fill := w.Take
+	w.Take = func(leaves []proof.Leaf, last bool) error {
+		err := fill(leaves, last)
+		if err != nil || !last {
+			return err
+		}
+		root, err := tree.SubtreeRoot(s.env.Shape, func(visit func([]proof.Leaf) error) error {
+			return store.Scan(subtree, 0, c.round, visit)
+		})
+		if err == nil && root != c.roots[subtree] {
+			return &tree.DamageError{Subtree: subtree}
+		}
+		return err
+	}
+	return w
+}
+
+// KeepCeded keeps the store to the ceded ranges that are not released, no more and no less.
+func (s *Splitter) KeepCeded() {
+	switch {
+	case !s.ledger.Loaded() || s.cfg.Fetcher.Progress() != nil || s.ceded.listing:
+	case !s.ceded.listed || s.ceded.above != s.ledger.Span().Last:
+		s.listCeded()
+	case !s.ceded.whole:
+		s.fetchCeded()
+	default:
+		for _, c := range s.ceded.list {
+			if s.cfg.Children.isReleased(c.Shard) && s.ledger.Durable().Header.Round >= c.round {
+				s.ledger.DropRange(c.Span)
+			}
+		}
+	}
+}
+
+func (s *Splitter) listCeded() {
+	above := s.ledger.Span().Last
+	s.ceded.listing = true
+	s.findCeded(s.ledger.Applied(), func(list []cededRange, err error) {
+		s.ceded.listing = false
+		switch {
+		case err == nil:
+			s.ceded.list, s.ceded.listed, s.ceded.above = list, true, above
+			s.KeepCeded()
+		case !errors.Is(err, history.ErrNotYet): // the next tick tries again
+			s.ledger.Fail(err)
+		}
+	})
+}
+
+// fetchCeded completes a store that was whole but for a ceded range, after damage
+// or a restore from a backup. The replica works meanwhile, but does not count as ready.
+func (s *Splitter) fetchCeded() {
+	wants := s.wants(s.ceded.list)
+	s.ceded.whole = len(wants) == 0
+	if s.ceded.whole || s.ledger.Room() == 0 {
+		return
+	}
+	s.env.Log.Info("copying a range that its new shard may not have yet", "subtrees", len(wants))
+	s.cfg.Fetcher.Fetch(ledger.Span{}, wants, func(err error) {
+		if err != nil {
+			s.ledger.FailLoading(err)
+			return
+		}
+		s.KeepCeded()
+	})
+}

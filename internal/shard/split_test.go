@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+const splitAt = 100
+
+func (n *network) startSplit() (children []roster.Node) {
+	children = n.Split(0, splitAt)
+	for _, node := range children {
+		n.addReplica(node.Name, nil)
+	}
+	return children
+}
+
+// splitAndLoseChild leaves the old shard with the only copies of the range that
+// it gave away, and with logs that no longer reach back to the split.
+func (n *network) splitAndLoseChild() (bound []*request, children []roster.Node) {
+	bound, children = n.certify(5, 60), n.startSplit()
+	n.until("the split is logged", func() bool {
+		l := n.replica(n.leader(0)).ledger
+		return slices.ContainsFunc(slices.Concat(l.Tail(), l.Proposed()), func(e *ledger.Entry) bool { return e.Split != nil })
+	})
+	for _, node := range children {
+		n.Node(node.Name).Kill()
+		files := n.Node(node.Name).Disk
+		for _, name := range files.Files() {
+			if strings.HasPrefix(name, ledger.Dir) && files.Remove(name) != nil {
+				n.t.Fatalf("could not remove %s", name)
+			}
+		}
+	}
+	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
+	split := n.cut[0].Index
+	n.Run(20 * time.Second)
+	n.until("the log is trimmed", func() bool { return n.replica(n.leader(0)).log.First() > split })
+	return bound, children
+}
+
+// rebuild brings a replica back on an empty disk.
+func (n *network) rebuild(name string) {
+	n.t.Helper()
+	n.Node(name).Kill()
+	n.Node(name).Disk = disk.NewMem()
+	n.Node(name).Restart()
+	n.until(name+" is ready", n.replica(name).Ready)
+}
+
+func (n *network) holdsCeded(name string) bool {
+	return len(n.replica(name).ledger.Missing(ledger.Span(n.cut[1]))) == 0
+}
+
+func (n *network) untilCededIsDropped() {
+	n.t.Helper()
+	for _, node := range n.Roster.Replicas(0) {
+		n.until(node.Name+" drops the range", func() bool { return len(n.cut) == 2 && !n.holdsCeded(node.Name) })
+	}
+}
+
+func TestACededRangeSurvivesRebuildingEachOldReplicaInTurn(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, children := n.splitAndLoseChild()
+	for _, node := range n.Roster.Replicas(0) {
+		n.rebuild(node.Name)
+		if !n.holdsCeded(node.Name) {
+			t.Fatalf("%s is ready without the range", node.Name)
+		}
+	}
+	for _, node := range children {
+		n.Node(node.Name).Restart()
+	}
+	for _, node := range children {
+		n.proves(node.Name, bound)
+	}
+	n.untilCededIsDropped()
+}
+
+// A backup of a running replica has only the range that it still owns.
+func TestAReplicaThatLacksOnlyACededRangeWorksButIsNotReady(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.splitAndLoseChild()
+	node := n.Node(n.follower(0))
+	node.Kill()
+	files, _ := disk.Sub(node.Disk, ledger.Dir)
+	store, err := leafstore.Open(files, leafstore.Tiny)
+	if err != nil || store.Drop(200) != nil || store.Close() != nil {
+		t.Fatalf("could not drop a subtree: %v", err)
+	}
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*wire.Leaves) }
+	node.Restart()
+	n.Run(12 * time.Second)
+	r := n.replica(node.Name)
+	if r.Ready() || r.ledger.Round()+1 < n.round {
+		t.Fatalf("ready: %v, at round %d of %d", r.Ready(), r.ledger.Round(), n.round)
+	}
+	n.Hook = nil
+	if n.until("it is ready", r.Ready); !n.holdsCeded(node.Name) {
+		t.Fatal("it is ready without the range")
+	}
+}
+
+func TestAReleasedRangeIsNotMissedWhileItsShardIsDown(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, children := n.certify(5, 60), n.startSplit()
+	n.untilCededIsDropped()
+	n.Run(30 * time.Second) // the logs are trimmed
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Kill()
+		if err := n.Node(node.Name).Disk.Remove("released"); err != nil { // as an earlier release left it
+			t.Fatal(err)
+		}
+		n.Node(node.Name).Restart()
+		n.proves(node.Name, bound)
+	}
+	n.Run(time.Second)
+	for _, node := range append(children, n.Roster.Replicas(0)...) {
+		n.Node(node.Name).Crash()
+	}
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Restart()
+	}
+	for _, node := range n.Roster.Replicas(0) {
+		n.proves(node.Name, bound)
+	}
+	name := n.follower(0)
+	n.rebuild(name)
+	n.proves(name, bound)
+}
+
+func TestANewReplicaIsReadyOnlyOnceItsInheritanceIsOnDisk(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(5, 60)
+	child := n.replica(n.startSplit()[0].Name)
+	n.until("the new replica is born and ready", func() bool { return child.ledger.Born() && child.Ready() })
+	for s := splitAt; s <= int(n.cut[1].Last); s++ {
+		if round, _ := child.ledger.Store().Round(uint8(s)); round < n.round {
+			t.Fatalf("subtree %d is on disk to round %d, and the split was in round %d", s, round, n.round)
+		}
+	}
+}
+
+// slowLoop holds back the next job, if it is asked to.
+type slowLoop struct {
+	loop.Loop
+	by time.Duration
+}
+
+func (l *slowLoop) Go(work, done func()) {
+	by := l.by
+	l.by = 0
+	l.After(by, func() { l.Loop.Go(work, done) })
+}
+
+func TestACededRangeOutlastsTheJobsThatBeganBeforeItsSplit(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(5, 60)
+	n.startSplit()
+	r := n.replica(n.follower(0))
+	r.relay.Loop = &slowLoop{r.relay.Loop, 15 * time.Second}
+	l := r.ledger
+	round, read := l.Round(), errors.New("it has not run")
+	l.Run(func() error { return l.Store().Scan(200, 0, round, func([]proof.Leaf) error { return nil }) }, func(err error) { read = err })
+	if n.untilCededIsDropped(); read != nil {
+		t.Fatalf("the range is dropped, and the read: %v", read)
+	}
+}

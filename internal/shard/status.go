@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/wire"
+)
+
+// Ready reports whether the replica has caught up while rounds are being
+// certified, and so would keep its shard's data if the others lost their disks.
+func (r *Replica) Ready() bool {
+	l := r.ledger
+	if !l.Loaded() || l.Born() && !r.splitter.Settled() {
+		return false
+	}
+	return l.Standing() == ledger.CaughtUp && !l.Lagging() && r.log.CaughtUp() && !r.rounds.Paused()
+}
+
+// Status is what the replica tells the gateways.
+func (r *Replica) Status() wire.Status {
+	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected}
+	if r.term != nil {
+		s.Refusing = r.term.admitter.ReviewHealth()
+	}
+	return s
+}
+
+// announce gives the status to the metrics and the gateways.
+func (r *Replica) announce() {
+	s := r.Status()
+	meters.Round.Set(float64(s.Round))
+	meters.Leaves.Set(float64(r.ledger.Applied().Header.Leaves))
+	meters.Refusing.Set(float64(s.Refusing))
+	meters.Backlog.Set(float64(r.ledger.TailSpends()))
+	if r.term == nil {
+		meters.Leader.Set(0)
+	} else {
+		meters.Leader.Set(1)
+		meters.AdmitRate.Set(r.term.flow.Rate(r.env.Elapsed()))
+	}
+	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
+}

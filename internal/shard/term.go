@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/shard/admit"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/propose"
+	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// term is the parts that a replica has only while it leads.
+type term struct {
+	flow     *flow.Controller
+	admitter *admit.Admitter
+	proposer *propose.Proposer
+	guest    Guest // in shard 0
+	guestLog *GuestLog
+}
+
+func (t *term) handle(from roster.Node, m any) bool {
+	if submit, ok := m.(*wire.Submit); ok {
+		t.admitter.Submit(from, submit)
+		return true
+	}
+	return t.proposer.Handle(from, m) || t.guest != nil && t.guest.Handle(from, m)
+}
+
+func (t *term) tick() {
+	if t.guest != nil {
+		t.guestLog.propose()
+	}
+	t.admitter.Tick()
+	t.proposer.Tick()
+}
+
+func (t *term) applied() {
+	t.admitter.Applied()
+	t.flow.NoteApplied()
+}
+
+func (r *Replica) beginTerm() {
+	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.traffic)}
+	t.proposer = propose.Start(r.env, propose.Config{
+		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Wake: r.advance, GiveWay: r.giveWay,
+	})
+	t.admitter = admit.Start(r.env, admit.Config{
+		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
+		Paused: r.rounds.Paused, Strained: r.strained, Marked: t.proposer.SendAhead,
+	})
+	r.term = t
+	r.env.Log.Info("leading", "term", r.elected, "round", r.ledger.Round(), "pending", t.admitter.Pending())
+	if r.shard == 0 && r.cfg.StartGuest != nil {
+		t.guestLog = &GuestLog{loop: r.env, claim: r.log.Claim(), ledger: r.ledger, rounds: r.rounds}
+		t.guest = r.cfg.StartGuest(r.env, t.guestLog)
+	}
+	r.announce()
+}
+
+func (r *Replica) endTerm() {
+	t := r.term
+	if t == nil {
+		return
+	}
+	r.term = nil
+	if t.guest != nil {
+		t.guestLog.closed = true
+		t.guest.Stop()
+	}
+	t.admitter.Stop()
+	t.proposer.Stop()
+	r.ledger.ForgetProposals()
+	r.env.Log.Info("no longer leading")
+}
+
+func (r *Replica) strained() bool { return r.cfg.Strained != nil && r.cfg.Strained() }
+
+// eligible reports whether a replica whose tree is loaded should stand for election.
+func (r *Replica) eligible() bool {
+	return !r.leaving && !r.rounds.OutOfRoom() && r.env.Elapsed() >= r.restUntil
+}
+
+func (r *Replica) giveWay() {
+	r.restUntil = r.env.Elapsed() + flow.RestRounds*r.env.Network.RoundLength
+	r.log.Handover()
+}
+
+// Leader reports whether the replica leads its shard.
+func (r *Replica) Leader() bool { return r.elected != 0 }
+
+// Handover passes the lead to another replica, ahead of a clean shutdown.
+func (r *Replica) Handover() {
+	r.leaving = true
+	r.log.SetEligible(false)
+	r.log.Handover()
+}
+
+// logHost is the replica as its log sees it.
+type logHost struct{ r *Replica }
+
+func (h logHost) Marked() { h.r.advance() }
+
+func (h logHost) Leading(term uint64) {
+	h.r.endTerm()
+	h.r.elected = term
+	h.r.advance()
+}
+
+func (h logHost) Following() {
+	h.r.elected = 0
+	h.r.endTerm()
+	h.r.announce()
+}
+
+func (h logHost) Behind(need proof.Position) { h.r.loader.LogBehind(need) }
