@@ -160,6 +160,7 @@ func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.
 		case errors.Is(err, ErrRefused) || errors.Is(err, ErrBadAnswer):
 			return err
 		}
+		pause(ctx, minRetryWait)
 	}
 }
 

@@ -25,7 +25,7 @@ type File struct {
 	HistoryPath []Hash `json:"history_path,omitempty"`
 
 	// In a state file.
-	StateID    *Hash    `json:"state_id,omitzero"`
+	StateID    *Hash    `json:"state_id,omitempty"`
 	Checkpoint HexBytes `json:"checkpoint,omitzero"`
 	Spend      *Spend   `json:"spend,omitzero"` // optional: the request that this answers
 

@@ -33,7 +33,7 @@ removed. It trusts not even the committee, and reads a witness of every insert.
 With --follow it checks each round as it comes, from A (default: the newest) to B
 (default: until interrupted), and compares what every gateway says. If two
 certificates disagree it prints evidence, which "keelstone verify" accepts, and
-exits with 1. A gateway that lies or fails gets a warning, and the rest go on.
+exits with 1. One gateway that lies or fails does not stop it.
 
 Unless the network is open to all, an audit needs a --token that was made with
 "keelstone token add --audit". --headers-only does not.`,

@@ -113,7 +113,7 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 			m.observe(c, gateway)
 		}
 		if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
-			m.examine(ctx, stray.Checkpoint, gateway)
+			m.examine(ctx, stray.Checkpoint.Epoch, gateway)
 		}
 		if ctx.Err() == nil {
 			m.Warn(err)
@@ -121,13 +121,21 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 	}
 }
 
-// examine takes a finished epoch's round that its gateway could not tie to the
-// handover. Retired keys can sign any number of those, so it is a fork only if
-// it differs from the true round and has three signers who still sit.
-func (m *monitor) examine(ctx context.Context, stray proof.Checkpoint, source Source) {
+// examine takes a gateway that could not tie a round to the handover that ended
+// its epoch. If it has forked, its last round before that handover is false.
+// Retired keys can sign any number of those, so that is evidence only if three
+// of its signers still sit.
+func (m *monitor) examine(ctx context.Context, epoch uint32, source Source) {
+	handover, _ := source.Verifier().Handover(epoch)
+	_, err := source.Round(ctx, handover.Round-1)
+	offHistory, ok := errors.AsType[*client.OffHistoryError](err)
+	if !ok {
+		return
+	}
+	stray := offHistory.Checkpoint
 	genuine, err := m.Any.Consistency(ctx, stray.Round, stray.Round)
 	if err != nil {
-		return // watch comes upon the round again
+		return // watch will fail in the same way, and call this again
 	}
 	network := *m.Network
 	network.Handovers = source.Verifier().Handovers()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"errors"
+
 	"keelstone.example/keelstone/internal/roster"
 	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"

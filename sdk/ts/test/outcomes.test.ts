@@ -230,6 +230,35 @@ for (const carrier of ["single calls", "a stream"]) {
       assert.equal((await via.spend(spend)).outcome, "unknown");
     });
 
+    // The vectors' rounds cover nothing of one shard's log.
+    const cutShort = (shard: number): Answer => ({
+      ...certified.answer,
+      outcome: pb.Outcome.EXPIRED,
+      proof: new Uint8Array(),
+      acceptance: { ...acceptance, shard },
+      failure: { cut: [{ shard: 0, first: 0, last: 255 }] },
+    });
+    scenario("an unproven expiry rests on the cut", [cutShort(0)], {}, async (via) => {
+      const result = await via.spend(spend);
+      assert(result.outcome === "expired" && !result.proven);
+    });
+    const strict = { ...brief, maxAgeMs: Number.MIN_SAFE_INTEGER };
+    scenario("an unproven expiry from an old round is not taken", [cutShort(0)], strict, async (via) => {
+      assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
+    scenario("an unproven expiry in a shard that does not exist is not taken", [cutShort(999)], brief, async (via) => {
+      assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
+
+    const nextEpoch = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED);
+    const overtaken = [certified.answer, nextEpoch.answer];
+    scenario("a spend whose proof is from a finished epoch is sent again", overtaken, {}, async (via, _, client) => {
+      for (const handover of nextEpoch.asOf.handovers) client.verifier.learn(handover);
+      const result = await via.spend(spend);
+      assert(result.outcome === "certified");
+      assert.deepEqual([result.asOf.header.epoch, client.wrongAnswers], [1, 0]);
+    });
+
     const lies: Record<string, Answer> = {
       "no proof": { outcome: pb.Outcome.CERTIFIED },
       "no checkpoint": { outcome: pb.Outcome.CERTIFIED, proof: certified.proof },

@@ -12,6 +12,7 @@ import { Client, hashOf, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { LocalNetwork, run, until } from "../../../../sdk/ts/test/network.js";
+import { read, vector } from "../../../../sdk/ts/test/vectors.js";
 
 const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? (await run("which", ["chromium"])).stdout.trim(),
@@ -116,6 +117,18 @@ test("it tells a conflict and a consistency proof apart", async () => {
   await drop("consistency.json", toProofFile(await client.consistency(1, to)));
   await shows("#verdict", `Round ${to} descends from round 1`);
   await look("consistency");
+});
+
+test("a file whose signers have retired needs a refresh, and shows no answer", async () => {
+  const other = await browser.newPage();
+  await other.route("**/network.json", (route) => route.fulfill({ body: read("network") }));
+  await other.goto(origin);
+  const { file, handovers } = vector("retired", "forged by five retired keys");
+  const buffer = Buffer.from(JSON.stringify({ ...file, handovers }));
+  await other.locator("input[type=file]").setInputFiles({ name: "old.json", mimeType: "", buffer });
+  await other.locator("#verdict .warn", { hasText: "old.json needs a refresh" }).waitFor();
+  assert.doesNotMatch((await other.locator("#verdict").textContent()) ?? "", /Spent in round/);
+  await other.close();
 });
 
 test("bad input gets a reason, and text stays text", async () => {
