@@ -39,7 +39,7 @@ type access struct {
 	addresses    map[uint64]*caller
 	everyone     caller // the only caller of an open network
 	// Shared by all addresses.
-	anonymousRate, anonymousQuota *rate.Limiter
+	anonymousRate, anonymousQuota, anonymousNeighbours *rate.Limiter
 }
 
 func newAccess(path string, t timing) (*access, error) {
@@ -116,6 +116,7 @@ func (a *access) apply() {
 	n := a.policy.Anonymous
 	burst := int(2 * n.TotalRate)
 	a.anonymousRate = retune(a.anonymousRate, n.TotalRate, burst)
+	a.anonymousNeighbours = neighboursFor(a.anonymousNeighbours, n.TotalRate, burst)
 	a.anonymousQuota = daily(a.anonymousQuota, n.Quota)
 	a.anonymousMemory.limit.Store(min(max(minAnonymousMemory, int64(burst)*callCost), maxMemory/2))
 	for _, c := range a.addresses {
@@ -136,7 +137,7 @@ func (a *access) limitToken(c *caller, t Token) {
 	// Over HTTP/1.1, each call and each stream has a connection of its own.
 	l.connections = min(calls, maxTokenConnections) + l.streams
 	if t.Audit {
-		l.audits = maxTokenAudits
+		l.audits, l.neighbours = maxTokenAudits, nil
 	}
 	c.limits.Store(l)
 }
@@ -144,7 +145,8 @@ func (a *access) limitToken(c *caller, t Token) {
 func (a *access) limitAddress(c *caller) {
 	n := a.policy.Anonymous
 	l, _ := a.resize(c, n.Rate, n.Burst, n.Streams)
-	l.shared, l.quota, l.unauthorized = a.anonymousRate, a.anonymousQuota, a.unauthorized
+	l.shared, l.sharedNeighbours, l.quota = a.anonymousRate, a.anonymousNeighbours, a.anonymousQuota
+	l.unauthorized = a.unauthorized
 	c.limits.Store(l)
 }
 
@@ -156,7 +158,13 @@ func (a *access) resize(c *caller, perSecond float64, burst, streams int) (l *li
 	if old == nil {
 		old = &limits{}
 	}
-	l = &limits{rate: retune(old.rate, perSecond, burst), refusals: refusalsFor(old.refusals, perSecond), quota: old.quota, streams: min(streams, maxStreams)}
+	l = &limits{
+		rate:       retune(old.rate, perSecond, burst),
+		refusals:   refusalsFor(old.refusals, perSecond),
+		neighbours: neighboursFor(old.neighbours, perSecond, burst),
+		quota:      old.quota,
+		streams:    min(streams, maxStreams),
+	}
 	calls = int(min(float64(burst)+perSecond*a.callLife.Seconds(), maxPending))
 	bytes := minCallerMemory + int64(calls)*callCost + int64(l.streams)*(callCost+messageCost+fairBacklog)
 	c.memory.limit.Store(min(bytes, maxMemory*3/4))

@@ -48,6 +48,9 @@ func (d *dispatcher) takeAnswer(r *request, a wire.Answer, evidence *round, pres
 		d.finish(r, proved, d.timing.briefHold)
 	case a.Kind == wire.Proof && evidence != nil && r.lookup:
 		proved.outcome = pb.Outcome_OUTCOME_PROOF
+		if showsNeighbour(r.id, a.Body) && !d.table.sinks[r.slot].asker().admitNeighbour(r.id, d.now) {
+			proved = refused(tooManyNeighbours)
+		}
 		d.finish(r, proved, 0)
 	case !present:
 	case a.Kind == wire.Expired && evidence != nil:

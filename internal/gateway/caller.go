@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
 )
 
 // caller is a token, an address that shows none, or everyone on an open network.
@@ -15,6 +16,8 @@ import (
 type caller struct {
 	anonymous bool // it is an address
 	limits    atomic.Pointer[limits]
+	// lastNeighboured is the state of its last proof that showed another.
+	lastNeighboured atomic.Pointer[proof.Hash]
 
 	// What it holds now.
 	memory                                    budget
@@ -27,6 +30,8 @@ type limits struct {
 	rate, shared, quota *rate.Limiter
 	// refusals is how often it may be refused before it is hung up on.
 	refusals *rate.Limiter
+	// neighbours is how often a lookup may show it another state. Nil is no limit.
+	neighbours, sharedNeighbours *rate.Limiter
 	// unauthorized is what it is told of something that it has no right to.
 	unauthorized                 *pb.Failure
 	connections, streams, audits int

@@ -14,11 +14,21 @@ import (
 )
 
 func (s service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, error) {
-	return s.spend(ctx, visitOf(ctx).caller, r)
+	v := visitOf(ctx)
+	a, err := s.spend(ctx, v.caller, r)
+	v.understood = !isMalformed(err)
+	return a, err
 }
 
 func (s service) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
-	return s.lookup(ctx, visitOf(ctx).caller, r)
+	v := visitOf(ctx)
+	a, err := s.lookup(ctx, v.caller, r)
+	v.understood = !isMalformed(err)
+	return a, err
+}
+
+func isMalformed(err error) bool {
+	return err != nil && connect.CodeOf(err) == connect.CodeInvalidArgument
 }
 
 func (g *Gateway) spend(ctx context.Context, from *caller, r *pb.SpendRequest) (*pb.Answer, error) {
@@ -64,11 +74,14 @@ func parseField(name, text string, into encoding.TextUnmarshaler) error {
 // call is the sink of a single call.
 type call struct {
 	ctx            context.Context
+	from           *caller
 	returnAccepted bool
 	replies        chan reply
 }
 
 func (c *call) gone() bool { return c.ctx.Err() != nil }
+
+func (c *call) asker() *caller { return c.from }
 
 func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
 	if r.outcome != pb.Outcome_OUTCOME_ACCEPTED || c.returnAccepted {
@@ -81,7 +94,7 @@ func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
 
 func (g *Gateway) call(ctx context.Context, from *caller, o *order, returnAccepted bool) (*pb.Answer, error) {
 	o.born = clock()
-	c := &call{ctx, returnAccepted, make(chan reply, 1)}
+	c := &call{ctx, from, returnAccepted, make(chan reply, 1)}
 	why := from.admit(!o.lookup, o.born)
 	if why == nil && !g.dispatchers.next().submit(o, c) {
 		why = overloaded

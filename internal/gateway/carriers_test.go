@@ -30,7 +30,7 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 	defer deaf.Close()
 	c := &socketCarrier{conn: <-conns}
 	defer c.conn.Close()
-	s := &session{outbox: newOutbox(c.abort, new(atomic.Int64), new(budget)), carrier: c}
+	s := &session{outbox: newOutbox(c.abort, new(atomic.Int64), new(caller)), carrier: c}
 
 	s.close()
 	ended := make(chan error, 1)

@@ -43,13 +43,14 @@ type connection struct {
 	born     instant
 	deadline *time.Timer // drops it
 	used     atomic.Bool // it has made a call
+	http2    atomic.Bool
 
 	// owner is the token that it counts against, or nil while it is a stranger.
 	owner atomic.Pointer[caller]
 	// shared is set once a second token has used it, which shows a proxy.
 	shared atomic.Bool
 	calls  atomic.Int32
-	// unfinished is the bytes that a stranger has sent outside any call, since its last.
+	// unfinished is the bytes that it has sent outside any call, since its last.
 	unfinished atomic.Int64
 	// overdraft is the bytes held by calls that their callers could not pay for.
 	overdraft atomic.Int64
@@ -118,37 +119,45 @@ func (all *connections) forget(c *connection) {
 	}
 }
 
-// Read charges a stranger for handshakes and headers, which are held before any handler runs.
+// Read charges for handshakes and HTTP/1's headers, which are held before any
+// handler runs, and so before anyone is known to pay. HTTP/2 bounds its own.
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	if c.owner.Load() == nil && c.calls.Load() == 0 {
+	if c.calls.Load() == 0 && !c.http2.Load() {
 		unfinished := c.unfinished.Add(int64(n))
 		if unfinished > freeBytes {
+			c.estrange()
 			c.reweigh()
 		}
 	}
 	return n, err
 }
 
-// beginCall notes that a request's headers have arrived, and from whom.
-func (c *connection) beginCall(from *caller) {
+func (c *connection) speaksHTTP2() {
+	c.http2.Store(true)
+	c.Cork() // HTTP/1.1 and WebSockets already write each answer whole
+}
+
+// beginCall notes that a request's headers have arrived, and from whom. It
+// returns the bytes that came with them, which the connection stops paying for.
+func (c *connection) beginCall(from *caller) (arrived int64) {
 	c.calls.Add(1)
 	if !c.used.Load() {
 		c.extendDeadline()
 	}
 	owner := c.owner.Load()
 	switch {
+	case from.anonymous || from == owner:
 	case owner == nil:
-		if !from.anonymous {
-			c.passTo(from)
-		}
-		paidFor := c.unfinished.Swap(0) // the call's own cost covers its headers
-		if paidFor > freeBytes {
-			c.reweigh()
-		}
-	case owner != from && !from.anonymous:
+		c.passTo(from)
+	default:
 		c.shared.Store(true)
 	}
+	arrived = c.unfinished.Swap(0)
+	if arrived > freeBytes {
+		c.reweigh()
+	}
+	return arrived
 }
 
 func (c *connection) endCall() { c.calls.Add(-1) }
@@ -173,6 +182,17 @@ func (c *connection) passTo(token *caller) {
 	c.all.strangers.remove(c)
 	token.connections.Add(1)
 	c.owner.Store(token)
+}
+
+// estrange takes a connection from its token, until it shows one again.
+func (c *connection) estrange() {
+	c.all.mu.Lock()
+	defer c.all.mu.Unlock()
+	if owner := c.owner.Load(); owner != nil && !c.gone {
+		owner.connections.Add(-1)
+		c.owner.Store(nil)
+		c.all.strangers.add(c)
+	}
 }
 
 // overdraw charges the connection itself, or refunds it, and reports whether it is within its budget.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
@@ -25,28 +26,34 @@ type visit struct {
 	unknownToken bool
 	connection   *connection
 	control      *http.ResponseController
+	// understood is set by a handler that meters its own calls, once it has.
+	understood bool
 }
 
 type visitKey struct{}
 
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
-// countRefusal notes a refusal that is the caller's fault, and may hang up.
-func (v *visit) countRefusal() {
-	if v.caller.refuse(overRate, clock()) == flooding {
-		v.connection.hangUpOn(v.caller)
+// countRefusal notes a refusal of r that is its caller's fault, and may hang up.
+func countRefusal(r *http.Request, from *caller) {
+	if from.refuse(overRate, clock()) == flooding {
+		connectionOf(r.Context()).hangUpOn(from)
 	}
 }
 
 func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	conn := connectionOf(r.Context())
+	if len(r.Header)+len(r.Trailer) > maxHeaders {
+		refuseHeaders(w)
+		return
+	}
 	from, unknownToken := d.access.identify(tokenOf(r), conn.address)
-	conn.beginCall(from)
+	arrived := conn.beginCall(from)
 	defer conn.endCall()
 	if r.ProtoMajor == 2 {
-		conn.Cork() // HTTP/1.1 and WebSockets already write each answer whole
+		conn.speaksHTTP2()
 	}
-	if clock()-conn.born > retireAfter {
+	if clock()-conn.born > retireAfter || sentAhead(r, arrived) {
 		w.Header().Set("Connection", "close") // HTTP/2 makes this a GOAWAY
 	}
 
@@ -57,8 +64,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	defer from.memory.refund(cost)
 
-	// A plain call with a token does without finish, which would add a frame to
-	// each answer. The token's rate and the write timeout bound what it leaves.
+	// A plain call within its token's rate does without finish, which would add a
+	// frame to each answer. That rate and the write timeout bound what it leaves.
 	if plain := d.plain[r.URL.Path]; plain != nil && !from.anonymous && isPlain(r) && !needsCORS(r) {
 		plain(w, r, from)
 		return
@@ -66,29 +73,46 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	serve(d.routes, w, r, &visit{caller: from, unknownToken: unknownToken, connection: conn})
 }
 
+// sentAhead reports whether much more arrived than r itself. The rest could be the
+// next request's headers, which the server would then hold with nobody paying.
+func sentAhead(r *http.Request, arrived int64) bool {
+	if r.ProtoMajor == 2 || arrived <= freeBytes {
+		return false
+	}
+	text, _ := measureHeaders(r)
+	return arrived-text-max(0, r.ContentLength) > freeBytes
+}
+
 func costOf(r *http.Request) int64 {
-	cost := callCost + headerBytes(r)
+	cost := callCost + headersCost(r)
 	if r.URL.Path == keelstonev1connect.GatewayExchangeProcedure {
 		cost += messageCost
 	}
 	return cost
 }
 
-func headerBytes(r *http.Request) int64 {
-	bytes := len(r.Host) + 2*len(r.RequestURI) + headerCost*len(r.Trailer)
+// headersCost counts the URL twice, as it is kept both as it came and parsed.
+func headersCost(r *http.Request) int64 {
+	text, count := measureHeaders(r)
+	return text + count*headerCost + int64(len(r.RequestURI))
+}
+
+func measureHeaders(r *http.Request) (text, count int64) {
+	text, count = int64(len(r.Host)+len(r.RequestURI)), int64(len(r.Trailer))
 	for name, values := range r.Header {
 		for _, value := range values {
-			bytes += headerCost + len(name) + len(value)
+			text += int64(len(name) + len(value))
+			count++
 		}
 	}
-	return int64(bytes)
+	return text, count
 }
 
 // turnAway answers a request that its caller cannot pay for. That too takes
 // memory until the answer is read, so the connection pays.
 func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *caller) {
 	v := &visit{caller: from, connection: connectionOf(r.Context())}
-	cost := callCost + headerBytes(r)
+	cost := callCost + headersCost(r)
 	affordable := v.connection.overdraw(cost)
 	defer v.connection.overdraw(-cost)
 	if !affordable {
@@ -100,8 +124,19 @@ func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *caller) {
 		serve(d.routes, w, r, v)
 		return
 	}
-	v.countRefusal()
+	countRefusal(r, from)
 	serve(d.overBudget, w, r, v)
+}
+
+// refuseHeaders is quick, as the server keeps the headers until it has answered,
+// and would wait for the body first.
+func refuseHeaders(w http.ResponseWriter) {
+	control := http.NewResponseController(w)
+	// These fail only if the caller has gone.
+	_ = control.SetReadDeadline(longAgo)
+	_ = control.SetWriteDeadline(time.Now().Add(time.Second))
+	w.Header().Set("Connection", "close")
+	w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 }
 
 var errOverBudget = exhausted("too much is unfinished for this caller; wait for its other calls to end")
@@ -126,17 +161,17 @@ func serve(next http.Handler, w http.ResponseWriter, r *http.Request, v *visit) 
 		r.Body = body
 	}
 	next.ServeHTTP(w, r)
-	if r.ProtoMajor == 2 {
-		finish(r, v.control)
-	}
+	finish(w, r)
 }
 
 // finish waits until an HTTP/2 answer is written. The server would do that after
 // the handler's return, where a client that grants no window could keep a
 // thousand calls on each connection that nobody pays for.
-func finish(r *http.Request, control *http.ResponseController) {
-	r.Body.Close()
-	_ = control.Flush() // the caller may have gone
+func finish(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		r.Body.Close()
+		_ = http.NewResponseController(w).Flush() // the caller may have gone
+	}
 }
 
 // meteredBody is the body of a call with one message. No real one is over

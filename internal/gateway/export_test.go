@@ -1,5 +1,12 @@
 package gateway
 
+// Charged returns the bytes that callers are charged for, and the connections that are counted.
+func (g *Gateway) Charged() (bytes int64, connections int) {
+	g.connections.mu.Lock()
+	defer g.connections.mu.Unlock()
+	return g.access.memory.held.Load(), g.connections.total
+}
+
 // Holdings returns the requests, streams and unsent bytes that the gateway holds.
 func (g *Gateway) Holdings() (pending, streams, backlog int) {
 	return g.dispatchers.pending(), int(g.access.streams.Load()), int(g.sessions.backlog.Load())

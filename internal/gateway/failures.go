@@ -17,8 +17,9 @@ var (
 	noTokens   = refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, "this gateway has no usable tokens.json, so it is closed; "+HowToAdmit)
 	overRate   = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "over the rate limit; slow down")
 	// flooding is for a caller who has stayed far over its limits, and is hung up on.
-	flooding  = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "far over the rate limit; slow down")
-	overQuota = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 60_000, "over the daily quota of spends; try again later")
+	flooding          = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "far over the rate limit; slow down")
+	tooManyNeighbours = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 5000, "too many lookups whose proofs show other states; try again later")
+	overQuota         = refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 60_000, "over the daily quota of spends; try again later")
 
 	noAnswer = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
 )

@@ -12,6 +12,7 @@ const (
 	maxStrangers        = maxConnections / 8 // connections that no token owns
 	maxConnectionCalls  = 1024               // at once, on one HTTP/2 connection
 	maxHeaderBytes      = 16 << 10
+	maxHeaders          = 100
 	maxFrameBytes       = 16 << 10 // the least that HTTP/2 allows
 	maxStreams          = 1 << 15  // of every kind
 	maxAudits           = 8

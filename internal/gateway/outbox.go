@@ -23,8 +23,8 @@ type outbox struct {
 	timer *time.Timer
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
-	// memory is the caller's budget, which pays for them.
-	memory *budget
+	// caller pays for them.
+	caller *caller
 
 	mu         sync.Mutex
 	abort      func() // makes the stream's reads and writes fail
@@ -36,12 +36,14 @@ type outbox struct {
 	acceptance pb.Acceptance
 }
 
-func newOutbox(abort func(), allBacklog *atomic.Int64, memory *budget) *outbox {
+func newOutbox(abort func(), allBacklog *atomic.Int64, from *caller) *outbox {
 	// The first message is a heartbeat, which tells the client that the stream is open.
-	return &outbox{abort: abort, allBacklog: allBacklog, memory: memory, timer: time.NewTimer(0), due: already}
+	return &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(0), due: already}
 }
 
 func (o *outbox) gone() bool { return o.closed.Load() }
+
+func (o *outbox) asker() *caller { return o.caller }
 
 // expect notes a request that will get a final answer, and returns how many are owed.
 func (o *outbox) expect(now instant) int32 {
@@ -91,7 +93,7 @@ func (o *outbox) append(a *pb.StreamAnswer) {
 	if n := len(o.chunks); n == 0 || len(*o.chunks[n-1])+need > chunkSize {
 		o.backlog += chunkSize
 		all := o.allBacklog.Add(chunkSize)
-		affordable := o.memory.charge(chunkSize)
+		affordable := o.caller.memory.charge(chunkSize)
 		scarce := all > maxBacklog || !affordable
 		o.chunks = append(o.chunks, chunkPool.Get().(*pb.Batch))
 		if o.backlog > maxStreamBacklog || (scarce && o.backlog > fairBacklog) {
@@ -136,7 +138,7 @@ func (o *outbox) release(chunks []*pb.Batch) {
 		chunks[i] = nil
 	}
 	o.allBacklog.Add(int64(-chunkSize * len(chunks)))
-	o.memory.refund(int64(chunkSize * len(chunks)))
+	o.caller.memory.refund(int64(chunkSize * len(chunks)))
 	o.mu.Lock()
 	o.backlog -= chunkSize * len(chunks)
 	o.mu.Unlock()

@@ -47,8 +47,14 @@ func servePlain[Request any](answer func(context.Context, *caller, *Request) (*p
 		if err == nil {
 			err = writePlain(w, a)
 		}
+		if isMalformed(err) {
+			countRefusal(r, from)
+		}
 		if err != nil {
 			_ = errorWriter.Write(w, r, err) // the caller may have gone
+		}
+		if err != nil || a.Failure == overRate {
+			finish(w, r) // the caller's rate does not bound these
 		}
 	}
 }

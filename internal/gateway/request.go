@@ -48,6 +48,7 @@ type sink interface {
 	deliver(clientTag uint64, r reply, now instant, hold time.Duration)
 	// gone reports that nobody is listening any more.
 	gone() bool
+	asker() *caller
 }
 
 // request is a pending order. It holds no pointers, so the collector skips the table.

@@ -151,17 +151,20 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 			return
 		}
 		next.ServeHTTP(w, r)
+		if kind == selfMetered && !v.understood {
+			countRefusal(r, v.caller)
+		}
 	})
 }
 
 // check counts a call against its caller's rate, and says why it may not go on.
 func (v *visit) check(r *http.Request, kind callKind) error {
 	if v.unknownToken {
-		v.countRefusal()
+		countRefusal(r, v.caller)
 		return connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
 	}
 	if isForm(r) {
-		v.countRefusal()
+		countRefusal(r, v.caller)
 		return connect.NewError(connect.CodeInvalidArgument, errors.New("send the header 'Content-Type: application/json'"))
 	}
 	if kind == selfMetered {

@@ -27,7 +27,6 @@ type carrier interface {
 type session struct {
 	*outbox
 	carrier      carrier
-	caller       *caller
 	dispatcher   *dispatcher
 	probes       *rate.Limiter // messages that hold no request
 	draining     atomic.Bool   // the client has sent its last request
@@ -39,8 +38,8 @@ var errCutOff = errors.New("the gateway closed the stream; open another and send
 var errFlooding = errors.New(flooding.Message)
 
 func (g *Gateway) newSession(c carrier, from *caller, d *dispatcher) *session {
-	out := newOutbox(c.abort, &g.sessions.backlog, &from.memory)
-	return &session{outbox: out, carrier: c, caller: from, dispatcher: d, probes: newProbeLimiter()}
+	out := newOutbox(c.abort, &g.sessions.backlog, from)
+	return &session{outbox: out, carrier: c, dispatcher: d, probes: newProbeLimiter()}
 }
 
 // newProbeLimiter allows far more signs of life than a client has use for. They
