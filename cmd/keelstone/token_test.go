@@ -29,8 +29,8 @@ func TestALocalNetworkIsOpenOnlyUntilItsFirstToken(t *testing.T) {
 		return u.start("audit NET --from 0 --to 1 --timeout 2s --token %s", auditor).wait() == 0
 	})
 	refused := u.start("audit NET --from 0 --to 1 --timeout 2s --token %s", shop)
-	if refused.wait() == 0 || !strings.Contains(refused.stderr.String(), "token add --audit") {
-		t.Errorf("the shop's audit printed %s", &refused.stderr)
+	if refused.wait() == 0 || !strings.Contains(refused.Stderr.String(), "token add --audit") {
+		t.Errorf("the shop's audit printed %s", &refused.Stderr)
 	}
 }
 
@@ -43,7 +43,7 @@ func TestALocalNetworkOfAnEarlierReleaseIsToldHowToOpen(t *testing.T) {
 	const spend = "spend NET --key owner --source %s --payload %[1]s"
 	refused := u.start(spend, hash(1))
 	code := refused.wait()
-	for _, told := range []string{up.stderr.String(), refused.stdout.String() + refused.stderr.String()} {
+	for _, told := range []string{up.Stderr.String(), refused.Stdout.String() + refused.Stderr.String()} {
 		if code != 5 || !strings.Contains(told, "keelstone token open --dir") {
 			t.Errorf("spend exited with %d, and the step is not named in: %s", code, told)
 		}

@@ -14,11 +14,12 @@ const (
 	messageCost = 160 << 10
 
 	// connectionCost covers a connection's stacks and buffers, and the first
-	// freeBytes of what it sends outside any call: a handshake, and headers.
+	// freeBytes of a TLS hello or of a request's headers.
 	connectionCost = 48 << 10
-	freeBytes      = 4 << 10
-	// unfinishedByteCost is for each further byte, since four can make a header.
-	unfinishedByteCost = headerCost / 4
+	freeBytes      = 1 << 10
+	// unfinishedByteCost is for each further byte. Four can make a header, and
+	// the map that holds them leaves as much again in garbage as it grows.
+	unfinishedByteCost = 2 * headerCost / 4
 )
 
 // The budgets that no setting changes, in bytes.

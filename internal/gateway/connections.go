@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cork"
+	"keelstone.example/keelstone/internal/transport/lobby"
 )
 
 // connections are the clients' sockets, from their accepting to their close.
@@ -73,7 +74,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	dropIfVanished(socket)
-	c := &connection{Conn: cork.New(socket), all: l.all, address: addressOf(socket.RemoteAddr().String()), born: clock()}
+	c := &connection{Conn: cork.New(socket), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.drop)
 	l.all.total++
@@ -153,11 +154,22 @@ func (c *connection) beginCall(from *caller) (arrived int64) {
 	default:
 		c.shared.Store(true)
 	}
-	arrived = c.unfinished.Swap(0)
+	return c.settle()
+}
+
+// settle stops charging for the bytes that have arrived, and returns how many they were.
+func (c *connection) settle() int64 {
+	arrived := c.unfinished.Swap(0)
 	if arrived > freeBytes {
 		c.reweigh()
 	}
 	return arrived
+}
+
+// noteHello is TLS's hook for a whole hello, whose bytes are not to be taken for headers.
+func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hello.Conn.(*connection).settle()
+	return nil, nil //nolint:nilnil // this keeps the server's configuration
 }
 
 func (c *connection) endCall() { c.calls.Add(-1) }
@@ -230,16 +242,6 @@ func (c *connection) leave() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	c.all.forget(c)
-}
-
-// addressOf returns what counts as one client: an IPv4 address, or an IPv6 /64.
-func addressOf(hostPort string) netip.Addr {
-	parsed, _ := netip.ParseAddrPort(hostPort)
-	address := parsed.Addr().Unmap()
-	if address.Is6() {
-		return netip.PrefixFrom(address, 64).Masked().Addr()
-	}
-	return address
 }
 
 type connectionKey struct{}

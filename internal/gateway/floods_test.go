@@ -218,10 +218,8 @@ func TestUnfinishedHeadersAreCharged(t *testing.T) {
 // TLS reads a whole record, so much can arrive before the call in front of it begins.
 func TestHeadersSentBehindACallAreNotKept(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		n, folder := gatewaytest.New(t, 1, 1), t.TempDir()
-		roots := writeCertificate(t, folder)
-		var config gateway.Config
-		config.CertFile, config.KeyFile = certificatePaths(folder)
+		n := gatewaytest.New(t, 1, 1)
+		config, roots := secured(t)
 		n.Start(0, config)
 		const call = "GET /ping HTTP/1.1\r\nHost: x\r\nA: "
 		long := strings.Repeat("a", 12_000)

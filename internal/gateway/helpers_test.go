@@ -206,6 +206,13 @@ func certificatePaths(folder string) (cert, key string) {
 	return filepath.Join(folder, "cert.pem"), filepath.Join(folder, "key.pem")
 }
 
+// secured returns the settings of a gateway with TLS, and a pool that trusts it.
+func secured(t *testing.T) (config gateway.Config, roots *x509.CertPool) {
+	folder := t.TempDir()
+	config.CertFile, config.KeyFile = certificatePaths(folder)
+	return config, writeCertificate(t, folder)
+}
+
 // writeCertificate writes a new self-signed certificate for 127.0.0.1, and returns a pool that trusts it.
 func writeCertificate(t testing.TB, folder string) *x509.CertPool {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

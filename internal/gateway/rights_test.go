@@ -224,9 +224,8 @@ func TestAnOpenGatewayClosesWhileItsTokensFileIsLost(t *testing.T) {
 func TestNoGatewayIsOpenOffLoopback(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
 		openToAll(t, path)
-		folder, config := t.TempDir(), gateway.Config{TokensFile: path}
-		roots := writeCertificate(t, folder)
-		config.CertFile, config.KeyFile = certificatePaths(folder)
+		config, roots := secured(t)
+		config.TokensFile = path
 		listener := gatewaytest.NewListener(publicAddress)
 		go n.Start(0, config).Serve(listener) //nolint:errcheck // a gateway that does not serve fails the test
 		defer listener.Break()

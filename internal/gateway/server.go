@@ -50,7 +50,7 @@ func (g *Gateway) newServer() *http.Server {
 		ErrorLog: slog.NewLogLogger(g.config.Log.Handler(), slog.LevelDebug),
 	}
 	if g.keyPair != nil {
-		server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: g.keyPair.certificate}
+		server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: g.keyPair.certificate, GetConfigForClient: noteHello}
 	}
 	return server
 }
