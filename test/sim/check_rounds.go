@@ -102,6 +102,30 @@ func (c *rounds) committing(m *ballot.Commit) {
 	}
 }
 
+// lied takes a replayer's message, which may ask for votes as a true one does.
+func (c *rounds) lied(message any) {
+	switch m := message.(type) {
+	case *ballot.Prepare:
+		if m.Proposal.Block.Check() == nil {
+			c.proposed(nil, m.Open.Ballot, m.Proposal.Block)
+		}
+	case *ballot.Commit:
+		if linked(m.Prepared.Blocks()) {
+			c.committing(m)
+		}
+	}
+}
+
+// linked reports whether each block is whole, and the parent of the next.
+func linked(blocks []chain.Block) bool {
+	for i, b := range blocks {
+		if b.Check() != nil || i > 0 && b.Header.Previous != blocks[i-1].Header.Hash() {
+			return false
+		}
+	}
+	return true
+}
+
 // voted counts an honest certifier's commit votes.
 func (c *rounds) voted(from *machine, m *ballot.CommitVote) {
 	asked := c.commits[attempt{m.Epoch, ballot.Rank{Ballot: m.Ballot, Round: m.Round}}]

@@ -166,6 +166,21 @@ func (r *run) loseLeadersSlices() {
 	})
 }
 
+// strandEntries keeps a leader's new entries from its followers, as a stalled
+// disk would, and then stops it. Whatever it has shown others since is in no log.
+func (r *run) strandEntries() {
+	m, d := r.leader(oneOf(r.Rand(), 0, r.anyShard())), r.between(r.plan.roundLength, 4*r.plan.roundLength)
+	if m == nil {
+		return
+	}
+	r.injected("entries-stranded", m, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		a, ok := p.Message.(*intake.Append)
+		p.Drop = ok && a.EntryTerm != 0 && p.From == m.Node
+	})
+	r.later(d, func() { r.stop(m, r.Chance(0.5), time.Second+r.spell()) })
+}
+
 // isolateCertifier is a third fault beside two liars, which then decide what gets a quorum.
 func (r *run) isolateCertifier() {
 	m, d := oneOf(r.Rand(), r.certifiers()...), 2*r.spell()

@@ -70,6 +70,7 @@ func (r *run) stopHeirs() {
 // rekey gives a machine's name to a new machine, with a new key and an empty disk.
 func (r *run) rekey(m *machine) {
 	old := r.Roster
+	r.loot.retired = append(r.loot.retired, retiredKey{m.id, m.Key})
 	r.swapDisk(m, disk.NewMem(), r.spell())
 	m.Key, m.backups = r.Rekey(m.Name), nil
 	if r.spread(old, m); r.Chance(0.5) {
@@ -89,7 +90,7 @@ func (r *run) moveReplica() {
 // replaceCertifier counts the seat as faulty until the newcomer is in office.
 func (r *run) replaceCertifier() {
 	m := r.anyThatMayLose(r.certifiers())
-	if m == nil || m.lie != honest || r.plan.mode == third || r.plan.mode == twoFaced {
+	if m == nil || m.lie != honest && m.lie != replays || r.plan.mode == third || r.plan.mode == twoFaced {
 		return
 	}
 	r.injected("certifier-replaced", m)

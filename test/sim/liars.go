@@ -29,6 +29,8 @@ const (
 	fickle lie = "certifier-fickle"
 	// twin is one of two real certifiers under one key, each of which hears some of the network.
 	twin lie = "certifier-two-faced"
+	// replays is a replayer.
+	replays lie = "certifier-replays"
 )
 
 func (r *run) castLiars() {
@@ -43,7 +45,12 @@ func (r *run) castLiars() {
 		if !r.plan.suspects.Has(m.id.Index) {
 			continue
 		}
-		if m.lie = oneOf(r.Rand(), choices...); m.lie != honest {
+		m.lie = oneOf(r.Rand(), choices...)
+		if r.plan.replayers.Has(m.id.Index) {
+			m.lie = replays
+			r.startReplayer(m)
+		}
+		if m.lie != honest {
 			r.injected(string(m.lie), m)
 		}
 		if m.lie == twin {
@@ -72,7 +79,7 @@ func (r *run) divide(a, b *machine) {
 // tellLie answers in the certifier's place, and reports whether it did.
 func (l *life) tellLie(from roster.Node, message any) bool {
 	r := l.m.run
-	if l.m.lie == twin || l.m.lie == fickle && r.Chance(0.4) {
+	if l.m.lie == twin || l.m.lie == replays || l.m.lie == fickle && r.Chance(0.4) {
 		return false
 	}
 	answer := l.assent(message)
@@ -117,11 +124,11 @@ func (l *life) assent(message any) any {
 	case *wire.LatestRequest:
 		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
 	}
-	return r.assentToFence(l.m.Name, message)
+	return r.assentToFence(l.m.Name, l.m.Key, message)
 }
 
 // assentToFence is what the named certifier would say if it had no memory.
-func (r *run) assentToFence(name string, message any) any {
+func (r *run) assentToFence(name string, key ed25519.PrivateKey, message any) any {
 	switch m := message.(type) {
 	case *fence.Ping:
 		return &fence.Pong{Nonce: m.Nonce}
@@ -130,7 +137,7 @@ func (r *run) assentToFence(name string, message any) any {
 	case *fence.Ask:
 		var at instant
 		registry, err := fence.OpenRegistry(loop.Env{
-			Loop: &at, Name: name, Key: r.Keys[name], FS: disk.NewMem(), Network: r.Network,
+			Loop: &at, Name: name, Key: key, FS: disk.NewMem(), Network: r.Network,
 			Roster: func() *roster.Roster { return r.Roster }, Log: silent,
 		})
 		if err != nil {

@@ -50,6 +50,8 @@ type machine struct {
 	rotten  bool  // it may hold damage that nothing has read yet
 	flips   int   // times that every page of a certifier has had a bit flipped
 	conduct conduct
+
+	replayer *replayer // if it is one
 }
 
 // life is one run of a machine's process. It stands between the node and the
@@ -123,6 +125,9 @@ func (l *life) Handle(from roster.Node, message any) {
 	case *ballot.SliceHeld:
 		l.holders.note(from.Index, m)
 	}
+	if l.m.replayer != nil {
+		l.m.replayer.hear(message)
+	}
 	if l.m.lie == honest || !l.tellLie(from, message) {
 		l.node.Handle(from, message)
 	}
@@ -141,7 +146,9 @@ func (l *life) Send(to string, message any) {
 		m.run.notef("%s -> %s %s", m.Name, to, describe(message))
 	}
 	m.run.observe(l, to, message)
-	l.Loop.Send(to, message)
+	if m.replayer == nil || !m.replayer.intercept(to, message) {
+		l.Loop.Send(to, message)
+	}
 }
 
 // Go implements loop.Loop.

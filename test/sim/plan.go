@@ -42,8 +42,9 @@ type plan struct {
 	roundLength, certifyDelay, certifyTimeout time.Duration
 	latency, jobTime                          simloop.Span
 
-	suspects ballot.Seats // may lie; their votes are added to every tally
-	restored int          // the third faulty seat, in that mode
+	suspects  ballot.Seats // may lie; their votes are added to every tally
+	replayers ballot.Seats // those of them that lie with true statements
+	restored  int          // the third faulty seat, in that mode
 
 	stormTime, faultGap, sendGap time.Duration
 	crowdAt                      time.Duration // if set, when enough clients come at once for a round to be built in parallel
@@ -94,6 +95,9 @@ func newPlan(seed uint64) plan {
 	if rng.IntN(50) == 0 || seed/themeSeeds*themeSeeds == Calm {
 		p.mode = calm
 	}
+	if seed/themeSeeds*themeSeeds == Replays {
+		p.mode, p.replicas = pair, max(p.replicas, 3)
+	}
 	p.store.LagRounds = oneOf(rng, 1, 4, 4, 12)
 	seats := rng.Perm(proof.CommitteeSize)
 	if p.mode != rolling {
@@ -106,6 +110,10 @@ func newPlan(seed uint64) plan {
 		p.stormTime *= 4
 	case n < 6:
 		p.crowdAt = time.Duration(4+rng.IntN(8)) * time.Second
+	}
+	if p.mode != rolling && p.mode != calm && (rng.IntN(3) == 0 || seed/themeSeeds*themeSeeds == Replays) {
+		p.replayers.Add(seats[0])
+		p.replayers.Add(seats[rng.IntN(2)])
 	}
 	return p
 }

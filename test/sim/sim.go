@@ -8,6 +8,7 @@
 // The storm stays inside the fault model:
 //   - At most two certifiers lie or have lost state. (One mode adds a third
 //     that is restored from a backup, and then keeps the replicas' disks whole.)
+//   - Every retired key is in the liars' hands.
 //   - One copy of each marked entry survives.
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.
 //
@@ -60,6 +61,7 @@ type run struct {
 	storm    storm
 	drain    drain
 	offers   offers
+	loot     loot
 	rounds   *rounds
 	spends   *spends
 	logs     map[uint16]*shardLog
@@ -70,6 +72,7 @@ type run struct {
 func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
 	r.offers.vouched = map[ballot.SliceHeld]ballot.Seats{}
+	r.loot = loot{seen: hearsay{}, forged: hearsay{}}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}
 	defer func() {

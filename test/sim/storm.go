@@ -73,6 +73,9 @@ func (r *run) startStorm() {
 			menu = append(menu, slices.Repeat([]func(*run){f.inject}, f.weight)...)
 		}
 	}
+	if r.plan.replayers != 0 { // they need keys to steal, and statements that no log holds
+		menu = append(menu, (*run).moveReplica, (*run).strandEntries)
+	}
 	if theme := r.theme(); theme != nil {
 		menu = slices.Clone(theme)
 	}

@@ -8,6 +8,7 @@ const (
 	LostSlices
 	ThinQuorums
 	Calm
+	Replays
 
 	themeSeeds = 1_000_000_000
 )
@@ -18,10 +19,14 @@ var themes = map[uint64][]func(*run){
 		(*run).splitShard, (*run).splitShard, (*run).stopHeirs, (*run).loseReplicaDisk, (*run).loseReplicaDisk,
 		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
 	},
-	CutLeaders:        {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
-	Calm:              nil, // no faults, whatever mode the seed draws
-	LostSlices:        {(*run).loseLeadersSlices},
-	ThinQuorums:       {(*run).isolateCertifier, (*run).duplicateMessages},
+	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	Calm:        nil, // no faults, whatever mode the seed draws
+	LostSlices:  {(*run).loseLeadersSlices},
+	ThinQuorums: {(*run).isolateCertifier, (*run).duplicateMessages},
+	Replays: {
+		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
+		(*run).blackout, (*run).starveOneKind,
+	},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
 }
 

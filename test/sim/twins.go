@@ -9,9 +9,16 @@ import (
 	"keelstone.example/keelstone/internal/wire"
 )
 
-// betray makes the sequencer two-faced, in one of three ways.
+// betray makes the sequencer two-faced, in one of four ways.
 func (r *run) betray() {
 	original := r.replicas(0)[0]
+	if r.plan.replayers != 0 && r.Chance(0.5) {
+		r.injected("sequencer-replays")
+		for _, m := range r.replicas(0) {
+			r.startReplayer(m)
+		}
+		return
+	}
 	switch r.Rand().IntN(4) {
 	case 0:
 		r.injected("sequencer-twins", original)
@@ -78,7 +85,7 @@ func (r *run) reunite(twins []*machine) {
 // fakeFence answers a soloist's claims and marks in the certifiers' place.
 func (l *life) fakeFence(to string, message any) bool {
 	r := l.m.run
-	answer := r.assentToFence(to, message)
+	answer := r.assentToFence(to, r.Keys[to], message)
 	if answer != nil {
 		from, _ := r.Roster.Node(to)
 		l.After(time.Millisecond, func() { l.node.Handle(from, answer) })
