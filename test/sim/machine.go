@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/fence"
 	"keelstone.example/keelstone/internal/genesis"
 	"keelstone.example/keelstone/internal/leafstore"
 	"keelstone.example/keelstone/internal/loop"
@@ -66,6 +67,8 @@ type life struct {
 	holders holders
 	started bool
 	badSync bool // one has failed
+
+	firstMark firstMark
 }
 
 func (r *run) addMachine(id roster.Node) *machine {
@@ -124,6 +127,8 @@ func (l *life) Handle(from roster.Node, message any) {
 		l.m.run.spends.delivered(m)
 	case *ballot.SliceHeld:
 		l.holders.note(from.Index, m)
+	case *fence.Noted:
+		l.firstMark.heard(from.Index, m)
 	}
 	if l.m.replayer != nil {
 		l.m.replayer.hear(message)

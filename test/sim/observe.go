@@ -56,10 +56,14 @@ func (r *run) observe(from *life, to string, message any) {
 		r.logOf(m.id.Shard).signalled(m, message)
 	case *fence.Note:
 		r.logOf(m.id.Shard).leads(m, message.Mark.Term)
+		from.firstMark.sent(message)
 	}
 }
 
 func (r *run) onStatus(from *life, status wire.Status) {
+	if status.Leader {
+		r.checkLead(from, status.Term)
+	}
 	if !status.Leader || status.Term != from.status.Term {
 		clear(from.owed) // gateways send again to a new leader
 	}
