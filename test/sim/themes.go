@@ -25,7 +25,7 @@ var themes = map[uint64][]func(*run){
 	ThinQuorums: {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {
 		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
-		(*run).blackout, (*run).starveOneKind,
+		(*run).blackout, (*run).starveOneKind, (*run).jumpClock,
 	},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
 }
