@@ -91,6 +91,23 @@ var bugs = []bug{
 		"internal/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,
 		"internal/fence/registry.go", `case n.Mark.Term < rec.Claim.Term:`, `case false:`),
 
+	// True statements in the wrong place, and retired keys.
+	plant("any-peers-lock-adopted",
+		"internal/certifier/lock.go", `c.voter.Epoch.CheckEndorsement(lock, c.env.Roster()) != nil`, `lock == nil`,
+		"internal/certifier/lock.go", `c.voter.Epoch.Stranded(lock, c.latestRound().Header)`, `false`,
+		"internal/certifier/catchup.go", `c.releaseStrandedLock()`, ``).in(sim.Replays),
+	plant("former-keys-claim-any-term",
+		"internal/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`,
+		"internal/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`),
+	plant("former-keys-count",
+		"internal/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
+	plant("terms-have-no-ceiling",
+		"internal/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
+	plant("one-certifier-vouches",
+		"internal/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
+	plant("answer-below-the-first-mark-counted",
+		"internal/fence/marker.go", ` || n.Index < m.first`, ``).in(sim.Replays),
+
 	// Speculation and proofs.
 	plant("proof-from-an-overlay",
 		"internal/shard/ledger/overlay.go", `		l.overlays = append(l.overlays[:depth], o)
