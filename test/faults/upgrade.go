@@ -28,6 +28,7 @@ func (e *episode) upgrade() {
 	for _, n := range slices.Concat(e.Nodes("certifier"), e.Nodes("aggregator")) {
 		e.logf("%s", e.MustRun("check", n.Dir).Stdout)
 	}
+	e.MustRun("token", "open", "--dir", e.Folder()) // an old network has no tokens file, which now closes it
 }
 
 // requireWhole fails if a replica has made up for unreadable data from its peers.
