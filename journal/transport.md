@@ -40,3 +40,5 @@ The first plan was to drop a message at once while its peer is known to be down.
 ## A bound on what waits for the receiver
 
 The node's loop has one queue of 4,096 callbacks, which bounds no bytes and lets one peer fill it. Each connection may now have 64 messages ([256 from a gateway](overload.md#forgeries-in-an-overload)) or 16 MiB in that queue. Past that it is not read, and TCP pushes back on that sender and lane alone.
+
+That budget first belonged to the connection. It now [belongs to the peer](peer-limits.md).
