@@ -131,10 +131,6 @@ func (n Node) Signed(message, sig []byte) bool {
 	return made(n.Key) || slices.ContainsFunc(n.FormerKeys, made)
 }
 
-func verifies(key ed25519.PublicKey, message, sig []byte) bool {
-	return len(sig) == ed25519.SignatureSize && proof.PublicKey(key).Verify(message, proof.Signature(sig))
-}
-
 // Split asks shard Parent to give the subtrees from First to the end of its
 // range to the new shard Shard. It has happened once a certified cut shows it.
 type Split struct {

@@ -58,7 +58,7 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 		return nil, fmt.Errorf("not a signed roster: %w", err)
 	}
 	message := slices.Concat([]byte(signingDomain), network[:], body.Bytes())
-	if !verify(operator, message, file.Signature) {
+	if !verifies(operator, message, file.Signature) {
 		return nil, errors.New("roster is not signed by this network's operator: it was edited, or belongs to another network")
 	}
 	r := new(Roster)
@@ -71,8 +71,8 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 	return r, nil
 }
 
-// verify is proof.PublicKey.Verify for a key and a signature of any length.
-func verify(key ed25519.PublicKey, message, signature []byte) bool {
+// verifies is proof.PublicKey.Verify for a key and a signature of any length.
+func verifies(key ed25519.PublicKey, message, signature []byte) bool {
 	if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
 		return false
 	}

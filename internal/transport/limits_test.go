@@ -3,8 +3,10 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"io"
 	"net"
+	"os"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -199,7 +201,7 @@ func TestAStrangerMaySendOnlyAShortHandshake(t *testing.T) {
 	_, _ = stranger.Write(append([]byte{22, 3, 1, 0x40, 0, 1, 0, 0xf0, 0}, make([]byte, 16<<10-4)...))
 	_ = stranger.SetReadDeadline(time.Now().Add(silenceLimit * 2 / 3))
 	_, err = io.ReadAll(stranger)
-	if timeout, ok := err.(net.Error); ok && timeout.Timeout() {
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatal("the node waits for the rest")
 	}
 }
