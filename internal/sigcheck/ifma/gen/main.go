@@ -1,5 +1,5 @@
-// Command gen writes the assembly of package ifma; run "go generate" there. It
-// is a module of its own so that Keelstone does not depend on avo.
+// Command gen writes the assembly of packages ifma and p256; run "go generate"
+// there. It is a module of its own so that Keelstone does not depend on avo.
 //
 // Every field element carries an upper bound on its limbs through the
 // generator, which panics if a sum could overflow 64 bits, a difference could
@@ -7,7 +7,9 @@
 package main
 
 import (
+	"flag"
 	"fmt"
+	"log"
 
 	. "github.com/mmcloughlin/avo/build"
 	. "github.com/mmcloughlin/avo/operand"
@@ -16,10 +18,21 @@ import (
 )
 
 func main() {
+	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519 or p256")
+	flag.Parse()
+
 	ConstraintExpr("!purego")
-	fieldKernels()
-	pointKernels()
-	sha512Kernel()
+	switch *curve {
+	case "ed25519":
+		fieldKernels()
+		pointKernels()
+		sha512Kernel()
+	case "p256":
+		p256FieldKernels()
+		p256PointKernels()
+	default:
+		log.Fatalf("no kernels for the curve %q", *curve)
+	}
 	Generate()
 }
 
