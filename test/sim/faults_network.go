@@ -195,7 +195,9 @@ func (r *run) tamperWithSlices() {
 	r.injected("dishonest-slices", how, d)
 	flip := func(data []byte) []byte {
 		data = slices.Clone(data)
-		data[r.Rand().IntN(len(data))] ^= 1
+		if len(data) > 0 { // a replayer may have sent none
+			data[r.Rand().IntN(len(data))] ^= 1
+		}
 		return data
 	}
 	r.disrupt(d, func(p *simloop.Packet) {

@@ -99,10 +99,12 @@ func (g *rogue) send(message any) {
 }
 
 func (g *rogue) ballot(reply ballot.Reply) *rogueBallot {
-	if reply.Ballot.Term != g.claim.Term {
-		return new(rogueBallot) // its twin's
+	for _, b := range g.ballots {
+		if b.open.Ballot == reply.Ballot {
+			return b
+		}
 	}
-	return g.ballots[reply.Ballot.Attempt-1]
+	return new(rogueBallot) // its twin's, or one that a liar made up
 }
 
 func (g *rogue) receive(from roster.Node, message any) {
