@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // watchSubmits returns a function that lists the gateways which have passed on spends since it was last called.

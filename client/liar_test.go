@@ -11,7 +11,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -24,7 +24,7 @@ type link struct {
 	pulse   *pulse
 
 	// Reviews in a row without a message, and without a proof.
-	silent, barren atomic.Int32
+	silent, proofless atomic.Int32
 	// leaving takes no more requests. It is guarded by the stream's mu.
 	leaving bool
 
@@ -100,10 +100,10 @@ func (l *link) review(retrying bool) {
 		l.fail(errSilent)
 	}
 	if l.leaving {
-		l.fail(errBarren)
+		l.fail(errProofless)
 	}
 	// Tries in flight get one more interval, so that a refusal does not turn into Unknown.
-	l.leaving = l.leaving || (retrying && l.barren.Add(1) >= barrenReviews)
+	l.leaving = l.leaving || (retrying && l.proofless.Add(1) >= prooflessReviews)
 }
 
 // queue hands a request to the writer.
@@ -203,8 +203,8 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 		if err != nil {
 			return err
 		}
-		if len(a.Proof) > 0 && l.barren.Load() != 0 {
-			l.barren.Store(0)
+		if len(a.Proof) > 0 && l.proofless.Load() != 0 {
+			l.proofless.Store(0)
 		}
 		if err := take(l, a, evidence); err != nil {
 			return err

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/puppet"
 )

@@ -10,14 +10,14 @@ const (
 	reviewEvery = 500 * time.Millisecond
 	// A gateway sends at least a heartbeat a second while it owes answers. The stream
 	// hangs up after this many reviews with no message, or with refusals but no proof.
-	silentReviews, barrenReviews = 4, 6
+	silentReviews, prooflessReviews = 4, 6
 )
 
 var (
-	errSilent  = errors.New("the gateway has gone silent")
-	errBarren  = errors.New("the gateway gives no proofs")
-	errMoved   = errors.New("the stream has moved to another gateway")
-	errTimeout = errors.New("no final answer in time; send it again")
+	errSilent    = errors.New("the gateway has gone silent")
+	errProofless = errors.New("the gateway gives no proofs")
+	errMoved     = errors.New("the stream has moved to another gateway")
+	errTimeout   = errors.New("no final answer in time; send it again")
 )
 
 // review gives up on requests that are out of time, retries those that are due,

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // bottleneck is a gateway's link to all its clients. Each connection keeps one

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 

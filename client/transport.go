@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/cork"
+	"keelstone.example/keelstone/internal/sys/cork"
 )
 
 const (

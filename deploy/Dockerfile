@@ -10,7 +10,7 @@ RUN go mod download
 COPY . .
 ARG TARGETOS TARGETARCH VERSION=unreleased
 RUN CGO_ENABLED=0 GOOS=$TARGETOS GOARCH=$TARGETARCH go build -trimpath -o /keelstone \
-    -ldflags "-s -w -X keelstone.example/keelstone/internal/release.version=$VERSION" ./cmd/keelstone
+    -ldflags "-s -w -X keelstone.example/keelstone/internal/sys/release.version=$VERSION" ./cmd/keelstone
 
 # This has public root certificates and a /tmp, and no shell.
 FROM gcr.io/distroless/static-debian12:nonroot

@@ -7,7 +7,7 @@ store use the file system directly.
 
 Three assumptions were wrong or missing. They are in bold.
 
-## etcd's Raft (`internal/intake`)
+## etcd's Raft (`internal/consensus/shardlog`)
 
 | Assumption | Where checked | Result |
 |---|---|---|
@@ -46,7 +46,7 @@ Three assumptions were wrong or missing. They are in bold.
 | A `Dialer` with no `Proxy` ignores the environment | `client.go` | True |
 | **A deadline in the past, set on the socket, ends all later writes** | `conn.go`: `write` | False: each write sets the deadline again. Fixed; `TestAWriteThatOutlivesTheCutOffIsEnded` |
 
-## CBOR (`internal/wire`)
+## CBOR (`internal/cluster/wire`)
 
 | Assumption | Where checked | Result |
 |---|---|---|
@@ -55,7 +55,7 @@ Three assumptions were wrong or missing. They are in bold.
 | Nothing depends on one value having one encoding | `decode.go` | It must not: repeated keys are taken, names match in any case, and a byte string of the wrong length is padded or cut to fit an array. Everything signed or hashed is built from decoded fields, in fixed layouts |
 | **A bound on a message's bytes bounds its memory** | `decode.go`: an array is allocated whole, up to 131,072 elements | False: 100,018 bytes decoded to 48.8 MB. Fixed for certifiers; `TestASmallMessageFromACertifierCannotTakeMuchMemory` |
 
-## The file system (`internal/disk`)
+## The file system (`internal/sys/disk`)
 
 | Assumption | Where checked | Result |
 |---|---|---|

@@ -6,7 +6,7 @@
 
 ## Signing
 
-`go test ./internal/bench -bench Sign`, on a Xeon at 2.3 GHz with load average 3:
+`go test ./internal/ops/bench -bench Sign`, on a Xeon at 2.3 GHz with load average 3:
 
 | Way | µs a spend | Cores at 150,000/s |
 |---|---|---|

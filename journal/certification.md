@@ -1,7 +1,7 @@
 # The certification protocol
 
 **Decision.** Two phases under ballots, with no leader among the certifiers. The voting rules are one pure state machine
-(`internal/ballot/voter.go`), and the tests search that code, not a model of it.
+(`internal/consensus/ballot/voter.go`), and the tests search that code, not a model of it.
 
 ## The problem
 

@@ -14,7 +14,7 @@ One-second rounds make 31.5 million a year, and any two must have a consistency 
 
 ## Measured
 
-`go test ./internal/history -bench OneDay`: 86,400 busy rounds on a virtual disk, with load average 5, and the files probably in the page cache by the time that they were read.
+`go test ./internal/store/history -bench OneDay`: 86,400 busy rounds on a virtual disk, with load average 5, and the files probably in the page cache by the time that they were read.
 
 | Thing | Figure |
 |---|---|

@@ -28,7 +28,7 @@ We started from that plan, and changed these parts of it.
 
 ## Raft with guards, or a plain primary-backup log
 
-Claims already make terms unique and leaders complete, which is what Raft's election is for. So we built the log without Raft as well: commit `deef3cb`, in `internal/intake/_plain`. It shares the files, the fence, the repair and the tests (less the one about votes). It has no vote, and a follower that finds a gap simply says "resume after my mark".
+Claims already make terms unique and leaders complete, which is what Raft's election is for. So we built the log without Raft as well: commit `deef3cb`, in `internal/consensus/shardlog/_plain`. It shares the files, the fence, the repair and the tests (less the one about votes). It has no vote, and a follower that finds a gap simply says "resume after my mark".
 
 | | Raft and guards | Plain |
 |---|---|---|

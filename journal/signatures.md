@@ -10,8 +10,8 @@ Figures are from a 32-core Emerald Rapids virtual machine (2.3 GHz, Go 1.26) tha
 tests, at a load average of up to 8. Unless stated they are the best of three to five runs on one core. They cover
 everything in `sigcheck.Spends`, state ID included, with every owner distinct.
 
-    go test -run '^$' -bench . ./internal/sigcheck/...
-    GODEBUG=cpu.avx512f=off go test -run '^$' -bench . ./internal/sigcheck    # the library
+    go test -run '^$' -bench . ./internal/crypto/sigcheck/...
+    GODEBUG=cpu.avx512f=off go test -run '^$' -bench . ./internal/crypto/sigcheck    # the library
 
 ## The problem
 
@@ -32,7 +32,7 @@ makes it redo. It was later raised to 1,024: see [the other paths](other-paths.m
 
 ## How it is built
 
-The package comment of `internal/sigcheck/ifma` gives the rule and the soundness bound. These are the choices behind it.
+The package comment of `internal/crypto/sigcheck/ifma` gives the rule and the soundness bound. These are the choices behind it.
 
 - **Lanes are digits, not points.** The multi-scalar multiplication is Pippenger's. With eight points in the lanes, two
   can want the same bucket, and every addition gathers and scatters 20 limbs. With eight digit positions in the lanes,

@@ -82,7 +82,7 @@ One more came from a unit test that these fixes disturbed: a follower invited du
 
 The last sweep injected 2,078,662 faults of 41 kinds, the rarest 2,414 times. It checked 2.3 million rounds, 12.4 million accepted spends and 37 million proofs, at 0.40 s of CPU a seed on twenty 8-core virtual machines. Rounds resumed at most 8 s after healing.
 
-The first 100,000 seeds are the ones that we fixed most bugs against, so the row from 100,001 to 145,000 is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/intake/repair.go`.
+The first 100,000 seeds are the ones that we fixed most bugs against, so the row from 100,001 to 145,000 is the fairer estimate of what is left. Its one failure, 142685, was fixed by a line in `internal/consensus/shardlog/repair.go`.
 
 Those sweeps had five weakened checks. These have the strict ones, and seeds that nothing had been tuned to. The product changed between rows.
 

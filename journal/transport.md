@@ -12,7 +12,7 @@ gRPC and QUIC were not tried. Streams on one HTTP/2 connection still share a soc
 
 ## Measurements
 
-`GOGC=3000 go test ./internal/transport -run xx -bench Witness -benchtime 20x`: 32 parts to seven receivers on loopback, all in one process. 32 cores of Emerald Rapids, **busy** (load average 50 to 68). Three alternating runs. CPU is user plus system time for both ends, for one broadcast.
+`GOGC=3000 go test ./internal/cluster/transport -run xx -bench Witness -benchtime 20x`: 32 parts to seven receivers on loopback, all in one process. 32 cores of Emerald Rapids, **busy** (load average 50 to 68). Three alternating runs. CPU is user plus system time for both ends, for one broadcast.
 
 | Under TLS | Time, ms | CPU, s |
 |---|---|---|

@@ -5,7 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
-	"keelstone.example/keelstone/internal/exactjson"
+	"keelstone.example/keelstone/internal/sys/exactjson"
 )
 
 // Any two quorums share three certifiers, so one of them is honest.

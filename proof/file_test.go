@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 

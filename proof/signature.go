@@ -6,7 +6,7 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"keelstone.example/keelstone/internal/sigrule"
+	"keelstone.example/keelstone/internal/crypto/sigrule"
 )
 
 // PublicKey is an Ed25519 public key. Its text form is 64 hex digits.

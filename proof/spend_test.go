@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 

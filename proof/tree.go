@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
-	"keelstone.example/keelstone/internal/exactjson"
+	"keelstone.example/keelstone/internal/sys/exactjson"
 )
 
 // Sizes and bounds of the state tree.

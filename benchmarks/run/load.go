@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/keelstone/internal/bench"
+	"keelstone.example/keelstone/internal/ops/bench"
 )
 
 const (

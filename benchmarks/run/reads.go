@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -1,8 +1,8 @@
 package main
 
 import (
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/intake/wal"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

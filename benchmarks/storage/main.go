@@ -18,9 +18,9 @@ import (
 	"runtime/debug"
 	"time"
 
-	"keelstone.example/keelstone/internal/cgroup"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/leafstore"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

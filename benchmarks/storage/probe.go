@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // startProbe shows what an engine costs its neighbours on the disk. A synced

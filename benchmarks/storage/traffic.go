@@ -3,7 +3,7 @@ package main
 import (
 	"math/rand/v2"
 
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

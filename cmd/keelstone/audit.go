@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/monitor"
+	"keelstone.example/keelstone/internal/ops/monitor"
 	"keelstone.example/keelstone/proof"
 )
 

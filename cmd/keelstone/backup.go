@@ -9,9 +9,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"keelstone.example/keelstone/internal/backup"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup"
 )
 
 func init() { register(groupKeep, newBackupCommand) }

@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/inspect/inspecttest"
-	"keelstone.example/keelstone/internal/pidfile"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/bench"
-	"keelstone.example/keelstone/internal/hugeheap"
+	"keelstone.example/keelstone/internal/ops/bench"
+	"keelstone.example/keelstone/internal/sys/hugeheap"
 )
 
 func init() { register(groupUse, newBenchCommand) }

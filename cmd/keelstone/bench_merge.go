@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/bench"
+	"keelstone.example/keelstone/internal/ops/bench"
 )
 
 func newBenchMergeCommand() *cobra.Command {

@@ -7,12 +7,12 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/operator"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

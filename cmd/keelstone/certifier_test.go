@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/proof"
 )
 

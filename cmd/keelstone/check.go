@@ -10,11 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/backup"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/inspect"
-	"keelstone.example/keelstone/internal/pidfile"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup"
+	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 func init() { register(groupKeep, newCheckCommand) }

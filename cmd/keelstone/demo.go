@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/operator"
-	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 func init() {

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/pidfile"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/test/testnet"
 )
 

@@ -9,8 +9,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -15,7 +15,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/release"
+	"keelstone.example/keelstone/internal/sys/release"
 )
 
 // Exit codes. spend has four more.

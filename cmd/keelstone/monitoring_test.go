@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"testing"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 )
 
 func (u *user) read(name string) string {

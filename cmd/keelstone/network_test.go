@@ -9,9 +9,9 @@ import (
 	"syscall"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
-	"keelstone.example/keelstone/internal/setup"
-	"keelstone.example/keelstone/internal/supervisor"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/ops/supervisor"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/evidence"
 )

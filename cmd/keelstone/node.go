@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/node"
-	"keelstone.example/keelstone/internal/supervisor"
+	"keelstone.example/keelstone/internal/ops/supervisor"
 )
 
 func init() { register(groupRun, newNodeCommand) }

@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/operator"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 // rerunHelp ends the help of every command that publishes a roster.

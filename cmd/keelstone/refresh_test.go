@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/evidence"
 	"keelstone.example/keelstone/test/puppet"

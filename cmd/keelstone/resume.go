@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/backup/vouch"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 func init() { register(groupKeep, newResumeCommand) }

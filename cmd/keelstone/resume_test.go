@@ -8,7 +8,7 @@ import (
 	"strings"
 	"testing"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 )
 
 // lapsed is a stopped network that ran on after each of its nodes was backed up.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/operator"
+	"keelstone.example/keelstone/internal/ops/operator"
 )
 
 func init() {

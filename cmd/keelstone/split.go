@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/operator"
-	"keelstone.example/keelstone/internal/setup"
+	"keelstone.example/keelstone/internal/ops/operator"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 func init() { register(groupOperate, newSplitCommand) }

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/operator"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/operator"
 )
 
 func init() { register(groupKeep, newTargetsCommand) }

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/supervisor"
+	"keelstone.example/keelstone/internal/ops/supervisor"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/release"
-	"keelstone.example/keelstone/internal/sigcheck"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
+	"keelstone.example/keelstone/internal/sys/release"
 )
 
 func init() { register(groupKeep, newVersionCommand) }

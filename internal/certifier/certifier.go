@@ -16,12 +16,12 @@ import (
 	"runtime"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"io/fs"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -3,8 +3,8 @@
 package certifier
 
 import (
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // Without the faults build tag a certifier cannot lie.

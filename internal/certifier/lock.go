@@ -1,6 +1,6 @@
 package certifier
 
-import "keelstone.example/keelstone/internal/ballot"
+import "keelstone.example/keelstone/internal/consensus/ballot"
 
 // adoptBallot raises the promise and the lock to a peer's. Either may be nil.
 //

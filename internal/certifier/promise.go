@@ -3,15 +3,15 @@ package certifier
 import (
 	"math"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
-// admit reports whether a message is of the promised ballot and from its owner.
+// heeds reports whether a message is of the promised ballot and from its owner.
 // If it proves a higher ballot, that becomes the promise.
-func (c *Certifier) admit(from roster.Node, open *ballot.Open) bool {
+func (c *Certifier) heeds(from roster.Node, open *ballot.Open) bool {
 	if open.Epoch > c.voter.Epoch.Number {
 		c.askPeers()
 	}

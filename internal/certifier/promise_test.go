@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
 // wantVoting checks that certifier 0 votes in the rig's ballot.

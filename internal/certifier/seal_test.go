@@ -3,10 +3,10 @@ package certifier
 import (
 	"testing"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/chain/chaintest"
-	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

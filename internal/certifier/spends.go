@@ -6,9 +6,9 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/sigcheck"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,12 +6,12 @@ import (
 	"io/fs"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 

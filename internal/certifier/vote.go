@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -54,7 +54,7 @@ func (c *Certifier) refuse(round uint64, err error) {
 }
 
 func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
-	if !c.admit(from, m) {
+	if !c.heeds(from, m) {
 		return
 	}
 	out, err := c.voter.Open(m.Ballot)
@@ -70,7 +70,7 @@ func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
 func heldRound(m *ballot.Prepare) uint64 { return m.Proposal.Block.Header.Round }
 
 func (c *Certifier) onPrepare(from roster.Node, m *ballot.Prepare) {
-	if !c.admit(from, &m.Open) {
+	if !c.heeds(from, &m.Open) {
 		return
 	}
 	c.settle(m.Proposal.Base.Block)
@@ -166,7 +166,7 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
-	if !c.admit(from, &m.Open) {
+	if !c.heeds(from, &m.Open) {
 		return
 	}
 	round := m.Prepared.Block.Header.Round
@@ -193,7 +193,7 @@ func (c *Certifier) onSliceHeld(held *ballot.SliceHeld) {
 }
 
 func (c *Certifier) onSliceQuery(from roster.Node, m *ballot.SliceQuery) {
-	if !c.admit(from, &m.Open) {
+	if !c.heeds(from, &m.Open) {
 		return
 	}
 	if inserted, ok := c.checker.holds(m.Shard, m.Name); ok {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -11,8 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/cork"
-	"keelstone.example/keelstone/internal/transport/lobby"
+	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/sys/cork"
 )
 
 // connections are the clients' sockets, from their accepting to their close.

@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // dispatchers share the streams and calls. They have nothing else in common,

@@ -2,7 +2,7 @@ package gateway
 
 import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // What a client is told when there is no proof. They are made once, so that refusing is cheap.

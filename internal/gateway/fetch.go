@@ -12,7 +12,7 @@ import (
 
 	"connectrpc.com/connect"
 
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // replies matches the replicas' replies to the calls that wait for them.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sync"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // health keeps what each node last said about itself.

@@ -23,9 +23,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 

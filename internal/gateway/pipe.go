@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // pipe batches one kind of request to one replica, and sends no faster than

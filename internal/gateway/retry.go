@@ -4,7 +4,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 const (

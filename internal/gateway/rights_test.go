@@ -18,9 +18,9 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	rpc "keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 

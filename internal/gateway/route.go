@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // route is the way to one shard.

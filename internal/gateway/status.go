@@ -4,7 +4,7 @@ import (
 	"context"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // catchUpWait is how long a call waits for a round that the gateway is about to learn.

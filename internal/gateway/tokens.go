@@ -14,8 +14,8 @@ import (
 	"regexp"
 	"slices"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -9,9 +9,9 @@ import (
 	"net/netip"
 	"time"
 
-	"keelstone.example/keelstone/internal/backup/feed"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/backup/feed"
+	"keelstone.example/keelstone/internal/sys/fault"
 )
 
 // probePatience is how long a node's loop may take to answer a health check.

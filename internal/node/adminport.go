@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"keelstone.example/keelstone/internal/transport/lobby"
+	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 )
 
 // Bounds on the admin port. Its callers show no key, so each connection belongs

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"keelstone.example/keelstone/internal/backup/feed"
+	"keelstone.example/keelstone/internal/ops/backup/feed"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/proof"
 )

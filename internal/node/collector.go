@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/store/tree"
 )
 
 const (

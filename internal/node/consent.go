@@ -8,11 +8,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/gossip"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os"
 	"runtime"
 
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // minGatewayThreads keeps a gateway's reads, routing and writes from queueing behind each other.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/explorer"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/hugeheap"
-	"keelstone.example/keelstone/internal/transport"
+	"keelstone.example/keelstone/internal/gateway/explorer"
+	"keelstone.example/keelstone/internal/sys/hugeheap"
 )
 
 type gatewayService struct {

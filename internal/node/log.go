@@ -8,7 +8,7 @@ import (
 
 	"gopkg.in/natefinch/lumberjack.v2"
 
-	"keelstone.example/keelstone/internal/config"
+	"keelstone.example/keelstone/internal/cluster/config"
 )
 
 // The log is rotated, so that it cannot fill the disk.

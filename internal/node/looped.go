@@ -7,19 +7,19 @@ import (
 	"os"
 	"time"
 
-	"keelstone.example/keelstone/internal/backup/feed"
-	"keelstone.example/keelstone/internal/backup/vouch"
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/ops/backup/feed"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
-	"keelstone.example/keelstone/internal/transport"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -29,10 +29,10 @@ type logic interface {
 	Ready() bool
 }
 
-// leader is logic that has a leadership to hand over.
+// leader is logic that has a lead to yield.
 type leader interface {
 	Leader() bool
-	Handover()
+	Yield()
 }
 
 // looped is the service of a role that runs on a loop.
@@ -170,7 +170,7 @@ func (l *looped) stop(ctx context.Context) {
 		if replica == nil {
 			return false
 		}
-		replica.Handover()
+		replica.Yield()
 		return replica.Leader()
 	})
 	for leading {
@@ -199,6 +199,6 @@ func (l *looped) latest(ctx context.Context, operator roster.Node) *wire.Latest 
 
 // logConfig gives the log a 64th of a memory cap for its recent entries. With
 // no cap it has its default.
-func logConfig(memoryCap config.Size) intake.Config {
-	return intake.Config{CacheBytes: min(int64(memoryCap)/64, 64<<20)}
+func logConfig(memoryCap config.Size) shardlog.Config {
+	return shardlog.Config{CacheBytes: min(int64(memoryCap)/64, 64<<20)}
 }

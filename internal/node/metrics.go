@@ -16,12 +16,12 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/singleflight"
 
-	"keelstone.example/keelstone/internal/backup"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/release"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/release"
 )
 
 var (

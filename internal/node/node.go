@@ -15,12 +15,12 @@ import (
 	"syscall"
 	"time"
 
-	"keelstone.example/keelstone/internal/cgroup"
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/pidfile"
-	"keelstone.example/keelstone/internal/release"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/transport"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/sys/cgroup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/internal/sys/release"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"keelstone.example/keelstone/internal/config"
-	"keelstone.example/keelstone/internal/gossip"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -2,7 +2,7 @@
 
 package sequencer
 
-import "keelstone.example/keelstone/internal/roster"
+import "keelstone.example/keelstone/internal/cluster/roster"
 
 // lies is empty without the faults build tag.
 type lies struct{}

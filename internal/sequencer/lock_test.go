@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // offerUnmarkedLock leaves shard 0 dead, with round 2 certified, and rounds 3 and

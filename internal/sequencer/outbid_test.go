@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 

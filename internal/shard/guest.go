@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )

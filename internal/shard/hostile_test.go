@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/prove"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 // between reports whether a packet passes between shard 1 and a certifier.

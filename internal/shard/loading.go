@@ -1,13 +1,13 @@
 package shard
 
 import (
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/prove"
 	"keelstone.example/keelstone/internal/shard/recovery"
 	"keelstone.example/keelstone/internal/shard/split"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,7 +40,7 @@ func (h loadHost) Unloading() {
 	r := h.r
 	r.log.SetEligible(false)
 	if r.elected != 0 {
-		r.log.Handover()
+		r.log.Yield()
 	}
 	r.endTerm()
 }

@@ -10,16 +10,16 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -78,7 +78,7 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		r, err := Start(env, Config{
 			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, Flow: n.limits,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
-			Log:        intake.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10},
+			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10},
 		})
 		if err == nil {
 			n.t.Cleanup(r.Release)

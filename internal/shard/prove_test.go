@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/answer"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 func TestAdmissionWaitsForLateProofs(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/history"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/store/history"
 )
 
 // The simulation meets the cases in this file only once in thousands of seeds.
@@ -65,7 +65,7 @@ func TestTheLowestDamagedRoundIsFetchedFirst(t *testing.T) {
 	}
 }
 
-func TestALeaderThatCannotStoreRoundsHandsOver(t *testing.T) {
+func TestALeaderThatCannotStoreRoundsYields(t *testing.T) {
 	n := newNetwork(t, 2)
 	name := n.leader(1)
 	n.Node(name).Disk.SetFull(true)

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 func TestOneStallRefusesNothing(t *testing.T) {
@@ -36,7 +36,7 @@ func TestTheWholeLoadIsAdmittedOnceTheLinkHasRoom(t *testing.T) {
 }
 
 // The certifiers get its slices, so only the missed rounds can tell it.
-func TestALeaderThatRoundsKeepLeavingOutHandsOver(t *testing.T) {
+func TestALeaderThatRoundsKeepLeavingOutYields(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader := n.leader(1)
 	n.Hook = func(p *simloop.Packet) {

@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/propose"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // relay is the loop of a replica's parts. Outside shard 0, what passes between the

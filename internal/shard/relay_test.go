@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 func TestALeaderCutOffFromTheSequencerMissesNoRound(t *testing.T) {
@@ -38,7 +38,7 @@ func TestALeaderCutOffFromTheSequencerMissesNoRound(t *testing.T) {
 	}
 }
 
-func TestALeaderWhoseSlicesGetNowhereHandsOver(t *testing.T) {
+func TestALeaderWhoseSlicesGetNowhereYields(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader := n.leader(1)
 	n.Hook = func(p *simloop.Packet) {

@@ -6,10 +6,10 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 )
 
 func TestALeaderThatReloadsItsTreeRemembersWhatItProposed(t *testing.T) {
@@ -18,14 +18,14 @@ func TestALeaderThatReloadsItsTreeRemembersWhatItProposed(t *testing.T) {
 	r := n.replica(name)
 	n.Hook = func(p *simloop.Packet) { // no follower takes over
 		_, noted := p.Message.(*fence.Noted)
-		s, _ := p.Message.(*intake.Signal)
+		s, _ := p.Message.(*shardlog.Signal)
 		p.Drop = noted && holdMarks || s != nil && s.Type == pb.MsgTimeoutNow
 	}
 	first := n.sign("state", "first")
 	n.submit(first)
 	n.until("it is proposed", func() bool { return r.term.admitter.Pending() == 1 })
 	r.loader.Reload("a test asks")
-	n.Run(1100 * time.Millisecond) // the handover lapses
+	n.Run(1100 * time.Millisecond) // the yield lapses
 
 	m := &wire.Submit{Tags: []uint64{uint64(len(n.requests))}}
 	rival := &request{spend: n.sign("state", "rival"), id: first.StateID()}

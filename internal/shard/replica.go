@@ -12,19 +12,19 @@ import (
 	"fmt"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/recovery"
 	"keelstone.example/keelstone/internal/shard/split"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -43,7 +43,7 @@ type Config struct {
 
 	Flow  flow.Limits
 	Store leafstore.Options
-	Log   intake.Config // Shard is filled in
+	Log   shardlog.Config // Shard is filled in
 }
 
 // Replica is one aggregator. Its methods run on the loop.
@@ -52,7 +52,7 @@ type Replica struct {
 	cfg   Config
 	shard uint16
 
-	log      *intake.Log
+	log      *shardlog.Log
 	rounds   *rounds.Keeper
 	loader   *recovery.Loader
 	children *split.Children
@@ -87,7 +87,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.log, err = intake.Open(env, cfg.Log, logHost{r})
+	r.log, err = shardlog.Open(env, cfg.Log, logHost{r})
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
@@ -122,7 +122,7 @@ func (r *Replica) route(from roster.Node, m any) {
 	case *wire.Leaves:
 		r.children.Release(m.Released...)
 		r.fetcher.TakePage(m)
-	case *wire.Heir:
+	case *wire.SplitProgress:
 		r.children.Report(from, m)
 	case *wire.Relay:
 		r.takeRelay(from, m)

@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // Ready reports whether the replica has caught up while rounds are being

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // narrowPairs gives the bulk from a shard's replicas to some certifiers a queue

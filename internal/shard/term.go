@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/admit"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/propose"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -82,17 +82,17 @@ func (r *Replica) eligible() bool {
 
 func (r *Replica) giveWay() {
 	r.restUntil = r.env.Elapsed() + flow.RestRounds*r.env.Network.RoundLength
-	r.log.Handover()
+	r.log.Yield()
 }
 
 // Leader reports whether the replica leads its shard.
 func (r *Replica) Leader() bool { return r.elected != 0 }
 
-// Handover passes the lead to another replica, ahead of a clean shutdown.
-func (r *Replica) Handover() {
+// Yield passes the lead to another replica, ahead of a clean shutdown.
+func (r *Replica) Yield() {
 	r.leaving = true
 	r.log.SetEligible(false)
-	r.log.Handover()
+	r.log.Yield()
 }
 
 // logHost is the replica as its log sees it.

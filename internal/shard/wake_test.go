@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // Shard 1 has no other replica to take over, and its rounds reach it slowly once it wakes.

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/internal/crypto/insert"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/tree/treetest"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"testing"
 
-	"keelstone.example/keelstone/internal/tree/treetest"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )

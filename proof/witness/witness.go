@@ -26,7 +26,7 @@ import (
 	"errors"
 	"fmt"
 
-	"keelstone.example/keelstone/internal/tree/insert"
+	"keelstone.example/keelstone/internal/crypto/insert"
 	"keelstone.example/keelstone/proof"
 )
 

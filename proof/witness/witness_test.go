@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"keelstone.example/keelstone/internal/tree/treetest"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )

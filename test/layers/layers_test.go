@@ -1,5 +1,4 @@
-// Package layers tests that imports run one way, in the order that
-// docs/architecture.md gives.
+// Package layers tests that imports run one way.
 package layers
 
 import (
@@ -8,7 +7,6 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -16,37 +14,43 @@ import (
 
 const module = "keelstone.example/keelstone/"
 
-var repository = os.DirFS("../..")
-
-// documented returns the folders in the architecture's table of packages, in order.
-func documented(t *testing.T) (folders []string) {
-	page, err := fs.ReadFile(repository, "docs/architecture.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	_, table, _ := strings.Cut(string(page), "| Packages | Job |")
-	for _, cell := range regexp.MustCompile("(?m)^\\| (`.*?) \\|").FindAllStringSubmatch(table, -1) {
-		for name := range strings.SplitSeq(strings.ReplaceAll(cell[1], "`", ""), ", ") {
-			if _, err := fs.Stat(repository, name); err != nil {
-				name = "internal/" + name
-			}
-			if _, err := fs.Stat(repository, name); err != nil {
-				t.Errorf("the table lists a package that does not exist: %v", err)
-			}
-			folders = append(folders, name)
-		}
-	}
-	return folders
+// layers lists the folders from the top down. A package may import those of its
+// own folder and of later lines. The folders of one line know nothing of each other.
+// A package belongs to the nearest folder that is listed.
+var layers = [][]string{
+	{"cmd"},
+	{"internal/node"},
+	{"internal/ops"},
+	{"internal/gateway", "internal/shard", "internal/sequencer", "internal/certifier"},
+	{"internal/certifier/check"},
+	{"internal/shard/admit", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/split"},
+	{"internal/shard/answer", "internal/shard/fetch"},
+	{"internal/shard/ledger"},
+	{"internal/shard/flow"},
+	{"internal/shard/meters"},
+	{"internal/consensus"},
+	{"internal/store", "internal/cluster"},
+	{"client"},
+	{"api"},
+	{"internal/crypto", "proof"}, // see shareCrypto
+	{"internal/sys"},
 }
 
-// place returns where a package, or the nearest folder above it, is listed. It is -1 if none is.
-func place(folders []string, pkg string) int {
-	for ; pkg != "."; pkg = path.Dir(pkg) {
-		if i := slices.Index(folders, pkg); i >= 0 {
-			return i
+// shareCrypto reports an import between the public verifiers and the cryptography
+// that servers share with them, such as the one insert routine. Those interleave.
+func shareCrypto(a, b string) bool {
+	return a == "proof" && b == "internal/crypto" || a == "internal/crypto" && b == "proof"
+}
+
+// place returns the nearest listed folder above a package, and its line. That is -1 if none is.
+func place(pkg string) (folder string, line int) {
+	for folder = pkg; folder != "."; folder = path.Dir(folder) {
+		line = slices.IndexFunc(layers, func(folders []string) bool { return slices.Contains(folders, folder) })
+		if line >= 0 {
+			return folder, line
 		}
 	}
-	return -1
+	return "", -1
 }
 
 // importsOf returns the module's own packages that a file imports, whatever its build tags.
@@ -66,24 +70,29 @@ func importsOf(t *testing.T, file string) (packages []string) {
 // forTests reports whether a package only supports tests, as chaintest does.
 func forTests(pkg string) bool { return strings.HasSuffix(pkg, "test") }
 
-func TestImportsFollowTheArchitecture(t *testing.T) {
-	folders := documented(t)
+func checkFile(t *testing.T, file string) {
+	folder, line := place(path.Dir(file))
+	if line < 0 {
+		t.Errorf("%s is in no layer", file)
+		return
+	}
+	for _, imported := range importsOf(t, file) {
+		other, otherLine := place(imported)
+		allowed := other == folder || otherLine > line || shareCrypto(folder, other)
+		if !allowed || forTests(imported) {
+			t.Errorf("%s imports %s, which is not below it", file, imported)
+		}
+	}
+}
+
+func TestImportsRunOneWay(t *testing.T) {
 	for _, root := range []string{"api", "client", "cmd", "internal", "proof"} {
-		err := fs.WalkDir(repository, root, func(file string, _ fs.DirEntry, err error) error {
-			pkg := path.Dir(file)
-			if err != nil || path.Ext(file) != ".go" || strings.HasSuffix(file, "_test.go") || forTests(pkg) {
-				return err
+		err := fs.WalkDir(os.DirFS("../.."), root, func(file string, _ fs.DirEntry, err error) error {
+			product := path.Ext(file) == ".go" && !strings.HasSuffix(file, "_test.go") && !forTests(path.Dir(file))
+			if product {
+				checkFile(t, file)
 			}
-			from := place(folders, pkg)
-			if from < 0 {
-				t.Errorf("%s is not in the table of docs/architecture.md", pkg)
-			}
-			for _, imported := range importsOf(t, file) {
-				if place(folders, imported) < from || forTests(imported) {
-					t.Errorf("%s imports %s, which does not come after it in docs/architecture.md", file, imported)
-				}
-			}
-			return nil
+			return err
 		})
 		if err != nil {
 			t.Fatal(err)

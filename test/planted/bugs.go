@@ -29,34 +29,34 @@ func plant(name string, triples ...string) bug {
 var bugs = []bug{
 	// Durability.
 	plant("log-sync-skipped",
-		"internal/intake/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `return nil`),
 	plant("failed-log-sync-ignored",
-		"internal/intake/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `_ = s.file.Sync(); return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `_ = s.file.Sync(); return nil`),
 	plant("entry-acknowledged-before-sync",
-		"internal/intake/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
+		"internal/consensus/shardlog/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
 	plant("certifier-sync-skipped",
-		"internal/disk/cell.go", `c.failed = c.file.Sync()`, ``),
+		"internal/sys/disk/cell.go", `c.failed = c.file.Sync()`, ``),
 	plant("certifier-signs-before-sync",
 		"internal/certifier/store.go", `s.waiting = append(s.waiting, f)`, `f()`),
 	plant("log-trimmed-past-the-stored-tree",
 		"internal/shard/ledger/upkeep.go", `Compact(l.SpanIn(durable).Position)`, `Compact(l.Span().Position)`),
 	plant("log-checksums-not-checked",
-		"internal/intake/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
+		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
 
 	// Certification.
 	plant("quorum-of-four",
 		"proof/certificate.go", `Quorum        = 5`, `Quorum        = 4`),
 	plant("locks-ignored",
-		"internal/ballot/voter.go", `if s.Lock.Compare(base) > 0 {`, `if false {`),
+		"internal/consensus/ballot/voter.go", `if s.Lock.Compare(base) > 0 {`, `if false {`),
 	plant("tip-not-kept",
-		"internal/ballot/voter.go", `v.State.Tip, vote.Changed = tipOf(header), true`, `vote.Changed = true`,
-		"internal/ballot/voter.go", `if p.Parent != nil {
+		"internal/consensus/ballot/voter.go", `v.State.Tip, vote.Changed = tipOf(header), true`, `vote.Changed = true`,
+		"internal/consensus/ballot/voter.go", `if p.Parent != nil {
 		return ErrEarly
 	}`, `if p.Parent != nil {
 		return v.checkChild(*p.Parent, p, judge)
 	}`),
 	plant("votes-not-verified",
-		"internal/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
+		"internal/consensus/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
 	plant("slices-not-checked",
 		"internal/certifier/vote.go", `	var lacking lackingSlices
 	leaves := parent`, `	return nil
@@ -66,11 +66,11 @@ var bugs = []bug{
 	plant("sequencer-forgets-its-log",
 		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
 	plant("owner-signatures-not-checked",
-		"internal/sigcheck/sigcheck.go", `ok[i] = ok[i] && spendAt`, `ok[i] = spendAt`),
+		"internal/crypto/sigcheck/sigcheck.go", `ok[i] = ok[i] && spendAt`, `ok[i] = spendAt`),
 
 	// Steps. The simulation's leaders forge none, so the verifier's refusals have direct tests.
 	plant("steps-chained-in-the-order-sent",
-		"internal/tree/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
+		"internal/crypto/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
 	plant("slice-of-several-steps-never-held",
 		"internal/certifier/slices.go", `b.subtrees(); !p.More {`, `b.subtrees(); !p.More && p.Step == 0 {`).in(sim.Calm),
 	plant("later-steps-refused",
@@ -82,14 +82,14 @@ var bugs = []bug{
 
 	// Claims and marks.
 	plant("accepted-before-the-mark",
-		"internal/intake/lead.go", `		l.leading.marker.Commit(l.commit)`, `		l.leading.marker.Commit(l.commit)
+		"internal/consensus/shardlog/lead.go", `		l.leading.marker.Commit(l.commit)`, `		l.leading.marker.Commit(l.commit)
 		l.mark(l.commit)`),
 	plant("mark-ignored-in-elections",
-		"internal/fence/candidacy.go", `g == nil || g.Mark.Compare(last) > 0`, `g == nil`,
-		"internal/fence/signed.go", `case g.Mark.Compare(last) > 0:`, `case false:`),
+		"internal/consensus/fence/candidacy.go", `g == nil || g.Mark.Compare(last) > 0`, `g == nil`,
+		"internal/consensus/fence/signed.go", `case g.Mark.Compare(last) > 0:`, `case false:`),
 	plant("no-claims",
-		"internal/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,
-		"internal/fence/registry.go", `case n.Mark.Term < rec.Claim.Term:`, `case false:`),
+		"internal/consensus/fence/registry.go", `if c != rec.Claim && c.Term <= rec.Claim.Term {`, `if false {`,
+		"internal/consensus/fence/registry.go", `case n.Mark.Term < rec.Claim.Term:`, `case false:`),
 
 	// True statements in the wrong place, and retired keys.
 	plant("any-peers-lock-adopted",
@@ -97,16 +97,16 @@ var bugs = []bug{
 		"internal/certifier/lock.go", `c.voter.Epoch.Stranded(lock, c.latestRound().Header)`, `false`,
 		"internal/certifier/catchup.go", `c.releaseStrandedLock()`, ``).in(sim.Replays),
 	plant("former-keys-claim-any-term",
-		"internal/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`,
-		"internal/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`),
+		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`,
+		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`),
 	plant("former-keys-count",
-		"internal/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
+		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
 	plant("terms-have-no-ceiling",
-		"internal/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
+		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
 	plant("one-certifier-vouches",
-		"internal/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
+		"internal/consensus/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
 	plant("answer-below-the-first-mark-counted",
-		"internal/fence/marker.go", ` || n.Index < m.first`, ``).in(sim.Replays),
+		"internal/consensus/fence/marker.go", ` || n.Index < m.first`, ``).in(sim.Replays),
 
 	// Speculation and proofs.
 	plant("proof-from-an-overlay",
@@ -156,7 +156,7 @@ var bugs = []bug{
 		"internal/shard/fetch/fetch.go", `t.Gone || m.Gone`, `false`,
 		"internal/shard/recovery/recovery.go", `!l.Loaded() && p.Misses > 0`, `false`),
 	plant("log-trimmed-past-a-copying-follower",
-		"internal/intake/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
+		"internal/consensus/shardlog/disk.go", `keep += copyingSegments * l.config.SegmentBytes`, ``),
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
@@ -169,5 +169,5 @@ var bugs = []bug{
 	return false`, `	}
 	return false`).in(sim.CutLeaders),
 	plant("flipped-bits-not-corrected",
-		"internal/disk/armour.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
+		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -7,8 +7,8 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -63,7 +63,7 @@ func (l *shardLog) leads(m *machine, term uint64) {
 	}
 }
 
-func (l *shardLog) appended(from *machine, a *intake.Append) {
+func (l *shardLog) appended(from *machine, a *shardlog.Append) {
 	if l.leads(from, a.Term); a.EntryTerm == 0 {
 		return
 	}
@@ -81,7 +81,7 @@ func (l *shardLog) appended(from *machine, a *intake.Append) {
 	l.run.spends.logged(a.Data[len(a.Data)%proof.SpendSize:], func(s *spend) *int { return &s.appended })
 }
 
-func (l *shardLog) signalled(from *machine, s *intake.Signal) {
+func (l *shardLog) signalled(from *machine, s *shardlog.Signal) {
 	if s.Type == pb.MsgAppResp && !s.Reject {
 		l.synced[from] = proof.Position{Term: s.Term, Index: s.Index}
 	}

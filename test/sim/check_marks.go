@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 

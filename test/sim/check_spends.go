@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -5,11 +5,11 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -63,8 +63,8 @@ func (r *run) reorderMessages() {
 var steps = []any{
 	&ballot.Open{}, &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.CommitVote{},
 	&ballot.SliceHeld{}, &wire.Certified{}, &wire.SliceRequest{}, &wire.SliceReady{}, &wire.SlicePart{}, &wire.Ahead{},
-	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.Heir{},
-	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &intake.Append{},
+	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.SplitProgress{},
+	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &shardlog.Append{},
 }
 
 // starveOneKind loses or holds back one step, which fails attempts at that step.
@@ -175,7 +175,7 @@ func (r *run) strandEntries() {
 	}
 	r.injected("entries-stranded", m, d)
 	r.disrupt(d, func(p *simloop.Packet) {
-		a, ok := p.Message.(*intake.Append)
+		a, ok := p.Message.(*shardlog.Append)
 		p.Drop = ok && a.EntryTerm != 0 && p.From == m.Node
 	})
 	r.later(d, func() { r.stop(m, r.Chance(0.5), time.Second+r.spell()) })

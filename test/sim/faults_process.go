@@ -138,7 +138,7 @@ func (r *run) handOver() {
 	}
 	r.injected("clean-shutdown", m)
 	l := m.life
-	l.After(0, l.node.(*shard.Replica).Handover)
+	l.After(0, l.node.(*shard.Replica).Yield)
 	r.lasting(r.between(0, 2*time.Second), func() {
 		if !l.over() {
 			r.stop(m, false, r.spell())

@@ -3,8 +3,8 @@ package sim
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 const maxShards = 4
@@ -32,20 +32,20 @@ func (r *run) splitShard() {
 	}
 	first, old := span.First+1+uint8(r.Rand().IntN(int(span.Last-span.First))), r.Roster
 	r.injected("shard-split", span.Shard, first)
-	heirs := r.Split(span.Shard, first)
+	children := r.Split(span.Shard, first)
 	r.spread(old, nil)
-	for _, id := range heirs {
+	for _, id := range children {
 		r.holdDown(r.addMachine(id), r.spell()/2)
 	}
-	involved := append(r.replicas(span.Shard), r.replicas(heirs[0].Shard)...)
+	involved := append(r.replicas(span.Shard), r.replicas(children[0].Shard)...)
 	for range r.Rand().IntN(5) {
 		r.later(r.between(0, 6*time.Second), func() { r.arm(oneOf(r.Rand(), involved...)) })
 	}
 }
 
-// stopHeirs cuts the power of the newest shard's replicas as its split is certified,
+// stopChildren cuts the power of the newest shard's replicas as its split is certified,
 // before they have that round on disk.
-func (r *run) stopHeirs() {
+func (r *run) stopChildren() {
 	if len(r.Roster.Splits) == 0 {
 		return
 	}
@@ -59,7 +59,7 @@ func (r *run) stopHeirs() {
 			r.later(superviseEvery, watch)
 			return
 		}
-		r.injected("heirs-down-at-their-split", shard)
+		r.injected("children-down-at-their-split", shard)
 		for _, m := range r.replicas(shard) {
 			r.stop(m, true, r.between(3*time.Second, 15*time.Second))
 		}

@@ -7,19 +7,19 @@ import (
 	"strings"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/simloop"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // superviseEvery is how often stopped nodes are restarted and health is noted.

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"keelstone.example/keelstone/internal/genesis"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 

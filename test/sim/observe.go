@@ -3,10 +3,10 @@ package sim
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 )
 
 // observe shows the checks one message as it leaves a node.
@@ -50,9 +50,9 @@ func (r *run) observe(from *life, to string, message any) {
 		r.spends.answered(from, message)
 	case *wire.Ahead:
 		r.logOf(m.id.Shard).streamed(m, message)
-	case *intake.Append:
+	case *shardlog.Append:
 		r.logOf(m.id.Shard).appended(m, message)
-	case *intake.Signal:
+	case *shardlog.Signal:
 		r.logOf(m.id.Shard).signalled(m, message)
 	case *fence.Note:
 		r.logOf(m.id.Shard).leads(m, message.Mark.Term)

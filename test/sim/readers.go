@@ -3,8 +3,8 @@ package sim
 import (
 	"errors"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // replayer is a liar that works with true statements. A real node runs inside

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
 // A liar that has fallen silent would pass every seed.

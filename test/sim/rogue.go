@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/fence"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 

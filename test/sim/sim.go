@@ -25,8 +25,8 @@ import (
 	"runtime/debug"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 // maxEvents stops a run whose nodes spin without letting time pass.

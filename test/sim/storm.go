@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/simloop"
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/proof"
 )
 

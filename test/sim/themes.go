@@ -16,7 +16,7 @@ const (
 // themes are storms of a few faults that an ordinary storm seldom brings together.
 var themes = map[uint64][]func(*run){
 	Splits: {
-		(*run).splitShard, (*run).splitShard, (*run).stopHeirs, (*run).loseReplicaDisk, (*run).loseReplicaDisk,
+		(*run).splitShard, (*run).splitShard, (*run).stopChildren, (*run).loseReplicaDisk, (*run).loseReplicaDisk,
 		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
 	},
 	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},

@@ -5,7 +5,7 @@ import (
 	"encoding/json"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 

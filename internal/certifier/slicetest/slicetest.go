@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"keelstone.example/keelstone/internal/chain/chaintest"
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/tree/treetest"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -10,12 +10,12 @@ import (
 	"errors"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/history"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -3,7 +3,7 @@ package rounds
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 // poll is one asking of the certifiers for their newest rounds. A replica polls

@@ -1,8 +1,8 @@
 package rounds
 
 import (
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // maxServing bounds the reads that run for others, which must not slow the replica's own rounds.

@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 

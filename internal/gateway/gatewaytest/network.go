@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/chain/chaintest"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/tree/treetest"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -1,12 +1,12 @@
 package admit
 
 import (
-	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
 )
 
 // admit logs the spends that are first for their states. A state is free only

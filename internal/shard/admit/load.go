@@ -1,8 +1,8 @@
 package admit
 
 import (
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // ReviewHealth returns why the leader logs no spends at all, or zero if it does.

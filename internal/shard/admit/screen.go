@@ -4,12 +4,12 @@ import (
 	"errors"
 	"sync"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/sigcheck"
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 

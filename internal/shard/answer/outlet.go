@@ -4,10 +4,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // Proofs wait while maxUnsent bytes are queued for a gateway, unless it has taken

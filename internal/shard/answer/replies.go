@@ -6,10 +6,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/meters"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 

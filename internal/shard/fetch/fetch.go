@@ -7,11 +7,11 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -3,8 +3,8 @@ package flow
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 // lateFor is how long every step must be late, at the smallest window, before that is put down to

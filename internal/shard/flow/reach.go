@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 

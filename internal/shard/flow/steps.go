@@ -3,7 +3,7 @@ package flow
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 const (

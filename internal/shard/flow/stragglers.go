@@ -3,7 +3,7 @@ package flow
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 

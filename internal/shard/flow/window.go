@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/ballot"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/meters"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 const (

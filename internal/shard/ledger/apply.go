@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/meters"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 

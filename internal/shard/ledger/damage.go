@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/history"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // reloadAfter is the pause before a reload that only time or a peer can make succeed.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 

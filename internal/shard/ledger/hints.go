@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // minHintedRound is the fewest leaves for which a hint is worth waiting.

@@ -14,19 +14,19 @@ package ledger
 import (
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
 // Config is what a Ledger stands on.
 type Config struct {
 	Shard     uint16
-	Log       *intake.Log
+	Log       *shardlog.Log
 	Rounds    *rounds.Keeper
 	MemoryCap int64 // bytes for the whole process; 0 for none
 	Host      Host

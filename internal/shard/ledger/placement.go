@@ -1,7 +1,7 @@
 package ledger
 
 import (
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 

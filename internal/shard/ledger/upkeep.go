@@ -6,12 +6,12 @@ import (
 	"math"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/fault"
 )
 
 const (

@@ -3,8 +3,8 @@ package propose
 import (
 	"slices"
 
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/fault"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -23,7 +23,7 @@ const maxKeptSlice = 50_000 // leaves; a larger slice's witness is freed once th
 // Config is what a Proposer stands on.
 type Config struct {
 	Ledger *ledger.Ledger
-	Log    *intake.Log
+	Log    *shardlog.Log
 	Rounds *rounds.Keeper
 	Flow   *flow.Controller
 	// Wake has Speculate called as soon as the ledger is idle.
@@ -151,7 +151,7 @@ func (p *Proposer) noteNeed(seat int, round uint64) {
 
 func (p *Proposer) giveWay(why string) {
 	if p.flow.FollowerHears(p.ledger.Round()) {
-		p.env.Log.Warn(why+"; handing over", "round", p.ledger.Round())
+		p.env.Log.Warn(why+"; yielding", "round", p.ledger.Round())
 		p.cfg.GiveWay()
 	}
 }

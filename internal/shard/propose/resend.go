@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/wire"
 )
 
 // Bounds on what one certifier is sent again, so that a liar cannot drain the

@@ -3,9 +3,9 @@ package propose
 import (
 	"math"
 
-	"keelstone.example/keelstone/internal/fault"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -61,7 +61,7 @@ func (p *Proposer) finish() {
 	}
 	futile := p.flow.NoteSlice()
 	if futile {
-		p.cfg.Log.Handover()
+		p.cfg.Log.Yield()
 	}
 	fault.Point("kill.before-slice")
 	p.takeStep(last, false).ballot = p.request.Ballot

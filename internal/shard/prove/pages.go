@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,13 +6,13 @@ import (
 	"errors"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/tree"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 

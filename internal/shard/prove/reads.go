@@ -5,7 +5,7 @@ import (
 
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/tree"
 )
 
 // priority keeps lookups of old leaves from holding up the reads that spends need.

@@ -3,12 +3,12 @@ package recovery
 import (
 	"errors"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/disk"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // The stages of one loading, in order. Each goes on to the next from a callback

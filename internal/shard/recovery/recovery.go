@@ -9,15 +9,15 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/genesis"
-	"keelstone.example/keelstone/internal/intake"
-	"keelstone.example/keelstone/internal/leafstore"
-	"keelstone.example/keelstone/internal/loop"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -55,7 +55,7 @@ type Host interface {
 
 // Config is what a Loader stands on.
 type Config struct {
-	Log     *intake.Log
+	Log     *shardlog.Log
 	Rounds  *rounds.Keeper
 	Genesis genesis.Source // nil if a source must supply round 0
 	Store   leafstore.Options

@@ -5,11 +5,11 @@ import (
 	"errors"
 	"sort"
 
-	"keelstone.example/keelstone/internal/chain"
-	"keelstone.example/keelstone/internal/history"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/tree"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 

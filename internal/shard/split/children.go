@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"slices"
 
-	"keelstone.example/keelstone/internal/disk"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
-	"keelstone.example/keelstone/internal/wire"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // The file holds a version byte and the released shards' numbers in CBOR.
@@ -26,15 +26,15 @@ const (
 // while the child is down. Losing it costs only the wait to be told again.
 type Children struct {
 	env      loop.Env
-	reports  map[string]wire.Heir // by replica name
-	released []uint16             // only ever appended to
-	stored   int                  // how many of those the file has
+	reports  map[string]wire.SplitProgress // by replica name
+	released []uint16                      // only ever appended to
+	stored   int                           // how many of those the file has
 	storing  bool
 }
 
 // OpenChildren reads which children are released.
 func OpenChildren(env loop.Env) (*Children, error) {
-	c := &Children{env: env, reports: map[string]wire.Heir{}}
+	c := &Children{env: env, reports: map[string]wire.SplitProgress{}}
 	data, err := disk.MendFile(env.FS, releasedFile)
 	if err == nil {
 		err = wire.Unpack(releasedVersion, data, &c.released)
@@ -47,10 +47,10 @@ func OpenChildren(env loop.Env) (*Children, error) {
 }
 
 // Report takes a new replica's word on how far it is.
-func (c *Children) Report(from roster.Node, m *wire.Heir) { c.reports[from.Name] = *m }
+func (c *Children) Report(from roster.Node, m *wire.SplitProgress) { c.reports[from.Name] = *m }
 
 // most reports whether a majority of a child's replicas have made such a report.
-func (c *Children) most(shard uint16, such func(wire.Heir) bool) bool {
+func (c *Children) most(shard uint16, such func(wire.SplitProgress) bool) bool {
 	replicas, n := c.env.Roster().Replicas(shard), 0
 	for _, node := range replicas {
 		if report, ok := c.reports[node.Name]; ok && such(report) {

@@ -12,13 +12,13 @@
 package split
 
 import (
-	"keelstone.example/keelstone/internal/chain"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
-	"keelstone.example/keelstone/internal/loop"
-	"keelstone.example/keelstone/internal/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/internal/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -78,14 +78,14 @@ func (s *Splitter) report(split roster.Split) {
 	if s.ledger.Born() && !s.inheritanceIsDurable() {
 		s.ledger.FlushAll()
 	}
-	loop.Broadcast(s.env, s.env.Roster().Replicas(split.Parent), &wire.Heir{Round: s.ledger.Round(), Settled: s.Settled()})
+	loop.Broadcast(s.env, s.env.Roster().Replicas(split.Parent), &wire.SplitProgress{Round: s.ledger.Round(), Settled: s.Settled()})
 }
 
 // review acts on the reports of a new shard's replicas.
 func (s *Splitter) review(split roster.Split) {
 	children := s.cfg.Children
-	settled := func(p wire.Heir) bool { return p.Settled }
-	keepingUp := func(p wire.Heir) bool { return p.Round+rounds.MaxLag >= s.ledger.Round() }
+	settled := func(p wire.SplitProgress) bool { return p.Settled }
+	keepingUp := func(p wire.SplitProgress) bool { return p.Round+rounds.MaxLag >= s.ledger.Round() }
 	switch {
 	case children.most(split.Shard, settled):
 		children.Release(split.Shard)

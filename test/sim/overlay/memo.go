@@ -17,6 +17,6 @@ var Memo = []Edit{
 	{File: "proof/simulation_memo.go", New: proofMemo},
 	{File: "proof/signature.go", Old: "func (k PublicKey) Verify(", New: "func (k PublicKey) verifyAfresh("},
 	{File: "proof/tree.go", Old: "func (r *Roots) Root(", New: "func (r *Roots) rootAfresh("},
-	{File: "internal/sigcheck/simulation_memo.go", New: sigcheckMemo},
-	{File: "internal/sigcheck/sigcheck.go", Old: "func Spends(", New: "func spendsAfresh("},
+	{File: "internal/crypto/sigcheck/simulation_memo.go", New: sigcheckMemo},
+	{File: "internal/crypto/sigcheck/sigcheck.go", Old: "func Spends(", New: "func spendsAfresh("},
 }

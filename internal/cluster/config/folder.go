@@ -1,0 +1,196 @@
+// Package config reads and writes the folder that a node runs from. The folder
+// is self-contained: it can be copied to another machine and started there.
+// Everything that the node stores is under data/, and may be lost or restored
+// without touching the node's identity.
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// The names in a node's folder.
+const (
+	ConfigFile   = "config.json"
+	KeyFile      = "node.key"
+	NetworkFile  = "network.json"
+	RosterFile   = "roster.json"
+	GenesisFile  = "genesis.json"
+	ShareFile    = "genesis.share" // an aggregator's imported leaves
+	ApprovedFile = "approved.json" // a certifier's signed consent to the next committee
+	TLSCertFile  = "tls.crt"       // a gateway's, towards clients
+	TLSKeyFile   = "tls.key"
+	TokensFile   = "tokens.json"
+	UpFile       = "up.json" // the settings that the last `keelstone up` was given
+	PIDFile      = "pid"
+	LogFile      = "log"
+	DataDir      = "data"
+)
+
+// KeyHeader carries a node's public key in its answer to a readiness check, so
+// that it is not mistaken for another network's node on the same port.
+const KeyHeader = "Keelstone-Node-Key"
+
+// Config is config.json, which the node's operator may edit.
+type Config struct {
+	Version   int             `json:"version"`
+	Name      string          `json:"name"`
+	PublicKey proof.PublicKey `json:"public_key"`
+	// OperatorKey verifies rosters.
+	OperatorKey proof.PublicKey `json:"operator_key"`
+	// The addresses to listen on: for other nodes, for metrics and health
+	// checks, and for a gateway's clients.
+	Listen       string `json:"listen,omitzero"`
+	AdminListen  string `json:"admin_listen,omitzero"`
+	ClientListen string `json:"client_listen,omitzero"`
+	Settings
+}
+
+// AdminAddress is where a program on the node's own machine finds its admin port.
+func (c *Config) AdminAddress() string {
+	host, port, _ := net.SplitHostPort(c.AdminListen)
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		host = "127.0.0.1"
+	}
+	return net.JoinHostPort(host, port)
+}
+
+type genesisFile struct {
+	Version int          `json:"version"`
+	Cut     proof.Cut    `json:"cut"`
+	Roots   *proof.Roots `json:"roots"`
+}
+
+// Folder is a node's folder, or the network operator's.
+type Folder struct {
+	Dir string
+	Config
+	Network *proof.Network
+	Genesis chain.Block
+	// Roster is the newest that the folder holds, and SignedRoster its signed form.
+	Roster       *roster.Roster
+	SignedRoster []byte
+}
+
+// Path returns the path of a name in the folder.
+func (f *Folder) Path(name string) string { return filepath.Join(f.Dir, name) }
+
+// Self returns the folder's own roster entry.
+func (f *Folder) Self() roster.Node {
+	self, _ := f.Roster.Node(f.Name)
+	return self
+}
+
+// Load reads a folder and checks that its parts belong together.
+func Load(dir string) (*Folder, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	f := &Folder{Dir: dir}
+	if err := ReadJSON(f.Path(ConfigFile), &f.Config); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s is not a folder that `keelstone init` made: it has no %s", dir, ConfigFile)
+	} else if err != nil {
+		return nil, err
+	}
+	if f.Network, err = proof.LoadNetwork(f.Path(NetworkFile)); err != nil {
+		return nil, err
+	}
+	if err := errors.Join(f.loadGenesis(), f.loadRoster()); err != nil {
+		return nil, fmt.Errorf("%w\nAny other node of this network has a copy of that file", err)
+	}
+	return f, nil
+}
+
+func (f *Folder) loadGenesis() error {
+	var g genesisFile
+	if err := ReadJSON(f.Path(GenesisFile), &g); err != nil {
+		return err
+	}
+	f.Genesis = chain.Block{Header: f.Network.Genesis, Cut: g.Cut, Roots: g.Roots}
+	if err := f.Genesis.Check(); err != nil {
+		return fmt.Errorf("%s: %w", f.Path(GenesisFile), err)
+	}
+	return nil
+}
+
+func (f *Folder) loadRoster() (err error) {
+	if f.SignedRoster, err = os.ReadFile(f.Path(RosterFile)); err != nil {
+		return err
+	}
+	if f.Roster, err = f.OpenRoster(f.SignedRoster); err != nil {
+		return fmt.Errorf("%s: %w", f.Path(RosterFile), err)
+	}
+	if _, ok := f.Roster.Node(f.Name); !ok {
+		return fmt.Errorf("%s does not list %q", f.Path(RosterFile), f.Name)
+	}
+	return nil
+}
+
+// OpenRoster verifies a signed roster of this folder's network.
+func (f *Folder) OpenRoster(signed []byte) (*roster.Roster, error) {
+	return roster.Open(signed, f.Network.ID, f.OperatorKey[:])
+}
+
+// Retired reports whether the roster that is now at the folder's path has given
+// this node's name to another key.
+func (f *Folder) Retired() bool {
+	now := *f
+	return now.loadRoster() == nil && !now.Self().Key.Equal(ed25519.PublicKey(f.PublicKey[:]))
+}
+
+// Key reads the folder's private key.
+func (f *Folder) Key() (ed25519.PrivateKey, error) {
+	key, err := ReadKey(f.Path(KeyFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has no key: copy the key file whose public key is %s to %s", f.Name, f.PublicKey, f.Path(KeyFile))
+	}
+	if err == nil && PublicKey(key) != f.PublicKey {
+		return nil, fmt.Errorf("%s holds the key %s, but this folder was made for %s", f.Path(KeyFile), PublicKey(key), f.PublicKey)
+	}
+	return key, err
+}
+
+// Create writes a new folder. key is nil if the node's own operator holds it.
+func (f *Folder) Create(key ed25519.PrivateKey) error {
+	if err := os.MkdirAll(f.Dir, 0o700); err != nil {
+		return err
+	}
+	f.Version = Version
+	err := errors.Join(
+		WriteFile(f.Path(NetworkFile), f.Network.Encode(), 0o644),
+		WriteJSON(f.Path(GenesisFile), genesisFile{Version, f.Genesis.Cut, f.Genesis.Roots}),
+		WriteFile(f.Path(RosterFile), f.SignedRoster, 0o644),
+		WriteJSON(f.Path(ConfigFile), f.Config),
+	)
+	if err == nil && key != nil {
+		err = WriteKey(f.Path(KeyFile), key)
+	}
+	if err == nil && f.Self().Role != roster.Operator {
+		err = os.Mkdir(f.Path(DataDir), 0o700)
+	}
+	return err
+}
+
+// NodeDirs lists the node folders directly under dir, in order of name.
+func NodeDirs(dir string) ([]string, error) {
+	entries, err := os.ReadDir(dir)
+	var dirs []string
+	for _, e := range entries {
+		// A copy under another name, such as a backup, is not a node to run.
+		n, named := roster.ParseName(e.Name())
+		if named && n.Role != roster.Operator && Exists(filepath.Join(dir, e.Name(), ConfigFile)) {
+			dirs = append(dirs, filepath.Join(dir, e.Name()))
+		}
+	}
+	return dirs, err
+}

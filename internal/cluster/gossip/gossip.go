@@ -1,0 +1,48 @@
+// Package gossip is the conversation by which rosters spread: the caller shows
+// its signed roster, and the node answers with its own, having adopted the
+// caller's if that was newer. Nodes hold it with each other every few seconds,
+// and the operator with all of them to publish a change.
+package gossip
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// Reply is a node's answer. Nothing in it has been verified.
+type Reply struct {
+	Roster []byte
+	// The rest is told only to the operator.
+	Ready  bool
+	Latest *wire.Latest // nil from a gateway
+	// Consents is set by a certifier whose operator has approved the roster's committee.
+	Consents bool
+}
+
+// Encode returns the reply as it is sent.
+func (r *Reply) Encode() []byte {
+	data, err := cbor.Marshal(r)
+	if err != nil {
+		panic(fmt.Sprintf("gossip: %v", err))
+	}
+	return data
+}
+
+// Call shows a signed roster to peer.
+func Call(ctx context.Context, t *transport.Transport, peer roster.Node, signed []byte) (*Reply, error) {
+	data, err := t.Exchange(ctx, peer, signed)
+	if err != nil {
+		return nil, err
+	}
+	reply := new(Reply)
+	if err := wire.Unmarshal(peer.Role, data, reply); err != nil {
+		return nil, fmt.Errorf("reply of %s: %w", peer.Name, err)
+	}
+	return reply, nil
+}

@@ -1,0 +1,74 @@
+package simloop
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// Cast is a network's identities and genesis, all derived from a seed.
+type Cast struct {
+	Keys    map[string]ed25519.PrivateKey // by node name
+	Roster  *roster.Roster
+	Network *proof.Network
+	Genesis chain.Block
+	Shape   proof.Shape
+
+	seed uint64
+}
+
+// NewCast makes seven certifiers, the replicas and gateways of o, and an operator.
+func NewCast(seed uint64, o Options) Cast {
+	c := Cast{Keys: map[string]ed25519.PrivateKey{}, Roster: &roster.Roster{Version: 1}, Shape: cmp.Or(o.Shape, proof.Standard), seed: seed}
+	shards := cmp.Or(o.Shards, 1)
+	for _, n := range roster.Members(shards, cmp.Or(o.Replicas, 3), cmp.Or(o.Gateways, 1)) {
+		c.enlist(n)
+	}
+	id := proof.Hash(sha256.Sum256(fmt.Append(nil, "simulated network ", seed)))
+	c.Genesis = chain.Genesis(id, Start.UnixMilli(), proof.EvenCut(shards), cmp.Or(o.Roots, proof.EmptyRoots()), o.Leaves)
+	c.Network = &proof.Network{
+		ID: id, Genesis: c.Genesis.Header, Committee: c.Roster.Committee(),
+		RoundLength: cmp.Or(o.RoundLength, time.Second),
+	}
+	return c
+}
+
+// Rekey publishes a roster in which the named node has a new key, as when it
+// is moved or replaced. Set the Node's Key to the result and restart it.
+func (c *Cast) Rekey(name string) ed25519.PrivateKey {
+	c.Roster = c.Roster.Next()
+	c.Roster.Rekey(name, c.newKey(name))
+	return c.Keys[name]
+}
+
+// Split publishes a roster that asks parent to give the subtrees from first on
+// to a new shard, and returns that shard's replicas, for the caller to Add.
+func (c *Cast) Split(parent uint16, first uint8) []roster.Node {
+	shard := uint16(len(c.Roster.Shards()))
+	c.Roster = c.Roster.Next()
+	c.Roster.Splits = append(c.Roster.Splits, roster.Split{Parent: parent, Shard: shard, First: first})
+	for replica := range c.Roster.Replicas(parent) {
+		c.enlist(roster.NewNode(roster.Aggregator, shard, replica))
+	}
+	return c.Roster.Replicas(shard)
+}
+
+func (c *Cast) enlist(n roster.Node) {
+	n.Key = c.newKey(n.Name)
+	if n.Role != roster.Operator {
+		n.Address = n.Name + ".invalid:1"
+	}
+	c.Roster.Nodes = append(c.Roster.Nodes, n)
+}
+
+func (c *Cast) newKey(name string) ed25519.PublicKey {
+	seed := sha256.Sum256(fmt.Append(nil, c.seed, name, c.Roster.Version))
+	c.Keys[name] = ed25519.NewKeyFromSeed(seed[:])
+	return c.Keys[name].Public().(ed25519.PublicKey)
+}

@@ -1,0 +1,195 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"math/big"
+	"net"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// socketBuffer is the size of the reads and writes that carry bulk. crypto/tls
+// alone would make a system call for every 16 KiB record.
+const socketBuffer = 256 << 10
+
+// socket is the connection under TLS. It gives every system call silenceLimit
+// to make progress, and batches them once it is given buffers.
+type socket struct {
+	net.Conn
+	in  io.Reader
+	out io.Writer
+}
+
+// newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
+func newSocket(raw net.Conn) *socket {
+	return &socket{Conn: raw, in: io.LimitReader(timed{raw}, maxHandshakeBytes), out: timed{raw}}
+}
+
+func (s *socket) trust() { s.in = timed{s.Conn} }
+
+// timed is a socket without its buffers.
+type timed struct{ net.Conn }
+
+func (t timed) Read(p []byte) (int, error) {
+	_ = t.SetReadDeadline(time.Now().Add(silenceLimit)) // fails only if closed, as Read will
+	return t.Conn.Read(p)
+}
+
+func (t timed) Write(p []byte) (int, error) {
+	_ = t.SetWriteDeadline(time.Now().Add(silenceLimit)) // fails only if closed, as Write will
+	return t.Conn.Write(p)
+}
+
+func (s *socket) Read(p []byte) (int, error)  { return s.in.Read(p) }
+func (s *socket) Write(p []byte) (int, error) { return s.out.Write(p) }
+
+func bufferSize(lane wire.Lane) int {
+	if lane == wire.Control {
+		return 16 << 10
+	}
+	return socketBuffer
+}
+
+// conn is an authenticated connection.
+type conn struct {
+	tls    *tls.Conn
+	socket *socket
+	peer   roster.Node
+	lane   wire.Lane
+}
+
+// close hangs up without a TLS alert, which could block. Frames carry their
+// lengths, so the peer cannot mistake a cut one for a whole one.
+func (c *conn) close() { c.socket.Close() }
+
+func (c *conn) writeByte(b byte) error {
+	_, err := c.tls.Write([]byte{b})
+	return err
+}
+
+func (c *conn) readByte() (byte, error) {
+	var b [1]byte
+	_, err := io.ReadFull(c.tls, b[:])
+	return b[0], err
+}
+
+// dial connects to peer. It returns once the peer has accepted our key, which
+// in TLS 1.3 a client learns only from its first read.
+func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) (*conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
+	raw, err := (&net.Dialer{Control: sharePort}).DialContext(ctx, "tcp", peer.Address)
+	if err != nil {
+		return nil, err
+	}
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
+	c.tls = tls.Client(c.socket, t.tlsConfig(func(key ed25519.PublicKey) error {
+		if !key.Equal(peer.Key) {
+			return fmt.Errorf("the node at %s does not hold the key of %s", peer.Address, peer.Name)
+		}
+		return nil
+	}))
+	if err = c.writeByte(byte(lane)); err == nil {
+		_, err = c.readByte()
+	}
+	if err != nil {
+		c.close()
+		return nil, t.explainRefusal(peer, err)
+	}
+	c.socket.trust()
+	t.door.recognise(peer.Name, raw)
+	return c, nil
+}
+
+// sharePort lets a restarting node on this machine listen on a port that the
+// kernel has meanwhile lent to one of our outgoing connections.
+func sharePort(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) {
+		_ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1) // only a convenience
+	})
+}
+
+// greet is the accepting side of dial.
+func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
+	ctx, cancel := context.WithTimeout(t.ctx, silenceLimit)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { raw.Close() })()
+	c := &conn{socket: newSocket(raw)}
+	config := t.tlsConfig(func(key ed25519.PublicKey) error {
+		var known bool
+		if c.peer, known = t.config.Roster().ByKey(key); !known {
+			return errors.New("its key is not in the roster")
+		}
+		return nil
+	})
+	var mismatch error
+	// This runs once the caller's first message is whole, and before any cryptography.
+	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		mismatch = t.compareVersions(hello.SupportedProtos)
+		return nil, guest.AwaitTurn(ctx)
+	}
+	c.tls = tls.Server(c.socket, config)
+	lane, err := c.readByte()
+	if err != nil {
+		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
+	}
+	c.lane = wire.Lane(lane)
+	if !mayUse(c.peer.Role, c.lane) {
+		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
+	}
+	c.socket.trust()
+	return c, c.writeByte(0)
+}
+
+// mayUse keeps a peer from gaining a budget on each lane that its role has no use for.
+func mayUse(role roster.Role, lane wire.Lane) bool {
+	if lane == secondBurst {
+		lane = wire.Burst
+	}
+	return lane == exchangeLane || wire.SendsOn(role, lane)
+}
+
+// tlsConfig trusts keys, not certificates. The handshake proves that the peer
+// holds the key in its certificate, and check decides whether that key may talk.
+func (t *Transport) tlsConfig(check func(ed25519.PublicKey) error) *tls.Config {
+	protocol := t.protocol(wire.Version)
+	return &tls.Config{
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{t.cert},
+		NextProtos:                  []string{protocol},
+		ClientAuth:                  tls.RequireAnyClientCert,
+		InsecureSkipVerify:          true, // VerifyConnection takes the place of the chain and name checks
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if state.NegotiatedProtocol != protocol || len(state.PeerCertificates) == 0 {
+				return errors.New("it is not a node of this network")
+			}
+			key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+			if !ok {
+				return errors.New("its key is not an Ed25519 key")
+			}
+			return check(key)
+		},
+	}
+}
+
+// selfSigned wraps a key in the certificate that TLS insists on.
+func selfSigned(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}

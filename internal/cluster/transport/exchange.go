@@ -1,0 +1,67 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// exchangeLane marks a connection that carries one request and its reply.
+const exchangeLane wire.Lane = 255
+
+// replyBounds leave room for a roster and a certified round.
+var replyBounds = allowance{maxHead: wire.MaxHead}
+
+var errCutOff = errors.New("the link is cut off by a fault control")
+
+// Exchange sends request to peer on a connection of its own, and returns the
+// reply. Rosters travel this way, because the operator has no address to be
+// answered at, and because peer need not be in the caller's present roster.
+//
+// The reply is expected to be about as long as the request. So the request
+// alone sets the deadline, and nothing that peer does can put it off.
+func (t *Transport) Exchange(ctx context.Context, peer roster.Node, request []byte) ([]byte, error) {
+	if t.cutOff("out", peer.Name) || t.cutOff("in", peer.Name) {
+		return nil, errCutOff
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeFor(len(request)))
+	defer cancel()
+	c, err := t.dial(ctx, peer, exchangeLane)
+	if err != nil {
+		return nil, err
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	if err := (&frameWriter{w: c.tls}).write(frame{head: request}); err != nil {
+		return nil, err
+	}
+	frames := frameReader{r: c.tls}
+	size, err := frames.readSize()
+	if err != nil {
+		return nil, err
+	}
+	if err := replyBounds.check(size); err != nil {
+		return nil, err
+	}
+	reply, err := frames.readBody(size)
+	return reply.head, err
+}
+
+// answer is the other end of Exchange.
+func (t *Transport) answer(ctx context.Context, c *conn, in *intake) error {
+	if t.receiver.Exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
+		return nil
+	}
+	deadline := time.AfterFunc(timeFor(exchangeAllowance.maxHead), func() { in.hangUp(errTooSlow) })
+	defer deadline.Stop()
+	request, release, err := in.next(ctx)
+	if err != nil {
+		return err
+	}
+	defer release()
+	deadline.Reset(timeFor(request.size()))
+	return (&frameWriter{w: c.tls}).write(frame{head: t.receiver.Exchange(c.peer, request.head)})
+}

@@ -1,0 +1,282 @@
+// Package transport carries messages between nodes over TCP.
+//
+// Both ends of a connection prove their roster key with TLS 1.3, and compare
+// their networks and their versions of the protocol (version.go). A node dials
+// one connection for each peer and lane that it sends on, so bulk never delays
+// a vote. Messages flow only from the dialler; the other end sends back nothing
+// but heartbeats, and either end hangs up when the other falls silent.
+//
+// Delivery is at most once, and in order within a connection. Send never
+// blocks: a message is dropped if its peer is down or its queue is full.
+//
+// Every connection has an owner, whose limits apply before memory is taken. Until
+// it has shown a key, that is its host (door.go). Then it is the peer (budget.go).
+//
+// After the handshake the dialler sends its lane as one byte, then frames:
+//
+//	head length (u32) | bulk length (u32) | head | bulk
+//
+// A frame with two zero lengths is the dialler's heartbeat.
+package transport
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	heartbeatEvery = 500 * time.Millisecond
+	// silenceLimit is how long a handshake, a read or a write may make no progress.
+	silenceLimit = 3 * time.Second
+	minRedial    = 10 * time.Millisecond
+	maxRedial    = 200 * time.Millisecond
+)
+
+// The burst lane has a second connection, because one core cannot encrypt and
+// write a round's witness fast enough. Its messages may pass each other.
+const (
+	secondBurst = wire.Lanes
+	allLanes    = wire.Lanes + 1
+)
+
+// Config describes one end of the transport.
+type Config struct {
+	Name    string
+	Key     ed25519.PrivateKey
+	Network proof.Hash
+	// Roster returns the newest roster. Connections follow its changes.
+	Roster func() *roster.Roster
+	Log    *slog.Logger
+}
+
+// Receiver says what becomes of incoming messages.
+type Receiver struct {
+	// Deliver gets each message, which it may keep, and a *wire.Disconnected
+	// when a connection with a peer breaks.
+	Deliver func(from roster.Node, m any)
+	// Post, if set, runs each call of Deliver on the receiver's own thread.
+	// Otherwise Deliver is called from many goroutines at once.
+	Post func(func())
+	// Exchange, if set, answers a peer's call of Transport.Exchange.
+	Exchange func(from roster.Node, request []byte) (reply []byte)
+}
+
+type linkKey struct {
+	peer string
+	lane wire.Lane
+}
+
+// Transport is one node's connections. It is safe for concurrent use.
+type Transport struct {
+	config Config
+	cert   tls.Certificate
+	ctx    context.Context
+	cancel context.CancelFunc
+	tasks  sync.WaitGroup
+	door   *door
+
+	complaints sync.Map // a *rate.Sometimes for each topic
+
+	receiver  Receiver      // set once, before listening is closed
+	listening chan struct{} // closed by Listen
+
+	mu      sync.RWMutex
+	links   map[linkKey]*link
+	budgets map[linkKey]*budget
+}
+
+// New returns a transport that can send at once, and receives after Listen.
+func New(config Config) (*Transport, error) {
+	cert, err := selfSigned(config.Key)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{
+		config: config, cert: cert, door: newDoor(), listening: make(chan struct{}),
+		links: map[linkKey]*link{}, budgets: map[linkKey]*budget{},
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t, nil
+}
+
+// Send queues m for the named node, which may be this one. The caller must not
+// change m's bulk afterwards, since it is not copied.
+func (t *Transport) Send(to string, m any) {
+	if sent := wire.SentOf(m); !t.enqueue(to, m, sent) && sent != nil {
+		sent()
+	}
+}
+
+func (t *Transport) enqueue(to string, m any, sent func()) bool {
+	lane := wire.LaneOf(m)
+	head, bulk, err := wire.Encode(m)
+	if err != nil {
+		t.config.Log.Error("cannot send a message", "to", to, "error", err)
+		return false
+	}
+	if t.cutOff("out", to) {
+		return false
+	}
+	l := t.linkFor(to, lane)
+	switch {
+	case l == nil:
+		dropped.WithLabelValues(laneNames[lane], "unknown_peer").Inc()
+	case !l.queue.push(frame{head, bulk, sent, wire.StaleOf(m)}):
+		dropped.WithLabelValues(laneNames[lane], "queue_full").Inc()
+	default:
+		return true
+	}
+	return false
+}
+
+// linkFor returns the link with the shortest queue that serves lane, or nil.
+func (t *Transport) linkFor(to string, lane wire.Lane) *link {
+	first := t.link(linkKey{to, lane})
+	if first == nil {
+		return nil
+	}
+	first.dropStale()
+	if lane != wire.Burst {
+		return first
+	}
+	second := t.link(linkKey{to, secondBurst})
+	if second == nil {
+		return first
+	}
+	second.dropStale()
+	if second.queue.size() < first.queue.size() {
+		return second
+	}
+	return first
+}
+
+// link finds or starts the link for key. It returns nil if there can be none.
+func (t *Transport) link(key linkKey) *link {
+	t.mu.RLock()
+	l := t.links[key]
+	t.mu.RUnlock()
+	if l != nil {
+		return l
+	}
+	if peer, ok := t.config.Roster().Node(key.peer); !ok || peer.Address == "" {
+		return nil
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.links[key] == nil && t.ctx.Err() == nil {
+		t.links[key] = newLink(t, key)
+		t.tasks.Go(t.links[key].run)
+	}
+	return t.links[key]
+}
+
+// Drain waits until what is queued has been written or dropped, or ctx ends.
+func (t *Transport) Drain(ctx context.Context) {
+	for ctx.Err() == nil && t.queued() {
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func (t *Transport) queued() bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, l := range t.links {
+		if l.queue.size() > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// Close hangs up on every peer and waits for the transport's goroutines.
+func (t *Transport) Close() {
+	t.mu.Lock()
+	t.cancel()
+	t.mu.Unlock()
+	t.tasks.Wait()
+}
+
+// current reports whether the roster still gives peer the same key and address.
+func (t *Transport) current(peer roster.Node) bool {
+	now, ok := t.config.Roster().Node(peer.Name)
+	return ok && now.Key.Equal(peer.Key) && now.Address == peer.Address
+}
+
+// watchRoster returns once ctx ends or the roster drops peer's key, whatever
+// peer's connection is in the middle of.
+func (t *Transport) watchRoster(ctx context.Context, peer roster.Node) error {
+	for {
+		select {
+		case <-time.After(heartbeatEvery):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if !t.current(peer) {
+			return errReplaced
+		}
+	}
+}
+
+// complain logs a warning, but few on one topic, so that nobody can fill the
+// log or drown out another topic.
+func (t *Transport) complain(topic, message string, attributes ...any) {
+	sometimes, _ := t.complaints.LoadOrStore(topic, &rate.Sometimes{Interval: 5 * time.Second})
+	sometimes.(*rate.Sometimes).Do(func() { t.config.Log.Warn(message, attributes...) })
+}
+
+// cutOff reports whether a fault control silently loses what travels in the
+// given direction: link.out and link.in for every peer, link.out.NAME and
+// link.in.NAME for one.
+func (t *Transport) cutOff(direction, peer string) bool {
+	return fault.Enabled && peer != t.config.Name &&
+		(fault.Active("link."+direction) || fault.Active("link."+direction+"."+peer))
+}
+
+// deliver hands m to the receiver, and calls handled once it has been taken.
+func (t *Transport) deliver(from roster.Node, m any, handled func()) {
+	run := func() {
+		t.receiver.Deliver(from, m)
+		handled()
+	}
+	if t.receiver.Post != nil {
+		t.receiver.Post(run)
+	} else {
+		run()
+	}
+}
+
+// broke reports the end of a connection that had been established, and calls
+// handled once the receiver has taken the news or needs none.
+func (t *Transport) broke(peer roster.Node, lane wire.Lane, err error, handled func()) {
+	if t.ctx.Err() != nil {
+		handled()
+		return
+	}
+	broken.WithLabelValues(laneNames[lane]).Inc()
+	t.config.Log.Debug("connection broke", "peer", peer.Name, "lane", laneNames[lane], "error", err)
+	if !t.isListening() || t.cutOff("in", peer.Name) {
+		handled()
+		return
+	}
+	t.deliver(peer, &wire.Disconnected{}, handled)
+}
+
+func (t *Transport) isListening() bool {
+	select {
+	case <-t.listening:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,102 @@
+package wire
+
+import "keelstone.example/keelstone/internal/cluster/roster"
+
+// Version is that of the whole protocol between nodes. Two nodes compare theirs
+// when they connect, and do not talk unless they are equal. So no message needs
+// a field or a rule for the sake of another release.
+//
+// Raise it in any release that changes the form or the meaning of a message. A
+// new kind that its receiver may ignore needs no new version.
+const Version = 2
+
+// listing is one kind of message.
+type listing struct {
+	kind byte // never used again for another message
+	// name is that of the Go type. Most types belong to packages that import this
+	// one, so each is tied to its name by a call of Register beside it.
+	name    string
+	lane    Lane
+	senders from
+}
+
+type from []roster.Role
+
+const (
+	aggregator = roster.Aggregator
+	certifier  = roster.Certifier
+	gateway    = roster.Gateway
+	operator   = roster.Operator
+)
+
+// messages lists every message between nodes. Only rosters travel another way,
+// which package gossip describes.
+var messages = []listing{
+	// Gateways and shards: spends, lookups and their answers.
+	{15, "wire.Submit", Data, from{gateway}},
+	{16, "wire.Lookup", Data, from{gateway}},
+	{17, "wire.Answers", Data, from{aggregator}},
+	{18, "wire.Status", Control, from{aggregator, certifier, gateway}},
+
+	// Building a round: the sequencer closes it, and the leaders show their slices to the certifiers.
+	{1, "wire.Ahead", Data, from{aggregator}},
+	{2, "wire.SliceRequest", Control, from{aggregator}},
+	{19, "wire.SliceBuilding", Control, from{aggregator}},
+	{3, "wire.SliceReady", Control, from{aggregator}},
+	{4, "wire.SlicePart", Burst, from{aggregator}},
+	{5, "wire.SliceNeed", Control, from{certifier}},
+	{35, "wire.StepDone", Control, from{certifier}},
+	{36, "wire.Echo", Control, from{aggregator, certifier}},
+
+	// Certifying a round.
+	{40, "ballot.Open", Control, from{aggregator}},
+	{41, "ballot.Prepare", Control, from{aggregator}},
+	{42, "ballot.Commit", Control, from{aggregator}},
+	{43, "ballot.SliceQuery", Control, from{aggregator}},
+	{44, "ballot.Promised", Control, from{certifier}},
+	{45, "ballot.PrepareVote", Control, from{certifier}},
+	{46, "ballot.CommitVote", Control, from{certifier}},
+	{47, "ballot.Refusal", Control, from{certifier}},
+	{48, "ballot.Lacking", Control, from{certifier}},
+	{49, "ballot.SliceHeld", Control, from{certifier}},
+
+	// Reading certified rounds.
+	{6, "wire.Certified", Control, from{aggregator}},
+	{7, "wire.LatestRequest", Control, from{aggregator, gateway, operator}},
+	{8, "wire.Latest", Control, from{certifier, aggregator}},
+	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},
+	{10, "wire.Rounds", Background, from{aggregator}},
+	{11, "wire.ConsistencyRequest", Control, from{gateway}},
+	{12, "wire.Consistency", Background, from{aggregator}},
+	{13, "wire.AuditRequest", Control, from{gateway}},
+	{14, "wire.AuditPage", Background, from{aggregator}},
+
+	// A shard's log, among its replicas.
+	{80, "shardlog.Signal", Control, from{aggregator}},
+	{81, "shardlog.Append", Data, from{aggregator}},
+	{82, "shardlog.Fetch", Control, from{aggregator}},
+	{83, "shardlog.Fetched", Data, from{aggregator}},
+
+	// Claims and marks, which tie a shard's log to the committee.
+	{70, "fence.Ask", Control, from{aggregator}},
+	{71, "fence.Granted", Control, from{certifier}},
+	{72, "fence.Note", Control, from{aggregator}},
+	{73, "fence.Noted", Control, from{certifier}},
+	{74, "fence.Refused", Control, from{certifier}},
+	{75, "fence.Ping", Control, from{aggregator}},
+	{76, "fence.Pong", Control, from{certifier}},
+
+	// Copying leaves, splitting, and reaching a replica by way of another.
+	{20, "wire.LeavesRequest", Control, from{aggregator}},
+	{21, "wire.Leaves", Background, from{aggregator}},
+	{22, "wire.Buckets", Background, from{aggregator}},
+	{23, "wire.SplitProgress", Control, from{aggregator}},
+	{28, "wire.Relay", Control, from{aggregator}},
+
+	// A certifier that catches up.
+	{55, "certifier.Inquiry", Control, from{certifier}},
+	{56, "certifier.Knowledge", Control, from{certifier}},
+
+	// A node that was restored or wiped. It is answered with a wire.Latest.
+	{120, "vouch.Request", Control, from{certifier, aggregator}},
+}

@@ -1,0 +1,87 @@
+package wire
+
+import (
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	Register[Certified]()
+	Register[LatestRequest]()
+	Register[Latest]()
+	Register[RoundsRequest]()
+	Register[Rounds]()
+	Register[ConsistencyRequest]()
+	Register[Consistency]()
+	Register[AuditRequest]()
+	Register[AuditPage]()
+}
+
+// MaxRounds bounds the rounds in one Rounds message.
+const MaxRounds = 128
+
+// Certified announces a round. Receivers verify it.
+type Certified struct {
+	Round chain.Round
+}
+
+// LatestRequest asks a certifier or a replica for its newest certified round.
+type LatestRequest struct {
+	ID uint64
+}
+
+// Latest answers a LatestRequest, with the handovers that lead to its epoch.
+type Latest struct {
+	ID        uint64
+	Round     chain.Round
+	Handovers []proof.Handover
+}
+
+// RoundsRequest asks any replica for up to Count certified rounds, starting at From.
+type RoundsRequest struct {
+	ID    uint64
+	From  uint64
+	Count int
+}
+
+// Rounds answers a RoundsRequest with consecutive rounds, as many as the replica has.
+type Rounds struct {
+	ID     uint64
+	Rounds []chain.Round
+	Latest uint64
+}
+
+// ConsistencyRequest asks any replica for the short proof between two rounds.
+type ConsistencyRequest struct {
+	ID       uint64
+	From, To uint64
+}
+
+// Consistency answers a ConsistencyRequest. If Error is set, another replica may do better.
+type Consistency struct {
+	ID    uint64
+	Proof proof.Consistency
+	Error string
+}
+
+// AuditRequest asks a replica for one page of the witness from round From to
+// round To, starting at the ID Start, which its shard must own.
+type AuditRequest struct {
+	ID       uint64
+	From, To uint64
+	Start    proof.Hash
+	// OneSubtree ends the page no later than Start's subtree, so that the next
+	// subtree can be asked for without waiting.
+	OneSubtree bool
+}
+
+// AuditPage answers an AuditRequest. The audit goes on at Next, unless it is
+// Done. If Error is set, another replica or a later try may do better.
+type AuditPage struct {
+	ID    uint64
+	Next  proof.Hash
+	Done  bool
+	Error string
+	Busy  bool // the error will pass as soon as another scan ends
+	Bulk
+}

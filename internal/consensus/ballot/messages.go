@@ -1,0 +1,173 @@
+package ballot
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	wire.Register[Open]()
+	wire.Register[Prepare]()
+	wire.Register[Commit]()
+	wire.Register[SliceQuery]()
+	wire.Register[Promised]()
+	wire.Register[PrepareVote]()
+	wire.Register[CommitVote]()
+	wire.Register[Refusal]()
+	wire.Register[Lacking]()
+	wire.Register[SliceHeld]()
+}
+
+// Open starts a ballot. It is signed so that certifiers can show it to others
+// and cannot invent one. Every other message of the ballot carries it, for a
+// certifier that missed it. The answer is Promised or Refusal.
+type Open struct {
+	Epoch     uint32
+	Ballot    proof.Ballot
+	Claim     fence.Claim // to the ballot's term in shard 0
+	Signature proof.Signature
+}
+
+// SignOpen returns the Open of a ballot in claim's term. key is the claimant's.
+func SignOpen(e Epoch, b proof.Ballot, claim fence.Claim, key ed25519.PrivateKey) Open {
+	return Open{e.Number, b, claim, proof.Signature(ed25519.Sign(key, e.statement(openDomain, b)))}
+}
+
+// Owner names the replica that may send the ballot's messages.
+func (o *Open) Owner() string { return o.Claim.Owner() }
+
+// Verify checks that the owner of the ballot's term opened it, in this epoch,
+// with its present key or a former one. That suits stored state. See Current.
+func (o *Open) Verify(e Epoch, r *roster.Roster) error {
+	if err := o.checkForm(e); err != nil {
+		return err
+	}
+	if err := o.Claim.Verify(e.Base.Network, r); err != nil {
+		return err
+	}
+	if owner, ok := r.Node(o.Owner()); !ok || !owner.Signed(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+		return fmt.Errorf("%s did not open this ballot", o.Owner())
+	}
+	return nil
+}
+
+// Current checks that the ballot may be heeded at this time. A former key opens
+// nothing. Attempts have the same ceiling as terms, which rises with the clock,
+// so whoever takes the highest is soon outbid and no attempt wraps around.
+func (o *Open) Current(e Epoch, r *roster.Roster, now time.Time) error {
+	if err := o.checkForm(e); err != nil {
+		return err
+	}
+	if o.Ballot.Attempt > fence.Ceiling(now, 0) {
+		return fmt.Errorf("attempt %d is over the ceiling", o.Ballot.Attempt)
+	}
+	owner, ok := r.Node(o.Owner())
+	if !ok || !owner.SignedNow(e.statement(openDomain, o.Ballot), o.Signature[:]) {
+		return fmt.Errorf("the present key of %s did not open this ballot", o.Owner())
+	}
+	if !o.Claim.Current(e.Base.Network, r) {
+		return fmt.Errorf("the present key of %s did not claim term %d", o.Owner(), o.Claim.Term)
+	}
+	return nil
+}
+
+func (o *Open) checkForm(e Epoch) error {
+	if o.Epoch != e.Number {
+		return fmt.Errorf("the ballot is of epoch %d, not %d", o.Epoch, e.Number)
+	}
+	if o.Claim.Shard != 0 || o.Claim.Term != o.Ballot.Term {
+		return errors.New("the claim is not to the ballot's term in shard 0")
+	}
+	return nil
+}
+
+// Prepare asks for a PrepareVote. The other answers are Lacking and Refusal.
+type Prepare struct {
+	Open     Open
+	Proposal Proposal
+}
+
+// Commit asks for a CommitVote. The other answer is Refusal. SignCommit makes one.
+type Commit struct {
+	Open     Open
+	Prepared Prepared
+}
+
+// SliceQuery asks for a SliceHeld that is overdue. A certifier that does not
+// hold the slice asks Leader for it.
+type SliceQuery struct {
+	Open   Open
+	Shard  uint16
+	Round  uint64
+	Name   proof.Hash
+	Leader string
+}
+
+// SliceHeld tells the sequencer that a certifier has checked all of a slice.
+type SliceHeld struct {
+	Shard    uint16
+	Round    uint64
+	Name     proof.Hash
+	Inserted uint64
+}
+
+// MaxClockLead is how far ahead of a certifier's clock a header may be dated,
+// unless it is dated no later than its parent.
+const MaxClockLead = 5 * time.Second
+
+// Reply starts each answer in a ballot.
+type Reply struct {
+	Epoch  uint32
+	Ballot proof.Ballot
+	// Clock is the certifier's, in Unix milliseconds.
+	Clock int64
+	// Approves is the hash of a committee that it would hand over to, or zero.
+	Approves proof.Hash
+}
+
+// Promised carries a status, and the lock whose rank it signs.
+type Promised struct {
+	Reply
+	Lock      *Prepared
+	Signature proof.Signature
+}
+
+// PrepareVote answers the Prepare of a round.
+type PrepareVote struct {
+	Reply
+	Round     uint64
+	Signature proof.Signature
+}
+
+// CommitVote answers the Commit of a round, with a signature for each block.
+type CommitVote struct {
+	Reply
+	Round      uint64
+	Signatures []proof.Signature
+}
+
+// Lacking says which shards' slices a held Prepare is waiting for.
+type Lacking struct {
+	Reply
+	Round  uint64
+	Shards []uint16
+}
+
+// MaxReason bounds Refusal.Reason.
+const MaxReason = 256
+
+// Refusal says that a certifier will not vote: either it has promised the
+// higher ballot in Beaten, or the message for Round is wrong, for Reason.
+type Refusal struct {
+	Reply
+	Beaten *Open
+	Round  uint64
+	Reason string
+}

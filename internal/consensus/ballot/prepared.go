@@ -1,0 +1,98 @@
+package ballot
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// MaxAncestors bounds the uncertified rounds under a header. It is the number
+// of speculative rounds that may stand on the oldest uncertified one.
+const MaxAncestors = 2
+
+// Prepared is a prepare certificate, with all that a sequencer or a certifier
+// needs to carry on from it alone. It is immutable.
+//
+// The base of an epoch is a Prepared with only Block set.
+type Prepared struct {
+	Ballot proof.Ballot
+	Votes  []proof.Vote
+	Block  chain.Block
+	// Next is set if Block ends the epoch.
+	Next *proof.Committee
+	// Ancestors were uncertified when Block was prepared. The oldest is first.
+	Ancestors []chain.Block
+	// Endorsement is set in a Commit, and so in a lock.
+	Endorsement *Endorsement `cbor:",omitempty"`
+}
+
+// Rank returns the certificate's rank. Nil stands for the epoch's base.
+func (p *Prepared) Rank() Rank {
+	if p == nil || p.isBase() {
+		return Rank{}
+	}
+	return Rank{p.Ballot, p.Block.Header.Round}
+}
+
+func (p *Prepared) isBase() bool { return p.Ballot == proof.Ballot{} }
+
+// Blocks returns the ancestors and then the block itself.
+func (p *Prepared) Blocks() []chain.Block { return append(slices.Clip(p.Ancestors), p.Block) }
+
+// Above returns the blocks that lead from a certified header up to p's. It
+// returns false if p does not show that it descends from that header, or is it.
+func (p *Prepared) Above(certified proof.Header) ([]chain.Block, bool) {
+	if p.Block.Header == certified {
+		return nil, true
+	}
+	blocks, hash := p.Blocks(), certified.Hash()
+	i := slices.IndexFunc(blocks, func(b chain.Block) bool { return b.Header.Previous == hash })
+	if i < 0 {
+		return nil, false
+	}
+	return blocks[i:], true
+}
+
+// Stranded reports whether p lies past the newest certified header and lacks the
+// blocks that lead there. No ballot can build on it unless someone else has them.
+func (e Epoch) Stranded(p *Prepared, certified proof.Header) bool {
+	if !e.holds(certified) {
+		certified = e.Base
+	}
+	_, reaches := p.Above(certified)
+	return !reaches && p.Block.Header.Round > certified.Round
+}
+
+// Verify checks a Prepared from anyone: its votes, and that every part of it
+// is what the prepared header commits to.
+func (e Epoch) Verify(p *Prepared) error {
+	if len(p.Ancestors) > MaxAncestors || len(p.Votes) > proof.CommitteeSize {
+		return errors.New("prepare certificate: too many ancestors or votes")
+	}
+	if p.isBase() {
+		if p.Block.Header != e.Base || len(p.Ancestors) > 0 {
+			return fmt.Errorf("round %d is not the base of epoch %d", p.Block.Header.Round, e.Number)
+		}
+		return p.Block.Check()
+	}
+	if err := (chain.Round{Block: p.Block, Next: p.Next}).Check(); err != nil {
+		return err
+	}
+	child := p.Block.Header
+	for _, ancestor := range slices.Backward(p.Ancestors) {
+		if ancestor.Header.Hash() != child.Previous || !e.holds(ancestor.Header) {
+			return fmt.Errorf("prepare certificate: round %d is not an ancestor in this epoch", ancestor.Header.Round)
+		}
+		if err := ancestor.Check(); err != nil {
+			return err
+		}
+		child = ancestor.Header
+	}
+	return e.Committee.VerifyVotes(e.PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
+}
+
+// holds reports whether the header is one that this epoch's committee may sign.
+func (e Epoch) holds(h proof.Header) bool { return h.Epoch == e.Number && h.Round > e.Base.Round }

@@ -1,0 +1,30 @@
+package fence
+
+import (
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// Inspect checks the checksums and signatures of a certifier's stored claims and marks.
+func Inspect(files disk.FS, network proof.Hash, nodes *roster.Roster, report disk.Report) {
+	records, err := parseRecords(disk.InspectCell(files, recordsFile, report))
+	if err != nil {
+		report(recordsFile, err)
+	}
+	for _, r := range records {
+		var err error
+		if r.Claim != (Claim{Shard: r.Claim.Shard, Term: r.Claim.Term}) { // see dropVoidClaims
+			err = r.Claim.Verify(network, nodes)
+		}
+		if r.Mark != (Mark{}) {
+			err = errors.Join(err, r.Mark.Verify(network, nodes, r.Claim.Shard))
+		}
+		if err != nil {
+			report(recordsFile, fmt.Errorf("shard %d: %w", r.Claim.Shard, err))
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package fence
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// The pace of marks.
+const (
+	markSpacing = 5 * time.Millisecond // on average; each costs seven syncs
+	markBurst   = 4                    // marks that may go at once after a lull
+	retryAfter  = 100 * time.Millisecond
+	renewAfter  = 250 * time.Millisecond
+	// WitnessWindow is how long a noted mark shows that the committee is there.
+	WitnessWindow = 1500 * time.Millisecond
+)
+
+// Marker gets a leader's committed entries marked, for one term. It does not
+// wait for one mark before sending the next, and a mark covers all before it.
+type Marker struct {
+	env       loop.Env
+	claim     Claim
+	committed uint64
+	first     uint64        // the index of the term's first mark
+	mark      Mark          // the last one signed
+	sent      time.Duration // when it was last sent
+	booked    time.Duration // the marks sent so far have used up the time until then
+	scheduled bool
+	stopped   bool
+
+	noted   [roster.Seats]uint64        // the highest index that each seat has noted
+	vouched [roster.Seats]time.Duration // until when each seat's last answer counts
+}
+
+// NewMarker returns the marker of the leader that was granted claim.
+func NewMarker(env loop.Env, claim Claim) *Marker { return &Marker{env: env, claim: claim} }
+
+// Claim is the leader's claim.
+func (m *Marker) Claim() Claim { return m.claim }
+
+// Commit asks for a mark at index, which is of the leader's own term and synced on a majority.
+func (m *Marker) Commit(index uint64) {
+	m.committed = max(m.committed, index)
+	if m.stopped || m.scheduled || m.committed == m.mark.Index {
+		return
+	}
+	now := m.env.Elapsed()
+	if wait := m.booked - now - (markBurst-1)*markSpacing; wait > 0 {
+		m.scheduled = true
+		m.env.After(wait, func() {
+			m.scheduled = false
+			m.Commit(m.committed)
+		})
+		return
+	}
+	m.booked = max(m.booked, now) + markSpacing
+	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, m.committed)
+	m.first = cmp.Or(m.first, m.committed)
+	m.send()
+}
+
+// Tick sends the last mark again if it is unanswered or old. Call it every 100 ms or less.
+func (m *Marker) Tick() {
+	age := m.env.Elapsed() - m.sent
+	if m.mark.Index > 0 && (age >= renewAfter || age >= retryAfter && m.Marked() < m.mark.Index) {
+		m.send()
+	}
+}
+
+func (m *Marker) send() {
+	m.sent = m.env.Elapsed()
+	loop.Broadcast(m.env, m.env.Roster().Certifiers(), &Note{Claim: m.claim, Mark: m.mark, Sent: m.sent})
+}
+
+// Add counts a certifier's answer. An index before the first mark is a lie, and
+// would let the leader start before it can read all that earlier terms marked.
+func (m *Marker) Add(from roster.Node, n *Noted) {
+	if n.Term != m.claim.Term || n.Index < m.first || n.Index > m.mark.Index || n.Sent > m.sent {
+		return
+	}
+	m.noted[from.Index] = max(m.noted[from.Index], n.Index)
+	m.vouched[from.Index] = max(m.vouched[from.Index], n.Sent+WitnessWindow)
+}
+
+// Marked is the highest index that five certifiers have noted in this term, or zero.
+func (m *Marker) Marked() uint64 { return fifthHighest(m.noted) }
+
+// Witnessed reports whether five certifiers noted a mark sent within WitnessWindow.
+func (m *Marker) Witnessed() bool { return m.env.Elapsed() < fifthHighest(m.vouched) }
+
+// Stop sends no more marks.
+func (m *Marker) Stop() { m.stopped = true }
+
+func fifthHighest[T uint64 | time.Duration](bySeat [roster.Seats]T) T {
+	slices.Sort(bySeat[:])
+	return bySeat[roster.Seats-proof.Quorum]
+}

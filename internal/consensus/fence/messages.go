@@ -1,0 +1,53 @@
+package fence
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// Ask asks a certifier to grant a claim. The answer is Granted or Refused.
+type Ask struct{ Claim Claim }
+
+// Granted answers the Ask of Claim. Mark is the signed form of Grant.Mark.
+type Granted struct {
+	Claim Claim
+	Grant Grant
+	Mark  Mark
+}
+
+// Note asks a certifier to note a mark. It carries the leader's claim for a
+// certifier that missed the election. The answer is Noted or Refused.
+type Note struct {
+	_     struct{} `cbor:",toarray"`
+	Claim Claim
+	Mark  Mark
+	Sent  time.Duration // by the leader's own clock
+}
+
+// Noted answers a Note, and echoes its mark's position and its time.
+type Noted struct {
+	_     struct{} `cbor:",toarray"`
+	Term  uint64
+	Index uint64
+	Sent  time.Duration
+}
+
+// Refused answers an Ask or a Note with the claim that beat it.
+type Refused struct{ By Claim }
+
+// Ping asks whether a certifier is within reach and taking claims. It changes nothing.
+type Ping struct{ Nonce uint64 }
+
+// Pong answers a Ping.
+type Pong struct{ Nonce uint64 }
+
+func init() {
+	wire.Register[Ask]()
+	wire.Register[Granted]()
+	wire.Register[Note]()
+	wire.Register[Noted]()
+	wire.Register[Refused]()
+	wire.Register[Ping]()
+	wire.Register[Pong]()
+}

@@ -1,0 +1,214 @@
+package fence
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// maxWaiting bounds the requests whose answers wait for a sync. More are dropped.
+const maxWaiting = 4096
+
+// Record is all that a certifier knows of one shard. Mark.Term <= Claim.Term.
+type Record struct {
+	_     struct{} `cbor:",toarray"`
+	Claim Claim    // the highest
+	Mark  Mark     // the highest
+}
+
+// Export is a registry's records, in order of shard.
+type Export []Record
+
+// Registry is a certifier's record of claims and marks. It lives on the loop.
+type Registry struct {
+	env     loop.Env
+	cell    *disk.Cell
+	records Export
+	hearsay hearsay
+	active  bool
+	closed  bool
+
+	dirty   bool     // records has changed since the last sync began
+	syncing bool     // a job owns the cell
+	waiting []answer // to send once records, as it is now, is synced
+}
+
+type answer struct {
+	to string
+	m  any
+}
+
+// OpenRegistry loads the certifier's records. If they are damaged it starts
+// empty, like a certifier with a new disk.
+func OpenRegistry(env loop.Env) (*Registry, error) {
+	cell, records, err := openRecords(env)
+	if err != nil {
+		return nil, fmt.Errorf("open claims and marks: %w", err)
+	}
+	r := &Registry{env: env, cell: cell, records: records}
+	r.hearsay = hearsay{
+		reports:       map[uint16][roster.Seats]Record{},
+		believed:      map[uint16]Record{},
+		rosterVersion: env.Roster().Version,
+	}
+	r.dropVoidClaims()
+	return r, nil
+}
+
+// Activate starts answering replicas. A certifier calls it once it has merged its peers' records.
+func (r *Registry) Activate() { r.active = true }
+
+// Claimed returns the highest claimed term of a shard and who claimed it, or zeros.
+func (r *Registry) Claimed(shard uint16) (term uint64, replica int) {
+	c := r.known(shard).Claim
+	return c.Term, int(c.Replica)
+}
+
+// Confirmed is the highest term of a shard that this certifier has heard of
+// from the claimant itself or from three peers. Unlike Claimed, it never falls.
+func (r *Registry) Confirmed(shard uint16) uint64 { return r.record(shard).Claim.Term }
+
+// Export returns a copy of the records, for a starting peer to Merge.
+func (r *Registry) Export() Export { return slices.Clone(r.records) }
+
+// Admits reports whether a claim counts on one node's word: a present key
+// signed it, and its term is not over the ceiling.
+func (r *Registry) Admits(c Claim) bool {
+	return c.Term <= Ceiling(r.env.Now(), r.record(c.Shard).Mark.Term) && c.Current(r.env.Network.ID, r.env.Roster())
+}
+
+// Handle takes a message, and reports whether it was one for the registry.
+func (r *Registry) Handle(from roster.Node, m any) bool {
+	var reply any
+	switch m := m.(type) {
+	case *Ask:
+		if r.answers(from, m.Claim) {
+			reply = r.grant(m.Claim)
+		}
+	case *Note:
+		if r.answers(from, m.Claim) {
+			reply = r.note(m)
+		}
+	case *Ping:
+		if r.serving() {
+			reply = &Pong{m.Nonce}
+		}
+	default:
+		return false
+	}
+	if reply != nil {
+		r.waiting = append(r.waiting, answer{from.Name, reply})
+		r.flush()
+	}
+	return true
+}
+
+// Close stops answering, and releases the file once no sync is using it.
+func (r *Registry) Close() error {
+	r.closed = true
+	if r.syncing {
+		return nil
+	}
+	return r.cell.Close()
+}
+
+func (r *Registry) serving() bool { return r.active && !r.closed && len(r.waiting) < maxWaiting }
+
+// answers reports whether a request under claim c deserves an answer.
+func (r *Registry) answers(from roster.Node, c Claim) bool {
+	if !r.serving() || c.Term == 0 || from.Role != roster.Aggregator || from.Shard != c.Shard || from.Index != int(c.Replica) {
+		return false
+	}
+	return c == r.record(c.Shard).Claim || r.Admits(c)
+}
+
+func (r *Registry) grant(c Claim) any {
+	rec := r.known(c.Shard)
+	if c != rec.Claim && c.Term <= rec.Claim.Term {
+		return &Refused{rec.Claim}
+	}
+	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
+	self, _ := r.env.Roster().Node(r.env.Name)
+	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position()}
+	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
+	return &Granted{Claim: c, Grant: g, Mark: rec.Mark}
+}
+
+// note does not check the mark's signature. It came from its signer over an
+// authenticated link, and whoever is shown it later does check.
+func (r *Registry) note(n *Note) any {
+	rec := r.known(n.Claim.Shard)
+	switch {
+	case n.Mark.Term != n.Claim.Term || n.Mark.Replica != n.Claim.Replica:
+		return nil
+	case n.Mark.Term < rec.Claim.Term:
+		return &Refused{rec.Claim}
+	}
+	// If this certifier granted the term to a rival, the mark shows that the rival lost.
+	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
+	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}
+}
+
+func (r *Registry) find(shard uint16) (int, bool) {
+	return slices.BinarySearchFunc(r.records, shard, func(rec Record, shard uint16) int {
+		return cmp.Compare(rec.Claim.Shard, shard)
+	})
+}
+
+func (r *Registry) record(shard uint16) Record {
+	if i, ok := r.find(shard); ok {
+		return r.records[i]
+	}
+	return Record{}
+}
+
+func (r *Registry) put(rec Record) {
+	switch i, ok := r.find(rec.Claim.Shard); {
+	case rec.Claim.Term == 0 || ok && r.records[i] == rec:
+		return
+	case ok:
+		r.records[i] = rec
+	default:
+		r.records = slices.Insert(r.records, i, rec)
+	}
+	r.dirty = true
+}
+
+// flush sends the waiting answers once the records are synced. One sync serves
+// every request that arrived during the last.
+func (r *Registry) flush() {
+	if r.syncing || r.closed {
+		return
+	}
+	answers := r.waiting
+	r.waiting = nil
+	if !r.dirty {
+		r.send(answers)
+		return
+	}
+	r.dirty, r.syncing = false, true
+	records := r.Export()
+	var err error
+	r.env.Go(func() { err = r.cell.Store(encodeRecords(records)) }, func() {
+		r.syncing = false
+		switch {
+		case r.closed:
+			_ = r.cell.Close() // nothing that was answered depends on it
+		case err != nil:
+			r.env.Fail(fmt.Errorf("sync claims and marks: %w; check the disk, then restart", err))
+		default:
+			r.send(answers)
+			r.flush()
+		}
+	})
+}
+
+func (r *Registry) send(answers []answer) {
+	for _, a := range answers {
+		r.env.Send(a.to, a.m)
+	}
+}

@@ -1,0 +1,186 @@
+// Package fence makes the committee the witness of each shard's log, so that
+// the log stays safe when a replica comes back on an old or empty disk.
+//
+// A replica leads a term only once five certifiers have granted its Claim, and
+// an entry counts as committed only once five have noted a Mark at or past it.
+// Any two sets of five share an honest certifier, and an honest certifier
+//
+//   - grants each term to one claim, and only above every term it has seen;
+//   - returns its highest mark with each grant;
+//   - notes no mark of a term below one it has granted;
+//   - syncs before it answers.
+//
+// So a term has one leader, and that leader holds every marked entry, whatever
+// the replicas' disks say. Claims and marks are signed by replicas, so a lying
+// certifier can withhold or replay them but cannot invent one.
+//
+// It may hold a moved replica's former key, though. So one certifier's word
+// counts only for what a present key signed, in a term up to the Ceiling.
+// Anything else counts once three certifiers say it: see Vouched.
+//
+// Registry is the certifier's half. Candidacy and Marker are the replica's.
+package fence
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// Domain tags of the three signed statements. Each ends in its format version.
+const (
+	claimTag = "keelstone/claim/1"
+	markTag  = "keelstone/mark/1"
+	grantTag = "keelstone/grant/1"
+)
+
+// Signature is an Ed25519 signature.
+type Signature [ed25519.SignatureSize]byte
+
+func sign(key ed25519.PrivateKey, message []byte) Signature {
+	return Signature(ed25519.Sign(key, message))
+}
+
+// Claim is a replica's signed bid to lead one term. The zero Claim is no claim.
+type Claim struct {
+	_       struct{} `cbor:",toarray"`
+	Shard   uint16
+	Term    uint64
+	Replica uint8
+	// Nonce differs at each start, so that a replica that has forgotten a term,
+	// or a second process under its name, cannot be granted that term again.
+	Nonce     uint64
+	Signature Signature
+}
+
+// SignClaim returns the claim of the replica that holds key.
+func SignClaim(network proof.Hash, key ed25519.PrivateKey, shard uint16, term uint64, replica uint8, nonce uint64) Claim {
+	c := Claim{Shard: shard, Term: term, Replica: replica, Nonce: nonce}
+	c.Signature = sign(key, c.message(claimTag, network))
+	return c
+}
+
+// Owner is the name of the replica that made the claim.
+func (c Claim) Owner() string { return roster.AggregatorName(c.Shard, int(c.Replica)) }
+
+// Verify checks that the claim's owner signed it, with its present key or a former one.
+func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
+	if c.Term == 0 || !signedBy(r, c.Owner(), c.message(claimTag, network), c.Signature) {
+		return fmt.Errorf("the claim to term %d is not signed by %s", c.Term, c.Owner())
+	}
+	return nil
+}
+
+// Current reports whether the claim's owner signed it with its present key.
+func (c Claim) Current(network proof.Hash, r *roster.Roster) bool {
+	return c.Term != 0 && signedNowBy(r, c.Owner(), c.message(claimTag, network), c.Signature)
+}
+
+func (c Claim) message(tag string, network proof.Hash) []byte {
+	return statement(tag, network, c.Shard, c.Replica, c.Term, c.Nonce)
+}
+
+// Mark is a leader's signed statement that a majority of its shard has synced
+// the log up to a position of its own term. The zero Mark marks the empty log.
+type Mark struct {
+	_         struct{} `cbor:",toarray"`
+	Term      uint64
+	Index     uint64
+	Replica   uint8
+	Signature Signature
+}
+
+// SignMark returns the mark of an index by the owner of claim, who holds key.
+func SignMark(network proof.Hash, key ed25519.PrivateKey, claim Claim, index uint64) Mark {
+	m := Mark{Term: claim.Term, Index: index, Replica: claim.Replica}
+	m.Signature = sign(key, m.message(network, claim.Shard))
+	return m
+}
+
+// Position is the last position that the mark covers.
+func (m Mark) Position() proof.Position { return proof.Position{Term: m.Term, Index: m.Index} }
+
+// Verify checks that the mark is zero or was signed by a replica of the shard.
+func (m Mark) Verify(network proof.Hash, r *roster.Roster, shard uint16) error {
+	owner := roster.AggregatorName(shard, int(m.Replica))
+	if m != (Mark{}) && !signedBy(r, owner, m.message(network, shard), m.Signature) {
+		return fmt.Errorf("the mark at term %d, index %d is not signed by %s", m.Term, m.Index, owner)
+	}
+	return nil
+}
+
+// current reports whether the mark is zero or was signed by a replica's present key.
+func (m Mark) current(network proof.Hash, r *roster.Roster, shard uint16) bool {
+	return m == Mark{} || signedNowBy(r, roster.AggregatorName(shard, int(m.Replica)), m.message(network, shard), m.Signature)
+}
+
+func (m Mark) message(network proof.Hash, shard uint16) []byte {
+	return statement(markTag, network, shard, m.Replica, m.Term, m.Index)
+}
+
+// Grant is a certifier's signed consent to a claim, with the highest mark that it held.
+type Grant struct {
+	_         struct{} `cbor:",toarray"`
+	Seat      uint8
+	Mark      proof.Position
+	Signature Signature
+}
+
+func (g Grant) message(network proof.Hash, c Claim) []byte {
+	b := append(c.message(grantTag, network), g.Seat)
+	b = binary.BigEndian.AppendUint64(b, g.Mark.Term)
+	return binary.BigEndian.AppendUint64(b, g.Mark.Index)
+}
+
+func (g Grant) valid(network proof.Hash, r *roster.Roster, c Claim) bool {
+	return signedNowBy(r, roster.CertifierName(int(g.Seat)), g.message(network, c), g.Signature)
+}
+
+// Mandate shows who owns a term: a claim, and five grants in order of seat.
+type Mandate struct {
+	Claim  Claim
+	Grants []Grant
+}
+
+// Verify checks that the term is the claimant's, and that a log which ends at
+// last is long enough to lead it. Only present keys count.
+func (t *Mandate) Verify(network proof.Hash, r *roster.Roster, last proof.Position) error {
+	if len(t.Grants) != proof.Quorum {
+		return fmt.Errorf("%d grants, not %d", len(t.Grants), proof.Quorum)
+	}
+	for i, g := range t.Grants {
+		switch {
+		case i > 0 && g.Seat <= t.Grants[i-1].Seat:
+			return errors.New("grants are repeated or out of order")
+		case g.Mark.Compare(last) > 0:
+			return fmt.Errorf("the log stops short of the mark held by seat %d", g.Seat)
+		case !g.valid(network, r, t.Claim):
+			return fmt.Errorf("the grant of seat %d is not signed by it", g.Seat)
+		}
+	}
+	if !t.Claim.Current(network, r) {
+		return fmt.Errorf("the claim is not signed by the present key of %s", t.Claim.Owner())
+	}
+	return nil
+}
+
+func statement(tag string, network proof.Hash, shard uint16, replica uint8, term, value uint64) []byte {
+	b := append(make([]byte, 0, 96), tag...)
+	b = append(b, network[:]...)
+	b = append(binary.BigEndian.AppendUint16(b, shard), replica)
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, term), value)
+}
+
+func signedBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
+	n, ok := r.Node(name)
+	return ok && n.Signed(message, sig[:])
+}
+
+func signedNowBy(r *roster.Roster, name string, message []byte, sig Signature) bool {
+	n, ok := r.Node(name)
+	return ok && n.SignedNow(message, sig[:])
+}

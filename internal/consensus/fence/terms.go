@@ -1,0 +1,59 @@
+package fence
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// vouchers are enough seats to include an honest one.
+	vouchers = roster.Seats - proof.Quorum + 1
+
+	// leastCeiling is more terms than honest elections use up, so they never depend on a clock.
+	leastCeiling = 1 << 32
+	// headroom is left above a log that is already past the clock.
+	headroom = 1 << 20
+	// clockMargin keeps a clock that was set back from voiding a term that was fairly granted.
+	clockMargin = 24 * time.Hour
+	// hiddenTerms is more terms than are won in a row with no mark.
+	hiddenTerms = 1 << 10
+)
+
+// Ceiling is the highest term that a node accepts from one key: its clock, in
+// Unix milliseconds. settled is the term of the newest mark, entry or cut that
+// the node holds, and matters only if that is already past the clock.
+//
+// A fixed limit could be claimed, and then no term would be left. A limit on
+// each step would shut out a node with an old or empty disk. The clock needs no
+// memory, and whoever claims the ceiling is outbid a millisecond later.
+func Ceiling(now time.Time, settled uint64) uint64 {
+	clock := uint64(max(now.UnixMilli(), leastCeiling))
+	if settled <= clock {
+		return clock
+	}
+	const last = math.MaxUint64 - 1 // Raft adds one to a term without looking
+	return min(settled, last-headroom) + headroom
+}
+
+// Void reports whether a stored term is so far over the ceiling that nobody
+// could lead it or outbid it. Only a release with no ceiling can have stored one.
+func Void(now time.Time, term, settled uint64) bool {
+	return term > settled && term > Ceiling(now, settled) && term > Ceiling(now.Add(clockMargin), settled)
+}
+
+// InPlaceOfVoid is the term to keep in place of a void one. That one overwrote
+// the last real term, which must not be given out again, so this is well above it.
+func InPlaceOfVoid(settled uint64) uint64 {
+	return min(settled, math.MaxUint64-hiddenTerms) + hiddenTerms
+}
+
+// Vouched returns the third highest of what the seats say. Two liars cannot
+// raise it above what an honest certifier said, whatever keys they hold.
+func Vouched[T any](bySeat [roster.Seats]T, compare func(a, b T) int) T {
+	slices.SortFunc(bySeat[:], compare)
+	return bySeat[roster.Seats-vouchers]
+}

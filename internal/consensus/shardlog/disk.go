@@ -1,0 +1,170 @@
+package shardlog
+
+import (
+	"errors"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+const (
+	stallAfter = 2 * time.Second        // a sync or a mark that takes this long has stalled
+	retryFull  = 250 * time.Millisecond // between tries at a full disk
+	checkFree  = time.Second
+	shortBytes = 2 << 30   // with less free, no tail is kept for peers
+	leastBytes = 256 << 20 // with less free, new spends should be refused
+	maxHeld    = 1 << 14   // acknowledgements that wait for a sync
+
+	// While a follower is being told to copy a tree, the leader keeps this many
+	// more segments. Otherwise each copy could be too old by the time it is done.
+	copyingSegments = 64
+	copyingTime     = 2 * time.Second
+)
+
+// diskState is the log's dealings with its files.
+type diskState struct {
+	held      []heldAnswer
+	stuck     int           // ticks for which a sync has been awaited
+	slowUntil time.Duration // a stalled sync counts against the disk until then
+	flushAt   time.Duration // when a write may next be tried
+	tidyAt    time.Duration
+	checkAt   time.Duration
+	checking  bool
+	full      bool // a write failed for lack of space, and none has worked since
+	short     bool
+	scarce    bool
+	lastSyncs uint64
+}
+
+// heldAnswer is a Raft message that promises the first so many changes to the log are durable.
+type heldAnswer struct {
+	changes uint64
+	m       *pb.Message
+}
+
+func (l *Log) holdUntilSynced(m *pb.Message) {
+	d := &l.disk
+	switch {
+	case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():
+		l.release(m)
+	case len(d.held) < maxHeld || m.GetTo() == raftID(l.self):
+		d.held = append(d.held, heldAnswer{l.wal.Changes(), m})
+	}
+}
+
+func (l *Log) release(m *pb.Message) {
+	if m.GetTo() == raftID(l.self) {
+		l.step(m)
+	} else {
+		l.signal(m)
+	}
+}
+
+// releaseSynced sends the answers that are now true, leaving out each
+// acknowledgement that the next one covers.
+func (l *Log) releaseSynced() {
+	d, synced := &l.disk, l.wal.Synced()
+	for len(d.held) > 0 && d.held[0].changes <= synced {
+		m := d.held[0].m
+		d.held = d.held[1:]
+		if len(d.held) == 0 || d.held[0].changes > synced || !covers(d.held[0].m, m) {
+			l.release(m)
+		}
+	}
+	l.drain()
+}
+
+func covers(later, m *pb.Message) bool {
+	return m.GetType() == pb.MsgAppResp && later.GetType() == pb.MsgAppResp &&
+		later.GetTo() == m.GetTo() && later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
+}
+
+func (l *Log) startJobs() {
+	d, now := &l.disk, l.env.Elapsed()
+	if now >= d.flushAt {
+		l.run(l.wal.Flush(), &d.flushAt, func() {
+			syncSeconds.Observe((l.env.Elapsed() - now).Seconds())
+			d.full = d.full && l.wal.Backlog() > 0
+		})
+	}
+	if now >= d.tidyAt {
+		l.run(l.wal.Tidy(), &d.tidyAt, func() {})
+	}
+}
+
+// run does a job, if there is one. On a full disk it sets when to try again.
+func (l *Log) run(job *wal.Job, retryAt *time.Duration, worked func()) {
+	if job == nil {
+		return
+	}
+	l.env.Go(job.Run, func() {
+		if l.closed {
+			return
+		}
+		switch err := job.Done(); {
+		case errors.Is(err, disk.ErrFull):
+			*retryAt = l.env.Elapsed() + retryFull
+			l.noRoom(err, retryAt == &l.disk.flushAt)
+		case err != nil:
+			l.fail(err)
+			return
+		default:
+			worked()
+		}
+		l.releaseSynced()
+		l.settle()
+	})
+}
+
+func (l *Log) noRoom(err error, blocking bool) {
+	d := &l.disk
+	if blocking && !d.full {
+		l.env.Log.Error("the disk is full; the log waits for room", "error", err)
+		d.full = true
+	}
+	d.short = true
+	l.trim()
+}
+
+func (l *Log) diskStalled() bool { return l.disk.full || l.disk.syncStalled() }
+
+func (d *diskState) syncStalled() bool { return time.Duration(d.stuck)*tick > stallAfter }
+
+func (l *Log) tickDisk() {
+	d, now := &l.disk, l.env.Elapsed()
+	d.stuck++
+	if synced := l.wal.Synced(); synced != d.lastSyncs || synced == l.wal.Changes() {
+		d.lastSyncs, d.stuck = synced, 0
+	}
+	if d.syncStalled() {
+		d.slowUntil = now + 2*stallAfter // long enough for the next to stall too
+	}
+	if d.checking || now < d.checkAt {
+		return
+	}
+	d.checking, d.checkAt = true, now+checkFree
+	l.exportMetrics()
+	var free int64
+	var err error
+	l.env.Go(func() { free, err = l.env.FS.Free() }, func() {
+		if d.checking = false; err == nil && !l.closed {
+			d.short, d.scarce = free < shortBytes, free < leastBytes
+			l.trim()
+		}
+	})
+}
+
+// trim drops what neither the host, nor Raft, nor a peer that lags a little needs.
+func (l *Log) trim() {
+	keep := l.config.TailBytes
+	if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil {
+		keep += copyingSegments * l.config.SegmentBytes
+	}
+	if l.disk.short {
+		keep = 0
+	}
+	l.wal.Trim(min(l.hostCut.Index, l.commit), keep, maxTail)
+}

@@ -1,0 +1,231 @@
+package shardlog
+
+import (
+	"math/bits"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
+)
+
+// Election timing.
+const (
+	// silenceTicks without a word from the leader start an election. Ticks are
+	// counted, not time, so a replica that was itself stalled blames nobody.
+	silenceTicks = 12
+	rankStagger  = 40 * time.Millisecond   // between replicas' campaigns
+	headStart    = 2 * time.Second         // of the preferred replica, on a new log
+	pollTime     = 300 * time.Millisecond  // to gather pre-votes or pongs
+	claimTime    = 1500 * time.Millisecond // to gather grants, and again for votes
+	graceTime    = 150 * time.Millisecond  // for the last grants of a claim that looks lost
+	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
+	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
+	patience     = 2 * time.Second         // with rivals that never finish
+	reliefWait   = 400 * time.Millisecond  // for a leader's next note and heartbeat
+	restTime     = time.Second             // after failing in a way that a peer might not
+)
+
+// election is a replica's state while it does not lead.
+type election struct {
+	eligible   bool
+	silence    int           // ticks since the leader was heard
+	leaderMark uint64        // the mark that it last gave
+	notBefore  time.Duration // of the next campaign
+	asideUntil time.Duration // when patience with rivals runs out
+	doubtUntil time.Duration // words from this term's leader are not believed before then
+	doubtTerm  uint64
+	rivals     rivals
+	campaign   *campaign
+}
+
+// A campaign has three stages. It sounds out the peers by pre-vote or, when the
+// leader invited it, the certifiers by ping. Then it claims a term. Only with
+// five grants does Raft enter that term and ask for votes. Neither terms nor
+// claims therefore climb while a replica is cut off.
+type campaign struct {
+	deadline  time.Duration
+	ping      uint64           // the nonce of its pings, if it was invited
+	relief    bool             // invited because the leader cannot reach the certifiers
+	pingAt    time.Duration    // of a relief's second pings
+	answered  uint8            // a bit for each peer or seat that is for it
+	candidacy *fence.Candidacy // from the second stage
+	contested bool             // a certifier has granted the term to a rival
+	mandate   *fence.Mandate   // from the third
+	request   *Signal          // for votes
+}
+
+func (e *election) won(term uint64) bool {
+	return e.campaign != nil && e.campaign.mandate != nil && e.campaign.mandate.Claim.Term == term
+}
+
+// rank orders the replicas by preference, differently in each shard so that leaders spread.
+func (l *Log) rank(replica int) int {
+	n := len(l.names)
+	return (replica + n - int(l.config.Shard)%n) % n
+}
+
+func (l *Log) stagger() time.Duration { return time.Duration(l.rank(l.self)) * rankStagger }
+
+// firstWait leaves a replica that has just started time to hear from a leader.
+func (l *Log) firstWait() time.Duration {
+	if l.rank(l.self) > 0 && l.wal.Term() == 0 {
+		return headStart + l.stagger()
+	}
+	return l.stagger()
+}
+
+// jittered is d and up to as much again.
+func (l *Log) jittered(d time.Duration) time.Duration {
+	return d + time.Duration(l.env.Rand().Int64N(int64(d)))
+}
+
+// fit reports whether this replica could lead.
+func (l *Log) fit() bool {
+	return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
+}
+
+// sound is fit, with no sync stalled lately. A slow disk is no bar to leading,
+// as all may be slow, but its replica gives way to one that is sound.
+func (l *Log) sound() bool { return l.fit() && l.env.Elapsed() >= l.disk.slowUntil }
+
+// campaignAfter ends any campaign, and sets the time of the next.
+func (l *Log) campaignAfter(wait time.Duration) {
+	e := &l.election
+	if e.campaign != nil && e.campaign.mandate != nil {
+		l.rebuild() // late votes must not make it leader
+	}
+	e.campaign, e.notBefore = nil, l.env.Elapsed()+wait
+	if wait < tick*2 {
+		l.env.After(wait, func() {
+			if !l.closed {
+				l.maybeCampaign()
+				l.settle()
+			}
+		})
+	}
+}
+
+func (l *Log) maybeCampaign() {
+	e, now := &l.election, l.env.Elapsed()
+	if e.campaign == nil && l.leader == nobody && now >= e.notBefore && l.fit() {
+		e.campaign = &campaign{deadline: now + pollTime}
+		l.canvass()
+		l.support(l.self, len(l.names)/2+1)
+	}
+}
+
+func (l *Log) tickFollower() {
+	e := &l.election
+	if e.silence++; l.leader != nobody && e.silence > silenceTicks {
+		l.loseLeader("silent")
+	}
+	switch c := e.campaign; {
+	case c == nil:
+		l.maybeCampaign()
+	case l.env.Elapsed() >= c.deadline || !l.fit():
+		l.giveUp(c)
+	default:
+		l.canvass()
+	}
+}
+
+// canvass sends, or sends again, what the campaign's stage calls for. Pre-votes
+// go on during a claim, to keep the peers from starting rival ones.
+func (l *Log) canvass() {
+	c := l.election.campaign
+	switch {
+	case c.mandate != nil:
+		for _, peer := range l.peers() {
+			l.env.Send(l.names[peer], c.request)
+		}
+		return
+	case c.candidacy != nil:
+		c.candidacy.Ask()
+	case c.ping != 0 && l.env.Elapsed() >= c.pingAt:
+		loop.Broadcast(l.env, l.env.Roster().Certifiers(), &fence.Ping{Nonce: c.ping})
+	}
+	if l.leader == nobody {
+		_ = l.node.Campaign() // a pre-vote cannot fail to start
+		l.drain()
+	}
+	if c.candidacy != nil {
+		l.tryMandate(c)
+	}
+}
+
+func (l *Log) giveUp(c *campaign) {
+	wait := tick
+	if c.candidacy != nil && c.mandate == nil {
+		l.election.rivals.giveWay()
+	}
+	if c.candidacy != nil && c.mandate == nil && !c.contested {
+		wait = restTime
+		if need, ok := c.candidacy.Needed(); ok && need.Compare(l.wal.Last()) > 0 {
+			l.fellShort(need)
+		}
+	}
+	l.campaignAfter(l.jittered(wait))
+}
+
+// support counts a peer or a seat for the first stage, and claims a term once there are enough.
+func (l *Log) support(who, enough int) {
+	c := l.election.campaign
+	if c.answered |= 1 << who; bits.OnesCount8(c.answered) < enough || c.candidacy != nil {
+		return
+	}
+	term := l.takenTerm() + 1
+	claim := fence.SignClaim(l.env.Network.ID, l.env.Key, l.config.Shard, term, uint8(l.self), l.nonce)
+	c.candidacy, c.deadline = fence.NewCandidacy(l.env, claim), l.env.Elapsed()+claimTime
+	l.election.rivals.rumoured = 0
+	c.candidacy.Ask()
+	claims.Inc()
+}
+
+func (l *Log) onPong(seat int, nonce uint64) {
+	switch c := l.election.campaign; {
+	case c == nil || c.ping == 0 || c.ping != nonce:
+	case !c.relief || c.pingAt != 0:
+		l.support(seat, proof.Quorum)
+	default:
+		// The certifiers may only just be back, so the leader gets time to hear from them too.
+		if c.answered |= 1 << seat; bits.OnesCount8(c.answered) == proof.Quorum {
+			c.answered, c.ping, c.pingAt = 0, c.ping+2, l.env.Elapsed()+reliefWait
+			c.deadline = c.pingAt + pollTime
+		}
+	}
+}
+
+func (l *Log) onGranted(from roster.Node, m *fence.Granted) {
+	if c := l.election.campaign; c != nil && c.candidacy != nil && c.mandate == nil {
+		c.candidacy.Add(from, m)
+		l.tryMandate(c)
+	}
+}
+
+// tryMandate starts the vote if five grants cover the log as it is now.
+func (l *Log) tryMandate(c *campaign) {
+	term := c.candidacy.Claim().Term
+	if term <= l.wal.Term() {
+		l.campaignAfter(l.jittered(asideTime))
+		return
+	}
+	mandate := c.candidacy.Mandate(l.wal.Last())
+	if mandate == nil {
+		if _, five := c.candidacy.Needed(); five {
+			c.deadline = min(c.deadline, l.env.Elapsed()+graceTime)
+		}
+		return
+	}
+	l.repair.short = proof.Position{}
+	// Told to take over, a follower enters the next term at once.
+	l.wal.RaiseTerm(term - 1)
+	l.rebuild()
+	l.election.campaign = c
+	c.mandate, c.deadline = mandate, l.env.Elapsed()+claimTime
+	l.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
+	l.drain()
+}

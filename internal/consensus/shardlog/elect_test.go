@@ -1,0 +1,174 @@
+package shardlog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+)
+
+// Durations in these tests are simulated, so they do not depend on the machine.
+
+var links = map[string]simloop.Span{
+	"local": {Min: 100 * time.Microsecond, Max: time.Millisecond},
+	"far":   {Min: 15 * time.Millisecond, Max: 16 * time.Millisecond},
+}
+
+func TestFailover(t *testing.T) {
+	for _, c := range []struct {
+		fault, link string
+		limit       time.Duration
+	}{
+		{"kill", "local", 300 * time.Millisecond}, {"kill", "far", 400 * time.Millisecond},
+		{"crash", "local", time.Second}, {"crash", "far", 1100 * time.Millisecond},
+	} {
+		t.Run(c.fault+"/"+c.link, func(t *testing.T) {
+			var took []time.Duration
+			for seed := range uint64(40) {
+				s := newShard(t, seed, 3+2*int(seed%2))
+				s.Latency = links[c.link]
+				s.commit(2)
+				old := s.leader()
+				for range 10 { // so that the followers' logs differ
+					s.propose(old)
+					s.Run(s.Draw(simloop.Span{Max: 10 * time.Millisecond}))
+				}
+				start := s.Elapsed()
+				map[string]func(){"kill": old.Kill, "crash": old.Crash}[c.fault]()
+				s.await("a new leader", c.limit, func() bool { return s.leader() != nil })
+				took = append(took, s.Elapsed()-start)
+			}
+			slices.Sort(took)
+			t.Logf("median %v, worst %v", took[len(took)/2], took[len(took)-1])
+		})
+	}
+}
+
+func TestNoElectionWithoutCause(t *testing.T) {
+	s, a, b, c := settled(t)
+	s.Latency, s.JobTime = simloop.Span{Min: 15 * time.Millisecond, Max: 120 * time.Millisecond}, simloop.Span{Max: 100 * time.Millisecond}
+	s.Hook = func(p *simloop.Packet) { p.Drop = s.Chance(0.02) }
+	term := a.term
+	for i := range 100 {
+		s.propose(a)
+		stalled, stall := s.replicas[i%3:][:1], 250*time.Millisecond
+		if i%10 == 9 { // the whole machine
+			stalled, stall = s.replicas, 3*time.Second
+		}
+		for _, r := range stalled {
+			r.Pause()
+		}
+		s.Run(stall)
+		for _, r := range stalled {
+			r.Resume()
+		}
+		s.Run(500 * time.Millisecond)
+	}
+	s.Isolate(c.Name) // and a follower that was cut off does not disturb the rest on its return
+	s.Run(5 * time.Second)
+	s.Heal()
+	s.converge()
+	b.Restart()
+	s.converge()
+	if a.term != term {
+		t.Fatalf("the term went from %d to %d", term, s.awaitLeader().term)
+	}
+}
+
+func TestLeadersSpreadOverReplicas(t *testing.T) {
+	for id := range uint16(4) {
+		config := tiny
+		config.Shard = id
+		s := newShardOf(t, simloop.New(uint64(id), simloop.Options{Shards: 4}), config)
+		if got := s.awaitLeader(); got != s.replicas[id%3] {
+			t.Errorf("%s leads shard %d", got.Name, id)
+		}
+	}
+}
+
+func TestAnyMajorityAndAnyFiveResume(t *testing.T) {
+	for seed := range uint64(30) {
+		s := newShard(t, seed, 3+2*int(seed%2))
+		s.commit(2)
+		for range 5 {
+			s.propose(s.leader())
+			s.Run(s.Draw(simloop.Span{Max: 3 * time.Millisecond}))
+		}
+		for _, n := range s.Nodes() {
+			n.Crash()
+		}
+		for _, i := range s.Rand().Perm(len(s.replicas))[:len(s.replicas)/2+1] {
+			s.replicas[i].Restart()
+		}
+		for _, i := range s.Rand().Perm(7)[:5] {
+			s.certifiers[i].Restart()
+		}
+		s.commit(1)
+		s.converge()
+	}
+}
+
+func TestTwoLiarsNeitherBlockNorInventTerms(t *testing.T) {
+	s := newShard(t, 1, 3)
+	for _, n := range s.certifiers[:2] {
+		n.Boot = bootLiar
+		n.Restart()
+	}
+	for range 5 {
+		s.commit(20)
+		s.leader().Restart()
+	}
+	if term := s.awaitLeader().term; term > 12 {
+		t.Fatalf("six elections took %d terms", term)
+	}
+}
+
+func TestYieldingLosesNoProposal(t *testing.T) {
+	s, a, b, c := settled(t)
+	b.log.SetEligible(false)
+	s.Run(200 * time.Millisecond)
+	var proposed []Entry
+	for range 10 {
+		proposed = append(proposed, s.propose(a))
+	}
+	a.log.Yield()
+	if s.propose(a).Index != 0 {
+		t.Fatal("a proposal was taken during the handover")
+	}
+	s.await("the eligible follower to lead", 300*time.Millisecond, func() bool { return c.term != 0 && a.term == 0 })
+	for _, e := range proposed {
+		if !s.marked(e) {
+			t.Fatalf("entry %v was lost", e.Position)
+		}
+	}
+}
+
+func TestALeaderThatCannotWorkIsRelieved(t *testing.T) {
+	for name, fault := range map[string]func(*shard, *replica){
+		"ineligible": func(_ *shard, a *replica) { a.log.SetEligible(false) },
+		"cut off from the certifiers": func(s *shard, a *replica) {
+			for _, n := range s.certifiers[:3] {
+				s.Cut(a.Name, n.Name)
+			}
+		},
+		"every sync takes 2.5 s": func(_ *shard, a *replica) { a.jobDelay = 2500 * time.Millisecond },
+		"deaf to its followers": func(s *shard, a *replica) {
+			s.Cut(s.replicas[1].Name, a.Name)
+			s.Cut(s.replicas[2].Name, a.Name)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, a, _, _ := settled(t)
+			fault(s, a)
+			s.await("another leader", 6*time.Second, func() bool {
+				if a.term != 0 {
+					s.propose(a)
+					s.Run(5 * time.Millisecond)
+				}
+				return s.leader() != nil && s.leader() != a
+			})
+			s.commit(1)
+		})
+	}
+}

@@ -1,0 +1,120 @@
+package shardlog
+
+import (
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// peers lists the other replicas.
+func (l *Log) peers() []int {
+	peers := make([]int, 0, len(l.names))
+	for replica := range l.names {
+		if replica != l.self {
+			peers = append(peers, replica)
+		}
+	}
+	return peers
+}
+
+// fromLeader delivers a heartbeat or an append. That ends a pre-vote, but not a
+// claim of a later term, which will depose that leader in any case. Just after
+// a connection broke it proves nothing: it may have been on its way down another.
+func (l *Log) fromLeader(m *pb.Message, mark uint64) {
+	e, term := &l.election, m.GetTerm()
+	if l.deliver(m); term < l.wal.Term() || l.leading != nil {
+		return
+	}
+	if term == e.doubtTerm && l.env.Elapsed() < e.doubtUntil {
+		l.forgetLeader()
+		return
+	}
+	e.silence, e.leaderMark, e.notBefore, e.asideUntil = 0, mark, 0, 0
+	l.repair.short = proof.Position{} // a leader holds all that was marked
+	if c := e.campaign; c != nil && c.candidacy == nil && c.ping == 0 {
+		e.campaign = nil
+	}
+}
+
+func (l *Log) disconnected(peer int) {
+	switch {
+	case l.leading != nil:
+		l.leading.followers[peer].fitUntil = 0
+		l.node.ReportUnreachable(raftID(peer))
+	case peer == l.leader:
+		l.election.doubtTerm, l.election.doubtUntil = l.wal.Term(), l.env.Elapsed()+doubtTime
+		l.loseLeader("disconnected")
+	}
+}
+
+// loseLeader frees this replica to grant pre-votes and to campaign. If it alone
+// lost the leader, the others ignore it, and the next heartbeat brings it back.
+func (l *Log) loseLeader(why string) {
+	l.env.Log.Info("lost the shard's leader", "leader", l.Leader(), "why", why)
+	l.forgetLeader()
+	if e := &l.election; e.campaign == nil {
+		l.campaignAfter(max(l.stagger(), e.notBefore-l.env.Elapsed()))
+	}
+}
+
+func (l *Log) forgetLeader() {
+	l.step(&pb.Message{Type: pb.MsgForgetLeader.Enum()})
+	l.drain()
+}
+
+func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
+	if peer == l.leader && s.Term > l.wal.Term() {
+		l.loseLeader("campaigning")
+	}
+	// A replica that is claiming is ahead of its rival, and of two equal rivals the preferred one carries on.
+	if c := l.election.campaign; c != nil && (c.candidacy != nil || s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)) {
+		return
+	}
+	l.deliver(m)
+}
+
+// standAside follows a vote or pre-vote for a rival. A rival that hears no
+// answers would ask for ever, so patience runs out, and returns after a rest.
+func (l *Log) standAside() {
+	e, now := &l.election, l.env.Elapsed()
+	if now > e.asideUntil+restTime {
+		e.asideUntil = now + patience
+	}
+	if now < e.asideUntil && (e.campaign == nil || e.campaign.candidacy == nil) {
+		e.campaign, e.notBefore = nil, max(e.notBefore, now+asideTime)
+	}
+}
+
+// onPreVoteAnswer keeps grants from Raft, which would enter the next term unclaimed.
+func (l *Log) onPreVoteAnswer(peer int, s *Signal, m *pb.Message) {
+	switch c := l.election.campaign; {
+	case s.Reject && s.Term > l.wal.Term():
+		l.deliver(m)
+	case !s.Reject && c != nil && c.ping == 0 && s.Term == l.wal.Term()+1:
+		l.support(peer, len(l.names)/2+1)
+	}
+}
+
+func (l *Log) onVote(peer int, s *Signal, m *pb.Message) {
+	t := s.Mandate
+	if t == nil || t.Claim.Term != s.Term || t.Claim.Owner() != l.names[peer] {
+		return
+	}
+	if err := t.Verify(l.env.Network.ID, l.env.Roster(), s.position()); err != nil {
+		l.env.Log.Warn("ignoring a request for votes", "from", l.names[peer], "error", err)
+		return
+	}
+	if s.Term > l.wal.Term() {
+		l.campaignAfter(l.jittered(asideTime))
+	}
+	m.Context = []byte(forcedVote)
+	l.deliver(m)
+}
+
+// onInvitation starts a campaign at the leader's request.
+func (l *Log) onInvitation(peer int, term uint64, relief bool) {
+	if e := &l.election; peer == l.leader && term == l.wal.Term() && e.campaign == nil && l.fit() {
+		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1, relief: relief}
+		l.canvass()
+	}
+}

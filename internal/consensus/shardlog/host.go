@@ -1,0 +1,147 @@
+package shardlog
+
+import (
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// Propose appends data, which the log keeps, and returns its position. It is
+// committed once Marked reaches that position in the same Leading. Propose logs
+// nothing and returns false outside a Leading, while it yields, when too much
+// is unmarked or unsynced, or if data is empty or over MaxEntry.
+func (l *Log) Propose(data []byte) (proof.Position, bool) {
+	if l.told.term == 0 || l.told.term != l.establishedTerm() || l.yielding() || l.disk.full ||
+		len(data) == 0 || len(data) > MaxEntry ||
+		l.wal.BytesAfter(l.Marked().Index) >= maxUnmarked || l.wal.Backlog() >= maxBacklog {
+		return proof.Position{}, false
+	}
+	p := proof.Position{Term: l.told.term, Index: l.wal.Last().Index + 1}
+	if err := l.node.Propose(nil); err != nil {
+		return proof.Position{}, false
+	}
+	l.incoming = wal.Entry{Position: p, Data: data, Sum: disk.Checksum(0, data)}
+	l.leading.proposed = append(l.leading.proposed, proposal{p.Index, l.env.Elapsed()})
+	l.drain()
+	l.startJobs()
+	return p, true
+}
+
+// Marked is the last position that is marked and held here.
+func (l *Log) Marked() proof.Position { return l.wal.Marked() }
+
+func (l *Log) mark(index uint64) {
+	l.wal.Mark(index)
+	l.readable.Store(l.Marked().Index)
+}
+
+// First is the lowest index that Read can return.
+func (l *Log) First() uint64 { return l.wal.Base().Index + 1 }
+
+// Read returns the marked entries after one index and up to another, or as many
+// of the first as fit a few megabytes. Old ones come from disk, so call it from
+// a job. It fails with ErrCompacted if after+1 < First, and with an error that
+// matches disk.ErrCorrupt while the next entry is being repaired: try again.
+func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
+	stored, err := l.wal.Read(after, min(upTo, l.readable.Load()), maxRead)
+	entries := make([]Entry, len(stored))
+	for i, e := range stored {
+		entries[i] = Entry{e.Position, e.Data}
+	}
+	return entries, err
+}
+
+// Certified says that a certified round has this cut. Cuts are marked, so if
+// the log holds it, it is readable without hearing from a leader.
+func (l *Log) Certified(cut proof.Position) {
+	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
+	if cut.Index > l.Marked().Index && l.wal.Contains(cut) {
+		l.mark(cut.Index)
+		l.settleLater()
+	}
+}
+
+// Compact says that the host's tree is synced up to this certified cut, so the
+// log before it is needed only by peers.
+func (l *Log) Compact(cut proof.Position) {
+	if l.closed || cut.Index <= l.hostCut.Index || !l.wal.Contains(cut) {
+		return
+	}
+	l.Certified(cut)
+	l.hostCut = cut
+	l.trim()
+	l.startJobs()
+}
+
+// Restore is Compact for a cut that the log may not hold, in which case the log
+// starts again after it. The host calls it at each start, and after copying a tree.
+func (l *Log) Restore(cut proof.Position) {
+	if l.closed || cut.Index < l.wal.Base().Index {
+		return
+	}
+	if !l.wal.Contains(cut) {
+		l.env.Log.Info("restarting the log after a certified cut", "cut", cut, "held", l.wal.Last())
+		l.wal.Rebase(cut)
+		l.rebuild()
+		l.settleLater()
+	}
+	l.Compact(cut)
+}
+
+// SetEligible says whether the host could lead. The replica stores entries and
+// votes regardless. A leader that becomes ineligible yields when it can.
+func (l *Log) SetEligible(eligible bool) {
+	if eligible == l.election.eligible || l.closed {
+		return
+	}
+	if l.election.eligible = eligible; eligible {
+		l.campaignAfter(l.firstWait())
+	}
+}
+
+// Leader is the name of the replica that is believed to lead, or "".
+func (l *Log) Leader() string {
+	if l.leader == nobody {
+		return ""
+	}
+	return l.names[l.leader]
+}
+
+// Claim is the signed claim of the term that this replica leads, or zero.
+func (l *Log) Claim() fence.Claim {
+	if l.leading == nil {
+		return fence.Claim{}
+	}
+	return l.leading.marker.Claim()
+}
+
+// Unmarked reports whether this replica leads, and has proposed entries that are not marked yet.
+func (l *Log) Unmarked() bool { return l.leading != nil && len(l.leading.proposed) > 0 }
+
+// Witnessed reports whether this replica leads, and five certifiers noted a mark within fence.WitnessWindow.
+func (l *Log) Witnessed() bool { return l.leading != nil && l.leading.marker.Witnessed() }
+
+// CaughtUp reports whether there is a leader, and this replica held that
+// leader's mark, of its own term, when it last heard of it.
+func (l *Log) CaughtUp() bool {
+	marked := l.Marked()
+	return l.leader != nobody && marked.Term == l.wal.Term() && marked.Index+maxLag >= l.election.leaderMark
+}
+
+// maxLag is how far a follower may trail the mark in a heartbeat, which overtakes appends.
+const maxLag = 64
+
+// Trouble returns why new spends should be refused, or nil: ErrLost,
+// ErrDiskShort or ErrStalled. It clears by itself when the cause goes.
+func (l *Log) Trouble() error {
+	switch {
+	case l.repair.lost:
+		return ErrLost
+	case l.disk.full || l.disk.scarce:
+		return ErrDiskShort
+	case l.leading != nil && len(l.leading.proposed) > 0 && l.env.Elapsed()-l.leading.proposed[0].at > stallAfter:
+		return ErrStalled
+	}
+	return nil
+}

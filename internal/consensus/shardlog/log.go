@@ -1,0 +1,301 @@
+// Package shardlog is a shard's replicated log: etcd's Raft, made safe on disks
+// that go back in time by the claims and marks of package fence.
+//
+// Invariants:
+//   - Only the marked prefix is committed. It never changes, and it is all that
+//     the host can read.
+//   - A replica enters a term as a candidate only with five grants, and peers
+//     vote only on seeing them.
+//   - Outside a leader, Raft's commit index is never above the mark. Heartbeats
+//     carry none, appends carry the mark, and a leader that steps down is given
+//     a new Raft node.
+//   - An entry is acknowledged only once it is synced, and its data is passed
+//     on only if it matches the checksum that its leader gave it.
+//
+// Raft sees terms and indexes only. Data goes straight between messages and
+// package wal, so Raft never copies it or waits for the disk.
+//
+// A Log lives on its node's loop. Read and First may also be called from jobs.
+package shardlog
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// Dir is the folder of the log's files in a node's data folder.
+const Dir = "log"
+
+// Bounds.
+const (
+	MaxEntry    = wal.MaxEntry // the data of one entry
+	maxRead     = 8 << 20      // what one Read returns
+	maxUnmarked = 32 << 20     // proposals that wait for a mark
+	maxBacklog  = 32 << 20     // entries that wait for this replica's disk
+	maxTail     = 1 << 16      // entries kept for peers, however small
+)
+
+// tick is the period of all timers but the start of a campaign.
+const tick = 50 * time.Millisecond
+
+// Errors of Read and Trouble.
+var (
+	ErrCompacted = wal.ErrCompacted
+	ErrLost      = errors.New("the shard has lost every copy of a marked log entry: restore a replica from a backup that holds it")
+	ErrDiskShort = errors.New("the disk is full or nearly so: free some space")
+	ErrStalled   = errors.New("log entries are not being marked: check the other replicas, their disks and the certifiers")
+)
+
+// Config is a log's settings. Zero sizes mean the defaults.
+type Config struct {
+	Shard        uint16
+	SegmentBytes int64 // of one file; 64 MiB
+	TailBytes    int64 // kept behind the host's synced cut, for lagging peers; 1 GiB
+	CacheBytes   int64 // of recent entries kept in memory; 64 MiB
+}
+
+// Host is what the log serves. Its methods run on the loop, never inside a
+// call that the host made, and may call the log.
+type Host interface {
+	// Marked says that Log.Marked rose.
+	Marked()
+	// Leading says that this replica leads, and an entry of its own term is
+	// marked, so everything that earlier leaders committed is readable.
+	Leading(term uint64)
+	// Following ends a Leading. Unmarked proposals may or may not survive.
+	Following()
+	// Behind says, once a second, that no peer can supply the entries up to need.
+	// The host copies and syncs a tree at a certified cut that reaches it, and
+	// calls Restore.
+	Behind(need proof.Position)
+}
+
+// Entry is a marked entry. Data is shared and read-only, and is nil in the
+// entry that opens each term.
+type Entry struct {
+	proof.Position
+	Data []byte
+}
+
+// Log is one replica of a shard's log.
+type Log struct {
+	env    loop.Env
+	config Config
+	host   Host
+	self   int      // this replica's number
+	names  []string // of all replicas
+	nonce  uint64   // of this start
+	closed bool
+
+	wal           *wal.Log
+	readable      atomic.Uint64  // the marked index, for Read
+	hostCut       proof.Position // the host's tree is synced up to here
+	certifiedTerm uint64         // of the newest certified cut, which the log may not hold
+
+	node     *raft.RawNode
+	leader   int        // its replica number, or nobody
+	commit   uint64     // Raft's commit index
+	incoming wal.Entry  // the entry that Raft is being offered
+	leading  *leadState // nil unless Raft leads
+
+	election election
+	disk     diskState
+	repair   repairState
+	told     told
+}
+
+// told is what the host has heard.
+type told struct {
+	marked    proof.Position
+	term      uint64 // of the Leading in force, or zero
+	behind    proof.Position
+	behindAt  time.Duration // when Behind may next be called
+	scheduled bool
+}
+
+// Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.
+func Open(env loop.Env, config Config, host Host) (*Log, error) {
+	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64()}
+	for _, n := range env.Roster().Replicas(config.Shard) {
+		if l.names = append(l.names, n.Name); n.Name == env.Name {
+			l.self = n.Index
+		}
+	}
+	if l.self == nobody || len(l.names)%2 == 0 {
+		return nil, fmt.Errorf("%s must be one of an odd number of replicas of shard %d: check the roster", env.Name, config.Shard)
+	}
+	if err := l.openFiles(); err != nil {
+		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	l.dropVoidTerm()
+	l.rebuild()
+	l.settleLater()
+	env.After(tick, l.tick)
+	return l, nil
+}
+
+func (c Config) withDefaults() Config {
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
+	c.TailBytes = cmp.Or(c.TailBytes, 1<<30)
+	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
+	return c
+}
+
+func (l *Log) openFiles() error {
+	fs, err := disk.Sub(l.env.FS, Dir)
+	if err != nil {
+		return err
+	}
+	options := wal.Options{SegmentBytes: l.config.SegmentBytes, CacheBytes: l.config.CacheBytes}
+	for i := 0; i < len(options.Seed); i += 8 {
+		binary.BigEndian.PutUint64(options.Seed[i:], l.env.Rand().Uint64())
+	}
+	l.wal, err = wal.Open(fs, options)
+	return err
+}
+
+// Handle takes a message, and reports whether it was the log's alone. It must
+// also be given each *wire.Disconnected.
+func (l *Log) Handle(from roster.Node, m any) bool {
+	peer := from.Role == roster.Aggregator && from.Shard == l.config.Shard && from.Index != l.self
+	switch m.(type) {
+	case *Signal, *Append, *Fetch, *Fetched:
+		if peer && !l.closed {
+			l.fromPeer(from.Index, m)
+		}
+	case *fence.Granted, *fence.Noted, *fence.Refused, *fence.Pong:
+		if from.Role == roster.Certifier && !l.closed {
+			l.fromCertifier(from, m)
+		}
+	case *wire.Disconnected:
+		if peer && !l.closed {
+			l.disconnected(from.Index)
+			l.settle()
+		}
+		return false
+	default:
+		return false
+	}
+	l.settle()
+	return true
+}
+
+func (l *Log) fromPeer(peer int, m any) {
+	switch m := m.(type) {
+	case *Signal:
+		l.onSignal(peer, m)
+	case *Append:
+		l.onAppend(peer, m)
+	case *Fetch:
+		l.onFetch(peer, m)
+	case *Fetched:
+		l.onFetched(peer, m)
+	}
+}
+
+func (l *Log) fromCertifier(from roster.Node, m any) {
+	switch m := m.(type) {
+	case *fence.Granted:
+		l.onGranted(from, m)
+	case *fence.Noted:
+		l.onNoted(from, m)
+	case *fence.Refused:
+		l.onRefused(from.Index, m.By)
+	case *fence.Pong:
+		l.onPong(from.Index, m.Nonce)
+	}
+}
+
+func (l *Log) tick() {
+	if l.closed {
+		return
+	}
+	l.env.After(tick, l.tick)
+	if l.leading != nil {
+		l.tickLeader()
+	} else {
+		l.tickFollower()
+	}
+	l.tickRepair()
+	l.tickDisk()
+	l.settle()
+}
+
+// settle ends every event: it starts the disk work that is due, and tells the host what changed.
+func (l *Log) settle() {
+	if !l.closed {
+		l.startJobs()
+	}
+	for !l.closed && l.tellHost() {
+	}
+}
+
+// settleLater is settle for calls that the host made.
+func (l *Log) settleLater() {
+	if !l.told.scheduled {
+		l.told.scheduled = true
+		l.env.After(0, func() {
+			l.told.scheduled = false
+			l.settle()
+		})
+	}
+}
+
+// tellHost makes one call that is due, and reports whether there was one.
+func (l *Log) tellHost() bool {
+	t, term := &l.told, l.establishedTerm()
+	switch {
+	case t.term != 0 && t.term != term:
+		t.term = 0
+		l.host.Following()
+	case t.marked != l.Marked():
+		t.marked = l.Marked()
+		l.host.Marked()
+	case t.term != term:
+		t.term = term
+		l.env.Log.Info("leading the shard", "term", term)
+		l.host.Leading(term)
+	case t.behind != proof.Position{}:
+		need := t.behind
+		t.behind, t.behindAt = proof.Position{}, l.env.Elapsed()+time.Second
+		l.host.Behind(need)
+	default:
+		return false
+	}
+	return true
+}
+
+func (l *Log) behind(need proof.Position) {
+	if l.env.Elapsed() >= l.told.behindAt {
+		l.told.behind = need
+	}
+}
+
+func (l *Log) fail(err error) {
+	_ = l.Close() // the node is stopping with a more useful error
+	l.env.Fail(fmt.Errorf("%w; check the disk, then restart", err))
+}
+
+// Close leaves the shard and releases the files. Unsynced entries were never acknowledged.
+func (l *Log) Close() error {
+	if l.closed {
+		return nil
+	}
+	l.closed = true
+	l.stopLeading()
+	return l.wal.Close()
+}

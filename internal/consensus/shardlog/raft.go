@@ -1,0 +1,227 @@
+package shardlog
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// A leader's timers, in ticks. Only a leader is ticked: a follower's Raft node
+// would campaign by a random source of its own.
+const (
+	heartbeatTicks = 2
+	quorumTicks    = 16 // it steps down after a whole such period without a majority
+)
+
+// forcedVote is the context that makes Raft vote although it knows a leader.
+const forcedVote = "CampaignTransfer"
+
+func (l *Log) storage() storage { return storage{l.wal, len(l.names)} }
+
+// rebuild replaces the Raft node with a follower that knows no leader, and
+// whose commit index is the mark. A leader's may be higher, and the next leader
+// is free to replace the entries in between.
+func (l *Log) rebuild() {
+	l.stopLeading()
+	l.election.campaign = nil
+	l.leader, l.commit = nobody, l.Marked().Index
+	l.mark(l.commit)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: raftID(l.self), Storage: l.storage(), Applied: l.commit, Logger: raftLogger,
+		ElectionTick: quorumTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxRunBytes, MaxInflightMsgs: maxRuns,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
+	})
+	if err != nil {
+		panic(err) // it only panics itself
+	}
+	l.node = node
+}
+
+// step gives Raft a message. Only an unknown sender or type could make it fail.
+func (l *Log) step(m *pb.Message) {
+	if err := l.node.Step(m); err != nil {
+		panic(fmt.Sprintf("shardlog: Raft refused a %v: %v", m.GetType(), err))
+	}
+}
+
+// deliver gives Raft a peer's message. A leader that it would depose steps down first.
+func (l *Log) deliver(m *pb.Message) {
+	if l.leading != nil && m.GetTerm() > l.wal.Term() && m.GetType() != pb.MsgPreVote {
+		l.stepDown("a peer is in a later term")
+	}
+	l.step(m)
+	l.drain()
+}
+
+// drain carries out all that Raft asks for. It follows every call into Raft.
+func (l *Log) drain() {
+	for l.node.HasReady() {
+		ready := l.node.Ready()
+		if ready.HardState != nil {
+			l.wal.RaiseTerm(ready.GetTerm())
+			l.commit = ready.GetCommit()
+		}
+		for _, e := range ready.Entries {
+			l.store(proof.Position{Term: e.GetTerm(), Index: e.GetIndex()})
+		}
+		if ready.SoftState != nil && !l.changeRole(ready.SoftState) {
+			return
+		}
+		for _, m := range ready.Messages {
+			l.route(m)
+		}
+		if l.leading != nil {
+			l.requestMark()
+		} else {
+			l.mark(l.commit)
+		}
+	}
+	l.incoming = wal.Entry{}
+}
+
+// store appends the entry that Raft took: the one on offer, or a new leader's own empty one.
+func (l *Log) store(p proof.Position) {
+	switch {
+	case l.incoming.Position == p:
+		l.wal.Append(l.incoming)
+	case l.incoming.Index == 0 && l.election.won(p.Term):
+		l.wal.Append(wal.Entry{Position: p})
+	default:
+		panic(fmt.Sprintf("shardlog: Raft took entry %v, which was not on offer", p))
+	}
+}
+
+// changeRole follows a change in Raft's role, and reports whether the node was kept.
+func (l *Log) changeRole(state *raft.SoftState) bool {
+	l.leader = replicaOf(state.Lead)
+	switch leads := state.RaftState == raft.StateLeader; {
+	case leads && l.leading == nil:
+		l.startLeading()
+	case !leads && l.leading != nil:
+		l.stepDown("a majority of the shard is silent")
+		return false
+	case state.RaftState == raft.StateFollower && l.election.campaign != nil && l.election.campaign.mandate != nil:
+		l.election.campaign = nil
+		l.campaignAfter(l.jittered(asideTime))
+	}
+	return true
+}
+
+func (l *Log) route(m *pb.Message) {
+	switch m.GetType() {
+	case pb.MsgStorageAppend, pb.MsgStorageApply:
+		for _, response := range m.GetResponses() {
+			l.route(response)
+		}
+	case pb.MsgStorageAppendResp, pb.MsgStorageApplyResp:
+		l.step(m)
+	case pb.MsgApp:
+		l.queueAppend(m)
+	case pb.MsgAppResp, pb.MsgVoteResp:
+		if m.GetReject() {
+			l.signal(m)
+		} else {
+			l.holdUntilSynced(m)
+		}
+	default:
+		l.signal(m)
+	}
+}
+
+// signal sends a Raft message other than an append, adding what Raft does not know.
+func (l *Log) signal(m *pb.Message) {
+	to, s := replicaOf(m.GetTo()), signalOf(m)
+	if to == l.self {
+		return // its own pre-vote, which the campaign has counted
+	}
+	switch s.Type {
+	case pb.MsgHeartbeat:
+		s.Mark, s.Fit = l.Marked().Index, l.Witnessed()
+	case pb.MsgHeartbeatResp:
+		s.Fit = l.sound()
+	case pb.MsgVote:
+		s.Mandate = l.election.campaign.mandate
+		l.election.campaign.request = s
+	case pb.MsgPreVoteResp, pb.MsgVoteResp:
+		if !s.Reject {
+			l.standAside()
+		}
+	case pb.MsgSnap:
+		base := m.GetSnapshot().GetMetadata()
+		s.LogTerm, s.Index = base.GetTerm(), base.GetIndex()
+		l.leading.copyingUntil = l.env.Elapsed() + copyingTime
+		l.node.ReportSnapshot(m.GetTo(), raft.SnapshotFailure) // so that it is offered again at the next heartbeat
+	}
+	l.env.Send(l.names[to], s)
+}
+
+func (l *Log) onSignal(peer int, s *Signal) {
+	if s.Term == 0 || s.Term > l.ceiling() {
+		return // to Raft, a message of term zero is a local one
+	}
+	m := s.message(peer, l.self)
+	switch s.Type {
+	case pb.MsgHeartbeat:
+		if c := l.election.campaign; s.Fit && c != nil && c.relief && c.candidacy == nil {
+			l.election.campaign = nil
+		}
+		l.fromLeader(m, s.Mark)
+	case pb.MsgHeartbeatResp, pb.MsgAppResp:
+		if l.leading == nil || s.Term != l.wal.Term() || l.heardFollower(peer, s) {
+			l.deliver(m)
+		}
+	case pb.MsgSnap:
+		l.onSnapshot(s, m)
+	case pb.MsgPreVote:
+		l.onPreVote(peer, s, m)
+	case pb.MsgPreVoteResp:
+		l.onPreVoteAnswer(peer, s, m)
+	case pb.MsgVote:
+		l.onVote(peer, s, m)
+	case pb.MsgVoteResp:
+		l.deliver(m)
+	case pb.MsgTimeoutNow:
+		l.onInvitation(peer, s.Term, s.Fit)
+	}
+}
+
+func (l *Log) onAppend(peer int, a *Append) {
+	if a.Term == 0 || a.Term > l.ceiling() || a.AfterTerm > a.Term || a.After == math.MaxUint64 || a.AfterTerm == 0 && a.After != 0 {
+		return
+	}
+	if a.EntryTerm != 0 {
+		e := wal.Entry{Position: proof.Position{Term: a.EntryTerm, Index: a.After + 1}, Data: a.Data, Sum: a.Sum}
+		if e.Term < a.AfterTerm || e.Term > a.Term || !l.canStore(e) {
+			return
+		}
+		l.incoming = e
+	}
+	l.fromLeader(a.message(peer, l.self), a.Mark)
+}
+
+// canStore reports whether Raft may be offered e. One that contradicts the
+// marked prefix comes from a deposed leader that this replica's disk forgot.
+func (l *Log) canStore(e wal.Entry) bool {
+	if held, ok := l.wal.At(e.Index); ok && e.Index <= l.Marked().Index && held != e.Position {
+		return false
+	}
+	return l.wal.Backlog() < maxBacklog && len(e.Data) <= MaxEntry && disk.Checksum(0, e.Data) == e.Sum
+}
+
+// onSnapshot hears that the leader's log starts after s. Raft is told only if
+// this log reaches that far, so it never restores anything itself.
+func (l *Log) onSnapshot(s *Signal, m *pb.Message) {
+	if base := s.position(); base.Index <= l.wal.Base().Index || l.wal.Contains(base) {
+		m.Snapshot = l.storage().snapshotAt(base)
+		l.deliver(m)
+	} else {
+		l.behind(base)
+	}
+}

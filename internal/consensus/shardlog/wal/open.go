@@ -1,0 +1,150 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// scanners is how many segments Open reads at once.
+const scanners = 16
+
+// Open recovers the log whose files are in the root of fs. It reads every
+// header but only the last batch's data: Read finds any other damage.
+func Open(fs disk.FS, options Options) (*Log, error) {
+	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
+	// Without the state, records fail to link unless the log was never trimmed,
+	// which leaves it like one on a new disk.
+	state, value, err := disk.OpenCellOrReset(fs, stateFile, stateSize, func(error) {})
+	if err != nil {
+		return nil, err
+	}
+	l.state = state
+	if l.term, l.base, err = parseState(value); err == nil {
+		l.savedBase = l.base.Index
+		err = l.recover()
+	}
+	if err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+func (l *Log) recover() error {
+	if err := l.openSegments(); err != nil {
+		return err
+	}
+	found := make([][]*record, len(l.segments))
+	var group errgroup.Group
+	group.SetLimit(scanners)
+	for i, s := range l.segments {
+		group.Go(func() (err error) {
+			found[i], err = s.scan()
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var newest []*record
+	all := l.segments
+	l.segments = nil
+	for i, s := range all {
+		if len(found[i]) == 0 {
+			l.retired = append(l.retired, s)
+			continue
+		}
+		l.segments, newest = append(l.segments, s), found[i]
+		for _, r := range newest {
+			l.replay(r)
+		}
+	}
+	l.term = l.Term()
+	err := l.cutTornBatch(newest)
+	l.evicted = l.Last().Index
+	return err
+}
+
+func (l *Log) openSegments() error {
+	names, err := l.fs.List(".")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		sequence, salt, ok := parseSegmentName(name)
+		if !ok {
+			continue
+		}
+		file, err := l.fs.OpenDirect(name)
+		if err != nil {
+			return err
+		}
+		s := &segment{name: name, salt: salt, file: file}
+		l.segments, l.sequence = append(l.segments, s), sequence
+		if s.size, err = file.Size(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// scan returns the segment's records, up to the first block that starts none.
+func (s *segment) scan() ([]*record, error) {
+	var records []*record
+	block := disk.AlignedBuffer(disk.Align)
+	for s.used < s.size {
+		n, err := s.file.ReadAt(block, s.used)
+		if err != nil && !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("read %s: %w", s.name, err)
+		}
+		h, ok := parseHeader(block[:n], s.salt)
+		if !ok {
+			break
+		}
+		records = append(records, &record{header: h, segment: s, offset: s.used})
+		s.used, s.highest = s.used+h.stored(), max(s.highest, h.Index)
+	}
+	return records, nil
+}
+
+func (l *Log) replay(r *record) {
+	switch {
+	case r.Index <= l.base.Index:
+		l.cutFrom(l.base.Index + 1)
+	case l.Contains(proof.Position{Term: r.previousTerm, Index: r.Index - 1}):
+		l.link(r)
+		l.marked = max(l.marked, r.marked)
+	}
+}
+
+// cutTornBatch ends the log at the first bad record of the last batch written,
+// which may never have been synced, and makes the rest of that batch durable.
+// Nothing is written to the segment again, and the next record replaces the
+// torn one, so an older torn batch needs no check.
+func (l *Log) cutTornBatch(newest []*record) error {
+	if len(newest) == 0 {
+		return nil
+	}
+	if err := newest[0].segment.file.Sync(); err != nil {
+		return err
+	}
+	for i := len(newest) - 1; i >= 0; i-- {
+		r := newest[i]
+		switch _, err := load([]record{*r}); {
+		case err != nil && !errors.Is(err, disk.ErrCorrupt):
+			return err
+		case err != nil && l.record(r.Index) == r:
+			l.cutFrom(r.Index)
+		}
+		if r.opensBatch {
+			break
+		}
+	}
+	return nil
+}

@@ -1,0 +1,89 @@
+package explorer
+
+import (
+	"bytes"
+	"compress/gzip"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keelstone.example/keelstone/proof"
+)
+
+func histogram() prometheus.Histogram {
+	return prometheus.NewHistogram(prometheus.HistogramOpts{Name: "waits", Buckets: []float64{1, 2, 4}})
+}
+
+func get(h http.Handler, path, header, value string) *httptest.ResponseRecorder {
+	r, w := httptest.NewRequest(http.MethodGet, path, nil), httptest.NewRecorder()
+	r.Header.Set(header, value)
+	h.ServeHTTP(w, r)
+	return w
+}
+
+func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
+	network, err := proof.LoadNetwork("../../../test/vectors/network.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	h := New(t.Context(), network, histogram())
+	files, _ := dist.ReadDir("dist")
+	want := map[string][]byte{"/explorer/network.json": network.Encode()}
+	for _, f := range files {
+		path := "/explorer/" + f.Name()
+		if f.Name() == "index.html" {
+			path = "/"
+		}
+		want[path], _ = dist.ReadFile("dist/" + f.Name())
+	}
+	for path, body := range want {
+		plain := get(h, path, "Range", "bytes=0-0,2-2")
+		if !bytes.Equal(plain.Body.Bytes(), body) || plain.Header().Get("Content-Security-Policy") != policy {
+			t.Errorf("%s: status %d, headers %v", path, plain.Code, plain.Header())
+		}
+		z, err := gzip.NewReader(get(h, path, "Accept-Encoding", "gzip, br").Body)
+		if err != nil {
+			t.Fatalf("%s: %v", path, err)
+		}
+		if unzipped, _ := io.ReadAll(z); !bytes.Equal(unzipped, body) {
+			t.Errorf("%s differs when compressed", path)
+		}
+		if again := get(h, path, "If-None-Match", plain.Header().Get("ETag")); again.Code != http.StatusNotModified {
+			t.Errorf("%s is sent again, with status %d", path, again.Code)
+		}
+	}
+	if code := get(h, "/elsewhere", "Accept", "*/*").Code; code != http.StatusNotFound {
+		t.Errorf("an unknown path has status %d", code)
+	}
+}
+
+func TestSamplesCoverOnlyTheirInterval(t *testing.T) {
+	waits := histogram()
+	l := newWaitLog(waits)
+	for range 2 * keptSamples {
+		waits.Observe(0.5)
+		l.take(time.UnixMilli(0))
+	}
+	for range 100 {
+		waits.Observe(0.5)
+		waits.Observe(3)
+	}
+	l.take(time.UnixMilli(1))
+	l.take(time.UnixMilli(2))
+	waits.Observe(60)
+	l.take(time.UnixMilli(3))
+
+	var got []sample
+	if err := json.Unmarshal(get(l, "/", "Accept", "*/*").Body.Bytes(), &got); err != nil || len(got) != keptSamples {
+		t.Fatalf("%d samples, error %v", len(got), err)
+	}
+	want := [3]sample{{1, 200, 1000, 3960}, {2, 0, 0, 0}, {3, 1, 4000, 4000}}
+	if last := [3]sample(got[keptSamples-3:]); last != want {
+		t.Errorf("the last samples are %v, not %v", last, want)
+	}
+}

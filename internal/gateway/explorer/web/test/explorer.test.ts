@@ -1,0 +1,200 @@
+// Drives the explorer in Chromium, against a real network. CHROMIUM names the browser if it is not on PATH.
+// With SCREENSHOTS set to a folder, it also saves pictures of each state there.
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
+import { join } from "node:path";
+import { after, afterEach, test } from "node:test";
+import { Client, hashOf, toProofFile } from "@keelstone/sdk";
+import { build } from "esbuild";
+import { chromium } from "playwright-core";
+import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
+import { read, vector } from "../../../../../sdk/ts/test/vectors.js";
+
+const browser = await chromium.launch({
+  executablePath: process.env.CHROMIUM ?? (await run("which", ["chromium"])).stdout.trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+const local = await LocalNetwork.start("--leaves", "200000");
+const client = new Client(local.network);
+after(async () => {
+  client.close();
+  await browser.close();
+  await local.stop();
+});
+
+const origin = `${local.network.gateways[0]}/`;
+const page = await browser.newPage();
+page.setDefaultTimeout(60_000);
+const problems: string[] = [];
+page.on("pageerror", (error) => problems.push(String(error)));
+page.on("console", (message) => /Content Security|Trusted/.test(message.text()) && problems.push(message.text()));
+page.on("request", (request) => request.url().startsWith(origin) || problems.push(`fetched ${request.url()}`));
+afterEach(() => assert.deepEqual(problems.splice(0), []));
+
+const shows = (selector: string, hasText: string | RegExp) => page.locator(selector, { hasText }).first().waitFor();
+
+async function paste(text: string): Promise<void> {
+  await page.getByLabel("State ID").fill(text);
+  await page.keyboard.press("Enter");
+}
+
+async function drop(name: string, content: string | object): Promise<void> {
+  const text = typeof content === "string" ? content : JSON.stringify(content);
+  const dataTransfer = await page.evaluateHandle(
+    (file) => {
+      const transfer = new DataTransfer();
+      transfer.items.add(new File([file.text], file.name));
+      return transfer;
+    },
+    { name, text },
+  );
+  await page.dispatchEvent("footer", "drop", { dataTransfer });
+}
+
+/** Checks that nothing runs off the side, on a small phone in the dark and on a desktop in the light. */
+async function look(name: string): Promise<void> {
+  for (const [width, colorScheme] of [
+    [340, "dark"],
+    [1200, "light"],
+  ] as const) {
+    await page.setViewportSize({ width, height: 800 });
+    await page.emulateMedia({ colorScheme });
+    assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), width);
+    const folder = process.env.SCREENSHOTS;
+    if (folder) await page.screenshot({ path: join(folder, `${name}-${colorScheme}.png`), fullPage: true });
+  }
+}
+
+const spend = local.fresh();
+const result = await client.spend(spend);
+assert(result.outcome === "certified");
+const file = toProofFile(result);
+
+test("it shows live rounds, their signers, the nodes and the charts", async () => {
+  await page.goto(origin);
+  await shows("#condition", "Live");
+  await local.command("bench", "--network", local.file, "--rate", "100", "--duration", "3s");
+  const latest = await client.latest();
+  await shows("#leaves", latest.header.leaves.toLocaleString("en"));
+  const row = page.locator("#rounds tr", { hasText: latest.header.root.slice(0, 8) }).first();
+  assert.equal((await row.locator(".seats").getAttribute("aria-label"))?.match(/\d/g)?.length, 5);
+  await until("eleven nodes are ready", async () => (await page.locator("#nodes li.good").count()) === 11);
+  await shows("#nodes li", "leader");
+  await shows("#wait", / s$/);
+  await until("the charts are drawn", async () => (await page.locator(".bar").count()) > 1);
+  assert.match((await page.locator(".line.p99").getAttribute("d")) ?? "", /^M[\d.]+ [\d.]+/);
+  await look("live");
+});
+
+test("it verifies a pasted state ID, draws its path and saves its proof", async () => {
+  await paste(` 0x${result.stateId.toUpperCase()} `);
+  await shows("#verdict", `Spent in round ${result.round}`);
+  await shows("#verdict", spend.payload);
+  await shows(".bucket .own", result.stateId.slice(-4));
+  const turns = (await page.locator(".level text:first-of-type").allTextContents()).join("");
+  assert(turns.length > 8 && BigInt(`0x1${result.stateId}`).toString(2).startsWith(`1${turns}`));
+  await look("spent");
+
+  const [download] = await Promise.all([page.waitForEvent("download"), page.getByText("Save the proof").click()]);
+  const saved = await download.path();
+  assert.equal((await local.command("verify", "--network", local.file, saved)).payload, spend.payload);
+  await page.goto(`${origin}#${hashOf("nobody's")}`);
+  await shows("#verdict", "Unspent as of round");
+  await page.locator("input[type=file]").setInputFiles({ name: "a.json", mimeType: "", buffer: await readFile(saved) });
+  await shows("#verdict", `Spent in round ${result.round}`);
+});
+
+test("it tells a conflict and a consistency proof apart", async () => {
+  const rival = await client.spend(local.sign(spend.source, hashOf("rival")));
+  assert(rival.outcome === "conflict");
+  await drop("rival.json", toProofFile(rival));
+  await shows("#verdict", "Conflict");
+  const to = (await client.latest()).header.round;
+  await drop("consistency.json", toProofFile(await client.consistency(1, to)));
+  await shows("#verdict", `Round ${to} descends from round 1`);
+  await look("consistency");
+});
+
+test("a file whose signers have retired needs a refresh, and shows no answer", async () => {
+  const other = await browser.newPage();
+  await other.route("**/network.json", (route) => route.fulfill({ body: read("network") }));
+  await other.goto(origin);
+  const { file, handovers } = vector("retired", "forged by five retired keys");
+  const buffer = Buffer.from(JSON.stringify({ ...file, handovers }));
+  await other.locator("input[type=file]").setInputFiles({ name: "old.json", mimeType: "", buffer });
+  await other.locator("#verdict .warn", { hasText: "old.json needs a refresh" }).waitFor();
+  assert.doesNotMatch((await other.locator("#verdict").textContent()) ?? "", /Spent in round/);
+  await other.close();
+});
+
+test("bad input gets a reason, and text stays text", async () => {
+  await paste("beef");
+  await shows("#verdict", "must be 64 hex digits, not 4");
+  await drop("altered.json", { ...file, proof: `${file.proof.slice(0, -66)}${hashOf("other")}00` });
+  await shows("#verdict", "altered.json does not verify");
+  const markup = `<img src=x onerror="alert(1)">${"long".repeat(30)}`;
+  await drop(markup, markup);
+  await shows("#verdict", `${markup} does not verify`);
+  await shows("#verdict", "is not JSON");
+  assert.equal(await page.locator("#verdict img").count(), 0);
+  await look("bad");
+});
+
+test("the SDK spends from a page of another origin, by a call and by a stream", async () => {
+  const contents = `
+    import { Client, parseNetwork } from "@keelstone/sdk";
+    const client = new Client(parseNetwork(${await readFile(local.file, "utf8")}));
+    const sent = [client.spend(${JSON.stringify(local.fresh())}), client.stream().spend(${JSON.stringify(local.fresh())})];
+    document.body.textContent = (await Promise.all(sent)).map((result) => result.outcome).join();`;
+  const bundle = await build({ stdin: { contents, resolveDir: "." }, bundle: true, format: "esm", write: false });
+  const site = createServer((_, response) => response.setHeader("Content-Type", "text/html").end("<body></body>"));
+  await once(site.listen(0, "127.0.0.1").unref(), "listening");
+  const wallet = await browser.newPage();
+  await wallet.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}/`);
+  await wallet.addScriptTag({ type: "module", content: bundle.outputFiles[0]?.text });
+  assert.equal(await wallet.locator("body", { hasText: "," }).textContent(), "certified,certified");
+  await wallet.close();
+  site.close();
+});
+
+test("it does not believe a gateway whose round does not verify", async () => {
+  const root = Buffer.from((await client.latest()).header.root, "hex");
+  await page.route("**/Status", async (route) => {
+    const response = await route.fetch();
+    const body = await response.body();
+    await route.fulfill({ response, body: body.fill(0, body.indexOf(root), body.indexOf(root) + root.length) });
+  });
+  await shows("#condition", "Not verified");
+  await page.unrouteAll({ behavior: "wait" });
+  await shows("#condition", "Live");
+});
+
+test("it shows paused rounds, and their return", async () => {
+  const down = ["certifier-1", "certifier-2", "certifier-5"];
+  for (const node of down) await local.signal(node, "SIGKILL");
+  await shows(".banner", "hears from 4 of 7");
+  assert.deepEqual(await page.locator("#nodes .bad b").allTextContents(), down);
+  await paste(result.stateId);
+  await shows("#verdict", `Spent in round ${result.round}`);
+  await look("paused");
+  local.restart("certifier-1");
+  await shows("#condition", "Live");
+});
+
+test("without its gateway it says so, checks files still, and comes back", async () => {
+  await local.signal("gateway-0", "SIGKILL");
+  await shows(".banner", "The gateway cannot be reached");
+  await drop("offline.json", file);
+  await shows("#verdict", "offline.json");
+  await shows("#verdict", `Spent in round ${result.round}`);
+  await paste(result.stateId);
+  await shows("#verdict", "The gateway gave no proof");
+  await look("unreachable");
+  local.restart("gateway-0");
+  await shows("#condition", "Live");
+  await shows("#rounds tbody th", new RegExp(`^${(await client.latest()).header.round + 1}$`));
+});

@@ -1,0 +1,184 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/sys/pidfile"
+)
+
+// stagingDir holds a restore until it is whole and checked.
+const stagingDir = "restoring.tmp"
+
+// Restored describes a finished restore.
+type Restored struct {
+	Manifest
+	Leaves uint64 `json:"leaves"`
+	// SetAside is where the data that was replaced went, if there was any.
+	SetAside string `json:"set_aside,omitempty"`
+	// MissingKeys must be copied into the folder before the node can start.
+	MissingKeys []string `json:"missing_keys"`
+}
+
+// Restore brings a backup back into dir, which is new or is the folder of the
+// same node. That folder keeps its own settings, roster and keys. Data that is
+// there already is an error, unless replace is set, which sets it aside. Nothing
+// is ever deleted, and nothing changes until all of the backup has been checked.
+func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progress inspect.Progress) (result Restored, err error) {
+	r, err := newReader(in)
+	if err != nil {
+		return result, err
+	}
+	result.Manifest = r.Manifest
+	if !config.Exists(dir) {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return result, err
+		}
+		defer os.Remove(dir) // which fails, unless nothing was restored
+	}
+	lock, err := pidfile.Acquire(filepath.Join(dir, config.PIDFile))
+	if errors.Is(err, pidfile.ErrHeld) {
+		return result, fmt.Errorf("the node in %s is %w: stop it first", dir, err)
+	} else if err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, lock.Release()) }()
+
+	p := &place{dir: dir}
+	if err := p.survey(r.Manifest, replace); err != nil {
+		return result, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(p.staging)) }()
+	found, err := stage(ctx, r, p.staging, progress)
+	if err != nil {
+		return result, err
+	}
+	result.Leaves = found.Leaves
+	if result.SetAside, err = p.install(); err != nil {
+		return result, err
+	}
+	f, err := config.Load(dir)
+	if err == nil {
+		result.MissingKeys = missingKeys(f)
+	}
+	return result, err
+}
+
+// place is where a restore goes.
+type place struct {
+	dir     string
+	data    string // dir's data folder, or where that links to
+	staging string // on data's file system
+	own     bool   // the folder is new, or has the same name and key as the backup
+	taken   bool   // data has something in it
+}
+
+// survey refuses a folder that the backup does not belong in.
+func (p *place) survey(m Manifest, replace bool) (err error) {
+	p.data = filepath.Join(p.dir, config.DataDir)
+	if config.Exists(p.data) {
+		if p.data, err = filepath.EvalSymlinks(p.data); err != nil {
+			return err
+		}
+	}
+	p.staging = filepath.Join(filepath.Dir(p.data), stagingDir)
+	if config.Exists(filepath.Join(p.dir, config.ConfigFile)) {
+		err = p.surveyNode(m)
+	} else {
+		p.own, err = true, p.surveyNew()
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := os.ReadDir(p.data)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if p.taken = len(stored) > 0; p.taken && !replace {
+		return fmt.Errorf("%s is not empty, and may be newer than the backup: --replace sets it aside", p.data)
+	}
+	return os.RemoveAll(p.staging) // of a restore that was killed
+}
+
+func (p *place) surveyNode(m Manifest) error {
+	f, err := config.Load(p.dir)
+	if err != nil {
+		return fmt.Errorf("%w\nMend that, or restore into a new folder", err)
+	}
+	p.own = f.Name == m.Node && f.PublicKey == m.PublicKey
+	of, _ := roster.ParseName(m.Node)
+	self := f.Self()
+	switch {
+	case f.Network.ID != m.Network:
+		return fmt.Errorf("the backup is of network %s, and %s is of network %s", m.Network, p.dir, f.Network.ID)
+	case p.own:
+	case m.Running && of.Role == roster.Aggregator && self.Role == of.Role && self.Shard == of.Shard:
+		// It holds only what is certified, which is the same for every replica of the shard.
+	case f.Name == m.Node:
+		return fmt.Errorf("the backup is of an earlier %s, which had another key", m.Node)
+	default:
+		return fmt.Errorf("the backup is of %s, and %s is the folder of %s", m.Node, p.dir, f.Name)
+	}
+	return nil
+}
+
+// surveyNew allows a folder that has only been given its keys and its disk.
+func (p *place) surveyNew() error {
+	entries, err := os.ReadDir(p.dir)
+	for _, e := range entries {
+		if !slices.Contains([]string{config.PIDFile, config.DataDir, stagingDir, lostAndFound}, e.Name()) && !slices.Contains(keyFiles, e.Name()) {
+			return fmt.Errorf("%s has %s in it, but is not a node's folder: restore into a new or empty folder", p.dir, e.Name())
+		}
+	}
+	return err
+}
+
+// install moves the staged data in, and then the files that the folder lacks.
+func (p *place) install() (setAside string, err error) {
+	if p.taken {
+		setAside = p.data + ".before-restore-" + time.Now().UTC().Format("20060102T150405.000")
+		err = config.Rename(p.data, setAside)
+	} else if config.Exists(p.data) {
+		err = os.Remove(p.data)
+	}
+	if err != nil {
+		return "", fmt.Errorf("%w; if data is a mount point, mount the disk elsewhere and make data a link to a folder on it", err)
+	}
+	if err := config.Rename(filepath.Join(p.staging, config.DataDir), p.data); err != nil || !p.own {
+		return setAside, err
+	}
+	for _, name := range slices.Concat(keyFiles, settingFiles) {
+		if from, to := filepath.Join(p.staging, name), filepath.Join(p.dir, name); config.Exists(from) && !config.Exists(to) {
+			if err := moveFile(from, to); err != nil {
+				return setAside, err
+			}
+		}
+	}
+	return setAside, config.SyncDir(filepath.Dir(filepath.Clean(p.dir)))
+}
+
+// moveFile copies where the two names are on different file systems.
+func moveFile(from, to string) error {
+	if config.Rename(from, to) == nil {
+		return nil
+	}
+	in, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	return CreateFile(to, func(out io.Writer) error {
+		_, err := io.Copy(out, in)
+		return err
+	})
+}

@@ -1,0 +1,149 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"strings"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/backup/feed"
+	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// feedPatience outlasts the restart of a large replica.
+	feedPatience = 2 * time.Minute
+	// maxGlimpses bounds the tries to read a certifier's files between two writes.
+	maxGlimpses = 200
+)
+
+func (t *taker) runningReplica() error {
+	key, err := t.folder.Key()
+	if err != nil {
+		return fmt.Errorf("a running replica gives its leaves only to someone who can read its key: %w", err)
+	}
+	source := feed.Client{Address: t.folder.AdminAddress(), Key: key, Patience: feedPatience}
+	head, err := source.Head(t.ctx)
+	if err != nil {
+		return err
+	}
+	t.Round = head.Round
+	roots, size, err := t.verifyRounds()
+	if err == nil {
+		err = t.begin()
+	}
+	if err == nil {
+		err = t.copyFile(path.Join(config.DataDir, rounds.Dir, history.RoundsFile), size)
+	}
+	for s := int(head.First); s <= int(head.Last) && err == nil; s++ {
+		t.Progress("copying leaves", float64(s-int(head.First))/float64(1+int(head.Last-head.First)))
+		t.w.put(kindSubtree, []byte{uint8(s), head.Last})
+		err = t.copySubtree(source, uint8(s), roots[s])
+	}
+	return err
+}
+
+// verifyRounds returns the roots of the backup's round, and where it ends in the history's file.
+func (t *taker) verifyRounds() (*proof.Roots, int64, error) {
+	var first sync.Once
+	var damage error
+	latest := t.folder.Genesis
+	size, err := inspect.Rounds(t.folder, t.Round, 1, func(round chain.Round) error {
+		latest = round.Block
+		t.Progress("verifying rounds", float64(round.Header.Round)/float64(t.Round))
+		return t.ctx.Err()
+	}, func(_ string, problem error) { first.Do(func() { damage = problem }) })
+	if err != nil {
+		return nil, 0, err
+	}
+	if damage == nil && latest.Header.Round != t.Round {
+		damage = fmt.Errorf("it ends at round %d, and the node is at %d", latest.Header.Round, t.Round)
+	}
+	if damage != nil {
+		return nil, 0, fmt.Errorf("this replica's history is damaged, so back up another: %w", damage)
+	}
+	return latest.Roots, size, nil
+}
+
+func (t *taker) copySubtree(source feed.Source, subtree uint8, root proof.Hash) error {
+	var encoded []byte
+	leaves, err := inspect.Subtree(t.ctx, root, func(visit func([]proof.Leaf) error) error {
+		for start := (proof.Hash{subtree}); start[0] == subtree; {
+			page, next, err := source.Leaves(t.ctx, t.Round, start)
+			if err == nil {
+				err = visit(page)
+			}
+			if err == nil {
+				encoded = wire.AppendLeaves(encoded[:0], page)
+				_, err = t.w.Write(encoded)
+			}
+			if err != nil {
+				return err
+			}
+			start = next
+		}
+		return nil
+	})
+	if t.Leaves += leaves; err != nil {
+		return fmt.Errorf("subtree %d at round %d: %w", subtree, t.Round, err)
+	}
+	return nil
+}
+
+// runningCertifier reads the few small files until it has a copy that verifies.
+// One that was read during a write does not.
+func (t *taker) runningCertifier() error {
+	var names []string
+	var contents [][]byte
+	var err error
+	for range maxGlimpses {
+		if names, contents, err = t.glimpse(); err == nil || t.ctx.Err() != nil {
+			break
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot get a good copy of the certifier's state; stop it, and run `keelstone check`: %w", err)
+	}
+	err = t.begin()
+	for i := 0; i < len(names) && err == nil; i++ {
+		t.w.put(kindFile, []byte(names[i]))
+		_, err = t.w.Write(contents[i])
+	}
+	return err
+}
+
+func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
+	if names, err = dataFiles(t.folder); err != nil {
+		return nil, nil, err
+	}
+	copied := disk.NewMem()
+	for _, name := range names {
+		data, err := os.ReadFile(t.folder.Path(name))
+		if err == nil {
+			err = disk.Replace(copied, strings.TrimPrefix(name, config.DataDir+"/"), func(f disk.File) error {
+				_, err := f.WriteAt(data, 0)
+				return err
+			})
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+		contents = append(contents, data)
+	}
+	t.Round = certifier.Inspect(copied, t.folder.Network, t.folder.Roster, func(file string, problem error) {
+		err = errors.Join(err, fmt.Errorf("%s: %w", file, problem))
+	}).Round
+	return names, contents, err
+}

@@ -1,0 +1,171 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/sys/pidfile"
+)
+
+// Options say how to take a backup.
+type Options struct {
+	// Keys puts the folder's private keys in the backup.
+	Keys bool
+	// Rate bounds the bytes a second that are taken from a running node. Zero is no bound.
+	Rate     int64
+	Progress inspect.Progress
+}
+
+// Taken describes a finished backup.
+type Taken struct {
+	Manifest
+	Leaves uint64 `json:"leaves"`
+	Bytes  int64  `json:"bytes"`
+}
+
+// taker is a backup in progress.
+type taker struct {
+	Options
+	Taken
+	ctx    context.Context
+	folder *config.Folder
+	out    io.Writer
+	w      *writer
+}
+
+// Take writes a backup of f, whether or not its node runs. After an error, what
+// it wrote lacks its end, so it cannot be restored.
+func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Taken, error) {
+	t := &taker{Options: o, ctx: ctx, folder: f, out: out}
+	t.Manifest = Manifest{
+		Node: f.Name, Network: f.Network.ID, PublicKey: f.PublicKey, Keys: o.Keys,
+		Taken: time.Now().UTC().Truncate(time.Second), Running: pidfile.Held(f.Path(config.PIDFile)),
+	}
+	var err error
+	switch role := f.Self().Role; {
+	case !t.Running:
+		err = t.stopped()
+	case role == roster.Aggregator:
+		err = t.runningReplica()
+	case role == roster.Certifier:
+		err = t.runningCertifier()
+	case role == roster.Gateway:
+		err = t.begin()
+	default:
+		err = errors.New("a command is changing the network: back up the operator's folder once it has finished")
+	}
+	if err == nil {
+		err = t.w.finish()
+		t.Bytes = t.w.size
+	}
+	return t.Taken, err
+}
+
+// begin writes the manifest, and the files outside data/. Imported leaves are
+// left out for a running replica, whose tree has them.
+func (t *taker) begin() error {
+	out := paced{t.ctx, t.out, nil}
+	if t.Running && t.Rate > 0 {
+		out.limit = rate.NewLimiter(rate.Limit(t.Rate), 2*maxData)
+	}
+	t.w = newWriter(out, t.Manifest)
+	names := settingFiles
+	if t.Manifest.Keys {
+		names = slices.Concat(keyFiles, names)
+	}
+	for _, name := range present(t.folder, names) {
+		if name == config.ShareFile && t.Running {
+			continue
+		}
+		if err := t.copyFile(name, -1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// copyFile adds the first size bytes of a file, or all of it if size is negative.
+func (t *taker) copyFile(name string, size int64) error {
+	file, err := os.Open(t.folder.Path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if size < 0 {
+		info, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		size = info.Size()
+	}
+	t.w.put(kindFile, []byte(name))
+	buffer := make([]byte, min(size, maxData))
+	for done := int64(0); done < size && t.w.err == nil; {
+		n, err := io.ReadFull(file, buffer[:min(size-done, maxData)])
+		if err != nil {
+			return fmt.Errorf("read %s: %w", name, err)
+		}
+		t.w.put(kindData, buffer[:n])
+		done += int64(n)
+		t.Progress("copying "+name, float64(done)/float64(size))
+	}
+	return t.w.err
+}
+
+// stopped holds the folder's lock, so that the node cannot start meanwhile.
+func (t *taker) stopped() (err error) {
+	lock, err := pidfile.Acquire(t.folder.Path(config.PIDFile))
+	if err != nil {
+		return fmt.Errorf("lock %s: %w", t.folder.Dir, err)
+	}
+	defer func() { err = errors.Join(err, lock.Release()) }()
+	found, err := inspect.Folder(t.ctx, t.folder, t.Progress)
+	if err != nil {
+		return err
+	}
+	if err := found.Err(); err != nil {
+		return fmt.Errorf("the folder is damaged, so no backup was made; see what `keelstone check` advises:\n%w", err)
+	}
+	t.Round, t.Leaves = found.Latest.Round, found.Leaves
+	names, err := dataFiles(t.folder)
+	if err == nil {
+		err = t.begin()
+	}
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = t.copyFile(names[i], -1)
+	}
+	return err
+}
+
+// paced is a writer that keeps to a rate, if it has one, and stops with its context.
+type paced struct {
+	ctx   context.Context
+	out   io.Writer
+	limit *rate.Limiter
+}
+
+func (p paced) Write(b []byte) (int, error) {
+	err := p.ctx.Err()
+	if err == nil && p.limit != nil {
+		err = p.limit.WaitN(p.ctx, len(b))
+	}
+	if err != nil {
+		return 0, err
+	}
+	return p.out.Write(b)
+}
+
+// Stamp records in the folder that a backup of it is safely stored.
+func Stamp(f *config.Folder, t Taken) error {
+	return config.WriteFile(f.Path(StampFile), fmt.Appendf(nil, "%s round %d\n", t.Taken.Format(time.RFC3339), t.Round), 0o644)
+}

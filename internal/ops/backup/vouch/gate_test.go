@@ -1,0 +1,226 @@
+package vouch
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// stub is logic that is always ready, at the round that a test gives it.
+type stub struct {
+	env    loop.Env
+	latest wire.Latest
+}
+
+func (s *stub) Status() wire.Status {
+	return wire.Status{Ready: true, Round: s.latest.Round.Header.Round}
+}
+
+func (s *stub) Handle(from roster.Node, m any) {
+	if request, ok := m.(*wire.LatestRequest); ok {
+		answer := s.latest
+		answer.ID = request.ID
+		s.env.Send(from.Name, &answer)
+	}
+}
+
+type world struct {
+	*simloop.World
+	t     *testing.T
+	chain *chaintest.Chain
+}
+
+// newWorld has rounds up to 9, and a change of committee in round 5.
+func newWorld(t *testing.T) *world {
+	w := &world{simloop.New(1, simloop.Options{}), t, chaintest.New("vouch", proof.EmptyRoots(), 0)}
+	w.Network = w.chain.Network
+	for round := 1; round <= 9; round++ {
+		if round == 5 {
+			w.chain.HandOver(chaintest.NewKeys("second"))
+		} else {
+			w.chain.Idle()
+		}
+	}
+	return w
+}
+
+func (w *world) latest(round int) wire.Latest {
+	latest := wire.Latest{Round: w.chain.Rounds[round]}
+	if handover, _ := w.chain.Rounds[5].Handover(); round >= 5 {
+		latest.Handovers = []proof.Handover{handover}
+	}
+	return latest
+}
+
+// add starts nodes whose data has that standing, and whose logic knows latest.
+func (w *world) add(s standing, latest wire.Latest, names ...string) {
+	for _, name := range names {
+		folder := disk.NewMem()
+		n := w.AddStopped(name, func(env loop.Env) (loop.Handler, error) {
+			return Open(env, folder, func(vouched *wire.Latest) (Logic, error) {
+				logic := &stub{env, latest}
+				if vouched != nil {
+					logic.latest = *vouched
+				}
+				return logic, disk.WriteFile(env.FS, "state", nil)
+			})
+		})
+		switch s {
+		case restored:
+			w.check(MarkRestored(n.Disk))
+		case proven:
+			w.check(disk.WriteFile(n.Disk, "state", nil))
+		case unproven: // a new node
+		}
+		n.Restart()
+	}
+}
+
+func (w *world) check(err error) {
+	w.t.Helper()
+	if err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+// logic runs the world for a while, and returns the node's logic, or nil if it waits.
+func (w *world) logic(name string) *stub {
+	w.t.Helper()
+	w.Run(2 * time.Second)
+	w.check(w.Err())
+	logic, _ := w.Node(name).Handler.(*Gate).Logic().(*stub)
+	return logic
+}
+
+func (w *world) wantWaiting(name, why string) {
+	w.t.Helper()
+	if w.logic(name) != nil {
+		w.t.Fatalf("%s started %s", name, why)
+	}
+}
+
+func (w *world) wantRunning(name string, round uint64) *stub {
+	w.t.Helper()
+	logic := w.logic(name)
+	if logic == nil {
+		w.t.Fatalf("%s waits: %s", name, w.Node(name).Handler.(*Gate).Waiting())
+	}
+	if got := logic.Status().Round; got != round {
+		w.t.Fatalf("%s started at round %d, want %d", name, got, round)
+	}
+	return logic
+}
+
+func certifiers(seats ...int) (names []string) {
+	for _, seat := range seats {
+		names = append(names, roster.CertifierName(seat))
+	}
+	return names
+}
+
+func TestTwoLiarsAndAStalePeerAreTooFewToVouch(t *testing.T) {
+	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+		w := newWorld(t)
+		w.add(restored, w.latest(2), name, "certifier-1")
+		w.add(proven, w.latest(2), certifiers(2, 3, 4)...)
+		w.add(proven, w.latest(2), "aggregator-0-1")
+		w.wantWaiting(name, "on the word of three certifiers and one replica")
+		w.add(proven, w.latest(9), "certifier-5")
+		if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 {
+			t.Fatalf("it was told of %d handovers", len(got))
+		}
+	}
+}
+
+func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
+	w := newWorld(t)
+	forged := w.latest(9)
+	forged.Round.Header.Round++
+	w.add(restored, w.latest(2), "certifier-0")
+	w.add(proven, w.latest(8), certifiers(1, 2, 3)...)
+	w.add(proven, forged, "certifier-4")
+	w.add(proven, wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
+	w.wantWaiting("certifier-0", "on a forged round, or the genesis")
+	w.add(proven, w.latest(8), "certifier-6")
+	w.wantRunning("certifier-0", 8)
+}
+
+func TestMostOfShardZeroVouchesForCertifiersOnly(t *testing.T) {
+	w := newWorld(t)
+	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), "aggregator-0-0")...)
+	w.add(proven, w.latest(9), "aggregator-0-1")
+	w.add(proven, w.latest(4), "aggregator-0-2")
+	w.wantRunning("certifier-0", 9)
+	w.wantWaiting("aggregator-0-0", "before the restored certifiers had seen a new round")
+}
+
+func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
+	w := newWorld(t)
+	fresh := certifiers(1, 2, 3, 4)
+	w.add(restored, w.latest(2), "aggregator-0-0")
+	w.add(unproven, w.latest(3), fresh...) // as if a stale peer had told them
+	w.wantWaiting("aggregator-0-0", "on the word of new peers")
+	for _, name := range fresh {
+		w.Node(name).Crash()
+		w.Node(name).Restart()
+	}
+	w.wantWaiting("aggregator-0-0", "once the new peers had restarted")
+	for _, name := range fresh {
+		w.logic(name).latest = w.latest(4)
+	}
+	w.wantRunning("aggregator-0-0", 4)
+}
+
+func TestAWipedNodeWaitsLikeARestoredOne(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(2), "certifier-0")
+	n := w.Node("certifier-0")
+	n.Kill()
+	n.Disk = disk.NewMem()
+	n.Restart()
+	w.wantWaiting("certifier-0", "from the genesis")
+	w.add(proven, w.latest(9), certifiers(1, 2, 3, 4)...)
+	w.wantRunning("certifier-0", 9)
+}
+
+func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
+	w := newWorld(t)
+	peers := certifiers(1, 2, 3, 4)
+	w.add(restored, w.latest(2), "certifier-0")
+	w.add(proven, w.latest(8), peers...)
+	restartAlone := func() {
+		w.Node("certifier-1").Kill()
+		w.Node("certifier-0").Crash()
+		w.Node("certifier-0").Restart()
+	}
+	w.wantRunning("certifier-0", 8)
+	restartAlone()
+	w.wantWaiting("certifier-0", "on what it was told before a crash")
+
+	w.Node("certifier-1").Restart()
+	w.wantRunning("certifier-0", 8).latest = w.latest(9)
+	w.Run(time.Second)
+	restartAlone()
+	w.wantRunning("certifier-0", 2)
+}
+
+func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
+	w := newWorld(t)
+	replicas := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
+	w.add(restored, w.latest(2), append(replicas, "certifier-0")...)
+	for _, name := range replicas {
+		w.wantWaiting(name, "unasked")
+		_, err := DeclareLast(w.Node(name).Disk)
+		w.check(err)
+		w.wantRunning(name, 2)
+	}
+	w.wantWaiting("certifier-0", "on another operator's word")
+}

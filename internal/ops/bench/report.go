@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/sys/exactjson"
+	"keelstone.example/keelstone/proof"
+)
+
+const reportVersion = 1
+
+// Tallies holds a Tally for each kind of request.
+type Tallies [kinds]Tally
+
+// UnmarshalJSON reads exactly one for each kind.
+func (t *Tallies) UnmarshalJSON(data []byte) error {
+	return exactjson.List(data, t[:], "kinds of request")
+}
+
+// Counts are how requests ended. The others add up to Offered.
+type Counts struct {
+	Offered   uint64 `json:"offered"`
+	Certified uint64 `json:"certified"`
+	Conflicts uint64 `json:"conflicts"`
+	Expired   uint64 `json:"expired"`
+	Refused   uint64 `json:"refused"`
+	Unknown   uint64 `json:"unknown"`
+	Wrong     uint64 `json:"wrong"`
+	Spent     uint64 `json:"spent,omitzero"`
+	Unspent   uint64 `json:"unspent,omitzero"`
+}
+
+func (c *Counts) fields() [9]*uint64 {
+	return [...]*uint64{&c.Offered, &c.Certified, &c.Conflicts, &c.Expired, &c.Refused, &c.Unknown, &c.Wrong, &c.Spent, &c.Unspent}
+}
+
+// add may read other during a run.
+func (c *Counts) add(other *Counts) {
+	from := other.fields()
+	for i, field := range c.fields() {
+		*field += atomic.LoadUint64(from[i])
+	}
+}
+
+// Tally is some requests' outcomes, and the waits of those that got their answer.
+type Tally struct {
+	Counts
+	Wait Histogram `json:"wait"`
+}
+
+func (t *Tally) add(other *Tally) {
+	t.Counts.add(&other.Counts)
+	t.Wait.add(&other.Wait)
+}
+
+// Second is one second of a run.
+type Second struct {
+	Fresh  Tally  `json:"fresh"`  // the fresh spends that were due in it
+	Proofs uint64 `json:"proofs"` // the certified answers that arrived in it, to fresh spends and rivals
+}
+
+// Report is the raw result of one run, or of several merged. While a run lasts,
+// its counters are used atomically.
+type Report struct {
+	Version     int           `json:"bench_report"`
+	Network     proof.Hash    `json:"network"`
+	Runs        []proof.Hash  `json:"runs"` // random names, so that none is merged twice
+	Seed        uint64        `json:"seed"`
+	Start       time.Time     `json:"start"`
+	Duration    time.Duration `json:"duration_ns"`
+	Interrupted bool          `json:"interrupted"`
+	Connections int           `json:"connections"`
+	CPU         time.Duration `json:"cpu_ns"`
+
+	Seconds     []Second                       `json:"seconds"`
+	Kinds       Tallies                        `json:"kinds"` // of all but fresh spends
+	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
+	RefusalWait Histogram                      `json:"refusal_wait"`
+	SendLag     Histogram                      `json:"send_lag"`
+	FirstProof  int64                          `json:"first_proof_ns"` // 0 if there was none
+	LastProof   int64                          `json:"last_proof_ns"`
+
+	Unverified uint64   `json:"unverified"` // answers that the client threw away and asked for again
+	Unsent     uint64   `json:"unsent"`     // requests that bench had no room for
+	Unground   uint64   `json:"unground"`   // "full" spends that found no full bucket in time
+	Examples   []string `json:"examples"`   // of wrong answers
+}
+
+func newReport(c Config) *Report {
+	return &Report{
+		Version: reportVersion, Network: c.Network.ID, Runs: []proof.Hash{randomHash()}, Seed: c.Seed,
+		Duration: c.Duration, Connections: c.Connections, Seconds: make([]Second, wholeSeconds(c.Duration)),
+	}
+}
+
+func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time.Second) }
+
+func (r *Report) tally(e *expectation) *Tally {
+	if e.kind == fresh {
+		return &r.Seconds[e.at/time.Second].Fresh
+	}
+	return &r.Kinds[e.kind]
+}
+
+// record counts a final result that is not wrong.
+func (r *Report) record(e *expectation, result *client.Result, now time.Duration) {
+	t, ordinary := r.tally(e), e.kind == fresh || e.kind == rival
+	counter, answered := &t.Unknown, true
+	switch result.Outcome {
+	case client.Certified:
+		if counter = &t.Certified; ordinary {
+			r.recordProof(now)
+		}
+	case client.Conflict:
+		counter = &t.Conflicts
+	case client.Spent:
+		counter = &t.Spent
+	case client.Unspent:
+		counter = &t.Unspent
+	case client.Expired:
+		counter, answered = &t.Expired, false
+	case client.Refused:
+		if counter, answered = &t.Refused, e.kind == forged; ordinary {
+			r.recordRefusal(result.Refusal, now-e.at)
+		}
+	default:
+		answered = false
+	}
+	atomic.AddUint64(counter, 1)
+	if answered {
+		t.Wait.record(now - e.at)
+	}
+}
+
+func (r *Report) recordProof(now time.Duration) {
+	if second := int(now / time.Second); second < len(r.Seconds) {
+		atomic.AddUint64(&r.Seconds[second].Proofs, 1)
+	}
+	// To the millisecond, so that most answers only read these.
+	if at := int64(now); at > atomic.LoadInt64(&r.LastProof)+int64(time.Millisecond) {
+		atomic.CompareAndSwapInt64(&r.FirstProof, 0, at)
+		atomic.StoreInt64(&r.LastProof, at)
+	}
+}
+
+func (r *Report) recordRefusal(why client.Refusal, wait time.Duration) {
+	if int(why) >= len(r.Refusals) {
+		why = 0
+	}
+	atomic.AddUint64(&r.Refusals[why], 1)
+	r.RefusalWait.record(wait)
+}
+
+// progress describes a run that is still going.
+func (r *Report) progress(inFlight int64) string {
+	var c Counts
+	for i := range r.Seconds {
+		c.add(&r.Seconds[i].Fresh.Counts)
+	}
+	c.add(&r.Kinds[rival].Counts)
+	return fmt.Sprintf("%d offered, %d certified, %d refused, %d expired, %d unknown, %d wrong; %d requests waiting",
+		c.Offered, c.Certified, c.Refused, c.Expired, c.Unknown, c.Wrong, inFlight)
+}

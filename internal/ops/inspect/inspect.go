@@ -1,0 +1,112 @@
+// Package inspect checks a stopped node's folder, and changes nothing in it. It
+// trusts only the network file: every certificate is verified from the genesis
+// on, and every subtree is rebuilt and compared with a certified root.
+package inspect
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path"
+	"strings"
+	"sync"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxListed bounds the damage that a Result describes.
+const maxListed = 100
+
+// Progress is told how much of a step is done, from 0 to 1, from any goroutine.
+type Progress func(step string, done float64)
+
+// Damage is one thing that is wrong.
+type Damage struct {
+	File    string `json:"file"` // relative to the node's folder
+	Problem string `json:"problem"`
+}
+
+// Result says what a folder holds, and what is wrong with it.
+type Result struct {
+	// Latest is the newest certified round stored.
+	Latest proof.Header
+	// TreeRound is the round up to which every subtree is on disk. The log has the rest.
+	TreeRound uint64
+	// Subtrees matched their certified roots, and have Leaves.
+	Subtrees   int
+	Leaves     uint64
+	LogEntries int
+
+	Damage   []Damage
+	Unlisted int // more damage than that
+
+	mu sync.Mutex
+}
+
+// Err describes the damage, or is nil if there is none.
+func (r *Result) Err() error {
+	var lines []string
+	for _, d := range r.Damage {
+		lines = append(lines, d.File+": "+d.Problem)
+	}
+	if r.Unlisted > 0 {
+		lines = append(lines, fmt.Sprintf("and %d more", r.Unlisted))
+	}
+	if lines == nil {
+		return nil
+	}
+	return errors.New(strings.Join(lines, "\n"))
+}
+
+// in returns a Report for the files under dir.
+func (r *Result) in(dir ...string) disk.Report {
+	return func(file string, problem error) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if len(r.Damage) == maxListed {
+			r.Unlisted++
+			return
+		}
+		r.Damage = append(r.Damage, Damage{path.Join(path.Join(dir...), file), strings.ReplaceAll(problem.Error(), "\n", "; ")})
+	}
+}
+
+// Folder checks everything in f. An error means that it could not finish.
+func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
+	r := &Result{Latest: f.Network.Genesis}
+	r.checkSettings(f)
+	var err error
+	switch f.Self().Role {
+	case roster.Certifier:
+		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
+	case roster.Aggregator:
+		err = (&replica{r, f, progress}).check(ctx)
+	}
+	return r, errors.Join(err, ctx.Err())
+}
+
+// checkSettings checks the files that config.Load leaves for later. A key may be
+// kept elsewhere, so a missing one is no damage.
+func (r *Result) checkSettings(f *config.Folder) {
+	check := func(name string, err error) {
+		if err != nil && config.Exists(f.Path(name)) {
+			r.in()(name, err)
+		}
+	}
+	_, err := f.Key()
+	check(config.KeyFile, err)
+	_, err = f.Consent()
+	check(config.ApprovedFile, err)
+	_, err = f.Effective(config.Settings{})
+	check(config.UpFile, err)
+	_, err = gateway.ListTokens(f.Path(config.TokensFile))
+	check(config.TokensFile, err)
+	_, err = tls.LoadX509KeyPair(f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile))
+	check(config.TLSKeyFile, err)
+}

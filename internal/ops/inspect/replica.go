@@ -1,0 +1,203 @@
+package inspect
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxWorkers bounds the subtrees or certificates that are checked at once.
+const maxWorkers = 8
+
+func workers() int { return min(runtime.GOMAXPROCS(0), maxWorkers) }
+
+// replica is the check of an aggregator's folder.
+type replica struct {
+	*Result
+	folder   *config.Folder
+	progress Progress
+}
+
+// Frozen returns one of the folders under a node's data folder, for reading.
+func Frozen(f *config.Folder, dir string) disk.FS {
+	return disk.Frozen(filepath.Join(f.Path(config.DataDir), dir))
+}
+
+func (c *replica) check(ctx context.Context) error {
+	report := c.in(config.DataDir, ledger.Dir)
+	store, err := leafstore.Inspect(Frozen(c.folder, ledger.Dir), report)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	roots, cut, err := c.checkRounds(ctx, store)
+	if err != nil {
+		return err
+	}
+	c.checkLeaves(ctx, store, roots, report)
+	c.checkRange(store, cut, report)
+	c.checkShare(ctx)
+	c.LogEntries, err = wal.Inspect(Frozen(c.folder, shardlog.Dir), c.in(config.DataDir, shardlog.Dir))
+	return err
+}
+
+// checkRounds returns the certified roots of the rounds that the subtrees are
+// at, and the newest cut.
+func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[uint64]*proof.Roots, proof.Cut, error) {
+	roots, cut, highest := map[uint64]*proof.Roots{}, c.folder.Genesis.Cut, uint64(1)
+	for s := range proof.Subtrees {
+		round, _ := store.Round(uint8(s))
+		roots[round], highest = nil, max(highest, round)
+	}
+	roots[0] = c.folder.Genesis.Roots
+	report := c.in(config.DataDir, rounds.Dir)
+	_, err := Rounds(c.folder, math.MaxUint64, workers(), func(round chain.Round) error {
+		if _, wanted := roots[round.Header.Round]; wanted {
+			roots[round.Header.Round] = round.Roots
+		}
+		c.Latest, cut = round.Header, round.Cut
+		c.progress("verifying rounds", min(1, float64(round.Header.Round)/float64(highest)))
+		return ctx.Err()
+	}, report)
+	return roots, cut, errors.Join(err, history.InspectIndex(Frozen(c.folder, rounds.Dir), report))
+}
+
+// Rounds is history.Inspect for an aggregator's folder, with every certificate
+// verified by the time that it returns. report must be safe for concurrent use.
+func Rounds(f *config.Folder, limit uint64, workers int, visit func(chain.Round) error, report disk.Report) (size int64, err error) {
+	verifier := proof.NewVerifier(f.Network)
+	blame := func(round chain.Round, err error) {
+		if err != nil {
+			report(history.RoundsFile, fmt.Errorf("the certificate of round %d: %w", round.Header.Round, err))
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(workers)
+	size, err = history.Inspect(Frozen(f, rounds.Dir), f.Genesis, limit, func(round chain.Round) error {
+		if handover, ok := round.Handover(); ok { // before any round of the next epoch
+			blame(round, verifier.Learn(handover))
+			return visit(round)
+		}
+		group.Go(func() error {
+			_, err := verifier.VerifyVotes(round.Checkpoint())
+			blame(round, err)
+			return nil
+		})
+		return visit(round)
+	}, report)
+	return size, errors.Join(err, group.Wait())
+}
+
+// Subtree rebuilds a subtree from scan, compares it with its certified root, and
+// returns how many leaves it has.
+func Subtree(ctx context.Context, root proof.Hash, scan tree.Scan) (leaves uint64, err error) {
+	got, err := tree.SubtreeRoot(proof.Standard, func(visit func([]proof.Leaf) error) error {
+		return scan(func(batch []proof.Leaf) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			leaves += uint64(len(batch))
+			return visit(batch)
+		})
+	})
+	if err == nil && got != root {
+		err = fmt.Errorf("its leaves give the root %s, but %s was certified", got, root)
+	}
+	return leaves, err
+}
+
+// eachSubtree runs check for every subtree, several at once.
+func (c *replica) eachSubtree(step string, check func(subtree uint8)) {
+	var group errgroup.Group
+	var done atomic.Int64
+	group.SetLimit(workers())
+	for s := range proof.Subtrees {
+		group.Go(func() error {
+			check(uint8(s))
+			c.progress(step, float64(done.Add(1))/proof.Subtrees)
+			return nil
+		})
+	}
+	_ = group.Wait() // check reports its own errors
+}
+
+func (c *replica) checkLeaves(ctx context.Context, store *leafstore.Store, roots map[uint64]*proof.Roots, report disk.Report) {
+	c.eachSubtree("rebuilding the tree", func(s uint8) {
+		round, held := store.Round(s)
+		if !held {
+			return
+		}
+		if roots[round] == nil {
+			report(leafstore.DataFile, fmt.Errorf("subtree %d cannot be checked, as the history lacks its round, %d", s, round))
+			return
+		}
+		leaves, err := Subtree(ctx, roots[round][s], func(visit func([]proof.Leaf) error) error { return store.Scan(s, 0, round, visit) })
+		if err != nil {
+			report(leafstore.DataFile, fmt.Errorf("subtree %d at round %d: %w", s, round, err))
+			return
+		}
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if c.Subtrees == 0 || round < c.TreeRound {
+			c.TreeRound = round
+		}
+		c.Subtrees, c.Leaves = c.Subtrees+1, c.Leaves+leaves
+	})
+}
+
+// checkRange reports the shard's subtrees that the store lacks, unless the
+// replica has stored nothing yet.
+func (c *replica) checkRange(store *leafstore.Store, cut proof.Cut, report disk.Report) {
+	span, born := cut.Of(c.folder.Self().Shard)
+	var lacking []int
+	for s := int(span.First); born && s <= int(span.Last); s++ {
+		if _, held := store.Round(uint8(s)); !held {
+			lacking = append(lacking, s)
+		}
+	}
+	if len(lacking) > 0 && (c.Subtrees > 0 || c.Latest.Round > 0) {
+		report(leafstore.DataFile, fmt.Errorf("it lacks %d of the shard's subtrees, starting with subtree %d", len(lacking), lacking[0]))
+	}
+}
+
+func (c *replica) checkShare(ctx context.Context) {
+	name := c.folder.Path(config.ShareFile)
+	if !config.Exists(name) {
+		return
+	}
+	share, err := genesis.OpenShare(name)
+	if err != nil {
+		c.in()(config.ShareFile, err)
+		return
+	}
+	defer share.Close()
+	first, last := share.Range()
+	c.eachSubtree("checking the imported leaves", func(s uint8) {
+		if s < first || s > last {
+			return
+		}
+		_, err := Subtree(ctx, c.folder.Genesis.Roots[s], func(visit func([]proof.Leaf) error) error { return share.Scan(s, visit) })
+		if err != nil {
+			c.in()(config.ShareFile, fmt.Errorf("subtree %d: %w", s, err))
+		}
+	})
+}

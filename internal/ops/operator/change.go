@@ -1,0 +1,275 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/internal/sys/pidfile"
+	"keelstone.example/keelstone/proof"
+)
+
+// A change lies in pendingDir: its record, roster and network file, and its
+// node folders under foldersDir.
+const (
+	pendingDir = "pending"
+	recordFile = "change.json"
+	foldersDir = "folders"
+)
+
+const (
+	pollEvery = 250 * time.Millisecond
+	// handoverTime lets a leaving node hand over while its peers still trust its key.
+	handoverTime = 500 * time.Millisecond
+	// exitPatience is how long a leaving node on this machine may take to stop.
+	exitPatience = 15 * time.Second
+)
+
+// Change is the record of one change.
+type Change struct {
+	Version int `json:"version"`
+	// Request tells a command that is run again from a different one.
+	Request string `json:"request"`
+	// Joining are the nodes that get new folders, and Leaving the one that is replaced.
+	Joining []roster.Node `json:"joining"`
+	Leaving *roster.Node  `json:"leaving,omitzero"`
+}
+
+// draft is a change that is still being planned.
+type draft struct {
+	Change
+	roster      *roster.Roster
+	network     *proof.Network
+	site        *setup.Site
+	clientNames []string // of a joining gateway
+}
+
+// FolderOf returns where n's folder is.
+func (o *Operator) FolderOf(n roster.Node) string {
+	return filepath.Join(o.root, setup.NewSite(o.Folder).Path(n))
+}
+
+// Spread reports whether the network was made for many machines.
+func (o *Operator) Spread() bool { return setup.NewSite(o.Folder).Spread() }
+
+// begin plans and publishes a change, or resumes it if it was begun before.
+// Any other change that was left half done is first carried through.
+func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, *Survey) error) (*Change, error) {
+	pending, err := o.Resume(ctx)
+	if err != nil || pending != nil && pending.Request == request {
+		return pending, err
+	}
+	survey, err := o.Survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	folder, network := *o.Folder, *o.Network
+	folder.Network = &network
+	d := &draft{Change: Change{Version: config.Version, Request: request}, network: &network, site: setup.NewSite(&folder)}
+	d.roster = o.Roster.Next()
+	if err := plan(d, survey); err != nil {
+		return nil, err
+	}
+	if err := o.commit(d); err != nil {
+		return nil, err
+	}
+	return o.Resume(ctx)
+}
+
+// commit signs the draft and makes it the pending change.
+func (o *Operator) commit(d *draft) (err error) {
+	if err := o.Roster.CheckSuccessor(d.roster); err != nil {
+		return err
+	}
+	folder := d.site.Operator
+	folder.Roster = d.roster
+	if folder.SignedRoster, err = d.roster.Sign(o.Network.ID, o.key); err != nil {
+		return err
+	}
+	if err := o.forget(); err != nil {
+		return err
+	}
+	scratch := o.Path(pendingDir + disk.TempSuffix)
+	for _, n := range d.Joining {
+		if err := d.site.Write(filepath.Join(scratch, foldersDir), n, d.clientNames); err != nil {
+			return err
+		}
+	}
+	err = errors.Join(
+		config.SyncDir(filepath.Join(scratch, foldersDir)),
+		config.WriteFile(filepath.Join(scratch, config.RosterFile), folder.SignedRoster, 0o644),
+		config.WriteFile(filepath.Join(scratch, config.NetworkFile), d.network.Encode(), 0o644),
+		config.WriteJSON(filepath.Join(scratch, recordFile), d.Change),
+	)
+	if err != nil {
+		return err
+	}
+	crashPoint("staged")
+	return config.Rename(scratch, o.Path(pendingDir))
+}
+
+// forget removes the pending change, in one step, and any scratch folder.
+func (o *Operator) forget() error {
+	scratch := o.Path(pendingDir + disk.TempSuffix)
+	if err := os.RemoveAll(scratch); err != nil {
+		return err
+	}
+	if err := config.Rename(o.Path(pendingDir), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return os.RemoveAll(scratch)
+}
+
+// Resume publishes the pending change and puts its folders in place. It returns
+// nil if there is none.
+func (o *Operator) Resume(ctx context.Context) (*Change, error) {
+	c := new(Change)
+	if err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), c); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	crashPoint("committed")
+	if err := o.adoptPending(); err != nil {
+		return nil, err
+	}
+	if c.Leaving != nil {
+		if _, err := gossip.Call(ctx, o.transport, *c.Leaving, o.SignedRoster); err == nil {
+			time.Sleep(handoverTime)
+		}
+	}
+	crashPoint("adopted")
+	survey, err := o.Survey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
+	crashPoint("published")
+	for _, n := range c.Joining {
+		if err := o.install(ctx, n, c.Leaving); err != nil {
+			return nil, err
+		}
+		crashPoint("installed")
+	}
+	return c, nil
+}
+
+func (o *Operator) adoptPending() error {
+	signed, err := os.ReadFile(o.Path(filepath.Join(pendingDir, config.RosterFile)))
+	if err != nil {
+		return err
+	}
+	next, err := o.OpenRoster(signed)
+	if err != nil || next.Version <= o.Roster.Version {
+		return err
+	}
+	network, err := proof.LoadNetwork(o.Path(filepath.Join(pendingDir, config.NetworkFile)))
+	if err != nil {
+		return err
+	}
+	if len(network.Gateways) > len(o.Network.Gateways) {
+		for _, dir := range []string{o.root, o.Dir} {
+			if err := config.WriteFile(filepath.Join(dir, config.NetworkFile), network.Encode(), 0o644); err != nil {
+				return err
+			}
+		}
+		o.Network = network
+	}
+	return o.adopt(next, signed)
+}
+
+// install moves a new node's folder into place, and the one that it replaces aside.
+func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.Node) error {
+	staged := o.Path(filepath.Join(pendingDir, foldersDir, setup.NewSite(o.Folder).Path(n)))
+	if !config.Exists(staged) {
+		return nil
+	}
+	if leaving != nil {
+		if err := o.retire(ctx, *leaving); err != nil {
+			return err
+		}
+	}
+	if master := o.Path(config.TokensFile); n.Role == roster.Gateway && config.Exists(master) {
+		if err := (&Tokens{Master: master, Copies: []string{filepath.Join(staged, config.TokensFile)}}).Publish(); err != nil {
+			return err
+		}
+	}
+	dir := o.FolderOf(n)
+	if err := os.MkdirAll(filepath.Dir(dir), 0o755); err != nil {
+		return err
+	}
+	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
+		if err := config.WriteFile(public, o.Network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(config.SyncDir(o.root), config.Rename(staged, dir)); err != nil {
+		return err
+	}
+	if o.Spread() {
+		o.Say(fmt.Sprintf("wrote %s: copy it to %s, and start it there with `keelstone node`", dir, setup.HostOf(n)))
+	} else {
+		o.Say(fmt.Sprintf("wrote %s, which `keelstone up` starts by itself (or use `keelstone node`)", dir))
+	}
+	return nil
+}
+
+// retire moves a replaced node's folder aside. Its process must be gone first,
+// because it opens files by path and would write into its successor's folder.
+func (o *Operator) retire(ctx context.Context, n roster.Node) error {
+	dir := o.FolderOf(n)
+	if !config.Exists(dir) {
+		return nil
+	}
+	for deadline := time.Now().Add(exitPatience); pidfile.Held(filepath.Join(dir, config.PIDFile)); time.Sleep(pollEvery) {
+		if ctx.Err() != nil || time.Now().After(deadline) {
+			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
+		}
+	}
+	retired := filepath.Join(o.root, setup.RetiredDir, fmt.Sprintf("%s-%x", n.Name, n.Key[:4]))
+	if err := os.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
+		return err
+	}
+	if err := config.Rename(dir, retired); err != nil {
+		return err
+	}
+	o.Say("moved the old folder to " + retired)
+	crashPoint("retired")
+	return nil
+}
+
+// await surveys the network until it shows the change, then forgets the change.
+func (o *Operator) await(ctx context.Context, what string, shown func(*Survey) bool) error {
+	for {
+		switch survey, err := o.Survey(ctx); {
+		case ctx.Err() != nil:
+			return fmt.Errorf("stopped waiting for %s; the change goes on, and the same command waits again", what)
+		case errors.Is(err, errUnreachable):
+		case err != nil:
+			return err
+		case shown(survey):
+			crashPoint("shown")
+			return o.forget()
+		}
+		o.Waiting("waiting for " + what)
+		time.Sleep(pollEvery)
+	}
+}
+
+// crashPoint ends a binary that has fault controls, if the environment names
+// this step. A command has no admin port through which to set a fault.
+func crashPoint(step string) {
+	if fault.Enabled && os.Getenv("KEELSTONE_CRASH_AT") == step {
+		os.Exit(137)
+	}
+}

@@ -1,0 +1,61 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"net/url"
+	"os"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// AddGateway adds a gateway on host, which is zero on a local network, lists it
+// in the network file, and waits until it is ready.
+func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node, error) {
+	if err := o.checkHosts(host.Name != "", "--host"); err != nil {
+		return roster.Node{}, err
+	}
+	change, err := o.begin(ctx, fmt.Sprint("add a gateway on ", host.ClientNames()), func(d *draft, _ *Survey) error {
+		number := len(d.roster.Gateways())
+		if len(d.network.Gateways) != number {
+			return fmt.Errorf("%s lists %d gateways and the roster %d: copy the newest gateway's %s over it",
+				o.Path(config.NetworkFile), len(d.network.Gateways), number, config.NetworkFile)
+		}
+		d.Joining, d.clientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
+		d.site.SkipBusyPorts(3)
+		d.network.Gateways = append(slices.Clone(d.network.Gateways), d.site.ClientURL(d.clientNames[0]))
+		return d.enlist([]setup.Host{host})
+	})
+	if err != nil {
+		return roster.Node{}, err
+	}
+	n := change.Joining[0]
+	err = o.await(ctx, n.Name+" to start", func(s *Survey) bool { return s.Ready[n.Name] })
+	return n, err
+}
+
+// RenewGateway writes a new TLS certificate and key into a gateway's folder, for
+// its host, its name in the network file, the names of the certificate that it
+// replaces, and any further aliases. It returns those names.
+func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []string, error) {
+	n, ok := o.Roster.Node(name)
+	if !ok || n.Role != roster.Gateway || n.Index >= len(o.Network.Gateways) {
+		return n, nil, fmt.Errorf("%q is not a gateway of this network; `keelstone roster show` lists them", name)
+	}
+	if !o.Spread() {
+		return n, nil, fmt.Errorf("%s binds to loopback, and has no certificate", name)
+	}
+	public, err := url.Parse(o.Network.Gateways[n.Index])
+	if err != nil {
+		return n, nil, err
+	}
+	if err := os.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
+		return n, nil, err
+	}
+	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(o.FolderOf(n)), aliases)
+	names = slices.Compact(slices.Sorted(slices.Values(names)))
+	return n, names, setup.IssueCertificate(o.Folder, o.FolderOf(n), names)
+}

@@ -1,0 +1,163 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// Move gives a replica's name to a new, empty one on host, and waits until that
+// has caught up. To its shard this is a replica that lost its disk, which
+// marks and claims already make safe, so the shard's membership never changes.
+func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, error) {
+	if err := o.checkHosts(host != "", "--host"); err != nil {
+		return roster.Node{}, err
+	}
+	change, err := o.begin(ctx, fmt.Sprintf("move %s to %s", name, host), func(d *draft, s *Survey) error {
+		old, ok := d.roster.Node(name)
+		if !ok || old.Role != roster.Aggregator {
+			return fmt.Errorf("%q is not a replica of this network; `keelstone roster show` lists them", name)
+		}
+		replicas := d.roster.Replicas(old.Shard)
+		need, ready := len(replicas)/2+1, s.countReady(replicas, name)
+		_, born := s.Latest.Cut.Of(old.Shard)
+		switch {
+		case len(replicas) < 3:
+			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
+		case born && ready < need: // before its split ends, a shard holds nothing of its own
+			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: bring them back first", old.Shard, need, ready)
+		}
+		return d.replace(old, d.site.NewKey(name), host)
+	})
+	if err != nil {
+		return roster.Node{}, err
+	}
+	err = o.await(ctx, name+" to start and catch up", func(s *Survey) bool { return s.Ready[name] })
+	return change.Joining[0], err
+}
+
+// newcomerPatience is how long a replacement that five certifiers have approved
+// waits for a newcomer whose operator holds its key.
+const newcomerPatience = 10 * time.Second
+
+// Replacement is how far a seat has come on its way to a new key.
+type Replacement struct {
+	Node roster.Node
+	// Epoch is the one in which the newcomer sits, or will once it is started.
+	Epoch  uint32
+	Seated bool
+}
+
+// ReplaceCertifier gives a seat to a new key, and waits until the old committee
+// has certified the new one. That happens once five certifiers' operators have
+// approved it, and the newcomer runs and so proves its key. A zero key is made
+// here; an empty host is the seat's present one.
+//
+// A newcomer with a key of its own may be waiting for this command to end before
+// it takes its folder. So if only its start is missing, the wait ends unseated,
+// and the certifiers finish by themselves.
+func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.PublicKey, host string) (Replacement, error) {
+	name := roster.CertifierName(seat)
+	if err := o.checkHosts(host != "" || o.Spread(), "--host"); err != nil {
+		return Replacement{}, err
+	}
+	_, err := o.begin(ctx, fmt.Sprintf("replace %s by %s on %s", name, key, host), func(d *draft, s *Survey) error {
+		old, _ := d.roster.Node(name)
+		public := ed25519.PublicKey(key[:])
+		if old.Key.Equal(public) && (host == "" || host == setup.HostOf(old)) {
+			return errDone
+		}
+		if err := o.checkVacancy(s, seat); err != nil {
+			return err
+		}
+		if key == (proof.PublicKey{}) {
+			public = d.site.NewKey(name)
+		}
+		return d.replace(old, public, cmp.Or(host, setup.HostOf(old)))
+	})
+	if err != nil && !errors.Is(err, errDone) {
+		return Replacement{}, err
+	}
+	n, _ := o.Roster.Node(name)
+	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
+		o.Say("its operator must copy their key to " + keyFile + " before it can start")
+	}
+	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
+		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
+	seated := func() bool { return o.committee() == o.Roster.Committee() }
+	giveUp := time.Now().Add(newcomerPatience)
+	err = o.await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *Survey) bool {
+		onlyTheStartIsMissing := key != (proof.PublicKey{}) && s.Consenting >= proof.Quorum && !s.Current[name]
+		if !onlyTheStartIsMissing {
+			giveUp = time.Now().Add(newcomerPatience)
+		}
+		return seated() || time.Now().After(giveUp)
+	})
+	if err != nil {
+		return Replacement{}, err
+	}
+	if !seated() {
+		return Replacement{Node: n, Epoch: o.verifier.Epoch() + 1}, nil
+	}
+	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, o.listHandovers()
+}
+
+// listHandovers adds the known handovers to the public network file and the
+// operator's, so that a client which starts from it trusts no retired committee
+// for a later round.
+func (o *Operator) listHandovers() error {
+	for _, dir := range []string{o.root, o.Dir} {
+		path := filepath.Join(dir, config.NetworkFile)
+		network, err := proof.LoadNetwork(path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		network.Handovers = o.verifier.Handovers()
+		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// committee returns the committee in force, as far as surveys have shown.
+func (o *Operator) committee() proof.Committee {
+	committee, _ := o.verifier.Committee(o.verifier.Epoch())
+	return committee
+}
+
+// checkVacancy reports why rounds might stop if seat were empty. A replaced key
+// is shut out at once, and its successor votes only from the next epoch.
+func (o *Operator) checkVacancy(s *Survey, seat int) error {
+	inForce, asked := o.committee(), o.Roster.Committee()
+	for other := range inForce {
+		if other != seat && inForce[other] != asked[other] {
+			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first", roster.CertifierName(other))
+		}
+	}
+	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {
+		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: bring them back first", proof.Quorum, ready)
+	}
+	return nil
+}
+
+// replace gives old's name to a node with a new key and new ports on host.
+func (d *draft) replace(old roster.Node, key ed25519.PublicKey, host string) error {
+	n := d.roster.Rekey(old.Name, key)
+	d.site.SkipBusyPorts(2)
+	err := d.site.Locate(n, host)
+	d.Joining, d.Leaving = []roster.Node{*n}, &old
+	return err
+}

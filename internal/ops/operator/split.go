@@ -1,0 +1,111 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// errDone ends a plan whose result the network already shows.
+var errDone = errors.New("already done")
+
+// SplitResult is the two shards after a split, as of a certified round.
+type SplitResult struct {
+	Parent, Shard proof.ShardCut
+	Round         uint64
+}
+
+// Split gives parent's subtrees from first on to a new shard on new replicas,
+// and waits until a certified cut shows it. If first is zero it takes the upper
+// half. hosts are the machines for the new replicas, and nil on a local network.
+func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, hosts []setup.Host) (SplitResult, error) {
+	if err := o.checkHosts(hosts != nil, "--hosts"); err != nil {
+		return SplitResult{}, err
+	}
+	var shard uint16
+	change, err := o.begin(ctx, fmt.Sprintf("split %d at %d", parent, first), func(d *draft, s *Survey) error {
+		for _, earlier := range o.Roster.Splits {
+			if shard = earlier.Shard; earlier.Parent == parent && earlier.First == first {
+				return errDone
+			}
+		}
+		return planSplit(d, s, parent, first, hosts)
+	})
+	if err == nil {
+		shard = change.Joining[0].Shard
+	} else if !errors.Is(err, errDone) {
+		return SplitResult{}, err
+	}
+	var result SplitResult
+	err = o.await(ctx, fmt.Sprintf("shard %d to copy its leaves and take over", shard), func(s *Survey) (born bool) {
+		result.Round = s.Latest.Header.Round
+		result.Parent, _ = s.Latest.Cut.Of(parent)
+		result.Shard, born = s.Latest.Cut.Of(shard)
+		replicas := o.Roster.Replicas(shard)
+		return born && 2*s.countReady(replicas, "") > len(replicas)
+	})
+	return result, err
+}
+
+func planSplit(d *draft, s *Survey, parent uint16, first uint8, hosts []setup.Host) error {
+	for _, earlier := range d.roster.Splits {
+		if _, born := s.Latest.Cut.Of(earlier.Shard); !born {
+			return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
+				earlier.Parent, earlier.First)
+		}
+	}
+	span, ok := s.Latest.Cut.Of(parent)
+	if first == 0 {
+		first = span.First + uint8((int(span.Last)-int(span.First)+1)/2)
+	}
+	switch {
+	case !ok:
+		return fmt.Errorf("there is no shard %d", parent)
+	case span.First == span.Last:
+		return fmt.Errorf("shard %d has only one subtree, and cannot be split", parent)
+	case first <= span.First || first > span.Last:
+		return fmt.Errorf("shard %d holds subtrees %d to %d, so --at must be from %d to %d", parent, span.First, span.Last, span.First+1, span.Last)
+	}
+	shards := d.roster.Shards()
+	split := roster.Split{Parent: parent, Shard: shards[len(shards)-1] + 1, First: first}
+	for replica := range d.roster.Replicas(parent) {
+		d.Joining = append(d.Joining, roster.NewNode(roster.Aggregator, split.Shard, replica))
+	}
+	d.roster.Splits = append(d.roster.Splits, split)
+	return d.enlist(hosts)
+}
+
+// enlist gives the joining nodes, whose names are new, their keys and addresses.
+func (d *draft) enlist(hosts []setup.Host) (err error) {
+	var placed map[string]setup.Host
+	if hosts != nil {
+		if placed, err = setup.Place(d.Joining, hosts, len(d.Joining)); err != nil {
+			return err
+		}
+	}
+	d.site.SkipBusyPorts(2 * len(d.Joining))
+	for i := range d.Joining {
+		n := &d.Joining[i]
+		n.Key = d.site.NewKey(n.Name)
+		if err := d.site.Locate(n, placed[n.Name].Name); err != nil {
+			return err
+		}
+	}
+	d.roster.Nodes = append(d.roster.Nodes, d.Joining...)
+	return nil
+}
+
+// checkHosts requires that machines are named exactly when the network has many.
+func (o *Operator) checkHosts(given bool, flag string) error {
+	switch {
+	case given && !o.Spread():
+		return fmt.Errorf("this network binds to loopback, so it cannot use %s: only one made with `init --hosts` can", flag)
+	case !given && o.Spread():
+		return fmt.Errorf("this network runs on many machines: say where with %s", flag)
+	}
+	return nil
+}

@@ -1,0 +1,113 @@
+package setup
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+)
+
+const (
+	// AuthorityKeyFile, in the operator's folder, signs gateways' certificates.
+	AuthorityKeyFile = "ca.key"
+	authorityLife    = 20 * 365 * 24 * time.Hour
+	// gatewayLife is the most that Apple's systems accept.
+	gatewayLife = 825 * 24 * time.Hour
+)
+
+// authority issues the certificates that gateways show to clients. It uses
+// P-256, because browsers do not take Ed25519 certificates.
+type authority struct {
+	cert *x509.Certificate
+	key  crypto.PrivateKey
+}
+
+// newAuthority stores a new authority's key in dir, and returns its certificate as PEM.
+func newAuthority(dir string) (string, error) {
+	template := &x509.Certificate{
+		Subject: pkix.Name{CommonName: "Keelstone gateways " + rand.Text()[:8]},
+		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	cert, key, err := authority{}.issue(template, authorityLife)
+	if err != nil {
+		return "", err
+	}
+	return string(cert), config.WriteKey(filepath.Join(dir, AuthorityKeyFile), key)
+}
+
+// IssueCertificate writes a certificate for names, and its key, into a
+// gateway's folder. operator is the folder that holds the authority's key.
+func IssueCertificate(operator *config.Folder, gatewayDir string, names []string) error {
+	authorityKey, err := os.ReadFile(operator.Path(AuthorityKeyFile))
+	if err != nil {
+		return err
+	}
+	pair, err := tls.X509KeyPair([]byte(operator.Network.CA), authorityKey)
+	if err != nil {
+		return err
+	}
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: names[0]},
+		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	}
+	for _, name := range names {
+		if ip := net.ParseIP(name); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, name)
+		}
+	}
+	cert, key, err := authority{pair.Leaf, pair.PrivateKey}.issue(template, gatewayLife)
+	if err != nil {
+		return err
+	}
+	keyPath := filepath.Join(gatewayDir, config.TLSKeyFile)
+	if err := os.Remove(keyPath); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return errors.Join(config.WriteKey(keyPath, key), config.WriteFile(filepath.Join(gatewayDir, config.TLSCertFile), cert, 0o644))
+}
+
+// CertifiedNames returns the names in a gateway folder's certificate, or none if
+// it has no certificate that can be read.
+func CertifiedNames(gatewayDir string) []string {
+	data, _ := os.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no block
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil
+	}
+	cert, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	names := cert.DNSNames
+	for _, ip := range cert.IPAddresses {
+		names = append(names, ip.String())
+	}
+	return names
+}
+
+// issue certifies a new key. The zero authority lets that key certify itself.
+func (a authority) issue(template *x509.Certificate, life time.Duration) (cert []byte, key *ecdsa.PrivateKey, err error) {
+	if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+		return nil, nil, err
+	}
+	if a.cert == nil {
+		a = authority{template, key}
+	}
+	template.NotBefore = time.Now().Add(-24 * time.Hour) // for clients whose clocks are slow
+	template.NotAfter = template.NotBefore.Add(life)
+	der, err := x509.CreateCertificate(rand.Reader, template, a.cert, key.Public(), a.key)
+	return pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), key, err
+}

@@ -1,0 +1,98 @@
+package setup
+
+import (
+	"errors"
+	"fmt"
+	"iter"
+	"net"
+	"regexp"
+	"slices"
+	"strings"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// Host is one machine of a hosts file.
+type Host struct {
+	// Name is the DNS name or IP address at which other nodes reach it.
+	Name string
+	// Roles and Nodes say what it may run. With neither, it may run anything.
+	Roles []roster.Role
+	Nodes []string
+	// Aliases are further names in its gateways' certificates. Clients use the first.
+	Aliases []string
+}
+
+var dnsName = regexp.MustCompile(`^[A-Za-z0-9]([A-Za-z0-9._-]{0,251}[A-Za-z0-9])?$`)
+
+// CheckHostName reports a name that cannot be both dialled and used for a folder.
+func CheckHostName(name string) error {
+	if !dnsName.MatchString(name) && net.ParseIP(name) == nil {
+		return fmt.Errorf("%q is not a host name or IP address (ports come from --base-port)", name)
+	}
+	if name == roster.OperatorName || name == RetiredDir || strings.HasSuffix(name, ".json") {
+		return fmt.Errorf("a host cannot be called %q, which names a folder or file: use its full name or its address", name)
+	}
+	return nil
+}
+
+// ParseHosts reads a hosts file, which has one machine a line:
+//
+//	HOST [certifier] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
+func ParseHosts(text string) ([]Host, error) {
+	var hosts []Host
+	for number, words := range wordsByLine(text) {
+		host, err := parseHost(words)
+		if err == nil && slices.ContainsFunc(hosts, func(h Host) bool { return strings.EqualFold(h.Name, host.Name) }) {
+			err = fmt.Errorf("%s is listed twice", host.Name)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", number, err)
+		}
+		hosts = append(hosts, host)
+	}
+	if len(hosts) == 0 {
+		return nil, errors.New("it lists no host")
+	}
+	return hosts, nil
+}
+
+var lineEnds = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+
+// wordsByLine yields the number and the words of each line that has any before a #.
+func wordsByLine(text string) iter.Seq2[int, []string] {
+	return func(yield func(int, []string) bool) {
+		for i, line := range strings.Split(lineEnds.Replace(strings.TrimPrefix(text, "\ufeff")), "\n") {
+			line, _, _ = strings.Cut(line, "#")
+			if words := strings.Fields(strings.ReplaceAll(line, ",", " ")); len(words) > 0 && !yield(i+1, words) {
+				return
+			}
+		}
+	}
+}
+
+func parseHost(words []string) (Host, error) {
+	host := Host{Name: words[0]}
+	err := CheckHostName(host.Name)
+	roles := []roster.Role{roster.Certifier, roster.Aggregator, roster.Gateway}
+	for _, word := range words[1:] {
+		role := slices.IndexFunc(roles, func(r roster.Role) bool { return r.String() == strings.TrimSuffix(word, "s") })
+		if alias, ok := strings.CutPrefix(word, "name="); ok {
+			host.Aliases, err = append(host.Aliases, alias), errors.Join(err, CheckHostName(alias))
+		} else if role >= 0 {
+			host.Roles = append(host.Roles, roles[role])
+		} else if _, ok := roster.ParseName(word); ok && word != roster.OperatorName {
+			host.Nodes = append(host.Nodes, word)
+		} else {
+			return host, fmt.Errorf("%q is not certifier, aggregator, gateway, a node's name or name=ALIAS", word)
+		}
+	}
+	return host, err
+}
+
+func (h Host) takes(role roster.Role) bool {
+	return len(h.Roles)+len(h.Nodes) == 0 || slices.Contains(h.Roles, role)
+}
+
+// ClientNames lists the names by which clients know the machine, best first.
+func (h Host) ClientNames() []string { return append(slices.Clone(h.Aliases), h.Name) }

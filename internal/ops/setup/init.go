@@ -1,0 +1,245 @@
+// Package setup makes a new network: its genesis, keys, roster and one folder
+// for each node. It builds them in a scratch folder and moves network.json into
+// place last, so a folder that has network.json is complete.
+package setup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/proof"
+)
+
+// Bounds on a new network.
+const (
+	MinRound    = 50 * time.Millisecond
+	MaxRound    = time.Minute
+	MaxGateways = 200
+	MaxLeaves   = 1 << 36
+)
+
+// Options describe a new network.
+type Options struct {
+	Dir string
+	// BasePort is the first port. Zero is a free run of ports on a local
+	// network, and DefaultBasePort on many machines.
+	BasePort                   int
+	Shards, Replicas, Gateways int
+	Round                      time.Duration
+	// The genesis holds Generated leaves, or the list in the file Import.
+	Generated proof.Generated
+	Import    string
+	// Hosts spreads the nodes over machines. Without it they bind to loopback.
+	Hosts []Host
+	// Committee, if set, holds keys that the certifiers' operators made themselves.
+	Committee *proof.Committee
+	// Settings go into each aggregator's configuration.
+	Settings config.Settings
+	// Progress, if set, is told how far each long step has come, from 0 to 1.
+	Progress func(step string, done float64)
+}
+
+// Check reports an option that is out of range.
+func (o *Options) Check() error {
+	switch {
+	case o.Shards < 1 || o.Shards > roster.MaxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", roster.MaxShards)
+	case o.Replicas < 1 || o.Replicas > roster.MaxReplicas || o.Replicas%2 == 0:
+		return fmt.Errorf("--replicas must be odd, from 1 to %d; 3 survive one loss, and 5 two", roster.MaxReplicas)
+	case o.Gateways < 1 || o.Gateways > MaxGateways:
+		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
+	case o.Round < MinRound || o.Round > MaxRound:
+		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
+	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():
+		return fmt.Errorf("--base-port must be from 1 to %d, since this network needs %d ports", maxPort+1-o.ports(), o.ports())
+	case o.Generated.Leaves > MaxLeaves:
+		return fmt.Errorf("--leaves must be at most %d", uint64(MaxLeaves))
+	case o.Generated.Leaves > 0 && o.Import != "":
+		return errors.New("give --leaves or --import, not both")
+	}
+	return nil
+}
+
+// ports counts one port for each gateway's clients, and two for every node.
+func (o *Options) ports() int {
+	return o.Gateways + 2*(roster.Seats+o.Shards*o.Replicas+o.Gateways)
+}
+
+// builder holds a network while Init makes it.
+type builder struct {
+	Options
+	scratch string
+	site    *Site
+	hosts   map[string]Host // by node name
+}
+
+// Init writes a new network into o.Dir, and returns its operator's folder.
+// It never replaces a file.
+func Init(ctx context.Context, o Options) (*config.Folder, error) {
+	if err := o.Check(); err != nil {
+		return nil, err
+	}
+	if o.Progress == nil {
+		o.Progress = func(string, float64) {}
+	}
+	if config.Exists(filepath.Join(o.Dir, config.NetworkFile)) {
+		return nil, fmt.Errorf("%s already holds a network, and init never overwrites: choose another --dir", o.Dir)
+	}
+	created := !config.Exists(o.Dir)
+	if err := os.MkdirAll(o.Dir, 0o755); err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp(o.Dir, ".init-")
+	if err != nil {
+		return nil, err
+	}
+	b := &builder{Options: o, scratch: scratch}
+	if err = errors.Join(b.build(ctx), os.RemoveAll(scratch)); err != nil {
+		if created {
+			_ = os.Remove(o.Dir) // only if it is empty
+		}
+		return nil, err
+	}
+	return config.Load(filepath.Join(o.Dir, roster.OperatorName))
+}
+
+func (b *builder) build(ctx context.Context) error {
+	if err := b.enlist(); err != nil {
+		return err
+	}
+	leaves, err := b.openLeaves(ctx)
+	if err != nil {
+		return err
+	}
+	defer leaves.close()
+	roots, err := subtreeRoots(ctx, leaves.source, b.Progress)
+	if err != nil {
+		return err
+	}
+	operator := b.site.Operator
+	operator.Genesis = chain.Genesis(operator.Network.ID, time.Now().UnixMilli(), proof.EvenCut(b.Shards), roots, leaves.count)
+	operator.Network.Genesis = operator.Genesis.Header
+	if err := b.writeFolders(); err != nil {
+		return err
+	}
+	if err := b.writeShares(ctx, leaves); err != nil {
+		return err
+	}
+	return b.publish()
+}
+
+// enlist makes the network's identity and signs its first roster.
+func (b *builder) enlist() (err error) {
+	network := &proof.Network{RoundLength: b.Round}
+	if b.Generated.Leaves > 0 {
+		network.Generated = b.Generated
+	}
+	_, _ = rand.Read(network.ID[:]) // never fails
+	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1}}
+	operator.Name, operator.Settings = roster.OperatorName, b.Settings
+	b.site = NewSite(operator)
+	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
+	if err := b.chooseAddresses(nodes); err != nil {
+		return err
+	}
+	for i := range nodes {
+		n := &nodes[i]
+		if n.Role == roster.Certifier && b.Committee != nil {
+			n.Key = b.Committee[n.Index][:]
+		} else {
+			n.Key = b.site.NewKey(n.Name)
+		}
+	}
+	key := b.site.keys[roster.OperatorName]
+	operator.PublicKey, operator.OperatorKey = config.PublicKey(key), config.PublicKey(key)
+	operator.Roster.Nodes = nodes
+	network.Committee = operator.Roster.Committee()
+	operator.SignedRoster, err = operator.Roster.Sign(network.ID, key)
+	return err
+}
+
+// chooseAddresses gives the first ports to the gateways' clients, so that
+// gateway-0 answers at the base port.
+func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
+	operator := b.site.Operator
+	if err := os.Mkdir(operator.Dir, 0o700); err != nil {
+		return err
+	}
+	if b.Hosts != nil {
+		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
+		if b.hosts, err = Place(nodes, b.Hosts, b.Replicas); err == nil {
+			operator.Network.CA, err = newAuthority(operator.Dir)
+		}
+	} else if b.BasePort == 0 {
+		b.BasePort, err = FreePorts(b.ports())
+	}
+	b.site.nextPort = b.BasePort
+	for i := range b.Gateways {
+		name := b.hosts[roster.GatewayName(i)].ClientNames()[0]
+		operator.Network.Gateways = append(operator.Network.Gateways, b.site.ClientURL(name))
+	}
+	for i := 0; i < len(nodes) && err == nil; i++ {
+		if n := &nodes[i]; n.Role != roster.Operator {
+			err = b.site.Locate(n, b.hosts[n.Name].Name)
+		}
+	}
+	return err
+}
+
+func (b *builder) writeFolders() error {
+	operator := b.site.Operator
+	if err := operator.Create(b.site.keys[roster.OperatorName]); err != nil {
+		return err
+	}
+	for _, n := range operator.Roster.Servers() {
+		if err := b.site.Write(b.scratch, n, b.hosts[n.Name].ClientNames()); err != nil {
+			return err
+		}
+	}
+	if b.site.Spread() {
+		return nil
+	}
+	return b.openToAll()
+}
+
+// openToAll lets anyone use a local network, until it is given a token. The
+// operator's file is the one that gateways which join later get.
+func (b *builder) openToAll() error {
+	err := gateway.OpenToAll(b.site.Operator.Path(config.TokensFile))
+	for _, n := range b.site.Operator.Roster.Gateways() {
+		err = errors.Join(err, gateway.OpenToAll(filepath.Join(b.scratch, b.site.Path(n), config.TokensFile)))
+	}
+	return err
+}
+
+// publish moves the folders out of the scratch folder, then writes network.json.
+func (b *builder) publish() error {
+	entries, err := os.ReadDir(b.scratch)
+	if err != nil {
+		return err
+	}
+	for _, e := range entries {
+		if path := filepath.Join(b.Dir, e.Name()); e.IsDir() && config.Exists(path) {
+			return fmt.Errorf("%s exists, and init never overwrites: choose another --dir", path)
+		}
+	}
+	for _, e := range entries {
+		if !e.IsDir() {
+			continue
+		}
+		if err := config.Rename(filepath.Join(b.scratch, e.Name()), filepath.Join(b.Dir, e.Name())); err != nil {
+			return err
+		}
+	}
+	return config.WriteFile(filepath.Join(b.Dir, config.NetworkFile), b.site.Operator.Network.Encode(), 0o644)
+}

@@ -1,0 +1,229 @@
+package setup
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/proof"
+)
+
+func options(t *testing.T) Options {
+	return Options{Dir: filepath.Join(t.TempDir(), "net"), BasePort: 9000, Shards: 1, Replicas: 3, Gateways: 1, Round: time.Second}
+}
+
+// made runs Init and loads every node's folder.
+func made(t *testing.T, o Options) (*config.Folder, map[string]*config.Folder) {
+	t.Helper()
+	operator, err := Init(t.Context(), o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	folders := map[string]*config.Folder{}
+	for _, n := range operator.Roster.Servers() {
+		if folders[n.Name], err = config.Load(filepath.Join(o.Dir, NewSite(operator).Path(n))); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return operator, folders
+}
+
+func mustParseHosts(t *testing.T, text string) []Host {
+	t.Helper()
+	hosts, err := ParseHosts(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return hosts
+}
+
+func TestLocalNetworkKeepsToLoopbackAndAHundredPorts(t *testing.T) {
+	o := options(t)
+	o.Shards, o.Replicas, o.Gateways = 4, 5, 8
+	_, folders := made(t, o)
+	used := map[string]bool{}
+	for _, f := range folders {
+		for _, address := range []string{f.Listen, f.AdminListen, f.ClientListen} {
+			if address == "" && f.Self().Role != roster.Gateway {
+				continue
+			}
+			if used[address] || !strings.HasPrefix(address, loopback) || portOf(address) < 9000 || portOf(address) >= 9100 {
+				t.Errorf("%s listens on %q", f.Name, address)
+			}
+			used[address] = true
+		}
+	}
+}
+
+func TestGeneratedAndImportedLeavesGiveTheDefinedRoot(t *testing.T) {
+	generated := genesis.Generated{Leaves: 3000, Seed: 7}
+	var leaves []proof.Leaf
+	list := []byte("state_id,payload\n")
+	for i := range generated.Leaves {
+		leaves = append(leaves, generated.Leaf(i))
+		list = fmt.Appendf(list, "%s,%s\n", leaves[i].ID, leaves[i].Payload)
+	}
+	want := chaintest.NewTree(proof.Standard, leaves).Root()
+
+	o := options(t)
+	o.Generated = proof.Generated{Leaves: 3000, Seed: 7}
+	if operator, _ := made(t, o); operator.Genesis.Header.Root != want {
+		t.Error("generated leaves give another root")
+	}
+
+	o = options(t)
+	o.Shards, o.Import = 2, filepath.Join(t.TempDir(), "spent.csv")
+	if err := os.WriteFile(o.Import, list, 0o644); err != nil {
+		t.Fatal(err)
+	}
+	operator, folders := made(t, o)
+	var shared uint64
+	for _, name := range []string{"aggregator-0-2", "aggregator-1-0"} {
+		share, err := genesis.OpenShare(folders[name].Path(config.ShareFile))
+		if err != nil {
+			t.Fatal(err)
+		}
+		shared += share.Leaves()
+		share.Close()
+	}
+	if h := operator.Genesis.Header; h.Root != want || h.Leaves != 3000 || shared != 3000 {
+		t.Errorf("imported %d leaves, shared out %d, root matches: %v", h.Leaves, shared, h.Root == want)
+	}
+}
+
+func TestInitNeverOverwritesAndLeavesNothingOnFailure(t *testing.T) {
+	o := options(t)
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := Init(ctx, o); err == nil || config.Exists(o.Dir) {
+		t.Fatalf("an interrupted init gave %v, and left its folder: %v", err, config.Exists(o.Dir))
+	}
+	_, folders := made(t, o)
+	if _, err := Init(t.Context(), o); err == nil {
+		t.Fatal("init ran twice")
+	}
+	if err := os.Remove(filepath.Join(o.Dir, config.NetworkFile)); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := Init(t.Context(), o); err == nil {
+		t.Fatal("init ran over node folders")
+	}
+	if _, err := folders["certifier-0"].Key(); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCertifiersCanKeepTheirOwnKeys(t *testing.T) {
+	keys := chaintest.NewKeys("own")
+	text := "# by seat\n"
+	for _, key := range keys.Committee() {
+		text += key.String() + " # someone\r\n"
+	}
+	o := options(t)
+	var err error
+	if o.Committee, err = ParseCommittee(text); err != nil {
+		t.Fatal(err)
+	}
+	operator, folders := made(t, o)
+	f := folders["certifier-4"]
+	if _, err := f.Key(); err == nil || operator.Network.Committee != keys.Committee() {
+		t.Fatal("init made certifier keys of its own")
+	}
+	if err := config.WriteKey(f.Path(config.KeyFile), keys[5]); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.Key(); err == nil {
+		t.Fatal("another seat's key was taken")
+	}
+	if _, err := ParseCommittee(strings.Repeat(keys.Committee()[0].String()+"\n", 7)); err == nil {
+		t.Fatal("one key took seven seats")
+	}
+}
+
+func TestHostsAreSpreadSoThatAnyOneCanBeLost(t *testing.T) {
+	o := options(t)
+	o.Shards, o.Gateways = 4, 2
+	o.Hosts = mustParseHosts(t, "a.test\nb.test\nc.test\nd.test\n192.0.2.1 gateway-1 name=api.test # edge\n")
+	operator, folders := made(t, o)
+	if risks := Risks(operator.Roster); risks != nil {
+		t.Error(risks)
+	}
+	leaders := map[string]bool{}
+	for _, shard := range operator.Roster.Shards() {
+		leaders[HostOf(operator.Roster.Replicas(shard)[int(shard)%3])] = true
+	}
+	if len(leaders) != 4 {
+		t.Errorf("four shards' leaders are on %v", leaders)
+	}
+	gateway := folders["gateway-1"]
+	if url := operator.Network.Gateways[1]; url != "https://api.test:9001" || gateway.ClientListen != ":9001" || !strings.HasPrefix(gateway.AdminListen, loopback) {
+		t.Errorf("gateway-1 is %s, with %+v", url, gateway.Config)
+	}
+	pair, err := tls.LoadX509KeyPair(gateway.Path(config.TLSCertFile), gateway.Path(config.TLSKeyFile))
+	if err != nil {
+		t.Fatal(err)
+	}
+	roots := x509.NewCertPool()
+	roots.AppendCertsFromPEM([]byte(operator.Network.CA))
+	for name, want := range map[string]bool{"api.test": true, "192.0.2.1": true, "a.test": false} {
+		if _, err := pair.Leaf.Verify(x509.VerifyOptions{DNSName: name, Roots: roots}); (err == nil) != want {
+			t.Errorf("certificate for %s: %v", name, err)
+		}
+	}
+}
+
+func TestBadHostsFiles(t *testing.T) {
+	for text, want := range map[string]string{
+		"# none\n": "no host", "a\n\na": "line 3", "a:7400": "--base-port", "../a": "line 1", "a certifer": "certifer", "operator": "full name",
+	} {
+		if _, err := ParseHosts(text); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v, want a mention of %q", text, err, want)
+		}
+	}
+	for _, text := range []string{"a certifier aggregator", "a\nb gateway-5", "a gateway-0\nb gateway-0\nc"} {
+		if _, err := Place(roster.Members(1, 3, 1), mustParseHosts(t, text), 3); err == nil {
+			t.Errorf("%q was placed", text)
+		}
+	}
+}
+
+func FuzzParseHostsAndCommittee(f *testing.F) {
+	f.Add("a certifier, gateway-0 name=b # c\n::1\n")
+	f.Fuzz(func(t *testing.T, text string) {
+		hosts, _ := ParseHosts(text)
+		for _, h := range hosts {
+			if !filepath.IsLocal(h.Name) || filepath.Base(h.Name) != h.Name {
+				t.Fatalf("host %q cannot name a folder", h.Name)
+			}
+		}
+		if committee, err := ParseCommittee(text); err == nil && committee.Check() != nil {
+			t.Fatal("parsed a bad committee")
+		}
+	})
+}
+
+func TestFreePortsAreNotHandedOutTwice(t *testing.T) {
+	given := map[int]bool{}
+	for range 60 { // enough that chance alone would repeat one
+		base, err := FreePorts(1)
+		if err != nil || given[base] {
+			t.Fatalf("got %d again, or %v", base, err)
+		}
+		given[base] = true
+	}
+	for base := range given {
+		lease, _ := leases.LoadAndDelete(base)
+		lease.(io.Closer).Close()
+	}
+}

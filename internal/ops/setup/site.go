@@ -1,0 +1,118 @@
+package setup
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// RetiredDir holds the folders of nodes that were moved or replaced.
+const RetiredDir = "retired"
+
+// Site gives addresses and folders to nodes that join a network, at its start
+// or later.
+type Site struct {
+	// Operator holds what every node's folder repeats: the network file, the
+	// genesis, the signed roster and the standing settings.
+	Operator *config.Folder
+	nextPort int
+	keys     map[string]ed25519.PrivateKey
+}
+
+// NewSite returns a site that hands out the ports after those in the operator's roster.
+func NewSite(operator *config.Folder) *Site {
+	s := &Site{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
+	for _, n := range operator.Roster.Nodes {
+		s.nextPort = max(s.nextPort, portOf(n.Admin)+1)
+	}
+	return s
+}
+
+// Spread reports whether the network runs on many machines. Only then do its
+// gateways have TLS, its nodes listen beyond loopback, and its folders lie
+// under one folder a machine.
+func (s *Site) Spread() bool { return s.Operator.Network.CA != "" }
+
+// ClientURL takes a port for the clients of a gateway that they know by name.
+func (s *Site) ClientURL(name string) string {
+	s.nextPort++
+	if s.Spread() {
+		return "https://" + address(name, s.nextPort-1)
+	}
+	return "http://" + address(loopback, s.nextPort-1)
+}
+
+// Locate gives n two ports of its own on host, which is empty on a local network.
+func (s *Site) Locate(n *roster.Node, host string) error {
+	if s.nextPort+1 > maxPort {
+		return errors.New("the nodes need more ports than remain above the base port")
+	}
+	if !s.Spread() {
+		host = loopback
+	}
+	n.Address, n.Admin = address(host, s.nextPort), address(host, s.nextPort+1)
+	s.nextPort += 2
+	return nil
+}
+
+// SkipBusyPorts moves a local network on to count ports that no other program holds.
+func (s *Site) SkipBusyPorts(count int) {
+	for !s.Spread() && s.nextPort < maxPort && !portsFree(s.nextPort, count) {
+		s.nextPort++
+	}
+}
+
+// NewKey makes the named node's key, for Write to store.
+func (s *Site) NewKey(name string) ed25519.PublicKey {
+	s.keys[name] = config.NewKey()
+	return s.keys[name].Public().(ed25519.PublicKey)
+}
+
+// Path returns where n's folder belongs, relative to the network's.
+func (s *Site) Path(n roster.Node) string {
+	if s.Spread() {
+		return filepath.Join(HostOf(n), n.Name)
+	}
+	return n.Name
+}
+
+// Write creates n's folder under root. clientNames are for a gateway's certificate.
+func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
+	listenOn := loopback
+	if s.Spread() {
+		listenOn = ""
+	}
+	f := *s.Operator
+	f.Dir, f.Name, f.PublicKey = filepath.Join(root, s.Path(n)), n.Name, proof.PublicKey(n.Key)
+	f.Listen, f.AdminListen = address(listenOn, portOf(n.Address)), address(loopback, portOf(n.Admin))
+	if n.Role == roster.Gateway {
+		url := f.Network.Gateways[n.Index]
+		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]
+	}
+	if n.Role != roster.Aggregator {
+		f.Settings = config.Settings{LogLevel: f.LogLevel}
+	}
+	if err := os.MkdirAll(filepath.Dir(f.Dir), 0o755); err != nil {
+		return err
+	}
+	if s.Spread() {
+		if err := config.WriteFile(filepath.Join(filepath.Dir(f.Dir), config.NetworkFile), f.Network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	if err := f.Create(s.keys[n.Name]); err != nil {
+		return err
+	}
+	if n.Role == roster.Gateway && s.Spread() {
+		if err := IssueCertificate(s.Operator, f.Dir, clientNames); err != nil {
+			return err
+		}
+	}
+	return config.SyncDir(filepath.Dir(f.Dir))
+}

@@ -1,0 +1,154 @@
+package supervisor
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/cgroup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
+)
+
+// SupervisedFlag tells `keelstone node` to stop when its standard input closes,
+// and to write nothing but its last words to standard error.
+const SupervisedFlag = "supervised"
+
+const (
+	// stopPatience is how long a child may take to stop before it is killed.
+	stopPatience = 10 * time.Second
+	// An interrupt from the terminal reaches the children and us at about the
+	// same time. reportDelay keeps their exits from being reported as deaths.
+	reportDelay  = 100 * time.Millisecond
+	maxLastWords = 1 << 10
+)
+
+// child is one node folder, and the process that was started in it, if any.
+type child struct {
+	name   string
+	folder *config.Folder // nil if it could not be read
+	cmd    *exec.Cmd      // nil if nothing was started
+	stdin  io.Closer
+	stderr lastWords
+	capped bool
+	// exited is closed once there is no process. failed is set before that,
+	// if the node could not start or gave up by itself.
+	exited chan struct{}
+	failed bool
+}
+
+// lastWords keeps the start of what a child writes.
+type lastWords struct{ text []byte }
+
+func (w *lastWords) Write(p []byte) (int, error) {
+	w.text = append(w.text, p[:min(len(p), maxLastWords-len(w.text))]...)
+	return len(p), nil
+}
+
+func (s *Supervisor) start(dir string) *child {
+	c := &child{name: filepath.Base(dir), exited: make(chan struct{})}
+	err := s.prepare(c, dir)
+	if err == nil && pidfile.Held(c.folder.Path(config.PIDFile)) {
+		s.Report(c.name + " is already running, and is left alone")
+		close(c.exited)
+		return c
+	}
+	if err == nil {
+		err = s.launch(c)
+	}
+	if err != nil {
+		s.Report(fmt.Sprintf("%s cannot start: %v", c.name, err))
+		c.cmd, c.failed = nil, true
+		close(c.exited)
+		return c
+	}
+	go s.watch(c)
+	return c
+}
+
+func (s *Supervisor) prepare(c *child, dir string) (err error) {
+	if c.folder, err = config.Load(dir); err != nil {
+		return err
+	}
+	if _, err := c.folder.Key(); err != nil {
+		return err
+	}
+	if err := c.folder.SaveUpSettings(s.Settings); err != nil {
+		return err
+	}
+	settings, err := c.folder.Effective(config.Settings{})
+	if c.capped = settings.MemoryCap > 0; err == nil && c.capped {
+		_, err = cgroup.Own() // before there are children in our own group
+	}
+	return err
+}
+
+func (s *Supervisor) launch(c *child) (err error) {
+	c.cmd = exec.Command(s.Program, "node", c.folder.Dir, "--"+SupervisedFlag)
+	c.cmd.Stderr = &c.stderr
+	if c.stdin, err = c.cmd.StdinPipe(); err != nil {
+		return err
+	}
+	return c.cmd.Start()
+}
+
+func (s *Supervisor) watch(c *child) {
+	_ = c.cmd.Wait() // ProcessState says how it ended
+	how := c.cmd.ProcessState.String()
+	if c.capped {
+		if groups, err := cgroup.Own(); err == nil && groups.OutOfMemory(c.folder.GroupName()) {
+			how += ", at its memory cap"
+		}
+	}
+	if words, _, _ := bytes.Cut(bytes.TrimSpace(c.stderr.text), []byte("\n")); len(words) > 0 {
+		how += ": " + strings.TrimPrefix(string(words), "keelstone: "+c.name+": ")
+	}
+	pidfile.Sweep(c.folder.Path(config.PIDFile))
+	switch {
+	case !sleep(s.stopping, reportDelay):
+	case c.folder.Retired():
+		s.Report(c.name + " was moved or replaced, and its old process has stopped")
+	case c.cmd.ProcessState.Success():
+		s.Report(fmt.Sprintf("%s stopped; `keelstone node %s` starts it again", c.name, c.folder.Dir))
+	default:
+		s.Report(fmt.Sprintf("%s died (%s); its log is %s, and `keelstone node %s` starts it again",
+			c.name, how, c.folder.Path(config.LogFile), c.folder.Dir))
+	}
+	c.failed = c.cmd.ProcessState.ExitCode() > 0
+	close(c.exited)
+}
+
+// end stops a child, and removes the control group that a killed one leaves.
+func (s *Supervisor) end(c *child) {
+	if c.cmd == nil {
+		return
+	}
+	c.stdin.Close()
+	_ = c.cmd.Process.Signal(syscall.SIGCONT) // fails only if it is gone
+	select {
+	case <-c.exited:
+	case <-time.After(stopPatience):
+		s.Report(fmt.Sprintf("%s did not stop within %v, and is killed", c.name, stopPatience))
+		_ = c.cmd.Process.Kill()
+		<-c.exited
+	}
+	if c.capped {
+		if groups, err := cgroup.Own(); err == nil {
+			_ = groups.Remove(c.folder.GroupName()) // in use if the node was restarted by hand
+		}
+	}
+}
+
+func (c *child) done() bool {
+	select {
+	case <-c.exited:
+		return true
+	default:
+		return false
+	}
+}

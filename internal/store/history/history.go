@@ -1,0 +1,185 @@
+// Package history keeps every certified round, for ever.
+//
+// The file "rounds" has one record a round, from round 1 on, and is the only
+// truth. The file "rounds.index" has their offsets, a page at a time. It is
+// written without syncing and rebuilt from "rounds" when it is short or
+// damaged. Memory holds the latest round, the handovers, and the offsets that
+// do not fill a page yet, so it does not grow with age.
+//
+// The invariants:
+//
+//   - The stored rounds are consecutive, and each follows its parent.
+//   - A round is visible only once it is synced.
+//   - An index page names only synced records, and is durably gone before they are cut.
+//   - A record's size depends on the chain alone, not on which votes a copy has,
+//     so a damaged one can be replaced in place with a peer's.
+//
+// The store checks links and checksums. The caller verifies certificates.
+package history
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// ErrNotYet means that a round is later than the latest stored.
+var ErrNotYet = errors.New("not certified yet")
+
+// DamageError names a stored round that cannot be read back. It matches
+// disk.ErrCorrupt. Fetch that round from a peer and pass it to Repair.
+type DamageError struct {
+	Round uint64
+	cause error
+}
+
+func (e *DamageError) Error() string {
+	return fmt.Sprintf("history: round %d is damaged (%v): repair it from a peer", e.Round, e.cause)
+}
+
+func (e *DamageError) Unwrap() error { return disk.ErrCorrupt }
+
+// Store is safe for concurrent use. Reads never wait for writes.
+type Store struct {
+	genesis chain.Round
+	rounds  disk.File
+	index   disk.File
+	view    atomic.Pointer[view]
+
+	writing sync.Mutex
+	broken  error // guarded by writing. Set once a sync has failed
+}
+
+// view is what the store holds at one moment. It is immutable once published.
+type view struct {
+	latest    chain.Round
+	links     links   // of latest
+	pages     uint64  // in the index
+	tail      []int64 // offsets of the rounds after those pages
+	end       int64   // of the last record
+	handovers []proof.Handover
+}
+
+// Latest returns the newest stored round, which at first is the genesis.
+func (s *Store) Latest() chain.Round { return s.view.Load().latest }
+
+// Handovers returns the last round of each finished epoch, oldest first.
+func (s *Store) Handovers() []proof.Handover { return slices.Clip(s.view.Load().handovers) }
+
+// Get returns a stored round. It fails with ErrNotYet or a *DamageError.
+func (s *Store) Get(round uint64) (chain.Round, error) { return s.get(s.view.Load(), round) }
+
+func (s *Store) get(v *view, round uint64) (chain.Round, error) {
+	rec, err := s.read(v, round)
+	if err != nil || rec.Roots != nil {
+		return rec.Round, err
+	}
+	holder, err := s.read(v, rec.roots)
+	rec.Roots = holder.Roots
+	return rec.Round, err
+}
+
+// Checkpoint is Get for a caller that needs only the header and certificate.
+func (s *Store) Checkpoint(round uint64) (proof.Checkpoint, error) {
+	rec, err := s.read(s.view.Load(), round)
+	return rec.Checkpoint(), err
+}
+
+// read returns a round's record, which may lack its Roots.
+func (s *Store) read(v *view, round uint64) (record, error) {
+	switch latest := v.latest.Header.Round; {
+	case round > latest:
+		return record{}, fmt.Errorf("round %d is %w: the latest is %d", round, ErrNotYet, latest)
+	case round == 0:
+		return record{Round: s.genesis}, nil
+	case round == latest && v.latest.Roots != nil:
+		return record{v.latest, v.links}, nil
+	}
+	offset, err := s.offset(v, round)
+	if err != nil {
+		return record{}, asDamage(round, err)
+	}
+	rec, _, err := s.readAt(offset, round)
+	return rec, asDamage(round, err)
+}
+
+func asDamage(round uint64, err error) error {
+	if isDamage(err) {
+		return &DamageError{round, err}
+	}
+	return err
+}
+
+// Append stores the rounds that follow Latest, and syncs them. Rounds that it
+// already holds are skipped. After a full disk it may be called again; after
+// a failed sync, only Open can tell what was stored.
+func (s *Store) Append(rounds ...chain.Round) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	if s.broken != nil {
+		return s.broken
+	}
+	old := s.view.Load()
+	v := *old
+	v.tail, v.handovers = slices.Clip(v.tail), slices.Clip(v.handovers)
+	var data []byte
+	for _, r := range rounds {
+		if r.Header.Round <= old.latest.Header.Round {
+			if err := s.checkHeld(old, r); err != nil {
+				return err
+			}
+			continue
+		}
+		if err := errors.Join(r.Check(), r.CheckChild(v.latest.Block)); err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
+		rec := record{v.latest, v.links}.child(r)
+		data = rec.append(data)
+		v.advance(rec, old.end+int64(len(data)))
+	}
+	if len(data) == 0 {
+		return nil
+	}
+	if err := s.write(data, old.end); err != nil {
+		return err
+	}
+	s.writePages(&v)
+	s.view.Store(&v)
+	return nil
+}
+
+// advance adds the record that runs from v.end to end.
+func (v *view) advance(rec record, end int64) {
+	v.latest, v.links = rec.Round, rec.links
+	v.tail, v.end = append(v.tail, v.end), end
+	if handover, ok := rec.Handover(); ok {
+		v.handovers = append(v.handovers, handover)
+	}
+}
+
+// checkHeld compares a round with the stored one, unless that is damaged.
+func (s *Store) checkHeld(v *view, r chain.Round) error {
+	if held, err := s.read(v, r.Header.Round); err == nil && held.Header != r.Header {
+		return fmt.Errorf("history: round %d differs from the stored one: stop the network and audit the committee", r.Header.Round)
+	}
+	return nil
+}
+
+func (s *Store) write(data []byte, offset int64) error {
+	if _, err := s.rounds.WriteAt(data, offset); err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	if err := s.rounds.Sync(); err != nil {
+		s.broken = fmt.Errorf("history: a sync failed, so restart this node: %w", err)
+	}
+	return s.broken
+}
+
+// Close releases the files. Everything appended is already durable.
+func (s *Store) Close() error { return errors.Join(s.rounds.Close(), s.index.Close()) }

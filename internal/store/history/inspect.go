@@ -1,0 +1,123 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// RoundsFile is the one file that a copy of a history needs. It only grows, so
+// it can be read while a node appends to it.
+const RoundsFile = roundsFile
+
+// maxSkip bounds the search for the next good record after a bad one.
+const maxSkip = 4 << 20
+
+// Inspect reads every stored round up to limit, and checks its checksum and its
+// link to the one before. It changes nothing, and carries on past damage. visit
+// gets each good round, which lacks its Roots if they were in a damaged one.
+// The result is the size of RoundsFile up to the last of them.
+func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.Round) error, report disk.Report) (int64, error) {
+	file, err := files.Open(roundsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	} else if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	parent, end := record{Round: chain.Round{Block: genesis}}, int64(0)
+	for parent.Header.Round < limit {
+		rec, next, err := nextRecord(file, end, parent.Header.Round, report)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return end, err
+		}
+		if rec.Roots == nil && rec.roots == parent.roots {
+			rec.Roots = parent.Roots
+		}
+		if err := rec.follows(parent); err != nil {
+			report(roundsFile, fmt.Errorf("round %d: %w", rec.Header.Round, err))
+		}
+		if err := visit(rec.Round); err != nil {
+			return end, err
+		}
+		parent, end = rec, next
+	}
+	return end, nil
+}
+
+// nextRecord returns the first good record from offset on, or io.EOF. A last
+// record that is cut short is no damage: a kill leaves one.
+func nextRecord(file disk.File, offset int64, after uint64, report disk.Report) (record, int64, error) {
+	size, err := file.Size()
+	if err != nil {
+		return record{}, 0, err
+	}
+	torn := false
+	for at := offset; at < min(size, offset+maxSkip); at++ {
+		payload, err := disk.ReadRecordAt(file, at, maxRecord)
+		var rec record
+		if err == nil {
+			rec, err = parseRecord(payload)
+		}
+		switch {
+		case err == nil && rec.Header.Round > after:
+			if at > offset || rec.Header.Round > after+1 {
+				report(roundsFile, lostRounds(after+1, rec.Header.Round-1, offset))
+			}
+			return rec, at + disk.RecordHeader + int64(len(payload)), nil
+		case err != nil && !isDamage(err):
+			return record{}, 0, err
+		case at == offset:
+			torn = errors.Is(err, disk.ErrTorn)
+		}
+	}
+	if offset < size && !torn {
+		report(roundsFile, fmt.Errorf("nothing after round %d can be read, from byte %d on: %w", after, offset, disk.ErrCorrupt))
+	}
+	return record{}, 0, io.EOF
+}
+
+func lostRounds(first, last uint64, offset int64) error {
+	if first < last {
+		return fmt.Errorf("rounds %d to %d, from byte %d on: %w", first, last, offset, disk.ErrCorrupt)
+	}
+	return fmt.Errorf("round %d, at byte %d: %w", first, offset, disk.ErrCorrupt)
+}
+
+// follows checks as much as damage before rec has left possible.
+func (rec record) follows(parent record) error {
+	switch {
+	case rec.Roots == nil:
+		return nil
+	case parent.Roots == nil || parent.Header.Round+1 != rec.Header.Round:
+		return rec.Check()
+	case rec.links != parent.child(rec.Round).links:
+		return errLayout
+	}
+	return errors.Join(rec.Check(), rec.CheckChild(parent.Block))
+}
+
+// InspectIndex checks the checksum of each whole page of the index.
+func InspectIndex(files disk.FS, report disk.Report) error {
+	index, err := files.Open(indexFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer index.Close()
+	size, err := index.Size()
+	s := &Store{index: index}
+	for p := range uint64(size / pageSize) {
+		if _, err := s.readPage(p); err != nil {
+			report(indexFile, fmt.Errorf("page %d, which the node will rebuild: %w", p, err))
+		}
+	}
+	return err
+}

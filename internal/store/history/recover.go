@@ -1,0 +1,180 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	roundsFile = "rounds"
+	indexFile  = "rounds.index"
+)
+
+// Open opens or makes the history in the root of files. It reads the index and
+// the last few hundred rounds, and cuts a torn or damaged tail.
+func Open(files disk.FS, genesis chain.Block) (*Store, error) {
+	s := &Store{genesis: chain.Round{Block: genesis}}
+	var err error
+	if s.rounds, err = openOrCreate(files, roundsFile); err != nil {
+		return nil, fmt.Errorf("history: %w", err)
+	}
+	if s.index, err = openOrCreate(files, indexFile); err != nil {
+		return nil, errors.Join(fmt.Errorf("history: %w", err), s.rounds.Close())
+	}
+	if err = files.SyncDir("."); err == nil {
+		err = s.load(math.MaxUint64)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func openOrCreate(files disk.FS, name string) (disk.File, error) {
+	f, err := files.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return files.Create(name)
+	}
+	return f, err
+}
+
+// Repair replaces the round that a DamageError named with a peer's copy, whose
+// certificate the caller has verified. If the round before is damaged too, it
+// returns that DamageError. Where the index and a record under it are both
+// damaged, it can only cut the history there: Latest then goes back.
+func (s *Store) Repair(r chain.Round) error {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	v, round := s.view.Load(), r.Header.Round
+	if s.broken != nil || round == 0 || round > v.latest.Header.Round {
+		return s.broken
+	}
+	start, startErr := s.offset(v, round)
+	end, endErr := s.offset(v, round+1)
+	if startErr != nil || endErr != nil {
+		s.broken = s.load(math.MaxUint64)
+		return s.broken
+	}
+	parent, err := s.read(v, round-1)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(r.Check(), r.CheckChild(parent.Block), s.checkHeld(v, r)); err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	data := parent.child(r).append(nil)
+	if int64(len(data)) != end-start {
+		return fmt.Errorf("history: this round %d is not the one that was stored", round)
+	}
+	return s.write(data, start)
+}
+
+// load recovers the intact rounds up to limit, and durably cuts the rest. Its
+// caller holds writing, or has not shared s yet.
+func (s *Store) load(limit uint64) error {
+	v, err := s.scan(limit)
+	for damage := new(DamageError); errors.As(err, &damage); {
+		v, err = s.scan(damage.Round - 1) // the latest round depends on this one
+	}
+	if err != nil {
+		return err
+	}
+	if v.latest.Header.Network != s.genesis.Header.Network {
+		return fmt.Errorf("history: the stored rounds are of network %s: use that network's folder, or an empty one", v.latest.Header.Network)
+	}
+	s.view.Store(v) // first, so that no new reader looks at what is being cut
+	if err := cut(s.index, int64(v.pages)*pageSize); err != nil {
+		return err
+	}
+	if err := cut(s.rounds, v.end); err != nil {
+		return err
+	}
+	indexed := *v
+	s.writePages(&indexed)
+	s.view.Store(&indexed)
+	return nil
+}
+
+func cut(f disk.File, size int64) error {
+	err := f.Truncate(size)
+	if err == nil {
+		err = f.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("history: %w", err)
+	}
+	return nil
+}
+
+// scan reads records from the last index page that it can trust, until limit
+// or the first bad one.
+func (s *Store) scan(limit uint64) (*view, error) {
+	v, err := s.lastGoodPage(limit)
+	if err != nil {
+		return nil, err
+	}
+	for round := v.pages*pageRounds + 1; round <= limit; round++ {
+		rec, end, err := s.readAt(v.end, round)
+		if isDamage(err) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		v.advance(rec, end)
+	}
+	if v.latest, err = s.get(v, v.latest.Header.Round); err != nil {
+		return nil, err
+	}
+	v.handovers, err = s.readHandovers(v)
+	return v, err
+}
+
+// lastGoodPage returns a view that ends just before a page whose first round is
+// readable and within limit, or else the view of an empty store.
+func (s *Store) lastGoodPage(limit uint64) (*view, error) {
+	v := &view{latest: s.genesis}
+	for v.pages*pageRounds < limit {
+		if _, err := s.readPage(v.pages); err != nil {
+			break
+		}
+		v.pages++
+	}
+	for v.pages > 1 {
+		first := (v.pages-1)*pageRounds + 1
+		offset, err := s.offset(v, first)
+		if err == nil {
+			_, _, err = s.readAt(offset, first)
+		}
+		v.pages--
+		if err == nil {
+			v.end = offset
+			return v, nil
+		} else if !isDamage(err) {
+			return nil, err
+		}
+	}
+	return &view{latest: s.genesis}, nil
+}
+
+// readHandovers follows the links back from the latest round.
+func (s *Store) readHandovers(v *view) ([]proof.Handover, error) {
+	var handovers []proof.Handover
+	for rec := (record{v.latest, v.links}); rec.Header.Round > 0; {
+		if handover, ok := rec.Handover(); ok {
+			handovers = append(handovers, handover)
+		}
+		var err error
+		if rec, err = s.read(v, rec.handover); err != nil {
+			return nil, err
+		}
+	}
+	slices.Reverse(handovers)
+	return handovers, nil
+}

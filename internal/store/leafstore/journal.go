@@ -1,0 +1,154 @@
+package leafstore
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// journal is a queue of pages that hold copies of memtable leaves. It is read
+// only by Open. A leaf that is flushed before it is old enough to be copied never
+// enters it.
+type journal struct {
+	extent
+	end int // the number of the next page
+}
+
+// overdue says that a partition's memtable should be journaled up to end.
+type overdue struct {
+	part *partition
+	end  int
+}
+
+// dueForJournal finds the leaves that have been only in memory for lag rounds.
+func (s *Store) dueForJournal(lag int) (due []overdue, leaves int) {
+	for p := range s.partitions() {
+		n := sort.Search(p.mem.len-p.journaled, func(i int) bool { return p.round-p.mem.at(p.journaled+i).Round < uint64(lag) })
+		if n > 0 {
+			due, leaves = append(due, overdue{p, p.journaled + n}), leaves+n
+		}
+	}
+	return due, leaves
+}
+
+// writeJournal copies the leaves that are due, if there are at least so many.
+func (s *Store) writeJournal(lag, atLeast int) error {
+	due, leaves := s.dueForJournal(lag)
+	if leaves < atLeast {
+		return nil
+	}
+	var sc scratch
+	defer sc.release()
+	w := newLeafWriter(s.space, &sc)
+	w.extent, w.next = &s.journal.extent, s.journal.end
+	for _, d := range due {
+		for i := d.part.journaled; i < d.end; i++ {
+			if err := w.add([]proof.Leaf{*d.part.mem.at(i)}); err != nil {
+				return err
+			}
+		}
+	}
+	if err := w.pack(1); err != nil {
+		return err
+	}
+	if err := w.flush(); err != nil {
+		return err
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, d := range due {
+		if d.part.journaled == 0 {
+			d.part.journalFrom = s.journal.end
+		}
+		d.part.journaled = d.end
+	}
+	s.journal.end = w.next
+	s.allowance.spend(leaves * leafBytes)
+	return nil
+}
+
+// journalStart returns the first page that some partition relies on.
+func (s *Store) journalStart() int {
+	start := s.journal.end
+	for p := range s.partitions() {
+		if p.journaled > 0 {
+			start = min(start, p.journalFrom)
+		}
+	}
+	return start
+}
+
+// trimJournal cuts off the blocks that nothing relies on, and returns them.
+func (s *Store) trimJournal() []uint32 {
+	j := &s.journal
+	n := s.journalStart()/s.space.blockPages - j.trimmed
+	cut := slices.Clone(j.blocks[:n])
+	j.blocks, j.trimmed = slices.Delete(j.blocks, 0, n), j.trimmed+n
+	return cut
+}
+
+// replayJournal refills the memtables. A partition that does not get back as
+// many leaves as the manifest says goes back to the round of its runs.
+func (s *Store) replayJournal() error {
+	var sc scratch
+	defer sc.release()
+	if err := s.space.claim(s.journal.blocks); err != nil {
+		blocks := s.journal.trimmed + len(s.journal.blocks)
+		s.journal = journal{extent{trimmed: blocks}, blocks * s.space.blockPages}
+	} else if start := s.journalStart(); start < s.journal.end {
+		if err := s.replayPages(start, sc.pages(s.space.blockPages), sc.batch()); err != nil {
+			return err
+		}
+	}
+	reported := -1
+	for p := range s.partitions() {
+		if p.mem.len == p.journaled {
+			continue
+		}
+		p.mem, p.journaled, p.round = memtable{}, 0, p.flushed
+		if reported != int(p.subtree()) {
+			reported = int(p.subtree())
+			s.damaged = append(s.damaged, blame(p.subtree(), fmt.Errorf("its newest rounds are lost from the journal: %w", disk.ErrCorrupt)))
+		}
+	}
+	return nil
+}
+
+func (s *Store) replayPages(page int, buf []byte, leaves []proof.Leaf) error {
+	for page < s.journal.end {
+		pages, err := s.space.read(&s.journal.extent, page, s.journal.end, buf)
+		if errors.Is(err, disk.ErrCorrupt) {
+			// Go page by page, so that damage costs only the partitions on that page.
+			pages, err = s.space.read(&s.journal.extent, page, page+1, buf)
+		}
+		if errors.Is(err, disk.ErrCorrupt) {
+			page++
+			continue
+		} else if err != nil {
+			return err
+		}
+		for encoded := range slices.Chunk(pages, pageSize) {
+			if leaves, err := decodePage(leaves, encoded, everything); err == nil {
+				s.replayLeaves(page, leaves)
+			}
+			page++
+		}
+	}
+	return nil
+}
+
+// replayLeaves passes over leaves that were journaled during the merge that took them.
+func (s *Store) replayLeaves(page int, leaves []proof.Leaf) {
+	for i := range leaves {
+		if t := &s.subtrees[leaves[i].ID[0]]; t.held() {
+			if p := t.parts[t.find(prefixOf(&leaves[i]))]; p.journaled > 0 && page >= p.journalFrom && leaves[i].Round > p.flushed {
+				p.mem.add(&leaves[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package leafstore
+
+import (
+	"errors"
+	"fmt"
+	iofs "io/fs"
+
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+const (
+	dataName     = "leaves.data"
+	manifestName = "leaves.manifest"
+)
+
+// Open opens the store in the root of fs, or makes an empty one there. It reads
+// no leaves but the journal's, and changes nothing in a store that exists.
+//
+// Damage does not fail it. A damaged subtree is not held, or is held at an
+// earlier round, and Damaged says why.
+func Open(fs disk.FS, options Options) (*Store, error) {
+	options, err := options.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	file, err := fs.OpenDirect(dataName)
+	if errors.Is(err, iofs.ErrNotExist) {
+		// Opening the manifest syncs the directory.
+		file, err = fs.CreateDirect(dataName)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("opening the leaf store: %w", err)
+	}
+	s := &Store{fs: fs, options: options, space: &space{fs: fs, file: file, blockPages: options.BlockPages}}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("opening the leaf store: %w", err), s.Close())
+	}
+	return s, nil
+}
+
+// Damaged lists the damage that Open found. Each error matches disk.ErrCorrupt.
+func (s *Store) Damaged() []error { return s.damaged }
+
+func (s *Store) load() error {
+	m, err := s.readManifest()
+	if errors.Is(err, disk.ErrCorrupt) {
+		damageFound.Inc()
+		s.damaged, s.discardOld = append(s.damaged, fmt.Errorf("every subtree must be copied from a peer: %w", err)), true
+		m, err = &manifest{blockPages: s.options.BlockPages}, s.closeManifest()
+	}
+	if err != nil {
+		return err
+	}
+	size, err := s.space.file.Size()
+	if err != nil {
+		return err
+	}
+	s.space.blockPages, s.journal = m.blockPages, m.journal
+	s.space.used = make([]bool, size/s.space.blockBytes())
+	s.lastRun.Store(m.lastRun)
+	for i, parts := range m.parts {
+		if err := s.loadRuns(parts); errors.Is(err, disk.ErrCorrupt) {
+			s.damaged = append(s.damaged, blame(uint8(i), err))
+		} else if err != nil {
+			return err
+		} else {
+			s.subtrees[i].parts = parts
+		}
+	}
+	if err := s.replayJournal(); err != nil {
+		return err
+	}
+	s.publish()
+	for i := range s.subtrees {
+		s.subtrees[i].head = s.subtrees[i].durable
+	}
+	return nil
+}
+
+func (s *Store) readManifest() (*manifest, error) {
+	cell, encoded, err := disk.OpenCell(s.fs, manifestName, 0)
+	if err != nil {
+		return nil, err
+	}
+	if s.manifest = cell; len(encoded) == 0 {
+		return &manifest{blockPages: s.options.BlockPages}, nil
+	}
+	return parseManifest(encoded)
+}
+
+// loadRuns claims and indexes all of a subtree's runs, or none.
+func (s *Store) loadRuns(parts []*partition) (err error) {
+	var claimed []piece
+	defer func() {
+		if err != nil {
+			s.releasePieces(claimed)
+		}
+	}()
+	for _, p := range parts {
+		for _, r := range [...]*run{p.base, p.delta} {
+			if r == nil {
+				continue
+			}
+			if err := s.space.claim(r.blocks); err != nil {
+				return err
+			}
+			r.retain()
+			claimed = append(claimed, piece{run: r})
+			if err := r.loadFences(s.space); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

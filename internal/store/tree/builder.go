@@ -1,0 +1,249 @@
+package tree
+
+import (
+	"cmp"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/internal/sys/spare"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxPooledBytes keeps the memory of one outsized subtree out of the pool.
+const maxPooledBytes = 2 << 20
+
+// builder builds one subtree of a round after another, reusing its memory.
+type builder struct {
+	*fork
+	walker   *insert.Walker
+	writer   witnessWriter
+	recorder recorder
+	layers   stack
+	room     tagRoom
+
+	// Of the current subtree.
+	draft  *change // what earlier steps did to it; nil if nothing
+	picked []proof.Leaf
+	picks  []uint32
+
+	// The part so far.
+	partPicks []uint32
+	witness   []byte
+}
+
+var builders spare.List[builder]
+
+func newBuilder(f *fork) *builder {
+	b := builders.Get()
+	b.fork, b.walker = f, insert.NewWalker(f.shape)
+	b.walker.Recorder, b.recorder.round = &b.recorder, f.round.number
+	b.writer.shape, b.writer.walker = f.shape, b.walker
+	return b
+}
+
+func (b *builder) release() {
+	b.walker.Release()
+	b.fork, b.walker, b.writer.walker, b.layers, b.draft = nil, nil, nil, nil, nil
+	if cap(b.witness) <= maxPooledBytes {
+		builders.Put(b)
+	}
+}
+
+// build adds a subtree's candidates to the round, and its witness to the part.
+func (b *builder) build(subtree uint8) (err error) {
+	b.draft = b.round.changes[subtree]
+	leaves := b.pick(subtree)
+	if len(leaves) > 0 {
+		if leaves, err = b.openBuckets(subtree, leaves); err != nil {
+			return err
+		}
+	}
+	if len(leaves) == 0 {
+		b.witness = append(b.witness, b.roots[subtree][:]...)
+		return nil
+	}
+	start := len(b.witness)
+	if err := b.writeWitness(subtree, leaves); err != nil {
+		return err
+	}
+	b.partPicks = append(b.partPicks, b.picks...)
+	b.round.changes[subtree], err = b.apply(subtree, leaves, b.witness[start:])
+	return err
+}
+
+// pick returns the first candidate for each ID of a subtree that no earlier step
+// had, in ID order.
+func (b *builder) pick(subtree uint8) []proof.Leaf {
+	order := b.order[b.starts[subtree]:b.starts[int(subtree)+1]]
+	slices.Sort(order)
+	for i := 0; i < len(order); {
+		run := i + 1
+		for run < len(order) && order[run]>>32 == order[i]>>32 {
+			run++
+		}
+		if run > i+1 {
+			slices.SortFunc(order[i:run], func(x, y uint64) int {
+				return cmp.Or(b.candidates[uint32(x)].ID.Compare(b.candidates[uint32(y)].ID), cmp.Compare(x, y))
+			})
+		}
+		i = run
+	}
+	b.picked, b.picks = b.picked[:0], b.picks[:0]
+	for i, entry := range order {
+		c := &b.candidates[uint32(entry)]
+		repeated := i > 0 && entry>>32 == order[i-1]>>32 && c.ID == b.candidates[uint32(order[i-1])].ID
+		if !repeated && !b.draft.has(&c.ID) {
+			b.picked = append(b.picked, proof.Leaf{ID: c.ID, Payload: c.Payload, Round: b.round.number})
+			b.picks = append(b.picks, uint32(entry))
+		}
+	}
+	return b.picked
+}
+
+// openBuckets opens every bucket that the leaves clash with or overflow, and
+// returns the leaves that are not in the tree yet.
+func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf, error) {
+	opened, err := b.survey(subtree, leaves)
+	if err != nil {
+		return nil, err
+	}
+	var unread, clashing []*bucket
+	for _, o := range opened {
+		if !b.parent.openFromMemory(o) {
+			unread = append(unread, o)
+			if o.clash {
+				clashing = append(clashing, o)
+			}
+		}
+	}
+	err = inParallel(len(unread), maxReads, func(i int) error {
+		b.reads <- struct{}{}
+		defer func() { <-b.reads }()
+		return b.parent.openFromDisk(unread[i], forkReads)
+	})
+	if err != nil {
+		return nil, err
+	}
+	// A bucket that only splits is checked with the rest of the witness. One
+	// that clashes may turn a leaf away, and then be left out of the witness.
+	if len(clashing) > 0 && len(genuine(b.shape, clashing)) < len(clashing) {
+		return nil, &DamageError{subtree}
+	}
+	b.opened[subtree] = opened
+	return b.dropSpent(opened, leaves), nil
+}
+
+// survey returns the buckets to open, in ID order.
+func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, err error) {
+	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+		return nil, err
+	}
+	defer b.unlock(subtree)
+	b.layers.touch(leaves, true)
+	for len(leaves) > 0 {
+		id, n := &leaves[0].ID, 1
+		f, earlier := b.draft.without(b.layers.find(id, &b.room), id)
+		for n < len(leaves) && id.SharesPrefix(&leaves[n].ID, f.depth) {
+			n++
+		}
+		if clash, split := insert.Opens(b.shape, f.tags, earlier, leaves[:n]); f.count() > 0 && (clash || split) {
+			o := f.describe(id)
+			o.clash = clash
+			opened = append(opened, &o)
+		}
+		leaves = leaves[n:]
+	}
+	return opened, nil
+}
+
+// dropSpent removes the leaves that the opened buckets hold, and their picks.
+func (b *builder) dropSpent(opened []*bucket, leaves []proof.Leaf) []proof.Leaf {
+	if !slices.ContainsFunc(opened, func(o *bucket) bool { return o.clash }) {
+		return leaves
+	}
+	kept := 0
+	for i := range leaves {
+		id := &leaves[i].ID
+		for len(opened) > 1 && !insert.Less(id, &opened[1].at.Start) {
+			opened = opened[1:]
+		}
+		if o := opened[0]; !o.clash || !o.at.Holds(id) || !insert.Contains(o.leaves, id) {
+			leaves[kept], b.picks[kept] = leaves[i], b.picks[i]
+			kept++
+		}
+	}
+	b.picks = b.picks[:kept]
+	return leaves[:kept]
+}
+
+func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
+	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+		return err
+	}
+	defer b.unlock(subtree)
+	opened := b.opened[subtree]
+	b.writer.layers, b.writer.draft, b.writer.open = b.layers, b.draft, func(at insert.Position) []proof.Leaf {
+		for len(opened) > 0 && opened[0].at != at {
+			opened = opened[1:]
+		}
+		if len(opened) == 0 {
+			return nil // memory changed under us, and apply will find the witness wrong
+		}
+		return opened[0].leaves
+	}
+	b.witness = b.writer.write(b.witness, proof.TopDepth, leaves)
+	return nil
+}
+
+// apply walks the witness as a certifier will, and keeps what changed.
+func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*change, error) {
+	w, r := b.walker, &b.recorder
+	draft := cmp.Or(b.draft, &change{before: b.roots[subtree]})
+	w.Reset()
+	r.reset(len(draft.layer.arena))
+	r.open = r.open[:0]
+	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
+	w.Run()
+	if err != nil || *w.Hash(before) != b.roots[subtree] {
+		return nil, &DamageError{subtree}
+	}
+	fill(r.arena, r.blanks, w)
+	c := &change{before: draft.before, after: *w.Hash(after), opened: draft.opened}
+	if b.draft == nil {
+		c.layer = layer{b.bases[subtree].clone(r.arena), r.pop()}
+	} else {
+		c.layer = draft.layer.grown(r.arena, r.pop())
+	}
+	c.leaves, _ = insert.Merge(b.roomFor(subtree), draft.leaves, leaves) // the walk has refused any ID that is in both
+	b.noteChains(c, draft)
+	for _, o := range b.opened[subtree] {
+		c.opened = append(c.opened, o.at)
+	}
+	return c, nil
+}
+
+// noteChains gives a change the chain before each recent leaf: from the walk if
+// it linked that leaf, and otherwise as the earlier steps had it.
+func (b *builder) noteChains(c, draft *change) {
+	w, r := b.walker, &b.recorder
+	c.keys, c.previous = make([]uint32, len(c.leaves)), make([]proof.Hash, len(c.leaves))
+	linked, earlier := 0, 0
+	for i := range c.leaves {
+		id := &c.leaves[i].ID
+		c.keys[i] = keyOf(id)
+		if earlier < len(draft.keys) && draft.keys[earlier] == c.keys[i] && draft.leaves[earlier].ID == *id {
+			c.previous[i] = draft.previous[earlier]
+			earlier++
+		}
+		if linked < len(r.linked) && r.linked[linked] == *id {
+			c.previous[i] = *w.Hash(r.previous[linked])
+			linked++
+		}
+	}
+	for i := range r.moved {
+		r.moved[i].previous = *w.Hash(r.movedTo[i])
+	}
+	c.moved = append(r.moved, draft.moved...) //nolint:gocritic // the recorder gives its list away
+	slices.SortStableFunc(c.moved, compareMoved)
+	c.moved = slices.CompactFunc(c.moved, func(x, y movedLeaf) bool { return x.id == y.id })
+}

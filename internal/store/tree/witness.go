@@ -1,0 +1,73 @@
+package tree
+
+import (
+	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/proof"
+)
+
+// witnessWriter writes the part of a stack that some new leaves touch.
+type witnessWriter struct {
+	shape  proof.Shape
+	walker *insert.Walker // hashes the buckets beside the paths
+	layers stack
+	open   func(at insert.Position) []proof.Leaf // called in ID order
+	draft  *change                               // the round's earlier steps, which are the top layer; nil if there are none
+
+	out    arena
+	room   tagRoom
+	places []place // for each level of the walk, the layers that reach it
+	blanks []blank
+}
+
+// write appends the witness for the layers' root, which is at depth.
+func (w *witnessWriter) write(dst []byte, depth int, leaves []proof.Leaf) []byte {
+	w.out, w.places, w.blanks = dst, w.places[:0], w.blanks[:0]
+	for i := range w.layers {
+		w.places = append(w.places, place{uint32(i), w.layers[i].root})
+	}
+	w.walker.Reset()
+	w.walk(0, depth, leaves)
+	w.walker.Run()
+	fill(w.out, w.blanks, w.walker)
+	dst, w.out, w.layers, w.open, w.draft = w.out, nil, nil, nil, nil
+	return dst
+}
+
+// walk writes the position that places[top:] describes.
+func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
+	a, r := w.layers[w.places[top].layer].arena, w.places[top].ref
+	switch {
+	case len(leaves) == 0:
+		if !r.isNode() {
+			w.blanks = append(w.blanks, blank{len(w.out), w.walker.Bucket(w.layers.tags(w.places[top:], &w.room), w.walker.Known(a.hash(r)))})
+		}
+		n := w.out.extend(proof.HashSize)
+		*(*proof.Hash)(w.out[n:]) = *a.hash(r)
+	case r.isNode():
+		w.out = append(w.out, insert.NodeMarker)
+		mid, end := insert.Split(leaves, depth), len(w.places)
+		w.descend(top, end, 0)
+		w.walk(end, depth+1, leaves[:mid])
+		w.descend(top, end, 1)
+		w.walk(end, depth+1, leaves[mid:])
+	default:
+		f, earlier := w.draft.without(found{w.layers.tags(w.places[top:], &w.room), a.hash(r), depth}, &leaves[0].ID)
+		if clash, split := insert.Opens(w.shape, f.tags, earlier, leaves); f.count() > 0 && (clash || split) {
+			w.out = insert.AppendOpened(w.out, f.tags, w.open(insert.At(&leaves[0].ID, depth)))
+		} else {
+			w.out = insert.AppendClosed(w.out, f.tags, f.chain)
+		}
+	}
+}
+
+// descend puts one child of places[top:end] after them.
+func (w *witnessWriter) descend(top, end int, side byte) {
+	w.places = w.places[:end]
+	for _, p := range w.places[top:end] {
+		if p.ref.isNode() {
+			if child := w.layers[p.layer].arena.child(p.ref, side); child != absent {
+				w.places = append(w.places, place{p.layer, child})
+			}
+		}
+	}
+}

@@ -1,0 +1,49 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+)
+
+// Report takes what an offline inspection finds wrong with the named file.
+type Report func(file string, problem error)
+
+// InspectCell returns a cell's value, or nil if it has none or does not exist.
+// Unlike OpenCell, it reports a bad copy even when another is good.
+func InspectCell(files FS, name string, report Report) []byte {
+	c, value, err := openCell(files, name)
+	if err != nil {
+		if !errors.Is(err, fs.ErrNotExist) {
+			report(name, err)
+		}
+		return nil
+	}
+	defer c.Close()
+	contents, err := ReadAll(c.file)
+	if err != nil {
+		report(name, err)
+		return value
+	}
+	for i := range cellSlots * CellCopies {
+		if _, intact, _ := readCopy(contents[i*c.copySize:][:c.copySize]); !intact {
+			report(name, fmt.Errorf("copy %d of %d is bad, and the node will correct it or use another: %w", i+1, cellSlots*CellCopies, ErrCorrupt))
+		}
+	}
+	return value
+}
+
+// InspectFile returns what WriteFile stored, or nil if it is lost or does not
+// exist. Unlike ReadFile, it reports damage that can be corrected.
+func InspectFile(files FS, name string, report Report) []byte {
+	data, contents, err := readFile(files, name)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		report(name, err)
+	case !bytes.Equal(contents, appendProtected(nil, data)) && !bytes.Equal(contents, AppendRecord(nil, data)):
+		report(name, fmt.Errorf("some bytes are bad, and the node will correct them: %w", ErrCorrupt))
+	}
+	return data
+}
