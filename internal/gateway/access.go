@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -42,9 +43,9 @@ type access struct {
 	anonymousRate, anonymousQuota, anonymousNeighbours *rate.Limiter
 }
 
-func newAccess(path string, t timing) (*access, error) {
+func newAccess(path string, t dispatch.Timing) (*access, error) {
 	a := &access{
-		seed: maphash.MakeSeed(), callLife: t.unacceptedLife, file: watchedFile{path: path},
+		seed: maphash.MakeSeed(), callLife: t.UnacceptedLife, file: watchedFile{path: path},
 		addresses: map[uint64]*caller{}, policy: closedPolicy(), unauthorized: noTokens,
 	}
 	a.memory.limit.Store(maxMemory)

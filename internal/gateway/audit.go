@@ -127,7 +127,7 @@ func (s service) auditPage(ctx context.Context, r *pb.AuditRequest, cursor proof
 }
 
 func (s service) askForPage(ctx context.Context, r *pb.AuditRequest, cursor proof.Hash) (page *wire.AuditPage, busy bool, err error) {
-	cut := s.ledger.tip().cut
+	cut := s.view.Chain.Tip().Cut
 	owns := func(n roster.Node) bool { return cut != nil && n.Shard == cut.Owner(cursor[0]).Shard }
 	request := func(id uint64) any {
 		return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor, OneSubtree: true}

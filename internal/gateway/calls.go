@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -32,16 +33,16 @@ func isMalformed(err error) bool {
 }
 
 func (g *Gateway) spend(ctx context.Context, from *caller, r *pb.SpendRequest) (*pb.Answer, error) {
-	var o order
-	if err := o.parseSpend(r); err != nil {
+	var o dispatch.Order
+	if err := parseSpend(r, &o); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	o.id = o.spend.StateID()
+	o.ID = o.Spend.StateID()
 	return g.call(ctx, from, &o, r.ReturnAccepted)
 }
 
 // parseSpend has a frame of its own, so that a waiting call's stack fits in 4 KiB.
-func (o *order) parseSpend(r *pb.SpendRequest) error {
+func parseSpend(r *pb.SpendRequest, o *dispatch.Order) error {
 	var (
 		owner           proof.PublicKey
 		source, payload proof.Hash
@@ -49,13 +50,13 @@ func (o *order) parseSpend(r *pb.SpendRequest) error {
 	)
 	err := errors.Join(parseField("owner", r.Owner, &owner), parseField("source", r.Source, &source),
 		parseField("payload", r.Payload, &payload), parseField("signature", r.Signature, &signature))
-	o.spend = proof.NewSpend(owner, source, payload, signature)
+	o.Spend = proof.NewSpend(owner, source, payload, signature)
 	return err
 }
 
 func (g *Gateway) lookup(ctx context.Context, from *caller, r *pb.LookupRequest) (*pb.Answer, error) {
-	o := order{lookup: true, minRound: r.MinRound}
-	if err := parseField("state_id", r.StateId, &o.id); err != nil {
+	o := dispatch.Order{Lookup: true, MinRound: r.MinRound}
+	if err := parseField("state_id", r.StateId, &o.ID); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	return g.call(ctx, from, &o, false)
@@ -76,15 +77,17 @@ type call struct {
 	ctx            context.Context
 	from           *caller
 	returnAccepted bool
-	replies        chan reply
+	replies        chan dispatch.Reply
 }
 
-func (c *call) gone() bool { return c.ctx.Err() != nil }
+func (c *call) Gone() bool { return c.ctx.Err() != nil }
 
-func (c *call) asker() *caller { return c.from }
+func (c *call) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
+	return c.from.withhold(id, stateProof, now)
+}
 
-func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
-	if r.outcome != pb.Outcome_OUTCOME_ACCEPTED || c.returnAccepted {
+func (c *call) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Duration) {
+	if r.Outcome != pb.Outcome_OUTCOME_ACCEPTED || c.returnAccepted {
 		select {
 		case c.replies <- r:
 		default: // the call has returned with the first
@@ -92,45 +95,45 @@ func (c *call) deliver(_ uint64, r reply, _ instant, _ time.Duration) {
 	}
 }
 
-func (g *Gateway) call(ctx context.Context, from *caller, o *order, returnAccepted bool) (*pb.Answer, error) {
-	o.born = clock()
-	c := &call{ctx, from, returnAccepted, make(chan reply, 1)}
-	why := from.admit(!o.lookup, o.born)
+func (g *Gateway) call(ctx context.Context, from *caller, o *dispatch.Order, returnAccepted bool) (*pb.Answer, error) {
+	o.Born = clock()
+	c := &call{ctx, from, returnAccepted, make(chan dispatch.Reply, 1)}
+	why := from.admit(!o.Lookup, o.Born)
 	if why == nil && !g.dispatchers.next().submit(o, c) {
 		why = overloaded
 	}
 	if why != nil {
-		countFinal(refused(why), o.lookup, 0)
+		countFinal(dispatch.Refused(why), o.Lookup, 0)
 		if why == flooding {
 			connectionOf(ctx).hangUpOn(from)
 		}
-		return spellOut(o.id, refused(why))
+		return spellOut(o.ID, dispatch.Refused(why))
 	}
 	select {
 	case r := <-c.replies:
-		return spellOut(o.id, r)
+		return spellOut(o.ID, r)
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
 }
 
 // spellOut makes the answer to a single call, with what its proof shows in readable form.
-func spellOut(id proof.Hash, r reply) (*pb.Answer, error) {
-	a := &pb.Answer{Outcome: r.outcome, StateId: id.String(), Acceptance: r.accepted.encode(new(pb.Acceptance)), Failure: r.failure, Proof: r.proof}
-	if r.evidence != nil {
-		a.AsOfRound, a.Checkpoint = new(r.evidence.Round()), r.evidence.encoded
+func spellOut(id proof.Hash, r dispatch.Reply) (*pb.Answer, error) {
+	a := &pb.Answer{Outcome: r.Outcome, StateId: id.String(), Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Proof: r.Proof}
+	if r.Evidence != nil {
+		a.AsOfRound, a.Checkpoint = new(r.Evidence.Round()), r.Evidence.Encoded
 	}
-	if r.proof == nil {
+	if r.Proof == nil {
 		return a, nil
 	}
-	state, err := r.evidence.State(id, r.proof, proof.Freshness{})
+	state, err := r.Evidence.State(id, r.Proof, proof.Freshness{})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("a replica's proof does not verify; send the request again: %w", err))
 	}
 	if state.Spent {
 		a.Payload, a.Round = state.Payload.String(), new(state.Round)
 	}
-	if r.outcome == pb.Outcome_OUTCOME_PROOF {
+	if r.Outcome == pb.Outcome_OUTCOME_PROOF {
 		a.Outcome = pb.Outcome_OUTCOME_UNSPENT
 		if state.Spent {
 			a.Outcome = pb.Outcome_OUTCOME_SPENT

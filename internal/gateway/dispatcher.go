@@ -5,79 +5,64 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
-// dispatcher is one goroutine that owns pending requests. Others call only submit and post.
-type dispatcher struct {
-	sender Sender
-	ledger *ledger
-	health *health
-	timing timing
+// host gives package dispatch the real clocks and the transport.
+type host struct{ Sender }
 
-	pending atomic.Int64 // in the inbox or the table
+func (host) Now() time.Time   { return time.Now() }
+func (host) Elapsed() instant { return clock() }
+
+// meter counts what dispatchers do in the process's metrics.
+type meter struct{}
+
+func (meter) Resent() { resentTotal.Inc() }
+
+func (meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {
+	countFinal(final, lookup, waited)
+}
+
+// dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
+type dispatcher struct {
+	timing dispatch.Timing
+
+	pending atomic.Int64 // in the inbox or with logic
 	room    int64        // bounds pending
-	batches chan answerBatch
+	batches chan dispatch.Batch
 	nudged  chan struct{}
 	stopped <-chan struct{}
 
 	inboxMu    sync.Mutex
-	inbox      []submission
+	inbox      []dispatch.Submission
 	inboxTimer *time.Timer // runs while the inbox is not empty
 
 	// The rest belongs to run.
-	now      instant
-	tip      *tip
-	table    table
-	taken    []submission
-	routes   map[uint16]*route
-	owners   [proof.Subtrees]*route // by the first byte of an ID
-	paths    uint32                 // how many paths the pipes have had
-	sweepAt  int                    // the slot at which the sweep goes on
-	sweepDue *time.Timer
+	logic *dispatch.Dispatcher
+	taken []dispatch.Submission
+	held  int // the part of pending that has left the inbox
 }
 
-type submission struct {
-	order
-	to sink
-}
-
-// answerBatch is a wire.Answers with its checkpoint verified.
-type answerBatch struct {
-	shard    uint16
-	data     []byte
-	evidence *round
-}
-
-func newDispatcher(g *Gateway, number uint32, room int, stopped <-chan struct{}) *dispatcher {
-	d := &dispatcher{
-		sender: g.sender, ledger: g.ledger, health: g.health, timing: g.timing,
-		batches:    make(chan answerBatch, maxAnswerBatches),
-		nudged:     make(chan struct{}, 1),
+func newDispatcher(g *Gateway, number, serial uint32, room int, stopped <-chan struct{}) *dispatcher {
+	return &dispatcher{
+		timing:     g.timing,
 		room:       int64(room),
+		batches:    make(chan dispatch.Batch, maxAnswerBatches),
+		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
 		inboxTimer: time.NewTimer(batchWait),
-		sweepDue:   time.NewTimer(sweepEvery),
-		tip:        g.ledger.tip(),
-		table:      newTable(number),
-		routes:     map[uint16]*route{},
+		logic:      dispatch.New(dispatch.Config{View: g.view, Meter: meter{}, Timing: g.timing, Number: number, Serial: serial}),
 	}
-	// Until a cut is known, everything waits on a shard that has no replicas.
-	nowhere := &route{leaderSeen: clock()}
-	for i := range d.owners {
-		d.owners[i] = nowhere
-	}
-	return d
 }
 
 // submit takes an order, or reports that too many are pending.
-func (d *dispatcher) submit(o *order, to sink) bool {
+func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) bool {
 	if d.pending.Add(1) > d.room {
 		d.pending.Add(-1)
 		return false
 	}
 	d.inboxMu.Lock()
-	d.inbox = append(d.inbox, submission{*o, to})
+	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to})
 	first := len(d.inbox) == 1
 	d.inboxMu.Unlock()
 	if first {
@@ -86,7 +71,7 @@ func (d *dispatcher) submit(o *order, to sink) bool {
 	return true
 }
 
-func (d *dispatcher) post(b answerBatch) {
+func (d *dispatcher) post(b dispatch.Batch) {
 	select {
 	case d.batches <- b:
 	case <-d.stopped:
@@ -94,24 +79,29 @@ func (d *dispatcher) post(b answerBatch) {
 }
 
 func (d *dispatcher) run() {
+	sweepDue := d.logic.SweepDue()
+	sweepTimer := time.NewTimer(sweepDue - clock())
 	for {
 		select {
 		case <-d.inboxTimer.C:
-			d.now = clock()
 			d.takeInbox()
 		case b := <-d.batches:
-			d.now = clock()
-			d.takeAnswers(b)
+			d.logic.TakeAnswers(b)
 		case <-d.nudged:
-			d.now = clock()
-			d.reroute()
-		case <-d.sweepDue.C:
-			d.now = clock()
-			d.sweep()
+			d.logic.Reroute()
+		case <-sweepTimer.C:
+			d.logic.Sweep()
+			sweepDue = never
 		case <-d.stopped:
 			return
 		}
-		d.flush()
+		if due := d.logic.SweepDue(); due != sweepDue {
+			sweepDue = due
+			sweepTimer.Reset(due - clock())
+		}
+		held := d.logic.Pending()
+		d.pending.Add(int64(held - d.held))
+		d.held = held
 	}
 }
 
@@ -119,22 +109,7 @@ func (d *dispatcher) takeInbox() {
 	d.inboxMu.Lock()
 	d.taken, d.inbox = d.inbox, d.taken[:0]
 	d.inboxMu.Unlock()
-	for i := range d.taken {
-		s := &d.taken[i]
-		d.attend(d.table.add(&s.order, s.to))
-		s.to = nil
-	}
-}
-
-// finish gives a request its final answer.
-func (d *dispatcher) finish(r *request, final reply, hold time.Duration) {
-	final.accepted = r.accepted
-	d.table.sinks[r.slot].deliver(r.clientTag, final, d.now, hold)
-	countFinal(final, r.lookup, d.now-r.born)
-	d.forget(r)
-}
-
-func (d *dispatcher) forget(r *request) {
-	d.table.remove(r)
-	d.pending.Add(-1)
+	d.held += len(d.taken)
+	d.logic.Submit(d.taken)
+	clear(d.taken) // or their sinks could not be collected
 }

@@ -1,10 +1,11 @@
 package gateway
 
 import (
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 
-	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // dispatchers share the streams and calls. They have nothing else in common,
@@ -18,9 +19,9 @@ type dispatchers struct {
 const coresPerDispatcher = 4
 
 func (ds *dispatchers) start(g *Gateway, stopped <-chan struct{}) {
-	count := min(maxDispatchers, (runtime.GOMAXPROCS(0)+coresPerDispatcher-1)/coresPerDispatcher)
+	count := min(dispatch.MaxDispatchers, (runtime.GOMAXPROCS(0)+coresPerDispatcher-1)/coresPerDispatcher)
 	for index := range count {
-		d := newDispatcher(g, uint32(index), maxPending/count, stopped)
+		d := newDispatcher(g, uint32(index), rand.Uint32(), maxPending/count, stopped)
 		ds.all = append(ds.all, d)
 		g.background.Go(d.run)
 	}
@@ -29,11 +30,8 @@ func (ds *dispatchers) start(g *Gateway, stopped <-chan struct{}) {
 func (ds *dispatchers) next() *dispatcher { return ds.all[ds.turn.Add(1)%uint32(len(ds.all))] }
 
 // post hands answers to each dispatcher that has one among them.
-func (ds *dispatchers) post(b answerBatch) {
-	var named [maxDispatchers]bool
-	for a, rest, err := wire.NextAnswer(b.data); err == nil; a, rest, err = wire.NextAnswer(rest) {
-		named[tableOf(a.Tag)] = true
-	}
+func (ds *dispatchers) post(b dispatch.Batch) {
+	named := b.Addressees()
 	for i, d := range ds.all {
 		if named[i] {
 			d.post(b)
@@ -41,7 +39,7 @@ func (ds *dispatchers) post(b answerBatch) {
 	}
 }
 
-// nudge says that the ledger or a node's health has changed.
+// nudge says that the view has changed.
 func (ds *dispatchers) nudge() {
 	for _, d := range ds.all {
 		select {

@@ -1,18 +1,17 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // replies matches the replicas' replies to the calls that wait for them.
@@ -51,7 +50,7 @@ func exhausted(message string) error {
 }
 
 // fetch asks one replica after another, until check passes a reply.
-func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+func fetch[Reply any](ctx context.Context, g *Gateway, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
 	room := maxFetches
 	if visitOf(ctx).caller.anonymous {
@@ -62,7 +61,7 @@ func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeou
 		if arrived == nil {
 			return exhausted(overloaded.Message)
 		}
-		g.sender.Send(replica.node.Name, request(id))
+		g.sender.Send(replica.Node.Name, request(id))
 		var m any
 		select {
 		case m = <-arrived:
@@ -74,7 +73,7 @@ func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeou
 			return ctx.Err()
 		}
 		if reply, ok := m.(*Reply); !ok {
-			failure = fmt.Errorf("%s is silent", replica.node.Name)
+			failure = fmt.Errorf("%s is silent", replica.Node.Name)
 		} else if failure = check(reply); failure == nil {
 			return nil
 		}
@@ -85,14 +84,9 @@ func fetch[Reply any](ctx context.Context, g *Gateway, replicas []report, timeou
 // maxAsked bounds the replicas that one fetch tries.
 const maxAsked = 5
 
-// archives returns the replicas to ask about a round: those that have applied
-// it first and, to spare the leaders, followers before them.
-func (g *Gateway) archives(round uint64, keep func(roster.Node) bool) []report {
-	replicas := g.health.live(func(r *report) bool { return r.node.Role == roster.Aggregator && keep(r.node) })
-	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
-	slices.SortStableFunc(replicas, func(a, b report) int {
-		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader))
-	})
+// archives returns the best few replicas to ask about a round.
+func (g *Gateway) archives(round uint64, keep func(roster.Node) bool) []dispatch.Report {
+	replicas := g.view.Nodes.Archives(round, keep)
 	return replicas[:min(len(replicas), maxAsked)]
 }
 

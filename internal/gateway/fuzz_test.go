@@ -9,8 +9,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -51,23 +53,22 @@ func FuzzExchange(f *testing.F) {
 		answers = wire.AppendAnswer(answers, 1<<32, kind, wire.AcceptedBody(proof.Position{Index: 1}, 10))
 	}
 	f.Add([]byte(pb.Batch{}.Append(&pb.StreamRequest{Tag: 1, Spend: spend[:]}).Append(&pb.StreamRequest{StateId: spend[:32]})), answers)
-	known, err := newLedger(rounds.Network, 0)
+	known, err := dispatch.NewView(rounds.Network, proof.Standard, host{}, nil)
 	if err != nil {
 		f.Fatal(err)
 	}
 	f.Fuzz(func(t *testing.T, message, answers []byte) {
-		g := &Gateway{ledger: known, health: newHealth(), timing: timingFor(rounds.Network.RoundLength)}
-		d, from := newDispatcher(g, 0, maxPending, nil), &caller{}
-		d.now, d.table.serial = clock(), 0
+		g := &Gateway{view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
+		d, from := newDispatcher(g, 0, 0, maxPending, nil), &caller{}
 		from.limits.Store(&limits{})
 		from.memory.limit.Store(maxMemory)
 		s := g.newSession(&oneMessage{message}, from, d)
 		defer s.retire()
 		readErr := s.read()
 		d.takeInbox()
-		d.takeAnswers(answerBatch{data: answers, evidence: known.tip().newest})
+		d.logic.TakeAnswers(known.Check(roster.Node{}, &wire.Answers{Checkpoint: &proof.Checkpoint{Header: rounds.Network.Genesis}, Bulk: wire.Bulk{Data: answers}}))
 
-		finals := int(d.pending.Load())
+		finals := d.logic.Pending()
 		if owed := int(s.owed.Load()); owed != finals {
 			t.Fatalf("%d requests are pending, and %d owed", finals, owed)
 		}

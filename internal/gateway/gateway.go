@@ -2,18 +2,11 @@
 // shards. It stores nothing, and nobody needs to trust it.
 //
 // A request goes from a handler (calls.go, session.go) to a dispatcher, a
-// goroutine that owns it from then on. That batches it to its shard (route.go,
-// pipe.go), acts on the answer (answers.go) or on the lack of one (retry.go),
-// and hands the outcome back through a sink.
+// goroutine that owns it from then on (dispatchers.go). What that does with it,
+// and what each outcome promises, is in package dispatch.
 //
 // The invariants:
 //
-//   - A request gets at most one accepted notice, then exactly one final answer,
-//     unless its client has gone.
-//   - A spend is refused only if the shard said of every try that it logged nothing.
-//   - An accepted spend is answered when its deadline round is certified, if not
-//     before, even if its shard is down.
-//   - Only verified checkpoints are served, and only a certified cut routes.
 //   - A dispatcher never waits for a client. One that does not read is cut off.
 //   - Memory is charged to a connection (connections.go) or to a caller (door.go)
 //     before it is taken, and callers without a token cannot use up the rest's.
@@ -31,6 +24,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -60,9 +54,8 @@ type Sender interface {
 type Gateway struct {
 	config      Config
 	sender      Sender
-	timing      timing
-	ledger      *ledger
-	health      *health
+	timing      dispatch.Timing
+	view        *dispatch.View
 	replies     *replies
 	access      *access
 	keyPair     *keyPair // nil without TLS
@@ -87,14 +80,13 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	g := &Gateway{
 		config:      config,
 		sender:      sender,
-		timing:      timingFor(config.Network.RoundLength),
-		health:      newHealth(),
+		timing:      dispatch.TimingFor(config.Network.RoundLength),
 		replies:     newReplies(),
 		connections: newConnections(connectionRoom()),
 		audits:      make(chan struct{}, maxAudits),
 	}
 	var err error
-	if g.ledger, err = newLedger(config.Network, g.timing.pausedAfter); err != nil {
+	if g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log); err != nil {
 		return nil, err
 	}
 	if g.access, err = newAccess(config.TokensFile, g.timing); err != nil {
@@ -119,54 +111,29 @@ func New(config Config, sender Sender) (*Gateway, error) {
 
 // Handle takes a message from another node, and keeps its bytes.
 func (g *Gateway) Handle(from roster.Node, m any) {
-	var err error
 	switch m := m.(type) {
 	case *wire.Answers:
-		err = g.handleAnswers(from.Shard, m)
-	case *wire.Status:
-		g.health.report(from, *m)
-		g.dispatchers.nudge()
-	case *wire.Disconnected:
-		g.health.lose(from.Name)
-		g.dispatchers.nudge()
-	case *wire.Certified:
-		err = g.ledger.learn(m.Round, nil)
-		g.dispatchers.nudge()
-	case *wire.Latest:
-		err = g.ledger.learn(m.Round, m.Handovers)
-		g.dispatchers.nudge()
+		g.dispatchers.post(g.view.Check(from, m))
 	case *wire.Rounds:
 		g.replies.deliver(m.ID, m)
 	case *wire.Consistency:
 		g.replies.deliver(m.ID, m)
 	case *wire.AuditPage:
 		g.replies.deliver(m.ID, m)
+	default:
+		g.view.Handle(from, m)
+		g.dispatchers.nudge()
 	}
-	if errors.Is(err, proof.ErrUnknownEpoch) {
-		g.sender.Send(from.Name, &wire.LatestRequest{})
-	} else if err != nil {
-		g.config.Log.Warn("ignored a round that does not verify", "from", from.Name, "error", err)
-	}
-}
-
-func (g *Gateway) handleAnswers(shard uint16, m *wire.Answers) (err error) {
-	var evidence *round
-	if m.Checkpoint != nil {
-		// Without it the proofs count as lost, and are asked for again.
-		evidence, err = g.ledger.verify(*m.Checkpoint)
-	}
-	g.dispatchers.post(answerBatch{shard, m.Data, evidence})
-	return err
 }
 
 // Ready reports whether rounds are being certified and some shard takes spends.
 func (g *Gateway) Ready() bool {
-	tip := g.ledger.tip()
-	if g.closing.Err() != nil || g.ledger.paused() {
+	tip := g.view.Chain.Tip()
+	if g.closing.Err() != nil || g.view.Chain.Paused() {
 		return false
 	}
-	for _, shard := range tip.cut {
-		if leader := g.health.leader(shard.Shard); leader.name != "" && leader.refusing != wire.NoQuorum {
+	for _, shard := range tip.Cut {
+		if leader, refusing := g.view.Nodes.Leader(shard.Shard); leader != "" && refusing != wire.NoQuorum {
 			return true
 		}
 	}
@@ -216,9 +183,10 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 	ticker := time.NewTicker(statusEvery)
 	defer ticker.Stop()
 	for tick := 0; ctx.Err() == nil; tick++ {
-		g.catchUp(tick)
+		g.view.CatchUp(g.config.Roster(), tick)
+		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
 		pendingRequests.Set(float64(g.dispatchers.pending()))
-		status := &wire.Status{Ready: g.Ready(), Round: g.ledger.tip().newest.Round()}
+		status := &wire.Status{Ready: g.Ready(), Round: g.view.Chain.Tip().Newest.Round()}
 		for _, peer := range g.config.Roster().Gateways() {
 			if peer.Name != g.config.Name {
 				g.sender.Send(peer.Name, status)
@@ -231,18 +199,6 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
-		}
-	}
-}
-
-// catchUp fetches the newest round if its announcement was missed.
-func (g *Gateway) catchUp(tick int) {
-	tip := g.ledger.tip()
-	if ahead := g.health.ahead(tip.cutRound()); len(ahead) > 0 {
-		g.sender.Send(ahead[tick%len(ahead)], &wire.LatestRequest{})
-	} else if tip.cut == nil {
-		for _, certifier := range g.config.Roster().Certifiers() {
-			g.sender.Send(certifier.Name, &wire.LatestRequest{})
 		}
 	}
 }

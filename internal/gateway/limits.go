@@ -3,6 +3,8 @@ package gateway
 import (
 	"math"
 	"time"
+
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // Bounds on what a gateway holds. docs/api.md lists them for clients.
@@ -29,31 +31,13 @@ const (
 	fairBacklog      = 256 << 10
 	maxBacklog       = 512 << 20
 
-	// How far one dispatcher may run ahead of one replica's answers. The proofs
-	// for all their lookups fit the replica's queue to the gateway.
-	spendWindow  = 1 << 14
-	lookupWindow = 1 << 13
-
 	maxAnswerBatches = 1024 // waiting for a dispatcher; the transport then waits
-	keptRounds       = 256
 )
 
 // Times that do not depend on the length of a round.
 const (
 	batchWait   = 2 * time.Millisecond // a request waits this long for batch-mates
 	statusEvery = 250 * time.Millisecond
-	downAfter   = 1500 * time.Millisecond // a node is down after this long without a status
-	// maxQueueWait is the wait for a window beyond which new requests are refused.
-	// A frozen leader is found out before then.
-	maxQueueWait = downAfter
-	// overloadQueueWait takes its place from the first such refusal, until they stop.
-	overloadQueueWait = 100 * time.Millisecond
-	// electionWait is how long spends are held for a shard that has no leader.
-	electionWait = 4 * time.Second
-	// resendAfter is how long a try may go unanswered before it counts as lost.
-	resendAfter = 2 * time.Second
-	// expiryWait is how long the absence proof of an expired spend is waited for.
-	expiryWait = 750 * time.Millisecond
 
 	heartbeatEvery     = time.Second // on a stream that is owed answers
 	idleHeartbeatEvery = 25 * time.Second
@@ -73,30 +57,8 @@ const (
 	retireAfter      = connectionLife - time.Hour
 )
 
-// timing holds the times that grow with the length of a round.
-type timing struct {
-	pausedAfter time.Duration // without a new round
-	firstCheck  time.Duration // of an accepted spend's deadline
-	// How long a request may stay pending.
-	lookupLife, unacceptedLife, acceptedLife time.Duration
-	// How long an answer may wait to share a write with others on a busy stream.
-	briefHold, longHold time.Duration
-}
-
-func timingFor(round time.Duration) timing {
-	return timing{
-		pausedAfter:    max(5*time.Second, 5*round),
-		firstCheck:     5 * round,
-		lookupLife:     electionWait + round,
-		unacceptedLife: max(10*time.Second, 3*round),
-		acceptedLife:   max(30*time.Second, 15*round),
-		briefHold:      min(round/20, 50*time.Millisecond),
-		longHold:       min(round/5, 200*time.Millisecond),
-	}
-}
-
-// instant is a time on the monotonic clock. Unlike a time.Time, it holds no pointer.
-type instant = time.Duration
+// instant is a reading of clock.
+type instant = dispatch.Instant
 
 const (
 	never   = instant(math.MaxInt64)

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 var (
@@ -53,15 +54,15 @@ func counters(name, help, label string, enum map[int32]string) []prometheus.Coun
 	return byValue
 }
 
-func countFinal(r reply, lookup bool, waited time.Duration) {
+func countFinal(r dispatch.Reply, lookup bool, waited time.Duration) {
 	if lookup {
-		lookupsTotal[r.outcome].Inc()
+		lookupsTotal[r.Outcome].Inc()
 	} else {
-		spendsTotal[r.outcome].Inc()
+		spendsTotal[r.Outcome].Inc()
 	}
-	switch r.outcome {
+	switch r.Outcome {
 	case pb.Outcome_OUTCOME_REFUSED:
-		refusalsTotal[r.failure.Refusal].Inc()
+		refusalsTotal[r.Failure.Refusal].Inc()
 	case pb.Outcome_OUTCOME_CERTIFIED:
 		waitSeconds.Observe(waited.Seconds())
 	}

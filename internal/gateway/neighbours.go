@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -22,6 +23,14 @@ const (
 
 func neighboursFor(old *rate.Limiter, perSecond float64, burst int) *rate.Limiter {
 	return retune(old, perSecond/neighbourShare, spareNeighbours+burst/neighbourShare)
+}
+
+// withhold says why c may not have a proof about id, or returns nil.
+func (c *caller) withhold(id proof.Hash, stateProof []byte, at instant) *pb.Failure {
+	if showsNeighbour(id, stateProof) && !c.admitNeighbour(id, at) {
+		return tooManyNeighbours
+	}
+	return nil
 }
 
 // admitNeighbour counts a proof about id that shows another state, and reports

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
 )
 
 // chunkSize is the usual size of a stream's message.
@@ -31,7 +33,7 @@ type outbox struct {
 	chunks     []*pb.Batch
 	backlog    int     // bytes of chunks, and of those being written
 	due        instant // when timer fires
-	sentRounds [pb.KeptCheckpoints]*round
+	sentRounds [pb.KeptCheckpoints]*dispatch.Round
 	answer     pb.StreamAnswer
 	acceptance pb.Acceptance
 }
@@ -41,9 +43,11 @@ func newOutbox(abort func(), allBacklog *atomic.Int64, from *caller) *outbox {
 	return &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(0), due: already}
 }
 
-func (o *outbox) gone() bool { return o.closed.Load() }
+func (o *outbox) Gone() bool { return o.closed.Load() }
 
-func (o *outbox) asker() *caller { return o.caller }
+func (o *outbox) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
+	return o.caller.withhold(id, stateProof, now)
+}
 
 // expect notes a request that will get a final answer, and returns how many are owed.
 func (o *outbox) expect(now instant) int32 {
@@ -56,29 +60,29 @@ func (o *outbox) expect(now instant) int32 {
 	return owed
 }
 
-func (o *outbox) deliver(tag uint64, r reply, now instant, hold time.Duration) {
+func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now instant, hold time.Duration) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed.Load() {
 		return
 	}
 	a := &o.answer
-	*a = pb.StreamAnswer{Tag: tag, Outcome: r.outcome, Proof: r.proof, Failure: r.failure}
-	if r.outcome == pb.Outcome_OUTCOME_ACCEPTED || r.outcome == pb.Outcome_OUTCOME_EXPIRED {
-		a.Acceptance = r.accepted.encode(&o.acceptance)
+	*a = pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure}
+	if r.Outcome == pb.Outcome_OUTCOME_ACCEPTED || r.Outcome == pb.Outcome_OUTCOME_EXPIRED {
+		a.Acceptance = r.Accepted.Encode(&o.acceptance)
 	}
-	if r.evidence != nil {
-		a.AsOfRound = r.evidence.Round()
-		if !slices.Contains(o.sentRounds[:], r.evidence) {
+	if r.Evidence != nil {
+		a.AsOfRound = r.Evidence.Round()
+		if !slices.Contains(o.sentRounds[:], r.Evidence) {
 			copy(o.sentRounds[:], o.sentRounds[1:])
-			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.evidence, r.evidence.encoded
+			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.Evidence, r.Evidence.Encoded
 		}
 	}
 	o.append(a)
 	a.Proof = nil
 
 	others := o.owed.Load() - 1
-	if r.outcome != pb.Outcome_OUTCOME_ACCEPTED {
+	if r.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
 		others = o.owed.Add(-1)
 	}
 	if others == 0 || len(o.chunks) > 1 {

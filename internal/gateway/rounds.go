@@ -21,7 +21,7 @@ const (
 
 func (s service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Round, error) {
 	if r.Round == nil {
-		return pb.EncodeRound(s.freshTip(ctx).newest.Checkpoint()), nil
+		return pb.EncodeRound(s.freshTip(ctx).Newest.Checkpoint()), nil
 	}
 	if err := s.checkRange(ctx, 0, *r.Round); err != nil {
 		return nil, err
@@ -38,8 +38,8 @@ func (s service) checkRange(ctx context.Context, from, to uint64) error {
 	if from > to {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("from (%d) must not be after to (%d)", from, to))
 	}
-	if to > s.ledger.tip().newest.Round() {
-		if newest := s.freshTip(ctx).newest.Round(); to > newest {
+	if to > s.view.Chain.Tip().Newest.Round() {
+		if newest := s.freshTip(ctx).Newest.Round(); to > newest {
 			return connect.NewError(connect.CodeNotFound, fmt.Errorf("round %d is not certified yet; the newest is %d", to, newest))
 		}
 	}
@@ -48,13 +48,13 @@ func (s service) checkRange(ctx context.Context, from, to uint64) error {
 
 // rounds returns from 1 to count consecutive rounds.
 func (s service) rounds(ctx context.Context, from uint64, count int) (rounds []*pb.Round, err error) {
-	if r := s.ledger.kept(from); r != nil {
+	if r := s.view.Chain.Kept(from); r != nil {
 		return []*pb.Round{pb.EncodeRound(r.Checkpoint())}, nil
 	}
 	request := func(id uint64) any { return &wire.RoundsRequest{ID: id, From: from, Count: count} }
 	err = fetch(ctx, s.Gateway, s.archives(from, anyShard), fetchTimeout, request, func(reply *wire.Rounds) error {
 		for i, announced := range reply.Rounds {
-			r, err := s.ledger.verify(announced.Checkpoint())
+			r, err := s.view.Chain.Verify(announced.Checkpoint())
 			if err != nil || r.Round() != from+uint64(i) {
 				break
 			}
@@ -73,10 +73,10 @@ func (s service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, stre
 	defer cancel()
 	next := r.GetFrom()
 	if r.From == nil {
-		next = s.freshTip(ctx).newest.Round()
+		next = s.freshTip(ctx).Newest.Round()
 	}
 	for {
-		newest := s.awaitRound(ctx, next).newest.Round()
+		newest := s.awaitRound(ctx, next).Newest.Round()
 		if ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, errCutOff)
 		}
@@ -110,7 +110,7 @@ func sendInTime[T any](ctx context.Context, stream *connect.ServerStream[T], m *
 
 func (s service) GetHandovers(_ context.Context, r *pb.GetHandoversRequest) (*pb.GetHandoversResponse, error) {
 	response := &pb.GetHandoversResponse{}
-	for _, h := range s.ledger.verifier.Handovers() {
+	for _, h := range s.view.Chain.Handovers() {
 		if h.Epoch >= r.FromEpoch && len(response.Handovers) < maxHandovers {
 			response.Handovers = append(response.Handovers, h.Append(nil))
 		}
@@ -132,7 +132,7 @@ func (s service) Consistency(ctx context.Context, r *pb.ConsistencyRequest) (*pb
 		if c.From.Round != r.From || c.To.Round != r.To {
 			return errors.New("its proof is about other rounds")
 		}
-		to, err := s.ledger.verify(c.To)
+		to, err := s.view.Chain.Verify(c.To)
 		if err != nil {
 			return err
 		}

@@ -33,7 +33,7 @@ func (g *Gateway) newServer() *http.Server {
 		ConnContext:    withConnection,
 		Protocols:      protocols,
 		ReadTimeout:    readTimeout,
-		WriteTimeout:   readTimeout + g.timing.acceptedLife + writeTimeout,
+		WriteTimeout:   readTimeout + g.timing.AcceptedLife + writeTimeout,
 		IdleTimeout:    idleTimeout,
 		MaxHeaderBytes: maxHeaderBytes,
 		HTTP2: &http.HTTP2Config{

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -117,8 +118,8 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		}
 		why := s.admit(&r, now)
 		if why != nil {
-			countFinal(refused(why), len(r.StateId) > 0, 0)
-			s.deliver(r.Tag, refused(why), now, s.dispatcher.timing.briefHold)
+			countFinal(dispatch.Refused(why), len(r.StateId) > 0, 0)
+			s.Deliver(r.Tag, dispatch.Refused(why), now, s.dispatcher.timing.BriefHold)
 		}
 		if why == flooding {
 			return requests, errFlooding
@@ -130,22 +131,22 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 // admit passes a request to the dispatcher, or says why not.
 func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	owed := s.expect(now)
-	o := order{lookup: len(r.StateId) > 0, minRound: r.MinRound, clientTag: r.Tag, born: now}
-	if why := s.caller.admit(!o.lookup, now); why != nil {
+	o := dispatch.Order{Lookup: len(r.StateId) > 0, MinRound: r.MinRound, ClientTag: r.Tag, Born: now}
+	if why := s.caller.admit(!o.Lookup, now); why != nil {
 		return why
 	}
 	var err error
 	switch {
-	case !o.lookup:
-		o.spend, err = proof.ParseSpend(r.Spend)
-		o.id = o.spend.StateID()
+	case !o.Lookup:
+		o.Spend, err = proof.ParseSpend(r.Spend)
+		o.ID = o.Spend.StateID()
 	case len(r.StateId) != proof.HashSize || len(r.Spend) > 0:
 		err = errors.New("a lookup needs a state_id of 32 bytes, and no spend")
 	default:
-		o.id = proof.Hash(r.StateId)
+		o.ID = proof.Hash(r.StateId)
 	}
 	if err != nil {
-		return refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
+		return dispatch.Refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
 	}
 	if owed > maxStreamPending || !s.dispatcher.submit(&o, s.outbox) {
 		return overloaded
@@ -159,7 +160,7 @@ func (s *session) write() error {
 	var chunks []*pb.Batch
 	for {
 		<-s.timer.C
-		if s.gone() {
+		if s.Gone() {
 			return errCutOff
 		}
 		draining := s.draining.Load()

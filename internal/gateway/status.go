@@ -5,15 +5,16 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
 // catchUpWait is how long a call waits for a round that the gateway is about to learn.
 const catchUpWait = 2 * statusEvery
 
 // freshTip returns the tip, after a short wait if a replica is known to be ahead of it.
-func (g *Gateway) freshTip(ctx context.Context) *tip {
+func (g *Gateway) freshTip(ctx context.Context) *dispatch.Tip {
 	var want uint64
-	for _, r := range g.health.live(func(r *report) bool { return r.node.Role == roster.Aggregator }) {
+	for _, r := range g.view.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role == roster.Aggregator }) {
 		want = max(want, r.Round)
 	}
 	ctx, cancel := context.WithTimeout(ctx, catchUpWait)
@@ -22,14 +23,14 @@ func (g *Gateway) freshTip(ctx context.Context) *tip {
 }
 
 // awaitRound returns the tip once it has reached a round, or ctx has ended.
-func (g *Gateway) awaitRound(ctx context.Context, round uint64) *tip {
+func (g *Gateway) awaitRound(ctx context.Context, round uint64) *dispatch.Tip {
 	for {
-		t := g.ledger.tip()
-		if t.cut != nil && t.newest.Round() >= round {
+		t := g.view.Chain.Tip()
+		if t.Cut != nil && t.Newest.Round() >= round {
 			return t
 		}
 		select {
-		case <-t.replaced:
+		case <-t.Replaced:
 		case <-ctx.Done():
 			return t
 		}
@@ -41,23 +42,24 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 	response := &pb.StatusResponse{
 		Network: s.config.Network.ID.String(),
 		Gateway: s.config.Name,
-		Latest:  pb.EncodeRound(t.newest.Checkpoint()),
-		Paused:  s.ledger.paused(),
-		Cut:     pb.EncodeCut(t.cut),
+		Latest:  pb.EncodeRound(t.Newest.Checkpoint()),
+		Paused:  s.view.Chain.Paused(),
+		Cut:     pb.EncodeCut(t.Cut),
 	}
-	live := map[string]report{}
-	for _, r := range s.health.live(func(*report) bool { return true }) {
-		live[r.node.Name] = r
+	live := map[string]dispatch.Report{}
+	for _, r := range s.view.Nodes.Live(func(*dispatch.Report) bool { return true }) {
+		live[r.Node.Name] = r
 	}
 	for _, n := range s.config.Roster().Servers() {
 		r, up := live[n.Name]
 		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round}
 		if n.Name == s.config.Name {
-			node.Up, node.Ready, node.Round = true, s.Ready(), t.newest.Round()
+			node.Up, node.Ready, node.Round = true, s.Ready(), t.Newest.Round()
 		}
-		node.Leader = r.Leader && s.health.leader(n.Shard).name == n.Name
+		leader, _ := s.view.Nodes.Leader(n.Shard)
+		node.Leader = r.Leader && leader == n.Name
 		if node.Leader && r.Refusing != 0 {
-			node.Detail = shardRefusal(r.Refusing).Message
+			node.Detail = dispatch.ShardRefusal(r.Refusing).Message
 		}
 		if r.Restored {
 			node.Detail = "restored or wiped; waits for intact peers, or for `keelstone resume --last-state`"

@@ -1,4 +1,4 @@
-package gateway
+package dispatch
 
 import (
 	"time"
@@ -10,7 +10,7 @@ import (
 type route struct {
 	shard           uint16
 	spends, lookups pipe
-	leaderSeen      instant // when it last had a leader
+	leaderSeen      Instant // when it last had a leader
 
 	// The longest that a spend has waited for a proof from the newest round to give any.
 	proofRound  uint64
@@ -19,21 +19,17 @@ type route struct {
 
 // reroute follows the newest cut and the replicas' statuses. If anything has
 // moved, every request gets attention at once.
-func (d *dispatcher) reroute() {
-	d.tip = d.ledger.tip()
+func (d *Dispatcher) reroute() {
+	d.tip = d.view.Chain.Tip()
 	moved := false
-	for _, shard := range d.tip.cut {
-		rt := d.routes[shard.Shard]
-		if rt == nil {
-			rt = &route{shard: shard.Shard, leaderSeen: d.now, spends: pipe{window: spendWindow}, lookups: pipe{window: lookupWindow}}
-			d.routes[shard.Shard] = rt
-		}
+	for _, shard := range d.tip.Cut {
+		rt := d.routeTo(shard.Shard)
 		for i := int(shard.First); i <= int(shard.Last); i++ {
 			moved = moved || d.owners[i] != rt
 			d.owners[i] = rt
 		}
-		moved = d.aim(&rt.spends, d.health.leader(rt.shard)) || moved
-		moved = d.aim(&rt.lookups, d.health.reader(rt.shard)) || moved
+		moved = d.aim(&rt.spends, d.view.Nodes.leader(rt.shard)) || moved
+		moved = d.aim(&rt.lookups, d.view.Nodes.reader(rt.shard)) || moved
 		if rt.spends.open() {
 			rt.leaderSeen = d.now
 		}
@@ -44,12 +40,23 @@ func (d *dispatcher) reroute() {
 				d.table.due[slot] = d.now
 			}
 		}
-		d.sweepDue.Reset(0)
+		d.sweepDue = d.now
 	}
 }
 
+func (d *Dispatcher) routeTo(shard uint16) *route {
+	for _, rt := range d.routes {
+		if rt.shard == shard {
+			return rt
+		}
+	}
+	rt := &route{shard: shard, leaderSeen: d.now, spends: pipe{window: spendWindow}, lookups: pipe{window: lookupWindow}}
+	d.routes = append(d.routes, rt)
+	return rt
+}
+
 // aim points a pipe, which is empty, at a replica. It reports whether requests are waiting for that.
-func (d *dispatcher) aim(p *pipe, to target) (moved bool) {
+func (d *Dispatcher) aim(p *pipe, to target) (moved bool) {
 	wasOpen := p.open()
 	p.to = to
 	to.refusing = 0
@@ -63,26 +70,26 @@ func (d *dispatcher) aim(p *pipe, to target) (moved bool) {
 }
 
 // send starts a new try.
-func (d *dispatcher) send(r *request, rt *route) {
-	p, body := &rt.spends, r.spend[:]
-	if r.lookup {
-		p, body = &rt.lookups, r.id[:]
+func (d *Dispatcher) send(r *request, rt *route) {
+	p, body := &rt.spends, r.Spend[:]
+	if r.Lookup {
+		p, body = &rt.lookups, r.ID[:]
 	}
 	if r.try != probeTry {
-		resentTotal.Inc()
+		d.meter.Resent()
 	}
 	r.nextTry()
 	r.path, r.sentAt = p.path, d.now
 	d.push(rt, p, r, r.try, body)
 }
 
-func (d *dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte) {
+func (d *Dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte) {
 	if p.push(r, try, body, d.now); len(p.tags) == wire.MaxEntrySpends {
 		d.flushRoute(rt)
 	}
 }
 
-func (d *dispatcher) flush() {
+func (d *Dispatcher) flush() {
 	for _, rt := range d.routes {
 		d.release(&rt.spends)
 		d.release(&rt.lookups)
@@ -92,14 +99,14 @@ func (d *dispatcher) flush() {
 	}
 }
 
-func (d *dispatcher) flushRoute(rt *route) {
+func (d *Dispatcher) flushRoute(rt *route) {
 	if len(rt.spends.tags) > 0 {
 		tags, bulk := rt.spends.take()
-		d.sender.Send(rt.spends.to.name, &wire.Submit{Tags: tags, Bulk: bulk})
+		d.host.Send(rt.spends.to.name, &wire.Submit{Tags: tags, Bulk: bulk})
 	}
 	if len(rt.lookups.tags) > 0 {
 		// Asking for the newest round makes a lookup reflect every proof that was given before it.
 		tags, bulk := rt.lookups.take()
-		d.sender.Send(rt.lookups.to.name, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: d.ledger.tip().newest.Round()})
+		d.host.Send(rt.lookups.to.name, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: d.view.Chain.Tip().Newest.Round()})
 	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package dispatch
 
 import (
 	"time"
@@ -18,40 +18,40 @@ const (
 )
 
 // sweep attends to the requests that are due. When all is well it finds none.
-func (d *dispatcher) sweep() {
-	if d.sweepAt == 0 {
+func (d *Dispatcher) sweep() {
+	if d.sweepFrom == 0 {
 		d.reroute() // nodes also go down by falling silent
 	}
 	attended := 0
 	for n, due := 0, d.table.due; n < len(due); n++ {
-		slot := (d.sweepAt + n) % len(due)
+		slot := (d.sweepFrom + n) % len(due)
 		if due[slot] > d.now {
 			continue
 		}
 		if attended++; attended > sweepBurst {
-			d.sweepAt = slot
-			d.sweepDue.Reset(sweepPause)
+			d.sweepFrom = slot
+			d.sweepDue = d.now + sweepPause
 			return
 		}
-		if r := d.table.at(uint32(slot)); d.table.sinks[slot].gone() {
-			d.forget(r)
+		if r := d.table.at(uint32(slot)); d.table.sinks[slot].Gone() {
+			d.table.remove(r)
 		} else {
 			d.attend(r)
 		}
 	}
-	d.sweepAt = 0
-	d.sweepDue.Reset(sweepEvery)
+	d.sweepFrom = 0
+	d.sweepDue = d.now + sweepEvery
 }
 
 // attend does whatever a request needs now: sends it, sends it again, gives up
 // on it, or nothing. It is safe to call at any time.
-func (d *dispatcher) attend(r *request) {
-	rt := d.owners[r.id[0]]
+func (d *Dispatcher) attend(r *request) {
+	rt := d.owners[r.ID[0]]
 	d.table.due[r.slot] = d.now + recheckEvery
 	switch {
-	case r.lookup:
+	case r.Lookup:
 		d.attendLookup(r, rt)
-	case r.accepted.deadline != 0:
+	case r.accepted.Deadline != 0:
 		d.attendAccepted(r, rt)
 	default:
 		d.attendUnaccepted(r, rt)
@@ -59,7 +59,7 @@ func (d *dispatcher) attend(r *request) {
 }
 
 // keepSent sends a request unless a try is under way that may yet be answered.
-func (d *dispatcher) keepSent(r *request, rt *route, p *pipe) {
+func (d *Dispatcher) keepSent(r *request, rt *route, p *pipe) {
 	if r.path != p.path || d.now-r.sentAt >= resendAfter {
 		if !p.clear(r, d.now) {
 			return
@@ -72,71 +72,71 @@ func (d *dispatcher) keepSent(r *request, rt *route, p *pipe) {
 }
 
 // turnedAway reports that a request has just arrived, at a pipe that is clogged.
-func (d *dispatcher) turnedAway(r *request, p *pipe) bool {
+func (d *Dispatcher) turnedAway(r *request, p *pipe) bool {
 	return r.try == probeTry && r.waitingOn == 0 && !p.releasing && p.clogged(d.now)
 }
 
-func (d *dispatcher) attendLookup(r *request, rt *route) {
-	early := r.minRound > d.ledger.tip().newest.Round()
-	late := d.now-r.born > d.timing.lookupLife
+func (d *Dispatcher) attendLookup(r *request, rt *route) {
+	early := r.MinRound > d.view.Chain.Tip().Newest.Round()
+	late := d.now-r.Born > d.timing.LookupLife
 	switch {
 	case early && late:
-		d.finish(r, refused(notYet), 0)
+		d.finish(r, Refused(notYet), 0)
 	case early:
 		// Its batch-mates must not wait with it. The round is usually a moment away.
 		d.table.due[r.slot] = d.now
 	case late && rt.lookups.open() && r.waitingOn == rt.lookups.path:
-		d.finish(r, refused(overloaded), d.timing.briefHold)
+		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case late || (!rt.lookups.open() && d.leaderless(rt)):
-		d.finish(r, refused(shardDown), d.timing.briefHold)
+		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case d.turnedAway(r, &rt.lookups):
-		d.finish(r, refused(overloaded), d.timing.briefHold)
+		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	default:
 		d.keepSent(r, rt, &rt.lookups)
 	}
 }
 
 // leaderless reports that a shard has been without a leader for longer than an election takes.
-func (d *dispatcher) leaderless(rt *route) bool {
+func (d *Dispatcher) leaderless(rt *route) bool {
 	return !rt.spends.open() && d.now-rt.leaderSeen > electionWait
 }
 
-func (d *dispatcher) attendUnaccepted(r *request, rt *route) {
+func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
-	case d.now-r.born > d.timing.unacceptedLife || d.leaderless(rt):
+	case d.now-r.Born > d.timing.UnacceptedLife || d.leaderless(rt):
 		d.giveUp(r, shardDown)
 	case d.turnedAway(r, &rt.spends) || (r.try == probeTry && rt.spends.to.refusing == wire.Overloaded):
-		d.giveUp(r, overloaded)
+		d.giveUp(r, Overloaded)
 	default:
 		d.keepSent(r, rt, &rt.spends)
 	}
 }
 
 // giveUp refuses a spend if it is certain that nothing was logged.
-func (d *dispatcher) giveUp(r *request, why *pb.Failure) {
-	final := refused(why)
+func (d *Dispatcher) giveUp(r *request, why *pb.Failure) {
+	final := Refused(why)
 	if r.maybeLogged() {
-		final = reply{outcome: pb.Outcome_OUTCOME_UNKNOWN, failure: noAnswer}
+		final = Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: noAnswer}
 	}
-	d.finish(r, final, d.timing.briefHold)
+	d.finish(r, final, d.timing.BriefHold)
 }
 
 // attendAccepted leaves a spend with the leader that has it, until a certified
 // round has decided it. If no answer follows, it asks with a lookup, which
 // unlike the spend itself cannot be admitted afresh.
-func (d *dispatcher) attendAccepted(r *request, rt *route) {
-	cut, _ := d.tip.cut.Of(r.accepted.shard)
-	covered := cut.Index >= r.accepted.position.Index
-	passed := d.tip.cutRound() >= r.accepted.deadline
+func (d *Dispatcher) attendAccepted(r *request, rt *route) {
+	cut, _ := d.tip.Cut.Of(r.accepted.Shard)
+	covered := cut.Index >= r.accepted.Position.Index
+	passed := d.tip.CutRound() >= r.accepted.Deadline
 	if r.settledAt == 0 && (covered || passed) {
 		r.settledAt = d.now
 	}
 	orphaned := r.path != rt.spends.path
 	switch {
 	case passed && !covered && (!rt.lookups.open() || d.now-r.settledAt >= expiryWait):
-		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.cut)}
-		d.finish(r, reply{outcome: pb.Outcome_OUTCOME_EXPIRED, evidence: d.tip.cutOf, failure: why}, d.timing.briefHold)
-	case d.now-r.born > d.timing.acceptedLife:
+		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
+		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
+	case d.now-r.Born > d.timing.AcceptedLife:
 		d.giveUp(r, nil)
 	case passed || (covered && (orphaned || d.now-r.settledAt >= resendAfter)):
 		d.probe(r, rt)
@@ -145,9 +145,9 @@ func (d *dispatcher) attendAccepted(r *request, rt *route) {
 	}
 }
 
-func (d *dispatcher) probe(r *request, rt *route) {
+func (d *Dispatcher) probe(r *request, rt *route) {
 	if (r.probedAt == 0 || d.now-r.probedAt >= resendAfter) && rt.lookups.clear(r, d.now) {
 		r.probedAt = d.now
-		d.push(rt, &rt.lookups, r, probeTry, r.id[:])
+		d.push(rt, &rt.lookups, r, probeTry, r.ID[:])
 	}
 }

@@ -1,67 +1,68 @@
-package gateway
+package dispatch
 
 import (
-	"math/rand/v2"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
-// order is what a client asked for.
-type order struct {
-	lookup    bool
-	spend     proof.Spend
-	id        proof.Hash
-	minRound  uint64
-	clientTag uint64
-	born      instant
+// Order is what a client asked for.
+type Order struct {
+	Lookup    bool
+	Spend     proof.Spend // unless it is a lookup
+	ID        proof.Hash
+	MinRound  uint64 // of a lookup
+	ClientTag uint64 // comes back with each reply
+	Born      Instant
 }
 
-// acceptance is a spend's place in a shard's log. deadline is zero if it has none.
-type acceptance struct {
-	shard    uint16
-	position proof.Position
-	deadline uint64
+// Acceptance is a spend's place in a shard's log. Deadline is zero if it has none.
+type Acceptance struct {
+	Shard    uint16
+	Position proof.Position
+	Deadline uint64
 }
 
-func (a acceptance) encode(into *pb.Acceptance) *pb.Acceptance {
-	if a.deadline == 0 {
+// Encode fills and returns into, or returns nil if the spend has no place.
+func (a Acceptance) Encode(into *pb.Acceptance) *pb.Acceptance {
+	if a.Deadline == 0 {
 		return nil
 	}
-	into.Shard, into.Term, into.Index, into.Deadline = uint32(a.shard), a.position.Term, a.position.Index, a.deadline
+	into.Shard, into.Term, into.Index, into.Deadline = uint32(a.Shard), a.Position.Term, a.Position.Index, a.Deadline
 	return into
 }
 
-// reply is an outcome, as a sink gets it.
-type reply struct {
-	outcome  pb.Outcome
-	accepted acceptance
-	evidence *round
-	proof    []byte
-	failure  *pb.Failure // shared, and never modified
+// Reply is an outcome, as a Sink gets it.
+type Reply struct {
+	Outcome  pb.Outcome
+	Accepted Acceptance
+	Evidence *Round
+	Proof    []byte
+	Failure  *pb.Failure // shared, and never modified
 }
 
-// sink is where a request's replies go: a stream, or a single call.
-type sink interface {
-	// deliver never blocks. The reply may wait for up to hold to share a write.
-	deliver(clientTag uint64, r reply, now instant, hold time.Duration)
-	// gone reports that nobody is listening any more.
-	gone() bool
-	asker() *caller
+// Sink is where a request's replies go: a stream, or a single call.
+type Sink interface {
+	// Deliver never blocks. The reply may wait for up to hold to share a write.
+	Deliver(clientTag uint64, r Reply, now Instant, hold time.Duration)
+	// Gone reports that nobody is listening any more.
+	Gone() bool
+	// Withhold says why the client may not have this answer to its lookup, or returns nil.
+	Withhold(id proof.Hash, stateProof []byte, now Instant) *pb.Failure
 }
 
 // request is a pending order. It holds no pointers, so the collector skips the table.
 type request struct {
-	order
-	accepted acceptance
+	Order
+	accepted Acceptance
 	slot     uint32
 	table    uint32 // the dispatcher's number
 	serial   uint32 // tells it from the slot's earlier requests
 	try      uint8  // tells its present try from earlier ones; never probeTry
 
 	path   uint32 // the pipe.path that the present try took; zero if that try is over
-	sentAt instant
+	sentAt Instant
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32
 	pushedAs            uint64
@@ -70,7 +71,7 @@ type request struct {
 	// doubt is set once no such word can show that the spend is not logged.
 	doubt bool
 	// settledAt is when a certified round first decided an accepted spend.
-	settledAt, probedAt instant
+	settledAt, probedAt Instant
 }
 
 func tryBit(try uint8) uint32 { return 1 << (try % 32) }
@@ -92,32 +93,32 @@ func (r *request) tag(try uint8) uint64 {
 	return uint64(r.serial)<<32 | uint64(try)<<tryShift | uint64(r.table)<<slotBits | uint64(r.slot)
 }
 
-func tableOf(tag uint64) uint32 { return uint32(tag) >> slotBits % maxDispatchers }
+// MaxDispatchers is how many dispatchers a tag can tell apart.
+const MaxDispatchers = 1 << (tryShift - slotBits)
+
+func tableOf(tag uint64) uint32 { return uint32(tag) >> slotBits % MaxDispatchers }
 
 const (
-	slotBits       = 22
-	tryShift       = 24
-	maxDispatchers = 1 << (tryShift - slotBits)
-	pageSize       = 1 << 12
+	slotBits = 22
+	tryShift = 24
+	pageSize = 1 << 12
 )
 
-// table holds the pending requests. It grows a page at a time, up to maxPending.
+// table holds the pending requests. It grows a page at a time. The host bounds it.
 type table struct {
 	number uint32
 	pages  []*[pageSize]request
 	// By slot. A free slot has no sink, and is due never.
-	sinks []sink
-	due   []instant // when the request next needs attention
+	sinks []Sink
+	due   []Instant // when the request next needs attention
 	free  []uint32
 	// serial starts anywhere, so that answers owed to this gateway's previous run match nothing.
 	serial uint32
 }
 
-func newTable(number uint32) table { return table{number: number, serial: rand.Uint32()} }
-
 func (t *table) at(slot uint32) *request { return &t.pages[slot/pageSize][slot%pageSize] }
 
-func (t *table) add(o *order, to sink) *request {
+func (t *table) add(o *Order, to Sink) *request {
 	if len(t.free) == 0 {
 		if len(t.sinks)%pageSize == 0 {
 			t.pages = append(t.pages, new([pageSize]request))
@@ -129,7 +130,7 @@ func (t *table) add(o *order, to sink) *request {
 	t.free = t.free[:len(t.free)-1]
 	t.serial++
 	r := t.at(slot)
-	*r = request{order: *o, slot: slot, table: t.number, serial: t.serial}
+	*r = request{Order: *o, slot: slot, table: t.number, serial: t.serial}
 	t.sinks[slot] = to
 	return r
 }

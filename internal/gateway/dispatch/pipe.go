@@ -1,4 +1,4 @@
-package gateway
+package dispatch
 
 import (
 	"slices"
@@ -20,14 +20,14 @@ type pipe struct {
 	// sent counts requests, and heard is the count at the latest to be answered.
 	// So one whose answer rightly takes long, or is lost, holds up no other.
 	sent, heard, window uint64
-	heardAt, cloggedAt  instant
+	heardAt, cloggedAt  Instant
 	waiting             []waiter // for room in the window, oldest first
 	releasing           bool     // the request in hand is the first of those
 }
 
 type waiter struct {
 	tag   uint64
-	since instant
+	since Instant
 }
 
 func (p *pipe) open() bool { return p.to.name != "" }
@@ -36,7 +36,7 @@ func (p *pipe) hasRoom() bool { return p.sent-p.heard < p.window }
 
 // clogged reports that requests wait so long that new ones are better refused.
 // A stall is ridden out, but while an overload lasts the queue is kept short.
-func (p *pipe) clogged(now instant) bool {
+func (p *pipe) clogged(now Instant) bool {
 	limit := maxQueueWait
 	if p.cloggedAt != 0 && now-p.cloggedAt < maxQueueWait {
 		limit = overloadQueueWait
@@ -49,7 +49,7 @@ func (p *pipe) clogged(now instant) bool {
 }
 
 // clear reports whether r may be sent now. If not, r is attended to when it may.
-func (p *pipe) clear(r *request, now instant) bool {
+func (p *pipe) clear(r *request, now Instant) bool {
 	switch {
 	case !p.open() || r.waitingOn == p.path:
 		return false
@@ -60,7 +60,7 @@ func (p *pipe) clear(r *request, now instant) bool {
 	return false
 }
 
-func (p *pipe) push(r *request, try uint8, body []byte, now instant) {
+func (p *pipe) push(r *request, try uint8, body []byte, now Instant) {
 	if p.sent == p.heard {
 		p.heardAt = now
 	}
@@ -70,7 +70,7 @@ func (p *pipe) push(r *request, try uint8, body []byte, now instant) {
 }
 
 // hear notes an answer to r.
-func (p *pipe) hear(r *request, now instant) {
+func (p *pipe) hear(r *request, now Instant) {
 	if r.pushedOn == p.path && r.pushedAs > p.heard {
 		p.heard, p.heardAt = r.pushedAs, now
 	}
@@ -84,7 +84,7 @@ func (p *pipe) take() ([]uint64, wire.Bulk) {
 }
 
 // release attends to the requests that the window now has room for.
-func (d *dispatcher) release(p *pipe) {
+func (d *Dispatcher) release(p *pipe) {
 	if d.now-p.heardAt >= resendAfter {
 		p.heard = p.sent // all are lost
 	}

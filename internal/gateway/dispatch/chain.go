@@ -1,0 +1,143 @@
+package dispatch
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// Round is a verified checkpoint, with the binary form that clients get.
+type Round struct {
+	*proof.Certified
+	Encoded []byte
+}
+
+// Tip is the newest that a gateway knows. It is immutable.
+type Tip struct {
+	Newest *Round
+	since  Instant // when Newest arrived
+	// Cut is nil until a round has been announced. CutOf may trail Newest, which
+	// can arrive with an answer, as a bare checkpoint.
+	Cut   proof.Cut
+	CutOf *Round
+	// Replaced is closed when there is a newer tip.
+	Replaced chan struct{}
+}
+
+// CutRound returns the round that certified Cut.
+func (t *Tip) CutRound() uint64 {
+	if t.CutOf == nil {
+		return 0
+	}
+	return t.CutOf.Round()
+}
+
+// Chain verifies certified rounds and keeps the latest few. It is safe for concurrent use.
+type Chain struct {
+	clock       Clock
+	verifier    *proof.Verifier
+	pausedAfter time.Duration
+	current     atomic.Pointer[Tip] // replaced under mu
+
+	mu     sync.Mutex
+	recent [keptRounds]*Round // by round number, modulo the size
+}
+
+func newChain(network *proof.Network, verifier *proof.Verifier, clock Clock) (*Chain, error) {
+	ch := &Chain{clock: clock, verifier: verifier, pausedAfter: rounds.PausedAfter(network.RoundLength)}
+	ch.current.Store(&Tip{Replaced: make(chan struct{})})
+	if _, err := ch.Verify(proof.Checkpoint{Header: network.Genesis}); err != nil {
+		return nil, fmt.Errorf("the network's genesis: %w", err)
+	}
+	return ch, nil
+}
+
+// Tip returns the newest that is known.
+func (ch *Chain) Tip() *Tip { return ch.current.Load() }
+
+// Handovers returns the last round of each finished epoch.
+func (ch *Chain) Handovers() []proof.Handover { return ch.verifier.Handovers() }
+
+// Paused reports whether no round has arrived for a while.
+func (ch *Chain) Paused() bool {
+	t := ch.Tip()
+	return t.Newest.Round() == 0 || ch.clock.Elapsed()-t.since > ch.pausedAfter
+}
+
+// Kept returns a recent round, or nil.
+func (ch *Chain) Kept(number uint64) *Round {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if r := ch.recent[number%keptRounds]; r != nil && r.Round() == number {
+		return r
+	}
+	return nil
+}
+
+// Verify checks a checkpoint, unless its header is known, and remembers it.
+func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
+	if r := ch.Kept(c.Round); r != nil && r.Header() == c.Header {
+		return r, nil
+	}
+	certified, err := ch.verifier.VerifyVotes(c)
+	if err != nil {
+		return nil, err
+	}
+	r := &Round{certified, c.Append(nil)}
+
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if kept := &ch.recent[c.Round%keptRounds]; *kept == nil || (*kept).Round() < c.Round {
+		*kept = r
+	}
+	if t := *ch.Tip(); t.Newest == nil || c.Round > t.Newest.Round() {
+		t.since = ch.clock.Elapsed()
+		if t.Cut == nil {
+			// Nothing has been seen to arrive yet, so only the header can tell its age.
+			t.since -= max(0, ch.clock.Now().Sub(time.UnixMilli(c.Time)))
+		}
+		t.Newest = r
+		ch.replace(t)
+	}
+	return r, nil
+}
+
+// learn takes an announced round, and the handovers that lead to it.
+func (ch *Chain) learn(announced chain.Round, handovers []proof.Handover) error {
+	if t := ch.Tip(); t.Cut != nil && announced.Header.Round <= t.CutRound() {
+		return nil
+	}
+	if announced.Header.Round == 0 && len(announced.Cut) == 0 {
+		return nil // from a certifier that has seen no round yet
+	}
+	if err := errors.Join(announced.Check(), ch.verifier.Learn(handovers...)); err != nil {
+		return err
+	}
+	r, err := ch.Verify(announced.Checkpoint())
+	if err != nil {
+		return err
+	}
+	if handover, ok := announced.Handover(); ok {
+		if err := ch.verifier.Learn(handover); err != nil {
+			return err
+		}
+	}
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if t := *ch.Tip(); t.Cut == nil || r.Round() > t.CutRound() {
+		t.Cut, t.CutOf = announced.Cut, r
+		ch.replace(t)
+	}
+	return nil
+}
+
+func (ch *Chain) replace(t Tip) {
+	t.Replaced = make(chan struct{})
+	close(ch.current.Swap(&t).Replaced)
+}

@@ -1,0 +1,141 @@
+// Package dispatch takes a gateway's spends and lookups to the shards, and turns
+// lost messages, changes of leader and dead shards into honest outcomes.
+//
+// A [Dispatcher] batches each request to its shard (route.go, pipe.go), acts on
+// the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
+// to a [Sink]. It routes by a [View] of the certified rounds and of the nodes.
+// Neither starts a goroutine or a timer: their [Host] gives them time and carries
+// their messages, so the simulation runs the code that a gateway does.
+//
+// The invariants:
+//
+//   - A request gets at most one accepted notice, then exactly one final answer,
+//     unless its client has gone.
+//   - A spend is refused only if the shard said of every try that it logged nothing.
+//   - An accepted spend is answered when its deadline round is certified, if not
+//     before, even if its shard is down.
+//   - Only verified checkpoints are served, and only a certified cut routes.
+package dispatch
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Clock tells the time.
+type Clock interface {
+	// Now is the wall clock. It only ever tells the age of the first round to be heard of.
+	Now() time.Time
+	Elapsed() Instant
+}
+
+// Host is all that this package knows of the world.
+type Host interface {
+	Clock
+	// Send never blocks, and may lose the message.
+	Send(to string, m any)
+}
+
+// Meter counts what a Dispatcher does.
+type Meter interface {
+	Resent()
+	Finished(final Reply, lookup bool, waited time.Duration)
+}
+
+// Config configures a Dispatcher.
+type Config struct {
+	View   *View
+	Meter  Meter
+	Timing Timing
+	// Number tells it from the gateway's others, and is below MaxDispatchers.
+	Number uint32
+	// Serial is drawn at random, so that answers owed to the gateway's previous run match nothing.
+	Serial uint32
+}
+
+// Dispatcher owns pending requests. It is a state machine: the host calls one
+// method at a time, and after each reads SweepDue to set its timer.
+type Dispatcher struct {
+	host   Host
+	view   *View
+	meter  Meter
+	timing Timing
+
+	now    Instant // when the present call began
+	tip    *Tip    // the one that the routes follow
+	table  table
+	routes []*route
+	owners [proof.Subtrees]*route // by the first byte of an ID
+	paths  uint32                 // how many paths the pipes have had
+
+	sweepFrom int // the slot at which the sweep goes on
+	sweepDue  Instant
+}
+
+// Submission is an order, and where its replies go.
+type Submission struct {
+	Order
+	To Sink
+}
+
+// New returns a dispatcher with nothing pending.
+func New(c Config) *Dispatcher {
+	d := &Dispatcher{
+		host: c.View.host, view: c.View, meter: c.Meter, timing: c.Timing,
+		now:   c.View.host.Elapsed(),
+		tip:   c.View.Chain.Tip(),
+		table: table{number: c.Number, serial: c.Serial},
+	}
+	d.sweepDue = d.now + sweepEvery
+	// Until a cut is known, everything waits on a shard that has no replicas.
+	nowhere := &route{leaderSeen: d.now}
+	for i := range d.owners {
+		d.owners[i] = nowhere
+	}
+	return d
+}
+
+// Submit takes new requests. Those of one call share messages to the shards.
+func (d *Dispatcher) Submit(batch []Submission) {
+	d.now = d.host.Elapsed()
+	for i := range batch {
+		d.attend(d.table.add(&batch[i].Order, batch[i].To))
+	}
+	d.flush()
+}
+
+// TakeAnswers acts on those of a batch that are for this dispatcher.
+func (d *Dispatcher) TakeAnswers(b Batch) {
+	d.now = d.host.Elapsed()
+	d.takeAnswers(b)
+	d.flush()
+}
+
+// Reroute is called when the View has taken a message.
+func (d *Dispatcher) Reroute() {
+	d.now = d.host.Elapsed()
+	d.reroute()
+	d.flush()
+}
+
+// Sweep is called at SweepDue.
+func (d *Dispatcher) Sweep() {
+	d.now = d.host.Elapsed()
+	d.sweep()
+	d.flush()
+}
+
+// SweepDue returns when Sweep is next to be called. Any other call may bring that forward.
+func (d *Dispatcher) SweepDue() Instant { return d.sweepDue }
+
+// Pending returns how many requests have no final answer.
+func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.free) }
+
+// finish gives a request its final answer.
+func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
+	final.Accepted = r.accepted
+	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
+	d.meter.Finished(final, r.Lookup, d.now-r.Born)
+	d.table.remove(r)
+}

@@ -1,0 +1,41 @@
+package dispatch
+
+import (
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// What a client is told when there is no proof. They are made once, so that refusing is cheap.
+var (
+	forged     = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "the signature is not the owner's, or is for another network")
+	Overloaded = Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "overloaded; try again shortly")
+	full       = Refusal(pb.Refusal_REFUSAL_FULL, 60_000, "the shard is out of memory or disk; try again later")
+	noQuorum   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: rounds are paused; try again shortly")
+	shardDown  = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
+	notYet     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
+	noAnswer   = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
+)
+
+const unprovenMessage = "the deadline round was certified while the shard was down, and its cut stops short of the spend; " +
+	"this is unproven, so send the same spend again"
+
+// Refusal makes the reason for a refusal.
+func Refusal(why pb.Refusal, retryAfterMs uint32, message string) *pb.Failure {
+	return &pb.Failure{Refusal: why, RetryAfterMs: retryAfterMs, Message: message}
+}
+
+// ShardRefusal translates a shard's reason.
+func ShardRefusal(reason wire.Reason) *pb.Failure {
+	switch reason {
+	case wire.Invalid:
+		return forged
+	case wire.Overloaded:
+		return Overloaded
+	case wire.Full:
+		return full
+	}
+	return noQuorum
+}
+
+// Refused makes the reply to a request of which nothing was logged.
+func Refused(why *pb.Failure) Reply { return Reply{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: why} }

@@ -1,0 +1,58 @@
+package dispatch
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// How far one dispatcher may run ahead of one replica's answers. The proofs
+	// for all their lookups fit the replica's queue to the gateway.
+	spendWindow  = 1 << 14
+	lookupWindow = 1 << 13
+
+	keptRounds = 256
+)
+
+// Times that do not depend on the length of a round.
+const (
+	downAfter = 1500 * time.Millisecond // a node is down after this long without a status
+	// maxQueueWait is the wait for a window beyond which new requests are refused.
+	// A frozen leader is found out before then.
+	maxQueueWait = downAfter
+	// overloadQueueWait takes its place from the first such refusal, until they stop.
+	overloadQueueWait = 100 * time.Millisecond
+	// electionWait is how long spends are held for a shard that has no leader.
+	electionWait = 4 * time.Second
+	// resendAfter is how long a try may go unanswered before it counts as lost.
+	resendAfter = 2 * time.Second
+	// expiryWait is how long the absence proof of an expired spend is waited for.
+	expiryWait = 750 * time.Millisecond
+)
+
+// Timing holds the times that grow with the length of a round.
+type Timing struct {
+	FirstCheck time.Duration // of an accepted spend's deadline
+	// How long a request may stay pending.
+	LookupLife, UnacceptedLife, AcceptedLife time.Duration
+	// How long an answer may wait to share a write with others on a busy stream.
+	BriefHold, LongHold time.Duration
+}
+
+// TimingFor returns the times for rounds of this length.
+func TimingFor(round time.Duration) Timing {
+	return Timing{
+		FirstCheck:     5 * round,
+		LookupLife:     electionWait + round,
+		UnacceptedLife: max(10*time.Second, 3*round),
+		AcceptedLife:   max(30*time.Second, 15*round),
+		BriefHold:      min(round/20, 50*time.Millisecond),
+		LongHold:       min(round/5, 200*time.Millisecond),
+	}
+}
+
+// Instant is a time on the host's monotonic clock. Unlike a time.Time, it holds no
+// pointer. It is never zero, which leaves zero to mean "not yet".
+type Instant = time.Duration
+
+const never = Instant(math.MaxInt64)

@@ -1,0 +1,141 @@
+package dispatch
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// Nodes keeps what each node last said about itself. It is safe for concurrent use.
+type Nodes struct {
+	clock   Clock
+	mu      sync.Mutex
+	reports map[string]*Report
+}
+
+// Report is a node's last status.
+type Report struct {
+	wire.Status
+	Node   roster.Node
+	at     Instant // zero after a broken connection
+	breaks uint64  // how often its connection has broken
+}
+
+func (r *Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
+
+// target is a replica as a destination. If two differ in anything but refusing,
+// what was sent to the first may never be answered.
+type target struct {
+	name     string // empty if there is none
+	term     uint64
+	breaks   uint64
+	refusing wire.Reason
+}
+
+func (r *Report) target() target { return target{r.Node.Name, r.Term, r.breaks, r.Refusing} }
+
+func (n *Nodes) report(from roster.Node, status wire.Status) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	r := n.reports[from.Name]
+	if r == nil {
+		r = &Report{}
+		n.reports[from.Name] = r
+	}
+	r.Status, r.Node, r.at = status, from, n.clock.Elapsed()
+}
+
+func (n *Nodes) lose(name string) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if r := n.reports[name]; r != nil {
+		r.at = 0
+		r.breaks++
+	}
+}
+
+// Live returns copies of the reports of the nodes that are up and that keep chooses, in no order.
+func (n *Nodes) Live(keep func(*Report) bool) []Report {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	var reports []Report
+	now := n.clock.Elapsed()
+	for _, r := range n.reports {
+		if keep(r) && r.up(now) {
+			reports = append(reports, *r)
+		}
+	}
+	return reports
+}
+
+// replicas returns a shard's replicas that are up, best to read from first.
+func (n *Nodes) replicas(shard uint16) []Report {
+	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard })
+	slices.SortFunc(reports, func(a, b Report) int {
+		order := cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(a.Leader, b.Leader), cmp.Compare(b.Term, a.Term))
+		if !a.Ready && !b.Ready {
+			order = cmp.Or(cmp.Compare(b.Round, a.Round), order)
+		}
+		return cmp.Or(order, cmp.Compare(a.Node.Index, b.Node.Index))
+	})
+	return reports
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	}
+	return 1
+}
+
+// leader returns the replica that claims to lead in the highest term.
+func (n *Nodes) leader(shard uint16) (leader target) {
+	for _, r := range n.replicas(shard) {
+		if r.Leader && (leader.name == "" || r.Term > leader.term) {
+			leader = r.target()
+		}
+	}
+	return leader
+}
+
+// Leader names a shard's leader, if it has one, and says why that takes no new spends.
+func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
+	leader := n.leader(shard)
+	return leader.name, leader.refusing
+}
+
+// Archives returns the replicas to ask about a round: those that have applied
+// it first and, to spare the leaders, followers before them. Equals are shuffled.
+func (n *Nodes) Archives(round uint64, keep func(roster.Node) bool) []Report {
+	replicas := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && keep(r.Node) })
+	rand.Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
+	slices.SortStableFunc(replicas, func(a, b Report) int {
+		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader))
+	})
+	return replicas
+}
+
+// reader returns the replica to send lookups to.
+func (n *Nodes) reader(shard uint16) target {
+	if replicas := n.replicas(shard); len(replicas) > 0 {
+		return replicas[0].target()
+	}
+	return target{}
+}
+
+// ahead names the replicas and certifiers that have applied a later round than this.
+func (n *Nodes) ahead(round uint64) []string {
+	var names []string
+	for _, r := range n.Live(func(r *Report) bool { return r.Node.Role != roster.Gateway && r.Round > round }) {
+		names = append(names, r.Node.Name)
+	}
+	slices.Sort(names)
+	return names
+}
