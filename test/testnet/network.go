@@ -59,16 +59,21 @@ type Network struct {
 // Start makes a network and waits until every node is ready. t's cleanup stops it.
 func Start(t T, config Config) *Network {
 	t.Helper()
+	port := claimBlock(t, anyBlock)
+	n := newNetwork(t, config)
+	n.MustRun(append([]string{"init", "--dir", n.Folder(), "--base-port", strconv.Itoa(port)}, config.Init...)...)
+	n.Adopt()
+	n.AwaitReady(n.Nodes("")...)
+	return n
+}
+
+func newNetwork(t T, config Config) *Network {
 	n := &Network{
 		Program: Program{T: t, Binary: config.Binary, Env: config.Env, Patience: cmp.Or(config.Patience, DefaultPatience)},
 		Dir:     config.Dir,
 		nodes:   map[string]*Node{},
 	}
-	port := claimPorts(t)
 	t.Cleanup(n.stop)
-	n.MustRun(append([]string{"init", "--dir", n.Folder(), "--base-port", strconv.Itoa(port)}, config.Init...)...)
-	n.Adopt()
-	n.AwaitReady(n.Nodes("")...)
 	return n
 }
 

@@ -27,16 +27,18 @@ func firstPort() int {
 	return usualFirstPort
 }
 
-// claimPorts holds a block's last port, so that no other test takes the block
-// while its nodes are down. If all are taken, it waits for one.
-func claimPorts(t T) int {
+func anyBlock() int { return firstPort() + rand.IntN(blocks)*blockPorts }
+
+// claimBlock holds a block's last port, so that no other test takes the block
+// while its nodes are down. It tries the blocks that pick gives until one is free.
+func claimBlock(t T, pick func() int) int {
 	for giveUp := time.Now().Add(portPatience); time.Now().Before(giveUp); time.Sleep(pollEvery) {
-		base := firstPort() + rand.IntN(blocks)*blockPorts
+		base := pick()
 		if claim, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", base+blockPorts-1)); err == nil {
 			t.Cleanup(func() { claim.Close() })
 			return base
 		}
 	}
-	t.Fatalf("all %d blocks of ports from %d are in use: run fewer networks at once", blocks, firstPort())
+	t.Fatalf("no block of ports, such as that from %d, came free: run fewer networks at once", pick())
 	return 0
 }

@@ -1,0 +1,113 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keelstone.example/keelstone/test/testnet"
+)
+
+// releases are the networks that testdata/store.sh made with each released program.
+// Each has an imported state and a token. It was split, and had a certifier replaced
+// and a replica moved, with spends before and after.
+var releases = []struct {
+	archive  string
+	basePort int
+}{
+	{"release-1.tar.bz2", 9600},
+	{"release-2.tar.bz2", 9700},
+}
+
+// storedSpends names the source and the payload of each spend that store.sh made.
+func storedSpends() (names []string) {
+	for _, period := range []string{"first", "split", "replaced", "last"} {
+		for i := 1; i <= 4; i++ {
+			names = append(names, fmt.Sprint(period, "-", i))
+		}
+	}
+	return names
+}
+
+func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
+	for _, release := range releases {
+		t.Run(release.archive, func(t *testing.T) {
+			t.Parallel()
+			config := testnet.Config{Binary: binary, Dir: t.TempDir()}
+			n := &network{testnet.Unpack(t, config, filepath.Join("testdata", release.archive), release.basePort), t}
+			token, err := os.ReadFile(n.Path("token"))
+			if err != nil {
+				t.Fatal(err)
+			}
+			n.Env = []string{"KEELSTONE_TOKEN=" + strings.TrimSpace(string(token))}
+
+			n.checkStoredFiles()
+			auditor := n.ask(exitDone, "token", "add", "--dir", n.Folder(), "auditor", "--audit").text("token")
+			n.AwaitReady(n.Adopt()...)
+			n.checkStoredBindings()
+			round := n.spend(exitDone, "upgraded", "new").text("round")
+			n.client("audit", "--from", "0", "--to", round, "--token", auditor).is("inserted", len(storedSpends())+1)
+
+			n.restoreStoredBackups()
+			n.checkStoredBindings()
+			n.spend(exitConflict, "upgraded", "rival").is("payload", hash("new"))
+			n.spend(exitDone, "restored", "new")
+		})
+	}
+}
+
+// glob lists the files beside the network's folder that match, and requires their number.
+func (n *network) glob(pattern string, want int) []string {
+	n.t.Helper()
+	paths, err := filepath.Glob(n.Path(pattern))
+	if err != nil || len(paths) != want {
+		n.t.Fatalf("%s matches %d files, want %d (%v)", pattern, len(paths), want, err)
+	}
+	return paths
+}
+
+// checkStoredFiles needs no running node.
+func (n *network) checkStoredFiles() {
+	for _, stored := range []struct {
+		pattern string
+		count   int
+	}{{"net/certifier-*", 7}, {"net/aggregator-*", 6}, {"backups/*", 5}} {
+		for _, path := range n.glob(stored.pattern, stored.count) {
+			n.ask(exitDone, "check", path).is("intact", true)
+		}
+	}
+	n.client("verify", n.Path("proofs/unspent.json")).is("outcome", "unspent")
+	n.client("verify", n.Path("proofs/consistency.json")).is("from", 1)
+}
+
+// checkStoredBindings requires that the network says what each stored proof says, and refuses a rival.
+func (n *network) checkStoredBindings() {
+	for _, name := range append(storedSpends(), "imported") {
+		payload := hash("payload " + name)
+		stored := n.client("verify", n.Path("proofs/spent-"+name+".json")).is("payload", payload)
+		n.client("lookup", "--state-id", stored.text("state_id")).is("outcome", "spent", "payload", payload, "round", stored.text("round"))
+		if name != "imported" {
+			n.spend(exitConflict, "source "+name, "rival").is("payload", payload)
+		}
+	}
+}
+
+// restoreStoredBackups puts each backup in its node's place. It then stops another
+// replica of each shard, and two more certifiers, so that nothing is certified
+// without the restored nodes.
+func (n *network) restoreStoredBackups() {
+	n.ask(exitDone, "restore", n.Path("operator"), "--from", n.Path("backups/stopped-operator"))
+	for _, backup := range []string{"running-aggregator-0-1", "stopped-aggregator-1-1", "stopped-certifier-1", "stopped-gateway-0"} {
+		_, name, _ := strings.Cut(backup, "-")
+		node := n.Nodes(name)[0]
+		node.Stop()
+		n.ask(exitDone, "restore", node.Dir, "--from", n.Path("backups/"+backup), "--replace").is("node", name)
+		node.Start()
+		n.AwaitReady(node)
+	}
+	for _, name := range []string{"aggregator-0-0", "aggregator-1-0", "certifier-0", "certifier-2"} {
+		n.Nodes(name)[0].Stop()
+	}
+}
