@@ -15,10 +15,10 @@
 //
 //	[e/s]G + [r/s]Q - R = 0.
 //
-// The equations of a batch are added up, each times its own secret, uniform
-// 127-bit coefficient. A sum of valid equations is always zero. The group has
-// prime order, so a sum with an invalid one in it is zero for at most one value of
-// that one's coefficient. A batch that fails is halved while that pays, and what
+// The equations of a batch are added up, each times its own secret, uniform 127-bit
+// coefficient. A sum of valid equations is always zero. The group has prime order,
+// so a sum with an invalid one in it is zero for at most one value of that one's
+// coefficient. In eight lanes a batch that fails is halved while that pays. What
 // stays in doubt is checked without coefficients. So a valid signature is never
 // refused. An invalid one is in at most eight of the sums that could be tested, so
 // it passes with probability at most 2^-124.

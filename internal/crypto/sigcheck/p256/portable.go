@@ -17,7 +17,7 @@ type portable struct {
 
 func newPortable() curve { return new(portable) }
 
-func (c *portable) tuning() tuning { return tuning{sumFrom: 64, probeFirst: true} }
+func (c *portable) tuning() tuning { return tuning{sumFrom: 64, dearSums: true} }
 
 func (c *portable) decode(encoded []proof.P256Key, onCurve []bool) {
 	for i := range encoded {

@@ -10,8 +10,9 @@ import (
 type tuning struct {
 	// sumFrom is the number of equations from which a sum is cheaper than checking singly.
 	sumFrom int
-	// probeFirst is whether a sum is so dear that forgeries are looked for before it.
-	probeFirst bool
+	// dearSums is whether a sum costs over a third of checking its equations singly.
+	// Then a few forgeries would make a search cost more than it saves.
+	dearSums bool
 }
 
 const (
@@ -30,17 +31,30 @@ type part struct {
 // judge marks the valid equations. Anyone can send forgeries, so no number or
 // placing of them may cost much more than checking everything singly.
 func (v *verifier) judge(equations []equation, valid []bool) {
-	tuning := v.curve.tuning()
-	if len(equations) < tuning.sumFrom {
+	switch tuning := v.curve.tuning(); {
+	case len(equations) < tuning.sumFrom:
 		v.curve.checkSingly(equations, valid)
+	case tuning.dearSums:
+		v.sumOnce(equations, valid)
+	default:
+		v.sumAndSearch(equations, valid)
+	}
+}
+
+// sumOnce tries one sum, unless a probe shows that it would fail.
+func (v *verifier) sumOnce(equations []equation, valid []bool) {
+	rest := v.probe(equations, valid)
+	if len(rest) == 0 {
 		return
 	}
-	if tuning.probeFirst {
-		equations = v.probe(equations, valid)
-		if len(equations) == 0 {
-			return
-		}
+	whole := part{rest, v.sum(rest)}
+	if !whole.accept(valid) {
+		v.curve.checkSingly(rest, valid)
 	}
+}
+
+// sumAndSearch tries a sum of everything, and if that fails, sums of parts.
+func (v *verifier) sumAndSearch(equations []equation, valid []bool) {
 	whole := part{equations, v.sum(equations)}
 	if whole.accept(valid) {
 		return

@@ -187,7 +187,7 @@ func TestErrorsThatCancelAreRefused(t *testing.T) {
 	}
 	eachCurve(t, func(t *testing.T, c curve) {
 		unprobed := meter(c)
-		unprobed.tuned.probeFirst = false
+		unprobed.tuned.dearSums = false
 		expect(t, newVerifier(unprobed).verify, batch)
 	})
 }
@@ -233,7 +233,7 @@ func TestOneForgeryAtEveryPlace(t *testing.T) {
 	honest := newMaker(5).honest(70)
 	eachCurve(t, func(t *testing.T, c curve) {
 		eager := meter(c)
-		eager.tuned.sumFrom = 8
+		eager.tuned = tuning{sumFrom: 8}
 		v := newVerifier(eager)
 		for i := range honest {
 			batch := slices.Clone(honest)
@@ -270,6 +270,18 @@ func TestForgeriesCostBoundedWork(t *testing.T) {
 				t.Errorf("%s forged: %d summed and %d checked singly", test.name, m.summed, m.singly)
 			}
 		})
+	}
+}
+
+func TestDearSumsAreNotWastedOnForgeries(t *testing.T) {
+	batch := newMaker(12).honest(256)
+	for i := range batch {
+		batch[i] = forged(batch[i])
+	}
+	m := meter(newPortable())
+	expect(t, newVerifier(m).verify, batch)
+	if m.summed > 0 {
+		t.Errorf("%d were summed", m.summed)
 	}
 }
 
@@ -341,7 +353,7 @@ func FuzzVerify(f *testing.F) {
 		want, got := make([]bool, len(checks)), make([]bool, len(checks))
 		verifyEach(checks, want)
 		for name, c := range all {
-			v.curve = &metered{curve: c, tuned: tuning{sumFrom: 1 + int(sumFrom/2), probeFirst: sumFrom%2 == 1}}
+			v.curve = &metered{curve: c, tuned: tuning{sumFrom: 1 + int(sumFrom/2), dearSums: sumFrom%2 == 1}}
 			v.verify(checks, got)
 			if !slices.Equal(got, want) {
 				t.Errorf("%s says %v, and single checks %v", name, got, want)
