@@ -162,3 +162,10 @@ func TestAdditionsAreComplete(t *testing.T) {
 		}
 	}
 }
+
+func TestThreeZerosAreNotInfinity(t *testing.T) {
+	needVectors(t)
+	if mask := new(point).atInfinity(); mask != 0 {
+		t.Errorf("lanes %08b pass", mask)
+	}
+}

@@ -243,6 +243,21 @@ func TestOneForgeryAtEveryPlace(t *testing.T) {
 	})
 }
 
+// A wrong sum for a half would only send it to be checked singly.
+func TestHalvesHaveTheirOwnSums(t *testing.T) {
+	batch := newMaker(13).honest(21)
+	batch[2], batch[17] = forged(batch[2]), forged(batch[17])
+	eachCurve(t, func(t *testing.T, c curve) {
+		v := newVerifier(c)
+		equations := v.prepare(checksOf(batch))
+		for i, half := range v.halve(part{equations, v.sum(equations)}) {
+			if half.sum.Equal(v.sum(half.equations)) == 0 {
+				t.Errorf("half %d has the wrong sum", i)
+			}
+		}
+	})
+}
+
 func TestForgeriesCostBoundedWork(t *testing.T) {
 	const size = 1024
 	honest := newMaker(6).honest(size)
