@@ -63,7 +63,8 @@ type equation struct {
 // generator is G, which is point 0 of every batch.
 var generator = proof.P256Key(elliptic.MarshalCompressed(params, params.Gx, params.Gy))
 
-// verifier is the space for one batch, about 1.5 MB. It serves one goroutine at a time.
+// verifier is the space for one batch, 1.3 MB with its curve. It serves one
+// goroutine at a time.
 type verifier struct {
 	curve     curve
 	encoded   [maxPoints]proof.P256Key
