@@ -20,7 +20,7 @@ const maxVectorWidth = 64 / lanes
 
 var (
 	infinity    = point{y: one}
-	infinityRow = row{y: one.lane(0)}
+	infinityRow = row{x: limbs{}, y: one.lane(0), z: limbs{}}
 )
 
 // vector is the curve for processors with AVX-512 IFMA.
