@@ -25,10 +25,13 @@ type Submit struct {
 
 // Lookup asks any ready replica, best the leader, for proofs as of MinRound or
 // later. It waits briefly for that round. Data holds one state ID for each tag,
-// up to MaxEntrySpends. Each tag gets Proof, Refused or Again.
+// up to MaxEntrySpends. Each tag gets Proof, Pending, Refused or Again.
 type Lookup struct {
 	Tags     []uint64
 	MinRound uint64
+	// Owed marks lookups for the outcomes of spends that the shard accepted. They
+	// stand in for answers that were promised, and do not give way to new spends.
+	Owed bool
 	Bulk
 }
 
@@ -50,6 +53,7 @@ const (
 	Conflict                 // a state proof: it is bound to another
 	Expired                  // a state proof: unspent, at or after the spend's deadline
 	Proof                    // a state proof, for a lookup
+	Pending                  // Proof, from a leader that had a spend of the state logged and undecided when it was asked
 	Refused                  // this submission logged nothing; the body is one Reason byte
 	Again                    // this submission logged nothing; send it again, to the shard's present leader
 	Unknown                  // it may have been logged; send it again
