@@ -36,20 +36,33 @@ func (c *Committee) UnmarshalJSON(data []byte) error {
 	return exactjson.List(data, c[:], "a committee's keys")
 }
 
-// Check reports an empty seat, a key that nobody can sign for, or a key that
-// holds two seats and would vote twice.
+// Check reports an empty seat, or a key that holds two and would vote twice.
+// A key that nobody can sign for passes: if a network has ever seated one, its
+// files must still open. No vote by such a key verifies.
 func (c Committee) Check() error {
 	for i, key := range c {
 		if key == (PublicKey{}) {
 			return invalid("committee: seat %d has no key", i)
 		}
-		if !key.Usable() {
-			return invalid("committee: nobody can sign for the key of seat %d, %s", i, key)
-		}
 		for j := range i {
 			if c[j] == key {
 				return invalid("committee: seats %d and %d have the same key", j, i)
 			}
+		}
+	}
+	return nil
+}
+
+// CheckSeating is Check for a committee that is about to follow sitting, which is
+// zero for a new network. Somebody must be able to sign for each key that is new.
+// Those that stay are let be, so that two bad ones can be replaced in turn.
+func (c Committee) CheckSeating(sitting Committee) error {
+	if err := c.Check(); err != nil {
+		return err
+	}
+	for seat, key := range c {
+		if key != sitting[seat] && !key.Usable() {
+			return invalid("committee: nobody can sign for the key of seat %d, %s", seat, key)
 		}
 	}
 	return nil

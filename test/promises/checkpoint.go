@@ -100,8 +100,8 @@ func checkCommittee(keys []Hash) error {
 		return errors.New("it does not list seven certifiers")
 	}
 	for seat, key := range keys {
-		if !usable(key) || slices.Contains(keys[:seat], key) {
-			return fmt.Errorf("the key of seat %d is repeated, or nobody can sign for it", seat)
+		if key == (Hash{}) || slices.Contains(keys[:seat], key) {
+			return fmt.Errorf("the key of seat %d is repeated or empty", seat)
 		}
 	}
 	return nil

@@ -21,12 +21,6 @@ func signed(key Hash, message, signature []byte) bool {
 	return smallOrder(p.Subtract(p, r))
 }
 
-// usable reports whether a key may have a seat.
-func usable(key Hash) bool {
-	p, err := new(edwards25519.Point).SetBytes(key[:])
-	return err == nil && Hash(p.Bytes()) == key && !smallOrder(p)
-}
-
 func smallOrder(p *edwards25519.Point) bool {
 	return new(edwards25519.Point).MultByCofactor(p).Equal(edwards25519.NewIdentityPoint()) == 1
 }

@@ -129,7 +129,7 @@ func TestNetworks(t *testing.T) {
 	})
 }
 
-// unusableKeys are keys that no private key gives.
+// unusableKeys are keys that no private key gives. They get no seat, but a file that lists one opens.
 var unusableKeys = []struct {
 	name string
 	key  proof.PublicKey
@@ -174,6 +174,8 @@ func networkCases(t *testing.T) []networkCase {
 	spare := chaintest.NewKeys("strangers").Committee()
 	cases := []networkCase{
 		{verdict{Name: "seven keys, and a handover", Valid: true}, with(first, second)},
+		{verdict{Name: "an empty seat"}, with(append(first[:6:6], proof.PublicKey{}), nil)},
+		{verdict{Name: "a key in two seats"}, with(append(first[:6:6], first[0]), nil)},
 		{verdict{Name: "six keys"}, with(first[:6], nil)},
 		{verdict{Name: "eight keys"}, with(slices.Concat(first, spare[:1]), nil)},
 		{verdict{Name: "a handover to six keys"}, with(first, second[:6])},
@@ -181,8 +183,8 @@ func networkCases(t *testing.T) []networkCase {
 	}
 	for _, bad := range unusableKeys {
 		cases = append(cases,
-			networkCase{verdict{Name: bad.name}, with(append(first[:6:6], bad.key), nil)},
-			networkCase{verdict{Name: "a handover to " + bad.name}, with(first, append(second[:6:6], bad.key))})
+			networkCase{verdict{Name: bad.name, Valid: true}, with(append(first[:6:6], bad.key), second)},
+			networkCase{verdict{Name: "a handover to " + bad.name, Valid: true}, with(first, append(second[:6:6], bad.key))})
 	}
 	return cases
 }

@@ -87,6 +87,12 @@ func checkpointCases() []checkpointCase {
 	twins[1] = twins[0]
 	doubled := proof.Handover{Next: twins.Committee()}
 	doubled.Checkpoint = first.Sign(edit(4, func(h *proof.Header) { h.NextCommittee = doubled.Next.Hash() }))
+	// Under the identity as a key, R = identity and S = 0 solve the equation for any message.
+	open := proof.Handover{Next: second.Committee()}
+	open.Next[6] = proof.PublicKey{1}
+	open.Checkpoint = first.Sign(edit(4, func(h *proof.Header) { h.NextCommittee = open.Next.Hash() }))
+	anyones := second.Sign(rounds[5].Header, 0, 1, 2, 3, 6)
+	anyones.Votes[4].Signature = proof.Signature{1}
 
 	return []checkpointCase{
 		valid("the genesis", rounds[0].Checkpoint()),
@@ -117,9 +123,11 @@ func checkpointCases() []checkpointCase {
 		invalid("the retired committee goes on in its own epoch", first.Sign(edit(5, func(h *proof.Header) { h.Epoch = 0 })), known),
 		invalid("the retired committee signs another last round", first.Sign(edit(4, func(h *proof.Header) { h.Time++ })), known),
 		invalid("the new committee signs an old round", second.Sign(edit(4, func(h *proof.Header) { h.Epoch = 1 })), known),
-		invalid("a second handover from one epoch", rounds[2].Checkpoint(), known, rival.Append(nil)),
+		invalid("a second handover from one epoch", rounds[5].Checkpoint(), known, rival.Append(nil)),
 		invalid("a handover to a committee that is not named", strangers.Sign(rounds[5].Header), unnamed.Append(nil)),
 		invalid("a handover to a committee with one key twice", twins.Sign(rounds[5].Header), doubled.Append(nil)),
+		valid("a committee with a key of small order, which does not vote", second.Sign(rounds[5].Header), open.Append(nil)),
+		invalid("a vote by a key of small order", anyones, open.Append(nil)),
 	}
 }
 

@@ -57,16 +57,17 @@ func (f *Folder) consentMessage(c Consent) []byte {
 // It replaces any earlier consent, and a running certifier sees it at once. To
 // approve the sitting committee is to want no change, and withdraws consent.
 func (f *Folder) Approve(next proof.Committee) error {
-	if err := next.Check(); err != nil {
+	verifier := proof.NewVerifier(f.Network)
+	epoch := verifier.Epoch()
+	sitting, _ := verifier.Committee(epoch)
+	if err := next.CheckSeating(sitting); err != nil {
 		return err
 	}
 	key, err := f.Key()
 	if err != nil {
 		return err
 	}
-	verifier := proof.NewVerifier(f.Network)
-	epoch := verifier.Epoch()
-	if sitting, _ := verifier.Committee(epoch); next == sitting {
+	if next == sitting {
 		return f.withdraw()
 	}
 	signature := ed25519.Sign(key, f.consentMessage(Consent{epoch, next}))

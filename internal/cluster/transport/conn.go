@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // socketBuffer is the size of the reads and writes that carry bulk. crypto/tls
@@ -181,6 +182,9 @@ func (t *Transport) tlsConfig(check func(ed25519.PublicKey) error) *tls.Config {
 			key, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 			if !ok {
 				return errors.New("its key is not an Ed25519 key")
+			}
+			if !proof.PublicKey(key).Usable() {
+				return errors.New("its key proves nothing") // TLS lets anyone sign for a key of small order
 			}
 			return check(key)
 		},

@@ -22,5 +22,5 @@ func ParseCommittee(text string) (*proof.Committee, error) {
 		return nil, fmt.Errorf("it lists %d keys, and a committee has %d", len(keys), proof.CommitteeSize)
 	}
 	committee := proof.Committee(keys)
-	return &committee, committee.Check()
+	return &committee, committee.CheckSeating(proof.Committee{})
 }

@@ -1,7 +1,7 @@
 import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { Domain, type Hash, hashIn, integer, join, type Reader, toHex, ZERO_HASH } from "./bytes.js";
 import { check } from "./errors.js";
-import { usableKey, verifySignature } from "./signature.js";
+import { verifySignature } from "./signature.js";
 
 export const COMMITTEE_SIZE = 7;
 export const QUORUM = 5;
@@ -108,11 +108,10 @@ export function encodeHandover(handover: Handover): Uint8Array {
   return join(encodeCheckpoint(handover.checkpoint), ...handover.next);
 }
 
+/** A key that nobody can sign for passes, since a network may once have seated one. No vote by it verifies. */
 export function checkCommittee(keys: readonly Hash[]): void {
   check(keys.length === COMMITTEE_SIZE, `a committee must have ${COMMITTEE_SIZE} keys`);
   check(new Set([ZERO_HASH, ...keys]).size === COMMITTEE_SIZE + 1, "a committee has a repeated or empty key");
-  for (const [seat, key] of keys.entries())
-    check(usableKey(key), `nobody can sign for the key of seat ${seat}, ${key}`);
 }
 
 export function checkVotes({ header, term, attempt, votes }: Checkpoint, committee: readonly Hash[]): void {

@@ -12,13 +12,3 @@ export function verifySignature(key: Hash, message: Uint8Array, signature: Uint8
     return false; // not a point on the curve
   }
 }
-
-/** Whether a key may have a seat: a curve point, in its one canonical encoding, and not of small order. */
-export function usableKey(key: Hash): boolean {
-  try {
-    const zip215 = false;
-    return !ed25519.Point.fromBytes(fromHex(key), zip215).isSmallOrder();
-  } catch {
-    return false;
-  }
-}
