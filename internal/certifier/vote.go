@@ -61,9 +61,9 @@ func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
 	if err != nil {
 		return
 	}
-	lock := c.voter.State.Lock
+	state := c.voter.State
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		return &ballot.Promised{Reply: r, Lock: lock, Signature: s[0]}
+		return &ballot.Promised{Reply: r, Lock: state.Lock, Floor: state.Floor, Signature: s[0]}
 	})
 }
 
@@ -136,7 +136,7 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		return fmt.Errorf("round %d is dated over %v ahead of this certifier's clock: check the clocks", h.Round, ballot.MaxClockLead)
 	}
 	if p.Next != nil {
-		if err := p.Next.Check(); err != nil {
+		if err := p.Next.CheckSeating(c.voter.Epoch.Committee); err != nil {
 			return err
 		}
 		if !c.cfg.Approved(c.voter.Epoch.Number, *p.Next) {

@@ -95,6 +95,16 @@ func TestAnUnapprovedCommitteeIsRefused(t *testing.T) {
 	}
 }
 
+func TestAKeyThatNobodyCanSignForGetsNoSeat(t *testing.T) {
+	r := newRig(t, Config{Approved: func(uint32, proof.Committee) bool { return true }})
+	next := r.epoch.Committee
+	next[6] = proof.PublicKey{2}
+	m := r.prepareOf(r.Genesis.Child(0, r.Genesis.Cut, r.Genesis.Roots, 0, &next))
+	m.Proposal.Next = &next
+	r.send(sequencer, m)
+	r.wantRefusal("nobody can sign")
+}
+
 // restart brings certifier 0 back among peers that know only what they were sent.
 func (r *rig) restart() {
 	r.Node(subject).Restart()

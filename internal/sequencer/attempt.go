@@ -103,7 +103,7 @@ func (s *Sequencer) heard(from roster.Node, r ballot.Reply) bool {
 // it is not the one in office, and five certifiers say that they approve.
 func (s *Sequencer) successor() *proof.Committee {
 	next := s.env.Roster().Committee()
-	if next == s.epoch.Committee || next.Check() != nil || s.env.Elapsed() < s.handoverAfter {
+	if next == s.epoch.Committee || next.CheckSeating(s.epoch.Committee) != nil || s.env.Elapsed() < s.handoverAfter {
 		return nil
 	}
 	var approving ballot.Seats
@@ -124,7 +124,7 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 	if a.canvass == nil {
 		return
 	}
-	if err := a.canvass.Add(from.Index, m.Lock, m.Signature); err != nil {
+	if err := a.canvass.Add(from.Index, m); err != nil {
 		s.badReply(from, err)
 		return
 	}

@@ -132,10 +132,11 @@ type Reply struct {
 	Approves proof.Hash
 }
 
-// Promised carries a status, and the lock whose rank it signs.
+// Promised carries a status, and the lock and floor whose higher rank it signs.
 type Promised struct {
 	Reply
 	Lock      *Prepared
+	Floor     Rank `cbor:",omitzero"`
 	Signature proof.Signature
 }
 

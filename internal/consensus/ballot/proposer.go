@@ -80,12 +80,14 @@ type Canvass struct {
 // NewCanvass returns a canvass with no statuses.
 func NewCanvass(e Epoch, b proof.Ballot) *Canvass { return &Canvass{epoch: e, ballot: b} }
 
-// Add verifies and counts a certifier's status. Its lock may be nil.
-func (c *Canvass) Add(seat int, lock *Prepared, signature proof.Signature) error {
+// Add verifies and counts a certifier's status. Its lock may be nil. A floor needs no
+// proof: a false one only gets that status passed over.
+func (c *Canvass) Add(seat int, m *Promised) error {
 	if c.Answered.Has(seat) {
 		return nil
 	}
-	status := Status{proof.Vote{Signer: uint8(seat), Signature: signature}, lock.Rank()}
+	lock := m.Lock
+	status := Status{proof.Vote{Signer: uint8(seat), Signature: m.Signature}, higher(lock.Rank(), m.Floor)}
 	if !c.epoch.signed(status.Vote, c.epoch.StatusStatement(c.ballot, status.Lock)) {
 		return errors.New("the signature does not verify")
 	}

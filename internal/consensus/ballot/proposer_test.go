@@ -39,12 +39,12 @@ func TestCanvassPicksTheHighestLockThatLeavesNoHole(t *testing.T) {
 
 	c := NewCanvass(p.epoch, ballotOf(2))
 	add := func(seat int, lock *Prepared) error {
-		return c.Add(seat, lock, p.status(seat, 2, lock.Rank()).Signature)
+		return c.Add(seat, &Promised{Lock: lock, Signature: p.status(seat, 2, lock.Rank()).Signature})
 	}
 	if add(5, p.prepared(1, "b", nil)) == nil || add(5, p.prepared(2, "b", quorum)) == nil {
 		t.Fatal("counted a lock that has too few votes, or is of this ballot")
 	}
-	if c.Add(5, nil, p.status(5, 2, a.Rank()).Signature) == nil {
+	if c.Add(5, &Promised{Signature: p.status(5, 2, a.Rank()).Signature}) == nil {
 		t.Fatal("counted a status whose lock was withheld")
 	}
 	for seat, lock := range []*Prepared{nil, a, nil, nil, &stripped} {

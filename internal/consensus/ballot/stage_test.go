@@ -142,7 +142,7 @@ func (s *stage) open(b int, who string) answers {
 	return s.ask(who, func(seat int, v *Voter) (Output, error) {
 		out, err := v.Open(ballotOf(b))
 		if err == nil {
-			s.statuses[[2]int{b, seat}] = Status{s.sign(seat, out.Sign[0]), v.State.Lock.Rank()}
+			s.statuses[[2]int{b, seat}] = Status{s.sign(seat, out.Sign[0]), v.State.Rank()}
 		}
 		return out, err
 	})

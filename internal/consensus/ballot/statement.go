@@ -44,6 +44,13 @@ func (r Rank) Compare(other Rank) int {
 	return cmp.Or(r.Ballot.Compare(other.Ballot), cmp.Compare(r.Round, other.Round))
 }
 
+func higher(a, b Rank) Rank {
+	if a.Compare(b) < 0 {
+		return b
+	}
+	return a
+}
+
 func (e Epoch) statement(domain string, b proof.Ballot) []byte {
 	m := append(append(make([]byte, 0, 128), domain...), e.Base.Network[:]...)
 	return appendBallot(binary.BigEndian.AppendUint32(m, e.Number), b)

@@ -37,6 +37,9 @@ type State struct {
 	Floor Rank
 }
 
+// Rank is what a certifier's status shows: its lock's, or its floor if that is higher.
+func (s State) Rank() Rank { return higher(s.Lock.Rank(), s.Floor) }
+
 // Output is what a Voter asks of its caller.
 type Output struct {
 	// Changed says that State changed.
@@ -63,7 +66,7 @@ func (v *Voter) Open(b proof.Ballot) (Output, error) {
 	if order > 0 {
 		v.State.Promise, v.State.Tip = b, Tip{}
 	}
-	return Output{Changed: order > 0, Sign: [][]byte{v.Epoch.StatusStatement(b, v.State.Lock.Rank())}}, nil
+	return Output{Changed: order > 0, Sign: [][]byte{v.Epoch.StatusStatement(b, v.State.Rank())}}, nil
 }
 
 func (v *Voter) promised(b proof.Ballot) bool {
@@ -243,7 +246,8 @@ func (v *Voter) Adopt(lock *Prepared) (Output, error) {
 // Nothing on the disk tells that lock from one that a lying sequencer had
 // certified in secret. So past certified, the rounds up to the lock are kept only
 // by shard 0's log, which holds all that an honest sequencer sent a Commit for.
-// Up to certified, the floor keeps them whatever the sequencer does.
+// Up to certified, the floor keeps them whatever the sequencer does. It takes the
+// lock's place in the status, since other certifiers judge a base by statuses alone.
 func (v *Voter) Release(certified chain.Round) Output {
 	lock := v.State.Lock
 	if lock == nil || lock.Endorsement != nil || !v.Epoch.Stranded(lock, certified.Header) {

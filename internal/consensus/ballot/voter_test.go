@@ -316,6 +316,29 @@ func TestAReleasedLockLetsNobodyForkACertifiedRound(t *testing.T) {
 	s.ask("012", func(_ int, v *Voter) (Output, error) { return v.Release(certified), nil }).agreed()
 
 	s.open(2, "012").agreed()
-	s.prepare(2, "b", s.genesis(), "012").refused("below a certified round")
+	s.prepare(2, "b", s.genesis(), "012").refused("outranks")
+	unfloored := s.proposal(2, "b", s.genesis(), "")
+	unfloored.Statuses = append([]Status{s.status(2, 2, Rank{}), s.status(3, 2, Rank{}), s.status(4, 2, Rank{})}, unfloored.Statuses...)
+	s.send(2, unfloored, "01").refused("below a certified round")
 	s.prepare(2, "ab", s.cert(1, "a"), "012").agreed()
+}
+
+// The certifiers that kept their locks go by the statuses alone, so the one that
+// released its lock must still speak for the certified round.
+func TestOneReleasedLockLetsNobodyForkACertifiedRound(t *testing.T) {
+	s := newStage(t)
+	s.open(1, "012").agreed()
+	s.prepare(1, "a", s.genesis(), "012").agreed()
+	s.commit(1, s.cert(1, "a"), "012").agreed()
+	s.prepare(1, "aa", s.genesis(), "012").agreed()
+	s.prepare(1, "aaa", s.genesis(), "012").agreed()
+	stripped := s.cert(1, "aaa")
+	stripped.Ancestors = nil
+	certified := chain.Round{Block: s.block("a"), Certificate: proof.Certificate{Ballot: ballotOf(1)}}
+	s.ask("0", func(_ int, v *Voter) (Output, error) { return v.Adopt(stripped) }).agreed()
+	s.ask("0", func(_ int, v *Voter) (Output, error) { return v.Release(certified), nil }).agreed()
+
+	s.open(2, "01234").agreed()
+	s.send(2, s.proposal(2, "b", s.genesis(), "034"), "1234").refused("outranks")
+	s.send(2, s.proposal(2, "ab", s.cert(1, "a"), "034"), "01234").agreed()
 }
