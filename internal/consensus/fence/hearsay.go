@@ -41,7 +41,11 @@ func (r *Registry) Merge(seat int, peer Export) {
 			Claim: Vouched(reports, byClaim).Claim,
 			Mark:  Vouched(reports, byMark).Mark,
 		}))
-		r.believe(shard, theirs)
+		if r.Confirmed(shard) > ours.Claim.Term {
+			r.believeReports(shard) // earlier ones may now be plausible
+		} else {
+			r.believe(shard, theirs)
+		}
 	}
 	r.flush()
 }
@@ -62,7 +66,7 @@ func (rec Record) raisedTo(other Record) Record {
 
 // believe takes, on one peer's word, the parts of its report that present keys signed.
 func (r *Registry) believe(shard uint16, report Record) {
-	if !r.Admits(report.Claim) {
+	if !Plausible(report.Claim.Term, r.Confirmed(shard)) || !r.Admits(report.Claim) {
 		report.Claim = Claim{}
 	}
 	if !report.Mark.current(r.env.Network.ID, r.env.Roster(), shard) {
@@ -83,12 +87,16 @@ func (r *Registry) known(shard uint16) Record {
 // reconsider judges the reports again, since a key may have left the roster.
 func (r *Registry) reconsider() {
 	clear(r.hearsay.believed)
-	for shard, reports := range r.hearsay.reports {
-		ours := r.record(shard)
-		for _, report := range reports {
-			if ours.raisedTo(report) != ours {
-				r.believe(shard, report)
-			}
+	for shard := range r.hearsay.reports {
+		r.believeReports(shard)
+	}
+}
+
+func (r *Registry) believeReports(shard uint16) {
+	ours := r.record(shard)
+	for _, report := range r.hearsay.reports[shard] {
+		if ours.raisedTo(report) != ours {
+			r.believe(shard, report)
 		}
 	}
 }

@@ -15,7 +15,7 @@
 // certifier can withhold or replay them but cannot invent one.
 //
 // It may hold a moved replica's former key, though. So one certifier's word
-// counts only for what a present key signed, in a term up to the Ceiling.
+// counts only for what a present key signed, in a term that is Plausible.
 // Anything else counts once three certifiers say it: see Vouched.
 //
 // Registry is the certifier's half. Candidacy and Marker are the replica's.

@@ -39,6 +39,16 @@ func Ceiling(now time.Time, settled uint64) uint64 {
 	return min(settled, last-headroom) + headroom
 }
 
+// Plausible reports whether elections could have led from a known term to this one.
+// One certifier's word counts for no other.
+//
+// The ceiling is not enough for that. A roster may be out of date, so a former key
+// passes for a present one. If it could lead an honest node up to that node's clock,
+// the shard would then have to wait for every slower clock.
+func Plausible(term, known uint64) bool {
+	return term <= max(leastCeiling/2, known) || term-known <= hiddenTerms
+}
+
 // Void reports whether a stored term is so far over the ceiling that nobody
 // could lead it or outbid it. Only a release with no ceiling can have stored one.
 func Void(now time.Time, term, settled uint64) bool {

@@ -125,3 +125,24 @@ func TestTheCeiling(t *testing.T) {
 		t.Error("a term is void only if it is unmarked and far over the ceiling")
 	}
 }
+
+// Its refusal and the liars' would be three, which every replica follows, to a
+// term that no right clock allows for a year.
+func TestLiarsCannotLeadAFastClockToAFarTerm(t *testing.T) {
+	c := newCommittee(t, 1)
+	c.seat(0).ClockOffset = 365 * 24 * time.Hour
+	forged := c.signedRecord(uint64(c.seat(0).Env.Now().UnixMilli()), 0, 1) // the roster does not show the move yet
+	c.registries[0].Merge(1, Export{forged})
+	c.registries[0].Merge(2, Export{forged})
+	c.wantGrant(c.claim(4, 1, 1), Mark{})
+}
+
+func TestOnePeerIsEnoughJustAboveAFarTermThatThreeVouchFor(t *testing.T) {
+	c := newCommittee(t, 1)
+	newest := c.signedRecord(1<<40+1, 1, 9)
+	c.registries[0].Merge(1, Export{newest})
+	for seat := 2; seat <= 3; seat++ {
+		c.registries[0].Merge(seat, Export{c.signedRecord(1<<40, 0, 7)})
+	}
+	c.wantGrant(c.claim(1<<40+2, 0, 1), newest.Mark)
+}

@@ -16,12 +16,12 @@ const (
 
 // rivals is what certifiers' refusals have said of other claims.
 //
-// A term is taken if a present key claimed it, or three seats say so. Any other
-// refusal is a rumour. It may come from a liar with a former key, so it stops
-// nothing that is working. It may also come from an honest certifier that
-// granted the term to a replica just before that was moved, and if two others
-// are down the shard must get past it. So a replica that has failed anyway
-// moves a small step towards it.
+// A term is taken if it is plausible and a present key claimed it, or if three
+// seats say so. Any other refusal is a rumour. It may come from a liar with a
+// former key, so it stops nothing that is working. It may also come from an honest
+// certifier that granted the term to a replica just before that was moved, and if
+// two others are down the shard must get past it. So a replica that has failed
+// anyway moves a small step towards it.
 type rivals struct {
 	bySeat   [roster.Seats]uint64 // the highest term that each has named
 	taken    uint64
@@ -63,7 +63,7 @@ func (l *Log) onRefused(seat int, by fence.Claim) {
 	}
 	r.bySeat[seat] = max(r.bySeat[seat], by.Term)
 	taken := fence.Vouched(r.bySeat, cmp.Compare)
-	if by.Term <= l.ceiling() && by.Current(l.env.Network.ID, l.env.Roster()) {
+	if by.Term <= l.ceiling() && fence.Plausible(by.Term, own.Term) && by.Current(l.env.Network.ID, l.env.Roster()) {
 		taken = max(taken, by.Term)
 	}
 	if taken < own.Term {

@@ -253,3 +253,21 @@ func TestNoPeersMessagePanicsAReplica(t *testing.T) {
 		}
 	}
 }
+
+// The refusals stand for a former key's, at replicas that have not yet heard of the move.
+// Were they followed up to the clock, a certifier whose clock is slow could grant no term.
+func TestLiarsCannotMakeTheShardDependOnClocks(t *testing.T) {
+	s, a, _, c := settled(t)
+	s.certifiers[2].ClockOffset = -time.Hour
+	claim := fence.SignClaim(s.Network.ID, c.Key, 0, uint64(a.Env.Now().UnixMilli()), 2, 1)
+	for range 20 {
+		for _, liar := range s.certifiers[:2] {
+			loop.Broadcast(liar.Env, s.Roster.Replicas(0), &fence.Refused{By: claim})
+		}
+		s.Run(100 * time.Millisecond)
+	}
+	s.certifiers[0].Crash()
+	s.certifiers[1].Crash()
+	s.leader().Restart()
+	s.commit(1)
+}
