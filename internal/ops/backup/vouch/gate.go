@@ -134,9 +134,9 @@ func (g *Gate) handleWaiting(from roster.Node, m any) {
 		return
 	}
 	g.poll.take(from, answer)
-	if g.poll.enough() {
-		g.env.Log.Info("peers have vouched for the newest round", "round", g.poll.newest.Header.Round)
-		g.release(&wire.Latest{Round: g.poll.newest, Handovers: g.poll.verifier.Handovers()})
+	if vouched := g.poll.result(); vouched != nil {
+		g.env.Log.Info("peers have vouched for the newest round", "round", vouched.Round.Header.Round)
+		g.release(vouched)
 	}
 }
 

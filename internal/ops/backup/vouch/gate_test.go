@@ -224,3 +224,24 @@ func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
 	}
 	w.wantWaiting("certifier-0", "on another operator's word")
 }
+
+// The node's network file is from before the first committee retired, and a liar has those keys.
+func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
+	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+		w := newWorld(t)
+		forged := chaintest.New("vouch", proof.EmptyRoots(), 0)
+		handover, _ := forged.HandOver(chaintest.NewKeys("strangers")).Handover()
+		for range 20 {
+			forged.Idle()
+		}
+		w.add(restored, w.latest(2), name)
+		w.add(proven, wire.Latest{Round: forged.Latest(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
+		w.wantWaiting(name, "on the word of two liars")
+		w.add(proven, w.latest(9), certifiers(3, 4, 5)...)
+		w.wantWaiting(name, "on the word of three certifiers")
+		w.add(proven, w.latest(9), "certifier-6")
+		if got := w.wantRunning(name, 9).latest.Handovers; len(got) != 1 || got[0].Round != 5 {
+			t.Fatalf("it was told of the handovers %v", got)
+		}
+	}
+}

@@ -2,12 +2,13 @@ package vouch
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -16,15 +17,13 @@ const certifiersNeeded = proof.Quorum - 1
 
 // poll collects vouchers for one start of a restored node.
 type poll struct {
-	env      loop.Env
-	nonce    uint64
-	verifier *proof.Verifier
+	env   loop.Env
+	nonce uint64
 
 	// owing holds the peers that were asked since they last answered. Only their
 	// answers are checked, so a liar cannot keep the loop busy with signatures.
 	owing   map[string]bool
-	vouched map[string]bool
-	newest  chain.Round
+	vouched map[string]*wire.Latest
 }
 
 // group is a set of peers, of which need must vouch.
@@ -35,10 +34,7 @@ type group struct {
 }
 
 func newPoll(env loop.Env) *poll {
-	return &poll{
-		env: env, nonce: env.Rand().Uint64(), verifier: proof.NewShapedVerifier(env.Network, env.Shape),
-		owing: map[string]bool{}, vouched: map[string]bool{},
-	}
+	return &poll{env: env, nonce: env.Rand().Uint64(), owing: map[string]bool{}, vouched: map[string]*wire.Latest{}}
 }
 
 // groups lists the groups of which any one can release this node.
@@ -55,7 +51,7 @@ func (p *poll) groups() []group {
 func (p *poll) ask() {
 	for _, g := range p.groups() {
 		for _, peer := range g.peers {
-			if peer.Name != p.env.Name && !p.vouched[peer.Name] {
+			if peer.Name != p.env.Name && p.vouched[peer.Name] == nil {
 				p.owing[peer.Name] = true
 				p.env.Send(peer.Name, &Request{Nonce: p.nonce})
 			}
@@ -70,37 +66,52 @@ func (p *poll) take(from roster.Node, m *wire.Latest) {
 		return
 	}
 	delete(p.owing, from.Name)
-	if m.Round.Header.Round == 0 || p.verifier.Learn(m.Handovers...) != nil || m.Round.Verify(p.verifier) != nil {
+	verifier := proof.NewShapedVerifier(p.env.Network, p.env.Shape)
+	if m.Round.Header.Round == 0 || verifier.Learn(m.Handovers...) != nil || m.Round.Verify(verifier) != nil {
 		return
 	}
-	p.vouched[from.Name] = true
-	if m.Round.Header.Round > p.newest.Header.Round {
-		p.newest = m.Round
-	}
+	p.vouched[from.Name] = &wire.Latest{Round: m.Round, Handovers: verifier.Handovers()}
 }
 
-func (p *poll) count(g group) (vouchers int) {
+// backers counts the peers in g whose handovers are the answer's, or the first of them.
+//
+// The node's network file may be from a committee whose keys have since retired, and
+// with those a liar can sign handovers and rounds of its own. No honest peer backs them.
+func (p *poll) backers(g group, answer *wire.Latest) (count int) {
+	same := func(a, b proof.Handover) bool { return a.Header == b.Header }
 	for _, peer := range g.peers {
-		if p.vouched[peer.Name] {
-			vouchers++
+		theirs := p.vouched[peer.Name]
+		if theirs == nil || len(theirs.Handovers) > len(answer.Handovers) {
+			continue
+		}
+		if slices.EqualFunc(theirs.Handovers, answer.Handovers[:len(theirs.Handovers)], same) {
+			count++
 		}
 	}
-	return vouchers
+	return count
 }
 
-func (p *poll) enough() bool {
-	for _, g := range p.groups() {
-		if p.count(g) >= g.need {
-			return true
+// result returns the newest answer that enough of one group back, or nil.
+func (p *poll) result() (newest *wire.Latest) {
+	groups := p.groups()
+	for _, name := range slices.Sorted(maps.Keys(p.vouched)) {
+		answer := p.vouched[name]
+		backed := slices.ContainsFunc(groups, func(g group) bool { return p.backers(g, answer) >= g.need })
+		if backed && (newest == nil || answer.Round.Header.Round > newest.Round.Header.Round) {
+			newest = answer
 		}
 	}
-	return false
+	return newest
 }
 
 func (p *poll) progress() string {
 	var parts []string
 	for _, g := range p.groups() {
-		parts = append(parts, fmt.Sprintf("%d of %d %s", p.count(g), g.need, g.name))
+		most := 0
+		for _, answer := range p.vouched {
+			most = max(most, p.backers(g, answer))
+		}
+		parts = append(parts, fmt.Sprintf("%d of %d %s", most, g.need, g.name))
 	}
 	return "it has " + strings.Join(parts, ", or ")
 }
