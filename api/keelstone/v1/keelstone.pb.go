@@ -505,7 +505,10 @@ type Failure struct {
 	// How long to wait before sending the request again.
 	RetryAfterMs uint32 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// For an unproven expiry: the checkpoint's cut, which stops short of the spend.
-	Cut           []*ShardCut `protobuf:"bytes,4,rep,name=cut,proto3" json:"cut,omitempty"`
+	Cut []*ShardCut `protobuf:"bytes,4,rep,name=cut,proto3" json:"cut,omitempty"`
+	// It is this gateway that is overloaded, and not a shard. Go to another, or
+	// send this one no new request until retry_after_ms has passed.
+	GatewayBusy   bool `protobuf:"varint,5,opt,name=gateway_busy,json=gatewayBusy,proto3" json:"gateway_busy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -566,6 +569,13 @@ func (x *Failure) GetCut() []*ShardCut {
 		return x.Cut
 	}
 	return nil
+}
+
+func (x *Failure) GetGatewayBusy() bool {
+	if x != nil {
+		return x.GatewayBusy
+	}
+	return false
 }
 
 // ShardCut is how much of one shard's log a round covers.
@@ -1691,12 +1701,13 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bdeadline\x18\x04 \x01(\x04R\bdeadline\"\xa4\x01\n" +
+	"\bdeadline\x18\x04 \x01(\x04R\bdeadline\"\xc7\x01\n" +
 	"\aFailure\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.keelstone.v1.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12(\n" +
-	"\x03cut\x18\x04 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\"t\n" +
+	"\x03cut\x18\x04 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\x12!\n" +
+	"\fgateway_busy\x18\x05 \x01(\bR\vgatewayBusy\"t\n" +
 	"\bShardCut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +
