@@ -16,7 +16,9 @@ const { metafile } = await build({
   target: "es2022",
   lineLimit: 200,
   legalComments: "none",
-  banner: { js: "// Built from internal/gateway/explorer/web. The licences of the packages in it are in licenses.txt." },
+  banner: {
+    js: "// Built from internal/gateway/explorer/web. The licences of the packages in it are in licenses.txt.",
+  },
   metafile: true,
 });
 
