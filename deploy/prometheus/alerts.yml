@@ -31,6 +31,22 @@ groups:
         annotations:
           summary: "No gateway is taking spends."
           runbook: docs/runbook.md#keelstonenogatewayready
+      - alert: KeelstoneGatewayClosed
+        expr: |
+          sum without (reason) (rate(keelstone_gateway_refusals_total{reason="unauthorized"}[2m])) > 0
+          unless sum without (outcome) (rate(keelstone_gateway_spends_total{outcome="certified"}[2m])) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} refuses every spend as unauthorized."
+          runbook: docs/runbook.md#keelstonegatewayclosed
+      - alert: KeelstoneGatewayFlooded
+        expr: rate(keelstone_gateway_hung_up_total[2m]) + rate(keelstone_gateway_evicted_total[2m]) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps closing its callers' connections."
+          runbook: docs/runbook.md#keelstonegatewayflooded
       - alert: KeelstoneShardFull
         expr: keelstone_aggregator_refusing == 3
         for: 30s
@@ -168,6 +184,22 @@ groups:
         annotations:
           summary: "{{ $labels.node }} drops messages that its links cannot carry."
           runbook: docs/runbook.md#keelstonepeerqueuefull
+      - alert: KeelstoneMixedReleases
+        expr: |
+          sum without (reason) (rate(keelstone_transport_rejected_connections_total{reason="version"}[2m]))
+          + rate(keelstone_transport_unknown_messages_total[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has a peer of another release."
+          runbook: docs/runbook.md#keelstonemixedreleases
+      - alert: KeelstonePeerMisbehaving
+        expr: rate(keelstone_transport_rejected_connections_total{reason=~"message|slow"}[2m]) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps hanging up on a peer ({{ $labels.reason }})."
+          runbook: docs/runbook.md#keelstonepeermisbehaving
       - alert: KeelstoneClockSkew
         expr: abs(keelstone_node_time_seconds - timestamp(keelstone_node_time_seconds)) > 1
         for: 5m

@@ -59,3 +59,39 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelstoneMemoryNearCap",node="b"}', value: 1}
           - {labels: '{alertname="KeelstoneCertificateExpiring",node="d"}', value: 1}
+
+  - name: a gateway is closed only if it certifies nothing, and flooded only if that lasts
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x20}
+      - {series: 'keelstone_gateway_refusals_total{node="a",reason="unauthorized"}', values: 0+10x20}
+      - {series: 'keelstone_gateway_spends_total{node="a",outcome="certified"}', values: 0x20}
+      - {series: 'keelstone_gateway_hung_up_total{node="a"}', values: 0x10 5x9}
+      - {series: 'keelstone_gateway_evicted_total{node="a"}', values: 0x20}
+      - {series: 'keelstone_gateway_refusals_total{node="b",reason="unauthorized"}', values: 0+10x20}
+      - {series: 'keelstone_gateway_spends_total{node="b",outcome="certified"}', values: 0+10x20}
+      - {series: 'keelstone_gateway_hung_up_total{node="b"}', values: 0x20}
+      - {series: 'keelstone_gateway_evicted_total{node="b"}', values: 0+10x20}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneGatewayClosed",node="a"}', value: 1}
+          - {labels: '{alertname="KeelstoneGatewayFlooded",node="b"}', value: 1}
+
+  - name: strangers at the peer port set off nothing, and another release and a slow peer do
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x20}
+      - {series: 'keelstone_transport_rejected_connections_total{node="a",reason="handshake"}', values: 0+10x20}
+      - {series: 'keelstone_transport_rejected_connections_total{node="a",reason="version"}', values: 0x20}
+      - {series: 'keelstone_transport_unknown_messages_total{node="a"}', values: 0x20}
+      - {series: 'keelstone_transport_rejected_connections_total{node="b",reason="version"}', values: 0+10x20}
+      - {series: 'keelstone_transport_unknown_messages_total{node="b"}', values: 0x20}
+      - {series: 'keelstone_transport_rejected_connections_total{node="c",reason="slow"}', values: 0+10x20}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneMixedReleases",node="b"}', value: 1}
+          - {labels: '{alertname="KeelstonePeerMisbehaving",node="c"}', value: 1}
