@@ -57,7 +57,7 @@ func newReplaceCommand() *cobra.Command {
 old committee has certified the new one. That happens once five certifiers'
 operators have run "keelstone certifier approve", best beforehand, and the newcomer
 has started, which proves that it holds the key. Until then the network runs on
-six. Old proofs and old network files keep working.
+six. Give clients the new network.json, so that they stop trusting the old key.
 
 If only the start of a newcomer with its own key is missing, the command says so
 and ends after 10 s. The seat passes when the newcomer starts.
