@@ -25,18 +25,17 @@ type Report struct {
 	breaks uint64  // how often its connection has broken
 }
 
-func (r *Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
+func (r Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }
 
-// target is a replica as a destination. If two differ in anything but refusing,
-// what was sent to the first may never be answered.
+// target is a replica as a destination. If two differ, what was sent to the first
+// may never be answered.
 type target struct {
-	name     string // empty if there is none
-	term     uint64
-	breaks   uint64
-	refusing wire.Reason
+	name   string // empty if there is none
+	term   uint64
+	breaks uint64
 }
 
-func (r *Report) target() target { return target{r.Node.Name, r.Term, r.breaks, r.Refusing} }
+func (r Report) target() target { return target{r.Node.Name, r.Term, r.breaks} }
 
 func (n *Nodes) report(from roster.Node, status wire.Status) {
 	n.mu.Lock()
@@ -95,11 +94,11 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// leader returns the replica that claims to lead in the highest term.
-func (n *Nodes) leader(shard uint16) (leader target) {
+// leader returns the replica that claims to lead in the highest term, or the zero Report.
+func (n *Nodes) leader(shard uint16) (leader Report) {
 	for _, r := range n.replicas(shard) {
-		if r.Leader && (leader.name == "" || r.Term > leader.term) {
-			leader = r.target()
+		if r.Leader && (!leader.Leader || r.Term > leader.Term) {
+			leader = r
 		}
 	}
 	return leader
@@ -108,7 +107,7 @@ func (n *Nodes) leader(shard uint16) (leader target) {
 // Leader names a shard's leader, if it has one, and says why that takes no new spends.
 func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
 	leader := n.leader(shard)
-	return leader.name, leader.refusing
+	return leader.Node.Name, leader.Refusing
 }
 
 // Archives returns the replicas to ask about a round: those that have applied

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 const (
@@ -59,7 +58,7 @@ func (d *Dispatcher) attend(r *request) {
 }
 
 // keepSent sends a request unless a try is under way that may yet be answered.
-func (d *Dispatcher) keepSent(r *request, rt *route, p *pipe) {
+func (d *Dispatcher) keepSent(r *request, rt *route, p *pipe, life time.Duration) {
 	if r.path != p.path || d.now-r.sentAt >= resendAfter {
 		if !p.clear(r, d.now) {
 			return
@@ -67,7 +66,7 @@ func (d *Dispatcher) keepSent(r *request, rt *route, p *pipe) {
 		d.send(r, rt)
 	}
 	if p.open() {
-		d.table.due[r.slot] = r.sentAt + resendAfter
+		d.table.due[r.slot] = min(r.sentAt+resendAfter, r.Born+life)
 	}
 }
 
@@ -92,7 +91,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	case d.turnedAway(r, &rt.lookups):
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	default:
-		d.keepSent(r, rt, &rt.lookups)
+		d.keepSent(r, rt, &rt.lookups, d.timing.LookupLife)
 	}
 }
 
@@ -105,10 +104,10 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
 	case d.now-r.Born > d.timing.UnacceptedLife || d.leaderless(rt):
 		d.giveUp(r, shardDown)
-	case d.turnedAway(r, &rt.spends) || (r.try == probeTry && rt.spends.to.refusing == wire.Overloaded):
+	case d.turnedAway(r, &rt.spends):
 		d.giveUp(r, Overloaded)
 	default:
-		d.keepSent(r, rt, &rt.spends)
+		d.keepSent(r, rt, &rt.spends, d.timing.UnacceptedLife)
 	}
 }
 

@@ -28,7 +28,7 @@ func (d *Dispatcher) reroute() {
 			moved = moved || d.owners[i] != rt
 			d.owners[i] = rt
 		}
-		moved = d.aim(&rt.spends, d.view.Nodes.leader(rt.shard)) || moved
+		moved = d.aim(&rt.spends, d.view.Nodes.leader(rt.shard).target()) || moved
 		moved = d.aim(&rt.lookups, d.view.Nodes.reader(rt.shard)) || moved
 		if rt.spends.open() {
 			rt.leaderSeen = d.now
@@ -59,7 +59,6 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 func (d *Dispatcher) aim(p *pipe, to target) (moved bool) {
 	wasOpen := p.open()
 	p.to = to
-	to.refusing = 0
 	// A replica that was only slow to report keeps its path, and is sent nothing twice.
 	if !p.open() || to == p.last {
 		return p.open() && !wasOpen

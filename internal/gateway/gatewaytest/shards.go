@@ -203,7 +203,11 @@ func (n *Network) report() {
 		if s := n.Shards[node.Shard]; !s.Down[node.Index] {
 			status := &wire.Status{Ready: true, Round: round, Term: s.Term}
 			if s.Leader == node.Index {
-				status.Leader, status.Refusing = true, s.Refusing
+				status.Leader = true
+			}
+			// A leader reports no overload: it only answers each spend with it.
+			if status.Leader && s.Refusing != wire.Overloaded {
+				status.Refusing = s.Refusing
 			}
 			n.broadcast(node, status)
 		}
