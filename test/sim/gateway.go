@@ -12,20 +12,23 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// How long the gateway waits before it sends again.
+// How long a client waits before it sends again. Only a stray request can meet silence.
 const (
 	afterRefusal = 700 * time.Millisecond
 	afterSilence = 2 * time.Second
 )
 
-// gateway is a model of a gateway and its clients. It only makes work: the
-// answers are checked where they leave the replicas.
+// gateway is the clients, and the gateway that they share. Its routing and retries
+// are the product's (dispatcher.go). The replicas' answers are checked where they
+// leave them, and the clients' where they arrive (check_outcomes.go).
 type gateway struct {
 	run   *run
 	node  *simloop.Node
+	host  *dispatchHost
 	owner ed25519.PrivateKey
 	hot   [proof.Subtrees]bool
 
+	// What it has been told, unverified, for choosing states and sending astray.
 	cut     proof.Cut
 	round   uint64
 	leaders map[uint16]leading
@@ -45,9 +48,9 @@ type leading struct {
 type errand struct {
 	spend   *spend
 	id      proof.Hash
-	replica string // if set, the only one to ask
-	patient bool   // it tries until it has a final answer
-	due     time.Duration
+	replica string        // if set, the only one to ask
+	patient bool          // it tries until it has a final answer
+	due     time.Duration // never, while the dispatcher has it
 	done    bool
 }
 
@@ -58,6 +61,7 @@ func startGateway(r *run) *gateway {
 		g.hot[r.Rand().IntN(proof.Subtrees)] = true
 	}
 	g.node = r.AddStub(roster.GatewayName(0), g.receive)
+	g.host = startDispatcher(r, g.node.Env)
 	g.tick()
 	if r.plan.crowdAt > 0 {
 		r.later(r.plan.crowdAt, g.crowd)
@@ -142,61 +146,32 @@ func (g *gateway) sign(source proof.Hash) *spend {
 	return g.run.spends.add(proof.SignSpend(g.run.Network.ID, g.owner, source, g.randomHash()), false)
 }
 
-// flush sends all that is due, in one message of each kind for each replica.
+// flush sends all that is due: most of it through the dispatcher, and the rest astray.
 func (g *gateway) flush() {
 	r, now := g.run, g.run.Elapsed()
-	submits, lookups := map[string]*wire.Submit{}, map[string]*wire.Lookup{}
+	var dispatched, stray []*errand
 	g.errands = slices.DeleteFunc(g.errands, func(e *errand) bool { return e.done })
 	for _, e := range g.errands {
 		if e.due > now {
 			continue
 		}
 		e.due, e.done = now+afterSilence, !e.patient
-		to, tag := g.route(e), r.spends.tag(request{spend: e.spend, id: e.id, minRound: g.round, errand: e})
-		if submits[to] == nil {
-			submits[to], lookups[to] = new(wire.Submit), &wire.Lookup{MinRound: g.round}
-		}
-		if s, l := submits[to], lookups[to]; e.spend != nil {
-			s.Tags, s.Data = append(s.Tags, tag), append(s.Data, e.spend.raw[:]...)
+		if e.replica != "" || r.Chance(strayShare) {
+			stray = append(stray, e)
 		} else {
-			l.Tags, l.Data = append(l.Tags, tag), append(l.Data, e.id[:]...)
+			dispatched = append(dispatched, e)
 		}
 	}
-	for _, m := range r.machines {
-		if s := submits[m.Name]; s != nil && len(s.Tags) > 0 {
-			g.node.Env.Send(m.Name, s)
-		}
-		if l := lookups[m.Name]; l != nil && len(l.Tags) > 0 {
-			if r.Chance(0.3) { // as from a gateway that has just started
-				l.MinRound = 0
-				for _, tag := range l.Tags {
-					r.spends.requests[tag].minRound = 0
-				}
-			}
-			g.node.Env.Send(m.Name, l)
-		}
-		delete(submits, m.Name) // twins share a name
-		delete(lookups, m.Name)
-	}
-}
-
-// route picks the leader, or at times a deposed one, a follower or the wrong shard.
-func (g *gateway) route(e *errand) string {
-	r, shard := g.run, g.cut.Owner(e.id[0]).Shard
-	switch leader := g.leaders[shard].name; {
-	case e.replica != "":
-		return e.replica
-	case r.Chance(0.02):
-		return oneOf(r.Rand(), r.Roster.Aggregators()...).Name
-	case leader == "" || r.Chance(0.15) || e.spend == nil && r.Chance(0.6):
-		return roster.AggregatorName(shard, r.Rand().IntN(r.plan.replicas))
-	default:
-		return leader
-	}
+	g.host.submit(dispatched)
+	g.sendAstray(stray)
 }
 
 func (g *gateway) receive(from roster.Node, message any) {
 	switch m := message.(type) {
+	case *wire.Answers:
+		g.takeStrayAnswers(m)
+		g.host.takeAnswers(from, m)
+		return
 	case *wire.Status:
 		if m.Leader && m.Term >= g.leaders[from.Shard].term {
 			g.leaders[from.Shard] = leading{from.Name, m.Term}
@@ -205,19 +180,8 @@ func (g *gateway) receive(from roster.Node, message any) {
 		if m.Round.Header.Round > g.round {
 			g.cut, g.round = m.Round.Cut, m.Round.Header.Round
 		}
-	case *wire.Answers:
-		for data := m.Data; len(data) > 0 && !g.run.failed(); {
-			var a wire.Answer
-			a, data, _ = wire.NextAnswer(data)
-			switch e := g.run.spends.requests[a.Tag].errand; a.Kind {
-			case wire.Accepted:
-			case wire.Bound, wire.Conflict, wire.Proof:
-				e.done = true
-			default:
-				e.due = g.run.Elapsed() + afterRefusal
-			}
-		}
 	default:
 		g.readers.receive(g, from, message)
 	}
+	g.host.handle(from, message)
 }

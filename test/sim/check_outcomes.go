@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// The gateway's promises to a client, with a little time to act on them.
+const (
+	// From its learning of the deadline round, if no round has covered the spend's entry.
+	expiryLimit = 1500 * time.Millisecond
+	// From its getting the request.
+	unacceptedLimit, acceptedLimit = 11 * time.Second, 31 * time.Second
+)
+
+// call is one request to the dispatcher. It checks each reply that its client gets.
+type call struct {
+	host    *dispatchHost
+	errand  *errand
+	order   dispatch.Order
+	hangsUp time.Duration
+
+	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
+	accepted    dispatch.Acceptance
+	acceptedAt  time.Duration
+	ended       bool
+}
+
+func newCall(h *dispatchHost, e *errand) *call {
+	r := h.run
+	c := &call{host: h, errand: e, hangsUp: never, order: dispatch.Order{Lookup: e.spend == nil, ID: e.id, Born: h.Elapsed()}}
+	if e.spend != nil {
+		c.order.Spend = e.spend.raw
+	} else {
+		c.order.MinRound = oneOf(r.Rand(), 0, r.rounds.number(), r.rounds.number()+1)
+	}
+	if !e.patient && r.Chance(0.5) {
+		c.hangsUp = r.Elapsed() + r.between(0, time.Second)
+	}
+	return c
+}
+
+func (c *call) failf(check, format string, args ...any) {
+	c.host.run.failf(check, "the client of %v "+format, append([]any{c.order.ID}, args...)...)
+}
+
+func (c *call) sent(tag uint64) {
+	if c.accepted.Deadline != 0 && c.host.view.Chain.Tip().CutRound() >= c.accepted.Deadline {
+		c.failf("revived", "has its spend sent again after its deadline, round %d", c.accepted.Deadline)
+	}
+	c.mayBeLogged = append(c.mayBeLogged, tag)
+}
+
+// heard takes a replica's answer to one sending. That it is true is checked where it left.
+func (c *call) heard(a wire.Answer) {
+	if a.Kind == wire.Refused || a.Kind == wire.Again {
+		c.mayBeLogged = slices.DeleteFunc(c.mayBeLogged, func(tag uint64) bool { return tag == a.Tag })
+	}
+}
+
+// Gone implements dispatch.Sink.
+func (c *call) Gone() bool { return c.host.run.Elapsed() >= c.hangsUp }
+
+// Withhold implements dispatch.Sink.
+func (c *call) Withhold(proof.Hash, []byte, dispatch.Instant) *pb.Failure { return nil }
+
+// Deliver implements dispatch.Sink.
+func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time.Duration) {
+	r, e := c.host.run, c.errand
+	if c.ended || reply.Outcome == pb.Outcome_OUTCOME_ACCEPTED && c.accepted.Deadline != 0 {
+		c.failf("answered-twice", "gets %v", reply.Outcome)
+	}
+	if reply.Accepted != c.accepted {
+		c.checkAcceptance(reply.Accepted)
+	}
+	switch reply.Outcome {
+	case pb.Outcome_OUTCOME_ACCEPTED:
+		return
+	case pb.Outcome_OUTCOME_REFUSED:
+		c.checkRefusal(reply.Failure)
+	case pb.Outcome_OUTCOME_UNKNOWN:
+		if r.plan.mode == calm && r.plan.maxRate == 0 {
+			c.failf("needless-unknown", "gets no outcome, with no fault in the network")
+		}
+	case pb.Outcome_OUTCOME_EXPIRED:
+		c.checkExpiry(reply)
+	default:
+		c.checkProof(reply)
+		e.done = true
+	}
+	c.ended, e.due = true, r.Elapsed()+afterRefusal
+}
+
+func (c *call) checkAcceptance(a dispatch.Acceptance) {
+	r := c.host.run
+	word := acceptance{entry{a.Shard, a.Position.Index}, c.errand.spend, a.Deadline}
+	if c.accepted.Deadline != 0 || r.spends.accepted[word] == 0 && r.plan.mode != twoFaced {
+		c.failf("false-acceptance", "is told of %+v, after %+v", a, c.accepted)
+	}
+	c.accepted, c.acceptedAt = a, r.Elapsed()
+}
+
+func (c *call) checkRefusal(why *pb.Failure) {
+	s := c.errand.spend
+	switch {
+	case s == nil || s.forged: // no replica logs a forgery
+	case why.Refusal == pb.Refusal_REFUSAL_INVALID:
+		c.failf("wrong-outcome", "is told that a signed spend is invalid")
+	case len(c.mayBeLogged) > 0 || c.accepted.Deadline != 0:
+		c.failf("refused-but-maybe-logged", "is refused, with no word on the sendings %v, and the acceptance %+v", c.mayBeLogged, c.accepted)
+	}
+}
+
+func (c *call) checkExpiry(reply dispatch.Reply) {
+	r, asOf := c.host.run, reply.Evidence.Round()
+	if asOf < c.accepted.Deadline && r.plan.mode != twoFaced {
+		c.failf("expired-early", "is told expired as of round %d, before the deadline %d", asOf, c.accepted.Deadline)
+	}
+	if reply.Proof != nil {
+		c.checkProof(reply)
+		return
+	}
+	r.saw("unproven-expiries")
+	if c.accepted.Deadline == 0 {
+		c.failf("wrong-outcome", "is told expired, with no proof and no deadline")
+		return
+	}
+	cut, _ := r.rounds.chain[asOf].Cut.Of(c.accepted.Shard)
+	if cut.Index >= c.accepted.Position.Index {
+		c.failf("wrong-outcome", "is told expired with no proof, but round %d covers its entry", asOf)
+	}
+}
+
+func (c *call) checkProof(reply dispatch.Reply) {
+	r, s := c.host.run, c.errand.spend
+	got, err := reply.Evidence.State(c.order.ID, reply.Proof, proof.Freshness{MinRound: c.order.MinRound})
+	if err != nil {
+		c.failf("bad-proof", "gets %v with a proof that fails: %v", reply.Outcome, err)
+		return
+	}
+	var want pb.Outcome
+	switch {
+	case s == nil:
+		want = pb.Outcome_OUTCOME_PROOF
+	case !got.Spent:
+		want = pb.Outcome_OUTCOME_EXPIRED
+	case got.Payload == s.raw.Payload():
+		want = pb.Outcome_OUTCOME_CERTIFIED
+	default:
+		want = pb.Outcome_OUTCOME_CONFLICT
+	}
+	if reply.Outcome != want || got != r.rounds.model.answer(c.order.ID, got.AsOf) || s != nil && s.forged {
+		c.failf("wrong-outcome", "gets %v with a proof of %+v", reply.Outcome, got)
+	}
+}
+
+// checkOverdue is called now and then while the client waits.
+func (c *call) checkOverdue() {
+	h, deadline := c.host, c.accepted.Deadline
+	now := h.run.Elapsed()
+	if waited := now - c.order.Born; waited > either(deadline == 0, unacceptedLimit, acceptedLimit) {
+		c.failf("left-waiting", "has no outcome after %v", waited)
+	}
+	if deadline == 0 || deadline >= uint64(len(h.cutSince)) {
+		return
+	}
+	cut, _ := h.view.Chain.Tip().Cut.Of(c.accepted.Shard)
+	if waited := now - max(h.cutSince[deadline], c.acceptedAt); waited > expiryLimit && cut.Index < c.accepted.Position.Index {
+		c.failf("left-waiting", "has no outcome %v after its deadline, round %d", waited, deadline)
+	}
+}
