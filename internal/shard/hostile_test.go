@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -11,7 +12,6 @@ import (
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/prove"
 	"keelstone.example/keelstone/internal/store/tree"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -32,26 +32,46 @@ func TestSpendsThatArriveJustAfterDamageAreSentBack(t *testing.T) {
 	n.proves(name, bound)
 }
 
-func TestAPageTooLargeForOneMessageIsCopiedInParts(t *testing.T) {
-	defer func(usual int) { prove.MaxSentLeaves = usual }(prove.MaxSentLeaves)
-	prove.MaxSentLeaves = 3
+func TestACopyTakesEachLeafOnceInPagesOfBoundedSize(t *testing.T) {
+	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
+	prove.CopyLeaves = 3
 	n := newNetwork(t, 1)
 	bound := n.certify(60, 40)
-	var full int
+	sent, largest := 0, 0
 	n.Hook = func(p *simloop.Packet) {
-		switch m, ok := p.Message.(*wire.Leaves); {
-		case ok && len(m.Data) > prove.MaxSentLeaves*proof.LeafSize:
-			t.Errorf("a message has %d leaves", len(m.Data)/proof.LeafSize)
-		case ok && m.More:
-			full++
+		if m, ok := p.Message.(*wire.Leaves); ok {
+			leaves := len(m.Data) / proof.LeafSize
+			sent, largest = sent+leaves, max(largest, leaves)
 		}
 	}
-	node := n.Node(n.follower(0))
-	node.Kill()
-	node.Disk = disk.NewMem()
-	node.Restart()
-	if n.proves(node.Name, bound); full == 0 {
-		t.Fatal("no page came in parts")
+	name := n.follower(0)
+	n.rebuild(name)
+	n.proves(name, bound)
+	if sent != len(bound) || largest != prove.CopyLeaves {
+		t.Fatalf("%d leaves of %d were sent, in pages of up to %d", sent, len(bound), largest)
+	}
+}
+
+// The first source's pages all point back at where they started.
+func TestACopyLeavesASourceWhosePagesGoNowhere(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound := n.certify(60, 40)
+	name, stuck := n.follower(0), ""
+	starts := map[uint64]proof.Hash{}
+	n.Hook = func(p *simloop.Packet) {
+		switch m := p.Message.(type) {
+		case *wire.LeavesRequest:
+			starts[m.ID], stuck = m.Start, cmp.Or(stuck, p.To.Name)
+		case *wire.Leaves:
+			if p.From.Name == stuck {
+				m.Next, m.Data = starts[m.ID], nil
+			}
+		}
+	}
+	n.rebuild(name)
+	n.proves(name, bound)
+	if stuck == "" {
+		t.Fatal("nothing was copied")
 	}
 }
 

@@ -18,19 +18,18 @@ func init() {
 }
 
 // LeavesRequest asks a replica for one page of a subtree's leaves of rounds
-// From to To, starting at the 16-bit prefix Start.
+// From to To, starting at the ID Start.
 type LeavesRequest struct {
 	ID       uint64
-	Start    uint16
+	Start    proof.Hash
 	From, To uint64
-	Skip     int // leaves of this page that the asker already has
 }
 
 // Leaves answers a LeavesRequest. Data is read with ParseLeaves. The subtree
-// goes on at the prefix Next, unless that starts the next subtree.
+// goes on at the ID Next, unless that lies in another subtree.
 type Leaves struct {
 	ID     uint64
-	Next   int
+	Next   proof.Hash
 	Cannot bool // ask another replica
 	// Gone tells a replica of the same shard that a split took the subtree, and
 	// that this one no longer holds it.
@@ -41,8 +40,6 @@ type Leaves struct {
 	// Released lists the shards split from the sender's whose ranges it no longer
 	// has to keep.
 	Released []uint16
-	// More says that Data is only part of the page. Ask again, and skip it.
-	More bool
 	Bulk
 }
 

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/insert"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
@@ -37,14 +38,11 @@ type Want struct {
 	Needless func() bool
 	Undo     func()
 
-	prefix  uint8  // of the next page, within the subtree
-	skip    int    // leaves of that page that have come
-	turn    int    // which source to ask
-	id      uint64 // of the request that is out; 0 if none is
+	next    proof.Hash // where the next page starts
+	turn    int        // which source to ask
+	id      uint64     // of the request that is out; 0 if none is
 	askedAt time.Duration
 }
-
-func (w *Want) start() uint16 { return uint16(w.Subtree)<<8 | uint16(w.prefix) }
 
 // IntoStore wants what a store lacks of a subtree up to a round. It returns nil if that is nothing.
 func IntoStore(store *leafstore.Store, subtree uint8, round uint64, have uint64, held bool) *Want {
@@ -146,7 +144,7 @@ func (f *Fetcher) startWants() {
 	for len(t.active) < MaxWants && len(t.waiting) > 0 {
 		w := t.waiting[0]
 		t.waiting, t.active = t.waiting[1:], append(t.active, w)
-		w.turn = f.source
+		w.next, w.turn = proof.Hash{w.Subtree}, f.source
 		f.ask(w)
 	}
 	if len(t.active) == 0 {
@@ -169,7 +167,7 @@ func (f *Fetcher) ask(w *Want) {
 	w.id, w.askedAt = f.env.Rand().Uint64()|1, f.env.Elapsed()
 	sources := slices.Concat(f.sources(), w.Others)
 	if len(sources) > 0 {
-		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.start(), From: w.From, To: w.To, Skip: w.skip})
+		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.next, From: w.From, To: w.To})
 	}
 }
 
@@ -221,7 +219,9 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 	w := t.active[i]
 	w.id = 0
 	t.Gone, t.PeerLacks = t.Gone || m.Gone, max(t.PeerLacks, m.Lacks)
-	if m.Cannot || m.Next <= int(w.start()) {
+	last := m.Next[0] != w.Subtree
+	advances := last || insert.Less(&w.next, &m.Next)
+	if m.Cannot || !advances {
 		f.env.After(pageRetry*time.Duration(1+min(t.Misses/MaxWants, 20)), func() {
 			if f.current() == t {
 				f.askAnother(w)
@@ -230,7 +230,6 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 		return
 	}
 	f.source, t.Misses, t.PageAt = w.turn, 0, f.env.Elapsed()
-	last := !m.More && m.Next>>8 != int(w.Subtree)
 	f.ledger.Run(func() error {
 		leaves, err := wire.ParseLeaves(m.Data)
 		if err != nil {
@@ -245,11 +244,8 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 			t.done(err)
 		case last:
 			f.finish(w)
-		case m.More:
-			w.skip += len(m.Data) / proof.LeafSize
-			f.ask(w)
 		default:
-			w.prefix, w.skip = uint8(m.Next), 0
+			w.next = m.Next
 			f.ask(w)
 		}
 	})

@@ -18,13 +18,11 @@ const (
 	maxCopyScans  = 8 // for a peer, which cannot work until it has them
 	maxOtherScans = 2 // for an audit or a backup
 
-	pageLeaves   = 1 << 16
 	backupLeaves = 1 << 14 // about a megabyte
 )
 
-// MaxSentLeaves bounds one message. A page is at least one whole 16-bit prefix,
-// and ground IDs can make that larger than any message may be.
-var MaxSentLeaves = 1 << 17
+// CopyLeaves is the size of a page of a copy. Tests make it small.
+var CopyLeaves = 1 << 16
 
 const notHeld = "the replica does not hold that range at that round yet"
 
@@ -57,7 +55,7 @@ func (p *Prover) owns(subtree uint8) bool {
 
 // ServeLeaves gives a peer one page of certified leaves. released is passed on to it.
 func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released []uint16) {
-	subtree, span := uint8(m.Start>>8), p.ledger.View().Span
+	subtree, span := m.Start[0], p.ledger.View().Span
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true, Released: released}, p.owns(subtree)
 	if p.ledger.Loaded() && from.Shard == span.Shard {
 		_, held := p.ledger.Store().Round(subtree)
@@ -75,10 +73,9 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 			}
 			to = head
 		}
-		part := leafstore.Part{Start: m.Start, PageLeaves: pageLeaves, Skip: m.Skip, MaxLeaves: MaxSentLeaves}
-		leaves, next, more, err := store.ScanPart(part, m.From, to)
+		leaves, next, err := store.ScanFrom(m.Start, m.From, to, CopyLeaves)
 		if err == nil {
-			reply.Cannot, reply.Next, reply.More = false, next, more
+			reply.Cannot, reply.Next = false, next
 			reply.Data = wire.AppendLeaves(nil, leaves)
 		}
 		return err
