@@ -26,14 +26,20 @@ var CopyLeaves = 1 << 16
 
 const notHeld = "the replica does not hold that range at that round yet"
 
+// pageReader reads up to maxLeaves leaves of the rounds from to to, from the ID
+// start on, and says where the next page starts. Copies, audits and backups all
+// page this way. The asker holds the cursor, so a replica keeps nothing between
+// pages, and any of its peers can serve the next one.
+type pageReader = func(start proof.Hash, from, to uint64, maxLeaves int) (leaves []proof.Leaf, next proof.Hash, err error)
+
 // scan starts a job that reads leaves up to a round, and reports whether it did.
 // It does not if that round is not applied, or if limit scans already run.
-func (p *Prover) scan(limit int, round uint64, read func() error, done func(error)) bool {
+func (p *Prover) scan(limit int, round uint64, work func(pageReader) error, done func(error)) bool {
 	if !p.ledger.Loaded() || round > p.ledger.Round() || p.scans >= limit {
 		return false
 	}
 	p.scans++
-	p.ledger.Run(read, func(err error) {
+	p.ledger.Run(func() error { return work(p.ledger.Store().ScanFrom) }, func(err error) {
 		p.scans--
 		done(err)
 		p.ledger.NoteDamage(err)
@@ -42,7 +48,7 @@ func (p *Prover) scan(limit int, round uint64, read func() error, done func(erro
 }
 
 // scanAndSend sends m once a scan has completed it, or as it is if none can start.
-func (p *Prover) scanAndSend(limit int, round uint64, to roster.Node, m any, fill func() error) {
+func (p *Prover) scanAndSend(limit int, round uint64, to roster.Node, m any, fill func(pageReader) error) {
 	started := p.scan(limit, round, fill, func(error) { p.env.Send(to.Name, m) })
 	if !started {
 		p.env.Send(to.Name, m)
@@ -61,11 +67,11 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 		_, held := p.ledger.Store().Round(subtree)
 		reply.Gone, reply.Lacks = subtree > span.Last && !held, p.ledger.Round()+1
 	}
-	p.scanAndSend(maxCopyScans, m.To, from, reply, func() error {
-		store, to := p.ledger.Store(), m.To
+	p.scanAndSend(maxCopyScans, m.To, from, reply, func(read pageReader) error {
+		to := m.To
 		// A range that a split took stops at the round of that split. It still
 		// serves a later round if it has had no leaf since.
-		head, held := store.Head(subtree)
+		head, held := p.ledger.Store().Head(subtree)
 		if !owned && head < to {
 			ends, err := p.readRounds(head, to)
 			if err != nil || !held || ends[0].Roots[subtree] != ends[1].Roots[subtree] {
@@ -73,7 +79,7 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 			}
 			to = head
 		}
-		leaves, next, err := store.ScanFrom(m.Start, m.From, to, CopyLeaves)
+		leaves, next, err := read(m.Start, m.From, to, CopyLeaves)
 		if err == nil {
 			reply.Cannot, reply.Next = false, next
 			reply.Data = wire.AppendLeaves(nil, leaves)
@@ -93,10 +99,10 @@ func (p *Prover) ServeAudit(from roster.Node, m *wire.AuditRequest) {
 		last = m.Start[0]
 	}
 	reply := &wire.AuditPage{ID: m.ID, Error: wire.Busy, Busy: p.scans >= maxOtherScans}
-	p.scanAndSend(maxOtherScans, m.To, from, reply, func() error {
+	p.scanAndSend(maxOtherScans, m.To, from, reply, func(read pageReader) error {
 		ends, err := p.readRounds(m.From, m.To)
 		if err == nil {
-			audit := tree.Audit{Shape: p.env.Shape, From: m.From, To: m.To, Old: ends[0].Roots, New: ends[1].Roots, Scan: p.ledger.Store().ScanFrom}
+			audit := tree.Audit{Shape: p.env.Shape, From: m.From, To: m.To, Old: ends[0].Roots, New: ends[1].Roots, Scan: read}
 			reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, last)
 		}
 		reply.Error = wire.ErrorText(err)
@@ -114,8 +120,8 @@ func (p *Prover) Export(start proof.Hash, round uint64, done func(leaves []proof
 	}
 	var leaves []proof.Leaf
 	var next proof.Hash
-	return p.scan(maxOtherScans, round, func() (err error) {
-		leaves, next, err = p.ledger.Store().ScanFrom(start, 0, round, backupLeaves)
+	return p.scan(maxOtherScans, round, func(read pageReader) (err error) {
+		leaves, next, err = read(start, 0, round, backupLeaves)
 		return err
 	}, func(err error) {
 		if errors.Is(err, leafstore.ErrNotHeld) {

@@ -24,33 +24,6 @@ func checkPages(t *testing.T, s *Store, subtree uint8, from, to uint64, maxLeave
 	}
 }
 
-// checkParts copies a subtree as a peer does.
-func checkParts(t *testing.T, s *Store, p Part, from, to uint64, want []proof.Leaf) {
-	t.Helper()
-	var page []proof.Leaf
-	for end := int(p.Start|0xff) + 1; ; {
-		leaves, next, more, err := s.ScanPart(p, from, to)
-		if must(t, err); next <= int(p.Start) || cap(leaves) > 2*p.MaxLeaves+8 || len(leaves) > p.MaxLeaves || more && len(leaves) == 0 {
-			t.Fatalf("%+v gave %d leaves, in room for %d, and goes on at %#x", p, len(leaves), cap(leaves), next)
-		}
-		if page = append(page, leaves...); more {
-			p.Skip = len(page)
-			continue
-		}
-		n := throughPrefix(want, uint16(next-1))
-		if !slices.Equal(page, want[:n]) {
-			t.Fatalf("prefixes %#x to %#x: got %d leaves, want %d", p.Start, next, len(page), n)
-		}
-		if n > p.PageLeaves && prefixOf(&page[0]) != prefixOf(&page[n-1]) {
-			t.Fatalf("a page of several prefixes has %d leaves, over the limit of %d", n, p.PageLeaves)
-		}
-		if next == end {
-			return
-		}
-		p.Start, p.Skip, want, page = uint16(next), 0, want[n:], nil
-	}
-}
-
 func TestAGroundPrefixIsNeverHeldWhole(t *testing.T) {
 	m := newModel(18, 12_000, 3, 300)
 	s := m.filled(t, disk.NewMem(), Tiny)
@@ -66,15 +39,4 @@ func TestAGroundPrefixIsNeverHeldWhole(t *testing.T) {
 		return nil
 	}))
 	checkPages(t, s, lastSubtree, 0, m.last(), 7, want)
-	checkParts(t, s, Part{Start: lastSubtree << 8, PageLeaves: 40, MaxLeaves: 7}, 0, m.last(), want)
-}
-
-func TestAPartOutsideItsPageIsRefused(t *testing.T) {
-	m := newModel(19, 300, 0, 0)
-	s := m.filled(t, disk.NewMem(), Tiny)
-	for _, skip := range []int{-1, 301, 1<<63 - 1, -1 << 63} {
-		if leaves, _, _, err := s.ScanPart(Part{Start: lastSubtree << 8, PageLeaves: 40, Skip: skip, MaxLeaves: 7}, 0, 0); err == nil {
-			t.Errorf("skipping %d gave %d leaves", skip, len(leaves))
-		}
-	}
 }

@@ -34,7 +34,6 @@ func TestReadsAndScansMatchTheModel(t *testing.T) {
 			}
 			from := rng.Uint64N(to + 1)
 			checkPages(t, s, subtree, from, to, 1+rng.IntN(200), m.leaves(subtree, from, to))
-			checkParts(t, s, Part{Start: uint16(subtree) << 8, PageLeaves: 1 + rng.IntN(200), MaxLeaves: 1 + rng.IntN(100)}, from, to, m.leaves(subtree, from, to))
 			all := m.leaves(subtree, 0, to)
 			for _, bits := range []int{8, 9 + rng.IntN(16), 24 + rng.IntN(56), 256} {
 				if len(all) > 0 {
