@@ -48,11 +48,13 @@ func (r *Loader) plan() {
 		whole = err == nil && len(l.Missing(placement.Span(durable.Cut))) == 0
 		return err
 	}, func(err error) {
-		peerLacks := r.peerLacks
-		r.peerLacks = 0
+		peerLacks, skipTo := r.peerLacks, r.skipTo
+		r.peerLacks, r.skipTo = 0, 0
 		switch {
 		case err != nil:
 			l.FailLoading(err)
+		case skipTo > durable.Header.Round:
+			r.copyEarlier(skipTo)
 		case whole && r.canResume(durable):
 			r.load(durable)
 		case peerLacks != 0 && peerLacks <= r.cfg.Rounds.Number():
@@ -160,6 +162,9 @@ func (r *Loader) load(round chain.Round) {
 			return
 		}
 		r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
+		if r.skipping {
+			r.skipping, r.skipTook = false, r.env.Elapsed()-r.skipBegan
+		}
 		l.Begin(snapshot, round)
 		r.cfg.Host.Loaded()
 	})

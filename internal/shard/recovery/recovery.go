@@ -24,6 +24,7 @@ import (
 const (
 	giveUpAfter  = 8 * fetch.MaxWants // misses in a row
 	stalledAfter = 8 * time.Second
+	minSkip      = 64 // rounds; fewer are applied sooner than a tree is loaded
 )
 
 // Source supplies the leaves that the disk lacks.
@@ -74,6 +75,11 @@ type Loader struct {
 	minIndex   uint64  // the tree must be at a cut no lower than this
 	minRound   uint64  // and at a round no lower than this
 	peerLacks  uint64  // after a copy stalled: the peers have only the rounds before this
+	skipTo     uint64  // the round to copy, though the disk is whole at an earlier one
+
+	skipping  bool // the loading under way is a skip
+	skipBegan time.Duration
+	skipTook  time.Duration // of the last one that ended
 }
 
 // New returns a loader that has loaded nothing yet.
@@ -104,6 +110,21 @@ func (r *Loader) Reload(why string) {
 func (r *Loader) ReloadPast(round uint64, why string) {
 	r.minRound = round
 	r.Reload(why)
+}
+
+// SkipTo loads a copy at a later round in place of the present ledger, if that
+// is far enough ahead, and reports whether it does.
+//
+// Rounds go on during a skip. So the next must gain twice the time that the
+// last one took, or a replica that loads slowly would never do anything else.
+func (r *Loader) SkipTo(round uint64) bool {
+	gain := round - r.target.Ledger.Round()
+	if gain < minSkip || time.Duration(gain)*r.env.Network.RoundLength < 2*r.skipTook {
+		return false
+	}
+	r.skipTo, r.skipping, r.skipBegan = round, true, r.env.Elapsed()
+	r.Reload("a copy is quicker than the rounds that it has missed")
+	return true
 }
 
 // Distrust implements ledger.Repairer.

@@ -2,7 +2,7 @@
 // It takes four stages, and each can be repeated after a crash.
 //
 //  1. The roster names the new shard. Its replicas copy their range, and then
-//     follow each round by fetching its leaves.
+//     follow the rounds by fetching their leaves.
 //  2. Once most of them keep up, the old shard logs a split entry, and admits
 //     nothing more for that range.
 //  3. The round whose cut passes that entry holds all that was accepted before
@@ -19,7 +19,6 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/proof"
 )
 
 // Config is what a Splitter stands on.
@@ -32,6 +31,9 @@ type Config struct {
 	Children *Children
 	// Due says that it is time for the shard's leader to log a split.
 	Due func(wire.Split)
+	// SkipTo replaces the ledger with a copy at a later round, if that is
+	// quicker than applying the rounds between, and reports whether it does.
+	SkipTo func(round uint64) bool
 }
 
 // Splitter does one ledger's part in splits, as the old shard or the new.
@@ -40,6 +42,8 @@ type Splitter struct {
 	cfg    Config
 	ledger *ledger.Ledger
 	ceded  cededRanges
+
+	inherited stretch // fetched, and not applied yet
 }
 
 // New returns the splitter of a ledger.
@@ -92,27 +96,4 @@ func (s *Splitter) review(split roster.Split) {
 	case children.most(split.Shard, keepingUp):
 		s.cfg.Due(wire.Split{Shard: split.Shard, First: split.First})
 	}
-}
-
-// Inherit fetches the leaves that the next round adds to a shard that is not born yet.
-func (s *Splitter) Inherit(next chain.Round, done func(leaves [][]proof.Leaf)) {
-	found := make([][]proof.Leaf, proof.Subtrees)
-	var wants []*fetch.Want
-	for subtree := range s.ledger.Span().Subtrees {
-		if next.Roots[subtree] == s.ledger.Applied().Roots[subtree] {
-			continue
-		}
-		take := func(leaves []proof.Leaf, _ bool) error {
-			found[subtree] = append(found[subtree], leaves...)
-			return nil
-		}
-		wants = append(wants, &fetch.Want{Subtree: subtree, From: next.Header.Round, To: next.Header.Round, Take: take})
-	}
-	s.cfg.Fetcher.Fetch(s.ledger.Span(), wants, func(err error) {
-		if err != nil {
-			s.env.Fail(err)
-			return
-		}
-		done(found)
-	})
 }
