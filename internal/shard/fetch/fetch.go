@@ -130,10 +130,12 @@ func (f *Fetcher) sources() []roster.Node {
 	nodes := f.env.Roster()
 	peers := roster.Except(nodes.Replicas(f.shard), f.env.Name)
 	origin, wasSplit := nodes.Origin(f.shard)
+	// The old shard is the first to have the rounds that no log of ours is in.
+	inherited := f.ledger.Loaded() || f.transfer.Span.Index == 0
 	switch {
 	case !wasSplit:
 		return peers
-	case f.ledger.Loaded(): // it is following rounds that the old shard has first
+	case inherited:
 		return slices.Concat(nodes.Replicas(origin.Parent), peers)
 	}
 	return slices.Concat(peers, nodes.Replicas(origin.Parent))
