@@ -39,3 +39,5 @@ We considered racing two gateways, which doubles the scans of every long audit, 
 ## Keys without an owner
 
 A committee's key must be a canonical point that is not of small order. We apply that when reading too, as one rule. A network that has ever seated such a key no longer opens.
+
+A later change took that back for reading, since such a network must still open. The key is refused only when it is seated, and on connections.

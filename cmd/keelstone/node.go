@@ -22,7 +22,7 @@ func newNodeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "node D/NAME",
 		Short: "Run one node",
-		Long: `Runs the node whose folder this is, until interrupted. A leader hands over before
+		Long: `Runs the node whose folder this is, until interrupted. A leader yields before
 it stops. Flags override the settings of the last "keelstone up", which override
 those in the folder's config.json.
 

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// stopPatience bounds a leader's handover, or a gateway's wait for its clients.
+	// stopPatience bounds a change of leader, or a gateway's wait for its clients.
 	stopPatience = 3 * time.Second
 	// drainPatience bounds the wait for the last messages to leave.
 	drainPatience = 250 * time.Millisecond
@@ -112,7 +112,7 @@ func (n *node) runCapped(ctx context.Context) error {
 }
 
 func (n *node) run(ctx context.Context) (err error) {
-	// life outlasts ctx: the node goes on working while it hands over.
+	// life outlasts ctx: the node goes on working while it yields.
 	life, fail := context.WithCancelCause(context.Background())
 	n.fail = fail
 	defer fail(nil)

@@ -88,7 +88,7 @@ func (r *rosters) adopt(signed []byte) error {
 }
 
 // retire stops a node whose name has gone to another key. A leader tries to
-// hand over first, which works while its peers still have the old roster.
+// yield first, which works while its peers still have the old roster.
 func (n *node) retire() {
 	if !n.stopping.Load() {
 		n.stop()

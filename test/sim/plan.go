@@ -36,7 +36,7 @@ type plan struct {
 	shape            proof.Shape
 	genesis          genesis.Generated
 	store            leafstore.Options
-	intake           shardlog.Config
+	log              shardlog.Config
 	maxRate, minStep int
 
 	roundLength, certifyDelay, certifyTimeout time.Duration
@@ -75,7 +75,7 @@ func newPlan(seed uint64) plan {
 			proof.Shape{TagBits: 5, Capacities: [4]int{4, 5, 7, 8}}),
 		genesis: genesis.Generated{Leaves: oneOf[uint64](rng, 0, 0, 40, 600), Seed: seed},
 		store:   leafstore.Tiny,
-		intake: shardlog.Config{
+		log: shardlog.Config{
 			SegmentBytes: oneOf[int64](rng, 16<<10, 32<<10, 64<<10),
 			TailBytes:    oneOf[int64](rng, 1, 32<<10, 1<<20),
 			CacheBytes:   oneOf[int64](rng, 1, 16<<10, 1<<20),
