@@ -34,7 +34,7 @@ machine had sent it all. --from and --to add those of a window of the run.`,
 				return usagef("--from is past the end of the run, which took %v", report.Duration)
 			}
 			if from > 0 || to > 0 {
-				summary.Window = new(report.Period(int(from/time.Second), int(cmp.Or(to, report.Duration+time.Second)/time.Second)))
+				summary.Window = new(report.Window(int(from/time.Second), int(cmp.Or(to, report.Duration+time.Second)/time.Second)))
 			}
 			return emitSummary(cmd, summary, nil)
 		},

@@ -91,6 +91,8 @@ func (f *fake) Latest(context.Context) (proof.Checkpoint, error) {
 	return *f.checkpoint, nil
 }
 
+func (f *fake) Shards(context.Context) (proof.Cut, error) { return proof.EvenCut(4), nil }
+
 func (f *fake) Handovers() []proof.Handover { return nil }
 
 func (f *fake) WrongAnswers() uint64 {

@@ -49,5 +49,10 @@ func ParseReport(data []byte) (*Report, error) {
 	if len(r.Runs) == 0 || r.Duration <= 0 || r.Duration > maxDuration || len(r.Seconds) < wholeSeconds(r.Duration) {
 		return nil, errors.New("the report is damaged: parts are missing")
 	}
+	for i := range r.Seconds {
+		if len(r.Seconds[i].Shards) != len(r.Shards) {
+			return nil, fmt.Errorf("the report is damaged: second %d does not have each shard once", i)
+		}
+	}
 	return r, nil
 }

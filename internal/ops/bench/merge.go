@@ -17,7 +17,7 @@ func Merge(reports ...*Report) (*Report, error) {
 	}
 	reports = slices.SortedStableFunc(slices.Values(reports), func(a, b *Report) int { return a.Start.Compare(b.Start) })
 	first := reports[0]
-	sum := &Report{Version: reportVersion, Network: first.Network, Seed: first.Seed, Start: first.Start}
+	sum := &Report{Version: reportVersion, Network: first.Network, Seed: first.Seed, Start: first.Start, Shards: commonShards(reports)}
 	for _, r := range reports {
 		offset := r.Start.Sub(first.Start)
 		switch {
@@ -41,10 +41,16 @@ func (r *Report) add(other *Report, offset time.Duration) {
 	r.CPU += other.CPU
 
 	shift := int(offset.Round(time.Second) / time.Second)
-	r.Seconds = append(r.Seconds, make([]Second, max(shift+len(other.Seconds)-len(r.Seconds), 0))...)
+	for len(r.Seconds) < shift+len(other.Seconds) {
+		r.Seconds = append(r.Seconds, Second{Shards: make([]Tally, len(r.Shards))})
+	}
 	for i := range other.Seconds {
-		r.Seconds[shift+i].Fresh.add(&other.Seconds[i].Fresh)
-		r.Seconds[shift+i].Proofs += other.Seconds[i].Proofs
+		sum, part := &r.Seconds[shift+i], &other.Seconds[i]
+		sum.Fresh.add(&part.Fresh)
+		sum.Proofs += part.Proofs
+		for place := range sum.Shards {
+			sum.Shards[place].add(&part.Shards[place])
+		}
 	}
 	for k := range r.Kinds {
 		r.Kinds[k].add(&other.Kinds[k])

@@ -95,6 +95,7 @@ func (m *mix) planSpend(r *request) {
 	}
 	source := m.signer.newHash()
 	*r = request{expectation: expectation{kind: fresh, at: m.spends.take()}, spend: m.signer.sign(&owner, source)}
+	r.subtree = r.spend.StateID()[0]
 
 	retried, raced := m.rng.Float64() < retryShare, m.rng.Float64() < rivalShare/((1+maxRivals)/2.0)
 	if !retried && !raced {

@@ -58,8 +58,9 @@ func (t *Tally) add(other *Tally) {
 
 // Second is one second of a run.
 type Second struct {
-	Fresh  Tally  `json:"fresh"`  // the fresh spends that were due in it
-	Proofs uint64 `json:"proofs"` // the certified answers that arrived in it, to fresh spends and rivals
+	Fresh  Tally   `json:"fresh"`            // the fresh spends that were due in it
+	Shards []Tally `json:"shards,omitempty"` // the same spends, for each of the report's Shards
+	Proofs uint64  `json:"proofs"`           // the certified answers that arrived in it, to fresh spends and rivals
 }
 
 // Report is the raw result of one run, or of several merged. While a run lasts,
@@ -75,6 +76,7 @@ type Report struct {
 	Connections int           `json:"connections"`
 	CPU         time.Duration `json:"cpu_ns"`
 
+	Shards      []Shard                        `json:"shards,omitempty"`
 	Seconds     []Second                       `json:"seconds"`
 	Kinds       Tallies                        `json:"kinds"` // of all but fresh spends
 	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
@@ -98,22 +100,42 @@ func newReport(c Config) *Report {
 
 func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time.Second) }
 
-func (r *Report) tally(e *expectation) *Tally {
-	if e.kind == fresh {
-		return &r.Seconds[e.at/time.Second].Fresh
+// update changes each tally that counts a request.
+func (r *Report) update(e *expectation, change func(*Tally)) {
+	if e.kind != fresh {
+		change(&r.Kinds[e.kind])
+		return
 	}
-	return &r.Kinds[e.kind]
+	second := &r.Seconds[e.at/time.Second]
+	change(&second.Fresh)
+	if place := r.shardOf(e.subtree); place >= 0 {
+		change(&second.Shards[place])
+	}
 }
+
+func (t *Tally) countOffered() { atomic.AddUint64(&t.Offered, 1) }
+func (t *Tally) countUnknown() { atomic.AddUint64(&t.Unknown, 1) }
+func (t *Tally) countWrong()   { atomic.AddUint64(&t.Wrong, 1) }
 
 // record counts a final result that is not wrong.
 func (r *Report) record(e *expectation, result *client.Result, now time.Duration) {
-	t, ordinary := r.tally(e), e.kind == fresh || e.kind == rival
+	r.update(e, func(t *Tally) { t.record(e.kind, result.Outcome, now-e.at) })
+	if e.kind != fresh && e.kind != rival {
+		return
+	}
+	if result.Outcome == client.Certified {
+		r.recordProof(now)
+	}
+	if result.Outcome == client.Refused {
+		r.recordRefusal(result.Refusal, now-e.at)
+	}
+}
+
+func (t *Tally) record(k kind, outcome client.Outcome, wait time.Duration) {
 	counter, answered := &t.Unknown, true
-	switch result.Outcome {
+	switch outcome {
 	case client.Certified:
-		if counter = &t.Certified; ordinary {
-			r.recordProof(now)
-		}
+		counter = &t.Certified
 	case client.Conflict:
 		counter = &t.Conflicts
 	case client.Spent:
@@ -123,15 +145,13 @@ func (r *Report) record(e *expectation, result *client.Result, now time.Duration
 	case client.Expired:
 		counter, answered = &t.Expired, false
 	case client.Refused:
-		if counter, answered = &t.Refused, e.kind == forged; ordinary {
-			r.recordRefusal(result.Refusal, now-e.at)
-		}
+		counter, answered = &t.Refused, k == forged
 	default:
 		answered = false
 	}
 	atomic.AddUint64(counter, 1)
 	if answered {
-		t.Wait.record(now - e.at)
+		t.Wait.record(wait)
 	}
 }
 

@@ -44,16 +44,20 @@ func randomReports(parts int) (whole *Report, each []*Report) {
 	for range parts {
 		each = append(each, newReport(c))
 	}
+	for _, r := range append(each, whole) {
+		r.divide(proof.EvenCut(3))
+	}
 	rng := rand.New(rand.NewPCG(2, 2))
 	for range 20_000 {
 		e := expectation{kind: kind(rng.IntN(1 + rng.IntN(int(kinds)))), at: time.Duration(rng.Int64N(int64(c.Duration)))}
+		e.subtree = uint8(rng.Uint32())
 		result := client.Result{Outcome: client.Certified}
 		if rng.IntN(200) == 0 {
 			result = client.Result{Outcome: client.Refused, Refusal: client.Full}
 		}
 		wait := time.Duration(rng.ExpFloat64() * 1e9)
 		for _, r := range []*Report{whole, each[rng.IntN(parts)]} {
-			r.tally(&e).Offered++
+			r.update(&e, (*Tally).countOffered)
 			r.record(&e, &result, e.at+wait)
 			r.SendLag.record(wait / 1000)
 			r.FirstProof, r.LastProof = 1, 2

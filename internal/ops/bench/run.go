@@ -54,6 +54,10 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	if err != nil {
 		return nil, fmt.Errorf("the network does not answer: %w", err)
 	}
+	cut, err := t.Shards(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("the network does not name its shards: %w", err)
+	}
 	config = config.withDefaults()
 	r := &run{
 		Config: config, target: t, before: latest.Header, limit: limit,
@@ -61,6 +65,7 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 		recent:      newRecent(config.Rate), headers: headers{hashes: map[uint64]proof.Hash{}},
 		history: newHistory(config), report: newReport(config),
 	}
+	r.report.divide(cut)
 	lanes, err := r.startLanes(ctx)
 	if err != nil {
 		return nil, err
@@ -168,10 +173,10 @@ func (r *run) send(q *request, rng *rand.Rand) {
 			q.kind = lookupUnspent
 		}
 	}
-	conn, tally := r.connections.pick(rng), r.report.tally(&q.expectation)
-	atomic.AddUint64(&tally.Offered, 1)
+	conn := r.connections.pick(rng)
+	r.report.update(&q.expectation, (*Tally).countOffered)
 	if r.inFlight.Add(1) > r.limit {
-		r.unsent(tally)
+		r.unsent(&q.expectation)
 		return
 	}
 	if r.history != nil {
@@ -187,13 +192,13 @@ func (r *run) send(q *request, rng *rand.Rand) {
 	if err != nil {
 		conn.recall(tag, true)
 		r.history.received(r.now(), &q.expectation, &client.Result{Reason: "not sent: " + err.Error()}, "")
-		r.unsent(tally)
+		r.unsent(&q.expectation)
 	}
 }
 
 // unsent counts a request that bench had no room for. It stays an endless wait.
-func (r *run) unsent(tally *Tally) {
-	atomic.AddUint64(&tally.Unknown, 1)
+func (r *run) unsent(e *expectation) {
+	r.report.update(e, (*Tally).countUnknown)
 	atomic.AddUint64(&r.report.Unsent, 1)
 	r.inFlight.Add(-1)
 }
@@ -218,7 +223,7 @@ func (r *run) receive(conn *connection, result *client.Result) {
 		r.report.record(&e, result, now)
 		r.learn(&e, result)
 	} else {
-		atomic.AddUint64(&r.report.tally(&e).Wrong, 1)
+		r.report.update(&e, (*Tally).countWrong)
 		r.example(fmt.Sprintf("%s (%v of state %v)", fault, e.kind, result.StateID))
 	}
 	r.inFlight.Add(-1)

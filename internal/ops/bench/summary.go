@@ -40,7 +40,15 @@ type Period struct {
 	From int `json:"from_s"`
 	To   int `json:"to_s"`
 	Figures
-	Proofs uint64 `json:"proofs"` // certified answers that arrived in the period, whenever they were due
+	Proofs uint64         `json:"proofs"`           // certified answers that arrived in the period, whenever they were due
+	Shards []ShardFigures `json:"shards,omitempty"` // of a window
+}
+
+// Window is Period with each shard's figures too.
+func (r *Report) Window(from, to int) Period {
+	p := r.Period(from, to)
+	p.Shards = r.byShard(p.From, p.To)
+	return p
 }
 
 // Period returns the figures for seconds from to to-1, cut to the run's length.
@@ -65,6 +73,7 @@ type Summary struct {
 	Waits         // of the fresh spends
 
 	Fresh       uint64             `json:"fresh"`
+	Shards      []ShardFigures     `json:"shards,omitempty"`
 	Refusals    map[string]uint64  `json:"refusals"`
 	RefusalWait Waits              `json:"refusal_wait"`
 	Rivals      Figures            `json:"rivals"`
@@ -92,9 +101,9 @@ type Summary struct {
 // Summary works out the figures of a finished run.
 func (r *Report) Summary() *Summary {
 	k, seconds := &r.Kinds, wholeSeconds(r.Duration)
-	whole := r.Period(0, len(r.Seconds))
+	whole := r.Window(0, len(r.Seconds))
 	s := &Summary{
-		Counts: whole.Counts, Waits: whole.Waits, Fresh: whole.Offered,
+		Counts: whole.Counts, Waits: whole.Waits, Fresh: whole.Offered, Shards: whole.Shards,
 		Refusals: map[string]uint64{}, RefusalWait: waitsOf(&r.RefusalWait, r.RefusalWait.count()),
 		Rivals: figuresOf(&k[rival]), Retries: figuresOf(&k[retry]),
 		Lookups: figuresOf(&k[lookupUnspent], &k[lookupRecent], &k[lookupOld]), OldLookups: figuresOf(&k[lookupOld]),

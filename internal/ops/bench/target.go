@@ -13,6 +13,7 @@ import (
 // target is the network under load. Tests put a made-up one in its place.
 type target interface {
 	Latest(context.Context) (proof.Checkpoint, error)
+	Shards(context.Context) (proof.Cut, error)
 	Handovers() []proof.Handover
 	WrongAnswers() uint64
 	// open returns a connection that gives each request one final result,

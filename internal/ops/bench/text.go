@@ -53,8 +53,15 @@ func (s *Summary) String() string {
 			line(fmt.Sprint("minute ", i+1), "%v", minute.Waits)
 		}
 	}
+	shards := s.Shards
 	if w := s.Window; w != nil {
 		line(fmt.Sprintf("%d-%d s", w.From, w.To), "%v", w.Figures)
+		shards = w.Shards
+	}
+	for _, shard := range shards {
+		if len(shards) > 1 {
+			line(fmt.Sprint("  shard ", shard.Number), "%v", shard.Figures)
+		}
 	}
 	for _, why := range slices.Sorted(maps.Keys(s.Refusals)) {
 		line("refused", "%d %s", s.Refusals[why], strings.ReplaceAll(why, "_", " "))
