@@ -65,6 +65,9 @@ type Config struct {
 	HostileKinds []string // default: all that the network allows
 	PrefixBits   int      // shared by the kind "prefix"; default 12
 
+	Unruly       float64  // share of the fresh spends whose clients do not wait quietly
+	UnrulyHabits []string // default: all
+
 	History       io.Writer // gets JSON Lines, if set
 	HistoryProofs bool      // puts each proof in the history
 
@@ -90,12 +93,22 @@ func (c Config) Check() error {
 		return errors.New("--hostile must be from 0 to 0.9")
 	case c.Hostile == 0 && len(c.HostileKinds) > 0:
 		return errors.New("--hostile-kinds needs --hostile, such as --hostile 0.1")
+	case !(c.Unruly >= 0 && c.Unruly <= 1):
+		return errors.New("--unruly must be from 0 to 1")
+	case c.Unruly == 0 && len(c.UnrulyHabits) > 0:
+		return errors.New("--unruly-habits needs --unruly, such as --unruly 0.2")
 	case c.PrefixBits < 0 || c.PrefixBits > 24:
 		return errors.New("--hostile-prefix-bits must be from 1 to 24")
 	}
-	for _, name := range c.HostileKinds {
-		if !slices.Contains(kindNames[firstHostile:], name) {
-			return fmt.Errorf("--hostile-kinds has %q: choose from %v", name, kindNames[firstHostile:])
+	return cmp.Or(
+		checkChoices("--hostile-kinds", c.HostileKinds, kindNames[firstHostile:firstUnruly]),
+		checkChoices("--unruly-habits", c.UnrulyHabits, habitNames))
+}
+
+func checkChoices(flag string, chosen, known []string) error {
+	for _, name := range chosen {
+		if !slices.Contains(known, name) {
+			return fmt.Errorf("%s has %q: choose from %v", flag, name, known)
 		}
 	}
 	return nil
@@ -131,14 +144,19 @@ const (
 	full     // ground to land in a full bucket
 	prefix   // ground to share its first bits with all the others
 
+	resent    // a fresh spend again, for want of a proof
+	polled    // a lookup of a fresh spend's state, for the same reason
+	abandoned // as resent, but its client hangs up
+
 	kinds
 	firstHostile = forged
+	firstUnruly  = resent
 )
 
 var kindNames = [kinds]string{
 	"fresh", "rival", "retry", "lookup_unspent", "lookup_recent", "lookup_old",
-	"forged", "replayed", "clash", "full", "prefix",
+	"forged", "replayed", "clash", "full", "prefix", "resent", "lookup_poll", "abandoned",
 }
 
 func (k kind) String() string { return kindNames[k] }
-func (k kind) isLookup() bool { return k >= lookupUnspent && k <= lookupOld }
+func (k kind) isLookup() bool { return k >= lookupUnspent && k <= lookupOld || k == polled }

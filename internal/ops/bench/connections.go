@@ -21,11 +21,23 @@ const maxOpening = 64
 type connection struct {
 	sender
 	number int
+	calls  bool                             // it carries single calls, and is no stream
 	seen   atomic.Pointer[proof.Checkpoint] // the last one that the judge compared
 
 	mu      sync.Mutex
 	pending []expectation
 	free    []uint32
+}
+
+func (c *connection) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result)) error {
+	s, err := t.open(ctx, c.calls, client.StreamOptions{
+		Interim: interim, MaxPending: maxInFlight,
+		OnResult: func(result *client.Result) { onResult(c, result) },
+	})
+	if err == nil {
+		c.sender = s
+	}
+	return err
 }
 
 func (c *connection) hold(e *expectation) (tag uint64) {
@@ -63,7 +75,7 @@ func newConnections(count int, callShare float64) *connections {
 		c.callers = min(max(c.callers, 1), count-1)
 	}
 	for number := range count {
-		c.all = append(c.all, &connection{number: number})
+		c.all = append(c.all, &connection{number: number, calls: number < c.callers})
 	}
 	return c
 }
@@ -76,14 +88,9 @@ func (c *connections) open(ctx context.Context, t target, interim bool, onResult
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			s, err := t.open(ctx, conn.number < c.callers, client.StreamOptions{
-				Interim: interim, MaxPending: maxInFlight,
-				OnResult: func(result *client.Result) { onResult(conn, result) },
-			})
-			if err != nil {
+			if err := conn.open(ctx, t, interim, onResult); err != nil {
 				return fmt.Errorf("connection %d of %d: %w", conn.number+1, len(c.all), err)
 			}
-			conn.sender = s
 			return nil
 		})
 	}

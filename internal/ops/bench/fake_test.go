@@ -20,6 +20,7 @@ type fake struct {
 	signatures bool                         // check them; it is slow
 	tamper     func(r *client.Result)       // changes a final result
 	stall      func(now time.Duration) bool // holds a round back
+	phase      time.Duration                // puts off every round
 	unverified uint64
 
 	mu          sync.Mutex
@@ -66,6 +67,10 @@ func (f *fake) run(t *testing.T, c Config, limit int64, stopAfter time.Duration)
 }
 
 func (f *fake) certify(ctx context.Context) {
+	select {
+	case <-time.After(f.phase):
+	case <-ctx.Done():
+	}
 	for ticks := time.NewTicker(time.Second); ; {
 		select {
 		case <-ticks.C:

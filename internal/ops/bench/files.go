@@ -39,8 +39,8 @@ func ParseReport(data []byte) (*Report, error) {
 	if json.Unmarshal(data, &head) != nil || head.Version == 0 {
 		return nil, errors.New("it is not a whole file from bench --report")
 	}
-	if head.Version != reportVersion {
-		return nil, fmt.Errorf("the report has format version %d, and this program reads version %d", head.Version, reportVersion)
+	if head.Version < 0 || head.Version > reportVersion {
+		return nil, fmt.Errorf("the report has format version %d, and this program reads up to version %d", head.Version, reportVersion)
 	}
 	r := new(Report)
 	if err := json.Unmarshal(data, r); err != nil {

@@ -51,7 +51,7 @@ func (r *run) planHostile(ctx context.Context, newRand func() *rand.Rand) ([]pla
 }
 
 func (r *run) hostileKinds() (chosen []kind) {
-	for k := firstHostile; k < kinds && r.Hostile > 0; k++ {
+	for k := firstHostile; k < firstUnruly && r.Hostile > 0; k++ {
 		if slices.Contains(r.HostileKinds, k.String()) || len(r.HostileKinds) == 0 && (k != clash || r.Network.Generated.Leaves > 0) {
 			chosen = append(chosen, k)
 		}

@@ -21,13 +21,14 @@ type expectation struct {
 	round   uint64
 }
 
-// contest is a state that is retried, raced for or replayed.
+// contest is a state that is retried, raced for, polled or replayed.
 type contest struct {
 	payloads []proof.Hash // all that were signed for it; fixed before the first is sent
 
 	mu      sync.Mutex
 	payload proof.Hash
 	round   uint64 // of the first proof; 0 until then
+	unspent uint64 // the latest round as of which a lookup showed it unspent
 }
 
 // fault says what is wrong with a verified answer, given what was sent and
@@ -42,7 +43,9 @@ func (e *expectation) fault(r *client.Result, before uint64) string {
 		}
 	case r.Outcome == client.Refused && r.Refusal == client.Invalid:
 		return "a valid request was refused as invalid"
-	case e.kind.isLookup():
+	case e.kind == polled && r.Outcome == client.Unspent:
+		return e.contest.unspentFault(r.AsOfRound)
+	case e.kind.isLookup() && e.kind != polled:
 		return e.lookupFault(r)
 	case !bound:
 	case r.Round <= before:
@@ -79,7 +82,28 @@ func (c *contest) fault(r *client.Result) string {
 	if c.payload != r.Payload || c.round != r.Round {
 		return "one state has two bindings"
 	}
+	return c.orderFault()
+}
+
+func (c *contest) unspentFault(asOf uint64) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.unspent = max(c.unspent, asOf)
+	return c.orderFault()
+}
+
+func (c *contest) orderFault() string {
+	if c.round != 0 && c.round <= c.unspent {
+		return "a state is unspent as of a round that had bound it"
+	}
 	return ""
+}
+
+// decided reports whether any answer has shown the state's binding.
+func (c *contest) decided() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.round != 0
 }
 
 // headers holds the hash of each round that an answer has come with.

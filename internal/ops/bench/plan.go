@@ -16,6 +16,7 @@ type request struct {
 	expectation
 	spend proof.Spend
 	id    proof.Hash // of a lookup
+	habit kind       // what a fresh spend's client sends while it has no proof; fresh for nothing
 }
 
 // A planner fills in its next request, in order of time, or returns false.
@@ -59,14 +60,17 @@ type mix struct {
 	generated       genesis.Generated
 	spends, lookups *arrivals
 	later           delayed
+	unruly          float64
+	habits          []kind
 	strangers       *rand.ChaCha8 // IDs of states that nobody has
 }
 
 func newMix(c Config, rng *rand.Rand, spends uint64, busy []keyPair) *mix {
 	return &mix{
 		rng: rng, signer: newSigner(c.Network.ID), busy: busy, generated: genesis.Generated(c.Network.Generated),
-		spends:    newArrivals(rng, spends, c.Duration),
-		lookups:   newArrivals(rng, uint64(math.Round(lookupShare*float64(spends))), c.Duration),
+		spends:  newArrivals(rng, spends, c.Duration),
+		lookups: newArrivals(rng, uint64(math.Round(lookupShare*float64(spends))), c.Duration),
+		unruly:  c.Unruly, habits: c.habits(),
 		strangers: rand.NewChaCha8(randomHash()),
 	}
 }
@@ -98,7 +102,10 @@ func (m *mix) planSpend(r *request) {
 	r.subtree = r.spend.StateID()[0]
 
 	retried, raced := m.rng.Float64() < retryShare, m.rng.Float64() < rivalShare/((1+maxRivals)/2.0)
-	if !retried && !raced {
+	if m.unruly > 0 && m.rng.Float64() < m.unruly {
+		r.habit = m.habits[m.rng.IntN(len(m.habits))]
+	}
+	if !retried && !raced && r.habit == fresh {
 		return
 	}
 	r.contest = &contest{payloads: []proof.Hash{r.spend.Payload()}}

@@ -10,13 +10,17 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const reportVersion = 1
+// Version 1 had no shards and no unruly kinds.
+const reportVersion = 2
 
 // Tallies holds a Tally for each kind of request.
 type Tallies [kinds]Tally
 
-// UnmarshalJSON reads exactly one for each kind.
+// UnmarshalJSON reads exactly one for each kind, or for each that version 1 had.
 func (t *Tallies) UnmarshalJSON(data []byte) error {
+	if exactjson.List(data, t[:firstUnruly], "kinds of request") == nil {
+		return nil
+	}
 	return exactjson.List(data, t[:], "kinds of request")
 }
 

@@ -29,6 +29,7 @@ type run struct {
 	limit       int64 // on inFlight
 	connections *connections
 	recent      recent
+	watched     watched
 	headers     headers
 	fullBuckets *fullBuckets // nil unless that hostile kind is on
 	history     *history     // nil without one
@@ -135,12 +136,18 @@ func (r *run) startClock(ctx context.Context) error {
 func (r *run) load(ctx context.Context, lanes []*lane) {
 	cpu, wrong := cpuTime(), r.target.WrongAnswers()
 	var pacing atomic.Int64
-	pacing.Store(int64(len(lanes)))
-	for _, l := range lanes {
+	start := func(send func()) {
+		pacing.Add(1)
 		go func() {
-			l.pace(ctx, r)
+			send()
 			pacing.Add(-1)
 		}()
+	}
+	for _, l := range lanes {
+		start(func() { l.pace(ctx, r) })
+	}
+	if r.Unruly > 0 {
+		start(func() { r.pester(ctx, rand.New(rand.NewPCG(r.Seed, 1))) })
 	}
 	giveUp, shown := never, time.Duration(0)
 	for pacing.Load() > 0 || r.inFlight.Load() > 0 && r.now() < giveUp {
@@ -173,14 +180,20 @@ func (r *run) send(q *request, rng *rand.Rand) {
 			q.kind = lookupUnspent
 		}
 	}
-	conn := r.connections.pick(rng)
+	if q.habit != fresh {
+		r.watched.add(q)
+	}
+	r.sendOn(r.connections.pick(rng), q)
+}
+
+func (r *run) sendOn(conn *connection, q *request) {
 	r.report.update(&q.expectation, (*Tally).countOffered)
 	if r.inFlight.Add(1) > r.limit {
 		r.unsent(&q.expectation)
 		return
 	}
 	if r.history != nil {
-		q.serial = r.history.sent(r.now(), q, conn.number, conn.number < r.connections.callers)
+		q.serial = r.history.sent(r.now(), q, conn.number, conn.calls)
 	}
 	var err error
 	tag := conn.hold(&q.expectation)

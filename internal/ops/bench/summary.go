@@ -81,6 +81,7 @@ type Summary struct {
 	Lookups     Figures            `json:"lookups"`
 	OldLookups  Figures            `json:"old_lookups"` // also in Lookups
 	Hostile     map[string]Figures `json:"hostile,omitempty"`
+	Unruly      map[string]Figures `json:"unruly,omitempty"` // by habit
 	Unground    uint64             `json:"unground,omitzero"`
 	Examples    []string           `json:"wrong_examples,omitempty"`
 
@@ -107,7 +108,7 @@ func (r *Report) Summary() *Summary {
 		Refusals: map[string]uint64{}, RefusalWait: waitsOf(&r.RefusalWait, r.RefusalWait.count()),
 		Rivals: figuresOf(&k[rival]), Retries: figuresOf(&k[retry]),
 		Lookups: figuresOf(&k[lookupUnspent], &k[lookupRecent], &k[lookupOld]), OldLookups: figuresOf(&k[lookupOld]),
-		Hostile: map[string]Figures{}, Unground: r.Unground, Examples: r.Examples,
+		Hostile: map[string]Figures{}, Unruly: map[string]Figures{}, Unground: r.Unground, Examples: r.Examples,
 		SendLag: waitsOf(&r.SendLag, r.SendLag.count()), Unsent: r.Unsent, Cores: hundredths(r.CPU.Seconds() / r.Duration.Seconds()),
 		Start: r.Start, Duration: r.Duration.Seconds(), Interrupted: r.Interrupted, Connections: r.Connections, Seed: r.Seed,
 	}
@@ -115,7 +116,11 @@ func (r *Report) Summary() *Summary {
 	s.Wrong += r.Unverified
 	for other := retry; other < kinds; other++ {
 		s.Wrong += k[other].Wrong
-		if other >= firstHostile && k[other].Offered > 0 {
+		switch {
+		case k[other].Offered == 0:
+		case other >= firstUnruly:
+			s.Unruly[habitNames[other-firstUnruly]] = figuresOf(&k[other])
+		case other >= firstHostile:
 			s.Hostile[other.String()] = figuresOf(&k[other])
 		}
 	}

@@ -71,8 +71,10 @@ func (s *Summary) String() string {
 	}
 	line("retries", "%v", s.Retries)
 	line("lookups", "%v", s.Lookups)
-	for _, name := range slices.Sorted(maps.Keys(s.Hostile)) {
-		line(name, "%v", s.Hostile[name])
+	for _, group := range []map[string]Figures{s.Hostile, s.Unruly} {
+		for _, name := range slices.Sorted(maps.Keys(group)) {
+			line(name, "%v", group[name])
+		}
 	}
 	line("bench", "%.2f cores; send lag %v", s.Cores, s.SendLag)
 	line("wrong", "%d", s.Wrong)
