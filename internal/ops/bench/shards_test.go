@@ -47,11 +47,11 @@ func TestAWindowShowsWhichShardWasSick(t *testing.T) {
 func TestAVersion1ReportStillMerges(t *testing.T) {
 	report := newFake().run(t, Config{Rate: 100, Duration: 2 * time.Second}, maxInFlight, 0)
 	type second struct {
-		Fresh Tally `json:"fresh"`
+		Fresh *Tally `json:"fresh"`
 	}
 	file, err := json.Marshal(map[string]any{
 		"bench_report": 1, "network": report.Network, "runs": report.Runs, "start": report.Start, "duration_ns": report.Duration,
-		"kinds": report.Kinds[:11], "seconds": []second{{report.Seconds[0].Fresh}, {report.Seconds[1].Fresh}},
+		"kinds": report.Kinds[:11], "seconds": []second{{&report.Seconds[0].Fresh}, {&report.Seconds[1].Fresh}},
 	})
 	if err != nil {
 		t.Fatal(err)
