@@ -2,10 +2,13 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/binary"
+	"slices"
 
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -13,13 +16,21 @@ import (
 // has the state's own tag: a neighbour. So whoever makes up state IDs with the
 // listed tags could read the ledger by lookups, a leaf at a time.
 //
-// Such proofs cannot be withheld, as a real state has a neighbour by chance, at
-// most once in 800. They are rationed at about three times that share of the
-// caller's rate.
+// A made-up ID is unspent, so the proof of a spent state is never withheld. But
+// nothing tells a made-up ID from a real unspent one, which has a neighbour by
+// chance, at most once in 800. So:
+//
+//   - A caller who has no token and may not spend gets no such proof. Any ration
+//     would let strangers list the ledger, only more slowly.
+//   - Any other gets them at about three times their chance share of its rate. It
+//     could see as much in the proofs of its own spends.
 const (
 	neighbourShare  = 256
 	spareNeighbours = 8
 )
+
+var neighbourNeedsToken = dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0,
+	"the proof that this state is unspent would show another state, so it needs an access token")
 
 func neighboursFor(old *rate.Limiter, perSecond float64, burst int) *rate.Limiter {
 	return retune(old, perSecond/neighbourShare, spareNeighbours+burst/neighbourShare)
@@ -27,19 +38,26 @@ func neighboursFor(old *rate.Limiter, perSecond float64, burst int) *rate.Limite
 
 // withhold says why c may not have a proof about id, or returns nil.
 func (c *caller) withhold(id proof.Hash, stateProof []byte, at instant) *pb.Failure {
-	if showsNeighbour(id, stateProof) && !c.admitNeighbour(id, at) {
+	if !showsOnlyNeighbours(id, stateProof) {
+		return nil
+	}
+	l := c.limits.Load()
+	switch {
+	case l.revoked:
+		return needsToken
+	case l.neighbours == nil:
+		return nil
+	case c.anonymous && l.quota.Burst() == 0:
+		return neighbourNeedsToken
+	case !c.admitNeighbour(l, id, at):
 		return tooManyNeighbours
 	}
 	return nil
 }
 
 // admitNeighbour counts a proof about id that shows another state, and reports
-// whether c may have it.
-func (c *caller) admitNeighbour(id proof.Hash, at instant) bool {
-	l := c.limits.Load()
-	if l.neighbours == nil {
-		return !l.revoked
-	}
+// whether it is within c's ration.
+func (c *caller) admitNeighbour(l *limits, id proof.Hash, at instant) bool {
 	if last := c.lastNeighboured.Load(); last != nil && *last == id {
 		return true // a wallet that polls one state learns nothing more
 	}
@@ -54,9 +72,9 @@ func (c *caller) admitNeighbour(id proof.Hash, at instant) bool {
 	return true
 }
 
-// showsNeighbour reports whether a proof about id holds another state's leaf. It
-// verifies nothing, and is false for a proof that is cut short.
-func showsNeighbour(id proof.Hash, stateProof []byte) bool {
+// showsOnlyNeighbours reports whether a proof about id holds some leaf in full, and
+// not id's own. It verifies nothing, and is false for a proof that ends before its opening.
+func showsOnlyNeighbours(id proof.Hash, stateProof []byte) bool {
 	if len(stateProof) < 2 || len(stateProof) < 3+int(stateProof[1])*proof.HashSize {
 		return false
 	}
@@ -71,12 +89,19 @@ func showsNeighbour(id proof.Hash, stateProof []byte) bool {
 	if first == count {
 		return false
 	}
-	later := tags[(first+1)*proof.TagSize:]
-	if proof.FindTag(later, tag) < len(later)/proof.TagSize {
-		return true // two are shown
-	}
+	skip := func(size int) { opening = opening[min(size, len(opening)):] }
 	if first > 0 {
-		opening = opening[min(proof.HashSize, len(opening)):] // the chain so far
+		skip(proof.HashSize) // the chain so far
 	}
-	return !bytes.HasPrefix(opening, id[:])
+	for listed := range slices.Chunk(tags[first*proof.TagSize:], proof.TagSize) {
+		switch {
+		case binary.BigEndian.Uint16(listed) != tag:
+			skip(proof.HashSize)
+		case bytes.HasPrefix(opening, id[:]):
+			return false
+		default:
+			skip(proof.LeafSize)
+		}
+	}
+	return true
 }

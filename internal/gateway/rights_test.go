@@ -132,6 +132,10 @@ func TestLookupsDoNotListTheLedger(t *testing.T) {
 		time.Sleep(time.Second)
 
 		proofs := func(token string, ids []proof.Hash) (count int) {
+			refusal := pb.Refusal_REFUSAL_RATE_LIMITED
+			if token == "" {
+				refusal = pb.Refusal_REFUSAL_UNAUTHORIZED
+			}
 			c := rpcClient(overHTTP2(n.Dial), token)
 			for _, id := range ids {
 				a, err := c.Lookup(t.Context(), &pb.LookupRequest{StateId: id.String()})
@@ -140,23 +144,29 @@ func TestLookupsDoNotListTheLedger(t *testing.T) {
 				}
 				if a.Proof != nil {
 					count++
-				} else if a.Failure.GetRefusal() != pb.Refusal_REFUSAL_RATE_LIMITED {
+				} else if a.Failure.GetRefusal() != refusal {
 					t.Fatalf("got %v", a)
 				}
 			}
 			return count
 		}
+		if got := proofs("", madeUp); got != 0 {
+			t.Errorf("with no token, made-up IDs showed %d of 60 leaves", got)
+		}
+		if got := proofs(shop, madeUp); got == 0 || got > 10 {
+			t.Errorf("with a shop's token, made-up IDs showed %d of 60 leaves", got)
+		}
 		for who, token := range map[string]string{"no token": "", "a shop's token": shop} {
-			if got := proofs(token, madeUp); got == 0 || got > 10 {
-				t.Errorf("with %s, made-up IDs showed %d of 60 leaves", who, got)
-			}
 			if got := proofs(token, spent); got != 60 {
-				t.Errorf("with %s, %d of 60 real states were proved", who, got)
+				t.Errorf("with %s, %d of 60 spent states were proved", who, got)
 			}
-			time.Sleep(6 * time.Second)
-			if one := madeUp[59]; proofs(token, []proof.Hash{one, one, one, one, one}) != 5 {
-				t.Errorf("with %s, a state that has a neighbour cannot be polled", who)
+			if proofs(token, []proof.Hash{{0: 1, 30: 2, 31: 3}}) != 1 {
+				t.Errorf("with %s, an unspent state that has no neighbour was not proved", who)
 			}
+		}
+		time.Sleep(6 * time.Second)
+		if one := madeUp[59]; proofs(shop, []proof.Hash{one, one, one, one, one}) != 5 {
+			t.Error("a shop cannot poll a state that has a neighbour")
 		}
 		if got := proofs(auditor, madeUp); got != 60 {
 			t.Errorf("the auditor got %d of 60 proofs", got)
