@@ -208,7 +208,8 @@ func TestUnfinishedHeadersAreCharged(t *testing.T) {
 			g.hold(&open, "127.0.0.1", first, "GET /ping HTTP/1.1\r\nHost: x\r\nA: "+strings.Repeat("a", 19_000))
 		}
 		synctest.Wait()
-		if held := open.Load(); held > 1000 {
+		// At over 1 MiB each once parsed, 384 MiB has room for no more.
+		if held := open.Load(); held > 384 {
 			g.Errorf("the gateway holds %d of 1,200 unfinished headers of 19 kB", held)
 		}
 		g.wantShopServed()

@@ -225,8 +225,9 @@ func FuzzList(f *testing.F) {
 	f.Fuzz(func(t *testing.T, list string) {
 		plain := strings.ToLower(strings.ReplaceAll(list, "\x00", ""))
 		_ = readList(strings.NewReader(list), func(r row) error {
-			// JSON may spell a digit as an escape.
-			if !strings.Contains(plain, `\u`) && !strings.Contains(plain, r.payload.String()) || r.line == 0 {
+			// JSON may spell a digit as an escape, and an ID may be derived from an owner and a source.
+			listed := strings.Contains(plain, r.payload.String()) && (strings.Contains(plain, r.id.String()) || strings.Contains(plain, "source"))
+			if !strings.Contains(plain, `\u`) && !listed || r.line == 0 {
 				t.Fatalf("invented the row %v", r)
 			}
 			return nil

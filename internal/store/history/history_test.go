@@ -133,9 +133,12 @@ func TestConsistency(t *testing.T) {
 		if !reflect.DeepEqual(got, sample().Consistency(from, to)) {
 			t.Fatalf("%d to %d is not RFC 6962's path", from, to)
 		}
-		round, err := verifier.VerifyVotes(got.To)
-		must(t, err)
-		must(t, round.Descends(got.From, got.Path))
+		if handover, finished := verifier.Handover(got.To.Epoch); finished {
+			path, err := s.Consistency(to, handover.Round)
+			must(t, err)
+			got.HistoryPath = path.Path
+		}
+		must(t, verifier.VerifyConsistency(got))
 	}
 	for to := range uint64(35) {
 		for from := range to + 1 {
