@@ -24,6 +24,7 @@ type NodeStatus struct {
 	Up, Ready, Leader bool
 	Round             uint64 // the newest that it has applied
 	Detail            string // why a leader takes no new spends
+	Version           string // the build that it runs; empty while it is down
 }
 
 // Status answers even while rounds are paused. It asks each gateway at most
@@ -67,7 +68,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	}
 	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}
 	for _, n := range response.Nodes {
-		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail)})
+		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version)})
 	}
 	return status, nil
 }

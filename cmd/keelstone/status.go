@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -14,6 +15,12 @@ import (
 
 func init() { register(groupUse, newStatusCommand) }
 
+// exitNotReady is the exit code of status when a node that --require names is not ready.
+const exitNotReady = 8
+
+// everyNode stands for all the names in --require.
+const everyNode = "all"
+
 type statusResult struct {
 	Round  uint64       `json:"round"`
 	Root   proof.Hash   `json:"root"`
@@ -25,22 +32,25 @@ type statusResult struct {
 }
 
 type nodeResult struct {
-	Name   string `json:"name"`
-	Up     bool   `json:"up"`
-	Ready  bool   `json:"ready"`
-	Leader bool   `json:"leader"`
-	Round  uint64 `json:"round"`
-	Detail string `json:"detail,omitzero"`
+	Name    string  `json:"name"`
+	Up      bool    `json:"up"`
+	Ready   bool    `json:"ready"`
+	Leader  bool    `json:"leader"`
+	Round   uint64  `json:"round"`
+	Detail  string  `json:"detail,omitzero"`
+	Version *string `json:"version"`
 }
 
 func newStatusCommand() *cobra.Command {
 	var f networkFlags
+	var required []string
 	cmd := &cobra.Command{
 		Use:   "status --network F",
 		Short: "Show the newest certified round and each node's health",
 		Long: `Shows the newest certified round, which is verified, and each node's health, which
 is a gateway's word. It answers even while rounds are paused.`,
-		Example: `  keelstone status --network net/network.json`,
+		Example: `  keelstone status --network net/network.json
+  keelstone status --network net/network.json --require all && echo "safe to restart a node"`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, c, err := f.connect()
 			if err != nil {
@@ -52,18 +62,47 @@ is a gateway's word. It answers even while rounds are paused.`,
 				return err
 			}
 			result := newStatusResult(status)
-			return emit(cmd, result, result.String())
+			unready, err := result.unready(required)
+			if err != nil {
+				return err
+			}
+			if err := emit(cmd, result, result.String()); err != nil || len(unready) == 0 {
+				return err
+			}
+			warn(cmd, "not ready: %s", strings.Join(unready, ", "))
+			return exitCode(exitNotReady)
 		},
 	}
 	f.add(cmd)
+	cmd.Flags().StringSliceVar(&required, "require", nil, "exit with 8 unless these `nodes` are ready: names with commas between, or all")
 	return cmd
+}
+
+// unready lists the required nodes that are not ready.
+func (r statusResult) unready(required []string) (names []string, err error) {
+	for _, name := range required {
+		listed := slices.ContainsFunc(r.Nodes, func(n nodeResult) bool { return n.Name == name })
+		if !listed && name != everyNode {
+			return nil, usagef("--require names %q, and the network has no such node", name)
+		}
+	}
+	for _, n := range r.Nodes {
+		if !n.Ready && (slices.Contains(required, everyNode) || slices.Contains(required, n.Name)) {
+			names = append(names, n.Name)
+		}
+	}
+	return names, nil
 }
 
 func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
 	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}}
 	for _, n := range s.Nodes {
-		result.Nodes = append(result.Nodes, nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail})
+		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil}
+		if n.Version != "" {
+			node.Version = &n.Version
+		}
+		result.Nodes = append(result.Nodes, node)
 	}
 	return result
 }
@@ -88,6 +127,9 @@ func (r statusResult) String() string {
 		}
 		if n.Detail != "" {
 			state += " (" + n.Detail + ")"
+		}
+		if n.Version != nil {
+			state += "\t" + *n.Version
 		}
 		fmt.Fprintf(table, "  %s\t%s\n", n.Name, state)
 	}

@@ -25,6 +25,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -100,6 +101,9 @@ func New(config Config, sender Sender) (*Gateway, error) {
 			return nil, err
 		}
 	}
+	if problem := g.outOfDate(); problem != "" {
+		config.Log.Error("this gateway is not ready: " + problem)
+	}
 	g.closing, g.beginClose = context.WithCancel(context.Background())
 	g.server = g.newServer()
 	life, stop := context.WithCancel(context.Background())
@@ -126,10 +130,11 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 	}
 }
 
-// Ready reports whether rounds are being certified and some shard takes spends.
+// Ready reports whether rounds are being certified, some shard takes spends, and
+// the TLS certificate is in date.
 func (g *Gateway) Ready() bool {
 	tip := g.view.Chain.Tip()
-	if g.closing.Err() != nil || g.view.Chain.Paused() {
+	if g.closing.Err() != nil || g.view.Chain.Paused() || g.outOfDate() != "" {
 		return false
 	}
 	for _, shard := range tip.Cut {
@@ -186,7 +191,7 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
 		pendingRequests.Set(float64(g.dispatchers.pending()))
-		status := &wire.Status{Ready: g.Ready(), Round: g.view.Chain.Tip().Newest.Round()}
+		status := &wire.Status{Ready: g.Ready(), Release: release.Version(), Round: g.view.Chain.Tip().Newest.Round()}
 		for _, peer := range g.config.Roster().Gateways() {
 			if peer.Name != g.config.Name {
 				g.sender.Send(peer.Name, status)
@@ -208,7 +213,7 @@ func (g *Gateway) reloadFiles() {
 		g.config.Log.Error("keeping the previous tokens, and taking no spends without one", "error", err)
 	}
 	if g.keyPair != nil {
-		if err := g.keyPair.reload(); err != nil {
+		if err := g.keyPair.reload(time.Now()); err != nil {
 			g.config.Log.Error("keeping the previous TLS certificate", "error", err)
 		}
 	}

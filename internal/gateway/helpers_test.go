@@ -215,8 +215,12 @@ func secured(t *testing.T) (config gateway.Config, roots *x509.CertPool) {
 
 // writeCertificate writes a new self-signed certificate for 127.0.0.1, and returns a pool that trusts it.
 func writeCertificate(t testing.TB, folder string) *x509.CertPool {
+	return writeCertificateUntil(t, folder, time.Now().Add(time.Hour))
+}
+
+func writeCertificateUntil(t testing.TB, folder string, expiry time.Time) *x509.CertPool {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	template := &x509.Certificate{NotBefore: time.Now().Add(-time.Hour), NotAfter: time.Now().Add(time.Hour), IPAddresses: []net.IP{{127, 0, 0, 1}}}
+	template := &x509.Certificate{NotBefore: time.Now().Add(-time.Hour), NotAfter: expiry, IPAddresses: []net.IP{{127, 0, 0, 1}}}
 	certDER, certErr := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(key)
 	certPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certDER})

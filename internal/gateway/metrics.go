@@ -16,6 +16,7 @@ var (
 	pendingRequests   = gauge("pending_requests", "Spends and lookups without a final answer.")
 	openConnections   = gauge("connections", "Open HTTP connections, not counting WebSockets.")
 	openStreams       = gauge("streams", "Open streams of every kind.")
+	certificateExpiry = gauge("certificate_expiry_seconds", "When the TLS certificate in use expires, or 0 without one.")
 	resentTotal       = counter("resent_total", "Requests sent to a shard again.")
 	cutOffTotal       = counter("cut_off_total", "Streams closed because their client did not read.")
 	hungUpTotal       = counter("hung_up_total", "Connections and streams closed because their caller stayed far over its limits.")

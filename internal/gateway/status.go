@@ -2,10 +2,12 @@ package gateway
 
 import (
 	"context"
+	"strings"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/release"
 )
 
 // catchUpWait is how long a call waits for a round that the gateway is about to learn.
@@ -52,9 +54,10 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 	}
 	for _, n := range s.config.Roster().Servers() {
 		r, up := live[n.Name]
-		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round}
+		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round, Version: versionLabel(r.Release)}
 		if n.Name == s.config.Name {
 			node.Up, node.Ready, node.Round = true, s.Ready(), t.Newest.Round()
+			node.Version, node.Detail = release.Version(), s.outOfDate()
 		}
 		leader, _ := s.view.Nodes.Leader(n.Shard)
 		node.Leader = r.Leader && leader == n.Name
@@ -67,4 +70,10 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 		response.Nodes = append(response.Nodes, node)
 	}
 	return response, nil
+}
+
+// versionLabel bounds what a node, which may lie, says of its build.
+func versionLabel(said string) string {
+	const longest = 100
+	return strings.ToValidUTF8(said[:min(len(said), longest)], "")
 }

@@ -20,6 +20,7 @@ import (
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -49,7 +50,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	l := &looped{toOperator: make(chan any, 1)}
 	l.runner = loop.NewRunner(func(to string, m any) {
 		if to != roster.OperatorName {
-			n.transport.Send(to, m)
+			n.transport.Send(to, withRelease(m))
 			return
 		}
 		select {
@@ -82,6 +83,17 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	}
 	go func() { n.fail(l.runner.Run(life)) }()
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
+}
+
+// withRelease adds the build's name to a status. The logic does not know it.
+func withRelease(m any) any {
+	status, ok := m.(*wire.Status)
+	if !ok {
+		return m
+	}
+	named := *status
+	named.Release = release.Version()
+	return &named
 }
 
 func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {

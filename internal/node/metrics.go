@@ -2,8 +2,6 @@ package node
 
 import (
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"net/http"
 	"os"
 	"slices"
@@ -27,12 +25,11 @@ import (
 var (
 	readyGauge     = gauge("node_ready", "1 if the node is caught up and can do its job.")
 	liveGauge      = gauge("node_live", "1 if the node's logic answered this scrape within 2 s.")
-	memoryCapGauge = gauge("node_memory_cap_bytes", "The memory cap that was asked for, or 0.")
+	memoryCapGauge = gauge("node_memory_cap_bytes", "The memory cap in force, or 0.")
 	freeGauge      = gauge("node_disk_free_bytes", "Free space on the disk of the node's data.")
 	clockGauge     = gauge("node_time_seconds", "The node's clock when this scrape began.")
 	backupGauge    = gauge("node_backup_time_seconds", "When the last backup of this folder succeeded, or 0.")
 	rosterGauge    = gauge("roster_version", "The version of the roster in use.")
-	expiryGauge    = gauge("gateway_certificate_expiry_seconds", "When the certificate in tls.crt expires, or 0 without one.")
 	mappedGauge    = gauge("tree_mapped_bytes", "Memory that the tree holds outside the Go heap.")
 	infoGauge      = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "keelstone_node_info", Help: "Always 1; the labels say which node this is.",
@@ -89,12 +86,5 @@ func (n *node) measure() {
 	}
 	if stamp, err := os.Stat(n.folder.Path(backup.StampFile)); err == nil {
 		backupGauge.Set(float64(stamp.ModTime().Unix()))
-	}
-	if chain, err := os.ReadFile(n.folder.Path(config.TLSCertFile)); err == nil {
-		if block, _ := pem.Decode(chain); block != nil {
-			if certificate, err := x509.ParseCertificate(block.Bytes); err == nil {
-				expiryGauge.Set(float64(certificate.NotAfter.Unix()))
-			}
-		}
 	}
 }

@@ -1054,7 +1054,9 @@ type Node struct {
 	// The newest certified round that it has applied.
 	Round uint64 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	// Why it takes no new spends, if it leads and takes none.
-	Detail        string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	Detail string `protobuf:"bytes,7,opt,name=detail,proto3" json:"detail,omitempty"`
+	// The build that it runs. Empty while it is down.
+	Version       string `protobuf:"bytes,8,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1136,13 @@ func (x *Node) GetRound() uint64 {
 func (x *Node) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *Node) GetVersion() string {
+	if x != nil {
+		return x.Version
 	}
 	return ""
 }
@@ -1742,7 +1751,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x06latest\x18\x03 \x01(\v2\x13.keelstone.v1.RoundR\x06latest\x12\x16\n" +
 	"\x06paused\x18\x04 \x01(\bR\x06paused\x12(\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x12.keelstone.v1.NodeR\x05nodes\x12(\n" +
-	"\x03cut\x18\x06 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\"\x9a\x01\n" +
+	"\x03cut\x18\x06 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\"\xb4\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -1750,7 +1759,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x05ready\x18\x04 \x01(\bR\x05ready\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\bR\x06leader\x12\x14\n" +
 	"\x05round\x18\x06 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06detail\x18\a \x01(\tR\x06detail\"6\n" +
+	"\x06detail\x18\a \x01(\tR\x06detail\x12\x18\n" +
+	"\aversion\x18\b \x01(\tR\aversion\"6\n" +
 	"\x0fGetRoundRequest\x12\x19\n" +
 	"\x05round\x18\x01 \x01(\x04H\x00R\x05round\x88\x01\x01B\b\n" +
 	"\x06_round\"6\n" +

@@ -117,6 +117,8 @@ type Status struct {
 	Round uint64 // the newest certified round applied
 	// Restored is set while a node whose data was restored or wiped waits for peers to vouch.
 	Restored bool
+	// Release names the build that the node runs.
+	Release string
 	// The rest is about replicas. Of two that claim to lead, the higher Term does.
 	Leader   bool
 	Term     uint64

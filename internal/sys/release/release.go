@@ -3,6 +3,7 @@ package release
 
 import (
 	"runtime/debug"
+	"sync"
 
 	"keelstone.example/keelstone/internal/sys/fault"
 )
@@ -11,7 +12,9 @@ import (
 var version string
 
 // Version is the release's name, or else what Go recorded of the checkout.
-func Version() string {
+func Version() string { return name() }
+
+var name = sync.OnceValue(func() string {
 	v := version
 	if info, ok := debug.ReadBuildInfo(); ok && v == "" {
 		v = info.Main.Version
@@ -20,7 +23,7 @@ func Version() string {
 		v += " (with fault controls: for tests only)"
 	}
 	return v
-}
+})
 
 // Commit is the commit that was built, if Go recorded one.
 func Commit() string {

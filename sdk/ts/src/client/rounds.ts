@@ -22,6 +22,8 @@ export interface NodeStatus {
   readonly round: number;
   /** Why a leader takes no new spends. */
   readonly detail: string;
+  /** The build that it runs. Empty while it is down. */
+  readonly version: string;
 }
 
 /** One gateway's view of the network. Only `latest` is verified. */
@@ -148,7 +150,7 @@ export class Rounds {
       latest,
       gateway: printable(status.gateway),
       paused: status.paused,
-      nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail }) => ({
+      nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail, version }) => ({
         name: printable(name),
         role: printable(role),
         up,
@@ -156,6 +158,7 @@ export class Rounds {
         leader,
         round: Number(round),
         detail: printable(detail),
+        version: printable(version),
       })),
     };
   }
