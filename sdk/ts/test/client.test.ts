@@ -155,20 +155,15 @@ describe("a network with two shards and two gateways", () => {
         join(local.dir, `certifier-${seat}`),
       );
     }
-    const replacing = local.command(
-      "certifier",
-      "replace",
-      "--dir",
-      local.dir,
-      "--seat",
-      "3",
-      "--public-key",
-      newcomer.publicKey,
-    );
-    await replacing;
+    const replace = () =>
+      local.command("certifier", "replace", "--dir", local.dir, "--seat", "3", "--public-key", newcomer.publicKey);
+    assert.equal((await replace()).seated, false);
     await writeFile(join(local.dir, "certifier-3", "node.key"), newcomer.toPem(), { mode: 0o600 });
     local.restart("certifier-3");
     await until("the new epoch", async () => (await client.latest()).header.epoch === 1);
+    await replace(); // which adds the handover to the network file
+    const updated = sdk.parseNetwork(await readFile(local.file));
+    assert.equal(updated.handovers.length, 1);
 
     const result = await client.spend(local.fresh());
     assert(result.outcome === "certified");
@@ -181,7 +176,7 @@ describe("a network with two shards and two gateways", () => {
       assert.equal(said.round ?? said.to, result.round);
     }
     await local.command("lookup", "--network", local.file, "--state-id", result.stateId, "--out", path);
-    for (const network of [local.network, sdk.parseNetwork(await readFile(local.file))]) {
+    for (const network of [local.network, updated]) {
       const found = sdk.verifyProofFile(new sdk.Verifier(network), await readFile(path));
       assert(found.kind === "state" && found.outcome === "spent");
       assert.equal(found.payload, result.payload);
