@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -164,4 +165,18 @@ func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
 	n.spend(3, 3, 2, "")
 	n.spend(0, 4, 1, "")
 	n.want(n.run(0, "status NET"), "epoch", 1)
+}
+
+// An operator whose machines are new may wipe the restored data, to end its wait.
+func TestNodesRestoredIntoNewFoldersAndThenWipedCertifyNoRoundTwice(t *testing.T) {
+	n := newLapsed(t)
+	for _, name := range slices.Concat(n.names("certifier-*"), n.names("aggregator-*")) {
+		folder := n.path("net/" + name)
+		n.check(os.Rename(folder, n.path(name+".lost")))
+		n.check(os.Mkdir(folder, 0o700))
+		n.check(os.Rename(n.path(name+".lost/"+config.KeyFile), filepath.Join(folder, config.KeyFile)))
+		n.run(0, "restore net/%s --from %[1]s.backup", name)
+	}
+	n.wipe("*")
+	n.wantNoRounds()
 }

@@ -13,7 +13,9 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
@@ -65,6 +67,9 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	}
 	result.Leaves = found.Leaves
 	if result.SetAside, err = p.install(); err != nil {
+		return result, err
+	}
+	if err := vouch.MarkHasRun(disk.OS(dir)); err != nil {
 		return result, err
 	}
 	f, err := config.Load(dir)

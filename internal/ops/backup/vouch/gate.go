@@ -87,7 +87,7 @@ func Open(env loop.Env, folder disk.FS, start Start) (*Gate, error) {
 	}
 	if standing == proven {
 		// Data from an earlier release has no has-run file yet. A full disk must not stop the start.
-		if err := touch(folder, hasRunFile); err != nil {
+		if err := MarkHasRun(folder); err != nil {
 			env.Log.Warn("cannot record that this node has run", "error", err)
 		}
 	}

@@ -30,6 +30,9 @@ const hasRunFile = "has-run"
 // MarkRestored records that the data came from a backup, whatever the backup says of itself.
 func MarkRestored(data disk.FS) error { return touch(data, string(restored)) }
 
+// MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
+func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
+
 // DeclareLast records an operator's word that restored data is the network's last
 // state, and reports whether the data was restored. A waiting node sees it at once.
 func DeclareLast(data disk.FS) (bool, error) {
@@ -77,7 +80,7 @@ func touch(files disk.FS, name string) error {
 }
 
 func markProven(data, folder disk.FS) error {
-	if err := touch(folder, hasRunFile); err != nil {
+	if err := MarkHasRun(folder); err != nil {
 		return err
 	}
 	for _, s := range []standing{restored, unproven} {
