@@ -3,6 +3,7 @@ package certifier
 import (
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
@@ -11,14 +12,16 @@ import (
 )
 
 // plantTip gives certifier 0 a ballot file that says that it has voted for block.
+// Its seal lacks only the certifier's key.
 func (r *rig) plantTip(block chain.Block) {
-	n := r.Node(subject)
+	n, epoch := r.Node(subject), r.subject().voter.Epoch
 	n.Kill()
 	n.Disk = disk.NewMem()
 	state := ballot.State{Promise: r.open.Ballot, Tip: ballot.Tip{Round: block.Header.Round, Hash: block.Header.Hash()}}
+	forger := &Certifier{env: loop.Env{Key: chaintest.Key("the network's operator")}, voter: ballot.Voter{Epoch: epoch, State: state}}
 	cell, _, err := disk.OpenCellOrReset(n.Disk, ballotFile, ballotCapacity, func(error) {})
 	if err == nil {
-		err = cell.Store(saved{State: state, Open: &r.open}.encode())
+		err = cell.Store(saved{State: state, Open: &r.open, Seal: forger.seal()}.encode())
 	}
 	if err != nil {
 		r.t.Fatal(err)

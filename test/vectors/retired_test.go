@@ -81,6 +81,13 @@ func retiredCases(t *testing.T) []retiredCase {
 	badVote.Checkpoint, badProof.Proof, pathAlone.HistoryPath = changed(badVote.Checkpoint, -20), changed(badProof.Proof, 9), path
 	span := v.ConsistencyFile(c.Consistency(1, 2))
 
+	// A history whose one handover gives every key another seat.
+	moved, reversed := chaintest.New("vectors", proof.EmptyRoots(), 0), first
+	moved.Idle()
+	moved.Add(aliceTree(c.Network.ID).Roots(), 1)
+	slices.Reverse(reversed[:])
+	reseating, _ := moved.HandOver(reversed).Handover()
+
 	add := func(v verdict, replaced int, f *proof.File, online bool) retiredCase {
 		return retiredCase{v, all[:replaced], f.Encode(), online}
 	}
@@ -99,6 +106,7 @@ func retiredCases(t *testing.T) []retiredCase {
 		add(valid("three of seven signers still sit"), 4, state(first.Sign(c.Rounds[2].Header, 0, 1, 2, 3, 4, 5, 6)), false),
 		add(refresh("three of the committee still sit, but only one signed"), 4, round(2), false),
 		add(valid("a later finished epoch, three of whose signers still sit"), 5, round(9), false),
+		{valid("the signers still sit, in other seats"), []proof.HexBytes{reseating.Append(nil)}, round(2).Encode(), false},
 		add(refresh("no signer still sits"), 5, round(2), false),
 		add(refresh("forged by five retired keys"), 5, forged, false),
 		add(valid("a history path"), 5, withPath(round(2), path), false),

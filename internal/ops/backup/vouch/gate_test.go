@@ -245,3 +245,36 @@ func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 		}
 	}
 }
+
+func TestTheNewestRoundOfOneCommitteeIsTaken(t *testing.T) {
+	for newest := 1; newest <= 4; newest++ {
+		w := newWorld(t)
+		w.add(restored, w.latest(2), "certifier-0")
+		for seat := 1; seat <= 4; seat++ {
+			round := 6
+			if seat == newest {
+				round = 9
+			}
+			w.add(proven, w.latest(round), roster.CertifierName(seat))
+		}
+		w.wantRunning("certifier-0", 9)
+	}
+}
+
+// Such an answer may have waited in its sender's queue since before the backup.
+func TestAnAnswerToAnotherRequestDoesNotVouch(t *testing.T) {
+	w := newWorld(t)
+	w.add(restored, w.latest(2), "certifier-0")
+	gate := w.Node("certifier-0").Handler.(*Gate)
+	answerAll := func(id uint64) {
+		for _, peer := range w.Roster.Certifiers()[1:] {
+			answer := w.latest(8)
+			answer.ID = id
+			gate.Handle(peer, &answer)
+		}
+	}
+	answerAll(gate.poll.nonce + 1)
+	w.wantWaiting("certifier-0", "on answers that it did not ask for")
+	answerAll(gate.poll.nonce)
+	w.wantRunning("certifier-0", 8)
+}
