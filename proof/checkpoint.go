@@ -69,6 +69,14 @@ func (h Handover) Append(dst []byte) []byte { return h.Next.Append(h.Checkpoint.
 // ParseHandover reads the binary form. It verifies nothing.
 func ParseHandover(b []byte) (Handover, error) {
 	r := reader{rest: b}
+	h, err := r.handover()
+	if err != nil {
+		return Handover{}, err
+	}
+	return h, r.finish("handover")
+}
+
+func (r *reader) handover() (Handover, error) {
 	c, err := r.checkpoint()
 	if err != nil {
 		return Handover{}, err
@@ -77,5 +85,5 @@ func ParseHandover(b []byte) (Handover, error) {
 	for i := range h.Next {
 		h.Next[i] = PublicKey(r.hash())
 	}
-	return h, r.finish("handover")
+	return h, nil
 }

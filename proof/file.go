@@ -28,6 +28,9 @@ type File struct {
 	StateID    *Hash    `json:"state_id,omitempty"`
 	Checkpoint HexBytes `json:"checkpoint,omitzero"`
 	Spend      *Spend   `json:"spend,omitzero"` // optional: the request that this answers
+	// SpendV2 takes the place of Spend for a spend of the second version. A verifier
+	// that knows only the first ignores it, and still checks the state proof.
+	SpendV2 *SignedSpend `json:"spend_v2,omitzero"`
 
 	Proof HexBytes `json:"proof"` // a state proof, or a Consistency
 }
@@ -54,6 +57,16 @@ func (v *Verifier) StateFile(c Checkpoint, id Hash, stateProof []byte, spend *Sp
 		Version: Version, Kind: KindState, Handovers: v.packHandovers(c.Epoch),
 		StateID: &id, Checkpoint: c.Append(nil), Spend: spend, Proof: append(HexBytes(nil), stateProof...),
 	}
+}
+
+// SpendFile packs the state proof that answers a spend of either version.
+func (v *Verifier) SpendFile(c Checkpoint, stateProof []byte, spend SignedSpend) *File {
+	if spend.Version() == Version {
+		return v.StateFile(c, spend.StateID(), stateProof, (*Spend)(spend.Append(nil)))
+	}
+	f := v.StateFile(c, spend.StateID(), stateProof, nil)
+	f.SpendV2 = &spend
+	return f
 }
 
 // ConsistencyFile packs a consistency proof.
@@ -92,11 +105,15 @@ func LoadFile(path string) (*File, error) { return load(path, ParseFile) }
 // Finding is what a verified proof file shows.
 type Finding struct {
 	Kind       string
-	Checkpoint Checkpoint // the state proof's round, or the later round
-	Answer     Answer     // of a state file
-	Spend      *Spend     // of a state file, if it had one: the owner signed it, for this state
-	From       Header     // of a consistency file: the earlier round
+	Checkpoint Checkpoint   // the state proof's round, or the later round
+	Answer     Answer       // of a state file
+	Signed     *SignedSpend // of a state file, if it had a spend: the owner signed it, for this state
+	Spend      *Spend       // the same, if it is of the first version
+	From       Header       // of a consistency file: the earlier round
 }
+
+// Dead reports whether the file shows that its spend can never be certified. See SignedSpend.Dead.
+func (f *Finding) Dead() bool { return f.Signed != nil && f.Signed.Dead(f.Answer) }
 
 // VerifyFile learns the file's handovers and verifies its proof. A file with no
 // fault but that too many of its signers have retired is ErrNeedsRefresh.
@@ -137,7 +154,7 @@ func (v *Verifier) Claim(f *File) (*Finding, error) {
 	if f.Kind == KindState {
 		return v.stateClaim(f)
 	}
-	if f.StateID != nil || f.Checkpoint != nil || f.Spend != nil {
+	if f.StateID != nil || f.Checkpoint != nil || f.Spend != nil || f.SpendV2 != nil {
 		return nil, invalid("proof file: a consistency file has a state file's fields")
 	}
 	c, err := ParseConsistency(f.Proof)
@@ -166,13 +183,30 @@ func (v *Verifier) stateClaim(f *File) (*Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if f.Spend != nil {
-		if f.Spend.StateID() != answer.ID {
+	spend, err := f.signedSpend()
+	if err != nil {
+		return nil, err
+	}
+	if spend != nil {
+		if spend.StateID() != answer.ID {
 			return nil, invalid("proof file: its spend is of another state")
 		}
-		if err := f.Spend.Verify(c.Network); err != nil {
+		if err := spend.Verify(c.Network); err != nil {
 			return nil, err
 		}
 	}
-	return &Finding{Kind: KindState, Checkpoint: c, Answer: answer, Spend: f.Spend}, nil
+	return &Finding{Kind: KindState, Checkpoint: c, Answer: answer, Signed: spend, Spend: f.Spend}, nil
+}
+
+// signedSpend returns the file's spend, or nil if it has none.
+func (f *File) signedSpend() (*SignedSpend, error) {
+	switch {
+	case f.Spend != nil && f.SpendV2 != nil:
+		return nil, invalid(`proof file: it has both "spend" and "spend_v2"`)
+	case f.Spend != nil:
+		return new(f.Spend.Signed()), f.Spend.CheckFormat()
+	case f.SpendV2 != nil && f.SpendV2.Version() != SpendVersion2:
+		return nil, invalid(`proof file: its "spend_v2" is of the first version`)
+	}
+	return f.SpendV2, nil
 }

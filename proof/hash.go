@@ -8,7 +8,7 @@ import (
 	"fmt"
 )
 
-// Version is the first byte of a spend, a header and a state proof.
+// Version is the first byte of a Spend, a header and a state proof.
 const Version = 1
 
 // The first byte of everything that is hashed with SHA-256. The history tree
@@ -66,9 +66,7 @@ func (h *Hash) SharesPrefix(other *Hash, bits int) bool {
 
 // decodeHex fills dst exactly from hex digits with an optional 0x.
 func decodeHex(dst, text []byte) error {
-	if len(text) >= 2 && text[0] == '0' && (text[1] == 'x' || text[1] == 'X') {
-		text = text[2:]
-	}
+	text = withoutHexPrefix(text)
 	if len(text) != 2*len(dst) {
 		return fmt.Errorf("want %d hex digits, got %d characters", 2*len(dst), len(text))
 	}
@@ -76,6 +74,13 @@ func decodeHex(dst, text []byte) error {
 		return fmt.Errorf("want %d hex digits (0-9, a-f), got %q", 2*len(dst), string(text))
 	}
 	return nil
+}
+
+func withoutHexPrefix(text []byte) []byte {
+	if len(text) >= 2 && text[0] == '0' && (text[1] == 'x' || text[1] == 'X') {
+		return text[2:]
+	}
+	return text
 }
 
 // LeafHash returns the hash of one binding.

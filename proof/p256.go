@@ -19,8 +19,8 @@ const P256KeySize = 1 + p256NumberSize
 
 const (
 	p256NumberSize = 32
-	// p256EvenY starts a compressed point whose y is even.
-	p256EvenY = 2
+	// A compressed point starts with one of these.
+	p256EvenY, p256OddY = 2, 3
 )
 
 // p256Order is n, the number of points on the curve.

@@ -2,11 +2,10 @@ package proof
 
 import (
 	"crypto/ed25519"
-	"crypto/sha256"
 	"encoding/hex"
 )
 
-// SchemeEd25519 is the only signature scheme.
+// SchemeEd25519 marks an Ed25519 owner, the only kind in a Spend.
 const SchemeEd25519 = 1
 
 // The layout of a Spend, after its version and scheme bytes.
@@ -28,18 +27,11 @@ const SpendMessageSize = len(SpendDomain) + 3*HashSize
 //
 //	version(1) scheme(1) owner(32) source(32) payload(32) signature(64)
 //
-// It is kept as bytes so that a batch is one flat slice.
+// That is the first version. A SignedSpend can also have a P-256 owner, or a last round.
 type Spend [SpendSize]byte
 
-// StateID names a state. It covers the owner's key, so nobody else can spend
-// or freeze the state.
-func StateID(owner PublicKey, source Hash) Hash {
-	var b [2 + len(owner) + HashSize]byte
-	b[0], b[1] = StateIDTag, SchemeEd25519
-	copy(b[2:], owner[:])
-	copy(b[2+len(owner):], source[:])
-	return sha256.Sum256(b[:])
-}
+// StateID is Owner.StateID for an Ed25519 key.
+func StateID(owner PublicKey, source Hash) Hash { return owner.Owner().StateID(source) }
 
 // AppendSpendMessage appends the message that an owner signs.
 func AppendSpendMessage(dst []byte, network, stateID, payload Hash) []byte {
@@ -107,11 +99,16 @@ func (s *Spend) Verify(network Hash) error {
 	if err := s.CheckFormat(); err != nil {
 		return err
 	}
-	message := AppendSpendMessage(make([]byte, 0, SpendMessageSize), network, s.StateID(), s.Payload())
-	if !s.Owner().Verify(message, s.Signature()) {
-		return ErrSignature
+	signed := s.Signed()
+	return signed.Verify(network)
+}
+
+// Signed takes the spend apart. One that is malformed gives the zero value, which is too.
+func (s Spend) Signed() SignedSpend {
+	if s.CheckFormat() != nil {
+		return SignedSpend{}
 	}
-	return nil
+	return SignedSpend{Owner: Owner(s[1:]), Source: s.Source(), Payload: s.Payload(), Signature: s.Signature()}
 }
 
 // MarshalText returns lower-case hex digits.

@@ -56,7 +56,7 @@ func exactKeys(data []byte) ([]byte, error) {
 		return nil, err
 	}
 	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool {
-		return strings.ContainsFunc(key, func(c rune) bool { return c != '_' && (c < 'a' || c > 'z') })
+		return strings.ContainsFunc(key, func(c rune) bool { return c != '_' && (c < 'a' || c > 'z') && (c < '0' || c > '9') })
 	})
 	return json.Marshal(fields)
 }

@@ -3,9 +3,13 @@
 package chaintest
 
 import (
+	"crypto"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/sha256"
 	"fmt"
+	"io"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -19,6 +23,33 @@ func Hash(parts ...any) proof.Hash { return sha256.Sum256(fmt.Appendln(nil, part
 func Key(parts ...any) ed25519.PrivateKey {
 	seed := Hash(parts...)
 	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// P256Key returns a P-256 key that depends only on its arguments. So do its
+// signatures, by RFC 6979.
+func P256Key(parts ...any) crypto.Signer {
+	secret := Hash(parts...)
+	secret[0] &= 0x7f // below the group's order
+	key, err := ecdsa.ParseRawPrivateKey(elliptic.P256(), secret[:])
+	if err != nil {
+		panic(err)
+	}
+	return repeatable{key}
+}
+
+type repeatable struct{ *ecdsa.PrivateKey }
+
+func (k repeatable) Sign(_ io.Reader, digest []byte, opts crypto.SignerOpts) ([]byte, error) {
+	return k.PrivateKey.Sign(nil, digest, opts)
+}
+
+// Sign is proof.Sign for the keys of this package, with which it cannot fail.
+func Sign(network proof.Hash, key crypto.Signer, source, payload proof.Hash, lastRound uint64) proof.SignedSpend {
+	spend, err := proof.Sign(network, key, source, payload, lastRound)
+	if err != nil {
+		panic(err)
+	}
+	return spend
 }
 
 // Keys are a committee's private keys, by seat.
