@@ -15,14 +15,24 @@ import (
 
 // Spend sends a spend and waits for its final outcome. Every outcome, Refused
 // and Unknown too, comes with a nil error: the only error is Result.Err.
-func (c *Client) Spend(ctx context.Context, spend proof.Spend) (result Result, err error) {
+func (c *Client) Spend(ctx context.Context, spend proof.Spend) (Result, error) {
+	return c.SpendSigned(ctx, spend.Signed())
+}
+
+// SpendSigned is Spend for a spend of either version.
+func (c *Client) SpendSigned(ctx context.Context, spend proof.SignedSpend) (result Result, err error) {
 	c.call(ctx, c.newSpendCall(&spend, false), &result)
 	return result, result.Err
 }
 
 // Submit is Spend, but returns as soon as the spend is Accepted. Call Spend
 // later for the proof.
-func (c *Client) Submit(ctx context.Context, spend proof.Spend) (result Result, err error) {
+func (c *Client) Submit(ctx context.Context, spend proof.Spend) (Result, error) {
+	return c.SubmitSigned(ctx, spend.Signed())
+}
+
+// SubmitSigned is Submit for a spend of either version.
+func (c *Client) SubmitSigned(ctx context.Context, spend proof.SignedSpend) (result Result, err error) {
 	c.call(ctx, c.newSpendCall(&spend, true), &result)
 	return result, result.Err
 }
@@ -47,12 +57,13 @@ type singleCall struct {
 	returnAccepted bool
 }
 
-func (s *shared) newSpendCall(spend *proof.Spend, returnAccepted bool) *singleCall {
+func (s *shared) newSpendCall(spend *proof.SignedSpend, returnAccepted bool) *singleCall {
 	message := &pb.SpendRequest{
-		Owner:          spend.Owner().String(),
-		Source:         spend.Source().String(),
-		Payload:        spend.Payload().String(),
-		Signature:      hex.EncodeToString(spend[proof.SpendSignatureOffset:]),
+		Owner:          spend.Owner.String(),
+		Source:         spend.Source.String(),
+		Payload:        spend.Payload.String(),
+		Signature:      hex.EncodeToString(spend.Signature[:]),
+		LastRound:      spend.LastRound,
 		ReturnAccepted: returnAccepted,
 	}
 	call := &singleCall{

@@ -199,7 +199,7 @@ func FuzzStreamAnswers(f *testing.F) {
 			}
 		}}}
 		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil, new(caution))}
-		stream.slots = []*slot{{request: request{spend: s.mine, id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
+		stream.slots = []*slot{{request: request{spend: s.mine.Signed(), id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
 		_ = l.readAnswers(offline, message, stream.take) // most messages are errors
 	})
 }

@@ -119,9 +119,9 @@ func (l *link) queue(p *slot) {
 		}
 	}
 	r := &l.request
-	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend[:], nil, 0
+	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend.Append(r.Spend[:0]), nil, 0
 	if p.lookup {
-		r.Spend, r.StateId, r.MinRound = nil, p.id[:], p.minRound
+		r.Spend, r.StateId, r.MinRound = r.Spend[:0], p.id[:], p.minRound
 	}
 	last := &l.unsent[len(l.unsent)-1]
 	*last = last.Append(r)

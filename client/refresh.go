@@ -36,16 +36,58 @@ func (c *Client) refreshState(ctx context.Context, claim *proof.Finding) (*proof
 	if err != nil {
 		return nil, err
 	}
-	if was.Spent && now.Outcome == Unspent {
-		return nil, fmt.Errorf("%w: the state is unspent as of round %d", ErrAnswerDiffers, now.AsOfRound)
+	err = sameAnswer(was, proof.Answer{ID: was.ID, Spent: now.Outcome == Spent, Payload: now.Payload, Round: now.Round, AsOf: now.AsOfRound})
+	if err != nil {
+		return nil, err
 	}
-	if now.Outcome == Spent && (!was.Spent || now.Payload != was.Payload || now.Round != was.Round) {
-		return nil, fmt.Errorf("%w: the state was bound to %v in round %d", ErrAnswerDiffers, now.Payload, now.Round)
+	if claim.Signed != nil {
+		return c.Verifier().SpendFile(*now.Checkpoint, now.Proof, *claim.Signed), nil
 	}
-	if !was.Spent && now.AsOfRound < was.AsOf {
-		return nil, fmt.Errorf("%w: it is as of round %d, and the network's is as of round %d", ErrAnswerDiffers, was.AsOf, now.AsOfRound)
+	return c.Verifier().StateFile(*now.Checkpoint, was.ID, now.Proof, nil), nil
+}
+
+// RefreshBundle is Refresh for a bundle. Every state must have the same answer as before.
+func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.Bundle, error) {
+	if _, err := c.Latest(ctx); err != nil { // which learns every handover
+		return nil, err
 	}
-	return c.Verifier().StateFile(*now.Checkpoint, was.ID, now.Proof, claim.Spend), nil
+	// A verifier of its own, as in Refresh. The bundle may have left handovers out.
+	v := proof.NewVerifier(c.network)
+	if err := v.Learn(c.Verifier().Handovers()...); err != nil {
+		return nil, err
+	}
+	claims, err := v.BundleClaims(old)
+	if err != nil {
+		return nil, err
+	}
+	ids := make([]proof.Hash, len(claims))
+	for i, claim := range claims {
+		ids[i] = claim.ID
+	}
+	bundle, answers, err := c.Prove(ctx, ids, 0)
+	if err != nil {
+		return nil, err
+	}
+	for i, claim := range claims {
+		if err := sameAnswer(claim, answers[i]); err != nil {
+			return nil, fmt.Errorf("state %v: %w", claim.ID, err)
+		}
+	}
+	return bundle, nil
+}
+
+// sameAnswer returns ErrAnswerDiffers unless now shows all that was did.
+func sameAnswer(was, now proof.Answer) error {
+	if was.Spent && !now.Spent {
+		return fmt.Errorf("%w: the state is unspent as of round %d", ErrAnswerDiffers, now.AsOf)
+	}
+	if now.Spent && (!was.Spent || now.Payload != was.Payload || now.Round != was.Round) {
+		return fmt.Errorf("%w: the state was bound to %v in round %d", ErrAnswerDiffers, now.Payload, now.Round)
+	}
+	if !was.Spent && now.AsOf < was.AsOf {
+		return fmt.Errorf("%w: it is as of round %d, and the network's is as of round %d", ErrAnswerDiffers, was.AsOf, now.AsOf)
+	}
+	return nil
 }
 
 func (c *Client) refreshConsistency(ctx context.Context, claim *proof.Finding) (*proof.File, error) {

@@ -25,7 +25,7 @@ const maxReasonBytes = 300
 // streams share it, and so judge answers by the same rules.
 type request struct {
 	lookup   bool
-	spend    proof.Spend
+	spend    proof.SignedSpend
 	id       proof.Hash
 	minRound uint64 // no earlier round can show the state unspent, or the spend expired
 	giveUp   time.Time
@@ -109,7 +109,7 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 		outcome = Spent
 	case r.lookup:
 		outcome = Unspent
-	case answer.Spent && answer.Payload == r.spend.Payload():
+	case answer.Spent && answer.Payload == r.spend.Payload:
 		outcome = Certified
 	case answer.Spent:
 		outcome = Conflict
@@ -121,7 +121,11 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 	*result = r.result(outcome)
 	result.Payload, result.Round, result.AsOfRound = answer.Payload, answer.Round, answer.AsOf
 	result.Proof, result.Checkpoint = a.Proof, &evidence.checkpoint
-	if outcome == Expired {
+	result.Dead = r.spend.Dead(answer)
+	switch {
+	case result.Dead:
+		result.Reason = fmt.Sprintf("its last round, %d, was certified without it, so this signature is dead for good", r.spend.LastRound)
+	case outcome == Expired:
 		result.Reason = "its deadline round was certified without it; send it again"
 	}
 	return nil

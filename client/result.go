@@ -16,8 +16,8 @@ var ErrBadAnswer = errors.New("a gateway's answer does not verify")
 // Outcome is what became of a request.
 type Outcome uint8
 
-// The outcomes. Neither Refused nor Expired cancels a signature: whoever holds
-// the spend can send it again.
+// The outcomes. Neither Refused nor Expired cancels a signature, unless the result
+// is Dead: whoever holds the spend can send it again.
 const (
 	Unknown   Outcome = iota // the spend may have been logged; send the same one again
 	Accepted                 // interim: stored, and to be certified or expired by its Deadline
@@ -44,10 +44,11 @@ const (
 	NoQuorum     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM)    // rounds are paused, or the shard is down
 	Unauthorized = Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED) // a valid access token is needed
 	RateLimited  = Refusal(pb.Refusal_REFUSAL_RATE_LIMITED) // over the caller's rate or quota
+	TooLate      = Refusal(pb.Refusal_REFUSAL_TOO_LATE)     // its last round is under ten rounds away
 )
 
 func (r Refusal) String() string {
-	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited")
+	return nameOf(r, "", "invalid", "overloaded", "full", "no quorum", "unauthorized", "rate limited", "too late")
 }
 
 func nameOf[T ~uint8](value T, names ...string) string {
@@ -80,6 +81,9 @@ type Result struct {
 	// Unproven marks an Expired that has no absence proof, because the shard is
 	// down. The client has checked only that the certified cut stops short of Position.
 	Unproven bool
+	// Dead marks an Expired whose proof is from the spend's last round or later.
+	// This signature can never be certified, and the proof shows that to anyone.
+	Dead bool
 
 	// For Refused and Unknown. Reason is for a person, and may be the gateway's text.
 	Refusal    Refusal

@@ -83,6 +83,12 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 
 // Spend sends a spend. It never blocks.
 func (s *Stream) Spend(tag uint64, spend *proof.Spend) error {
+	signed := spend.Signed()
+	return s.SpendSigned(tag, &signed)
+}
+
+// SpendSigned is Spend for a spend of either version.
+func (s *Stream) SpendSigned(tag uint64, spend *proof.SignedSpend) error {
 	return s.add(tag, &request{spend: *spend, id: spend.StateID(), minRound: s.client.rounds.newest.Load()})
 }
 

@@ -43,15 +43,14 @@ func (g *Gateway) spend(ctx context.Context, from *caller, r *pb.SpendRequest) (
 
 // parseSpend has a frame of its own, so that a waiting call's stack fits in 4 KiB.
 func parseSpend(r *pb.SpendRequest, o *dispatch.Order) error {
-	var (
-		owner           proof.PublicKey
-		source, payload proof.Hash
-		signature       proof.Signature
-	)
-	err := errors.Join(parseField("owner", r.Owner, &owner), parseField("source", r.Source, &source),
-		parseField("payload", r.Payload, &payload), parseField("signature", r.Signature, &signature))
-	o.Spend = proof.NewSpend(owner, source, payload, signature)
-	return err
+	s := proof.SignedSpend{LastRound: r.LastRound}
+	err := errors.Join(parseField("owner", r.Owner, &s.Owner), parseField("source", r.Source, &s.Source),
+		parseField("payload", r.Payload, &s.Payload), parseField("signature", r.Signature, &s.Signature))
+	if err != nil {
+		return err
+	}
+	o.Spend = s
+	return s.CheckFormat()
 }
 
 func (g *Gateway) lookup(ctx context.Context, from *caller, r *pb.LookupRequest) (*pb.Answer, error) {

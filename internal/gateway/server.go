@@ -83,6 +83,7 @@ func (g *Gateway) newDoor() *door {
 	for path, handler := range plain {
 		mux.Handle(path, handler.or(g.guard(calls, selfMetered)))
 	}
+	mux.Handle(keelstonev1connect.GatewayProveProcedure, g.guard(calls, selfMetered))
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, auditing))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))

@@ -138,7 +138,7 @@ func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	var err error
 	switch {
 	case !o.Lookup:
-		o.Spend, err = proof.ParseSpend(r.Spend)
+		o.Spend, err = proof.ParseSignedSpend(r.Spend)
 		o.ID = o.Spend.StateID()
 	case len(r.StateId) != proof.HashSize || len(r.Spend) > 0:
 		err = errors.New("a lookup needs a state_id of 32 bytes, and no spend")

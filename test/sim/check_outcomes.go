@@ -35,7 +35,7 @@ func newCall(h *dispatchHost, e *errand) *call {
 	r := h.run
 	c := &call{host: h, errand: e, hangsUp: never, order: dispatch.Order{Lookup: e.spend == nil, ID: e.id, Born: h.Elapsed()}}
 	if e.spend != nil {
-		c.order.Spend = e.spend.raw
+		c.order.Spend = e.spend.raw.Signed()
 	} else {
 		c.order.MinRound = oneOf(r.Rand(), 0, r.rounds.number(), r.rounds.number()+1)
 	}

@@ -38,8 +38,8 @@ const (
 	Outcome_OUTCOME_CERTIFIED Outcome = 2
 	// The state is bound to another payload. Comes with the proof.
 	Outcome_OUTCOME_CONFLICT Outcome = 3
-	// The deadline round was certified without the spend. Comes with an absence
-	// proof or, while the shard is down, with only the round's cut.
+	// The deadline, or the spend's last round, was certified without it. Comes with
+	// an absence proof or, while the shard is down, with only the round's cut.
 	Outcome_OUTCOME_EXPIRED Outcome = 4
 	// This request logged nothing.
 	Outcome_OUTCOME_REFUSED Outcome = 5
@@ -124,6 +124,9 @@ const (
 	Refusal_REFUSAL_UNAUTHORIZED Refusal = 5
 	// The caller is over its rate or its daily quota.
 	Refusal_REFUSAL_RATE_LIMITED Refusal = 6
+	// The spend's last round is under ten rounds away. Sign a later one. Once that
+	// round has passed, this spend gets the proof that it expired.
+	Refusal_REFUSAL_TOO_LATE Refusal = 7
 )
 
 // Enum value maps for Refusal.
@@ -136,6 +139,7 @@ var (
 		4: "REFUSAL_NO_QUORUM",
 		5: "REFUSAL_UNAUTHORIZED",
 		6: "REFUSAL_RATE_LIMITED",
+		7: "REFUSAL_TOO_LATE",
 	}
 	Refusal_value = map[string]int32{
 		"REFUSAL_UNSPECIFIED":  0,
@@ -145,6 +149,7 @@ var (
 		"REFUSAL_NO_QUORUM":    4,
 		"REFUSAL_UNAUTHORIZED": 5,
 		"REFUSAL_RATE_LIMITED": 6,
+		"REFUSAL_TOO_LATE":     7,
 	}
 )
 
@@ -177,7 +182,7 @@ func (Refusal) EnumDescriptor() ([]byte, []int) {
 
 type SpendRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner's Ed25519 public key, 32 bytes.
+	// The owner's public key: 32 bytes for Ed25519, or 33 for compressed P-256.
 	Owner string `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
 	// The hash of the state being spent.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
@@ -187,8 +192,10 @@ type SpendRequest struct {
 	Signature string `protobuf:"bytes,4,opt,name=signature,proto3" json:"signature,omitempty"`
 	// Return as soon as the spend is accepted. Send it again later for the proof.
 	ReturnAccepted bool `protobuf:"varint,5,opt,name=return_accepted,json=returnAccepted,proto3" json:"return_accepted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last round that may certify the spend, if the owner signed one.
+	LastRound     uint64 `protobuf:"varint,6,opt,name=last_round,json=lastRound,proto3" json:"last_round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SpendRequest) Reset() {
@@ -256,6 +263,13 @@ func (x *SpendRequest) GetReturnAccepted() bool {
 	return false
 }
 
+func (x *SpendRequest) GetLastRound() uint64 {
+	if x != nil {
+		return x.LastRound
+	}
+	return 0
+}
+
 type LookupRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	StateId string                 `protobuf:"bytes,1,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
@@ -309,6 +323,133 @@ func (x *LookupRequest) GetMinRound() uint64 {
 	return 0
 }
 
+type ProveRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each counts as one lookup.
+	StateIds []string `protobuf:"bytes,1,rep,name=state_ids,json=stateIds,proto3" json:"state_ids,omitempty"`
+	// The proofs are from this round or a later one.
+	MinRound uint64 `protobuf:"varint,2,opt,name=min_round,json=minRound,proto3" json:"min_round,omitempty"`
+	// Leave out the handovers that end earlier epochs.
+	FromEpoch     uint32 `protobuf:"varint,3,opt,name=from_epoch,json=fromEpoch,proto3" json:"from_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveRequest) Reset() {
+	*x = ProveRequest{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveRequest) ProtoMessage() {}
+
+func (x *ProveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveRequest.ProtoReflect.Descriptor instead.
+func (*ProveRequest) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ProveRequest) GetStateIds() []string {
+	if x != nil {
+		return x.StateIds
+	}
+	return nil
+}
+
+func (x *ProveRequest) GetMinRound() uint64 {
+	if x != nil {
+		return x.MinRound
+	}
+	return 0
+}
+
+func (x *ProveRequest) GetFromEpoch() uint32 {
+	if x != nil {
+		return x.FromEpoch
+	}
+	return 0
+}
+
+// ProveResponse has either a bundle or a failure.
+type ProveResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The states' proofs, in the order asked, with their checkpoint and handovers.
+	Bundle []byte `protobuf:"bytes,1,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	// The round of the checkpoint.
+	AsOfRound *uint64 `protobuf:"varint,2,opt,name=as_of_round,json=asOfRound,proto3,oneof" json:"as_of_round,omitempty"`
+	// Why one of the lookups was refused.
+	Failure       *Failure `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProveResponse) Reset() {
+	*x = ProveResponse{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProveResponse) ProtoMessage() {}
+
+func (x *ProveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProveResponse.ProtoReflect.Descriptor instead.
+func (*ProveResponse) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ProveResponse) GetBundle() []byte {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *ProveResponse) GetAsOfRound() uint64 {
+	if x != nil && x.AsOfRound != nil {
+		return *x.AsOfRound
+	}
+	return 0
+}
+
+func (x *ProveResponse) GetFailure() *Failure {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
 // Answer is the outcome of a single call.
 type Answer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -334,7 +475,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[2]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -346,7 +487,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[2]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -359,7 +500,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{2}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Answer) GetOutcome() Outcome {
@@ -439,7 +580,7 @@ type Acceptance struct {
 
 func (x *Acceptance) Reset() {
 	*x = Acceptance{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[3]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -451,7 +592,7 @@ func (x *Acceptance) String() string {
 func (*Acceptance) ProtoMessage() {}
 
 func (x *Acceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[3]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -464,7 +605,7 @@ func (x *Acceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Acceptance.ProtoReflect.Descriptor instead.
 func (*Acceptance) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{3}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Acceptance) GetShard() uint32 {
@@ -515,7 +656,7 @@ type Failure struct {
 
 func (x *Failure) Reset() {
 	*x = Failure{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[4]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +668,7 @@ func (x *Failure) String() string {
 func (*Failure) ProtoMessage() {}
 
 func (x *Failure) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[4]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +681,7 @@ func (x *Failure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Failure.ProtoReflect.Descriptor instead.
 func (*Failure) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{4}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Failure) GetRefusal() Refusal {
@@ -593,7 +734,7 @@ type ShardCut struct {
 
 func (x *ShardCut) Reset() {
 	*x = ShardCut{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[5]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +746,7 @@ func (x *ShardCut) String() string {
 func (*ShardCut) ProtoMessage() {}
 
 func (x *ShardCut) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[5]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +759,7 @@ func (x *ShardCut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardCut.ProtoReflect.Descriptor instead.
 func (*ShardCut) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{5}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShardCut) GetShard() uint32 {
@@ -665,7 +806,7 @@ type ExchangeRequest struct {
 
 func (x *ExchangeRequest) Reset() {
 	*x = ExchangeRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[6]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -677,7 +818,7 @@ func (x *ExchangeRequest) String() string {
 func (*ExchangeRequest) ProtoMessage() {}
 
 func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[6]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -690,7 +831,7 @@ func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{6}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ExchangeRequest) GetRequests() []*StreamRequest {
@@ -705,7 +846,7 @@ type StreamRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the client, and repeated in the answers.
 	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
-	// A spend in its binary form, 162 bytes.
+	// A spend in its binary form, 162 or 170 bytes.
 	Spend []byte `protobuf:"bytes,2,opt,name=spend,proto3" json:"spend,omitempty"`
 	// 32 bytes.
 	StateId []byte `protobuf:"bytes,3,opt,name=state_id,json=stateId,proto3" json:"state_id,omitempty"`
@@ -717,7 +858,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[7]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -729,7 +870,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[7]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -742,7 +883,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{7}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StreamRequest) GetTag() uint64 {
@@ -783,7 +924,7 @@ type ExchangeResponse struct {
 
 func (x *ExchangeResponse) Reset() {
 	*x = ExchangeResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[8]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +936,7 @@ func (x *ExchangeResponse) String() string {
 func (*ExchangeResponse) ProtoMessage() {}
 
 func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[8]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +949,7 @@ func (x *ExchangeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{8}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExchangeResponse) GetAnswers() []*StreamAnswer {
@@ -838,7 +979,7 @@ type StreamAnswer struct {
 
 func (x *StreamAnswer) Reset() {
 	*x = StreamAnswer{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[9]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +991,7 @@ func (x *StreamAnswer) String() string {
 func (*StreamAnswer) ProtoMessage() {}
 
 func (x *StreamAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[9]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +1004,7 @@ func (x *StreamAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamAnswer.ProtoReflect.Descriptor instead.
 func (*StreamAnswer) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{9}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StreamAnswer) GetTag() uint64 {
@@ -923,7 +1064,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[10]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -935,7 +1076,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[10]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -948,7 +1089,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{10}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{12}
 }
 
 type StatusResponse struct {
@@ -970,7 +1111,7 @@ type StatusResponse struct {
 
 func (x *StatusResponse) Reset() {
 	*x = StatusResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[11]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1123,7 @@ func (x *StatusResponse) String() string {
 func (*StatusResponse) ProtoMessage() {}
 
 func (x *StatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[11]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1136,7 @@ func (x *StatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusResponse.ProtoReflect.Descriptor instead.
 func (*StatusResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{11}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusResponse) GetNetwork() string {
@@ -1063,7 +1204,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[12]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1216,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[12]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1229,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{12}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Node) GetName() string {
@@ -1157,7 +1298,7 @@ type GetRoundRequest struct {
 
 func (x *GetRoundRequest) Reset() {
 	*x = GetRoundRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[13]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1310,7 @@ func (x *GetRoundRequest) String() string {
 func (*GetRoundRequest) ProtoMessage() {}
 
 func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[13]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1323,7 @@ func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{13}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetRoundRequest) GetRound() uint64 {
@@ -1202,7 +1343,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1355,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1368,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *WatchRoundsRequest) GetFrom() uint64 {
@@ -1259,7 +1400,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1271,7 +1412,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1284,7 +1425,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Round) GetRound() uint64 {
@@ -1360,7 +1501,7 @@ type GetHandoversRequest struct {
 
 func (x *GetHandoversRequest) Reset() {
 	*x = GetHandoversRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1513,7 @@ func (x *GetHandoversRequest) String() string {
 func (*GetHandoversRequest) ProtoMessage() {}
 
 func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1526,7 @@ func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetHandoversRequest) GetFromEpoch() uint32 {
@@ -1405,7 +1546,7 @@ type GetHandoversResponse struct {
 
 func (x *GetHandoversResponse) Reset() {
 	*x = GetHandoversResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1558,7 @@ func (x *GetHandoversResponse) String() string {
 func (*GetHandoversResponse) ProtoMessage() {}
 
 func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1571,7 @@ func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversResponse.ProtoReflect.Descriptor instead.
 func (*GetHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHandoversResponse) GetHandovers() [][]byte {
@@ -1450,7 +1591,7 @@ type ConsistencyRequest struct {
 
 func (x *ConsistencyRequest) Reset() {
 	*x = ConsistencyRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1603,7 @@ func (x *ConsistencyRequest) String() string {
 func (*ConsistencyRequest) ProtoMessage() {}
 
 func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1616,7 @@ func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*ConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ConsistencyRequest) GetFrom() uint64 {
@@ -1506,7 +1647,7 @@ type ConsistencyResponse struct {
 
 func (x *ConsistencyResponse) Reset() {
 	*x = ConsistencyResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1518,7 +1659,7 @@ func (x *ConsistencyResponse) String() string {
 func (*ConsistencyResponse) ProtoMessage() {}
 
 func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1531,7 +1672,7 @@ func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*ConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConsistencyResponse) GetFrom() uint64 {
@@ -1581,7 +1722,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1734,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1747,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *AuditRequest) GetFrom() uint64 {
@@ -1640,7 +1781,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1652,7 +1793,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1665,7 +1806,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditResponse) GetPage() []byte {
@@ -1679,16 +1820,28 @@ var File_keelstone_v1_keelstone_proto protoreflect.FileDescriptor
 
 const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\n" +
-	"\x1ckeelstone/v1/keelstone.proto\x12\fkeelstone.v1\"\x9d\x01\n" +
+	"\x1ckeelstone/v1/keelstone.proto\x12\fkeelstone.v1\"\xbc\x01\n" +
 	"\fSpendRequest\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x18\n" +
 	"\apayload\x18\x03 \x01(\tR\apayload\x12\x1c\n" +
 	"\tsignature\x18\x04 \x01(\tR\tsignature\x12'\n" +
-	"\x0freturn_accepted\x18\x05 \x01(\bR\x0ereturnAccepted\"G\n" +
+	"\x0freturn_accepted\x18\x05 \x01(\bR\x0ereturnAccepted\x12\x1d\n" +
+	"\n" +
+	"last_round\x18\x06 \x01(\x04R\tlastRound\"G\n" +
 	"\rLookupRequest\x12\x19\n" +
 	"\bstate_id\x18\x01 \x01(\tR\astateId\x12\x1b\n" +
-	"\tmin_round\x18\x02 \x01(\x04R\bminRound\"\xe9\x02\n" +
+	"\tmin_round\x18\x02 \x01(\x04R\bminRound\"g\n" +
+	"\fProveRequest\x12\x1b\n" +
+	"\tstate_ids\x18\x01 \x03(\tR\bstateIds\x12\x1b\n" +
+	"\tmin_round\x18\x02 \x01(\x04R\bminRound\x12\x1d\n" +
+	"\n" +
+	"from_epoch\x18\x03 \x01(\rR\tfromEpoch\"\x8d\x01\n" +
+	"\rProveResponse\x12\x16\n" +
+	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12#\n" +
+	"\vas_of_round\x18\x02 \x01(\x04H\x00R\tasOfRound\x88\x01\x01\x12/\n" +
+	"\afailure\x18\x03 \x01(\v2\x15.keelstone.v1.FailureR\afailureB\x0e\n" +
+	"\f_as_of_round\"\xe9\x02\n" +
 	"\x06Answer\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\tR\astateId\x12\x18\n" +
@@ -1809,7 +1962,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x0fOUTCOME_UNKNOWN\x10\x06\x12\x11\n" +
 	"\rOUTCOME_SPENT\x10\a\x12\x13\n" +
 	"\x0fOUTCOME_UNSPENT\x10\b\x12\x11\n" +
-	"\rOUTCOME_PROOF\x10\t*\xac\x01\n" +
+	"\rOUTCOME_PROOF\x10\t*\xc2\x01\n" +
 	"\aRefusal\x12\x17\n" +
 	"\x13REFUSAL_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREFUSAL_INVALID\x10\x01\x12\x16\n" +
@@ -1817,10 +1970,12 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\fREFUSAL_FULL\x10\x03\x12\x15\n" +
 	"\x11REFUSAL_NO_QUORUM\x10\x04\x12\x18\n" +
 	"\x14REFUSAL_UNAUTHORIZED\x10\x05\x12\x18\n" +
-	"\x14REFUSAL_RATE_LIMITED\x10\x062\xaa\x05\n" +
+	"\x14REFUSAL_RATE_LIMITED\x10\x06\x12\x14\n" +
+	"\x10REFUSAL_TOO_LATE\x10\a2\xf1\x05\n" +
 	"\aGateway\x12>\n" +
 	"\x05Spend\x12\x1a.keelstone.v1.SpendRequest\x1a\x14.keelstone.v1.Answer\"\x03\x90\x02\x02\x12@\n" +
-	"\x06Lookup\x12\x1b.keelstone.v1.LookupRequest\x1a\x14.keelstone.v1.Answer\"\x03\x90\x02\x01\x12M\n" +
+	"\x06Lookup\x12\x1b.keelstone.v1.LookupRequest\x1a\x14.keelstone.v1.Answer\"\x03\x90\x02\x01\x12E\n" +
+	"\x05Prove\x12\x1a.keelstone.v1.ProveRequest\x1a\x1b.keelstone.v1.ProveResponse\"\x03\x90\x02\x01\x12M\n" +
 	"\bExchange\x12\x1d.keelstone.v1.ExchangeRequest\x1a\x1e.keelstone.v1.ExchangeResponse(\x010\x01\x12H\n" +
 	"\x06Status\x12\x1b.keelstone.v1.StatusRequest\x1a\x1c.keelstone.v1.StatusResponse\"\x03\x90\x02\x01\x12C\n" +
 	"\bGetRound\x12\x1d.keelstone.v1.GetRoundRequest\x1a\x13.keelstone.v1.Round\"\x03\x90\x02\x01\x12F\n" +
@@ -1842,70 +1997,75 @@ func file_keelstone_v1_keelstone_proto_rawDescGZIP() []byte {
 }
 
 var file_keelstone_v1_keelstone_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: keelstone.v1.Outcome
 	(Refusal)(0),                 // 1: keelstone.v1.Refusal
 	(*SpendRequest)(nil),         // 2: keelstone.v1.SpendRequest
 	(*LookupRequest)(nil),        // 3: keelstone.v1.LookupRequest
-	(*Answer)(nil),               // 4: keelstone.v1.Answer
-	(*Acceptance)(nil),           // 5: keelstone.v1.Acceptance
-	(*Failure)(nil),              // 6: keelstone.v1.Failure
-	(*ShardCut)(nil),             // 7: keelstone.v1.ShardCut
-	(*ExchangeRequest)(nil),      // 8: keelstone.v1.ExchangeRequest
-	(*StreamRequest)(nil),        // 9: keelstone.v1.StreamRequest
-	(*ExchangeResponse)(nil),     // 10: keelstone.v1.ExchangeResponse
-	(*StreamAnswer)(nil),         // 11: keelstone.v1.StreamAnswer
-	(*StatusRequest)(nil),        // 12: keelstone.v1.StatusRequest
-	(*StatusResponse)(nil),       // 13: keelstone.v1.StatusResponse
-	(*Node)(nil),                 // 14: keelstone.v1.Node
-	(*GetRoundRequest)(nil),      // 15: keelstone.v1.GetRoundRequest
-	(*WatchRoundsRequest)(nil),   // 16: keelstone.v1.WatchRoundsRequest
-	(*Round)(nil),                // 17: keelstone.v1.Round
-	(*GetHandoversRequest)(nil),  // 18: keelstone.v1.GetHandoversRequest
-	(*GetHandoversResponse)(nil), // 19: keelstone.v1.GetHandoversResponse
-	(*ConsistencyRequest)(nil),   // 20: keelstone.v1.ConsistencyRequest
-	(*ConsistencyResponse)(nil),  // 21: keelstone.v1.ConsistencyResponse
-	(*AuditRequest)(nil),         // 22: keelstone.v1.AuditRequest
-	(*AuditResponse)(nil),        // 23: keelstone.v1.AuditResponse
+	(*ProveRequest)(nil),         // 4: keelstone.v1.ProveRequest
+	(*ProveResponse)(nil),        // 5: keelstone.v1.ProveResponse
+	(*Answer)(nil),               // 6: keelstone.v1.Answer
+	(*Acceptance)(nil),           // 7: keelstone.v1.Acceptance
+	(*Failure)(nil),              // 8: keelstone.v1.Failure
+	(*ShardCut)(nil),             // 9: keelstone.v1.ShardCut
+	(*ExchangeRequest)(nil),      // 10: keelstone.v1.ExchangeRequest
+	(*StreamRequest)(nil),        // 11: keelstone.v1.StreamRequest
+	(*ExchangeResponse)(nil),     // 12: keelstone.v1.ExchangeResponse
+	(*StreamAnswer)(nil),         // 13: keelstone.v1.StreamAnswer
+	(*StatusRequest)(nil),        // 14: keelstone.v1.StatusRequest
+	(*StatusResponse)(nil),       // 15: keelstone.v1.StatusResponse
+	(*Node)(nil),                 // 16: keelstone.v1.Node
+	(*GetRoundRequest)(nil),      // 17: keelstone.v1.GetRoundRequest
+	(*WatchRoundsRequest)(nil),   // 18: keelstone.v1.WatchRoundsRequest
+	(*Round)(nil),                // 19: keelstone.v1.Round
+	(*GetHandoversRequest)(nil),  // 20: keelstone.v1.GetHandoversRequest
+	(*GetHandoversResponse)(nil), // 21: keelstone.v1.GetHandoversResponse
+	(*ConsistencyRequest)(nil),   // 22: keelstone.v1.ConsistencyRequest
+	(*ConsistencyResponse)(nil),  // 23: keelstone.v1.ConsistencyResponse
+	(*AuditRequest)(nil),         // 24: keelstone.v1.AuditRequest
+	(*AuditResponse)(nil),        // 25: keelstone.v1.AuditResponse
 }
 var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
-	0,  // 0: keelstone.v1.Answer.outcome:type_name -> keelstone.v1.Outcome
-	5,  // 1: keelstone.v1.Answer.acceptance:type_name -> keelstone.v1.Acceptance
-	6,  // 2: keelstone.v1.Answer.failure:type_name -> keelstone.v1.Failure
-	1,  // 3: keelstone.v1.Failure.refusal:type_name -> keelstone.v1.Refusal
-	7,  // 4: keelstone.v1.Failure.cut:type_name -> keelstone.v1.ShardCut
-	9,  // 5: keelstone.v1.ExchangeRequest.requests:type_name -> keelstone.v1.StreamRequest
-	11, // 6: keelstone.v1.ExchangeResponse.answers:type_name -> keelstone.v1.StreamAnswer
-	0,  // 7: keelstone.v1.StreamAnswer.outcome:type_name -> keelstone.v1.Outcome
-	5,  // 8: keelstone.v1.StreamAnswer.acceptance:type_name -> keelstone.v1.Acceptance
-	6,  // 9: keelstone.v1.StreamAnswer.failure:type_name -> keelstone.v1.Failure
-	17, // 10: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
-	14, // 11: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
-	7,  // 12: keelstone.v1.StatusResponse.cut:type_name -> keelstone.v1.ShardCut
-	2,  // 13: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
-	3,  // 14: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
-	8,  // 15: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
-	12, // 16: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
-	15, // 17: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
-	16, // 18: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
-	18, // 19: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
-	20, // 20: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
-	22, // 21: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
-	4,  // 22: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
-	4,  // 23: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
-	10, // 24: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
-	13, // 25: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
-	17, // 26: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
-	17, // 27: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
-	19, // 28: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
-	21, // 29: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
-	23, // 30: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
-	22, // [22:31] is the sub-list for method output_type
-	13, // [13:22] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: keelstone.v1.ProveResponse.failure:type_name -> keelstone.v1.Failure
+	0,  // 1: keelstone.v1.Answer.outcome:type_name -> keelstone.v1.Outcome
+	7,  // 2: keelstone.v1.Answer.acceptance:type_name -> keelstone.v1.Acceptance
+	8,  // 3: keelstone.v1.Answer.failure:type_name -> keelstone.v1.Failure
+	1,  // 4: keelstone.v1.Failure.refusal:type_name -> keelstone.v1.Refusal
+	9,  // 5: keelstone.v1.Failure.cut:type_name -> keelstone.v1.ShardCut
+	11, // 6: keelstone.v1.ExchangeRequest.requests:type_name -> keelstone.v1.StreamRequest
+	13, // 7: keelstone.v1.ExchangeResponse.answers:type_name -> keelstone.v1.StreamAnswer
+	0,  // 8: keelstone.v1.StreamAnswer.outcome:type_name -> keelstone.v1.Outcome
+	7,  // 9: keelstone.v1.StreamAnswer.acceptance:type_name -> keelstone.v1.Acceptance
+	8,  // 10: keelstone.v1.StreamAnswer.failure:type_name -> keelstone.v1.Failure
+	19, // 11: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
+	16, // 12: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
+	9,  // 13: keelstone.v1.StatusResponse.cut:type_name -> keelstone.v1.ShardCut
+	2,  // 14: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
+	3,  // 15: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
+	4,  // 16: keelstone.v1.Gateway.Prove:input_type -> keelstone.v1.ProveRequest
+	10, // 17: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
+	14, // 18: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
+	17, // 19: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
+	18, // 20: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
+	20, // 21: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
+	22, // 22: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
+	24, // 23: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
+	6,  // 24: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
+	6,  // 25: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
+	5,  // 26: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
+	12, // 27: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
+	15, // 28: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
+	19, // 29: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
+	19, // 30: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
+	21, // 31: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
+	23, // 32: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
+	25, // 33: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
+	24, // [24:34] is the sub-list for method output_type
+	14, // [14:24] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_keelstone_v1_keelstone_proto_init() }
@@ -1913,16 +2073,17 @@ func file_keelstone_v1_keelstone_proto_init() {
 	if File_keelstone_v1_keelstone_proto != nil {
 		return
 	}
-	file_keelstone_v1_keelstone_proto_msgTypes[2].OneofWrappers = []any{}
-	file_keelstone_v1_keelstone_proto_msgTypes[13].OneofWrappers = []any{}
-	file_keelstone_v1_keelstone_proto_msgTypes[14].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[3].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[4].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[15].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelstone_v1_keelstone_proto_rawDesc), len(file_keelstone_v1_keelstone_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

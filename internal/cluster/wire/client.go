@@ -51,7 +51,7 @@ const (
 	Accepted Kind = iota + 1 // interim; the body is read with ParseAccepted
 	Bound                    // a state proof: the state is bound to this spend's payload
 	Conflict                 // a state proof: it is bound to another
-	Expired                  // a state proof: unspent, at or after the spend's deadline
+	Expired                  // a state proof: unspent, at or after the spend's deadline or last round
 	Proof                    // a state proof, for a lookup
 	Pending                  // Proof, from a leader that had a spend of the state logged and undecided when it was asked
 	Refused                  // this submission logged nothing; the body is one Reason byte
@@ -68,6 +68,7 @@ const (
 	Overloaded                   // more than can be certified in time, or too many disk reads
 	Full                         // out of memory or disk
 	NoQuorum                     // rounds are paused
+	TooLate                      // the spend's last round is before the deadline that it would get
 )
 
 // Answer is one record of Answers.Data.

@@ -106,7 +106,7 @@ func (d *Dispatcher) takeProbe(r *request, a wire.Answer, evidence *Round) {
 		return
 	case !state.Spent:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
-	case state.Payload == r.Spend.Payload():
+	case state.Payload == r.Spend.Payload:
 		proved.Outcome = pb.Outcome_OUTCOME_CERTIFIED
 	default:
 		proved.Outcome = pb.Outcome_OUTCOME_CONFLICT

@@ -13,6 +13,7 @@ var (
 	noQuorum   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: rounds are paused; try again shortly")
 	shardDown  = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
 	notYet     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
+	tooLate    = Refusal(pb.Refusal_REFUSAL_TOO_LATE, 1000, "the spend's last round is under ten rounds away; sign it again with a later one")
 	noAnswer   = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
 )
 
@@ -33,6 +34,8 @@ func ShardRefusal(reason wire.Reason) *pb.Failure {
 		return Overloaded
 	case wire.Full:
 		return full
+	case wire.TooLate:
+		return tooLate
 	}
 	return noQuorum
 }

@@ -10,7 +10,7 @@ import (
 // Order is what a client asked for.
 type Order struct {
 	Lookup    bool
-	Spend     proof.Spend // unless it is a lookup
+	Spend     proof.SignedSpend // unless it is a lookup
 	ID        proof.Hash
 	MinRound  uint64 // of a lookup
 	ClientTag uint64 // comes back with each reply

@@ -100,8 +100,13 @@ func (d *Dispatcher) leaderless(rt *route) bool {
 	return !rt.spends.open() && d.now-rt.leaderSeen > electionWait
 }
 
+// unsupported keeps a spend that the shards cannot read from spoiling its batch.
+var unsupported = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "this network takes only spends of the first version")
+
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
+	case r.Spend.Version() != 1:
+		d.giveUp(r, unsupported)
 	case d.now-r.Born > d.timing.UnacceptedLife || d.leaderless(rt):
 		d.giveUp(r, shardDown)
 	case d.turnedAway(r, &rt.spends):

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // route is the way to one shard.
@@ -70,7 +71,7 @@ func (d *Dispatcher) aim(p *pipe, to target) (moved bool) {
 
 // send starts a new try.
 func (d *Dispatcher) send(r *request, rt *route) {
-	p, body := &rt.spends, r.Spend[:]
+	p, body := &rt.spends, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize))
 	if r.Lookup {
 		p, body = &rt.lookups, r.ID[:]
 	}

@@ -68,6 +68,9 @@ type Config struct {
 	Unruly       float64  // share of the fresh spends whose clients do not wait quietly
 	UnrulyHabits []string // default: all
 
+	// P256Share is the share of owners whose keys are P-256.
+	P256Share float64
+
 	History       io.Writer // gets JSON Lines, if set
 	HistoryProofs bool      // puts each proof in the history
 
@@ -93,6 +96,8 @@ func (c Config) Check() error {
 		return errors.New("--hostile must be from 0 to 0.9")
 	case c.Hostile == 0 && len(c.HostileKinds) > 0:
 		return errors.New("--hostile-kinds needs --hostile, such as --hostile 0.1")
+	case !(c.P256Share >= 0 && c.P256Share <= 1):
+		return errors.New("--p256-share must be from 0 to 1")
 	case !(c.Unruly >= 0 && c.Unruly <= 1):
 		return errors.New("--unruly must be from 0 to 1")
 	case c.Unruly == 0 && len(c.UnrulyHabits) > 0:

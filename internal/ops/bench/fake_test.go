@@ -28,7 +28,7 @@ type fake struct {
 	checkpoint  *proof.Checkpoint
 	leaves      map[proof.Hash]proof.Leaf
 	waiting     []func()
-	owners      map[proof.PublicKey]int
+	owners      map[proof.Owner]int
 	connections []*fakeConnection
 }
 
@@ -36,7 +36,7 @@ func newFake() *fake {
 	f := &fake{
 		network:    &proof.Network{ID: proof.Hash{1}, Generated: proof.Generated{Leaves: 1000, Seed: 7}},
 		checkpoint: &proof.Checkpoint{Header: proof.Header{Round: 3, Leaves: 1000}},
-		leaves:     map[proof.Hash]proof.Leaf{}, owners: map[proof.PublicKey]int{},
+		leaves:     map[proof.Hash]proof.Leaf{}, owners: map[proof.Owner]int{},
 	}
 	for i := range f.network.Generated.Leaves {
 		leaf := genesis.Generated(f.network.Generated).Leaf(i)
@@ -122,15 +122,15 @@ type fakeConnection struct {
 	requests int
 }
 
-func (c *fakeConnection) Spend(tag uint64, spend *proof.Spend) error {
+func (c *fakeConnection) SpendSigned(tag uint64, spend *proof.SignedSpend) error {
 	id, valid := []proof.Hash{spend.StateID()}, []bool{true}
 	if c.signatures {
-		sigcheck.Spends(c.network.ID, spend[:], id, valid)
+		sigcheck.Spends(c.network.ID, spend.Append(nil), id, valid)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.requests++
-	c.owners[spend.Owner()]++
+	c.owners[spend.Owner]++
 	if !valid[0] {
 		c.finish(client.Result{Tag: tag, StateID: id[0], Outcome: client.Refused, Refusal: client.Invalid})
 		return nil
@@ -138,7 +138,7 @@ func (c *fakeConnection) Spend(tag uint64, spend *proof.Spend) error {
 	if c.options.Interim {
 		c.options.OnResult(&client.Result{Tag: tag, StateID: id[0], Outcome: client.Accepted, Deadline: c.checkpoint.Round + 10})
 	}
-	payload := spend.Payload()
+	payload := spend.Payload
 	c.open[tag] = true
 	c.waiting = append(c.waiting, func() {
 		if _, spent := c.leaves[id[0]]; !spent {

@@ -109,8 +109,8 @@ func (h *history) sent(now time.Duration, q *request, connection int, call bool)
 		l.number("min_round", q.round)
 	} else {
 		id = q.spend.StateID()
-		l.hex("payload", q.spend[proof.SpendPayloadOffset:proof.SpendSignatureOffset])
-		l.hex("spend", q.spend[:])
+		l.hex("payload", q.spend.Payload[:])
+		l.hex("spend", q.spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 	}
 	l.hex("state_id", id[:])
 	h.write(l)

@@ -36,7 +36,7 @@ func (r *run) planHostile(ctx context.Context, newRand func() *rand.Rand) ([]pla
 			return nil, fmt.Errorf("hostile kind %q: %w", k, err)
 		}
 		for _, count := range shares(r.count(rate), rate/hostileLaneRate) {
-			times, makeSpend := newArrivals(newRand(), count, r.Duration), newMaker(newSigner(r.Network.ID))
+			times, makeSpend := newArrivals(newRand(), count, r.Duration), newMaker(newSigner(r.Network.ID).withP256(r.P256Share))
 			planners = append(planners, func(q *request) bool {
 				if times.next == never {
 					return false
@@ -94,7 +94,7 @@ func (r *run) prepare(ctx context.Context, k kind, count uint64) (func(*signer) 
 func forge(s *signer) maker {
 	return func(q *request) {
 		q.spend = s.signNew()
-		q.spend[proof.SpendSignatureOffset-1] ^= 1
+		q.spend.Payload[proof.HashSize-1] ^= 1
 	}
 }
 
@@ -105,7 +105,7 @@ func replay(s *signer) maker {
 	return func(q *request) {
 		if len(originals) == 0 || q.at < replayAge && len(originals) < maxOriginals {
 			q.spend = s.signNew()
-			q.contest = &contest{payloads: []proof.Hash{q.spend.Payload()}}
+			q.contest = &contest{payloads: []proof.Hash{q.spend.Payload}}
 			originals = append(originals, *q)
 			return
 		}

@@ -14,7 +14,7 @@ import (
 // request is one thing to send.
 type request struct {
 	expectation
-	spend proof.Spend
+	spend proof.SignedSpend
 	id    proof.Hash // of a lookup
 	habit kind       // what a fresh spend's client sends while it has no proof; fresh for nothing
 }
@@ -67,7 +67,7 @@ type mix struct {
 
 func newMix(c Config, rng *rand.Rand, spends uint64, busy []keyPair) *mix {
 	return &mix{
-		rng: rng, signer: newSigner(c.Network.ID), busy: busy, generated: genesis.Generated(c.Network.Generated),
+		rng: rng, signer: newSigner(c.Network.ID).withP256(c.P256Share), busy: busy, generated: genesis.Generated(c.Network.Generated),
 		spends:  newArrivals(rng, spends, c.Duration),
 		lookups: newArrivals(rng, uint64(math.Round(lookupShare*float64(spends))), c.Duration),
 		unruly:  c.Unruly, habits: c.habits(),
@@ -95,7 +95,7 @@ func (m *mix) planSpend(r *request) {
 	if m.rng.Float64() < busyShare {
 		owner = m.busy[m.rng.IntN(1+m.rng.IntN(len(m.busy)))] // the first few are the busiest
 	} else {
-		owner = m.signer.newPair()
+		owner = m.signer.newOwner()
 	}
 	source := m.signer.newHash()
 	*r = request{expectation: expectation{kind: fresh, at: m.spends.take()}, spend: m.signer.sign(&owner, source)}
@@ -108,21 +108,21 @@ func (m *mix) planSpend(r *request) {
 	if !retried && !raced && r.habit == fresh {
 		return
 	}
-	r.contest = &contest{payloads: []proof.Hash{r.spend.Payload()}}
+	r.contest = &contest{payloads: []proof.Hash{r.spend.Payload}}
 	if retried {
 		m.follow(r, retry, time.Duration(m.rng.Int64N(int64(maxRetryDelay))), r.spend)
 	}
 	if raced {
 		for range 1 + m.rng.IntN(maxRivals) {
 			spend := m.signer.sign(&owner, source)
-			r.contest.payloads = append(r.contest.payloads, spend.Payload())
+			r.contest.payloads = append(r.contest.payloads, spend.Payload)
 			m.follow(r, rival, time.Duration(m.rng.ExpFloat64()*float64(meanRivalDelay)), spend)
 		}
 	}
 }
 
 // follow plans another spend of first's state, unless the run will be over.
-func (m *mix) follow(first *request, k kind, delay time.Duration, spend proof.Spend) {
+func (m *mix) follow(first *request, k kind, delay time.Duration, spend proof.SignedSpend) {
 	if at := first.at + delay; at < m.spends.end {
 		heap.Push(&m.later, &request{expectation: expectation{kind: k, at: at, contest: first.contest}, spend: spend})
 	}

@@ -87,9 +87,9 @@ func (r *run) now() time.Duration { return time.Since(r.start) }
 func (r *run) startLanes(ctx context.Context) ([]*lane, error) {
 	seeds := rand.New(rand.NewPCG(r.Seed, 0))
 	newRand := func() *rand.Rand { return rand.New(rand.NewPCG(seeds.Uint64(), seeds.Uint64())) }
-	owners, busy := newSigner(r.Network.ID), make([]keyPair, busyOwners)
+	owners, busy := newSigner(r.Network.ID).withP256(r.P256Share), make([]keyPair, busyOwners)
 	for i := range busy {
-		busy[i] = owners.newPair()
+		busy[i] = owners.newOwner()
 	}
 	var lanes []*lane
 	for _, spends := range shares(r.count(r.Rate), r.Rate/laneRate) {
@@ -200,7 +200,7 @@ func (r *run) sendOn(conn *connection, q *request) {
 	if q.kind.isLookup() {
 		err = conn.Lookup(tag, q.id, q.round)
 	} else {
-		err = conn.Spend(tag, &q.spend)
+		err = conn.SpendSigned(tag, &q.spend)
 	}
 	if err != nil {
 		conn.recall(tag, true)

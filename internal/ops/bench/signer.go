@@ -15,6 +15,7 @@ import (
 type keyPair struct {
 	secret edwards25519.Scalar
 	public proof.PublicKey
+	p256   *p256Pair // of a P-256 owner, in place of the rest
 }
 
 // pairBatch key pairs share one field inversion.
@@ -33,6 +34,9 @@ type signer struct {
 	pairs       [pairBatch]keyPair
 	left        int // unused pairs
 	unique      proof.Hash
+
+	p256                *p256Walk
+	p256Share, p256Owed float64 // each owner adds the share, and one that makes a whole is P-256
 }
 
 func newSigner(network proof.Hash) *signer {
@@ -40,6 +44,22 @@ func newSigner(network proof.Hash) *signer {
 	s.point = new(edwards25519.Point).ScalarBaseMult(s.secret)
 	s.step = new(edwards25519.Point).ScalarBaseMult(s.secretStep)
 	return s
+}
+
+// withP256 makes a share of the signer's owners P-256.
+func (s *signer) withP256(share float64) *signer {
+	s.p256, s.p256Share, s.p256Owed = newP256Walk(), share, float64(randomHash()[0])/256
+	return s
+}
+
+// newOwner returns an unused key of either scheme.
+func (s *signer) newOwner() keyPair {
+	s.p256Owed += s.p256Share
+	if s.p256Owed < 1 {
+		return s.newPair()
+	}
+	s.p256Owed--
+	return keyPair{p256: s.p256.next()}
 }
 
 func randomHash() (h proof.Hash) {
@@ -97,7 +117,12 @@ func (s *signer) refill() {
 }
 
 // sign spends owner's state source to a new payload.
-func (s *signer) sign(owner *keyPair, source proof.Hash) proof.Spend {
+func (s *signer) sign(owner *keyPair, source proof.Hash) proof.SignedSpend {
+	if owner.p256 != nil {
+		spend := proof.SignedSpend{Owner: owner.p256.public.Owner(), Source: source, Payload: s.newHash()}
+		spend.Signature = s.p256.sign(owner.p256, spend.Message(s.network))
+		return spend
+	}
 	nonce, payload := s.newPair(), s.newHash()
 	var buffer [2*len(proof.PublicKey{}) + proof.SpendMessageSize]byte
 	message := append(append(buffer[:0], nonce.public[:]...), owner.public[:]...)
@@ -107,11 +132,11 @@ func (s *signer) sign(owner *keyPair, source proof.Hash) proof.Spend {
 	var signature proof.Signature
 	copy(signature[:], nonce.public[:])
 	copy(signature[32:], k.MultiplyAdd(hashToScalar(&k, message), &owner.secret, &nonce.secret).Bytes())
-	return proof.NewSpend(owner.public, source, payload, signature)
+	return proof.SignedSpend{Owner: owner.public.Owner(), Source: source, Payload: payload, Signature: signature}
 }
 
 // signNew spends a new state of a new owner.
-func (s *signer) signNew() proof.Spend {
-	owner := s.newPair()
+func (s *signer) signNew() proof.SignedSpend {
+	owner := s.newOwner()
 	return s.sign(&owner, s.newHash())
 }

@@ -16,8 +16,8 @@ func TestSignaturesAreValidAndDistinct(t *testing.T) {
 	s, points := newSigner(network), map[proof.PublicKey]bool{}
 	for range 3 * pairBatch {
 		spend := s.signNew()
-		owner, signature := spend.Owner(), spend.Signature()
-		message := proof.AppendSpendMessage(nil, network, spend.StateID(), spend.Payload())
+		owner, signature := proof.PublicKey(spend.Owner[1:]), spend.Signature
+		message := proof.AppendSpendMessage(nil, network, spend.StateID(), spend.Payload)
 		if err := spend.Verify(network); err != nil || !ed25519.Verify(owner[:], message, signature[:]) {
 			t.Fatalf("a signature is not valid: %v", err)
 		}
@@ -25,6 +25,23 @@ func TestSignaturesAreValidAndDistinct(t *testing.T) {
 	}
 	if len(points) != 6*pairBatch {
 		t.Errorf("%d distinct keys and nonces", len(points))
+	}
+}
+
+func TestAShareOfOwnersSignWithP256(t *testing.T) {
+	network := proof.Hash{9}
+	s, points := newSigner(network).withP256(0.25), map[proof.Hash]bool{}
+	for range 400 {
+		spend := s.signNew()
+		if err := spend.Verify(network); err != nil {
+			t.Fatal(err)
+		}
+		if key, ok := spend.Owner.P256(); ok {
+			points[proof.Hash(key[1:])], points[proof.Hash(spend.Signature[:32])] = true, true
+		}
+	}
+	if len(points) != 200 {
+		t.Errorf("%d distinct P-256 keys and nonces, want 200", len(points))
 	}
 }
 
@@ -64,6 +81,11 @@ func TestFullBucketsAreHitOnce(t *testing.T) {
 func BenchmarkSign(b *testing.B) {
 	b.Run("stepped, with a new owner", func(b *testing.B) {
 		for s := newSigner(proof.Hash{}); b.Loop(); {
+			s.signNew()
+		}
+	})
+	b.Run("stepped P-256, with a new owner", func(b *testing.B) {
+		for s := newSigner(proof.Hash{}).withP256(1); b.Loop(); {
 			s.signNew()
 		}
 	})

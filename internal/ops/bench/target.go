@@ -23,7 +23,7 @@ type target interface {
 
 // sender is a client.Stream, or single calls made to look like one.
 type sender interface {
-	Spend(tag uint64, spend *proof.Spend) error
+	SpendSigned(tag uint64, spend *proof.SignedSpend) error
 	Lookup(tag uint64, id proof.Hash, minRound uint64) error
 	Close()
 }
@@ -58,9 +58,9 @@ type caller struct {
 
 var errTooManyCalls = errors.New("too many single calls are waiting for answers")
 
-func (c *caller) Spend(tag uint64, spend *proof.Spend) error {
+func (c *caller) SpendSigned(tag uint64, spend *proof.SignedSpend) error {
 	own := *spend
-	return c.call(tag, func(result *client.Result) { *result, _ = c.client.Spend(c.ctx, own) })
+	return c.call(tag, func(result *client.Result) { *result, _ = c.client.SpendSigned(c.ctx, own) })
 }
 
 func (c *caller) Lookup(tag uint64, id proof.Hash, minRound uint64) error {

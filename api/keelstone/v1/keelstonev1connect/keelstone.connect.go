@@ -43,6 +43,8 @@ const (
 	GatewaySpendProcedure = "/keelstone.v1.Gateway/Spend"
 	// GatewayLookupProcedure is the fully-qualified name of the Gateway's Lookup RPC.
 	GatewayLookupProcedure = "/keelstone.v1.Gateway/Lookup"
+	// GatewayProveProcedure is the fully-qualified name of the Gateway's Prove RPC.
+	GatewayProveProcedure = "/keelstone.v1.Gateway/Prove"
 	// GatewayExchangeProcedure is the fully-qualified name of the Gateway's Exchange RPC.
 	GatewayExchangeProcedure = "/keelstone.v1.Gateway/Exchange"
 	// GatewayStatusProcedure is the fully-qualified name of the Gateway's Status RPC.
@@ -65,6 +67,8 @@ type GatewayClient interface {
 	Spend(context.Context, *v1.SpendRequest) (*v1.Answer, error)
 	// Lookup proves a state spent or unspent.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.Answer, error)
+	// Prove proves up to 64 states spent or unspent at one round, in one compact bundle.
+	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Exchange takes spends and lookups, and pushes their answers in any order.
 	// The same messages also travel as binary WebSocket messages on the same path.
 	Exchange(context.Context) (*connect.BidiStreamForClientSimple[v1.ExchangeRequest, v1.ExchangeResponse], error)
@@ -104,6 +108,13 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			httpClient,
 			baseURL+GatewayLookupProcedure,
 			connect.WithSchema(gatewayMethods.ByName("Lookup")),
+			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+			connect.WithClientOptions(opts...),
+		),
+		prove: connect.NewClient[v1.ProveRequest, v1.ProveResponse](
+			httpClient,
+			baseURL+GatewayProveProcedure,
+			connect.WithSchema(gatewayMethods.ByName("Prove")),
 			connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 			connect.WithClientOptions(opts...),
 		),
@@ -160,6 +171,7 @@ func NewGatewayClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 type gatewayClient struct {
 	spend        *connect.Client[v1.SpendRequest, v1.Answer]
 	lookup       *connect.Client[v1.LookupRequest, v1.Answer]
+	prove        *connect.Client[v1.ProveRequest, v1.ProveResponse]
 	exchange     *connect.Client[v1.ExchangeRequest, v1.ExchangeResponse]
 	status       *connect.Client[v1.StatusRequest, v1.StatusResponse]
 	getRound     *connect.Client[v1.GetRoundRequest, v1.Round]
@@ -181,6 +193,15 @@ func (c *gatewayClient) Spend(ctx context.Context, req *v1.SpendRequest) (*v1.An
 // Lookup calls keelstone.v1.Gateway.Lookup.
 func (c *gatewayClient) Lookup(ctx context.Context, req *v1.LookupRequest) (*v1.Answer, error) {
 	response, err := c.lookup.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Prove calls keelstone.v1.Gateway.Prove.
+func (c *gatewayClient) Prove(ctx context.Context, req *v1.ProveRequest) (*v1.ProveResponse, error) {
+	response, err := c.prove.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -244,6 +265,8 @@ type GatewayHandler interface {
 	Spend(context.Context, *v1.SpendRequest) (*v1.Answer, error)
 	// Lookup proves a state spent or unspent.
 	Lookup(context.Context, *v1.LookupRequest) (*v1.Answer, error)
+	// Prove proves up to 64 states spent or unspent at one round, in one compact bundle.
+	Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error)
 	// Exchange takes spends and lookups, and pushes their answers in any order.
 	// The same messages also travel as binary WebSocket messages on the same path.
 	Exchange(context.Context, *connect.BidiStream[v1.ExchangeRequest, v1.ExchangeResponse]) error
@@ -279,6 +302,13 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 		GatewayLookupProcedure,
 		svc.Lookup,
 		connect.WithSchema(gatewayMethods.ByName("Lookup")),
+		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
+		connect.WithHandlerOptions(opts...),
+	)
+	gatewayProveHandler := connect.NewUnaryHandlerSimple(
+		GatewayProveProcedure,
+		svc.Prove,
+		connect.WithSchema(gatewayMethods.ByName("Prove")),
 		connect.WithIdempotency(connect.IdempotencyNoSideEffects),
 		connect.WithHandlerOptions(opts...),
 	)
@@ -334,6 +364,8 @@ func NewGatewayHandler(svc GatewayHandler, opts ...connect.HandlerOption) (strin
 			gatewaySpendHandler.ServeHTTP(w, r)
 		case GatewayLookupProcedure:
 			gatewayLookupHandler.ServeHTTP(w, r)
+		case GatewayProveProcedure:
+			gatewayProveHandler.ServeHTTP(w, r)
 		case GatewayExchangeProcedure:
 			gatewayExchangeHandler.ServeHTTP(w, r)
 		case GatewayStatusProcedure:
@@ -363,6 +395,10 @@ func (UnimplementedGatewayHandler) Spend(context.Context, *v1.SpendRequest) (*v1
 
 func (UnimplementedGatewayHandler) Lookup(context.Context, *v1.LookupRequest) (*v1.Answer, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelstone.v1.Gateway.Lookup is not implemented"))
+}
+
+func (UnimplementedGatewayHandler) Prove(context.Context, *v1.ProveRequest) (*v1.ProveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("keelstone.v1.Gateway.Prove is not implemented"))
 }
 
 func (UnimplementedGatewayHandler) Exchange(context.Context, *connect.BidiStream[v1.ExchangeRequest, v1.ExchangeResponse]) error {

@@ -17,14 +17,14 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file keelstone/v1/keelstone.proto.
  */
 export const file_keelstone_v1_keelstone: GenFile = /*@__PURE__*/
-  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEiagoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgiNAoNTG9va3VwUmVxdWVzdBIQCghzdGF0ZV9pZBgBIAEoCRIRCgltaW5fcm91bmQYAiABKAQilAIKBkFuc3dlchImCgdvdXRjb21lGAEgASgOMhUua2VlbHN0b25lLnYxLk91dGNvbWUSEAoIc3RhdGVfaWQYAiABKAkSDwoHcGF5bG9hZBgDIAEoCRISCgVyb3VuZBgEIAEoBEgAiAEBEhgKC2FzX29mX3JvdW5kGAUgASgESAGIAQESLAoKYWNjZXB0YW5jZRgGIAEoCzIYLmtlZWxzdG9uZS52MS5BY2NlcHRhbmNlEiYKB2ZhaWx1cmUYByABKAsyFS5rZWVsc3RvbmUudjEuRmFpbHVyZRINCgVwcm9vZhgIIAEoDBISCgpjaGVja3BvaW50GAkgASgMQggKBl9yb3VuZEIOCgxfYXNfb2Zfcm91bmQiSgoKQWNjZXB0YW5jZRINCgVzaGFyZBgBIAEoDRIMCgR0ZXJtGAIgASgEEg0KBWluZGV4GAMgASgEEhAKCGRlYWRsaW5lGAQgASgEIpUBCgdGYWlsdXJlEiYKB3JlZnVzYWwYASABKA4yFS5rZWVsc3RvbmUudjEuUmVmdXNhbBIPCgdtZXNzYWdlGAIgASgJEhYKDnJldHJ5X2FmdGVyX21zGAMgASgNEiMKA2N1dBgEIAMoCzIWLmtlZWxzdG9uZS52MS5TaGFyZEN1dBIUCgxnYXRld2F5X2J1c3kYBSABKAgiUwoIU2hhcmRDdXQSDQoFc2hhcmQYASABKA0SDQoFZmlyc3QYAiABKA0SDAoEbGFzdBgDIAEoDRIMCgR0ZXJtGAQgASgEEg0KBWluZGV4GAUgASgEIkAKD0V4Y2hhbmdlUmVxdWVzdBItCghyZXF1ZXN0cxgBIAMoCzIbLmtlZWxzdG9uZS52MS5TdHJlYW1SZXF1ZXN0IlAKDVN0cmVhbVJlcXVlc3QSCwoDdGFnGAEgASgEEg0KBXNwZW5kGAIgASgMEhAKCHN0YXRlX2lkGAMgASgMEhEKCW1pbl9yb3VuZBgEIAEoBCI/ChBFeGNoYW5nZVJlc3BvbnNlEisKB2Fuc3dlcnMYASADKAsyGi5rZWVsc3RvbmUudjEuU3RyZWFtQW5zd2VyItEBCgxTdHJlYW1BbnN3ZXISCwoDdGFnGAEgASgEEiYKB291dGNvbWUYAiABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRITCgthc19vZl9yb3VuZBgDIAEoBBISCgpjaGVja3BvaW50GAQgASgMEg0KBXByb29mGAUgASgMEiwKCmFjY2VwdGFuY2UYBiABKAsyGC5rZWVsc3RvbmUudjEuQWNjZXB0YW5jZRImCgdmYWlsdXJlGAcgASgLMhUua2VlbHN0b25lLnYxLkZhaWx1cmUiDwoNU3RhdHVzUmVxdWVzdCKvAQoOU3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIPCgdnYXRld2F5GAIgASgJEiMKBmxhdGVzdBgDIAEoCzITLmtlZWxzdG9uZS52MS5Sb3VuZBIOCgZwYXVzZWQYBCABKAgSIQoFbm9kZXMYBSADKAsyEi5rZWVsc3RvbmUudjEuTm9kZRIjCgNjdXQYBiADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQifQoETm9kZRIMCgRuYW1lGAEgASgJEgwKBHJvbGUYAiABKAkSCgoCdXAYAyABKAgSDQoFcmVhZHkYBCABKAgSDgoGbGVhZGVyGAUgASgIEg0KBXJvdW5kGAYgASgEEg4KBmRldGFpbBgHIAEoCRIPCgd2ZXJzaW9uGAggASgJIi8KD0dldFJvdW5kUmVxdWVzdBISCgVyb3VuZBgBIAEoBEgAiAEBQggKBl9yb3VuZCIwChJXYXRjaFJvdW5kc1JlcXVlc3QSEQoEZnJvbRgBIAEoBEgAiAEBQgcKBV9mcm9tIpkBCgVSb3VuZBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGhhc2gYBCABKAkSEAoIcHJldmlvdXMYBSABKAkSDAoEcm9vdBgGIAEoCRIOCgZsZWF2ZXMYByABKAQSDwoHc2lnbmVycxgIIAMoDRISCgpjaGVja3BvaW50GAkgASgMIikKE0dldEhhbmRvdmVyc1JlcXVlc3QSEgoKZnJvbV9lcG9jaBgBIAEoDSIpChRHZXRIYW5kb3ZlcnNSZXNwb25zZRIRCgloYW5kb3ZlcnMYASADKAwiLgoSQ29uc2lzdGVuY3lSZXF1ZXN0EgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQiYgoTQ29uc2lzdGVuY3lSZXNwb25zZRIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEhEKCWZyb21fcm9vdBgDIAEoCRIPCgd0b19yb290GAQgASgJEg0KBXByb29mGAUgASgMIjgKDEF1ZGl0UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEg4KBmN1cnNvchgDIAEoCSIdCg1BdWRpdFJlc3BvbnNlEgwKBHBhZ2UYASABKAwq3wEKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhQKEE9VVENPTUVfQUNDRVBURUQQARIVChFPVVRDT01FX0NFUlRJRklFRBACEhQKEE9VVENPTUVfQ09ORkxJQ1QQAxITCg9PVVRDT01FX0VYUElSRUQQBBITCg9PVVRDT01FX1JFRlVTRUQQBRITCg9PVVRDT01FX1VOS05PV04QBhIRCg1PVVRDT01FX1NQRU5UEAcSEwoPT1VUQ09NRV9VTlNQRU5UEAgSEQoNT1VUQ09NRV9QUk9PRhAJKqwBCgdSZWZ1c2FsEhcKE1JFRlVTQUxfVU5TUEVDSUZJRUQQABITCg9SRUZVU0FMX0lOVkFMSUQQARIWChJSRUZVU0FMX09WRVJMT0FERUQQAhIQCgxSRUZVU0FMX0ZVTEwQAxIVChFSRUZVU0FMX05PX1FVT1JVTRAEEhgKFFJFRlVTQUxfVU5BVVRIT1JJWkVEEAUSGAoUUkVGVVNBTF9SQVRFX0xJTUlURUQQBjKqBQoHR2F0ZXdheRI+CgVTcGVuZBIaLmtlZWxzdG9uZS52MS5TcGVuZFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgISQAoGTG9va3VwEhsua2VlbHN0b25lLnYxLkxvb2t1cFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgESTQoIRXhjaGFuZ2USHS5rZWVsc3RvbmUudjEuRXhjaGFuZ2VSZXF1ZXN0Gh4ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVzcG9uc2UoATABEkgKBlN0YXR1cxIbLmtlZWxzdG9uZS52MS5TdGF0dXNSZXF1ZXN0Ghwua2VlbHN0b25lLnYxLlN0YXR1c1Jlc3BvbnNlIgOQAgESQwoIR2V0Um91bmQSHS5rZWVsc3RvbmUudjEuR2V0Um91bmRSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kIgOQAgESRgoLV2F0Y2hSb3VuZHMSIC5rZWVsc3RvbmUudjEuV2F0Y2hSb3VuZHNSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kMAESWgoMR2V0SGFuZG92ZXJzEiEua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1JlcXVlc3QaIi5rZWVsc3RvbmUudjEuR2V0SGFuZG92ZXJzUmVzcG9uc2UiA5ACARJXCgtDb25zaXN0ZW5jeRIgLmtlZWxzdG9uZS52MS5Db25zaXN0ZW5jeVJlcXVlc3QaIS5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXNwb25zZSIDkAIBEkIKBUF1ZGl0Ehoua2VlbHN0b25lLnYxLkF1ZGl0UmVxdWVzdBobLmtlZWxzdG9uZS52MS5BdWRpdFJlc3BvbnNlMAFCOlo4a2VlbHN0b25lLmV4YW1wbGUva2VlbHN0b25lL2FwaS9rZWVsc3RvbmUvdjE7a2VlbHN0b25ldjFiBnByb3RvMw");
+  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEifgoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgSEgoKbGFzdF9yb3VuZBgGIAEoBCI0Cg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBCJICgxQcm92ZVJlcXVlc3QSEQoJc3RhdGVfaWRzGAEgAygJEhEKCW1pbl9yb3VuZBgCIAEoBBISCgpmcm9tX2Vwb2NoGAMgASgNInEKDVByb3ZlUmVzcG9uc2USDgoGYnVuZGxlGAEgASgMEhgKC2FzX29mX3JvdW5kGAIgASgESACIAQESJgoHZmFpbHVyZRgDIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlQg4KDF9hc19vZl9yb3VuZCKUAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAxCCAoGX3JvdW5kQg4KDF9hc19vZl9yb3VuZCJKCgpBY2NlcHRhbmNlEg0KBXNoYXJkGAEgASgNEgwKBHRlcm0YAiABKAQSDQoFaW5kZXgYAyABKAQSEAoIZGVhZGxpbmUYBCABKAQilQEKB0ZhaWx1cmUSJgoHcmVmdXNhbBgBIAEoDjIVLmtlZWxzdG9uZS52MS5SZWZ1c2FsEg8KB21lc3NhZ2UYAiABKAkSFgoOcmV0cnlfYWZ0ZXJfbXMYAyABKA0SIwoDY3V0GAQgAygLMhYua2VlbHN0b25lLnYxLlNoYXJkQ3V0EhQKDGdhdGV3YXlfYnVzeRgFIAEoCCJTCghTaGFyZEN1dBINCgVzaGFyZBgBIAEoDRINCgVmaXJzdBgCIAEoDRIMCgRsYXN0GAMgASgNEgwKBHRlcm0YBCABKAQSDQoFaW5kZXgYBSABKAQiQAoPRXhjaGFuZ2VSZXF1ZXN0Ei0KCHJlcXVlc3RzGAEgAygLMhsua2VlbHN0b25lLnYxLlN0cmVhbVJlcXVlc3QiUAoNU3RyZWFtUmVxdWVzdBILCgN0YWcYASABKAQSDQoFc3BlbmQYAiABKAwSEAoIc3RhdGVfaWQYAyABKAwSEQoJbWluX3JvdW5kGAQgASgEIj8KEEV4Y2hhbmdlUmVzcG9uc2USKwoHYW5zd2VycxgBIAMoCzIaLmtlZWxzdG9uZS52MS5TdHJlYW1BbnN3ZXIi0QEKDFN0cmVhbUFuc3dlchILCgN0YWcYASABKAQSJgoHb3V0Y29tZRgCIAEoDjIVLmtlZWxzdG9uZS52MS5PdXRjb21lEhMKC2FzX29mX3JvdW5kGAMgASgEEhIKCmNoZWNrcG9pbnQYBCABKAwSDQoFcHJvb2YYBSABKAwSLAoKYWNjZXB0YW5jZRgGIAEoCzIYLmtlZWxzdG9uZS52MS5BY2NlcHRhbmNlEiYKB2ZhaWx1cmUYByABKAsyFS5rZWVsc3RvbmUudjEuRmFpbHVyZSIPCg1TdGF0dXNSZXF1ZXN0Iq8BCg5TdGF0dXNSZXNwb25zZRIPCgduZXR3b3JrGAEgASgJEg8KB2dhdGV3YXkYAiABKAkSIwoGbGF0ZXN0GAMgASgLMhMua2VlbHN0b25lLnYxLlJvdW5kEg4KBnBhdXNlZBgEIAEoCBIhCgVub2RlcxgFIAMoCzISLmtlZWxzdG9uZS52MS5Ob2RlEiMKA2N1dBgGIAMoCzIWLmtlZWxzdG9uZS52MS5TaGFyZEN1dCJ9CgROb2RlEgwKBG5hbWUYASABKAkSDAoEcm9sZRgCIAEoCRIKCgJ1cBgDIAEoCBINCgVyZWFkeRgEIAEoCBIOCgZsZWFkZXIYBSABKAgSDQoFcm91bmQYBiABKAQSDgoGZGV0YWlsGAcgASgJEg8KB3ZlcnNpb24YCCABKAkiLwoPR2V0Um91bmRSZXF1ZXN0EhIKBXJvdW5kGAEgASgESACIAQFCCAoGX3JvdW5kIjAKEldhdGNoUm91bmRzUmVxdWVzdBIRCgRmcm9tGAEgASgESACIAQFCBwoFX2Zyb20imQEKBVJvdW5kEg0KBXJvdW5kGAEgASgEEg0KBWVwb2NoGAIgASgNEg8KB3RpbWVfbXMYAyABKAMSDAoEaGFzaBgEIAEoCRIQCghwcmV2aW91cxgFIAEoCRIMCgRyb290GAYgASgJEg4KBmxlYXZlcxgHIAEoBBIPCgdzaWduZXJzGAggAygNEhIKCmNoZWNrcG9pbnQYCSABKAwiKQoTR2V0SGFuZG92ZXJzUmVxdWVzdBISCgpmcm9tX2Vwb2NoGAEgASgNIikKFEdldEhhbmRvdmVyc1Jlc3BvbnNlEhEKCWhhbmRvdmVycxgBIAMoDCIuChJDb25zaXN0ZW5jeVJlcXVlc3QSDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBCJiChNDb25zaXN0ZW5jeVJlc3BvbnNlEgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQSEQoJZnJvbV9yb290GAMgASgJEg8KB3RvX3Jvb3QYBCABKAkSDQoFcHJvb2YYBSABKAwiOAoMQXVkaXRSZXF1ZXN0EgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQSDgoGY3Vyc29yGAMgASgJIh0KDUF1ZGl0UmVzcG9uc2USDAoEcGFnZRgBIAEoDCrfAQoHT3V0Y29tZRIXChNPVVRDT01FX1VOU1BFQ0lGSUVEEAASFAoQT1VUQ09NRV9BQ0NFUFRFRBABEhUKEU9VVENPTUVfQ0VSVElGSUVEEAISFAoQT1VUQ09NRV9DT05GTElDVBADEhMKD09VVENPTUVfRVhQSVJFRBAEEhMKD09VVENPTUVfUkVGVVNFRBAFEhMKD09VVENPTUVfVU5LTk9XThAGEhEKDU9VVENPTUVfU1BFTlQQBxITCg9PVVRDT01FX1VOU1BFTlQQCBIRCg1PVVRDT01FX1BST09GEAkqwgEKB1JlZnVzYWwSFwoTUkVGVVNBTF9VTlNQRUNJRklFRBAAEhMKD1JFRlVTQUxfSU5WQUxJRBABEhYKElJFRlVTQUxfT1ZFUkxPQURFRBACEhAKDFJFRlVTQUxfRlVMTBADEhUKEVJFRlVTQUxfTk9fUVVPUlVNEAQSGAoUUkVGVVNBTF9VTkFVVEhPUklaRUQQBRIYChRSRUZVU0FMX1JBVEVfTElNSVRFRBAGEhQKEFJFRlVTQUxfVE9PX0xBVEUQBzLxBQoHR2F0ZXdheRI+CgVTcGVuZBIaLmtlZWxzdG9uZS52MS5TcGVuZFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgISQAoGTG9va3VwEhsua2VlbHN0b25lLnYxLkxvb2t1cFJlcXVlc3QaFC5rZWVsc3RvbmUudjEuQW5zd2VyIgOQAgESRQoFUHJvdmUSGi5rZWVsc3RvbmUudjEuUHJvdmVSZXF1ZXN0Ghsua2VlbHN0b25lLnYxLlByb3ZlUmVzcG9uc2UiA5ACARJNCghFeGNoYW5nZRIdLmtlZWxzdG9uZS52MS5FeGNoYW5nZVJlcXVlc3QaHi5rZWVsc3RvbmUudjEuRXhjaGFuZ2VSZXNwb25zZSgBMAESSAoGU3RhdHVzEhsua2VlbHN0b25lLnYxLlN0YXR1c1JlcXVlc3QaHC5rZWVsc3RvbmUudjEuU3RhdHVzUmVzcG9uc2UiA5ACARJDCghHZXRSb3VuZBIdLmtlZWxzdG9uZS52MS5HZXRSb3VuZFJlcXVlc3QaEy5rZWVsc3RvbmUudjEuUm91bmQiA5ACARJGCgtXYXRjaFJvdW5kcxIgLmtlZWxzdG9uZS52MS5XYXRjaFJvdW5kc1JlcXVlc3QaEy5rZWVsc3RvbmUudjEuUm91bmQwARJaCgxHZXRIYW5kb3ZlcnMSIS5rZWVsc3RvbmUudjEuR2V0SGFuZG92ZXJzUmVxdWVzdBoiLmtlZWxzdG9uZS52MS5HZXRIYW5kb3ZlcnNSZXNwb25zZSIDkAIBElcKC0NvbnNpc3RlbmN5EiAua2VlbHN0b25lLnYxLkNvbnNpc3RlbmN5UmVxdWVzdBohLmtlZWxzdG9uZS52MS5Db25zaXN0ZW5jeVJlc3BvbnNlIgOQAgESQgoFQXVkaXQSGi5rZWVsc3RvbmUudjEuQXVkaXRSZXF1ZXN0Ghsua2VlbHN0b25lLnYxLkF1ZGl0UmVzcG9uc2UwAUI6WjhrZWVsc3RvbmUuZXhhbXBsZS9rZWVsc3RvbmUvYXBpL2tlZWxzdG9uZS92MTtrZWVsc3RvbmV2MWIGcHJvdG8z");
 
 /**
  * @generated from message keelstone.v1.SpendRequest
  */
 export type SpendRequest = Message<"keelstone.v1.SpendRequest"> & {
   /**
-   * The owner's Ed25519 public key, 32 bytes.
+   * The owner's public key: 32 bytes for Ed25519, or 33 for compressed P-256.
    *
    * @generated from field: string owner = 1;
    */
@@ -57,6 +57,13 @@ export type SpendRequest = Message<"keelstone.v1.SpendRequest"> & {
    * @generated from field: bool return_accepted = 5;
    */
   returnAccepted: boolean;
+
+  /**
+   * The last round that may certify the spend, if the owner signed one.
+   *
+   * @generated from field: uint64 last_round = 6;
+   */
+  lastRound: bigint;
 };
 
 /**
@@ -89,6 +96,74 @@ export type LookupRequest = Message<"keelstone.v1.LookupRequest"> & {
  */
 export const LookupRequestSchema: GenMessage<LookupRequest> = /*@__PURE__*/
   messageDesc(file_keelstone_v1_keelstone, 1);
+
+/**
+ * @generated from message keelstone.v1.ProveRequest
+ */
+export type ProveRequest = Message<"keelstone.v1.ProveRequest"> & {
+  /**
+   * Each counts as one lookup.
+   *
+   * @generated from field: repeated string state_ids = 1;
+   */
+  stateIds: string[];
+
+  /**
+   * The proofs are from this round or a later one.
+   *
+   * @generated from field: uint64 min_round = 2;
+   */
+  minRound: bigint;
+
+  /**
+   * Leave out the handovers that end earlier epochs.
+   *
+   * @generated from field: uint32 from_epoch = 3;
+   */
+  fromEpoch: number;
+};
+
+/**
+ * Describes the message keelstone.v1.ProveRequest.
+ * Use `create(ProveRequestSchema)` to create a new message.
+ */
+export const ProveRequestSchema: GenMessage<ProveRequest> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 2);
+
+/**
+ * ProveResponse has either a bundle or a failure.
+ *
+ * @generated from message keelstone.v1.ProveResponse
+ */
+export type ProveResponse = Message<"keelstone.v1.ProveResponse"> & {
+  /**
+   * The states' proofs, in the order asked, with their checkpoint and handovers.
+   *
+   * @generated from field: bytes bundle = 1;
+   */
+  bundle: Uint8Array;
+
+  /**
+   * The round of the checkpoint.
+   *
+   * @generated from field: optional uint64 as_of_round = 2;
+   */
+  asOfRound?: bigint;
+
+  /**
+   * Why one of the lookups was refused.
+   *
+   * @generated from field: keelstone.v1.Failure failure = 3;
+   */
+  failure?: Failure;
+};
+
+/**
+ * Describes the message keelstone.v1.ProveResponse.
+ * Use `create(ProveResponseSchema)` to create a new message.
+ */
+export const ProveResponseSchema: GenMessage<ProveResponse> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 3);
 
 /**
  * Answer is the outcome of a single call.
@@ -161,7 +236,7 @@ export type Answer = Message<"keelstone.v1.Answer"> & {
  * Use `create(AnswerSchema)` to create a new message.
  */
 export const AnswerSchema: GenMessage<Answer> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 2);
+  messageDesc(file_keelstone_v1_keelstone, 4);
 
 /**
  * Acceptance names a spend's place in its shard's log.
@@ -197,7 +272,7 @@ export type Acceptance = Message<"keelstone.v1.Acceptance"> & {
  * Use `create(AcceptanceSchema)` to create a new message.
  */
 export const AcceptanceSchema: GenMessage<Acceptance> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 3);
+  messageDesc(file_keelstone_v1_keelstone, 5);
 
 /**
  * Failure explains a refused, unknown or unproven expired outcome.
@@ -247,7 +322,7 @@ export type Failure = Message<"keelstone.v1.Failure"> & {
  * Use `create(FailureSchema)` to create a new message.
  */
 export const FailureSchema: GenMessage<Failure> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 4);
+  messageDesc(file_keelstone_v1_keelstone, 6);
 
 /**
  * ShardCut is how much of one shard's log a round covers.
@@ -288,7 +363,7 @@ export type ShardCut = Message<"keelstone.v1.ShardCut"> & {
  * Use `create(ShardCutSchema)` to create a new message.
  */
 export const ShardCutSchema: GenMessage<ShardCut> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 5);
+  messageDesc(file_keelstone_v1_keelstone, 7);
 
 /**
  * @generated from message keelstone.v1.ExchangeRequest
@@ -305,7 +380,7 @@ export type ExchangeRequest = Message<"keelstone.v1.ExchangeRequest"> & {
  * Use `create(ExchangeRequestSchema)` to create a new message.
  */
 export const ExchangeRequestSchema: GenMessage<ExchangeRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 6);
+  messageDesc(file_keelstone_v1_keelstone, 8);
 
 /**
  * StreamRequest is a lookup if state_id is set, and otherwise a spend.
@@ -321,7 +396,7 @@ export type StreamRequest = Message<"keelstone.v1.StreamRequest"> & {
   tag: bigint;
 
   /**
-   * A spend in its binary form, 162 bytes.
+   * A spend in its binary form, 162 or 170 bytes.
    *
    * @generated from field: bytes spend = 2;
    */
@@ -347,7 +422,7 @@ export type StreamRequest = Message<"keelstone.v1.StreamRequest"> & {
  * Use `create(StreamRequestSchema)` to create a new message.
  */
 export const StreamRequestSchema: GenMessage<StreamRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 7);
+  messageDesc(file_keelstone_v1_keelstone, 9);
 
 /**
  * ExchangeResponse is empty when it is only a heartbeat.
@@ -366,7 +441,7 @@ export type ExchangeResponse = Message<"keelstone.v1.ExchangeResponse"> & {
  * Use `create(ExchangeResponseSchema)` to create a new message.
  */
 export const ExchangeResponseSchema: GenMessage<ExchangeResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 8);
+  messageDesc(file_keelstone_v1_keelstone, 10);
 
 /**
  * StreamAnswer answers a StreamRequest. Each request gets at most one accepted
@@ -422,7 +497,7 @@ export type StreamAnswer = Message<"keelstone.v1.StreamAnswer"> & {
  * Use `create(StreamAnswerSchema)` to create a new message.
  */
 export const StreamAnswerSchema: GenMessage<StreamAnswer> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 9);
+  messageDesc(file_keelstone_v1_keelstone, 11);
 
 /**
  * @generated from message keelstone.v1.StatusRequest
@@ -435,7 +510,7 @@ export type StatusRequest = Message<"keelstone.v1.StatusRequest"> & {
  * Use `create(StatusRequestSchema)` to create a new message.
  */
 export const StatusRequestSchema: GenMessage<StatusRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 10);
+  messageDesc(file_keelstone_v1_keelstone, 12);
 
 /**
  * @generated from message keelstone.v1.StatusResponse
@@ -487,7 +562,7 @@ export type StatusResponse = Message<"keelstone.v1.StatusResponse"> & {
  * Use `create(StatusResponseSchema)` to create a new message.
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 11);
+  messageDesc(file_keelstone_v1_keelstone, 13);
 
 /**
  * Node is one node's health, as it last reported it.
@@ -553,7 +628,7 @@ export type Node = Message<"keelstone.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 12);
+  messageDesc(file_keelstone_v1_keelstone, 14);
 
 /**
  * @generated from message keelstone.v1.GetRoundRequest
@@ -572,7 +647,7 @@ export type GetRoundRequest = Message<"keelstone.v1.GetRoundRequest"> & {
  * Use `create(GetRoundRequestSchema)` to create a new message.
  */
 export const GetRoundRequestSchema: GenMessage<GetRoundRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 13);
+  messageDesc(file_keelstone_v1_keelstone, 15);
 
 /**
  * @generated from message keelstone.v1.WatchRoundsRequest
@@ -591,7 +666,7 @@ export type WatchRoundsRequest = Message<"keelstone.v1.WatchRoundsRequest"> & {
  * Use `create(WatchRoundsRequestSchema)` to create a new message.
  */
 export const WatchRoundsRequestSchema: GenMessage<WatchRoundsRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 14);
+  messageDesc(file_keelstone_v1_keelstone, 16);
 
 /**
  * Round is a checkpoint, and its header spelt out.
@@ -658,7 +733,7 @@ export type Round = Message<"keelstone.v1.Round"> & {
  * Use `create(RoundSchema)` to create a new message.
  */
 export const RoundSchema: GenMessage<Round> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 15);
+  messageDesc(file_keelstone_v1_keelstone, 17);
 
 /**
  * @generated from message keelstone.v1.GetHandoversRequest
@@ -677,7 +752,7 @@ export type GetHandoversRequest = Message<"keelstone.v1.GetHandoversRequest"> & 
  * Use `create(GetHandoversRequestSchema)` to create a new message.
  */
 export const GetHandoversRequestSchema: GenMessage<GetHandoversRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 16);
+  messageDesc(file_keelstone_v1_keelstone, 18);
 
 /**
  * @generated from message keelstone.v1.GetHandoversResponse
@@ -696,7 +771,7 @@ export type GetHandoversResponse = Message<"keelstone.v1.GetHandoversResponse"> 
  * Use `create(GetHandoversResponseSchema)` to create a new message.
  */
 export const GetHandoversResponseSchema: GenMessage<GetHandoversResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 17);
+  messageDesc(file_keelstone_v1_keelstone, 19);
 
 /**
  * @generated from message keelstone.v1.ConsistencyRequest
@@ -718,7 +793,7 @@ export type ConsistencyRequest = Message<"keelstone.v1.ConsistencyRequest"> & {
  * Use `create(ConsistencyRequestSchema)` to create a new message.
  */
 export const ConsistencyRequestSchema: GenMessage<ConsistencyRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 18);
+  messageDesc(file_keelstone_v1_keelstone, 20);
 
 /**
  * @generated from message keelstone.v1.ConsistencyResponse
@@ -757,7 +832,7 @@ export type ConsistencyResponse = Message<"keelstone.v1.ConsistencyResponse"> & 
  * Use `create(ConsistencyResponseSchema)` to create a new message.
  */
 export const ConsistencyResponseSchema: GenMessage<ConsistencyResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 19);
+  messageDesc(file_keelstone_v1_keelstone, 21);
 
 /**
  * @generated from message keelstone.v1.AuditRequest
@@ -786,7 +861,7 @@ export type AuditRequest = Message<"keelstone.v1.AuditRequest"> & {
  * Use `create(AuditRequestSchema)` to create a new message.
  */
 export const AuditRequestSchema: GenMessage<AuditRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 20);
+  messageDesc(file_keelstone_v1_keelstone, 22);
 
 /**
  * AuditResponse is one page of an audit. The stream ends after the last.
@@ -805,7 +880,7 @@ export type AuditResponse = Message<"keelstone.v1.AuditResponse"> & {
  * Use `create(AuditResponseSchema)` to create a new message.
  */
 export const AuditResponseSchema: GenMessage<AuditResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 21);
+  messageDesc(file_keelstone_v1_keelstone, 23);
 
 /**
  * @generated from enum keelstone.v1.Outcome
@@ -838,8 +913,8 @@ export enum Outcome {
   CONFLICT = 3,
 
   /**
-   * The deadline round was certified without the spend. Comes with an absence
-   * proof or, while the shard is down, with only the round's cut.
+   * The deadline, or the spend's last round, was certified without it. Comes with
+   * an absence proof or, while the shard is down, with only the round's cut.
    *
    * @generated from enum value: OUTCOME_EXPIRED = 4;
    */
@@ -937,6 +1012,14 @@ export enum Refusal {
    * @generated from enum value: REFUSAL_RATE_LIMITED = 6;
    */
   RATE_LIMITED = 6,
+
+  /**
+   * The spend's last round is under ten rounds away. Sign a later one. Once that
+   * round has passed, this spend gets the proof that it expired.
+   *
+   * @generated from enum value: REFUSAL_TOO_LATE = 7;
+   */
+  TOO_LATE = 7,
 }
 
 /**
@@ -968,6 +1051,16 @@ export const Gateway: GenService<{
     methodKind: "unary";
     input: typeof LookupRequestSchema;
     output: typeof AnswerSchema;
+  },
+  /**
+   * Prove proves up to 64 states spent or unspent at one round, in one compact bundle.
+   *
+   * @generated from rpc keelstone.v1.Gateway.Prove
+   */
+  prove: {
+    methodKind: "unary";
+    input: typeof ProveRequestSchema;
+    output: typeof ProveResponseSchema;
   },
   /**
    * Exchange takes spends and lookups, and pushes their answers in any order.

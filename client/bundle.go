@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// Prove proves up to proof.MaxBundleStates states at one round, minRound or later.
+// It returns the verified bundle, whose Encode is the compact form to pass on, and
+// what that shows about each state, in order. Unspent is as fresh as in Lookup.
+func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (bundle *proof.Bundle, answers []proof.Answer, err error) {
+	if len(ids) < 1 || len(ids) > proof.MaxBundleStates {
+		return nil, nil, fmt.Errorf("a bundle holds 1 to %d states, not %d", proof.MaxBundleStates, len(ids))
+	}
+	fresh := proof.Freshness{MinRound: max(minRound, c.rounds.newest.Load()), MaxAge: c.options.MaxAge}
+	request := &pb.ProveRequest{MinRound: fresh.MinRound, FromEpoch: c.rounds.verifier.Epoch()}
+	for _, id := range ids {
+		request.StateIds = append(request.StateIds, id.String())
+	}
+	err = c.persist(ctx, c.tryTimeout(), func(ctx context.Context, g *gateway, _ func()) error {
+		response, err := g.rpc.Prove(ctx, request)
+		if err != nil {
+			return err
+		}
+		if response.Failure != nil {
+			return waitOut(ctx, response.Failure)
+		}
+		bundle, answers, err = c.readBundle(ctx, g, response.Bundle, ids, fresh)
+		return err
+	})
+	return bundle, answers, err
+}
+
+// waitOut returns a refusal as an error, once it is time for the next try.
+func waitOut(ctx context.Context, f *pb.Failure) error {
+	err := fmt.Errorf("%v: %s", Refusal(f.Refusal), printable(f.Message))
+	if Refusal(f.Refusal) == Unauthorized {
+		return connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	pause(ctx, min(time.Duration(f.RetryAfterMs)*time.Millisecond, maxRetryWait))
+	return err
+}
+
+// readBundle verifies g's answer to Prove.
+func (c *Client) readBundle(ctx context.Context, g *gateway, data []byte, ids []proof.Hash, fresh proof.Freshness) (*proof.Bundle, []proof.Answer, error) {
+	b, err := proof.ParseBundle(data)
+	if err == nil {
+		err = c.rounds.verifier.Learn(b.Handovers...)
+	}
+	if err != nil {
+		return nil, nil, c.badAnswer(g, err)
+	}
+	if !slices.EqualFunc(b.States, ids, func(s proof.ProvedState, id proof.Hash) bool { return s.ID == id }) {
+		return nil, nil, c.badAnswer(g, errors.New("the bundle is about other states"))
+	}
+	evidence, err := c.verifyRound(ctx, g, b.Checkpoint.Append(nil))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := c.rounds.checkCurrent(evidence); err != nil {
+		return nil, nil, err
+	}
+	answers := make([]proof.Answer, len(ids))
+	for i, s := range b.States {
+		answers[i], err = evidence.State(s.ID, s.Proof, fresh)
+		if errors.Is(err, proof.ErrStale) {
+			return nil, nil, err
+		}
+		if err != nil {
+			return nil, nil, c.badAnswer(g, err)
+		}
+	}
+	return c.rounds.verifier.Bundle(b.Checkpoint, b.States), answers, nil
+}

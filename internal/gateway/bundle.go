@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxBundlePasses bounds how often a call looks its states up. A pass takes far
+// less than a round, so a second is rare, and a third means that a shard is slow.
+const maxBundlePasses = 4
+
+var roundsKeepPassing = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "the shards did not answer within one round; try again shortly")
+
+// Prove looks every state up at once. A replica proves only at its newest round,
+// so if a round passes meanwhile, the states that it left behind are looked up again.
+func (s service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
+	v := visitOf(ctx)
+	ids, err := parseStateIDs(r.StateIds)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	v.understood = true
+	cost := int64(len(ids) * proof.MaxStateProofSize)
+	if !v.caller.memory.take(cost) {
+		return nil, errOverBudget
+	}
+	defer v.caller.memory.refund(cost)
+
+	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
+	for range maxBundlePasses {
+		if err := s.lookUpThoseBehind(ctx, v.caller, ids, answers, round); err != nil {
+			return nil, err
+		}
+		for _, a := range answers {
+			if a.Failure != nil {
+				return &pb.ProveResponse{Failure: a.Failure}, nil
+			}
+			round = max(round, a.GetAsOfRound())
+		}
+		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < round }) {
+			return s.bundle(ids, answers, r.FromEpoch)
+		}
+	}
+	return &pb.ProveResponse{Failure: roundsKeepPassing}, nil
+}
+
+func parseStateIDs(texts []string) ([]proof.Hash, error) {
+	if len(texts) < 1 || len(texts) > proof.MaxBundleStates {
+		return nil, fmt.Errorf("state_ids has %d states, want 1 to %d", len(texts), proof.MaxBundleStates)
+	}
+	ids := make([]proof.Hash, len(texts))
+	for i, text := range texts {
+		if err := parseField("state_ids", text, &ids[i]); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// lookUpThoseBehind replaces each answer that is missing, or is from before round.
+func (g *Gateway) lookUpThoseBehind(ctx context.Context, from *caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
+	errs := make([]error, len(ids))
+	var wg sync.WaitGroup
+	for i, id := range ids {
+		if answers[i] == nil || answers[i].GetAsOfRound() < round {
+			wg.Go(func() {
+				answers[i], errs[i] = g.lookup(ctx, from, &pb.LookupRequest{StateId: id.String(), MinRound: round})
+			})
+		}
+	}
+	wg.Wait()
+	return errors.Join(errs...)
+}
+
+// bundle packs answers that are all from one round.
+func (g *Gateway) bundle(ids []proof.Hash, answers []*pb.Answer, fromEpoch uint32) (*pb.ProveResponse, error) {
+	checkpoint, err := proof.ParseCheckpoint(answers[0].Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	b := proof.Bundle{Checkpoint: checkpoint}
+	for _, h := range g.view.Chain.Handovers() {
+		if fromEpoch <= h.Epoch && h.Epoch < checkpoint.Epoch {
+			b.Handovers = append(b.Handovers, h)
+		}
+	}
+	for i, a := range answers {
+		b.States = append(b.States, proof.ProvedState{ID: ids[i], Proof: a.Proof})
+	}
+	encoded, err := b.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ProveResponse{Bundle: encoded, AsOfRound: new(checkpoint.Round)}, nil
+}
