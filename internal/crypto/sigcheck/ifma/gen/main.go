@@ -1,4 +1,4 @@
-// Command gen writes the assembly of packages ifma and p256; run "go generate"
+// Command gen writes the assembly of packages ifma, p256 and x25519; run "go generate"
 // there. It is a module of its own so that Keelstone does not depend on avo.
 //
 // Every field element carries an upper bound on its limbs through the
@@ -18,7 +18,7 @@ import (
 )
 
 func main() {
-	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519 or p256")
+	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519, p256 or x25519")
 	flag.Parse()
 
 	ConstraintExpr("!purego")
@@ -30,6 +30,8 @@ func main() {
 	case "p256":
 		p256FieldKernels()
 		p256PointKernels()
+	case "x25519":
+		x25519Kernels()
 	default:
 		log.Fatalf("no kernels for the curve %q", *curve)
 	}
