@@ -31,6 +31,7 @@ var layers = [][]string{
 	{"internal/consensus"},
 	{"internal/store", "internal/cluster"},
 	{"client"},
+	{"internal/datagram"},
 	{"api"},
 	{"internal/crypto", "proof"}, // see shareCrypto
 	{"internal/sys"},

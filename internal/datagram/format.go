@@ -1,0 +1,195 @@
+// Package datagram carries one spend or lookup to a gateway, and its answer
+// back, in sealed UDP datagrams. docs/datagram.md specifies the protocol.
+//
+// This package has what both ends share, which is the messages (format.go,
+// parts.go), the gateway's signed key (announcement.go) and the sealing
+// (seal.go), and it has the phone's side (phone.go, leg.go).
+package datagram
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+// Version is the first byte of every datagram.
+const Version = 1
+
+// Sizes of whole datagrams. The largest crosses any IPv6 path unfragmented.
+const (
+	MaxSize = 1200
+	// MinAskSize is the least that a phone sends. Three times that holds a usual answer.
+	MinAskSize = 800
+	// Amplification is how many times its own bytes an unproven address may be sent.
+	Amplification = 3
+)
+
+// Kind is the second byte of every datagram.
+type Kind uint8
+
+// A phone sends the first two kinds, and a gateway the rest.
+const (
+	Hello   Kind = iota + 1 // asks for the gateway's key
+	Request                 // a sealed spend or lookup
+	Key                     // a part of the gateway's announcement
+	Answer                  // a sealed notice, or a part of the final answer
+	Retry                   // send that again, with this cookie
+	Stale                   // that request is too old, or its key is: start with a Hello
+)
+
+// ID is drawn at random by the phone, and repeated in every reply.
+type ID [8]byte
+
+// Cookie proves to a gateway that a phone receives at its address. Zeros are none.
+type Cookie [16]byte
+
+// KeyID is the start of a gateway's public key.
+type KeyID [4]byte
+
+// Enc is a request's one-time public key, which also tells it from all others.
+type Enc = [32]byte
+
+const (
+	// HeaderSize covers the version, the kind, the ID and the cookie, in whose
+	// place an Answer has its nonce.
+	HeaderSize   = cookieOffset + len(Cookie{})
+	cookieOffset = 2 + len(ID{})
+	tagSize      = 16
+	// requestOverhead is all of a Request but its plaintext.
+	requestOverhead = HeaderSize + len(KeyID{}) + len(Enc{}) + tagSize
+)
+
+var errMalformed = errors.New("malformed datagram")
+
+// ErrTooLarge means that a request and its token do not fit in a datagram.
+var ErrTooLarge = errors.New("the request is too large for a datagram")
+
+// Message is a datagram, taken apart.
+type Message struct {
+	Kind   Kind
+	ID     ID
+	Cookie Cookie
+	Body   []byte
+}
+
+// Parse reads a datagram's header and checks its size. The body is not copied.
+func Parse(b []byte) (m Message, ok bool) {
+	if len(b) < HeaderSize || len(b) > MaxSize || b[0] != Version {
+		return m, false
+	}
+	m = Message{Kind(b[1]), ID(b[2:]), Cookie(b[cookieOffset:]), b[HeaderSize:]}
+	switch m.Kind {
+	case Hello, Request:
+		return m, len(b) >= MinAskSize
+	case Key, Answer:
+		return m, len(m.Body) > 0
+	case Retry, Stale:
+		return m, len(m.Body) == 0
+	}
+	return m, false
+}
+
+// Append appends the datagram.
+func (m Message) Append(dst []byte) []byte {
+	dst = append(append(dst, Version, byte(m.Kind)), m.ID[:]...)
+	return append(append(dst, m.Cookie[:]...), m.Body...)
+}
+
+// KeyID names the key that a Request is sealed to.
+func (m Message) KeyID() KeyID { return KeyID(m.Body) }
+
+// Enc returns a Request's one-time key.
+func (m Message) Enc() Enc { return Enc(m.Body[len(KeyID{}):]) }
+
+// NewHello returns a Hello with no cookie.
+func NewHello(id ID) []byte {
+	return Message{Kind: Hello, ID: id}.Append(make([]byte, 0, MinAskSize))[:MinAskSize]
+}
+
+// SetCookie puts a cookie in a Hello or a Request. The seal does not cover it, so
+// that a request which is sent again with one is still the same request.
+func SetCookie(b []byte, c Cookie) { copy(b[cookieOffset:], c[:]) }
+
+// Contents is what a Request holds under its seal.
+type Contents struct {
+	// Stamp is when it was sealed, in Unix milliseconds on the gateway's clock.
+	Stamp int64
+	Token string
+	Asked *pb.StreamRequest
+}
+
+// Encode pads to one of two sizes, so that a datagram's size says next to nothing of its sender.
+func (c Contents) Encode() ([]byte, error) {
+	asked, err := c.Asked.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, MinAskSize), uint64(c.Stamp))
+	b = appendField(appendField(b, []byte(c.Token)), asked)
+	for _, size := range []int{MinAskSize, MaxSize} {
+		if padding := size - requestOverhead - len(b); padding >= 0 {
+			return append(b, make([]byte, padding)...), nil
+		}
+	}
+	return nil, ErrTooLarge
+}
+
+// ParseContents reads what Encode wrote, and ignores the padding.
+func ParseContents(b []byte) (Contents, error) {
+	if len(b) < 8 {
+		return Contents{}, errMalformed
+	}
+	token, rest, tokenOK := cutField(b[8:])
+	asked, _, askedOK := cutField(rest)
+	if !tokenOK || !askedOK {
+		return Contents{}, errMalformed
+	}
+	c := Contents{int64(binary.BigEndian.Uint64(b)), string(token), new(pb.StreamRequest)}
+	return c, c.Asked.UnmarshalVTUnsafe(asked)
+}
+
+// Notice tells a phone that the gateway has its request.
+type Notice struct {
+	// Expect is how long the phone should wait before it asks again.
+	Expect time.Duration
+	// Accepted is nil until the spend is accepted.
+	Accepted *pb.Acceptance
+}
+
+// Part returns the notice as the part of an Answer.
+func (n Notice) Part() Part {
+	accepted, _ := n.Accepted.MarshalVT() // cannot fail, and is empty for nil
+	expect := binary.BigEndian.AppendUint16(nil, uint16(min(n.Expect.Milliseconds(), 1<<16-1)))
+	return Part{Piece: append(expect, accepted...)}
+}
+
+// ParseNotice reads the piece of a part whose Count is zero.
+func ParseNotice(b []byte) (n Notice, err error) {
+	if len(b) < 2 {
+		return n, errMalformed
+	}
+	n.Expect = time.Duration(binary.BigEndian.Uint16(b)) * time.Millisecond
+	if len(b) > 2 {
+		n.Accepted = new(pb.Acceptance)
+		err = n.Accepted.UnmarshalVT(b[2:])
+	}
+	return n, err
+}
+
+// appendField appends two bytes of length, and then the field.
+func appendField(dst, field []byte) []byte {
+	return append(binary.BigEndian.AppendUint16(dst, uint16(len(field))), field...)
+}
+
+func cutField(b []byte) (field, rest []byte, ok bool) {
+	if len(b) < 2 {
+		return nil, nil, false
+	}
+	end := 2 + int(binary.BigEndian.Uint16(b))
+	if end > len(b) {
+		return nil, nil, false
+	}
+	return b[2:end], b[end:], true
+}

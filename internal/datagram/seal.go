@@ -1,0 +1,170 @@
+package datagram
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/ecdh"
+	"crypto/hkdf"
+	"crypto/hpke"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/x25519"
+	"keelstone.example/keelstone/proof"
+)
+
+// A request is sealed by RFC 9180's base mode, with DHKEM(X25519, HKDF-SHA256),
+// HKDF-SHA256 and AES-128-GCM. Its answers are sealed as in RFC 9458, section 4.4.
+const (
+	requestDomain  = "keelstone/datagram1 request\x00"
+	responseDomain = "keelstone/datagram1 response"
+)
+
+func requestInfo(network proof.Hash) []byte { return append([]byte(requestDomain), network[:]...) }
+
+// AnswerKey seals and opens the answers to one request.
+type AnswerKey struct {
+	ID     ID
+	Enc    Enc
+	Secret [16]byte
+}
+
+// exporter is either end's HPKE context.
+type exporter interface {
+	Export(context string, length int) ([]byte, error)
+}
+
+func newAnswerKey(id ID, enc Enc, context exporter) (AnswerKey, error) {
+	k := AnswerKey{ID: id, Enc: enc}
+	secret, err := context.Export(responseDomain, len(k.Secret))
+	copy(k.Secret[:], secret)
+	return k, err
+}
+
+// associated is the start of a datagram, which its seal covers.
+func associated(kind Kind, id ID) []byte { return append([]byte{Version, byte(kind)}, id[:]...) }
+
+// SealRequest returns a Request with no cookie, and the key to its answers.
+func SealRequest(network proof.Hash, to [32]byte, id ID, contents Contents) ([]byte, AnswerKey, error) {
+	plaintext, err := contents.Encode()
+	if err != nil {
+		return nil, AnswerKey{}, err
+	}
+	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(to[:])
+	if err != nil {
+		return nil, AnswerKey{}, err
+	}
+	enc, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES128GCM(), requestInfo(network))
+	if err != nil {
+		return nil, AnswerKey{}, err
+	}
+	ciphertext, err := sender.Seal(associated(Request, id), plaintext)
+	if err != nil {
+		return nil, AnswerKey{}, err
+	}
+	key, err := newAnswerKey(id, Enc(enc), sender)
+	return slices.Concat(Message{Kind: Request, ID: id}.Append(nil), to[:len(KeyID{})], enc, ciphertext), key, err
+}
+
+// Opener opens the requests that are sealed to one key. It is safe for concurrent use.
+type Opener struct {
+	Public  [32]byte
+	private *ecdh.PrivateKey
+	info    []byte
+}
+
+// NewOpener takes an X25519 key.
+func NewOpener(network proof.Hash, private *ecdh.PrivateKey) *Opener {
+	return &Opener{[32]byte(private.PublicKey().Bytes()), private, requestInfo(network)}
+}
+
+// Opened is a request's contents and the key to its answers, unless Err is set.
+type Opened struct {
+	Contents
+	Key AnswerKey
+	Err error
+}
+
+// Open opens Requests. Eight cost little more than one.
+func (o *Opener) Open(requests []Message) []Opened {
+	shared := make([]x25519.Point, len(requests))
+	for i, m := range requests {
+		shared[i] = m.Enc()
+	}
+	x25519.Exchange(o.private, shared)
+	opened := make([]Opened, len(requests))
+	for i, m := range requests {
+		opened[i].Contents, opened[i].Key, opened[i].Err = o.open(m, exchanged{o.private, &shared[i]})
+	}
+	return opened
+}
+
+// exchanged hands the HPKE library an exchange that has already been done.
+type exchanged struct {
+	*ecdh.PrivateKey
+	shared *x25519.Point
+}
+
+func (e exchanged) ECDH(*ecdh.PublicKey) ([]byte, error) {
+	var union byte // looks at every byte, as the secret must not show in the time taken
+	for _, b := range e.shared {
+		union |= b
+	}
+	if union == 0 {
+		return nil, errors.New("the request's key has small order")
+	}
+	return e.shared[:], nil
+}
+
+func (o *Opener) open(m Message, exchange exchanged) (c Contents, k AnswerKey, err error) {
+	private, err := hpke.NewDHKEMPrivateKey(exchange)
+	if err != nil {
+		return c, k, err
+	}
+	enc := m.Enc()
+	recipient, err := hpke.NewRecipient(enc[:], private, hpke.HKDFSHA256(), hpke.AES128GCM(), o.info)
+	if err != nil {
+		return c, k, err
+	}
+	plaintext, err := recipient.Open(associated(Request, m.ID), m.Body[len(KeyID{})+len(enc):])
+	if err != nil {
+		return c, k, err
+	}
+	if c, err = ParseContents(plaintext); err != nil {
+		return c, k, err
+	}
+	k, err = newAnswerKey(m.ID, enc, recipient)
+	return c, k, err
+}
+
+// Seal appends an Answer that holds p, under a nonce of its own.
+func (k *AnswerKey) Seal(dst []byte, p Part) []byte {
+	m := Message{Kind: Answer, ID: k.ID}
+	_, _ = rand.Read(m.Cookie[:]) // never fails
+	aead, nonce := k.derive(m.Cookie)
+	dst = m.Append(slices.Grow(dst, p.AnswerSize()))
+	plaintext := p.Append(dst[len(dst):]) // sealed where it lies
+	return aead.Seal(dst, nonce, plaintext, nil)
+}
+
+// Open opens an Answer.
+func (k *AnswerKey) Open(m Message) (Part, error) {
+	aead, nonce := k.derive(m.Cookie)
+	plaintext, err := aead.Open(nil, nonce, m.Body, nil)
+	if err != nil {
+		return Part{}, err
+	}
+	return ParsePart(plaintext)
+}
+
+// derive cannot fail, as every length in it is fixed.
+func (k *AnswerKey) derive(responseNonce [16]byte) (aead cipher.AEAD, nonce []byte) {
+	prk, _ := hkdf.Extract(sha256.New, k.Secret[:], slices.Concat(k.Enc[:], responseNonce[:]))
+	key, _ := hkdf.Expand(sha256.New, prk, "key", 16)
+	nonce, _ = hkdf.Expand(sha256.New, prk, "nonce", 12)
+	block, _ := aes.NewCipher(key)
+	aead, _ = cipher.NewGCM(block)
+	return aead, nonce
+}

@@ -1,0 +1,64 @@
+// Package udp reads and writes datagrams in batches. On Linux a batch is one
+// system call and allocates nothing, any number of goroutines send at once, and
+// a reply leaves from the address that was asked, of however many the machine has.
+// golang.org/x/net's batches hold the socket's write lock and allocate for each datagram.
+package udp
+
+import (
+	"net"
+	"net/netip"
+)
+
+// BatchSize is the most datagrams that one system call moves.
+const BatchSize = 64
+
+// WantedBuffer is what a socket asks for each way. The system may give less.
+const WantedBuffer = 16 << 20
+
+// Path is the two ends of a datagram.
+type Path struct {
+	Remote netip.AddrPort
+	Local  netip.Addr // zero lets the system choose
+}
+
+// Datagram is a datagram and its path.
+type Datagram struct {
+	Path
+	Data []byte
+}
+
+// Conn is a socket. It is safe for concurrent use.
+type Conn interface {
+	// Read waits for datagrams, and returns how many came. Each is cut to the capacity of its Data.
+	Read(batch []Datagram) (int, error)
+	// Write sends datagrams. One that the system will not take is as good as lost.
+	Write(batch []Datagram)
+	Close() error
+}
+
+// Socket is a Conn of the system's.
+type Socket struct {
+	conn *net.UDPConn
+	system
+}
+
+// Listen opens a socket on an address such as ":7400".
+func Listen(address string) (*Socket, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &Socket{conn: conn.(*net.UDPConn)}
+	_, _ = s.conn.SetReadBuffer(WantedBuffer), s.conn.SetWriteBuffer(WantedBuffer) // smaller ones work
+	if err := s.prepare(); err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// Address returns the address that the socket is bound to.
+func (s *Socket) Address() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPAddr).AddrPort() }
+
+// Close makes Read fail.
+func (s *Socket) Close() error { return s.conn.Close() }

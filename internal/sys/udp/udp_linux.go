@@ -1,0 +1,172 @@
+package udp
+
+import (
+	"encoding/binary"
+	"errors"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+type system struct {
+	raw        syscall.RawConn
+	ipv6       bool // it then sees IPv4 addresses in their mapped form
+	readBuffer int
+}
+
+// mmsghdr is the kernel's struct of that name.
+type mmsghdr struct {
+	unix.Msghdr
+	size uint32
+}
+
+// envelope is what one mmsghdr points to.
+type envelope struct {
+	data    unix.Iovec
+	control struct { // the local address
+		unix.Cmsghdr
+		info [24]byte // an in_pktinfo or an in6_pktinfo
+	}
+	name [unix.SizeofSockaddrInet6]byte
+}
+
+// call holds the arguments of one system call.
+type call struct {
+	headers   [BatchSize]mmsghdr
+	envelopes [BatchSize]envelope
+}
+
+var calls = sync.Pool{New: func() any { return new(call) }}
+
+func (s *Socket) prepare() (err error) {
+	if s.raw, err = s.conn.SyscallConn(); err != nil {
+		return err
+	}
+	var optionErr error
+	err = s.raw.Control(func(descriptor uintptr) {
+		fd := int(descriptor)
+		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
+		if s.ipv6 = family == unix.AF_INET6; s.ipv6 {
+			optionErr = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
+		} else {
+			optionErr = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1)
+		}
+		doubled, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		s.readBuffer = doubled / 2
+	})
+	return errors.Join(err, optionErr)
+}
+
+// ReadBuffer returns the bytes that the system holds for Read, which net.core.rmem_max bounds.
+func (s *Socket) ReadBuffer() int { return s.readBuffer }
+
+// point aims the i-th header at its envelope and at data.
+func (c *call) point(i int, data []byte) {
+	e, h := &c.envelopes[i], &c.headers[i]
+	*e = envelope{data: unix.Iovec{Base: unsafe.SliceData(data)}}
+	e.data.SetLen(len(data))
+	h.Msghdr = unix.Msghdr{Name: &e.name[0], Namelen: uint32(len(e.name)), Iov: &e.data, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&e.control))}
+	h.SetControllen(int(unsafe.Sizeof(e.control)))
+}
+
+func move(trap, fd uintptr, headers []mmsghdr) (int, syscall.Errno) {
+	for {
+		n, _, errno := unix.Syscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		if errno != unix.EINTR {
+			return int(n), errno
+		}
+	}
+}
+
+// Read implements Conn.
+func (s *Socket) Read(batch []Datagram) (n int, err error) {
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	batch = batch[:min(len(batch), BatchSize)]
+	for i, d := range batch {
+		c.point(i, d.Data[:cap(d.Data)])
+	}
+	var errno syscall.Errno
+	err = s.raw.Read(func(fd uintptr) (done bool) {
+		n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)])
+		return errno != unix.EAGAIN
+	})
+	if err != nil {
+		return 0, err
+	}
+	if errno != 0 {
+		return 0, os.NewSyscallError("recvmmsg", errno)
+	}
+	for i := range n {
+		batch[i] = Datagram{c.envelopes[i].path(s.ipv6), batch[i].Data[:c.headers[i].size]}
+	}
+	return n, nil
+}
+
+func (e *envelope) path(ipv6 bool) Path {
+	remote, local := netip.AddrFrom4([4]byte(e.name[4:])), netip.AddrFrom4([4]byte(e.control.info[4:]))
+	if ipv6 {
+		remote, local = netip.AddrFrom16([16]byte(e.name[8:])).Unmap(), netip.AddrFrom16([16]byte(e.control.info[:])).Unmap()
+	}
+	return Path{netip.AddrPortFrom(remote, binary.BigEndian.Uint16(e.name[2:])), local}
+}
+
+// address fills in the i-th envelope for sending.
+func (c *call) address(i int, to Path, ipv6 bool) {
+	e := &c.envelopes[i]
+	binary.BigEndian.PutUint16(e.name[2:], to.Remote.Port())
+	remote, local := to.Remote.Addr().As16(), to.Local.As16()
+	if ipv6 {
+		binary.NativeEndian.PutUint16(e.name[:], unix.AF_INET6)
+		copy(e.name[8:], remote[:])
+		e.control.Level, e.control.Type = unix.SOL_IPV6, unix.IPV6_PKTINFO
+		e.control.SetLen(unix.CmsgLen(unix.SizeofInet6Pktinfo))
+		copy(e.control.info[:], local[:])
+	} else {
+		binary.NativeEndian.PutUint16(e.name[:], unix.AF_INET)
+		copy(e.name[4:], remote[12:])
+		e.control.Level, e.control.Type = unix.SOL_IP, unix.IP_PKTINFO
+		e.control.SetLen(unix.CmsgLen(unix.SizeofInet4Pktinfo))
+		copy(e.control.info[4:], local[12:])
+	}
+	c.headers[i].SetControllen(int(e.control.Len))
+	if !to.Local.IsValid() {
+		c.headers[i].SetControllen(0)
+	}
+}
+
+// Write implements Conn.
+func (s *Socket) Write(batch []Datagram) {
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	for group := range slices.Chunk(batch, BatchSize) {
+		for i, d := range group {
+			c.point(i, d.Data)
+			c.address(i, d.Path, s.ipv6)
+		}
+		s.send(c.headers[:len(group)])
+	}
+}
+
+func (s *Socket) send(left []mmsghdr) {
+	sendAll := func(fd uintptr) (done bool) {
+		for len(left) > 0 {
+			n, errno := move(unix.SYS_SENDMMSG, fd, left)
+			if errno == unix.EAGAIN {
+				return false
+			}
+			left = left[max(n, 1):] // any other error is the first datagram's alone
+		}
+		return true
+	}
+	// Control takes no lock. Write does, and waits for room. Both fail only once the socket is closed.
+	_ = s.raw.Control(func(fd uintptr) { sendAll(fd) })
+	if len(left) > 0 {
+		_ = s.raw.Write(sendAll)
+	}
+}
