@@ -173,7 +173,7 @@ func ParseNotice(b []byte) (n Notice, err error) {
 	n.Expect = time.Duration(binary.BigEndian.Uint16(b)) * time.Millisecond
 	if len(b) > 2 {
 		n.Accepted = new(pb.Acceptance)
-		err = n.Accepted.UnmarshalVT(b[2:])
+		err = n.Accepted.UnmarshalVTUnsafe(b[2:])
 	}
 	return n, err
 }

@@ -1,0 +1,71 @@
+package datagramserver
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"sync/atomic"
+)
+
+// An opening is wasted if the request is junk, too old, or refused for its token.
+// These are the wasted openings in one second after which:
+const (
+	// every sender must show a cookie, and so pays for its own waste;
+	wasteBeforeCookies = 1000
+	// a port is no longer heard;
+	wasteOfPort = 8
+	// an address is no longer heard, but only while the gateway is behind, since
+	// thousands of phones may share it.
+	wasteOfAddress = 256
+)
+
+// guard keeps a flood from buying key exchanges. Its memory is fixed: senders
+// share counters by a keyed hash, so that nobody can choose whose to share.
+type guard struct {
+	seed             maphash.Seed
+	all              atomic.Int64
+	ports, addresses *[1 << 16]atomic.Int32
+}
+
+func newGuard() guard {
+	return guard{seed: maphash.MakeSeed(), ports: new([1 << 16]atomic.Int32), addresses: new([1 << 16]atomic.Int32)}
+}
+
+// reset is called every second.
+func (g *guard) reset() {
+	if g.all.Swap(0) == 0 {
+		return
+	}
+	for i := range g.ports {
+		g.ports[i].Store(0)
+		g.addresses[i].Store(0)
+	}
+}
+
+func (g *guard) counters(from netip.AddrPort) (port, address *atomic.Int32) {
+	subscriber := from.Addr()
+	if subscriber.Is6() {
+		subscriber = netip.PrefixFrom(subscriber, 64).Masked().Addr()
+	}
+	return &g.ports[uint16(maphash.Comparable(g.seed, from))], &g.addresses[uint16(maphash.Comparable(g.seed, subscriber))]
+}
+
+// waste counts a wasted opening. Only a proven sender is blamed, as anyone can claim another's address.
+func (g *guard) waste(from netip.AddrPort, proven bool) {
+	g.all.Add(1)
+	if proven {
+		port, address := g.counters(from)
+		port.Add(1)
+		address.Add(1)
+	}
+}
+
+func (g *guard) flooded() bool { return g.all.Load() >= wasteBeforeCookies }
+
+// shuns reports whether a proven sender has wasted too much to be heard.
+func (g *guard) shuns(from netip.AddrPort, behind bool) bool {
+	if !g.flooded() {
+		return false
+	}
+	port, address := g.counters(from)
+	return port.Load() >= wasteOfPort || behind && address.Load() >= wasteOfAddress
+}

@@ -1,0 +1,198 @@
+package datagramserver
+
+import (
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/sys/udp"
+)
+
+const (
+	// gatherFor is the pause after a read that emptied the socket. It fills the
+	// next batch, and a batch costs far less than its datagrams one by one.
+	gatherFor = time.Millisecond
+	// The readers are behind once the socket has not been empty for behindAfter.
+	behindAfter = 10 * time.Millisecond
+)
+
+// turn lets one reader at a time at the socket.
+type turn struct {
+	mu sync.Mutex
+	// emptiedAt is when a read last left nothing in the socket.
+	emptiedAt time.Time
+	// backlogSince is when reads began to come back full; zero if the last did not.
+	backlogSince time.Time
+}
+
+func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, behind bool, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	time.Sleep(time.Until(t.emptiedAt.Add(gatherFor)))
+	n, err = conn.Read(into)
+	now := time.Now()
+	if n < len(into) {
+		t.emptiedAt, t.backlogSince = now, time.Time{}
+		return n, false, err
+	}
+	if t.backlogSince.IsZero() {
+		t.backlogSince = now
+	}
+	return n, now.Sub(t.backlogSince) > behindAfter, err
+}
+
+// arrival is a Hello or a Request.
+type arrival struct {
+	datagram.Message
+	path   udp.Path
+	size   int
+	proven bool
+}
+
+// reader belongs to one goroutine.
+type reader struct {
+	*Server
+	in  []udp.Datagram
+	out *batch
+
+	// Of the batch in hand.
+	now    time.Time
+	ring   *keyRing
+	behind bool
+	sealed []arrival // new requests, to be opened
+	counts [fates]int
+}
+
+func newReader(s *Server) *reader {
+	r := &reader{Server: s, in: make([]udp.Datagram, udp.BatchSize), out: s.newBatch()}
+	for i := range r.in {
+		r.in[i].Data = make([]byte, datagram.MaxSize+1) // so that a longer one shows
+	}
+	return r
+}
+
+func (r *reader) run() error {
+	for {
+		n, behind, err := r.turn.read(r.conn, r.in)
+		if err != nil {
+			return err
+		}
+		r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
+		r.behind = behind || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
+		for _, d := range r.in[:n] {
+			r.counts[r.sort(d)]++
+		}
+		for _, k := range r.ring.keys {
+			r.openAll(k)
+		}
+		r.out.flush()
+		count(&r.counts)
+	}
+}
+
+// sort deals with a datagram as far as it can without a key exchange.
+func (r *reader) sort(d udp.Datagram) fate {
+	m, ok := datagram.Parse(d.Data)
+	if !ok || m.Kind != datagram.Hello && m.Kind != datagram.Request {
+		return malformed
+	}
+	a := arrival{m, d.Path, len(d.Data), r.out.cookies.proves(d.Remote, m, r.now)}
+	if m.Kind == datagram.Hello {
+		return r.greet(a)
+	}
+	if x := r.table.find(m.Enc()); x != nil {
+		return r.repeat(x, a)
+	}
+	switch {
+	case r.ring.find(m.KeyID()) == nil:
+		return r.turnAway(a)
+	case !a.proven && (r.behind || r.guard.flooded()):
+		return r.challenge(a)
+	case r.guard.shuns(d.Remote, r.behind) || r.table.count.Load() >= maxExchanges:
+		// Not a refusal, which would have to be remembered to stay true.
+		return shunned
+	}
+	r.sealed = append(r.sealed, a)
+	return unopened
+}
+
+func (r *reader) greet(a arrival) fate {
+	size := 0
+	for _, p := range r.ring.announcement {
+		size += p.KeySize()
+	}
+	if !a.proven && size > datagram.Amplification*a.size {
+		return r.challenge(a)
+	}
+	cookie := r.out.cookies.issue(a.path.Remote, a.ID, r.now)
+	for _, p := range r.ring.announcement {
+		r.out.scratch = p.Append(r.out.scratch[:0])
+		r.out.message(a.path, datagram.Message{Kind: datagram.Key, ID: a.ID, Cookie: cookie, Body: r.out.scratch})
+	}
+	return greeted
+}
+
+func (r *reader) repeat(x *Exchange, a arrival) fate {
+	if a.path.Remote != x.path.Remote || a.ID != x.key.ID {
+		return replayed
+	}
+	x.hear(a.size, a.proven)
+	x.tell(r.out, r.now)
+	return repeated
+}
+
+func (r *reader) challenge(a arrival) fate {
+	r.out.retry(a.path, a.ID, r.now)
+	return challenged
+}
+
+func (r *reader) turnAway(a arrival) fate {
+	r.out.message(a.path, datagram.Message{Kind: datagram.Stale, ID: a.ID})
+	return stale
+}
+
+// openAll opens the new requests that are sealed to k.
+func (r *reader) openAll(k *key) {
+	var arrivals []*arrival
+	var messages []datagram.Message
+	for i := range r.sealed {
+		if a := &r.sealed[i]; r.ring.find(a.KeyID()) == k {
+			arrivals, messages = append(arrivals, a), append(messages, a.Message)
+		}
+	}
+	if len(messages) == 0 {
+		return
+	}
+	for i, opened := range k.Open(messages) {
+		f := r.start(*arrivals[i], opened, k)
+		if f != taken && f != repeated {
+			r.guard.waste(arrivals[i].path.Remote, arrivals[i].proven)
+		}
+		r.counts[f]++
+	}
+}
+
+// start passes an opened request to the backend, if it is new.
+func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
+	if opened.Err != nil {
+		return malformed
+	}
+	clock := k.clock(r.now)
+	if opened.Stamp < clock-maxAge.Milliseconds() || opened.Stamp > clock+maxLead.Milliseconds() {
+		return r.turnAway(a)
+	}
+	if opened.Token == "" && !a.proven {
+		return r.challenge(a) // its address answers for it, and so must be its own
+	}
+	// From the key's birth, so that every copy of a request gets the same time.
+	stamped := k.born.Add(time.Duration(opened.Stamp-k.born.UnixMilli()) * time.Millisecond)
+	x := &Exchange{
+		server: r.Server, key: opened.Key, path: a.path, born: r.now, staleAt: stamped.Add(maxAge),
+		proven: a.proven, credit: datagram.Amplification * a.size,
+	}
+	f := r.table.add(x)
+	if f == taken {
+		go r.backend.Submit(opened.Token, a.path.Remote.Addr(), opened.Asked, x)
+	}
+	return f
+}

@@ -1,0 +1,101 @@
+// Package datagramserver is the gateway's side of the sealed datagram, which
+// docs/datagram.md specifies.
+//
+// Readers take turns at the socket (reader.go). Each answers what is cheap to
+// answer, and opens the rest. An opened request becomes an exchange (exchange.go),
+// goes to the Backend once, and has its replies sent by the writers (writer.go).
+//
+// The invariants:
+//
+//   - A sealed request reaches the Backend at most once. Its key is this process's
+//     alone, and it stays in the table for as long as its stamp is good.
+//   - An address that has shown no cookie gets at most three times the bytes it sent.
+//   - Memory follows the requests of the last few seconds, and is bounded.
+package datagramserver
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/sys/udp"
+	"keelstone.example/keelstone/proof"
+)
+
+// Backend is the rest of the gateway.
+type Backend interface {
+	// Submit has a request answered through the exchange's Deliver. It runs on a
+	// goroutine of its own, and may wait briefly.
+	Submit(token string, from netip.Addr, asked *pb.StreamRequest, to *Exchange)
+	// Strained reports that the gateway is behind.
+	Strained() bool
+	// Certificate returns the present TLS certificate, whose key signs the announcements.
+	Certificate() *tls.Certificate
+}
+
+// Server serves one socket.
+type Server struct {
+	conn    udp.Conn
+	backend Backend
+	round   time.Duration
+	log     *slog.Logger
+
+	keys    keys
+	cookies cookieSecret
+	guard   guard
+	table   table
+	turn    turn
+	outbox  outbox
+}
+
+// maxWorkers bounds the readers, and the writers. One of each serves about 30,000 phones a second.
+const maxWorkers = 8
+
+// New returns a server with a new key.
+func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logger) *Server {
+	return &Server{
+		conn: conn, backend: backend, round: network.RoundLength, log: log,
+		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(), outbox: outbox{ready: make(chan struct{}, 1)},
+	}
+}
+
+// Serve runs until ctx ends or the socket fails, and closes the socket.
+func (s *Server) Serve(ctx context.Context) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var workers sync.WaitGroup
+	s.keepHouse(time.Now())
+	for range min(runtime.GOMAXPROCS(0), maxWorkers) {
+		workers.Go(func() { stop(newReader(s).run()) })
+		workers.Go(func() { s.write(ctx.Done()) })
+	}
+	for tick := time.Tick(time.Second); ctx.Err() == nil; {
+		select {
+		case <-tick:
+			s.keepHouse(time.Now())
+		case <-ctx.Done():
+		}
+	}
+	s.conn.Close()
+	workers.Wait()
+	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) && !errors.Is(err, net.ErrClosed) {
+		return err
+	}
+	return nil
+}
+
+func (s *Server) keepHouse(now time.Time) {
+	if err := s.keys.refresh(now, s.backend.Certificate()); err != nil {
+		s.log.Error("phones cannot get this gateway's key, and will use HTTPS", "error", err)
+	}
+	s.guard.reset()
+	s.table.sweep(now)
+	exchangesGauge.Set(float64(s.table.count.Load()))
+}
