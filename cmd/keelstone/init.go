@@ -23,7 +23,7 @@ type initFlags struct {
 }
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -38,6 +38,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload, or state_id and payload")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
+	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")

@@ -33,11 +33,12 @@ Given a machine's folder from "init --hosts", it runs every node in it, as up do
 			if err := checkSettings(cmd, o.Settings); err != nil {
 				return err
 			}
+			// A node outlives its terminal, and whoever was reading its output. It
+			// follows its certificate and tokens unasked, so SIGHUP has nothing to reload.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)
 			if dirs, _ := config.NodeDirs(args[0]); len(dirs) > 0 {
 				return supervise(cmd, args[0], o.Settings)
 			}
-			// A node outlives whoever was reading its output.
-			signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 			ctx, stop := context.WithCancel(cmd.Context())
 			defer stop()
 			if supervised {

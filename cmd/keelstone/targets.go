@@ -30,7 +30,7 @@ func newTargetsCommand() *cobra.Command {
 		Long: `Prints each node's admin address, with the labels that the dashboard and alert rules
 use, as a file for Prometheus's file_sd_configs. Run it again when the roster changes.
 
-Admin ports listen on loopback, unless admin_listen in a node's config.json says
+Admin ports listen on loopback, unless "init --admin-on" or a node's config.json says
 otherwise. For an agent on each machine, use --host.`,
 		Example: `  keelstone targets --dir net --out /etc/prometheus/keelstone-targets.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {

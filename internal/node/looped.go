@@ -64,11 +64,11 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}
 	err := os.MkdirAll(data, 0o700)
-	if err == nil {
+	if err == nil && !spared(n.folder) {
 		err = config.SyncDir(n.folder.Dir)
 	}
 	if err == nil {
-		l.gate, err = vouch.Open(env, disk.OS(n.folder.Dir), func(vouched *wire.Latest) (vouch.Logic, error) {
+		l.gate, err = vouch.Open(env, disk.OS(config.WritableDir(n.folder.Dir)), func(vouched *wire.Latest) (vouch.Logic, error) {
 			if n.folder.Self().Role == roster.Certifier {
 				return n.startCertifier(life, env, vouched)
 			}

@@ -16,7 +16,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/backup"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
@@ -84,7 +83,7 @@ func (n *node) measure() {
 			freeGauge.Set(float64(free))
 		}
 	}
-	if stamp, err := os.Stat(n.folder.Path(backup.StampFile)); err == nil {
+	if stamp, err := os.Stat(n.folder.Path(config.StampFile)); err == nil {
 		backupGauge.Set(float64(stamp.ModTime().Unix()))
 	}
 }

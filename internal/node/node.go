@@ -19,7 +19,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/sys/cgroup"
-	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/internal/sys/release"
 )
 
@@ -77,7 +76,7 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 	if n.settings, err = n.folder.Effective(o.Settings); err != nil {
 		return err
 	}
-	pid, err := pidfile.Acquire(n.folder.Path(config.PIDFile))
+	pid, err := occupy(n.folder)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
@@ -101,7 +100,14 @@ func (n *node) runCapped(ctx context.Context) error {
 		err = groups.Enter(n.folder.GroupName(), int64(n.settings.MemoryCap))
 	}
 	if err != nil {
-		return err
+		outer, limited := cgroup.Limit()
+		if !limited {
+			return err
+		}
+		n.settings.MemoryCap = min(n.settings.MemoryCap, config.Size(outer))
+		n.log.Info("cannot make a control group, so the node keeps to its cap by itself, under the container's limit",
+			"memory_cap", n.settings.MemoryCap, "limit", config.Size(outer), "cause", err)
+		return n.run(ctx)
 	}
 	defer func() {
 		if err := groups.Leave(n.folder.GroupName()); err != nil {

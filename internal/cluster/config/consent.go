@@ -78,7 +78,7 @@ func (f *Folder) withdraw() error {
 	if err := os.RemoveAll(f.Path(ApprovedFile)); err != nil {
 		return err
 	}
-	return SyncDir(f.Dir)
+	return SyncDir(WritableDir(f.Dir))
 }
 
 // Consent returns what this certifier's key has agreed to. With no file, or an

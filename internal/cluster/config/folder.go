@@ -33,6 +33,7 @@ const (
 	UpFile       = "up.json" // the settings that the last `keelstone up` was given
 	PIDFile      = "pid"
 	LogFile      = "log"
+	StampFile    = "last-backup" // touched by each backup that succeeds
 	DataDir      = "data"
 )
 
@@ -52,6 +53,8 @@ type Config struct {
 	Listen       string `json:"listen,omitzero"`
 	AdminListen  string `json:"admin_listen,omitzero"`
 	ClientListen string `json:"client_listen,omitzero"`
+	// AdminOn, in the operator's folder, decides the AdminListen of new nodes.
+	AdminOn AdminOn `json:"admin_on,omitzero"`
 	Settings
 }
 
@@ -82,7 +85,7 @@ type Folder struct {
 }
 
 // Path returns the path of a name in the folder.
-func (f *Folder) Path(name string) string { return filepath.Join(f.Dir, name) }
+func (f *Folder) Path(name string) string { return PathIn(f.Dir, name) }
 
 // Self returns the folder's own roster entry.
 func (f *Folder) Self() roster.Node {
@@ -123,17 +126,36 @@ func (f *Folder) loadGenesis() error {
 	return nil
 }
 
-func (f *Folder) loadRoster() (err error) {
-	if f.SignedRoster, err = os.ReadFile(f.Path(RosterFile)); err != nil {
+// loadRoster takes the newer of the roster that came with a read-only folder and
+// the one that its node has stored. In any other folder they are one file.
+func (f *Folder) loadRoster() error {
+	given, stored := filepath.Join(f.Dir, RosterFile), f.Path(RosterFile)
+	newest, signed, err := f.readRoster(given)
+	if err != nil {
 		return err
 	}
-	if f.Roster, err = f.OpenRoster(f.SignedRoster); err != nil {
-		return fmt.Errorf("%s: %w", f.Path(RosterFile), err)
+	f.Roster, f.SignedRoster = newest, signed
+	if stored == given || !Exists(stored) {
+		return nil
 	}
-	if _, ok := f.Roster.Node(f.Name); !ok {
-		return fmt.Errorf("%s does not list %q", f.Path(RosterFile), f.Name)
+	newest, signed, err = f.readRoster(stored)
+	if err == nil && newest.Version > f.Roster.Version {
+		f.Roster, f.SignedRoster = newest, signed
 	}
-	return nil
+	return err
+}
+
+func (f *Folder) readRoster(path string) (r *roster.Roster, signed []byte, err error) {
+	if signed, err = os.ReadFile(path); err != nil {
+		return nil, nil, err
+	}
+	if r, err = f.OpenRoster(signed); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if _, ok := r.Node(f.Name); !ok {
+		return nil, nil, fmt.Errorf("%s does not list %q", path, f.Name)
+	}
+	return r, signed, nil
 }
 
 // OpenRoster verifies a signed roster of this folder's network.

@@ -17,9 +17,6 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// StampFile is touched by each backup that succeeds, so that the node can say when.
-const StampFile = "last-backup"
-
 // A backup takes only names that it knows, so no stray secret gets in.
 var (
 	keyFiles = []string{config.KeyFile, config.TLSKeyFile, setup.AuthorityKeyFile}
@@ -50,7 +47,7 @@ func dataFiles(f *config.Folder) (names []string, err error) {
 	}
 	err = fs.WalkDir(os.DirFS(f.Path(config.DataDir)), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case name == lostAndFound:
+		case name == lostAndFound || name == config.SpareDir:
 			return fs.SkipDir
 		case err != nil || entry.IsDir() || strings.HasSuffix(name, disk.TempSuffix):
 		case !entry.Type().IsRegular():

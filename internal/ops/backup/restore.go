@@ -48,7 +48,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		}
 		defer os.Remove(dir) // which fails, unless nothing was restored
 	}
-	lock, err := pidfile.Acquire(filepath.Join(dir, config.PIDFile))
+	lock, err := pidfile.Acquire(config.PathIn(dir, config.PIDFile))
 	if errors.Is(err, pidfile.ErrHeld) {
 		return result, fmt.Errorf("the node in %s is %w: stop it first", dir, err)
 	} else if err != nil {

@@ -167,5 +167,5 @@ func (p paced) Write(b []byte) (int, error) {
 
 // Stamp records in the folder that a backup of it is safely stored.
 func Stamp(f *config.Folder, t Taken) error {
-	return config.WriteFile(f.Path(StampFile), fmt.Appendf(nil, "%s round %d\n", t.Taken.Format(time.RFC3339), t.Round), 0o644)
+	return config.WriteFile(f.Path(config.StampFile), fmt.Appendf(nil, "%s round %d\n", t.Taken.Format(time.RFC3339), t.Round), 0o644)
 }

@@ -45,6 +45,8 @@ type Options struct {
 	Committee *proof.Committee
 	// Settings go into each aggregator's configuration.
 	Settings config.Settings
+	// AdminOn holds for the nodes that are added later too.
+	AdminOn config.AdminOn
 	// Progress, if set, is told how far each long step has come, from 0 to 1.
 	Progress func(step string, done float64)
 }
@@ -146,7 +148,7 @@ func (b *builder) enlist() (err error) {
 	}
 	_, _ = rand.Read(network.ID[:]) // never fails
 	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1}}
-	operator.Name, operator.Settings = roster.OperatorName, b.Settings
+	operator.Name, operator.Settings, operator.AdminOn = roster.OperatorName, b.Settings, b.AdminOn
 	b.site = NewSite(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
 	if err := b.chooseAddresses(nodes); err != nil {

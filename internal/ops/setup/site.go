@@ -90,7 +90,8 @@ func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
 	}
 	f := *s.Operator
 	f.Dir, f.Name, f.PublicKey = filepath.Join(root, s.Path(n)), n.Name, proof.PublicKey(n.Key)
-	f.Listen, f.AdminListen = address(listenOn, portOf(n.Address)), address(loopback, portOf(n.Admin))
+	f.Listen, f.AdminListen = address(listenOn, portOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), portOf(n.Admin))
+	f.AdminOn = ""
 	if n.Role == roster.Gateway {
 		url := f.Network.Gateways[n.Index]
 		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]

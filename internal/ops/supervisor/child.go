@@ -83,7 +83,7 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 	}
 	settings, err := c.folder.Effective(config.Settings{})
 	if c.capped = settings.MemoryCap > 0; err == nil && c.capped {
-		_, err = cgroup.Own() // before there are children in our own group
+		_, _ = cgroup.Own() // before there are children in our own group; the child reports any failure
 	}
 	return err
 }

@@ -55,8 +55,12 @@ type identity struct {
 	hasKey bool
 }
 
-// CheckCap reports why this process cannot cap its children's memory.
+// CheckCap reports why this process cannot cap its children's memory. In a
+// container with a limit they need no groups of their own.
 func CheckCap(limit config.Size) error {
+	if _, limited := cgroup.Limit(); limited {
+		return nil
+	}
 	groups, err := cgroup.Own()
 	if err != nil {
 		return err

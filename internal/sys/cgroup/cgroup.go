@@ -24,19 +24,13 @@ type Parent struct {
 	v2  bool
 	// home is the group to which a process returns when it leaves a capped one.
 	home string
+	// top is the highest group that the caller can see.
+	top string
 }
 
 // Own finds the caller's group and prepares it for capped children.
 func Own() (*Parent, error) {
-	groups, err := os.ReadFile("/proc/self/cgroup")
-	if err != nil {
-		return nil, errors.New("a memory cap needs Linux control groups, which this system does not have")
-	}
-	mounts, err := os.ReadFile("/proc/self/mountinfo")
-	if err != nil {
-		return nil, err
-	}
-	p, err := locate(string(groups), string(mounts))
+	p, err := find()
 	if err != nil {
 		return nil, err
 	}
@@ -76,13 +70,13 @@ func (p *Parent) delegate() error {
 func (p *Parent) Create(name string, limit int64) error {
 	dir := filepath.Join(p.dir, name)
 	if err := os.Mkdir(dir, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("cannot cap memory: %w; run as a user who may write to that group, or leave the cap out", err)
+		return fmt.Errorf("cannot cap memory: %w; run as a user who may write to that group, give the container a memory limit, or leave the cap out", err)
 	}
-	limitFile, swapFile := "memory.limit_in_bytes", "memory.swappiness"
+	swapFile := "memory.swappiness"
 	if p.v2 {
-		limitFile, swapFile = "memory.max", "memory.swap.max"
+		swapFile = "memory.swap.max"
 	}
-	if err := set(dir, limitFile, strconv.FormatInt(limit, 10)); err != nil {
+	if err := set(dir, p.limitFile(), strconv.FormatInt(limit, 10)); err != nil {
 		return errors.Join(fmt.Errorf("cannot cap memory: %w", err), p.Remove(name))
 	}
 	if err := set(dir, swapFile, "0"); err != nil && !errors.Is(err, fs.ErrNotExist) {

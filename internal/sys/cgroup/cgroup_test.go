@@ -1,6 +1,7 @@
 package cgroup
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -72,6 +73,30 @@ func TestVersion2MovesAsideThenCaps(t *testing.T) {
 	for name, text := range want {
 		if got, _ := os.ReadFile(filepath.Join(dir, name)); string(got) != text {
 			t.Errorf("%s holds %q, want %q", name, got, text)
+		}
+	}
+}
+
+func TestTheLimitIsTheLowestOnTheWayUp(t *testing.T) {
+	const none = "9223372036854771712\n"
+	for _, c := range []struct {
+		v2       bool
+		top, own string
+		want     int64
+	}{
+		{true, "max\n", "4096\n", 4096},
+		{true, "4096\n", "8192\n", 4096},
+		{true, "max\n", "max\n", 0},
+		{false, "8192\n", none, 8192},
+		{false, none, none, 0},
+	} {
+		top := t.TempDir()
+		p := &Parent{dir: filepath.Join(top, "own"), top: top, v2: c.v2}
+		err := errors.Join(os.Mkdir(p.dir, 0o755),
+			os.WriteFile(filepath.Join(top, p.limitFile()), []byte(c.top), 0o444),
+			os.WriteFile(filepath.Join(p.dir, p.limitFile()), []byte(c.own), 0o444))
+		if got, limited := p.limit(); err != nil || limited != (c.want > 0) || limited && got != c.want {
+			t.Errorf("%+v: got %d, %v, %v", c, got, limited, err)
 		}
 	}
 }

@@ -2,10 +2,24 @@ package cgroup
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 )
+
+// find locates the caller's group, and changes nothing.
+func find() (*Parent, error) {
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	if err != nil {
+		return nil, errors.New("a memory cap needs Linux control groups, which this system does not have")
+	}
+	mounts, err := os.ReadFile("/proc/self/mountinfo")
+	if err != nil {
+		return nil, err
+	}
+	return locate(string(groups), string(mounts))
+}
 
 // locate finds the folder of the caller's memory group from the text of
 // /proc/self/cgroup and /proc/self/mountinfo. A system may mount both versions;
@@ -38,7 +52,7 @@ func locate(groups, mounts string) (*Parent, error) {
 		root, point := mount[3], mount[4]
 		if rel, err := filepath.Rel(root, path); err == nil && filepath.IsLocal(rel) && !strings.HasPrefix(path, "/..") {
 			dir := filepath.Join(point, rel)
-			return &Parent{dir: dir, home: dir, v2: v2}, nil
+			return &Parent{dir: dir, home: dir, top: point, v2: v2}, nil
 		}
 	}
 	return nil, errors.New("a memory cap needs the memory control group, which is not mounted here")

@@ -61,7 +61,7 @@ func (o osFS) Free() (int64, error) {
 	if err := unix.Statfs(o.in("."), &st); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: string(o), Err: err}
 	}
-	return int64(st.Bavail * uint64(st.Bsize)), nil
+	return freeBytes(&st), nil
 }
 
 func mkdirDurable(dir string) error {

@@ -24,3 +24,5 @@ func bypassCache(fd int) error {
 	_, err := unix.FcntlInt(uintptr(fd), unix.F_NOCACHE, 1)
 	return err
 }
+
+func freeBytes(st *unix.Statfs_t) int64 { return int64(st.Bavail * uint64(st.Bsize)) }

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"cmp"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -19,4 +20,10 @@ func bypassCache(fd int) error {
 	}
 	_, err = unix.FcntlInt(uintptr(fd), unix.F_SETFL, flags|unix.O_DIRECT)
 	return err
+}
+
+// freeBytes multiplies by the fragment size, in which Linux counts blocks. Bsize is
+// only the best size for a transfer, and on virtiofs or FUSE may be 256 times as large.
+func freeBytes(st *unix.Statfs_t) int64 {
+	return int64(st.Bavail * uint64(cmp.Or(st.Frsize, st.Bsize)))
 }

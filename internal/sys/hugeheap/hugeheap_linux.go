@@ -1,6 +1,7 @@
 package hugeheap
 
 import (
+	"os"
 	"runtime/debug"
 	"sync"
 
@@ -17,7 +18,8 @@ const (
 var once sync.Once
 
 // Reserve asks for huge pages for the heap's next 4 GiB, or a quarter of the
-// machine's memory if that is less. It takes address space, not memory.
+// machine's memory if that is less. It takes address space, not memory. So it
+// does nothing where address space is rationed.
 func Reserve() { once.Do(reserve) }
 
 // reserve leans on three habits of the runtime. It does not touch new memory that
@@ -25,7 +27,7 @@ func Reserve() { once.Do(reserve) }
 // So the advice outlives the blocks, and covers what is allocated next.
 func reserve() {
 	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) != nil {
+	if rationed() || unix.Sysinfo(&machine) != nil {
 		return
 	}
 	memory := uint64(machine.Totalram) * uint64(machine.Unit) //nolint:unconvert // narrower on 32 bits
@@ -37,4 +39,17 @@ func reserve() {
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // fails if the kernel has no huge pages
 	}
 	debug.FreeOSMemory()
+}
+
+// rationed reports whether memory counts against a limit even while it is untouched.
+func rationed() bool {
+	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) != nil || limit.Cur != unix.RLIM_INFINITY {
+			return true
+		}
+	}
+	const strict = "2\n"
+	overcommit, _ := os.ReadFile("/proc/sys/vm/overcommit_memory")
+	return string(overcommit) == strict
 }

@@ -32,6 +32,9 @@ func TestLaterAllocationsLandInAdvisedMemory(t *testing.T) {
 	if _, err := os.Stat("/sys/kernel/mm/transparent_hugepage"); err != nil {
 		t.Skip("the kernel has no transparent huge pages")
 	}
+	if rationed() {
+		t.Skip("address space is rationed")
+	}
 	Reserve()
 	var usage syscall.Rusage
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil || usage.Maxrss > 512<<10 {

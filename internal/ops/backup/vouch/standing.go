@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -52,7 +53,7 @@ func loadStanding(data, folder disk.FS) (standing, error) {
 	if err != nil {
 		return "", err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" })
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == config.SpareDir })
 	switch {
 	case slices.Contains(names, string(restored)):
 		return restored, nil
