@@ -3,6 +3,8 @@
 #   docker build -f deploy/Dockerfile --build-arg VERSION=v1.2.0 -t keelstone .
 #   docker run --rm keelstone demo
 #   docker run -d --network host --user "$(id -u):$(id -g)" -v "$PWD/gateway-0:/node" keelstone node /node
+#
+# docs/operating.md covers read-only folders, memory limits and Kubernetes.
 FROM --platform=$BUILDPLATFORM golang:1.26 AS build
 WORKDIR /src
 COPY go.mod go.sum ./

@@ -126,7 +126,10 @@ groups:
           summary: "Prometheus knows of no Keelstone node."
           runbook: docs/runbook.md#keelstonenotargets
       - alert: KeelstoneNodeDown
-        expr: up{job="keelstone"} == 0
+        # An agent on a dead machine reports nothing, so a node that has vanished counts for an hour.
+        expr: |
+          up{job="keelstone"} == 0
+          or (last_over_time(up{job="keelstone"}[1h]) unless on (network, node) up{job="keelstone"})
         for: 1m
         labels: {severity: ticket}
         annotations:

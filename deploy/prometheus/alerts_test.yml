@@ -95,3 +95,15 @@ tests:
         exp_samples:
           - {labels: '{alertname="KeelstoneMixedReleases",node="b"}', value: 1}
           - {labels: '{alertname="KeelstonePeerMisbehaving",node="c"}', value: 1}
+
+  - name: a node whose agent falls silent is down, and one that has moved is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone",node="a"}', values: 1x3}
+      - {series: 'up{job="keelstone",node="b",instance="old"}', values: 1x3}
+      - {series: 'up{job="keelstone",node="b",instance="new"}', values: _x3 1x20}
+    promql_expr_test:
+      - expr: count by (alertname, node) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneNodeDown",node="a"}', value: 1}

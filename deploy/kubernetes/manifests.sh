@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Prints the Kubernetes manifests of node folders, keys included. It needs jq.
+#
+#   manifests.sh IMAGE FOLDER... | kubectl apply --server-side -n NAMESPACE -f -
+#
+# MEMORY (8Gi), CPU (2) and DISK (200Gi for a replica, 2Gi otherwise) size the nodes.
+# docs/operating.md says how to make the folders.
+set -euo pipefail
+here=$(dirname "$0")
+
+fail() {
+	echo "manifests.sh: $*" >&2
+	exit 1
+}
+
+setting() { jq -r ".$1 // empty" "$folder/config.json"; }
+port() { setting "$1" | sed 's/.*://'; }
+
+check() {
+	[[ -f $folder/config.json && -f $folder/node.key ]] || fail "$folder is not a node's folder with its key"
+	[[ $(setting admin_listen) == :* && $(setting listen) == :* ]] ||
+		fail "$folder listens only on some addresses: make it with init --hosts FILE --admin-on all"
+	[[ ! -f $folder/genesis.share || $(wc -c <"$folder/genesis.share") -lt 900000 ]] ||
+		fail "$folder/genesis.share is too large for a secret: see docs/operating.md"
+}
+
+secret() {
+	printf 'apiVersion: v1\nkind: Secret\nmetadata:\n  name: %s\ndata:\n' "$node"
+	for name in config.json node.key network.json roster.json genesis.json genesis.share tls.crt tls.key tokens.json; do
+		if [[ -f $folder/$name ]]; then
+			printf '  %s: %s\n' "$name" "$(base64 <"$folder/$name" | tr -d '\n')"
+		fi
+	done
+	echo ---
+}
+
+fill() {
+	sed -e '/^#/d' -e "s|\$NODE|$node|g; s|\$GROUP|$group|g; s|\$IMAGE|$image|g" \
+		-e "s|\$MEMORY|${MEMORY:-8Gi}|g; s|\$CPU|${CPU:-2}|g; s|\$DISK|${DISK:-$disk}|g" \
+		-e "s|\$PEER_PORT|$(port listen)|g; s|\$ADMIN_PORT|$(port admin_listen)|g; s|\$CLIENT_PORT|$(port client_listen)|g" "$here/$1"
+	echo ---
+}
+
+(($# >= 2)) || fail "give an image and at least one node's folder"
+image=$1
+shift
+for folder; do check; done
+for folder; do
+	node=$(setting name)
+	group=${node%-*} disk=2Gi
+	[[ $node != aggregator-* ]] || disk=200Gi
+	secret
+	fill node.yaml
+	[[ $node != gateway-* ]] || fill gateway.yaml
+done
