@@ -102,6 +102,7 @@ var bugs = []bug{
 	plant("former-keys-count",
 		"internal/cluster/roster/roster.go", `{ return verifies(n.Key, message, sig) }`, `{ return n.Signed(message, sig) }`).in(sim.Replays),
 	plant("terms-have-no-ceiling",
+		"internal/consensus/fence/terms.go", `return term <= max(leastCeiling/2, known) ||`, `return true ||`,
 		"internal/consensus/fence/terms.go", `uint64(max(now.UnixMilli(), leastCeiling))`, `uint64(math.MaxUint64)`).in(sim.Replays),
 	plant("one-certifier-vouches",
 		"internal/consensus/fence/terms.go", `bySeat[roster.Seats-vouchers]`, `bySeat[roster.Seats-1]`).in(sim.Replays),
