@@ -3,6 +3,7 @@ package certifier
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -46,6 +47,7 @@ type catchUp struct {
 	answered ballot.Seats
 	done     bool
 	nextAsk  time.Duration
+	answers  *loop.Spacer // to peers' inquiries
 }
 
 // askPeers is how a certifier catches up at its start, and later if it finds
@@ -68,6 +70,10 @@ func (c *Certifier) askPeers() {
 // onInquiry answers even while starting. Otherwise five certifiers that lost
 // power together would wait for each other for ever.
 func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
+	due := c.catchUp.answers.Take(from.Name, c.env.Elapsed())
+	if !due {
+		return
+	}
 	handovers := c.verifier.Handovers()
 	c.env.Send(from.Name, &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],

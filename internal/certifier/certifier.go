@@ -80,7 +80,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		return nil, errors.Join(err, c.store.close())
 	}
 	c.squarePromise()
-	c.catchUp.nonce = env.Rand().Uint64()
+	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
 		if !c.catchUp.done {

@@ -67,6 +67,7 @@ type Gate struct {
 	poll  *poll
 	logic Logic
 
+	answers      *loop.Spacer // to peers' requests, which an honest one repeats each tick
 	nextReminder time.Duration
 	// readyAt is the round at which the logic was first seen ready.
 	readyAt *uint64
@@ -78,7 +79,7 @@ func Open(env loop.Env, folder disk.FS, start Start) (*Gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &Gate{env: env, folder: folder, start: start, standing: standing}
+	g := &Gate{env: env, folder: folder, start: start, standing: standing, answers: loop.NewSpacer(tickEvery / 2)}
 	loop.Every(env, tickEvery, g.tick)
 	if standing == restored {
 		g.poll, g.nextReminder = newPoll(env), env.Elapsed()+time.Second
@@ -115,9 +116,7 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	}
 	switch m := m.(type) {
 	case *Request:
-		if g.standing == proven {
-			g.logic.Handle(from, &wire.LatestRequest{ID: m.Nonce})
-		}
+		g.vouch(from, m)
 	case *wire.Certified:
 		// The next tick would see this round too, but the node may be stopped first.
 		g.watchForProgress()
@@ -125,6 +124,16 @@ func (g *Gate) Handle(from roster.Node, m any) {
 		g.watchForProgress()
 	default:
 		g.logic.Handle(from, m)
+	}
+}
+
+func (g *Gate) vouch(to roster.Node, m *Request) {
+	if g.standing != proven {
+		return
+	}
+	due := g.answers.Take(to.Name, g.env.Elapsed())
+	if due {
+		g.logic.Handle(to, &wire.LatestRequest{ID: m.Nonce})
 	}
 }
 

@@ -278,3 +278,24 @@ func TestAnAnswerToAnotherRequestDoesNotVouch(t *testing.T) {
 	answerAll(gate.poll.nonce)
 	w.wantRunning("certifier-0", 8)
 }
+
+func TestAFloodOfRequestsGetsFewAnswers(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(8), "aggregator-0-0", "certifier-0", "certifier-6")
+	answers := map[string]int{}
+	w.Hook = func(p *simloop.Packet) {
+		if _, ok := p.Message.(*wire.Latest); ok {
+			answers[p.To.Name]++
+		}
+	}
+	for i := range 1000 {
+		w.Node("certifier-6").Env.Send("aggregator-0-0", &Request{})
+		if i%250 == 0 {
+			w.Node("certifier-0").Env.Send("aggregator-0-0", &Request{})
+		}
+		w.Run(time.Millisecond)
+	}
+	if answers["certifier-6"] > 15 || answers["certifier-0"] != 4 {
+		t.Fatalf("1,000 requests of a liar and 4 of an honest peer got the answers %v", answers)
+	}
+}
