@@ -33,6 +33,8 @@ export interface Status {
   /** No round has been certified lately. */
   readonly paused: boolean;
   readonly nodes: readonly NodeStatus[];
+  /** The numbers of the shards that own states. */
+  readonly shards: readonly number[];
 }
 
 /** The calls that read rounds rather than states. */
@@ -150,6 +152,7 @@ export class Rounds {
       latest,
       gateway: printable(status.gateway),
       paused: status.paused,
+      shards: status.cut.map(({ shard }) => shard),
       nodes: status.nodes.map(({ name, role, up, ready, leader, round, detail, version }) => ({
         name: printable(name),
         role: printable(role),

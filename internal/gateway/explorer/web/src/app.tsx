@@ -1,30 +1,23 @@
 import type { Client } from "@keelstone/sdk";
-import { Banner } from "./banner.js";
 import { RateChart, rates, WaitChart } from "./charts.js";
 import { Checker } from "./checker.js";
-import { count, moment, seconds } from "./format.js";
+import { type Condition, conditionOf, LABELS, Trouble } from "./condition.js";
+import { count, seconds } from "./format.js";
 import { type Live, useLive } from "./live.js";
 import { Nodes, Rounds } from "./tables.js";
-
-const LABELS: Record<Live["condition"], string> = {
-  connecting: "Connecting",
-  live: "Live",
-  paused: "Paused",
-  unreachable: "Unreachable",
-  lying: "Not verified",
-};
 
 /** The headline rate is the mean over this long. */
 const RECENT_MS = 5000;
 
 export function App({ client }: { client: Client }) {
   const live = useLive(client);
-  const outdated = live.condition === "unreachable" || live.condition === "lying" ? "outdated" : "";
+  const condition = conditionOf(live);
+  const outdated = condition === "unreachable" || condition === "lying" ? "outdated" : "";
   return (
     <>
-      <Masthead condition={live.condition} />
+      <Masthead condition={condition} />
       <main>
-        <Trouble live={live} />
+        <Trouble condition={condition} status={live.status} />
         <dl class={`figures ${outdated}`}>
           <Figures live={live} />
         </dl>
@@ -52,7 +45,7 @@ export function App({ client }: { client: Client }) {
   );
 }
 
-export function Masthead({ condition }: Pick<Live, "condition">) {
+export function Masthead({ condition }: { condition: Condition }) {
   return (
     <header>
       <img src="explorer/icon.svg" alt="" width="32" height="32" />
@@ -66,38 +59,13 @@ export function Masthead({ condition }: Pick<Live, "condition">) {
   );
 }
 
-function Trouble({ live: { condition, status } }: { live: Live }) {
-  if (condition === "unreachable") {
-    return (
-      <Banner tone="bad" title="The gateway cannot be reached">
-        This is what it last said. The page keeps trying, and proof files can still be checked.
-      </Banner>
-    );
-  }
-  if (condition === "lying") {
-    return (
-      <Banner tone="bad" title="The gateway sent a round that does not verify">
-        If the network was made anew, reload the page. Otherwise use another gateway, and tell the operator.
-      </Banner>
-    );
-  }
-  if (condition !== "paused" || !status) return null;
-  const up = status.nodes.filter((node) => node.role === "certifier" && node.up).length;
-  return (
-    <Banner tone="warn" title="Rounds are paused">
-      Nothing has been certified since {moment(status.latest.header.time)}, and new spends are refused. The gateway
-      hears from {up} of 7 certifiers. Rounds need 5, and a leader of shard 0.
-    </Banner>
-  );
-}
-
 function Figures({ live }: { live: Live }) {
   const [watched, reported] = [live.rounds.at(-1)?.header, live.status?.latest.header];
   const newest = watched && watched.round > (reported?.round ?? 0) ? watched : reported;
   const recent = rates(live.rounds).filter((span) => span.to > (newest?.time ?? 0) - RECENT_MS);
   const [first, last] = [recent[0], recent.at(-1)];
   const added = recent.reduce((sum, span) => sum + span.added, 0);
-  const rate = live.condition === "paused" ? 0 : first && last && (1000 * added) / (last.to - first.from);
+  const rate = live.status?.paused ? 0 : first && last && (1000 * added) / (last.to - first.from);
   const wait = live.waits.slice(-3).findLast((sample) => sample.spends > 0);
   const figures = [
     ["round", "Newest round", newest && count(newest.round)],

@@ -1,6 +1,8 @@
 import type { ComponentChildren } from "preact";
 
-export function Banner(props: { tone: "good" | "plain" | "warn" | "bad"; title: string; children: ComponentChildren }) {
+type Tone = "good" | "plain" | "warn" | "bad" | "spent" | "unspent";
+
+export function Banner(props: { tone: Tone; title: string; children: ComponentChildren }) {
   return (
     <div class={`banner ${props.tone}`} role={props.tone === "bad" ? "alert" : "status"}>
       <strong>{props.title}</strong>

@@ -21,22 +21,37 @@ function scales(live: Live, values: number[], least: number) {
   const unit = 10 ** Math.floor(Math.log10(highest));
   const top = unit * ([1, 1.5, 2, 3, 4, 6, 8].find((step) => step * unit >= highest) ?? 10);
   return {
+    now,
     top,
     x: (time: number) => 100 - (100 * (now - time)) / WINDOW_MS,
     y: (value: number) => 100 - (100 * value) / top,
   };
 }
 
+/** What an empty chart may say. It claims no spends only for the time that its data covers. */
+function nothingSince(since: number | undefined, now: number, where = ""): string {
+  if (since === undefined || now - since < 1000) return "No data";
+  const span = now - since >= WINDOW_MS - 1000 ? "minute" : `${Math.floor((now - since) / 1000)} s`;
+  return `No spends${where} in the last ${span}`;
+}
+
+/** When the page's rounds begin, if they reach the present. */
+function roundsSince({ polling, feed, rounds, status }: Live): number | undefined {
+  const behind = (status?.latest.header.round ?? 0) - (rounds.at(-1)?.header.round ?? 0);
+  return polling === "working" && feed === "working" && behind <= 1 ? rounds[0]?.header.time : undefined;
+}
+
 export function RateChart({ live }: { live: Live }) {
-  const { x } = scales(live, [], 1);
+  const { x, now } = scales(live, [], 1);
   const spans = rates(live.rounds).filter((span) => x(span.to) > 0 && span.added > 0);
   const { top, y } = scales(
     live,
     spans.map((span) => span.rate),
     10,
   );
+  const empty = spans.length === 0 && nothingSince(roundsSince(live), now);
   return (
-    <Chart title="Spends a second" note="from certified rounds" top={top} label={brief} empty={spans.length === 0}>
+    <Chart title="Spends a second" note="from certified rounds" top={top} label={brief} empty={empty}>
       {spans.map(({ round, from, to, added, rate }) => (
         <rect key={round} class="bar" x={x(from)} y={y(rate)} width={0.78 * (x(to) - x(from))} height={100 - y(rate)}>
           <title>{`Round ${count(round)}: ${count(added)} spends`}</title>
@@ -48,7 +63,7 @@ export function RateChart({ live }: { live: Live }) {
 
 export function WaitChart({ live }: { live: Live }) {
   const { waits } = live;
-  const { top, x, y } = scales(
+  const { now, top, x, y } = scales(
     live,
     waits.map((sample) => sample.p99_ms),
     100,
@@ -63,8 +78,10 @@ export function WaitChart({ live }: { live: Live }) {
       <i class="key p50" /> median <i class="key p99" /> p99, at this gateway
     </>
   );
+  const since = live.polling === "working" ? waits[0]?.time_ms : undefined;
+  const empty = waits.every((s) => !s.spends) && nothingSince(since, now, " through this gateway");
   return (
-    <Chart title="Wait for a proof" note={legend} top={top} label={seconds} empty={waits.every((s) => !s.spends)}>
+    <Chart title="Wait for a proof" note={legend} top={top} label={seconds} empty={empty}>
       <path class="line p50" d={line((sample) => sample.p50_ms)} />
       <path class="line p99" d={line((sample) => sample.p99_ms)} />
     </Chart>
@@ -76,7 +93,8 @@ interface ChartProps {
   note: ComponentChildren;
   top: number;
   label: (value: number) => string;
-  empty: boolean;
+  /** What to say in place of a plot. */
+  empty: string | false;
   children: ComponentChildren;
 }
 
@@ -97,7 +115,7 @@ function Chart({ title, note, top, label, empty, children }: ChartProps) {
           <path class="grid" d="M0 0H100M0 50H100M0 100H100" />
           {children}
         </svg>
-        {empty && <p class="empty">No spends in the last minute</p>}
+        {empty && <p class="empty">{empty}</p>}
         <div class="x">
           <span>a minute ago</span>
           <span>now</span>

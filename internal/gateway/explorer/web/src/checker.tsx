@@ -1,125 +1,113 @@
-// Takes a state ID or a proof file, and shows what it proves or why it does not.
+// Takes a state ID, rounds or proof files, and shows what they prove. An answer is shown only while the fields and the
+// address bar hold its question.
 
-import {
-  BadAnswerError,
-  type Client,
-  type Finding,
-  InvalidError,
-  MAX_FILE_BYTES,
-  NeedsRefreshError,
-  parseHash,
-  verifyProofFile,
-} from "@keelstone/sdk";
+import type { Client } from "@keelstone/sdk";
 import { useEffect, useRef, useState } from "preact/hooks";
-import { Banner } from "./banner.js";
-import { FindingView } from "./finding.js";
-import { sentence } from "./format.js";
-
-const LOOKUP_TIMEOUT_MS = 6000;
-
-type Verdict =
-  | { kind: "waiting" }
-  | { kind: "failed" | "outdated"; title: string; detail: string }
-  | { kind: "found"; finding: Finding; fileName?: string };
-
-async function lookUp(client: Client, text: string): Promise<Verdict> {
-  try {
-    // The page shows an answer's age, so it takes an old one while rounds are paused.
-    const options = { timeoutMs: LOOKUP_TIMEOUT_MS, maxAgeMs: Number.POSITIVE_INFINITY };
-    return { kind: "found", finding: await client.lookup(parseHash(text.trim(), "a state ID"), options) };
-  } catch (error) {
-    let title = "The gateway gave no proof";
-    if (error instanceof InvalidError) title = "That is not a state ID";
-    if (error instanceof BadAnswerError) title = "The gateway's proof does not verify";
-    return { kind: "failed", title, detail: sentence(error) };
-  }
-}
-
-async function readProof(client: Client, file: File): Promise<Verdict> {
-  try {
-    // One byte over the limit is enough to be refused, without reading all of a huge file.
-    const bytes = new Uint8Array(await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
-    // A verifier of its own, so that a stranger's file teaches the page's client nothing. It starts from all that the
-    // client has learned, since keys may have retired after the network file was written.
-    return { kind: "found", finding: verifyProofFile(client.verifier.copy(), bytes), fileName: file.name };
-  } catch (error) {
-    if (error instanceof NeedsRefreshError) {
-      const advice = "It is shown neither true nor false. Run keelstone refresh on it, or look its state up here.";
-      return { kind: "outdated", title: `${file.name} needs a refresh`, detail: `${sentence(error)} ${advice}` };
-    }
-    return { kind: "failed", title: `${file.name} does not verify`, detail: sentence(error) };
-  }
-}
+import { answer, linkTo, NOTHING, type Question, readLink, readProofs, type Verdict } from "./question.js";
+import { Verdicts } from "./verdicts.js";
 
 export function Checker({ client }: { client: Client }) {
-  const [text, setText] = useState("");
-  const [verdict, setVerdict] = useState<Verdict>();
-  const asked = useRef(0);
+  const [fields, setFields] = useState(NOTHING);
+  const [verdicts, setVerdicts] = useState<readonly Verdict[] | "waiting">([]);
+  const newest = useRef(0);
+  const card = useRef<HTMLElement>(null);
 
-  /** Only the newest question's verdict is shown. */
-  const show = async (answer: Promise<Verdict>) => {
-    const question = ++asked.current;
-    setVerdict({ kind: "waiting" });
-    const got = await answer;
-    if (question === asked.current) setVerdict(got);
+  /** Sets the fields, and takes down any answer, also one that is still on its way. */
+  const clear = (next: Question) => {
+    newest.current++;
+    setFields(next);
+    setVerdicts([]);
   };
-  const ask = (id: string) => {
-    setText(id);
-    void show(lookUp(client, id));
+  const show = async (next: Question, coming: Promise<Verdict[]>) => {
+    clear(next);
+    const asked = newest.current;
+    setVerdicts("waiting");
+    const got = await coming;
+    if (asked === newest.current) setVerdicts(got);
   };
-  const open = (file: File | undefined) => {
-    if (!file) return;
-    setText("");
-    void show(readProof(client, file));
+  const ask = (question: Question) => void show(question, Promise.all([answer(client, question)]));
+
+  const edit = (next: Partial<Question>) => {
+    setLink("");
+    clear({ ...NOTHING, ...next });
   };
+  const submit = (event: Event, part: Partial<Question>) => {
+    event.preventDefault();
+    setLink(linkTo(part));
+    ask({ ...NOTHING, ...part });
+  };
+  const open = (list: FileList | null | undefined) => {
+    if (!list?.length) return;
+    setLink("");
+    void show({ ...NOTHING, state: fields.state }, readProofs(client, [...list]));
+    card.current?.scrollIntoView({ block: "nearest" });
+  };
+  const follow = () => (location.hash ? ask(readLink(location.hash)) : clear(NOTHING));
+
   const dragging = useDrop(open);
-  useLink(ask);
+  useEffect(follow, []);
+  useWindowEvent("hashchange", () => {
+    follow();
+    card.current?.scrollIntoView({ block: "nearest" });
+  });
 
+  const { state, round, other } = fields;
   return (
-    <section class={`card checker ${dragging ? "dragging" : ""}`}>
+    <section ref={card} class={`card checker ${dragging ? "dragging" : ""}`}>
       <h2>
-        Check a state <small>paste its ID, or drop a proof file anywhere</small>
+        Check a state or a round <small>or drop proof files anywhere</small>
       </h2>
-      <form
-        onSubmit={(event) => {
-          event.preventDefault();
-          ask(text);
-        }}
-      >
-        <input
-          aria-label="State ID"
-          placeholder="State ID: 64 hex digits"
-          autocomplete="off"
-          autocapitalize="off"
-          spellcheck={false}
-          value={text}
-          onInput={(event) => setText(event.currentTarget.value)}
-        />
+      <form onSubmit={(event) => submit(event, { state })}>
+        <Field label="State ID" hint="State ID: 64 hex digits" value={state} set={(state) => edit({ state })} />
         <button type="submit" class="button primary">
           Verify
         </button>
         <label class="button">
-          Open a proof file
+          Open proof files
           <input
             type="file"
+            multiple
             onChange={({ currentTarget: input }) => {
-              open(input.files?.[0]);
+              open(input.files);
               input.value = ""; // so that the same file can be chosen again
             }}
           />
         </label>
       </form>
+      <form class="rounds" onSubmit={(event) => submit(event, { round, other })}>
+        <Field label="Round number" hint="Round" value={round} set={(round) => edit({ round, other })} />
+        <Field label="Compare with" hint="Compare with" value={other} set={(other) => edit({ round, other })} />
+        <button type="submit" class="button" disabled={!round && !other}>
+          {other ? "Compare the rounds" : "Open the round"}
+        </button>
+      </form>
       <div id="verdict" aria-live="polite">
-        {verdict?.kind === "waiting" && <p class="muted">Verifying…</p>}
-        {(verdict?.kind === "failed" || verdict?.kind === "outdated") && (
-          <Banner tone={verdict.kind === "failed" ? "bad" : "warn"} title={verdict.title}>
-            {verdict.detail}
-          </Banner>
-        )}
-        {verdict?.kind === "found" && <FindingView finding={verdict.finding} fileName={verdict.fileName} />}
+        {verdicts === "waiting" ? <p class="muted">Verifying…</p> : <Verdicts verdicts={verdicts} typed={state} />}
       </div>
     </section>
   );
+}
+
+function Field(props: { label: string; hint: string; value: string; set: (value: string) => void }) {
+  return (
+    <input
+      aria-label={props.label}
+      placeholder={props.hint}
+      autocomplete="off"
+      autocapitalize="off"
+      spellcheck={false}
+      value={props.value}
+      onInput={(event) => props.set(event.currentTarget.value)}
+    />
+  );
+}
+
+/** Makes the address bar ask a question, or none. Going back passes only through questions. */
+function setLink(hash: string): void {
+  if (hash === location.hash) return;
+  const address = location.pathname + location.search + hash;
+  if (location.hash) history.pushState(null, "", address);
+  else history.replaceState(null, "", address);
 }
 
 /** Listens on the window for as long as the component is shown, always with its newest handler. */
@@ -133,8 +121,8 @@ function useWindowEvent<K extends keyof WindowEventMap>(type: K, handler: (event
   }, [type]);
 }
 
-/** Takes a file that is dropped anywhere on the page, and returns whether one is being dragged. */
-function useDrop(take: (file: File | undefined) => void): boolean {
+/** Takes the files that are dropped anywhere on the page, and returns whether any is being dragged. */
+function useDrop(take: (files: FileList | undefined) => void): boolean {
   const [dragging, setDragging] = useState(false);
   const claim = (event: DragEvent) => {
     const hasFile = event.dataTransfer?.types.includes("Files") ?? false;
@@ -145,14 +133,7 @@ function useDrop(take: (file: File | undefined) => void): boolean {
   useWindowEvent("dragleave", () => setDragging(false));
   useWindowEvent("drop", (event) => {
     setDragging(false);
-    if (claim(event)) take(event.dataTransfer?.files[0]);
+    if (claim(event)) take(event.dataTransfer?.files);
   });
   return dragging;
-}
-
-/** Follows a link of the form /#STATE_ID. */
-function useLink(ask: (id: string) => void): void {
-  const follow = () => location.hash && ask(location.hash.slice(1));
-  useWindowEvent("hashchange", follow);
-  useEffect(() => void follow(), []);
 }

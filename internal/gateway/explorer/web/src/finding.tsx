@@ -3,7 +3,8 @@ import type { ComponentChildren } from "preact";
 import { Banner } from "./banner.js";
 import { count, moment } from "./format.js";
 import { BucketView, HistoryPath, StatePath } from "./path.js";
-import { Signers } from "./tables.js";
+import { linkTo } from "./question.js";
+import { RoundLink, Signers } from "./tables.js";
 
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
@@ -45,9 +46,9 @@ function StateVerdict({ state, payloadAsked }: { state: State; payloadAsked: str
     const { round, time } = state.asOf.header;
     const old = Date.now() - time > OLD_MS;
     return (
-      <Banner tone={old ? "warn" : "plain"} title={`Unspent as of round ${count(round)}`}>
-        Verified. The tree held no leaf for it at {moment(time)}. {old && "That was a while ago. "}It may have been
-        spent since.
+      <Banner tone="unspent" title={`Unspent as of round ${count(round)}`}>
+        This is not a payment. The proof verifies, and shows no spend of this state by {moment(time)}.{" "}
+        {old && "That was a while ago. "}It may have been spent since.
       </Banner>
     );
   }
@@ -57,8 +58,8 @@ function StateVerdict({ state, payloadAsked }: { state: State; payloadAsked: str
       Verified. The spend in this file lost: another spend of the same state came first.
     </Banner>
   ) : (
-    <Banner tone="good" title={`Spent ${when}`}>
-      Verified. This state is bound to the payload below, for ever.
+    <Banner tone="spent" title={`Spent ${when}`}>
+      Verified. This state is bound to the payload below, for ever. It paid you only if that is your payload.
     </Banner>
   );
 }
@@ -72,7 +73,11 @@ function ConsistencyView({ proof, origin }: { proof: Consistency; origin: Compon
       </Banner>
       <div class="finding">
         <dl class="facts">
+          <Fact name="Earlier round">
+            <RoundLink number={proof.from.round} />, {moment(proof.from.time)}
+          </Fact>
           <Hash name="Earlier root" value={proof.from.root} />
+          <Fact name="States spent between">{count(proof.to.header.leaves - proof.from.leaves)}</Fact>
           <RoundFacts round={proof.to} />
           {origin}
         </dl>
@@ -82,12 +87,37 @@ function ConsistencyView({ proof, origin }: { proof: Consistency; origin: Compon
   );
 }
 
-function RoundFacts({ round }: { round: CertifiedRound }) {
+export function RoundView({ round }: { round: CertifiedRound }) {
+  const { header } = round;
+  const parent = header.round - 1;
+  return (
+    <>
+      <Banner tone="plain" title={`Round ${count(header.round)} is ${parent < 0 ? "the genesis" : "certified"}`}>
+        Verified against the {parent < 0 ? "network file" : "committee's keys"}.
+      </Banner>
+      <dl class="facts">
+        <RoundFacts round={round} label="Closed" />
+        <Fact name="States spent">{count(header.leaves)} in all</Fact>
+        <Hash name="Header hash" value={round.hash} />
+        {parent >= 0 && <Hash name="Previous header" value={header.previous} />}
+        <Fact name="Go to">
+          <nav>
+            {parent >= 0 && <a href={linkTo({ round: `${parent}` })}>Previous round</a>}
+            <a href={linkTo({ round: `${header.round + 1}` })}>Next round</a>
+            {parent >= 0 && <a href={linkTo({ round: `${parent}`, other: `${header.round}` })}>What it added</a>}
+          </nav>
+        </Fact>
+      </dl>
+    </>
+  );
+}
+
+function RoundFacts({ round, label = "Proved at" }: { round: CertifiedRound; label?: string }) {
   const { header } = round;
   return (
     <>
-      <Fact name="Proved at">
-        round {count(header.round)}, {moment(header.time)}
+      <Fact name={label}>
+        round <RoundLink number={header.round} />, {moment(header.time)}
       </Fact>
       <Hash name="Root" value={header.root} />
       <Fact name="Signed by">

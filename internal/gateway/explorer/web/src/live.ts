@@ -6,6 +6,8 @@ import { useEffect, useState } from "preact/hooks";
 /** How much time the charts show. */
 export const WINDOW_MS = 60_000;
 const POLL_MS = 1000;
+/** A silent stream counts as failing this long after the gateway would have called rounds paused. */
+const FEED_GRACE_MS = 3000;
 const WAITS_TIMEOUT_MS = 3000;
 /** Each round costs five signature checks, so a new page fetches only this many old ones. */
 const BACKFILL_ROUNDS = 60;
@@ -19,19 +21,26 @@ export interface WaitSample {
   readonly p99_ms: number;
 }
 
+/** How one source of data is doing. */
+type Health = "starting" | "working" | "failing" | "lying";
+
 export interface Live {
-  readonly condition: "connecting" | "live" | "paused" | "unreachable" | "lying";
+  /** The calls for the gateway's status. */
+  readonly polling: Health;
+  /** The stream of rounds. Only a round that arrives makes it "working". */
+  readonly feed: Health;
   /** The last status that the gateway gave. */
   readonly status?: Status;
   /** Consecutive verified rounds, oldest first. */
   readonly rounds: readonly CertifiedRound[];
+  /** Empty if the gateway did not give them. */
   readonly waits: readonly WaitSample[];
 }
 
 type Update = (change: (live: Live) => Partial<Live>) => void;
 
 export function useLive(client: Client): Live {
-  const [live, setLive] = useState<Live>({ condition: "connecting", rounds: [], waits: [] });
+  const [live, setLive] = useState<Live>({ polling: "starting", feed: "starting", rounds: [], waits: [] });
   useEffect(() => {
     let stop = new AbortController();
     const restart = () => {
@@ -52,58 +61,87 @@ export function useLive(client: Client): Live {
 
 const sleep = (ms: number) => new Promise((resolve) => setTimeout(resolve, ms));
 
+const healthAfter = (error: unknown): Health => (error instanceof BadAnswerError ? "lying" : "failing");
+
 async function follow(client: Client, signal: AbortSignal, update: Update): Promise<void> {
-  let watch: RoundWatch | undefined;
+  const feed = new RoundFeed(client, update);
+  signal.addEventListener("abort", () => feed.stop());
+  update(() => ({ polling: "starting", feed: "starting" }));
   for (; !signal.aborted; await sleep(POLL_MS)) {
     try {
       const [status, waits] = await Promise.all([client.status({ signal }), fetchWaits(signal)]);
-      update(() => ({ status, waits, condition: status.paused ? "paused" : "live" }));
-      // After a sleep or an outage, skip ahead rather than verify every round that was missed.
-      const { round } = status.latest.header;
-      if (!watch || watch.ended || round - watch.next > 2 * BACKFILL_ROUNDS) {
-        watch?.stop();
-        watch = new RoundWatch(client, Math.max(0, round - BACKFILL_ROUNDS), update);
-      }
+      signal.throwIfAborted();
+      update(() => ({ status, waits, polling: "working" }));
+      feed.keepUpWith(status);
     } catch (error) {
-      if (!signal.aborted) update(() => ({ condition: error instanceof BadAnswerError ? "lying" : "unreachable" }));
+      if (!signal.aborted) update(() => ({ polling: healthAfter(error) }));
     }
   }
-  watch?.stop();
 }
 
 async function fetchWaits(signal: AbortSignal): Promise<WaitSample[]> {
-  const response = await fetch("explorer/waits.json", {
-    signal: AbortSignal.any([signal, AbortSignal.timeout(WAITS_TIMEOUT_MS)]),
-  });
-  return response.json();
+  try {
+    const response = await fetch("explorer/waits.json", {
+      signal: AbortSignal.any([signal, AbortSignal.timeout(WAITS_TIMEOUT_MS)]),
+    });
+    const samples = await response.json();
+    return Array.isArray(samples) ? samples : [];
+  } catch {
+    return []; // their chart says that it has no data
+  }
 }
 
-/** Feeds rounds to the page, from one on. */
-class RoundWatch {
-  next: number;
-  ended = false;
-  readonly #stop = new AbortController();
+/** Feeds rounds to the page, and notices when they stop coming. The SDK retries a refused stream in silence. */
+class RoundFeed {
+  readonly #client: Client;
+  readonly #update: Update;
+  #watching: AbortController | undefined;
+  #next = 0;
+  /** Since when a round has been due. */
+  #quietSince = performance.now();
 
-  constructor(client: Client, from: number, update: Update) {
-    this.next = from;
-    this.#run(client, update)
-      .catch((error) => update(() => ({ condition: error instanceof BadAnswerError ? "lying" : "unreachable" })))
-      .finally(() => {
-        this.ended = true;
-      });
+  constructor(client: Client, update: Update) {
+    this.#client = client;
+    this.#update = update;
+  }
+
+  keepUpWith(status: Status): void {
+    const { round } = status.latest.header;
+    // After a sleep or an outage, skip ahead rather than verify every round that was missed.
+    if (!this.#watching || round - this.#next > 2 * BACKFILL_ROUNDS) {
+      void this.#watch(Math.max(0, round - BACKFILL_ROUNDS));
+    }
+    if (status.paused) this.#quietSince = performance.now();
+    const patience = 5 * Math.max(1000, this.#client.network.roundMs) + FEED_GRACE_MS;
+    if (performance.now() - this.#quietSince > patience) {
+      this.#update(({ feed }) => ({ feed: feed === "lying" ? feed : "failing" }));
+    }
   }
 
   stop(): void {
-    this.#stop.abort();
+    this.#watching?.abort();
+    this.#watching = undefined;
   }
 
-  async #run(client: Client, update: Update): Promise<void> {
+  async #watch(from: number): Promise<void> {
+    this.stop();
+    this.#watching = new AbortController();
+    this.#next = from;
+    const { signal } = this.#watching;
     let rounds: CertifiedRound[] = [];
-    for await (const round of client.watchRounds(this.next, { signal: this.#stop.signal })) {
-      this.next++;
-      rounds = [...rounds.slice(1 - MAX_ROUNDS), round];
-      update(() => ({ rounds }));
-      await sleep(0); // lets the page paint during a backfill
+    try {
+      for await (const round of this.#client.watchRounds(from, { signal })) {
+        if (signal.aborted) return;
+        this.#next++;
+        this.#quietSince = performance.now();
+        rounds = [...rounds.slice(1 - MAX_ROUNDS), round];
+        this.#update(() => ({ rounds, feed: "working" }));
+        await sleep(0); // lets the page paint during a backfill
+      }
+    } catch (error) {
+      if (signal.aborted) return;
+      this.#update(() => ({ feed: healthAfter(error) }));
+      this.stop();
     }
   }
 }

@@ -1,5 +1,6 @@
 import { type CertifiedRound, COMMITTEE_SIZE, type NodeStatus, type Status } from "@keelstone/sdk";
 import { clock, count, short } from "./format.js";
+import { linkTo } from "./question.js";
 
 const SHOWN_ROUNDS = 10;
 const SEATS = Array.from({ length: COMMITTEE_SIZE }, (_, seat) => seat);
@@ -16,6 +17,10 @@ export function Signers({ round }: { round: CertifiedRound }) {
       ))}
     </span>
   );
+}
+
+export function RoundLink({ number }: { number: number }) {
+  return <a href={linkTo({ round: `${number}` })}>{count(number)}</a>;
 }
 
 export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
@@ -40,7 +45,9 @@ export function Rounds({ rounds }: { rounds: readonly CertifiedRound[] }) {
             const [{ header }, parent] = [round, newest[i + 1]?.header];
             return (
               <tr key={header.round}>
-                <th>{count(header.round)}</th>
+                <th>
+                  <RoundLink number={header.round} />
+                </th>
                 <td class="wide muted">{clock(header.time)}</td>
                 <td class="number">{parent && count(header.leaves - parent.leaves)}</td>
                 <td class="wide muted">
@@ -86,7 +93,7 @@ export function Nodes({ status }: { status: Status | undefined }) {
 function Node({ node }: { node: NodeStatus }) {
   const [tone, state] = !node.up ? ["bad", "down"] : node.ready ? ["good", "ready"] : ["warn", "not ready"];
   return (
-    <li class={tone} title={node.up ? `At round ${count(node.round)}` : undefined}>
+    <li class={tone} title={node.up ? `At round ${count(node.round)}, version ${node.version}` : undefined}>
       <b>{node.name}</b>
       <span>
         {state}

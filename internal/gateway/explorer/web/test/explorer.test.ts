@@ -18,7 +18,7 @@ const browser = await chromium.launch({
   executablePath: process.env.CHROMIUM ?? (await run("which", ["chromium"])).stdout.trim(),
   args: ["--disable-gpu", "--disable-quic"],
 });
-const local = await LocalNetwork.start("--leaves", "200000");
+const local = await LocalNetwork.start("--leaves", "200000", "--shards", "2");
 const client = new Client(local.network);
 after(async () => {
   client.close();
@@ -42,18 +42,21 @@ async function paste(text: string): Promise<void> {
   await page.keyboard.press("Enter");
 }
 
-async function drop(name: string, content: string | object): Promise<void> {
-  const text = typeof content === "string" ? content : JSON.stringify(content);
-  const dataTransfer = await page.evaluateHandle(
-    (file) => {
-      const transfer = new DataTransfer();
-      transfer.items.add(new File([file.text], file.name));
-      return transfer;
-    },
-    { name, text },
-  );
+async function dropAll(contents: Record<string, string | object>): Promise<void> {
+  const files = Object.entries(contents).map(([name, content]) => ({
+    name,
+    text: typeof content === "string" ? content : JSON.stringify(content),
+  }));
+  const dataTransfer = await page.evaluateHandle((files) => {
+    const transfer = new DataTransfer();
+    for (const { name, text } of files) transfer.items.add(new File([text], name));
+    return transfer;
+  }, files);
   await page.dispatchEvent("footer", "drop", { dataTransfer });
 }
+
+const drop = (name: string, content: string | object) => dropAll({ [name]: content });
+const verdict = () => page.locator("#verdict").innerText();
 
 /** Checks that nothing runs off the side, on a small phone in the dark and on a desktop in the light. */
 async function look(name: string): Promise<void> {
@@ -82,7 +85,7 @@ test("it shows live rounds, their signers, the nodes and the charts", async () =
   await shows("#leaves", latest.header.leaves.toLocaleString("en"));
   const row = page.locator("#rounds tr", { hasText: latest.header.root.slice(0, 8) }).first();
   assert.equal((await row.locator(".seats").getAttribute("aria-label"))?.match(/\d/g)?.length, 5);
-  await until("eleven nodes are ready", async () => (await page.locator("#nodes li.good").count()) === 11);
+  await until("every node is ready", async () => (await page.locator("#nodes li.good").count()) === 14);
   await shows("#nodes li", "leader");
   await shows("#wait", / s$/);
   await until("the charts are drawn", async () => (await page.locator(".bar").count()) > 1);
@@ -117,6 +120,142 @@ test("it tells a conflict and a consistency proof apart", async () => {
   await drop("consistency.json", toProofFile(await client.consistency(1, to)));
   await shows("#verdict", `Round ${to} descends from round 1`);
   await look("consistency");
+});
+
+test("a round opens by number or by link, and two are compared", async () => {
+  const { header, hash } = await client.round(result.round);
+  await page.getByLabel("Round number").fill(`${result.round}`);
+  await page.keyboard.press("Enter");
+  await shows("#verdict", `Round ${result.round} is certified`);
+  assert.equal(page.url(), `${origin}#round/${result.round}`);
+  await page.reload();
+  for (const fact of [header.root, header.previous, hash]) await shows("#verdict", fact);
+  await look("round");
+
+  await page.getByLabel("Compare with").fill("0");
+  await page.keyboard.press("Enter");
+  await shows("#verdict", `Round ${result.round} descends from round 0`);
+  await page.reload();
+  await shows("#verdict dd", /^1$/);
+  await page.locator("#verdict").getByRole("link", { name: "0", exact: true }).click();
+  await shows("#verdict", "Round 0 is the genesis");
+  await page.locator("#rounds a").first().click();
+  await shows("#verdict", "is certified");
+
+  await page.goto(`${origin}#round/1,000,000`);
+  await shows("#verdict", "did not give round 1,000,000");
+  for (const bad of ["-1", "1.5", "1e3", "1/x", "1/2/3", "%"]) {
+    await page.goto(origin);
+    await page.goto(`${origin}#round/${bad}`);
+    await shows("#verdict", "That is not a round");
+  }
+});
+
+test("the address bar asks what the page answers", async () => {
+  const unspent = hashOf("nobody's");
+  await page.goto(`${origin}#${unspent}`);
+  await shows("#verdict", "Unspent");
+  await paste(result.stateId);
+  await shows("#verdict", "Spent in round");
+  assert.equal(page.url(), `${origin}#${result.stateId}`);
+  await page.goBack();
+  await shows("#verdict", "Unspent");
+  assert.equal(await page.getByLabel("State ID").inputValue(), unspent);
+  await drop("a.json", file);
+  await shows("#verdict", "a.json");
+  assert.equal(page.url(), origin);
+});
+
+test("no verdict stays under another ID, or arrives under it late", async () => {
+  await paste(result.stateId);
+  await shows("#verdict", "Spent in round");
+  await page.getByLabel("State ID").fill(hashOf("another"));
+  assert.equal(await verdict(), "");
+  assert.equal(page.url(), origin);
+
+  await page.route("**/Lookup", async (route) => {
+    await page.getByLabel("State ID").fill(hashOf("another"));
+    await route.continue();
+  });
+  await Promise.all([page.waitForEvent("requestfinished", (r) => r.url().endsWith("/Lookup")), paste(result.stateId)]);
+  await page.unrouteAll({ behavior: "wait" });
+  await shows("#rounds a", new RegExp(`^${(await client.latest()).header.round + 1}$`));
+  assert.equal(await verdict(), "");
+});
+
+test("every dropped file is checked", async () => {
+  await page.goto(origin);
+  await dropAll({ "good.json": file, "bad.json": { ...file, proof: "00" } });
+  await shows("#verdict > .bad", "2 files: 1 not verified");
+  await shows("#verdict article", /Spent in round.*good\.json/);
+  await shows("#verdict article", "bad.json does not verify");
+  await look("files");
+  await dropAll(Object.fromEntries(Array.from({ length: 21 }, (_, i) => [`${i}.json`, file])));
+  await shows("#verdict", "None of the 21 files was checked");
+});
+
+test("a file about another state says so, and leaves the typed ID", async () => {
+  await page.getByLabel("State ID").fill(hashOf("mine"));
+  await drop("theirs.json", file);
+  await shows("#verdict .bad", "theirs.json is about another state");
+  assert.equal(await page.getByLabel("State ID").inputValue(), hashOf("mine"));
+  assert.equal(await page.locator("#verdict article > .spent").count(), 0);
+  await look("unrelated");
+  await page.getByLabel("State ID").fill(`0x${result.stateId.toUpperCase()}`);
+  await drop("mine.json", file);
+  await shows("#verdict article > .spent", "Spent in round");
+});
+
+test("spent and unspent differ in more than colour", async () => {
+  const looksOf = async (id: string, word: RegExp) => {
+    await paste(id);
+    return page.locator("#verdict .banner", { hasText: word }).evaluate((banner) => {
+      const { backgroundColor, borderStyle } = getComputedStyle(banner);
+      return { filled: backgroundColor.startsWith("rgb("), borderStyle };
+    });
+  };
+  assert.deepEqual(await looksOf(result.stateId, /^Spent/), { filled: true, borderStyle: "solid" });
+  assert.deepEqual(await looksOf(hashOf("nobody's"), /^Unspent.*not a payment/), {
+    filled: false,
+    borderStyle: "dashed",
+  });
+  await look("unspent");
+});
+
+test("with its stream refused it is not live, and claims nothing about spends", async () => {
+  await page.route(/WatchRounds|waits\.json/, (route) =>
+    route.fulfill({ status: 429, json: { code: "resource_exhausted" } }),
+  );
+  await page.goto(origin);
+  await shows("#round", /\d/);
+  assert.equal(await page.locator("#condition").innerText(), "Connecting");
+  await shows("#condition", "Not following");
+  assert.deepEqual(await page.locator(".empty").allTextContents(), ["No data", "No data"]);
+  await look("stalled");
+  await page.unrouteAll({ behavior: "wait" });
+  await shows("#condition", "Live");
+});
+
+test("an empty chart speaks only for the time that it has data for", async () => {
+  const samples = (seconds: number) => [seconds, 0].map((ago) => ({ time_ms: Date.now() - 1000 * ago, spends: 0 }));
+  for (const [seconds, span] of [
+    [20, /last 2\d s$/],
+    [62, /last minute$/],
+  ] as const) {
+    await page.route("**/waits.json", (route) => route.fulfill({ json: samples(seconds) }));
+    await page.locator(".empty", { hasText: "No spends through this gateway" }).filter({ hasText: span }).waitFor();
+    await page.unrouteAll({ behavior: "wait" });
+  }
+});
+
+test("with a shard down it is not live", async () => {
+  const replicas = ["aggregator-1-0", "aggregator-1-1", "aggregator-1-2"];
+  for (const node of replicas) await local.signal(node, "SIGKILL");
+  await shows("#condition", "Degraded");
+  await shows(".banner", "Shard 1 has no leader");
+  await look("degraded");
+  for (const node of replicas) local.restart(node);
+  await shows("#condition", "Live");
 });
 
 test("a file whose signers have retired needs a refresh, and shows no answer", async () => {
