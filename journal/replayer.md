@@ -34,7 +34,7 @@ With terms fixed and ballots not yet, 63 of 800 seeds were outbid for ever by a 
 
 **A new fault, in the released code too (7000001466, before the theme had wrong clocks).** A leader's first mark was at index 37. Four certifiers noted it, and a liar answered with index 3. The fifth highest answer was then above zero, which the log took for a marked entry of its own term. The replica led without its predecessor's last three entries, logged their states again, and said *accepted* for a second entry of each. A rival payload would have been told the same. It broke a promise in one seed of 1,500, so the simulation now checks the conduct itself, which failed 12 of 600.
 
-**One that needed no replayer (3001630).** A shard builds nothing on its uncertified split. Under a certification delay of 3 s the sequencer took that for slowness and booked it three rounds ahead, and its spends expired.
+**One that needed no replayer (3001630).** A shard builds nothing on its uncertified split. Under a certification delay of 3 s the sequencer took that for slowness and booked it three rounds ahead, and its spends expired. Both halves are now left out of rounds until the split is certified.
 
 Two more failures were the harness's own: the fault that tampers with slices met an empty one, and the rogue sequencer an answer to a ballot that it had not opened.
 

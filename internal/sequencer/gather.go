@@ -76,6 +76,7 @@ func (s *Sequencer) closeIfDue() {
 	parent, _ := s.top()
 	g := &gather{parent: parent, round: parent.Header.Round + 1, closed: s.env.Elapsed()}
 	s.due, a.gather = false, g
+	s.skipSplitting(parent.Cut)
 	anyAsked := slices.ContainsFunc(parent.Cut, func(cut proof.ShardCut) bool {
 		return a.asked[cut.Shard] == nil && !s.pace(cut.Shard).skip
 	})
@@ -101,6 +102,17 @@ func (s *Sequencer) closeIfDue() {
 		}
 	})
 	fault.Point("sequencer.kill.closed")
+}
+
+// skipSplitting leaves both shards of an uncertified split out of the next round.
+// They build nothing on it, and would otherwise be booked ahead for being late.
+func (s *Sequencer) skipSplitting(cut proof.Cut) {
+	for _, span := range cut {
+		certified, born := s.latest.Cut.Of(span.Shard)
+		if !born || certified.Last != span.Last {
+			s.pace(span.Shard).skip = true
+		}
+	}
 }
 
 // ask asks a shard for its slice of the round that has just closed or, with a

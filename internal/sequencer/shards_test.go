@@ -210,3 +210,26 @@ func TestAShardIsNotBookedForWhatTheCommitteeLacked(t *testing.T) {
 		t.Fatalf("cuts %v then %v, want it in as soon as five hold its slice", n.rounds[6].Cut, n.rounds[7].Cut)
 	}
 }
+
+// A real shard builds nothing on such a split, and would be booked ahead for being late.
+func TestAShardIsNotAskedToBuildOnItsUncertifiedSplit(t *testing.T) {
+	n := newNet(t, 26, 2, Config{CertifyDelay: 3 * time.Second, Timeout: 10 * time.Second})
+	n.wantRounds(2, 10*time.Second)
+	others := 0
+	n.hook = func(p *simloop.Packet) {
+		m, ok := p.Message.(*wire.SliceRequest)
+		if !ok || len(m.Steps[0].Cut) == len(m.Steps[len(m.Steps)-1].Cut) {
+			return
+		}
+		if p.To.Name == roster.AggregatorName(1, 0) || p.To.Name == roster.AggregatorName(2, 0) {
+			t.Errorf("%s is asked for round %d", p.To.Name, m.Round)
+		}
+		others++
+	}
+	n.Split(1, 192)
+	n.shards[1].split = &wire.Split{Shard: 2, First: 192}
+	n.wantRounds(8, 20*time.Second)
+	if cut := n.latest().Cut; len(cut) != 3 || others == 0 || !n.includes(n.round(), 1) {
+		t.Fatalf("cut %v, and %d requests while the split was uncertified", cut, others)
+	}
+}
