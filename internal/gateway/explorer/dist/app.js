@@ -1060,7 +1060,7 @@ nearest"}))},f=()=>location.hash?u(Tf(location.hash)):a(rt),g=Gg(h);Yn(f,[]),_o(
 ref:i,class:`card checker ${g?"dragging":""}`,children:[m("h2",{children:["Check a state or a round ",m("small",{children:"or drop proof files anywhere"})]}),m("form",{onSubmit:w=>d(w,{state:b}),children:[
 m(ji,{label:"State ID",hint:"State ID: 64 hex digits",value:b,set:w=>l({state:w})}),m("button",{type:"submit",class:"button primary",children:"Verify"}),m("label",{class:"button",children:["Open proof\
  files",m("input",{type:"file",multiple:!0,onChange:({currentTarget:w})=>{h(w.files),w.value=""}})]})]}),m("form",{class:"rounds",onSubmit:w=>d(w,{round:y,other:E}),children:[m(ji,{label:"Round number",
-hint:"Round",value:y,set:w=>l({round:w,other:E})}),m(ji,{label:"Compare with",hint:"Compare with",value:E,set:w=>l({round:y,other:w})}),m("button",{type:"submit",class:"button",disabled:!y&&!E,children:E?
+hint:"Round",value:y,set:w=>l({round:w,other:E})}),m(ji,{label:"Compare with",hint:"Other round",value:E,set:w=>l({round:y,other:w})}),m("button",{type:"submit",class:"button",disabled:!y&&!E,children:E?
 "Compare the rounds":"Open the round"})]}),m("div",{id:"verdict","aria-live":"polite",children:r==="waiting"?m("p",{class:"muted",children:"Verifying\u2026"}):m(Gf,{verdicts:r,typed:b})})]})}function ji(e){
 return m("input",{"aria-label":e.label,placeholder:e.hint,autocomplete:"off",autocapitalize:"off",spellcheck:!1,value:e.value,onInput:t=>e.set(t.currentTarget.value)})}function Ji(e){if(e===location.hash)
 return;let t=location.pathname+location.search+e;location.hash?history.pushState(null,"",t):history.replaceState(null,"",t)}function _o(e,t){let n=wo(t);n.current=t,Yn(()=>{let r=o=>n.current(o);return addEventListener(

@@ -76,7 +76,7 @@ export function Checker({ client }: { client: Client }) {
       </form>
       <form class="rounds" onSubmit={(event) => submit(event, { round, other })}>
         <Field label="Round number" hint="Round" value={round} set={(round) => edit({ round, other })} />
-        <Field label="Compare with" hint="Compare with" value={other} set={(other) => edit({ round, other })} />
+        <Field label="Compare with" hint="Other round" value={other} set={(other) => edit({ round, other })} />
         <button type="submit" class="button" disabled={!round && !other}>
           {other ? "Compare the rounds" : "Open the round"}
         </button>
