@@ -26,3 +26,11 @@ It has not been measured beside peak load.
 **Text stays text** twice over: Preact writes text nodes, and the policy requires Trusted Types and defines none, so assigning a string to `innerHTML` throws. The policy's first catch was a screenshot script that used `eval`.
 
 **A limit that cannot be designed away.** The verifier comes from the gateway that it checks. The page's footer says so.
+
+**It misled a merchant.** A trial found a green verdict under a newly pasted ID, and an address bar that named another voucher. The field,
+the address and the verdict were three states, each set by its own handler. Now one question fills all three, and any edit takes the
+answer down. For a file about another state we weighed hiding its answer; it is greyed under a warning, since an auditor may want it.
+
+"Live" was whatever the last status poll said, which overwrote the stream's errors a second later. The SDK also retries a refused stream
+in silence, so there was often no error at all. Each source now has its own health, the stream's is judged by rounds arriving, and the
+badge is a pure function of both. The nine browser tests written for this all fail on the earlier page.

@@ -102,15 +102,15 @@ func (b *budget) reserve(ctx context.Context, size int) (release func(), err err
 	return func() { b.backlog.Release(weight) }, nil
 }
 
-// intake reads the frames of one accepted connection within its peer's budget.
-type intake struct {
+// peerReader reads the frames of one accepted connection within its peer's budget.
+type peerReader struct {
 	frames frameReader
 	budget *budget
 	hangUp context.CancelCauseFunc
 }
 
 // next returns the next frame that is not a heartbeat, and what to call once it is used.
-func (in *intake) next(ctx context.Context) (f frame, release func(), err error) {
+func (in *peerReader) next(ctx context.Context) (f frame, release func(), err error) {
 	size, err := in.nextSize(ctx)
 	if err != nil {
 		return frame{}, nil, err
@@ -129,7 +129,7 @@ func (in *intake) next(ctx context.Context) (f frame, release func(), err error)
 	return f, release, nil
 }
 
-func (in *intake) nextSize(ctx context.Context) (frameSize, error) {
+func (in *peerReader) nextSize(ctx context.Context) (frameSize, error) {
 	for {
 		size, err := in.frames.readSize()
 		if err != nil {

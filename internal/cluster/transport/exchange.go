@@ -51,7 +51,7 @@ func (t *Transport) Exchange(ctx context.Context, peer roster.Node, request []by
 }
 
 // answer is the other end of Exchange.
-func (t *Transport) answer(ctx context.Context, c *conn, in *intake) error {
+func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
 	if t.receiver.Exchange == nil || t.cutOff("out", c.peer.Name) || t.cutOff("in", c.peer.Name) {
 		return nil
 	}

@@ -75,7 +75,7 @@ func (t *Transport) serve(c *conn) error {
 	}
 	defer b.reading.Release(1)
 	t.tasks.Go(func() { hangUp(t.watchRoster(ctx, c.peer)) })
-	in := &intake{frames: frameReader{r: c.tls}, budget: b, hangUp: hangUp}
+	in := &peerReader{frames: frameReader{r: c.tls}, budget: b, hangUp: hangUp}
 	if c.lane == exchangeLane {
 		hangUp(t.answer(ctx, c, in))
 		return context.Cause(ctx)
@@ -125,7 +125,7 @@ func beat(ctx context.Context, c *conn) error {
 	}
 }
 
-func (t *Transport) receive(ctx context.Context, c *conn, in *intake) error {
+func (t *Transport) receive(ctx context.Context, c *conn, in *peerReader) error {
 	c.socket.in = bufio.NewReaderSize(timed{c.socket.Conn}, bufferSize(c.lane))
 	received := receivedBytes.WithLabelValues(laneNames[c.lane])
 	for {

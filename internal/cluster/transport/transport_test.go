@@ -264,7 +264,7 @@ func FuzzFrames(f *testing.F) {
 		if bytes.HasPrefix(data, make([]byte, frameHeader)) {
 			return // a heartbeat, which is not handed on
 		}
-		in := intake{frames: frameReader{r: bytes.NewReader(data)}, budget: newBudget(roster.Gateway, wire.Data), hangUp: func(error) {}}
+		in := peerReader{frames: frameReader{r: bytes.NewReader(data)}, budget: newBudget(roster.Gateway, wire.Data), hangUp: func(error) {}}
 		got, _, err := in.next(t.Context())
 		if err != nil {
 			if !errors.Is(err, errMalformed) && !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {

@@ -134,7 +134,7 @@ func TestYieldingLosesNoProposal(t *testing.T) {
 	}
 	a.log.Yield()
 	if s.propose(a).Index != 0 {
-		t.Fatal("a proposal was taken during the handover")
+		t.Fatal("a proposal was taken during the change of leader")
 	}
 	s.await("the eligible follower to lead", 300*time.Millisecond, func() bool { return c.term != 0 && a.term == 0 })
 	for _, e := range proposed {
