@@ -23,15 +23,16 @@ type initFlags struct {
 }
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.Dir, "dir", "", "the network's `folder`")
 	flags.IntVar(&f.BasePort, "base-port", 0, fmt.Sprintf("the first `port` to use (default: free ports, or %d with --hosts)", setup.DefaultBasePort))
 	flags.IntVar(&f.Shards, "shards", 1, "number of shards")
-	flags.IntVar(&f.Replicas, "replicas", 3, "number of replicas of each shard")
-	flags.IntVar(&f.Gateways, "gateways", 1, "number of gateways")
+	flags.IntVar(&f.Replicas, "replicas", 0, "number of replicas of each shard (default: 3, and 5 for shard 0 if --hosts has machines for them)")
+	flags.IntVar(&f.SequencerReplicas, "sequencer-replicas", 0, "number of replicas of shard 0 alone, without which no round is made")
+	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways (default: 1, or 3 if --hosts has machines for them)")
 	flags.DurationVar(&f.Round, "round", time.Second, "length of a round")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
@@ -44,7 +45,10 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
 }
 
-func (f *initFlags) check() error {
+func (f *initFlags) check(cmd *cobra.Command) error {
+	if err := refuseZeros(cmd, "replicas", "sequencer-replicas", "gateways"); err != nil {
+		return err
+	}
 	if f.Dir == "" {
 		return usagef("--dir is empty")
 	}
@@ -54,11 +58,20 @@ func (f *initFlags) check() error {
 	return nil
 }
 
-func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error) {
-	if f.hostsFile != "" {
-		if f.Hosts, err = parseFile(f.hostsFile, setup.ParseHosts); err != nil {
-			return nil, err
+// refuseZeros checks flags whose zero stands for a default that is chosen later.
+func refuseZeros(cmd *cobra.Command, names ...string) error {
+	for _, name := range names {
+		if flag := cmd.Flags().Lookup(name); flag.Changed && flag.Value.String() == "0" {
+			return usagef("--%s must be at least 1", name)
 		}
+	}
+	return nil
+}
+
+func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error) {
+	f.Hosts, err = readHosts(f.hostsFile)
+	if err != nil {
+		return nil, err
 	}
 	if f.keysFile != "" {
 		if f.Committee, err = parseFile(f.keysFile, setup.ParseCommittee); err != nil {
@@ -98,7 +111,7 @@ further name that its gateways answer to.`,
   keelstone init --dir net --leaves 20000000 --seed 1
   keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --gateways 8`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := f.check(); err != nil {
+			if err := f.check(cmd); err != nil {
 				return err
 			}
 			if err := checkSettings(cmd, f.Settings); err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,12 +50,26 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 		bar.clear()
 		say(cmd, "%s", line)
 	}
+	known := setup.Risks(o.Roster)
 	result, text, err := work(ctx, o)
 	bar.clear()
+	for _, risk := range setup.Risks(o.Roster) {
+		if o.Spread() && !slices.Contains(known, risk) {
+			warn(cmd, "%s", risk)
+		}
+	}
 	if err = errors.Join(err, o.Close()); err != nil {
 		return err
 	}
 	return emit(cmd, result, text)
+}
+
+// readHosts reads the file that --hosts names. It returns nil if there is none.
+func readHosts(path string) ([]setup.Host, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return parseFile(path, setup.ParseHosts)
 }
 
 // checkHostNames checks the names that flags gave. An empty one was not given.

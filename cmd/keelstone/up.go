@@ -35,7 +35,7 @@ again, with the same memory cap and settings.`,
 		Example: `  keelstone up --dir net
   keelstone up --dir big --leaves 200000000 --memory-cap 2GiB --certify-delay 1.5s`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if err := errors.Join(f.check(), checkSettings(cmd, settings)); err != nil {
+			if err := errors.Join(f.check(cmd), checkSettings(cmd, settings)); err != nil {
 				return err
 			}
 			if settings.MemoryCap > 0 {

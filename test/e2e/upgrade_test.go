@@ -50,6 +50,7 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			round := n.spend(exitDone, "upgraded", "new").text("round")
 			n.client("audit", "--from", "0", "--to", round, "--token", auditor).is("inserted", len(storedSpends())+1)
 
+			n.grow(0, 5)
 			n.restoreStoredBackups()
 			n.checkStoredBindings()
 			n.spend(exitConflict, "upgraded", "rival").is("payload", hash("new"))
@@ -94,9 +95,9 @@ func (n *network) checkStoredBindings() {
 	}
 }
 
-// restoreStoredBackups puts each backup in its node's place. It then stops another
-// replica of each shard, and two more certifiers, so that nothing is certified
-// without the restored nodes.
+// restoreStoredBackups puts each backup in its node's place. It then stops a
+// minority of each shard, and two more certifiers, so that nothing is certified
+// without the restored nodes. Shard 0 has grown since its backup was taken.
 func (n *network) restoreStoredBackups() {
 	n.ask(exitDone, "restore", n.Path("operator"), "--from", n.Path("backups/stopped-operator"))
 	for _, backup := range []string{"running-aggregator-0-1", "stopped-aggregator-1-1", "stopped-certifier-1", "stopped-gateway-0"} {
@@ -107,7 +108,7 @@ func (n *network) restoreStoredBackups() {
 		node.Start()
 		n.AwaitReady(node)
 	}
-	for _, name := range []string{"aggregator-0-0", "aggregator-1-0", "certifier-0", "certifier-2"} {
+	for _, name := range []string{"aggregator-0-0", "aggregator-0-2", "aggregator-1-0", "certifier-0", "certifier-2"} {
 		n.Nodes(name)[0].Stop()
 	}
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -65,6 +66,41 @@ func (r *run) stopChildren() {
 		}
 	}
 	watch()
+}
+
+// growShard adds two replicas to a shard, whatever state it is in. The roster
+// reaches some machines late, so for a while they disagree on what a majority is.
+func (r *run) growShard() {
+	shard, old := r.anyShard(), r.Roster
+	if len(r.replicas(shard)) == roster.MaxReplicas || r.plan.mode == twoFaced {
+		return
+	}
+	r.injected("shard-grown", shard)
+	newcomers := r.Grow(shard)
+	r.spread(old, nil)
+	for _, id := range newcomers {
+		m := r.addMachine(id)
+		if r.Chance(0.5) {
+			m.leaves = r.plan.genesis
+		}
+		r.holdDown(m, r.spell()/2)
+	}
+	for range r.Rand().IntN(3) {
+		r.later(r.between(0, 3*time.Second), func() { r.arm(oneOf(r.Rand(), r.replicas(shard)...)) })
+	}
+}
+
+// stopTwoOfShardZero cuts the power of the sequencer and of one of its followers.
+func (r *run) stopTwoOfShardZero() {
+	leader := r.leader(0)
+	if leader == nil {
+		return
+	}
+	followers := slices.DeleteFunc(r.replicas(0), func(m *machine) bool { return m == leader })
+	follower, outage := oneOf(r.Rand(), followers...), r.between(3*time.Second, 15*time.Second)
+	r.injected("two-of-shard-0-down", leader, follower)
+	r.stop(leader, true, outage)
+	r.stop(follower, true, outage)
 }
 
 // rekey gives a machine's name to a new machine, with a new key and an empty disk.

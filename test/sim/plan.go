@@ -31,13 +31,14 @@ const (
 
 // plan is the shape of one run.
 type plan struct {
-	mode             mode
-	shards, replicas int
-	shape            proof.Shape
-	genesis          genesis.Generated
-	store            leafstore.Options
-	log              shardlog.Config
-	maxRate, minStep int
+	mode              mode
+	shards, replicas  int
+	sequencerReplicas int // at the start
+	shape             proof.Shape
+	genesis           genesis.Generated
+	store             leafstore.Options
+	log               shardlog.Config
+	maxRate, minStep  int
 
 	roundLength, certifyDelay, certifyTimeout time.Duration
 	latency, jobTime                          simloop.Span
@@ -98,6 +99,10 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Replays {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
+	p.sequencerReplicas = p.replicas
+	if seed/themeSeeds*themeSeeds == Growth {
+		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)
+	}
 	p.store.LagRounds = oneOf(rng, 1, 4, 4, 12)
 	seats := rng.Perm(proof.CommitteeSize)
 	if p.mode != rolling {
@@ -116,6 +121,12 @@ func newPlan(seed uint64) plan {
 		p.replayers.Add(seats[rng.IntN(2)])
 	}
 	return p
+}
+
+// minority is how many of a shard's replicas may be without a marked entry. It
+// does not rise as the shard grows, since older entries are on fewer.
+func (p *plan) minority(shard uint16) int {
+	return either(shard == 0, p.sequencerReplicas, p.replicas) / 2
 }
 
 func (p *plan) count(counts map[string]int) {

@@ -100,7 +100,7 @@ func (r *run) build() {
 	p := &r.plan
 	model := newModel(p.shape, p.genesis)
 	r.World = simloop.New(r.result.Seed, simloop.Options{
-		Shards: p.shards, Replicas: p.replicas, RoundLength: p.roundLength, Shape: p.shape,
+		Shards: p.shards, Replicas: p.replicas, SequencerReplicas: p.sequencerReplicas, RoundLength: p.roundLength, Shape: p.shape,
 		Roots: model.roots(), Leaves: p.genesis.Leaves, Log: r.log,
 	})
 	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter

@@ -9,6 +9,7 @@ const (
 	ThinQuorums
 	Calm
 	Replays
+	Growth
 
 	themeSeeds = 1_000_000_000
 )
@@ -26,6 +27,10 @@ var themes = map[uint64][]func(*run){
 	Replays: {
 		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
 		(*run).blackout, (*run).starveOneKind, (*run).jumpClock,
+	},
+	Growth: {
+		(*run).growShard, (*run).growShard, (*run).stopTwoOfShardZero, (*run).loseReplicaDisk, (*run).moveReplica, (*run).splitShard,
+		(*run).isolate, (*run).partition, (*run).stopMidStep, (*run).handOver, (*run).flipBits,
 	},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
 }

@@ -120,7 +120,13 @@ func (n *Network) Nodes(prefix string) (nodes []*Node) {
 func (n *Network) Replicas(shard int) []*Node { return n.Nodes(fmt.Sprintf("aggregator-%d-", shard)) }
 
 // Shards counts the shards.
-func (n *Network) Shards() int { return len(n.Nodes("aggregator")) / len(n.Replicas(0)) }
+func (n *Network) Shards() int {
+	shards := 0
+	for len(n.Replicas(shards)) > 0 {
+		shards++
+	}
+	return shards
+}
 
 // Leader waits until exactly one replica of the shard says that it leads.
 func (n *Network) Leader(shard int) *Node {

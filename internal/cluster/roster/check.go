@@ -101,9 +101,9 @@ func (r *Roster) checkSplits() error {
 	return nil
 }
 
-// CheckSuccessor reports whether next may replace r. Quorums and old
-// signatures must keep their meaning, so a shard's replicas keep their number,
-// no certifier's or replica's key is forgotten, and splits are only added.
+// CheckSuccessor reports whether next may replace r. Old signatures must keep
+// their meaning, so no certifier's or replica's key is forgotten, a shard only
+// gains replicas, in pairs, and splits are only added.
 func (r *Roster) CheckSuccessor(next *Roster) error {
 	if next.Version <= r.Version {
 		return fmt.Errorf("roster version %d is not newer than %d", next.Version, r.Version)
@@ -112,8 +112,9 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 		return errors.New("a new roster cannot change or drop a split")
 	}
 	for _, shard := range r.Shards() {
-		if len(next.Replicas(shard)) != len(r.Replicas(shard)) {
-			return fmt.Errorf("a new roster cannot change the number of replicas of shard %d", shard)
+		gained := len(next.Replicas(shard)) - len(r.Replicas(shard))
+		if gained < 0 || gained%2 != 0 {
+			return fmt.Errorf("a new roster can change the replicas of shard %d only by adding pairs", shard)
 		}
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {

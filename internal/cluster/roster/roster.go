@@ -111,13 +111,23 @@ func Members(shards, replicas, gateways int) []Node {
 	for seat := range Seats {
 		nodes = append(nodes, NewNode(Certifier, 0, seat))
 	}
-	for i := range shards * replicas {
-		nodes = append(nodes, NewNode(Aggregator, uint16(i/replicas), i%replicas))
+	for shard := range shards {
+		nodes = append(nodes, NewReplicas(uint16(shard), 0, replicas)...)
 	}
 	for i := range gateways {
 		nodes = append(nodes, NewNode(Gateway, 0, i))
 	}
 	return append(nodes, NewNode(Operator, 0, 0))
+}
+
+// NewReplicas lists, without keys or addresses, the replicas that take a shard
+// from having have to having want.
+func NewReplicas(shard uint16, have, want int) []Node {
+	var nodes []Node
+	for replica := have; replica < want; replica++ {
+		nodes = append(nodes, NewNode(Aggregator, shard, replica))
+	}
+	return nodes
 }
 
 // SignedNow reports whether the node's present key made sig.

@@ -74,6 +74,7 @@ func TestSuccessorKeepsQuorumsAndHistory(t *testing.T) {
 	for name, spoil := range map[string]func(*roster.Roster){
 		"the same version": func(r *roster.Roster) { r.Version-- },
 		"fewer replicas":   without("aggregator-0-2"),
+		"one more replica": func(r *roster.Roster) { r.Nodes = append(r.Nodes, roster.NewNode(roster.Aggregator, 0, 3)) },
 		"a dropped split":  func(r *roster.Roster) { r.Splits = nil },
 		"a changed split":  func(r *roster.Roster) { r.Splits[0].First++ },
 		"a forgotten key":  func(r *roster.Roster) { r.Nodes[0].Key = make([]byte, 32) },

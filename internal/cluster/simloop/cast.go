@@ -30,6 +30,7 @@ func NewCast(seed uint64, o Options) Cast {
 	for _, n := range roster.Members(shards, cmp.Or(o.Replicas, 3), cmp.Or(o.Gateways, 1)) {
 		c.enlist(n)
 	}
+	c.addReplicas(0, o.SequencerReplicas)
 	id := proof.Hash(sha256.Sum256(fmt.Append(nil, "simulated network ", seed)))
 	c.Genesis = chain.Genesis(id, Start.UnixMilli(), proof.EvenCut(shards), cmp.Or(o.Roots, proof.EmptyRoots()), o.Leaves)
 	c.Network = &proof.Network{
@@ -53,10 +54,23 @@ func (c *Cast) Split(parent uint16, first uint8) []roster.Node {
 	shard := uint16(len(c.Roster.Shards()))
 	c.Roster = c.Roster.Next()
 	c.Roster.Splits = append(c.Roster.Splits, roster.Split{Parent: parent, Shard: shard, First: first})
-	for replica := range c.Roster.Replicas(parent) {
-		c.enlist(roster.NewNode(roster.Aggregator, shard, replica))
+	return c.addReplicas(shard, len(c.Roster.Replicas(parent)))
+}
+
+// Grow publishes a roster in which a shard has two more replicas, and returns
+// those, for the caller to Add.
+func (c *Cast) Grow(shard uint16) []roster.Node {
+	c.Roster = c.Roster.Next()
+	return c.addReplicas(shard, len(c.Roster.Replicas(shard))+2)
+}
+
+// addReplicas brings a shard up to want replicas, and returns the new ones.
+func (c *Cast) addReplicas(shard uint16, want int) []roster.Node {
+	have := len(c.Roster.Replicas(shard))
+	for _, n := range roster.NewReplicas(shard, have, want) {
+		c.enlist(n)
 	}
-	return c.Roster.Replicas(shard)
+	return c.Roster.Replicas(shard)[have:]
 }
 
 func (c *Cast) enlist(n roster.Node) {

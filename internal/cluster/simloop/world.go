@@ -32,6 +32,7 @@ var Start = time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
 // gateway, with one-second rounds, an empty genesis and the standard tree.
 type Options struct {
 	Shards, Replicas, Gateways int
+	SequencerReplicas          int // of shard 0, if that has more than the others
 	RoundLength                time.Duration
 	Shape                      proof.Shape
 	// Roots and Leaves describe a genesis that is not empty.

@@ -21,8 +21,8 @@ const (
 // leadState lasts for one term that this replica leads.
 type leadState struct {
 	marker    *fence.Marker
-	followers []follower // by replica number
-	proposed  []proposal // not yet marked
+	followers [roster.MaxReplicas]follower // by replica number
+	proposed  []proposal                   // not yet marked
 	ticks     int
 
 	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
@@ -48,9 +48,8 @@ func (l *Log) startLeading() {
 		panic("shardlog: Raft leads a term that was not granted")
 	}
 	l.leading = &leadState{
-		marker:    fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
-		followers: make([]follower, len(l.names)),
-		invited:   l.self,
+		marker:  fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
+		invited: l.self,
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 }

@@ -96,9 +96,10 @@ type Log struct {
 	env    loop.Env
 	config Config
 	host   Host
-	self   int      // this replica's number
-	names  []string // of all replicas
-	nonce  uint64   // of this start
+	self   int            // this replica's number
+	names  []string       // of all replicas
+	roster *roster.Roster // that names is from
+	nonce  uint64         // of this start
 	closed bool
 
 	wal           *wal.Log
@@ -130,8 +131,10 @@ type told struct {
 // Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.
 func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64()}
-	for _, n := range env.Roster().Replicas(config.Shard) {
-		if l.names = append(l.names, n.Name); n.Name == env.Name {
+	l.roster = env.Roster()
+	for _, n := range l.roster.Replicas(config.Shard) {
+		l.names = append(l.names, n.Name)
+		if n.Name == env.Name {
 			l.self = n.Index
 		}
 	}
@@ -171,7 +174,8 @@ func (l *Log) openFiles() error {
 // Handle takes a message, and reports whether it was the log's alone. It must
 // also be given each *wire.Disconnected.
 func (l *Log) Handle(from roster.Node, m any) bool {
-	peer := from.Role == roster.Aggregator && from.Shard == l.config.Shard && from.Index != l.self
+	l.admitNewcomers()
+	peer := from.Role == roster.Aggregator && from.Shard == l.config.Shard && from.Index != l.self && from.Index < len(l.names)
 	switch m.(type) {
 	case *Signal, *Append, *Fetch, *Fetched:
 		if peer && !l.closed {
@@ -225,6 +229,7 @@ func (l *Log) tick() {
 		return
 	}
 	l.env.After(tick, l.tick)
+	l.admitNewcomers()
 	if l.leading != nil {
 		l.tickLeader()
 	} else {

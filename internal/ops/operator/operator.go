@@ -1,4 +1,4 @@
-// Package operator changes a running network: it splits shards, moves replicas,
+// Package operator changes a running network: it splits and grows shards, moves replicas,
 // replaces certifiers and adds gateways, each by publishing a newer roster.
 //
 // A change is first written whole into the operator's folder, with its signed

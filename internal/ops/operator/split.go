@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,19 +22,20 @@ type SplitResult struct {
 
 // Split gives parent's subtrees from first on to a new shard on new replicas,
 // and waits until a certified cut shows it. If first is zero it takes the upper
-// half. hosts are the machines for the new replicas, and nil on a local network.
-func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, hosts []setup.Host) (SplitResult, error) {
+// half, and if replicas is zero, the usual number. hosts are the machines for the new replicas, and nil on a local network.
+func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replicas int, hosts []setup.Host) (SplitResult, error) {
 	if err := o.checkHosts(hosts != nil, "--hosts"); err != nil {
 		return SplitResult{}, err
 	}
 	var shard uint16
 	change, err := o.begin(ctx, fmt.Sprintf("split %d at %d", parent, first), func(d *draft, s *Survey) error {
 		for _, earlier := range o.Roster.Splits {
-			if shard = earlier.Shard; earlier.Parent == parent && earlier.First == first {
+			if earlier.Parent == parent && earlier.First == first {
+				shard = earlier.Shard
 				return errDone
 			}
 		}
-		return planSplit(d, s, parent, first, hosts)
+		return planSplit(d, s, parent, first, replicas, hosts)
 	})
 	if err == nil {
 		shard = change.Joining[0].Shard
@@ -45,13 +47,13 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, hosts 
 		result.Round = s.Latest.Header.Round
 		result.Parent, _ = s.Latest.Cut.Of(parent)
 		result.Shard, born = s.Latest.Cut.Of(shard)
-		replicas := o.Roster.Replicas(shard)
-		return born && 2*s.countReady(replicas, "") > len(replicas)
+		heirs := o.Roster.Replicas(shard)
+		return born && 2*s.countReady(heirs, "") > len(heirs)
 	})
 	return result, err
 }
 
-func planSplit(d *draft, s *Survey, parent uint16, first uint8, hosts []setup.Host) error {
+func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
 	for _, earlier := range d.roster.Splits {
 		if _, born := s.Latest.Cut.Of(earlier.Shard); !born {
 			return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
@@ -72,18 +74,26 @@ func planSplit(d *draft, s *Survey, parent uint16, first uint8, hosts []setup.Ho
 	}
 	shards := d.roster.Shards()
 	split := roster.Split{Parent: parent, Shard: shards[len(shards)-1] + 1, First: first}
-	for replica := range d.roster.Replicas(parent) {
-		d.Joining = append(d.Joining, roster.NewNode(roster.Aggregator, split.Shard, replica))
-	}
+	d.Joining = roster.NewReplicas(split.Shard, 0, cmp.Or(replicas, usualReplicas(d.roster, parent)))
 	d.roster.Splits = append(d.roster.Splits, split)
 	return d.enlist(hosts)
+}
+
+// usualReplicas is the size of a shard that is split from parent. Shard 0 may be
+// larger than the rest for the sequencer's sake, which stays behind.
+func usualReplicas(r *roster.Roster, parent uint16) int {
+	if parent == 0 && len(r.Shards()) > 1 {
+		return len(r.Replicas(1))
+	}
+	return len(r.Replicas(parent))
 }
 
 // enlist gives the joining nodes, whose names are new, their keys and addresses.
 func (d *draft) enlist(hosts []setup.Host) (err error) {
 	var placed map[string]setup.Host
 	if hosts != nil {
-		if placed, err = setup.Place(d.Joining, hosts, len(d.Joining)); err != nil {
+		placed, err = setup.Place(d.Joining, d.roster.Servers(), hosts)
+		if err != nil {
 			return err
 		}
 	}

@@ -33,9 +33,13 @@ type Options struct {
 	Dir string
 	// BasePort is the first port. Zero is a free run of ports on a local
 	// network, and DefaultBasePort on many machines.
-	BasePort                   int
-	Shards, Replicas, Gateways int
-	Round                      time.Duration
+	BasePort int
+	Shards   int
+	// Replicas is the size of each shard, and SequencerReplicas that of shard 0
+	// if it is larger. Zeros here and in Gateways are chosen to suit Hosts.
+	Replicas, SequencerReplicas int
+	Gateways                    int
+	Round                       time.Duration
 	// The genesis holds Generated leaves, or the list in the file Import.
 	Generated proof.Generated
 	Import    string
@@ -51,13 +55,52 @@ type Options struct {
 	Progress func(step string, done float64)
 }
 
+// Sizes that outlast the loss of one machine, and of two.
+const (
+	defaultReplicas = 3
+	sturdyReplicas  = 5
+	sturdyGateways  = 3
+)
+
+// withDefaults chooses the sizes that were left open. Every round needs shard 0
+// and every spend a gateway, so where there are machines enough, each gets as
+// many as outlast the loss of any two.
+func (o Options) withDefaults() Options {
+	sturdyShard := roster.NewReplicas(0, 0, sturdyReplicas)
+	if o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
+		o.SequencerReplicas = sturdyReplicas
+	}
+	var gateways []roster.Node
+	for i := range sturdyGateways {
+		gateways = append(gateways, roster.NewNode(roster.Gateway, 0, i))
+	}
+	if o.Gateways == 0 && fitApart(gateways, o.Hosts) {
+		o.Gateways = sturdyGateways
+	}
+	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, 1)
+	o.SequencerReplicas = cmp.Or(o.SequencerReplicas, o.Replicas)
+	return o
+}
+
+// CheckReplicas reports a flag's value that no shard can have as its size.
+func CheckReplicas(flag string, n int) error {
+	if n < 1 || n > roster.MaxReplicas || n%2 == 0 {
+		return fmt.Errorf("%s must be odd, from 1 to %d; 3 survive one loss, and 5 two", flag, roster.MaxReplicas)
+	}
+	return nil
+}
+
 // Check reports an option that is out of range.
-func (o *Options) Check() error {
+func (o Options) Check() error {
+	o = o.withDefaults()
+	if err := cmp.Or(CheckReplicas("--replicas", o.Replicas), CheckReplicas("--sequencer-replicas", o.SequencerReplicas)); err != nil {
+		return err
+	}
 	switch {
 	case o.Shards < 1 || o.Shards > roster.MaxShards:
 		return fmt.Errorf("--shards must be from 1 to %d", roster.MaxShards)
-	case o.Replicas < 1 || o.Replicas > roster.MaxReplicas || o.Replicas%2 == 0:
-		return fmt.Errorf("--replicas must be odd, from 1 to %d; 3 survive one loss, and 5 two", roster.MaxReplicas)
+	case o.SequencerReplicas < o.Replicas:
+		return fmt.Errorf("--sequencer-replicas must be at least --replicas, which is %d", o.Replicas)
 	case o.Gateways < 1 || o.Gateways > MaxGateways:
 		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
 	case o.Round < MinRound || o.Round > MaxRound:
@@ -73,8 +116,9 @@ func (o *Options) Check() error {
 }
 
 // ports counts one port for each gateway's clients, and two for every node.
-func (o *Options) ports() int {
-	return o.Gateways + 2*(roster.Seats+o.Shards*o.Replicas+o.Gateways)
+func (o Options) ports() int {
+	replicas := o.SequencerReplicas + (o.Shards-1)*o.Replicas
+	return o.Gateways + 2*(roster.Seats+replicas+o.Gateways)
 }
 
 // builder holds a network while Init makes it.
@@ -105,7 +149,7 @@ func Init(ctx context.Context, o Options) (*config.Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &builder{Options: o, scratch: scratch}
+	b := &builder{Options: o.withDefaults(), scratch: scratch}
 	if err = errors.Join(b.build(ctx), os.RemoveAll(scratch)); err != nil {
 		if created {
 			_ = os.Remove(o.Dir) // only if it is empty
@@ -151,6 +195,7 @@ func (b *builder) enlist() (err error) {
 	operator.Name, operator.Settings, operator.AdminOn = roster.OperatorName, b.Settings, b.AdminOn
 	b.site = NewSite(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
+	nodes = append(nodes, roster.NewReplicas(0, b.Replicas, b.SequencerReplicas)...)
 	if err := b.chooseAddresses(nodes); err != nil {
 		return err
 	}
@@ -179,7 +224,8 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 	}
 	if b.Hosts != nil {
 		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
-		if b.hosts, err = Place(nodes, b.Hosts, b.Replicas); err == nil {
+		b.hosts, err = Place(nodes, nil, b.Hosts)
+		if err == nil {
 			operator.Network.CA, err = newAuthority(operator.Dir)
 		}
 	} else if b.BasePort == 0 {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
@@ -12,14 +13,26 @@ import (
 // placement puts nodes on hosts.
 type placement struct {
 	hosts    []Host
-	replicas int
+	replicas map[uint16]int  // by shard
 	on       [][]roster.Node // by host
 }
 
-// Place returns each node's host. It keeps the members of a group apart, and
-// then evens out the load, in which a shard's preferred leader counts most.
-func Place(nodes []roster.Node, hosts []Host, replicas int) (map[string]Host, error) {
-	p := placement{hosts, replicas, make([][]roster.Node, len(hosts))}
+// Place returns the host of each of nodes, which join those that already run.
+// It keeps the members of a group apart, and then evens out the load, in which
+// a shard's preferred leader counts most.
+func Place(nodes, running []roster.Node, hosts []Host) (map[string]Host, error) {
+	p := placement{hosts, map[uint16]int{}, make([][]roster.Node, len(hosts))}
+	for _, n := range slices.Concat(nodes, running) {
+		if n.Role == roster.Aggregator {
+			p.replicas[n.Shard]++
+		}
+	}
+	for _, n := range running {
+		i := slices.IndexFunc(hosts, func(h Host) bool { return strings.EqualFold(h.Name, HostOf(n)) })
+		if i >= 0 {
+			p.on[i] = append(p.on[i], n)
+		}
+	}
 	placed := map[string]Host{}
 	for i, h := range hosts {
 		for _, name := range h.Nodes {
@@ -46,10 +59,33 @@ func Place(nodes []roster.Node, hosts []Host, replicas int) (map[string]Host, er
 	return placed, nil
 }
 
+// fitApart reports whether each node of a group can have a machine of its own:
+// the one that names it, or else any other that takes its role.
+func fitApart(group []roster.Node, hosts []Host) bool {
+	unplaced, spare := len(group), 0
+	for _, h := range hosts {
+		named := 0
+		for _, n := range group {
+			if slices.Contains(h.Nodes, n.Name) {
+				named++
+			}
+		}
+		switch {
+		case named > 1:
+			return false
+		case named == 1:
+			unplaced--
+		case h.takes(group[0].Role):
+			spare++
+		}
+	}
+	return spare >= unplaced
+}
+
 // weight is a node's rough share of a machine.
 func (p *placement) weight(n roster.Node) int {
 	switch {
-	case n.Role == roster.Aggregator && n.Index == int(n.Shard)%p.replicas:
+	case n.Role == roster.Aggregator && n.Index == int(n.Shard)%p.replicas[n.Shard]:
 		return 5
 	case n.Role == roster.Certifier:
 		return 4
@@ -74,26 +110,6 @@ func (p *placement) best(n roster.Node) int {
 		}
 	}
 	return best
-}
-
-// Risks names each machine whose loss alone would stop the rounds or a shard.
-func Risks(r *roster.Roster) []string {
-	var risks []string
-	check := func(group []roster.Node, spare int, what string) {
-		count := map[string]int{}
-		for _, n := range group {
-			host := HostOf(n)
-			if count[host]++; count[host] == spare+1 {
-				risks = append(risks, fmt.Sprintf("losing %s alone would stop %s", host, what))
-			}
-		}
-	}
-	check(r.Certifiers(), 2, "the committee")
-	for _, shard := range r.Shards() {
-		replicas := r.Replicas(shard)
-		check(replicas, (len(replicas)-1)/2, fmt.Sprint("shard ", shard))
-	}
-	return risks
 }
 
 // HostOf returns the machine that a node runs on.
