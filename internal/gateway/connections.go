@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/sys/cork"
+	"keelstone.example/keelstone/internal/sys/fault"
 )
 
 // connections are the clients' sockets, from their accepting to their close.
@@ -74,7 +75,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	dropIfVanished(socket)
-	c := &connection{Conn: cork.New(socket), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
+	c := &connection{Conn: cork.New(fault.Link(socket)), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.drop)
 	l.all.total++

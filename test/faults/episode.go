@@ -37,6 +37,7 @@ type episode struct {
 	// What the scenarios know, and the check needs.
 	pauses   []promises.Window
 	outages  []outage
+	spells   []spell
 	requeued []int // by each run of requeue
 
 	step     string
@@ -118,11 +119,17 @@ func (e *episode) start(dir string) {
 }
 
 func (e *episode) play(ctx context.Context, hand []string) {
-	history := e.Path("history.jsonl")
-	bench := e.Go("bench", "--network", e.File(), "--rate", fmt.Sprint(e.rate), "--seed", fmt.Sprint(e.rng.Uint32()),
+	history, benchReport := e.Path("history.jsonl"), e.Path("bench.json")
+	args := []string{
+		"bench", "--network", e.File(), "--rate", fmt.Sprint(e.rate), "--seed", fmt.Sprint(e.rng.Uint32()),
 		"--duration", (time.Duration(len(hand)) * scenarioTime).String(), "--history", history, fmt.Sprint("--history-proofs=", !e.light),
 		"--call-share", fmt.Sprint(min(0.2, 400/e.rate)), fmt.Sprint("--grpc=", e.number%4 == 3 && !e.light),
-		"--hostile", "0.02", "--hostile-kinds", "forged,replayed")
+		"--hostile", "0.02", "--hostile-kinds", "forged,replayed", "--report", benchReport,
+	}
+	if e.sick {
+		args = append(args, "--unruly", "0.1")
+	}
+	bench := e.Go(args...)
 	e.Await("the load to start", func() bool {
 		return e.Leader(0).Metric("keelstone_aggregator_leaves") > float64(e.leaves) || bench.Done()
 	})
@@ -138,7 +145,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 		}
 		e.step = name
 		e.linger(time.Second) // so that faults strike at every point of a round
-		scenarios[name](e)
+		e.deck()[name](e)
 		e.heal()
 		e.passed = append(e.passed, name)
 	}
@@ -152,6 +159,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	if early || load.Code != 0 {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
 	}
+	e.checkSpells(benchReport)
 	e.checkExpiries()
 	for _, n := range e.requeued {
 		if float64(n) < 2*e.rate {

@@ -37,6 +37,15 @@ type settings struct {
 	patience, dwell           time.Duration
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
+	sick                      bool
+}
+
+// deck returns the scenarios of the run's theme.
+func (s settings) deck() map[string]scenario {
+	if s.sick {
+		return sickScenarios
+	}
+	return scenarios
 }
 
 func main() {
@@ -47,6 +56,7 @@ func main() {
 	flag.IntVar(&s.episode, "episode", -1, "run only this episode of the plan")
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
+	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
 	flag.Float64Var(&s.rate, "rate", 300, "spends a second on each network")
 	flag.IntVar(&s.leaves, "leaves", -1, "generated leaves in each genesis (default none or 200,000, by turns)")
 	flag.IntVar(&s.shards, "shards", 0, "shards in each network (default 1, 2 or 3, by turns)")
@@ -74,7 +84,7 @@ func run(s settings) error {
 		return err
 	}
 	if s.list {
-		fmt.Println(strings.Join(slices.Sorted(maps.Keys(scenarios)), "\n"))
+		fmt.Println(strings.Join(slices.Sorted(maps.Keys(s.deck())), "\n"))
 		return nil
 	}
 	if s.dir, err = os.MkdirTemp(s.dir, "keelstone-faults-"); err != nil {
@@ -115,12 +125,14 @@ func deal(s settings) ([][]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	deck := slices.DeleteFunc(slices.Sorted(maps.Keys(scenarios)), func(name string) bool { return !only.MatchString(name) })
+	deck := slices.DeleteFunc(slices.Sorted(maps.Keys(s.deck())), func(name string) bool { return !only.MatchString(name) })
 	switch {
 	case len(deck) == 0:
 		return nil, errors.New("--only matches no scenario; --list shows them")
 	case s.hand < 1 || s.parallel < 1 || s.faults < 0 || s.replicas < 3 || flag.NArg() > 0:
 		return nil, errors.New("a flag is out of range, or an argument is not a flag; see --help")
+	case s.sick && s.oldBinary != "":
+		return nil, errors.New("--sick needs this release's bench, and --upgrade-from runs the older one")
 	case s.faults == 0:
 		s.faults = len(deck)
 	}

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -35,6 +36,7 @@ type socket struct {
 
 // newSocket returns a socket that reads no more than a handshake needs, until it is trusted.
 func newSocket(raw net.Conn) *socket {
+	raw = fault.Link(raw)
 	return &socket{Conn: raw, in: io.LimitReader(timed{raw}, maxHandshakeBytes), out: timed{raw}}
 }
 

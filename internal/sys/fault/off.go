@@ -6,6 +6,7 @@
 package fault
 
 import (
+	"net"
 	"net/http"
 	"time"
 )
@@ -21,6 +22,9 @@ func Active(string) bool { return false }
 
 // Delay returns the duration of the named fault, or zero if it is not set.
 func Delay(string) time.Duration { return 0 }
+
+// Link makes a connection obey the controls link.slow and link.narrow.
+func Link(conn net.Conn) net.Conn { return conn }
 
 // Handler serves the controls.
 func Handler() http.Handler { return http.NotFoundHandler() }
