@@ -52,6 +52,7 @@ type acceptance struct {
 type spends struct {
 	run       *run
 	byBytes   map[proof.Spend]*spend
+	byState   map[proof.Hash][]*spend
 	requests  []request // by tag
 	deadlines map[entry]uint64
 	accepted  map[acceptance]time.Duration // when
@@ -61,7 +62,7 @@ type spends struct {
 
 func newSpends(r *run) *spends {
 	return &spends{
-		run: r, byBytes: map[proof.Spend]*spend{}, deadlines: map[entry]uint64{},
+		run: r, byBytes: map[proof.Spend]*spend{}, byState: map[proof.Hash][]*spend{}, deadlines: map[entry]uint64{},
 		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{},
 	}
 }
@@ -69,6 +70,7 @@ func newSpends(r *run) *spends {
 func (c *spends) add(raw proof.Spend, forged bool) *spend {
 	if c.byBytes[raw] == nil {
 		c.byBytes[raw] = &spend{raw: raw, id: raw.StateID(), forged: forged}
+		c.byState[raw.StateID()] = append(c.byState[raw.StateID()], c.byBytes[raw])
 	}
 	return c.byBytes[raw]
 }
@@ -171,6 +173,10 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 	kind := wire.Proof
 	switch {
 	case q.spend == nil:
+		if a.Kind == wire.Pending && !got.Spent && c.everLogged(q.id) {
+			kind = wire.Pending
+			r.saw("pending")
+		}
 		if need := max(q.minRound, from.floor); got.AsOf < need {
 			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
 		}
@@ -188,6 +194,11 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 	if a.Kind != kind || q.spend != nil && q.spend.forged {
 		r.failf("wrong-answer", "%s gives kind %d with a proof of %+v", from.m, a.Kind, got)
 	}
+}
+
+// everLogged reports whether some replica may have logged a spend of a state.
+func (c *spends) everLogged(id proof.Hash) bool {
+	return slices.ContainsFunc(c.byState[id], func(s *spend) bool { return s.mayLog > 0 && !s.forged })
 }
 
 func (c *spends) accept(from *life, a wire.Answer) {
