@@ -147,5 +147,5 @@ func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc,
 		r.lost(fmt.Errorf("no answer from %s: %w", g.url, err))
 		return retry
 	}
-	return c.judge(r, g, &pb.StreamAnswer{Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure}, evidence, result)
+	return c.judge(r, g, &pb.StreamAnswer{Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending}, evidence, result)
 }

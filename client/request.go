@@ -121,6 +121,7 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 	*result = r.result(outcome)
 	result.Payload, result.Round, result.AsOfRound = answer.Payload, answer.Round, answer.AsOf
 	result.Proof, result.Checkpoint = a.Proof, &evidence.checkpoint
+	result.Pending = outcome == Unspent && a.Pending
 	result.Dead = r.spend.Dead(answer)
 	switch {
 	case result.Dead:

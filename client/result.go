@@ -78,6 +78,10 @@ type Result struct {
 	Position proof.Position
 	Deadline uint64
 
+	// Pending, with Unspent, says that a spend of the state is waiting for its round.
+	// It is only the gateway's word, and false promises nothing.
+	Pending bool
+
 	// Unproven marks an Expired that has no absence proof, because the shard is
 	// down. The client has checked only that the certified cut stops short of Position.
 	Unproven bool

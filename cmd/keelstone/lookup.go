@@ -19,7 +19,7 @@ func newLookupCommand() *cobra.Command {
 		Use:   "lookup --network F --state-id HASH",
 		Short: "Prove a state spent or unspent",
 		Long: `Proves a state spent, with its payload and round, or unspent as of a recent round.
-Either answer exits with 0.`,
+Either answer exits with 0. With "unspent", the gateway may add that a spend is pending.`,
 		Example: `  keelstone lookup --network net/network.json --state-id $STATE_ID --out proof.json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			_, c, err := network.connect()
@@ -37,7 +37,7 @@ Either answer exits with 0.`,
 			if err := out.write(c.Verifier().StateFile(*r.Checkpoint, id, r.Proof, nil)); err != nil {
 				return err
 			}
-			result := newStateResult(r)
+			result := lookupResult{newStateResult(r), r.Pending}
 			return emit(cmd, result, result.String())
 		},
 	}

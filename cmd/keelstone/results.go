@@ -65,6 +65,19 @@ func (r stateResult) String() string {
 	return text
 }
 
+// lookupResult adds what only a gateway can say, and no proof file keeps.
+type lookupResult struct {
+	stateResult
+	Pending bool `json:"pending,omitzero"` // so that verify prints the same for any other answer
+}
+
+func (r lookupResult) String() string {
+	if r.Pending {
+		return r.stateResult.String() + "pending   the gateway says that a spend awaits its round\n"
+	}
+	return r.stateResult.String()
+}
+
 // spanResult is what consistency and audit print, and verify after the first.
 type spanResult struct {
 	From     uint64     `json:"from"`

@@ -468,7 +468,10 @@ type Answer struct {
 	// A state proof against the checkpoint's root.
 	Proof []byte `protobuf:"bytes,8,opt,name=proof,proto3" json:"proof,omitempty"`
 	// A round's header and certificate.
-	Checkpoint    []byte `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	Checkpoint []byte `protobuf:"bytes,9,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	// For a lookup that is unspent: a spend of the state is waiting for its round.
+	// This is the gateway's word, and its absence promises nothing.
+	Pending       bool `protobuf:"varint,10,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -564,6 +567,13 @@ func (x *Answer) GetCheckpoint() []byte {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *Answer) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 // Acceptance names a spend's place in its shard's log.
@@ -971,8 +981,10 @@ type StreamAnswer struct {
 	Checkpoint []byte `protobuf:"bytes,4,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	Proof      []byte `protobuf:"bytes,5,opt,name=proof,proto3" json:"proof,omitempty"`
 	// Set if the outcome is accepted or expired.
-	Acceptance    *Acceptance `protobuf:"bytes,6,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
-	Failure       *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	Acceptance *Acceptance `protobuf:"bytes,6,opt,name=acceptance,proto3" json:"acceptance,omitempty"`
+	Failure    *Failure    `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	// As in Answer.
+	Pending       bool `protobuf:"varint,8,opt,name=pending,proto3" json:"pending,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1054,6 +1066,13 @@ func (x *StreamAnswer) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *StreamAnswer) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
 }
 
 type StatusRequest struct {
@@ -1841,7 +1860,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x06bundle\x18\x01 \x01(\fR\x06bundle\x12#\n" +
 	"\vas_of_round\x18\x02 \x01(\x04H\x00R\tasOfRound\x88\x01\x01\x12/\n" +
 	"\afailure\x18\x03 \x01(\v2\x15.keelstone.v1.FailureR\afailureB\x0e\n" +
-	"\f_as_of_round\"\xe9\x02\n" +
+	"\f_as_of_round\"\x83\x03\n" +
 	"\x06Answer\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x19\n" +
 	"\bstate_id\x18\x02 \x01(\tR\astateId\x12\x18\n" +
@@ -1855,7 +1874,9 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x05proof\x18\b \x01(\fR\x05proof\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\t \x01(\fR\n" +
-	"checkpointB\b\n" +
+	"checkpoint\x12\x18\n" +
+	"\apending\x18\n" +
+	" \x01(\bR\apendingB\b\n" +
 	"\x06_roundB\x0e\n" +
 	"\f_as_of_round\"h\n" +
 	"\n" +
@@ -1884,7 +1905,7 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\bstate_id\x18\x03 \x01(\fR\astateId\x12\x1b\n" +
 	"\tmin_round\x18\x04 \x01(\x04R\bminRound\"H\n" +
 	"\x10ExchangeResponse\x124\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\x92\x02\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1a.keelstone.v1.StreamAnswerR\aanswers\"\xac\x02\n" +
 	"\fStreamAnswer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x15.keelstone.v1.OutcomeR\aoutcome\x12\x1e\n" +
@@ -1896,7 +1917,8 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\n" +
 	"acceptance\x18\x06 \x01(\v2\x18.keelstone.v1.AcceptanceR\n" +
 	"acceptance\x12/\n" +
-	"\afailure\x18\a \x01(\v2\x15.keelstone.v1.FailureR\afailure\"\x0f\n" +
+	"\afailure\x18\a \x01(\v2\x15.keelstone.v1.FailureR\afailure\x12\x18\n" +
+	"\apending\x18\b \x01(\bR\apending\"\x0f\n" +
 	"\rStatusRequest\"\xdd\x01\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +

@@ -9,6 +9,7 @@ export type {
   Certified,
   Conflict,
   Expired,
+  LookupResult,
   Refusal,
   Refused,
   SpendResult,

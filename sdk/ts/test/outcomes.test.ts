@@ -283,6 +283,14 @@ for (const carrier of ["single calls", "a stream"]) {
       await assert.rejects(via.spend(spend), sdk.BadAnswerError);
     });
 
+    const spent = { ...certified.answer, pending: true };
+    const hints = [{ ...unspent.answer, pending: true }, unspent.answer, spent];
+    scenario("only an unspent state is pending, if the gateway says so", hints, {}, async (via) => {
+      assert.equal((await via.lookup(unspent.stateId)).pending, true);
+      assert.equal((await via.lookup(unspent.stateId)).pending, false);
+      assert.equal((await via.lookup(certified.stateId)).pending, false);
+    });
+
     scenario("a replayed unspent is not taken", [unspent.answer], brief, async (via, _, client) => {
       const { round } = unspent.asOf.header;
       assert.equal((await via.lookup(unspent.stateId, { minRound: round })).outcome, "unspent");

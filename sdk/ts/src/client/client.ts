@@ -3,11 +3,11 @@ import type { ProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
-import { type CertifiedRound, type Consistency, type State, Verifier } from "../verify/verifier.js";
+import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings, singleCalls } from "./courier.js";
 import { Gateway, type Platform, webPlatform } from "./gateway.js";
 import { refresh } from "./refresh.js";
-import type { Accepted, SpendResult } from "./result.js";
+import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
 import { Stream, type StreamOptions } from "./stream.js";
@@ -97,7 +97,7 @@ export class Client {
   }
 
   /** Proves a state spent or unspent, or throws. */
-  lookup(stateId: Hash, options: LookupOptions = {}): Promise<State> {
+  lookup(stateId: Hash, options: LookupOptions = {}): Promise<LookupResult> {
     return this.#courier.lookup(stateId, options);
   }
 

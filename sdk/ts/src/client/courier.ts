@@ -2,10 +2,10 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { Freshness, State } from "../verify/verifier.js";
+import type { Freshness } from "../verify/verifier.js";
 import { type Gateway, NeverSentError } from "./gateway.js";
 import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
-import { type Accepted, messageOf, type SpendResult } from "./result.js";
+import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
 import type { Trust } from "./trust.js";
@@ -82,7 +82,7 @@ export class Courier {
     return this.#pursue(new SpendRequest(spend, this.#trust.newest, this.#settings, true), options);
   }
 
-  async lookup(stateId: Hash, options: LookupOptions): Promise<State> {
+  async lookup(stateId: Hash, options: LookupOptions): Promise<LookupResult> {
     const minRound = Math.max(checkRound(options.minRound ?? 0), this.#trust.newest);
     const rules = { ...this.#settings, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
     const request = new LookupRequest(parseHash(stateId, "the state ID"), minRound, rules);

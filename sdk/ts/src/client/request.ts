@@ -12,6 +12,7 @@ import {
   type Accepted,
   BadAnswerError,
   type Expired,
+  type LookupResult,
   messageOf,
   printable,
   type Refusal,
@@ -22,6 +23,7 @@ import {
 /** A gateway's answer. Nothing in it is trusted yet. */
 export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "acceptance"> & {
   readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut">;
+  readonly pending?: boolean;
 };
 
 /** Whether a reply's checkpoint is its evidence. */
@@ -114,7 +116,7 @@ export abstract class Request<T> {
   }
 }
 
-export class LookupRequest extends Request<State> {
+export class LookupRequest extends Request<LookupResult> {
   readonly minRound: number;
 
   constructor(id: Hash, minRound: number, rules: Rules) {
@@ -130,8 +132,9 @@ export class LookupRequest extends Request<State> {
     return { stateId: fromHex(this.stateId), minRound: BigInt(this.minRound) };
   }
 
-  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): State {
-    return this.prove(reply, evidence, { minRound: this.minRound, maxAgeMs: this.rules.maxAgeMs });
+  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): LookupResult {
+    const state = this.prove(reply, evidence, { minRound: this.minRound, maxAgeMs: this.rules.maxAgeMs });
+    return { ...state, pending: state.outcome === "unspent" && reply.pending === true };
   }
 
   standing(): never {

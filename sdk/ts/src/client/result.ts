@@ -1,6 +1,6 @@
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { Binding, CertifiedRound, StateProof } from "../verify/verifier.js";
+import type { Binding, CertifiedRound, State, StateProof } from "../verify/verifier.js";
 
 /** Why a request was refused. */
 export type Refusal = "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "other";
@@ -49,6 +49,11 @@ export type Refused = About & Setback & { readonly outcome: "refused"; readonly 
 export type Unknown = About & Setback & { readonly outcome: "unknown" };
 
 export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;
+
+export type LookupResult = State & {
+  /** With "unspent": a spend of the state is waiting for its round. Only the gateway's word; false promises nothing. */
+  readonly pending: boolean;
+};
 
 /** A gateway's answer did not verify, and no other gave a good one in time. For a spend, treat it as unknown. */
 export class BadAnswerError extends Error {

@@ -1,11 +1,10 @@
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { State } from "../verify/verifier.js";
 import { Caution } from "./caution.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
 import type { Gateway } from "./gateway.js";
 import { Link } from "./link.js";
-import type { Accepted, SpendResult } from "./result.js";
+import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
 
@@ -59,7 +58,7 @@ export class Stream {
   }
 
   /** As Client.lookup. */
-  lookup(stateId: Hash, options: LookupOptions = {}): Promise<State> {
+  lookup(stateId: Hash, options: LookupOptions = {}): Promise<LookupResult> {
     return this.#take(options, (signal) => this.#courier.lookup(stateId, { ...options, signal }));
   }
 
