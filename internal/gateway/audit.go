@@ -132,7 +132,7 @@ func (s service) askForPage(ctx context.Context, r *pb.AuditRequest, cursor proo
 	request := func(id uint64) any {
 		return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor, OneSubtree: true}
 	}
-	err = fetch(ctx, s.Gateway, s.archives(r.To, owns), auditPageTimeout, request, func(reply *wire.AuditPage) error {
+	err = fetch(ctx, s.Gateway, r.To, owns, auditPageTimeout, request, func(reply *wire.AuditPage) error {
 		if page = reply; page.Error != "" {
 			busy = busy || page.Busy
 			return errors.New(page.Error)

@@ -49,8 +49,32 @@ func exhausted(message string) error {
 	return connect.NewError(connect.CodeResourceExhausted, errors.New(message))
 }
 
-// fetch asks one replica after another, until check passes a reply.
-func fetch[Reply any](ctx context.Context, g *Gateway, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+// A gateway may know of a round before any replica has stored it, so it asks again for a while.
+const (
+	newRoundWait  = 2 * time.Second
+	askAgainAfter = 20 * time.Millisecond
+)
+
+// fetch asks the replicas that keep chooses about a certified round, until check passes a reply.
+func fetch[Reply any](ctx context.Context, g *Gateway, round uint64, keep func(roster.Node) bool, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
+	giveUp := clock() + newRoundWait
+	for wait := askAgainAfter; ; wait *= 2 {
+		replicas := g.archives(round, keep)
+		err := askEach(ctx, g, replicas, timeout, request, check)
+		onItsWay := len(replicas) > 0 && replicas[0].Round < round
+		if connect.CodeOf(err) != connect.CodeUnavailable || !onItsWay || clock() > giveUp {
+			return err
+		}
+		select {
+		case <-time.After(min(wait, statusEvery)):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// askEach asks one replica after another, until check passes a reply.
+func askEach[Reply any](ctx context.Context, g *Gateway, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
 	room := maxFetches
 	if visitOf(ctx).caller.anonymous {

@@ -52,7 +52,7 @@ func (s service) rounds(ctx context.Context, from uint64, count int) (rounds []*
 		return []*pb.Round{pb.EncodeRound(r.Checkpoint())}, nil
 	}
 	request := func(id uint64) any { return &wire.RoundsRequest{ID: id, From: from, Count: count} }
-	err = fetch(ctx, s.Gateway, s.archives(from, anyShard), fetchTimeout, request, func(reply *wire.Rounds) error {
+	err = fetch(ctx, s.Gateway, from, anyShard, fetchTimeout, request, func(reply *wire.Rounds) error {
 		for i, announced := range reply.Rounds {
 			r, err := s.view.Chain.Verify(announced.Checkpoint())
 			if err != nil || r.Round() != from+uint64(i) {
@@ -124,7 +124,7 @@ func (s service) Consistency(ctx context.Context, r *pb.ConsistencyRequest) (*pb
 	}
 	var c proof.Consistency
 	request := func(id uint64) any { return &wire.ConsistencyRequest{ID: id, From: r.From, To: r.To} }
-	err := fetch(ctx, s.Gateway, s.archives(r.To, anyShard), fetchTimeout, request, func(reply *wire.Consistency) error {
+	err := fetch(ctx, s.Gateway, r.To, anyShard, fetchTimeout, request, func(reply *wire.Consistency) error {
 		if reply.Error != "" {
 			return errors.New(reply.Error)
 		}
