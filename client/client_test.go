@@ -370,3 +370,30 @@ func TestAnAuditWaitsForBusyReplicasAndScansNothingTwice(t *testing.T) {
 		})
 	})
 }
+
+func TestALookupSaysThatAStateIsPending(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		spend := w.Spend("voucher", "bob")
+		stream, results := w.openStream(client.StreamOptions{})
+		want := func(outcome client.Outcome, pending bool) {
+			t.Helper()
+			called, err := w.client.Lookup(t.Context(), spend.StateID(), 0)
+			if err := errors.Join(err, stream.Lookup(0, spend.StateID(), 0)); err != nil {
+				t.Fatal(err)
+			}
+			for _, r := range []client.Result{called, <-results} {
+				if r.Outcome != outcome || r.Pending != pending {
+					t.Fatalf("got %v, pending %v; want %v, pending %v", r.Outcome, r.Pending, outcome, pending)
+				}
+			}
+		}
+		want(client.Unspent, false)
+		if r, _ := w.client.Submit(t.Context(), spend); r.Outcome != client.Accepted {
+			t.Fatal(r.Outcome)
+		}
+		want(client.Unspent, true)
+		w.Certify()
+		want(client.Spent, false)
+	})
+}

@@ -98,7 +98,7 @@ func (g *Gateway) call(ctx context.Context, from *caller, o *dispatch.Order, ret
 	o.Born = clock()
 	c := &call{ctx, from, returnAccepted, make(chan dispatch.Reply, 1)}
 	why := from.admit(!o.Lookup, o.Born)
-	if why == nil && !g.dispatchers.next().submit(o, c) {
+	if why == nil && !g.dispatchers.of(o).submit(o, c) {
 		why = overloaded
 	}
 	if why != nil {
@@ -118,7 +118,7 @@ func (g *Gateway) call(ctx context.Context, from *caller, o *dispatch.Order, ret
 
 // spellOut makes the answer to a single call, with what its proof shows in readable form.
 func spellOut(id proof.Hash, r dispatch.Reply) (*pb.Answer, error) {
-	a := &pb.Answer{Outcome: r.Outcome, StateId: id.String(), Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Proof: r.Proof}
+	a := &pb.Answer{Outcome: r.Outcome, StateId: id.String(), Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Proof: r.Proof, Pending: r.Pending}
 	if r.Evidence != nil {
 		a.AsOfRound, a.Checkpoint = new(r.Evidence.Round()), r.Evidence.Encoded
 	}

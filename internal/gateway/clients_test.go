@@ -126,16 +126,12 @@ func TestLoneAnswersDoNotWaitToShareAWrite(t *testing.T) {
 
 func TestOldestProofIsSentAtOnce(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
-		var young *terminal
-		for range 12 { // comes round to term's dispatcher, whether there are 1, 2, 3 or 4
-			synctest.Wait() // the previous stream has taken its turn
-			young = openTerminal(t, n, "")
-		}
-		term.send(spendRequest(1, n.SpendIn(0, 127, "old")))
+		young := openTerminal(t, n, "")
+		term.send(spendRequest(1, n.SpendIn(0, 0, "old"))) // one subtree has one dispatcher
 		term.after(800*time.Millisecond, outcomes{1: accepted})
 		n.Do(func() { n.Shards[1].Stalled = true }) // keeps both streams busy
 		term.send(spendRequest(2, n.SpendIn(128, 255, "busy")))
-		young.send(spendRequest(1, n.SpendIn(0, 127, "young")), spendRequest(2, n.SpendIn(128, 255, "busy too")))
+		young.send(spendRequest(1, n.SpendIn(0, 0, "young")), spendRequest(2, n.SpendIn(128, 255, "busy too")))
 		term.after(moment, outcomes{2: accepted})
 		young.after(0, outcomes{1: accepted, 2: accepted})
 

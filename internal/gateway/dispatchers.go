@@ -3,16 +3,15 @@ package gateway
 import (
 	"math/rand/v2"
 	"runtime"
-	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
 )
 
-// dispatchers share the streams and calls. They have nothing else in common,
-// and to the shards they look like as many gateways.
+// dispatchers share the states, so that all requests about one meet. They have
+// nothing else in common, and to the shards they look like as many gateways.
 type dispatchers struct {
-	all  []*dispatcher
-	turn atomic.Uint32
+	all []*dispatcher
 }
 
 // coresPerDispatcher is about how many cores of connections keep one dispatcher busy.
@@ -27,7 +26,10 @@ func (ds *dispatchers) start(g *Gateway, stopped <-chan struct{}) {
 	}
 }
 
-func (ds *dispatchers) next() *dispatcher { return ds.all[ds.turn.Add(1)%uint32(len(ds.all))] }
+// of gives each a range of states, so that one shard's spends fill few messages.
+func (ds *dispatchers) of(o *dispatch.Order) *dispatcher {
+	return ds.all[int(o.ID[0])*len(ds.all)/proof.Subtrees]
+}
 
 // post hands answers to each dispatcher that has one among them.
 func (ds *dispatchers) post(b dispatch.Batch) {

@@ -62,7 +62,8 @@ func FuzzExchange(f *testing.F) {
 		d, from := newDispatcher(g, 0, 0, maxPending, nil), &caller{}
 		from.limits.Store(&limits{})
 		from.memory.limit.Store(maxMemory)
-		s := g.newSession(&oneMessage{message}, from, d)
+		g.dispatchers.all = []*dispatcher{d}
+		s := g.newSession(&oneMessage{message}, from)
 		defer s.retire()
 		readErr := s.read()
 		d.takeInbox()

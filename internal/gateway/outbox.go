@@ -67,7 +67,7 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now instant, hold time.Du
 		return
 	}
 	a := &o.answer
-	*a = pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure}
+	*a = pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure, Pending: r.Pending}
 	if r.Outcome == pb.Outcome_OUTCOME_ACCEPTED || r.Outcome == pb.Outcome_OUTCOME_EXPIRED {
 		a.Acceptance = r.Accepted.Encode(&o.acceptance)
 	}

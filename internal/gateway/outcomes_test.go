@@ -55,7 +55,8 @@ func TestSpendsAreBatchedByShard(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		submits, want := countSubmits(n), outcomes{}
 		for tag := range uint64(100) {
-			term.send(spendRequest(tag, n.Spend(tag, "bob")))
+			first := uint8(tag % 2 * 192) // a range that one dispatcher has, however many there are
+			term.send(spendRequest(tag, n.SpendIn(first, first+63, tag)))
 			want[tag] = accepted
 		}
 		term.after(moment, want)
@@ -66,7 +67,7 @@ func TestSpendsAreBatchedByShard(t *testing.T) {
 	})
 }
 
-func TestNewLeaderGetsWhatIsPendingAtOnce(t *testing.T) {
+func TestNewLeaderGetsWhatIsNotAcceptedAtOnce(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		term.send(spendRequest(1, n.SpendIn(0, 127, "before")), spendRequest(2, n.SpendIn(128, 255, "elsewhere")))
 		term.after(moment, outcomes{1: accepted, 2: accepted})
@@ -78,8 +79,8 @@ func TestNewLeaderGetsWhatIsPendingAtOnce(t *testing.T) {
 		submits := countSubmits(n)
 		n.Elect(0, 2)
 		term.after(moment, outcomes{3: accepted})
-		if _, spends := submits(); spends != 2 {
-			t.Fatalf("resent %d spends, want shard 0's two", spends)
+		if _, spends := submits(); spends != 1 {
+			t.Fatalf("sent %d spends, want only the one that was not accepted", spends)
 		}
 		n.Certify()
 		term.after(moment, outcomes{1: certified, 2: certified, 3: certified})

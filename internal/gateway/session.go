@@ -28,7 +28,7 @@ type carrier interface {
 type session struct {
 	*outbox
 	carrier      carrier
-	dispatcher   *dispatcher
+	gateway      *Gateway
 	probes       *rate.Limiter // messages that hold no request
 	draining     atomic.Bool   // the client has sent its last request
 	writingSince atomic.Int64  // an instant; zero between writes
@@ -38,9 +38,9 @@ var errCutOff = errors.New("the gateway closed the stream; open another and send
 
 var errFlooding = errors.New(flooding.Message)
 
-func (g *Gateway) newSession(c carrier, from *caller, d *dispatcher) *session {
+func (g *Gateway) newSession(c carrier, from *caller) *session {
 	out := newOutbox(c.abort, &g.sessions.backlog, from)
-	return &session{outbox: out, carrier: c, dispatcher: d, probes: newProbeLimiter()}
+	return &session{outbox: out, carrier: c, gateway: g, probes: newProbeLimiter()}
 }
 
 // newProbeLimiter allows far more signs of life than a client has use for. They
@@ -50,7 +50,7 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
 func (g *Gateway) exchange(c carrier, from *caller) error {
-	s := g.newSession(c, from, g.dispatchers.next())
+	s := g.newSession(c, from)
 	defer s.retire()
 	if !g.sessions.add(s) {
 		return errCutOff
@@ -119,7 +119,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		why := s.admit(&r, now)
 		if why != nil {
 			countFinal(dispatch.Refused(why), len(r.StateId) > 0, 0)
-			s.Deliver(r.Tag, dispatch.Refused(why), now, s.dispatcher.timing.BriefHold)
+			s.Deliver(r.Tag, dispatch.Refused(why), now, s.gateway.timing.BriefHold)
 		}
 		if why == flooding {
 			return requests, errFlooding
@@ -148,7 +148,7 @@ func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	if err != nil {
 		return dispatch.Refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
 	}
-	if owed > maxStreamPending || !s.dispatcher.submit(&o, s.outbox) {
+	if owed > maxStreamPending || !s.gateway.dispatchers.of(&o).submit(&o, s.outbox) {
 		return overloaded
 	}
 	return nil

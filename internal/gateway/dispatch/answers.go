@@ -19,25 +19,29 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 		if r == nil {
 			continue
 		}
-		d.owners[r.ID[0]].spends.hear(r, d.now)
-		d.owners[r.ID[0]].lookups.hear(r, d.now)
+		rt := d.owners[r.ID[0]]
+		for _, p := range rt.pipes() {
+			p.hear(r, d.now)
+		}
 		switch {
-		case a.Kind == wire.Accepted && !r.Lookup:
-			d.accept(r, b.shard, a.Body)
+		case r.Lookup:
+			d.takeLookupAnswer(r, a, b.evidence, try == r.try && r.asked != 0)
 		case try == probeTry:
-			d.takeProbe(r, a, b.evidence)
+			d.takeProbeAnswer(r, a, b.evidence)
+		case a.Kind == wire.Accepted:
+			d.accept(r, rt, b.shard, a.Body)
 		default:
 			if a.Kind == wire.Refused || a.Kind == wire.Again {
 				r.untold &^= tryBit(try)
 			}
-			d.takeAnswer(r, a, b.evidence, try == r.try && r.path != 0)
+			d.takeSpendAnswer(r, rt, a, b.evidence, try == r.try && r.path != 0)
 		}
 	}
 }
 
-// takeAnswer acts on the answer to one try. A binding is true whichever try it
+// takeSpendAnswer acts on the answer to one try. A binding is true whichever try it
 // answers. The rest count only for the present one.
-func (d *Dispatcher) takeAnswer(r *request, a wire.Answer, evidence *Round, present bool) {
+func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evidence *Round, present bool) {
 	proved := Reply{Evidence: evidence, Proof: a.Body}
 	switch {
 	case a.Kind == wire.Bound && evidence != nil:
@@ -46,18 +50,12 @@ func (d *Dispatcher) takeAnswer(r *request, a wire.Answer, evidence *Round, pres
 	case a.Kind == wire.Conflict && evidence != nil:
 		proved.Outcome = pb.Outcome_OUTCOME_CONFLICT
 		d.finish(r, proved, d.timing.BriefHold)
-	case a.Kind == wire.Proof && evidence != nil && r.Lookup:
-		proved.Outcome = pb.Outcome_OUTCOME_PROOF
-		if why := d.table.sinks[r.slot].Withhold(r.ID, a.Body, d.now); why != nil {
-			proved = Refused(why)
-		}
-		d.finish(r, proved, 0)
 	case !present:
 	case a.Kind == wire.Expired && evidence != nil:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
 		d.finish(r, proved, d.timing.BriefHold)
 	case a.Kind == wire.Refused && len(a.Body) == 1:
-		d.takeRefusal(r, wire.Reason(a.Body[0]))
+		d.takeRefusal(r, rt, wire.Reason(a.Body[0]))
 	case a.Kind == wire.Again:
 		d.endTry(r, sweepEvery)
 	default:
@@ -66,42 +64,89 @@ func (d *Dispatcher) takeAnswer(r *request, a wire.Answer, evidence *Round, pres
 	}
 }
 
+// endTry puts off a spend's next try. A new leader cuts that wait short.
 func (d *Dispatcher) endTry(r *request, retryAfter time.Duration) {
 	r.path, d.table.due[r.slot] = 0, d.now+retryAfter
+	if r.accepted.Deadline != 0 {
+		d.attend(r) // it will have no other try, and now waits for its round
+	}
 }
 
 // accept keeps the first acceptance, as its deadline is the one promised.
-func (d *Dispatcher) accept(r *request, shard uint16, body []byte) {
+func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 	position, deadline, err := wire.ParseAccepted(body)
 	r.doubt = true
 	if err != nil || deadline == 0 || r.accepted.Deadline != 0 {
 		return
 	}
 	r.accepted = Acceptance{shard, position, deadline}
-	d.table.due[r.slot] = min(d.table.due[r.slot], d.now+d.timing.FirstCheck)
+	d.first[r.ID] = r.slot // ahead of any rival or forgery
+	d.tellAccepted(r)
+	for joined := range d.table.joined(r) {
+		joined.accepted, joined.doubt = r.accepted, true
+		d.tellAccepted(joined)
+	}
+	if rt.withLeader(r) && deadline > d.tip.CutRound() {
+		d.awaitRound(r, deadline)
+	} else {
+		d.attend(r)
+	}
+}
+
+func (d *Dispatcher) tellAccepted(r *request) {
+	r.told = true
 	notice := Reply{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Accepted: r.accepted}
 	d.table.sinks[r.slot].Deliver(r.ClientTag, notice, d.now, d.timing.LongHold)
 }
 
-func (d *Dispatcher) takeRefusal(r *request, reason wire.Reason) {
-	// No try of a forged spend can have been logged.
-	if r.Lookup || !r.maybeLogged() || (reason == wire.Invalid && r.accepted.Deadline == 0) {
+func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
+	forged := reason == wire.Invalid && r.accepted.Deadline == 0 // so no try can have been logged
+	// A leader that has since stood down does not speak for the next.
+	if forged || !r.maybeLogged() && rt.withLeader(r) {
 		d.finish(r, Refused(ShardRefusal(reason)), d.timing.BriefHold)
 	} else {
 		d.endTry(r, 2*recheckEvery)
 	}
 }
 
-// takeProbe reads the proof of what became of an accepted spend.
-func (d *Dispatcher) takeProbe(r *request, a wire.Answer, evidence *Round) {
-	if a.Kind == wire.Again {
-		r.probedAt = 0
+func isProof(a wire.Answer, evidence *Round) bool {
+	return evidence != nil && (a.Kind == wire.Proof || a.Kind == wire.Pending)
+}
+
+// takeLookupAnswer takes a proof from any try, and the rest only from the present one.
+func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round, present bool) {
+	switch {
+	case isProof(a, evidence):
+		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: evidence, Proof: a.Body, Pending: a.Kind == wire.Pending})
+	case !present:
+	case a.Kind == wire.Refused && len(a.Body) == 1 && !r.poll:
+		d.finish(r, Refused(ShardRefusal(wire.Reason(a.Body[0]))), d.timing.BriefHold)
+	default:
+		d.askAgainSoon(r)
 	}
-	if a.Kind != wire.Proof || evidence == nil {
+}
+
+func (d *Dispatcher) finishLookup(r *request, proved Reply) {
+	if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {
+		proved = Refused(why)
+	}
+	d.finish(r, proved, 0)
+}
+
+func (d *Dispatcher) askAgainSoon(r *request) {
+	d.stopAsking(r)
+	d.table.due[r.slot] = d.now + sweepEvery
+}
+
+// takeProbeAnswer reads the proof of what became of an accepted spend.
+func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round) {
+	if !isProof(a, evidence) {
+		d.askAgainSoon(r)
 		return
 	}
 	proved := Reply{Evidence: evidence, Proof: a.Body}
-	switch state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.accepted.Deadline}); {
+	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.accepted.Deadline})
+	switch {
 	case err != nil:
 		return
 	case !state.Spent:

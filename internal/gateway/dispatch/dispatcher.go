@@ -3,7 +3,8 @@
 //
 // A [Dispatcher] batches each request to its shard (route.go, pipe.go), acts on
 // the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
-// to a [Sink]. It routes by a [View] of the certified rounds and of the nodes.
+// to a [Sink]. Lookups go to any replica (readers.go), and a request about a spend
+// in flight goes nowhere (join.go). It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
 //
@@ -12,14 +13,15 @@
 //   - A request gets at most one accepted notice, then exactly one final answer,
 //     unless its client has gone.
 //   - A spend is refused only if the shard said of every try that it logged nothing.
-//   - An accepted spend is answered when its deadline round is certified, if not
-//     before, even if its shard is down.
+//   - An accepted spend is never sent again. It is answered when its deadline round
+//     is certified, if not before, even if its shard is down.
 //   - Only verified checkpoints are served, and only a certified cut routes.
 package dispatch
 
 import (
 	"time"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -62,15 +64,20 @@ type Dispatcher struct {
 	meter  Meter
 	timing Timing
 
-	now    Instant // when the present call began
-	tip    *Tip    // the one that the routes follow
-	table  table
-	routes []*route
-	owners [proof.Subtrees]*route // by the first byte of an ID
-	paths  uint32                 // how many paths the pipes have had
+	now   Instant // when the present call began
+	tip   *Tip    // the one that the routes follow
+	table table
+	// first has the slot of the spend that others of its state may join.
+	first   map[proof.Hash]uint32
+	claims  claims
+	routes  []*route
+	owners  [proof.Subtrees]*route // by the first byte of an ID
+	readers map[uint32]*reader     // those of every route, by path
+	paths   uint32                 // how many paths the pipes and readers have had
 
-	sweepFrom int // the slot at which the sweep goes on
-	sweepDue  Instant
+	soonestRound uint64 // no request awaits an earlier one
+	sweepFrom    int    // the slot at which the sweep goes on
+	sweepDue     Instant
 }
 
 // Submission is an order, and where its replies go.
@@ -86,6 +93,7 @@ func New(c Config) *Dispatcher {
 		now:   c.View.host.Elapsed(),
 		tip:   c.View.Chain.Tip(),
 		table: table{number: c.Number, serial: c.Serial},
+		first: map[proof.Hash]uint32{}, claims: newClaims(), readers: map[uint32]*reader{}, soonestRound: noRound,
 	}
 	d.sweepDue = d.now + sweepEvery
 	// Until a cut is known, everything waits on a shard that has no replicas.
@@ -97,10 +105,11 @@ func New(c Config) *Dispatcher {
 }
 
 // Submit takes new requests. Those of one call share messages to the shards.
+// All requests about one state must go to the same dispatcher, to be joined.
 func (d *Dispatcher) Submit(batch []Submission) {
 	d.now = d.host.Elapsed()
 	for i := range batch {
-		d.attend(d.table.add(&batch[i].Order, batch[i].To))
+		d.begin(d.table.add(&batch[i].Order, batch[i].To))
 	}
 	d.flush()
 }
@@ -132,10 +141,23 @@ func (d *Dispatcher) SweepDue() Instant { return d.sweepDue }
 // Pending returns how many requests have no final answer.
 func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.free) }
 
-// finish gives a request its final answer.
+// finish gives a request its final answer, and so too those that have joined it.
 func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
+	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.accepted.Deadline != 0 && !d.listening(r) {
+		d.claims.keep(r, true)
+	}
 	final.Accepted = r.accepted
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
 	d.meter.Finished(final, r.Lookup, d.now-r.Born)
+	d.finishJoined(r, final)
+	d.remove(r)
+}
+
+// remove ends a request that none has joined.
+func (d *Dispatcher) remove(r *request) {
+	if slot, taken := d.first[r.ID]; taken && slot == r.slot {
+		delete(d.first, r.ID)
+	}
+	d.stopAsking(r)
 	d.table.remove(r)
 }

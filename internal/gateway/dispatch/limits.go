@@ -6,10 +6,14 @@ import (
 )
 
 const (
-	// How far one dispatcher may run ahead of one replica's answers. The proofs
-	// for all their lookups fit the replica's queue to the gateway.
+	// How far one dispatcher may run ahead of one shard's answers. The proofs
+	// for all their lookups fit a replica's queue to the gateway.
 	spendWindow  = 1 << 14
 	lookupWindow = 1 << 13
+	owedWindow   = 1 << 12
+
+	// maxLookupBatch is small enough that a burst of lookups is shared among the replicas.
+	maxLookupBatch = 512
 
 	keptRounds = 256
 )
@@ -26,13 +30,16 @@ const (
 	electionWait = 4 * time.Second
 	// resendAfter is how long a try may go unanswered before it counts as lost.
 	resendAfter = 2 * time.Second
+	// abandonedAfter is how long an accepted spend stays in flight for a client that has left, and may poll.
+	abandonedAfter = 2 * time.Second
 	// expiryWait is how long the absence proof of an expired spend is waited for.
 	expiryWait = 750 * time.Millisecond
 )
 
 // Timing holds the times that grow with the length of a round.
 type Timing struct {
-	FirstCheck time.Duration // of an accepted spend's deadline
+	// PollWait is how long a lookup waits for the proof of a spend that it has joined.
+	PollWait time.Duration
 	// How long a request may stay pending.
 	LookupLife, UnacceptedLife, AcceptedLife time.Duration
 	// How long an answer may wait to share a write with others on a busy stream.
@@ -42,7 +49,7 @@ type Timing struct {
 // TimingFor returns the times for rounds of this length.
 func TimingFor(round time.Duration) Timing {
 	return Timing{
-		FirstCheck:     5 * round,
+		PollWait:       min(round+250*time.Millisecond, 1250*time.Millisecond),
 		LookupLife:     electionWait + round,
 		UnacceptedLife: max(10*time.Second, 3*round),
 		AcceptedLife:   max(30*time.Second, 15*round),
@@ -55,4 +62,7 @@ func TimingFor(round time.Duration) Timing {
 // pointer. It is never zero, which leaves zero to mean "not yet".
 type Instant = time.Duration
 
-const never = Instant(math.MaxInt64)
+const (
+	never   = Instant(math.MaxInt64)
+	noRound = math.MaxUint64
+)

@@ -71,17 +71,15 @@ func (n *Nodes) Live(keep func(*Report) bool) []Report {
 	return reports
 }
 
-// replicas returns a shard's replicas that are up, best to read from first.
-func (n *Nodes) replicas(shard uint16) []Report {
-	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard })
-	slices.SortFunc(reports, func(a, b Report) int {
-		order := cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(a.Leader, b.Leader), cmp.Compare(b.Term, a.Term))
-		if !a.Ready && !b.Ready {
-			order = cmp.Or(cmp.Compare(b.Round, a.Round), order)
-		}
-		return cmp.Or(order, cmp.Compare(a.Node.Index, b.Node.Index))
-	})
-	return reports
+// byShard returns each shard's replicas that are up, in the roster's order.
+func (n *Nodes) byShard() map[uint16][]Report {
+	reports := n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator })
+	slices.SortFunc(reports, func(a, b Report) int { return cmp.Compare(a.Node.Index, b.Node.Index) })
+	shards := map[uint16][]Report{}
+	for _, r := range reports {
+		shards[r.Node.Shard] = append(shards[r.Node.Shard], r)
+	}
+	return shards
 }
 
 func trueFirst(a, b bool) int {
@@ -94,9 +92,9 @@ func trueFirst(a, b bool) int {
 	return 1
 }
 
-// leader returns the replica that claims to lead in the highest term, or the zero Report.
-func (n *Nodes) leader(shard uint16) (leader Report) {
-	for _, r := range n.replicas(shard) {
+// leaderOf returns the replica that claims to lead in the highest term, or the zero Report.
+func leaderOf(replicas []Report) (leader Report) {
+	for _, r := range replicas {
 		if r.Leader && (!leader.Leader || r.Term > leader.Term) {
 			leader = r
 		}
@@ -106,7 +104,7 @@ func (n *Nodes) leader(shard uint16) (leader Report) {
 
 // Leader names a shard's leader, if it has one, and says why that takes no new spends.
 func (n *Nodes) Leader(shard uint16) (name string, refusing wire.Reason) {
-	leader := n.leader(shard)
+	leader := leaderOf(n.Live(func(r *Report) bool { return r.Node.Role == roster.Aggregator && r.Node.Shard == shard }))
 	return leader.Node.Name, leader.Refusing
 }
 
@@ -119,14 +117,6 @@ func (n *Nodes) Archives(round uint64, keep func(roster.Node) bool) []Report {
 		return cmp.Or(trueFirst(a.Round >= round, b.Round >= round), trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader))
 	})
 	return replicas
-}
-
-// reader returns the replica to send lookups to.
-func (n *Nodes) reader(shard uint16) target {
-	if replicas := n.replicas(shard); len(replicas) > 0 {
-		return replicas[0].target()
-	}
-	return target{}
 }
 
 // ahead names the replicas and certifiers that have applied a later round than this.

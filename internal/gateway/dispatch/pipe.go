@@ -6,16 +6,20 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
-// pipe batches one kind of request to one replica, and sends no faster than
+// pipe batches one kind of request to one shard, and sends no faster than
 // answers come back. Without that, a slow spell loses answers in the transport,
 // and sending their requests again makes the spell last.
 type pipe struct {
-	to target // its name is empty while there is nobody to send to
+	open bool // there is somebody to send to
 	// path changes whenever what was sent before may have been lost. No two pipes share one.
 	path uint32
-	last target // the last that was not empty
-	tags []uint64
-	data []byte
+
+	// The batch, and where it will go.
+	maxBatch int
+	tags     []uint64
+	data     []byte
+	to       string
+	reader   *reader // if it is of lookups
 
 	// sent counts requests, and heard is the count at the latest to be answered.
 	// So one whose answer rightly takes long, or is lost, holds up no other.
@@ -30,8 +34,6 @@ type waiter struct {
 	since Instant
 }
 
-func (p *pipe) open() bool { return p.to.name != "" }
-
 func (p *pipe) hasRoom() bool { return p.sent-p.heard < p.window }
 
 // clogged reports that requests wait so long that new ones are better refused.
@@ -41,7 +43,7 @@ func (p *pipe) clogged(now Instant) bool {
 	if p.cloggedAt != 0 && now-p.cloggedAt < maxQueueWait {
 		limit = overloadQueueWait
 	}
-	if !p.open() || len(p.waiting) == 0 || now-p.waiting[0].since <= limit {
+	if !p.open || len(p.waiting) == 0 || now-p.waiting[0].since <= limit {
 		return false
 	}
 	p.cloggedAt = now
@@ -51,7 +53,7 @@ func (p *pipe) clogged(now Instant) bool {
 // clear reports whether r may be sent now. If not, r is attended to when it may.
 func (p *pipe) clear(r *request, now Instant) bool {
 	switch {
-	case !p.open() || r.waitingOn == p.path:
+	case !p.open || r.waitingOn == p.path:
 		return false
 	case p.hasRoom() && (p.releasing || len(p.waiting) == 0):
 		return true
@@ -88,7 +90,7 @@ func (d *Dispatcher) release(p *pipe) {
 	if d.now-p.heardAt >= resendAfter {
 		p.heard = p.sent // all are lost
 	}
-	for len(p.waiting) > 0 && p.open() && p.hasRoom() {
+	for len(p.waiting) > 0 && p.open && p.hasRoom() {
 		r, _ := d.table.find(p.waiting[0].tag)
 		if p.waiting = p.waiting[1:]; r != nil && r.waitingOn == p.path {
 			r.waitingOn, p.releasing = 0, true

@@ -6,7 +6,7 @@ import (
 )
 
 func TestStallIsRiddenOutButAnOverloadKeepsTheQueueShort(t *testing.T) {
-	p := pipe{to: target{name: "leader"}}
+	p := pipe{open: true}
 	for _, step := range []struct {
 		now, waited time.Duration
 		want        bool

@@ -39,6 +39,7 @@ type Reply struct {
 	Accepted Acceptance
 	Evidence *Round
 	Proof    []byte
+	Pending  bool        // the proof shows a lookup's state unspent, and a spend of it awaits its round
 	Failure  *pb.Failure // shared, and never modified
 }
 
@@ -56,13 +57,18 @@ type Sink interface {
 type request struct {
 	Order
 	accepted Acceptance
+	told     bool // of that
 	slot     uint32
 	table    uint32 // the dispatcher's number
 	serial   uint32 // tells it from the slot's earlier requests
 	try      uint8  // tells its present try from earlier ones; never probeTry
 
-	path   uint32 // the pipe.path that the present try took; zero if that try is over
+	path   uint32 // the pipe.path that a spend's present try took; zero if that try is over
 	sentAt Instant
+	// asked is the reader.path that its present lookup or probe took; zero if it has none.
+	asked   uint32
+	askedAt Instant
+	awaited uint64 // the round at which it needs attention, or noRound
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32
 	pushedAs            uint64
@@ -70,8 +76,14 @@ type request struct {
 	untold uint32
 	// doubt is set once no such word can show that the spend is not logged.
 	doubt bool
-	// settledAt is when a certified round first decided an accepted spend.
-	settledAt, probedAt Instant
+	// decidedAt is when a certified round was first seen to decide an accepted spend.
+	decidedAt Instant
+
+	// A spend and the requests that have joined it make a ring of slots.
+	before, after uint32
+	wantedAt      Instant // when it, or the latest to join it, arrived
+	joined        bool
+	poll          bool // it is a lookup of an accepted spend's state
 }
 
 func tryBit(try uint8) uint32 { return 1 << (try % 32) }
@@ -101,50 +113,4 @@ func tableOf(tag uint64) uint32 { return uint32(tag) >> slotBits % MaxDispatcher
 const (
 	slotBits = 22
 	tryShift = 24
-	pageSize = 1 << 12
 )
-
-// table holds the pending requests. It grows a page at a time. The host bounds it.
-type table struct {
-	number uint32
-	pages  []*[pageSize]request
-	// By slot. A free slot has no sink, and is due never.
-	sinks []Sink
-	due   []Instant // when the request next needs attention
-	free  []uint32
-	// serial starts anywhere, so that answers owed to this gateway's previous run match nothing.
-	serial uint32
-}
-
-func (t *table) at(slot uint32) *request { return &t.pages[slot/pageSize][slot%pageSize] }
-
-func (t *table) add(o *Order, to Sink) *request {
-	if len(t.free) == 0 {
-		if len(t.sinks)%pageSize == 0 {
-			t.pages = append(t.pages, new([pageSize]request))
-		}
-		t.free = append(t.free, uint32(len(t.sinks)))
-		t.sinks, t.due = append(t.sinks, nil), append(t.due, never)
-	}
-	slot := t.free[len(t.free)-1]
-	t.free = t.free[:len(t.free)-1]
-	t.serial++
-	r := t.at(slot)
-	*r = request{Order: *o, slot: slot, table: t.number, serial: t.serial}
-	t.sinks[slot] = to
-	return r
-}
-
-// find returns the pending request that a tag names, or nil, and which of its tries.
-func (t *table) find(tag uint64) (r *request, try uint8) {
-	slot := uint32(tag) % (1 << slotBits)
-	if tableOf(tag) != t.number || int(slot) >= len(t.sinks) || t.sinks[slot] == nil || t.at(slot).serial != uint32(tag>>32) {
-		return nil, 0
-	}
-	return t.at(slot), uint8(tag >> tryShift)
-}
-
-func (t *table) remove(r *request) {
-	t.sinks[r.slot], t.due[r.slot] = nil, never
-	t.free = append(t.free, r.slot)
-}

@@ -8,8 +8,7 @@ import (
 
 const (
 	sweepEvery = 50 * time.Millisecond
-	// A sweep pauses for sweepPause after sweepBurst requests, so that resending
-	// everything to a new leader does not hold up its answers.
+	// A sweep pauses for sweepPause after sweepBurst requests, so that a backlog does not hold up answers.
 	sweepBurst = 1 << 13
 	sweepPause = 2 * time.Millisecond
 	// recheckEvery is how often a request is looked at while it waits for something else.
@@ -27,16 +26,13 @@ func (d *Dispatcher) sweep() {
 		if due[slot] > d.now {
 			continue
 		}
-		if attended++; attended > sweepBurst {
+		if attended == sweepBurst {
 			d.sweepFrom = slot
 			d.sweepDue = d.now + sweepPause
 			return
 		}
-		if r := d.table.at(uint32(slot)); d.table.sinks[slot].Gone() {
-			d.table.remove(r)
-		} else {
-			d.attend(r)
-		}
+		attended++
+		d.attend(d.table.at(uint32(slot)))
 	}
 	d.sweepFrom = 0
 	d.sweepDue = d.now + sweepEvery
@@ -46,27 +42,18 @@ func (d *Dispatcher) sweep() {
 // on it, or nothing. It is safe to call at any time.
 func (d *Dispatcher) attend(r *request) {
 	rt := d.owners[r.ID[0]]
-	d.table.due[r.slot] = d.now + recheckEvery
+	d.table.due[r.slot], r.awaited = d.now+recheckEvery, noRound
 	switch {
-	case r.Lookup:
-		d.attendLookup(r, rt)
+	case r.joined:
+		d.attendJoined(r)
 	case r.accepted.Deadline != 0:
 		d.attendAccepted(r, rt)
+	case !d.listening(r):
+		d.remove(r)
+	case r.Lookup:
+		d.attendLookup(r, rt)
 	default:
 		d.attendUnaccepted(r, rt)
-	}
-}
-
-// keepSent sends a request unless a try is under way that may yet be answered.
-func (d *Dispatcher) keepSent(r *request, rt *route, p *pipe, life time.Duration) {
-	if r.path != p.path || d.now-r.sentAt >= resendAfter {
-		if !p.clear(r, d.now) {
-			return
-		}
-		d.send(r, rt)
-	}
-	if p.open() {
-		d.table.due[r.slot] = min(r.sentAt+resendAfter, r.Born+life)
 	}
 }
 
@@ -76,6 +63,10 @@ func (d *Dispatcher) turnedAway(r *request, p *pipe) bool {
 }
 
 func (d *Dispatcher) attendLookup(r *request, rt *route) {
+	p := &rt.lookups
+	if r.poll {
+		p = &rt.owed
+	}
 	early := r.MinRound > d.view.Chain.Tip().Newest.Round()
 	late := d.now-r.Born > d.timing.LookupLife
 	switch {
@@ -84,36 +75,51 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	case early:
 		// Its batch-mates must not wait with it. The round is usually a moment away.
 		d.table.due[r.slot] = d.now
-	case late && rt.lookups.open() && r.waitingOn == rt.lookups.path:
+	case late && p.open && r.waitingOn == p.path:
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
-	case late || (!rt.lookups.open() && d.leaderless(rt)):
+	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
-	case d.turnedAway(r, &rt.lookups):
+	case !r.poll && d.turnedAway(r, p):
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
-	default:
-		d.keepSent(r, rt, &rt.lookups, d.timing.LookupLife)
+	case !d.asking(r) && p.clear(r, d.now):
+		d.send(r, rt, p)
 	}
 }
 
 // leaderless reports that a shard has been without a leader for longer than an election takes.
 func (d *Dispatcher) leaderless(rt *route) bool {
-	return !rt.spends.open() && d.now-rt.leaderSeen > electionWait
+	return !rt.spends.open && d.now-rt.leaderSeen > electionWait
 }
+
+// withLeader reports whether the replica that leads now was sent r's present try.
+func (rt *route) withLeader(r *request) bool { return rt.spends.open && r.path == rt.spends.path }
 
 // unsupported keeps a spend that the shards cannot read from spoiling its batch.
 var unsupported = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "this network takes only spends of the first version")
 
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
+	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
 	switch {
 	case r.Spend.Version() != 1:
 		d.giveUp(r, unsupported)
-	case d.now-r.Born > d.timing.UnacceptedLife || d.leaderless(rt):
+	case d.now > end || d.leaderless(rt):
 		d.giveUp(r, shardDown)
-	case d.turnedAway(r, &rt.spends):
+	case d.turnedAway(r, p):
 		d.giveUp(r, Overloaded)
-	default:
-		d.keepSent(r, rt, &rt.spends, d.timing.UnacceptedLife)
+	case rt.withLeader(r) && d.now-r.sentAt < resendAfter:
+		d.table.due[r.slot] = min(r.sentAt+resendAfter, end)
+	case p.clear(r, d.now):
+		d.send(r, rt, p)
+		d.table.due[r.slot] = min(r.sentAt+resendAfter, end)
 	}
+}
+
+// outlived reports that the client of an accepted spend has waited as long as it was promised.
+func (d *Dispatcher) outlived(r *request) bool {
+	if r.told {
+		return d.now-r.Born > d.timing.AcceptedLife
+	}
+	return d.now-r.Born > d.timing.UnacceptedLife
 }
 
 // giveUp refuses a spend if it is certain that nothing was logged.
@@ -125,33 +131,37 @@ func (d *Dispatcher) giveUp(r *request, why *pb.Failure) {
 	d.finish(r, final, d.timing.BriefHold)
 }
 
-// attendAccepted leaves a spend with the leader that has it, until a certified
-// round has decided it. If no answer follows, it asks with a lookup, which
-// unlike the spend itself cannot be admitted afresh.
-func (d *Dispatcher) attendAccepted(r *request, rt *route) {
-	cut, _ := d.tip.Cut.Of(r.accepted.Shard)
-	covered := cut.Index >= r.accepted.Position.Index
-	passed := d.tip.CutRound() >= r.accepted.Deadline
-	if r.settledAt == 0 && (covered || passed) {
-		r.settledAt = d.now
-	}
-	orphaned := r.path != rt.spends.path
-	switch {
-	case passed && !covered && (!rt.lookups.open() || d.now-r.settledAt >= expiryWait):
-		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
-		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
-	case d.now-r.Born > d.timing.AcceptedLife:
-		d.giveUp(r, nil)
-	case passed || (covered && (orphaned || d.now-r.settledAt >= resendAfter)):
-		d.probe(r, rt)
-	case orphaned && rt.spends.clear(r, d.now):
-		d.send(r, rt)
-	}
+// progress reports whether the newest cut covers an acceptance's entry, and whether its deadline has passed.
+func (d *Dispatcher) progress(a Acceptance) (covered, passed bool) {
+	cut, _ := d.tip.Cut.Of(a.Shard)
+	return cut.Index >= a.Position.Index, d.tip.CutRound() >= a.Deadline
 }
 
-func (d *Dispatcher) probe(r *request, rt *route) {
-	if (r.probedAt == 0 || d.now-r.probedAt >= resendAfter) && rt.lookups.clear(r, d.now) {
-		r.probedAt = d.now
-		d.push(rt, &rt.lookups, r, probeTry, r.ID[:])
+// attendAccepted sees that an accepted spend gets its outcome. It is never sent
+// again: it is in the shard's log, whoever leads, so a change of leader costs it
+// nothing. The leader that accepted it sends the proof unasked. If that one has
+// gone, or is overdue, any replica is asked as soon as a round has decided the spend.
+func (d *Dispatcher) attendAccepted(r *request, rt *route) {
+	covered, passed := d.progress(r.accepted)
+	decided := covered || passed
+	if decided && r.decidedAt == 0 {
+		r.decidedAt = d.now
+	}
+	switch {
+	case (decided || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
+		d.claims.keep(r, covered && !passed)
+		d.remove(r)
+	case passed && !covered && (!rt.owed.open || d.now-r.decidedAt >= expiryWait):
+		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
+		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
+	case d.outlived(r):
+		d.giveUp(r, nil)
+	case !decided && rt.withLeader(r):
+		d.awaitRound(r, r.accepted.Deadline)
+	case !decided:
+		d.awaitRound(r, d.tip.CutRound()+1)
+	case !passed && rt.withLeader(r) && d.now-r.decidedAt < resendAfter:
+	case !d.asking(r) && rt.owed.clear(r, d.now):
+		d.ask(r, rt, &rt.owed, probeTry)
 	}
 }

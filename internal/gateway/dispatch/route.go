@@ -1,47 +1,50 @@
 package dispatch
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
-// route is the way to one shard.
+// route is the way to one shard. Routes share no window, queue or timer, so a
+// shard that is hard to reach holds up no other.
 type route struct {
-	shard           uint16
-	spends, lookups pipe
-	leaderSeen      Instant // when it last had a leader
+	shard uint16
+	// Spends go to the leader, and the rest to the readers. owed carries the
+	// questions about accepted spends, which must not queue behind other lookups.
+	spends, lookups, owed pipe
+
+	leader     target  // the last that it had
+	leaderSeen Instant // when it last had one
+	readers    []*reader
+	moved      bool // its requests are to be revisited
 
 	// The longest that a spend has waited for a proof from the newest round to give any.
 	proofRound  uint64
 	longestWait time.Duration
 }
 
-// reroute follows the newest cut and the replicas' statuses. If anything has
-// moved, every request gets attention at once.
+// reroute follows the newest cut and the replicas' statuses, and attends at once
+// to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
 	d.tip = d.view.Chain.Tip()
+	replicas := d.view.Nodes.byShard()
 	moved := false
 	for _, shard := range d.tip.Cut {
 		rt := d.routeTo(shard.Shard)
 		for i := int(shard.First); i <= int(shard.Last); i++ {
-			moved = moved || d.owners[i] != rt
+			rt.moved = rt.moved || d.owners[i] != rt
 			d.owners[i] = rt
 		}
-		moved = d.aim(&rt.spends, d.view.Nodes.leader(rt.shard).target()) || moved
-		moved = d.aim(&rt.lookups, d.view.Nodes.reader(rt.shard)) || moved
-		if rt.spends.open() {
-			rt.leaderSeen = d.now
-		}
+		d.followLeader(rt, leaderOf(replicas[rt.shard]).target())
+		d.followReaders(rt, replicas[rt.shard])
+		moved = moved || rt.moved
 	}
-	if moved {
-		for slot, due := range d.table.due {
-			if due != never {
-				d.table.due[slot] = d.now
-			}
-		}
-		d.sweepDue = d.now
+	if moved || d.tip.CutRound() >= d.soonestRound {
+		d.revisit()
 	}
 }
 
@@ -51,62 +54,120 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 			return rt
 		}
 	}
-	rt := &route{shard: shard, leaderSeen: d.now, spends: pipe{window: spendWindow}, lookups: pipe{window: lookupWindow}}
+	rt := &route{
+		shard: shard, leaderSeen: d.now,
+		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
+		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
+		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
+	}
 	d.routes = append(d.routes, rt)
 	return rt
 }
 
-// aim points a pipe, which is empty, at a replica. It reports whether requests are waiting for that.
-func (d *Dispatcher) aim(p *pipe, to target) (moved bool) {
-	wasOpen := p.open()
-	p.to = to
-	// A replica that was only slow to report keeps its path, and is sent nothing twice.
-	if !p.open() || to == p.last {
-		return p.open() && !wasOpen
-	}
+func (d *Dispatcher) newPath() uint32 {
 	d.paths++
-	p.last, p.path, p.heard, p.waiting, p.cloggedAt = to, d.paths, p.sent, nil, 0
-	return true
+	return d.paths
+}
+
+// followLeader points a route's spends, of which none is batched, at a leader or at nobody.
+func (d *Dispatcher) followLeader(rt *route, leader target) {
+	p, wasOpen := &rt.spends, rt.spends.open
+	p.open = leader.name != ""
+	rt.moved = rt.moved || p.open != wasOpen
+	if !p.open {
+		return
+	}
+	rt.leaderSeen = d.now
+	// A leader that was only slow to report keeps its path, and is sent nothing twice.
+	if leader != rt.leader {
+		rt.leader, rt.moved = leader, true
+		p.path, p.heard, p.waiting, p.cloggedAt = d.newPath(), p.sent, nil, 0
+	}
+}
+
+// revisit attends to the requests whose route has moved, or whose round has come.
+// The oldest go first, so that no wait grows by more than it must.
+func (d *Dispatcher) revisit() {
+	type found struct {
+		born Instant
+		slot uint32
+	}
+	var due []found
+	round := d.tip.CutRound()
+	d.soonestRound = noRound
+	for slot, sink := range d.table.sinks {
+		if sink == nil {
+			continue
+		}
+		r := d.table.at(uint32(slot))
+		if r.awaited <= round || d.owners[r.ID[0]].moved {
+			due = append(due, found{r.Born, r.slot})
+		} else {
+			d.soonestRound = min(d.soonestRound, r.awaited)
+		}
+	}
+	for _, rt := range d.routes {
+		rt.moved = false
+	}
+	slices.SortStableFunc(due, func(a, b found) int { return cmp.Compare(a.born, b.born) })
+	for _, f := range due {
+		if d.table.sinks[f.slot] != nil { // it may have ended with the spend that it had joined
+			d.attend(d.table.at(f.slot))
+		}
+	}
+}
+
+// awaitRound has a request attended to as soon as a round's cut is known.
+func (d *Dispatcher) awaitRound(r *request, round uint64) {
+	r.awaited, d.soonestRound = round, min(d.soonestRound, round)
 }
 
 // send starts a new try.
-func (d *Dispatcher) send(r *request, rt *route) {
-	p, body := &rt.spends, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize))
-	if r.Lookup {
-		p, body = &rt.lookups, r.ID[:]
-	}
+func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 	if r.try != probeTry {
 		d.meter.Resent()
 	}
 	r.nextTry()
-	r.path, r.sentAt = p.path, d.now
-	d.push(rt, p, r, r.try, body)
+	if r.Lookup {
+		d.ask(r, rt, p, r.try)
+		return
+	}
+	r.path, r.sentAt, p.to = p.path, d.now, rt.leader.name
+	d.push(rt, p, r, r.try, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 }
 
 func (d *Dispatcher) push(rt *route, p *pipe, r *request, try uint8, body []byte) {
-	if p.push(r, try, body, d.now); len(p.tags) == wire.MaxEntrySpends {
-		d.flushRoute(rt)
+	p.push(r, try, body, d.now)
+	if len(p.tags) == p.maxBatch {
+		d.flushPipe(rt, p)
 	}
 }
+
+func (rt *route) pipes() [3]*pipe { return [...]*pipe{&rt.owed, &rt.spends, &rt.lookups} }
 
 func (d *Dispatcher) flush() {
 	for _, rt := range d.routes {
-		d.release(&rt.spends)
-		d.release(&rt.lookups)
+		for _, p := range rt.pipes() {
+			d.release(p)
+		}
 	}
 	for _, rt := range d.routes {
-		d.flushRoute(rt)
+		for _, p := range rt.pipes() {
+			d.flushPipe(rt, p)
+		}
 	}
 }
 
-func (d *Dispatcher) flushRoute(rt *route) {
-	if len(rt.spends.tags) > 0 {
-		tags, bulk := rt.spends.take()
-		d.host.Send(rt.spends.to.name, &wire.Submit{Tags: tags, Bulk: bulk})
+func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
+	if len(p.tags) == 0 {
+		return
 	}
-	if len(rt.lookups.tags) > 0 {
-		// Asking for the newest round makes a lookup reflect every proof that was given before it.
-		tags, bulk := rt.lookups.take()
-		d.host.Send(rt.lookups.to.name, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: d.view.Chain.Tip().Newest.Round()})
+	tags, bulk := p.take()
+	if p == &rt.spends {
+		d.host.Send(p.to, &wire.Submit{Tags: tags, Bulk: bulk})
+		return
 	}
+	// Asking for the newest round makes a lookup reflect every proof that was given before it.
+	newest := d.view.Chain.Tip().Newest.Round()
+	d.host.Send(p.to, &wire.Lookup{Tags: tags, Bulk: bulk, MinRound: newest, Owed: p == &rt.owed})
 }

@@ -20,6 +20,7 @@ type Shard struct {
 	Leader   int         // a replica number, or NoLeader
 	Term     uint64      // raised by Network.Elect
 	Down     [3]bool     // replicas that are silent
+	Behind   [3]uint64   // how many rounds each replica has yet to apply
 	Stalled  bool        // rounds leave its cut where it is
 	Refusing wire.Reason // why it takes no new spends
 	Log      []*Entry    // position i+1 is Log[i]
@@ -59,7 +60,11 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 	case *wire.Lookup:
 		var data []byte
 		for i, tag := range m.Tags {
-			data = wire.AppendAnswer(data, tag, wire.Proof, n.tree.Prove(proof.Hash(m.Data[i*proof.HashSize:])))
+			id, kind := proof.Hash(m.Data[i*proof.HashSize:]), wire.Proof
+			if _, spent := n.bound[id]; !spent && n.undecided(id) != nil {
+				kind = wire.Pending
+			}
+			data = wire.AppendAnswer(data, tag, kind, n.tree.Prove(id))
 		}
 		reply(n.answers(data))
 	case *wire.LatestRequest:
@@ -68,6 +73,10 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 		rounds := n.Chain.Rounds[m.From:]
 		reply(&wire.Rounds{ID: m.ID, Rounds: rounds[:min(len(rounds), m.Count)]})
 	case *wire.ConsistencyRequest:
+		if m.To+n.Shards[to.Shard].Behind[to.Index] > n.Chain.Latest().Header.Round {
+			reply(&wire.Consistency{ID: m.ID, Error: "no such round"})
+			return
+		}
 		reply(&wire.Consistency{ID: m.ID, Proof: n.Chain.Consistency(m.From, m.To)})
 	case *wire.AuditRequest:
 		reply(n.auditPage(to.Shard, m))
@@ -92,7 +101,7 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 	if _, spent := n.bound[id]; spent {
 		return n.appendOutcome(data, w)
 	}
-	if e := n.first[id]; e != nil && e.Deadline > latest.Header.Round {
+	if e := n.undecided(id); e != nil {
 		w.entry = e
 	} else if s.Refusing != 0 {
 		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(s.Refusing)})
@@ -105,6 +114,14 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 		return data
 	}
 	return wire.AppendAnswer(data, w.tag, wire.Accepted, wire.AcceptedBody(w.entry.Position, w.entry.Deadline))
+}
+
+// undecided returns the entry of an unspent state that a later round may take, or nil.
+func (n *Network) undecided(id proof.Hash) *Entry {
+	if e := n.first[id]; e != nil && e.Deadline > n.Chain.Latest().Header.Round {
+		return e
+	}
+	return nil
 }
 
 func (n *Network) appendOutcome(data []byte, w waiter) []byte {
@@ -201,7 +218,7 @@ func (n *Network) report() {
 	}
 	for _, node := range n.roster.Aggregators() {
 		if s := n.Shards[node.Shard]; !s.Down[node.Index] {
-			status := &wire.Status{Ready: true, Round: round, Term: s.Term}
+			status := &wire.Status{Ready: true, Round: round - s.Behind[node.Index], Term: s.Term}
 			if s.Leader == node.Index {
 				status.Leader = true
 			}

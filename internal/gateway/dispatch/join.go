@@ -1,0 +1,109 @@
+package dispatch
+
+import pb "keelstone.example/keelstone/api/keelstone/v1"
+
+// When answers are slow, clients ask again, just when a shard can least afford it.
+// So a request about a spend that is in flight here joins it, and sends nothing:
+//
+//   - A retry, which is the same spend byte for byte, gets that spend's replies.
+//   - A poll, which is a lookup of an accepted spend's state, gets its proof. If
+//     that takes too long, the poll leaves, and is answered that the state is pending.
+//
+// A poll never joins a spend that is not accepted, which anyone could have forged.
+
+// begin sets a new request on its way, or joins it to the spend that it is about.
+func (d *Dispatcher) begin(r *request) {
+	r.wantedAt = d.now
+	slot, taken := d.first[r.ID]
+	if taken && d.join(r, d.table.at(slot)) {
+		return
+	}
+	if !taken && !r.Lookup {
+		d.first[r.ID] = r.slot
+	}
+	c, claimed := d.claims.find(&r.Order, d.tip.CutRound())
+	switch {
+	case !claimed:
+	case r.Lookup:
+		r.poll = true
+	default:
+		d.shareAcceptance(r, c.accepted)
+	}
+	d.attend(r)
+}
+
+// join reports whether r is a retry of first or a poll for it, and has joined it.
+func (d *Dispatcher) join(r, first *request) bool {
+	accepted := first.accepted.Deadline != 0
+	switch {
+	case r.Lookup:
+		r.poll = accepted
+		if !accepted || d.view.Chain.Paused() {
+			return false
+		}
+		r.MinRound = max(r.MinRound, d.view.Chain.Tip().Newest.Round())
+	case r.Spend != first.Spend:
+		return false
+	case accepted:
+		d.shareAcceptance(r, first.accepted)
+	}
+	first.wantedAt = d.now
+	d.table.join(r, first)
+	d.attend(r)
+	return true
+}
+
+// shareAcceptance gives a retry the place of its spend. It is told so only if it has a round to wait for.
+func (d *Dispatcher) shareAcceptance(r *request, a Acceptance) {
+	r.accepted, r.doubt = a, true
+	covered, passed := d.progress(a)
+	if !covered && !passed {
+		d.tellAccepted(r)
+	}
+}
+
+// attendJoined lets a request leave once it has waited long enough.
+func (d *Dispatcher) attendJoined(r *request) {
+	leaveAt := r.Born + d.timing.PollWait
+	switch {
+	case !r.Lookup && r.accepted.Deadline != 0 && d.outlived(r):
+		d.table.leave(r)
+		d.giveUp(r, nil)
+	case !r.Lookup:
+	case d.now < leaveAt:
+		d.table.due[r.slot] = leaveAt
+	default:
+		d.table.leave(r)
+		d.attend(r)
+	}
+}
+
+// listening reports whether anybody waits for r's replies. It drops joined requests whose clients have gone.
+func (d *Dispatcher) listening(r *request) bool {
+	if !d.table.sinks[r.slot].Gone() {
+		return true
+	}
+	for joined := range d.table.joined(r) {
+		if !d.table.sinks[joined.slot].Gone() {
+			return true
+		}
+		d.table.leave(joined)
+		d.remove(joined)
+	}
+	return false
+}
+
+// finishJoined passes a spend's final answer to those that joined it. A poll that it does not answer goes on alone.
+func (d *Dispatcher) finishJoined(first *request, final Reply) {
+	for r := range d.table.joined(first) {
+		d.table.leave(r)
+		switch {
+		case !r.Lookup:
+			d.finish(r, final, d.timing.BriefHold)
+		case final.Proof != nil && final.Evidence.Round() >= r.MinRound:
+			d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: final.Evidence, Proof: final.Proof})
+		default:
+			d.attend(r)
+		}
+	}
+}

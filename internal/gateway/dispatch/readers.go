@@ -1,0 +1,97 @@
+package dispatch
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Lookups are shared among a shard's replicas. Each batch goes to one that has
+// applied the newest round, so that it need not wait, and of those to the one
+// with the fewest unanswered. A slow disk or link thus sheds its share with no
+// rule to find it out. Whichever is asked, the answer is as of the gateway's
+// newest round or later: the choice is only about speed.
+
+// leaderHandicap spares the leader until each follower has this many more lookups unanswered.
+const leaderHandicap = 128
+
+// reader is a replica that is up, as a place to send lookups.
+type reader struct {
+	Report
+	path       uint32 // no other reader has had it
+	unanswered int
+}
+
+func (r *reader) load() int {
+	if r.Leader {
+		return r.unanswered + leaderHandicap
+	}
+	return r.unanswered
+}
+
+// followReaders brings a route's readers up to date with the replicas that are up.
+func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
+	before := rt.readers
+	rt.readers = make([]*reader, len(replicas))
+	for i, report := range replicas {
+		known := slices.IndexFunc(before, func(r *reader) bool { return r.Node.Name == report.Node.Name && r.breaks == report.breaks })
+		if known >= 0 {
+			rt.readers[i] = before[known]
+			before = slices.Delete(before, known, known+1)
+		} else {
+			rt.readers[i] = &reader{path: d.newPath()}
+			d.readers[rt.readers[i].path] = rt.readers[i]
+		}
+		rt.readers[i].Report = report
+	}
+	for _, lost := range before {
+		delete(d.readers, lost.path)
+	}
+	open := len(rt.readers) > 0
+	if len(before) > 0 || open != rt.lookups.open {
+		rt.moved = true
+		for _, p := range []*pipe{&rt.lookups, &rt.owed} {
+			p.open, p.heard = open, p.sent // what the lost ones were asked holds up nothing
+		}
+	}
+}
+
+// bestReader chooses among a route's readers, of which there must be one.
+func (d *Dispatcher) bestReader(rt *route) *reader {
+	newest := d.view.Chain.Tip().Newest.Round()
+	return slices.MinFunc(rt.readers, func(a, b *reader) int {
+		order := trueFirst(a.Ready, b.Ready)
+		if a.Ready && max(a.Round, b.Round) < newest {
+			// It must wait, and the leader, which built the round, will be first to have it.
+			order = cmp.Or(order, trueFirst(a.Leader, b.Leader))
+		}
+		return cmp.Or(order, cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(), b.load()))
+	})
+}
+
+// ask adds a request's state to a batch of lookups.
+func (d *Dispatcher) ask(r *request, rt *route, p *pipe, try uint8) {
+	if len(p.tags) == 0 {
+		p.reader = d.bestReader(rt)
+		p.to = p.reader.Node.Name
+	}
+	d.stopAsking(r) // only now, so that it counts against the one that did not answer
+	p.reader.unanswered++
+	r.asked, r.askedAt = p.reader.path, d.now
+	d.push(rt, p, r, try, r.ID[:])
+}
+
+// asking reports whether a lookup for r is under way that may yet be answered.
+func (d *Dispatcher) asking(r *request) bool {
+	return d.readers[r.asked] != nil && d.now-r.askedAt < resendAfter
+}
+
+// stopAsking ends the wait for r's lookup, if it has one.
+func (d *Dispatcher) stopAsking(r *request) {
+	if r.asked == 0 {
+		return
+	}
+	if asked := d.readers[r.asked]; asked != nil {
+		asked.unanswered--
+	}
+	r.asked = 0
+}
