@@ -28,7 +28,7 @@ func (h loadHost) NewTarget() recovery.Target {
 		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, Host: h, Repairer: r.loader,
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
-	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups})
+	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups, Announce: r.announce})
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,

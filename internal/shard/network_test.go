@@ -156,7 +156,7 @@ func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 		return err
 	case wire.Refused:
 		q.reason = wire.Reason(a.Body[0])
-	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof:
+	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof, wire.Pending:
 		q.answer, err = certified.State(q.id, a.Body, proof.Freshness{})
 	}
 	q.kind, q.finals = a.Kind, q.finals+1

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/answer"
 )
 
@@ -25,4 +27,22 @@ func TestAdmissionWaitsForLateProofs(t *testing.T) {
 	}
 	n.expect(wire.Bound, late)
 	n.certify(1, 5)
+}
+
+func TestEveryReplicaSaysWhichStatesArePending(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound := n.certify(1, 5)
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	waiting := n.submit(n.fresh(5)...)
+	n.await("they are accepted", waiting, accepted)
+	n.Run(300 * time.Millisecond)
+	for _, node := range n.Roster.Replicas(0) {
+		n.expect(wire.Pending, n.lookup(node.Name, waiting))
+		n.expect(wire.Proof, n.lookup(node.Name, append(bound[:5:5], &request{id: hashOf("never spent")})))
+	}
+	n.Hook = nil
+	n.expect(wire.Bound, waiting)
+	for _, node := range n.Roster.Replicas(0) {
+		n.proves(node.Name, waiting)
+	}
 }

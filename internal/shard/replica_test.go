@@ -66,7 +66,7 @@ func TestFailedAttemptRequeuesEachSpendOnce(t *testing.T) {
 		n.until("another round is built", func() bool { return len(r.ledger.Overlays()) == depth })
 	}
 	first := r.ledger.Overlays()[0]
-	for _, q := range n.expect(wire.Proof, n.lookup(n.leader(0), all)) {
+	for _, q := range n.expect(wire.Pending, n.lookup(n.leader(0), all)) {
 		if q.answer.Spent {
 			t.Fatal("a proof shows speculative state")
 		}

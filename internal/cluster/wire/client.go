@@ -23,7 +23,7 @@ type Submit struct {
 	Bulk
 }
 
-// Lookup asks any ready replica, best the leader, for proofs as of MinRound or
+// Lookup asks any ready replica for proofs as of MinRound or
 // later. It waits briefly for that round. Data holds one state ID for each tag,
 // up to MaxEntrySpends. Each tag gets Proof, Pending, Refused or Again.
 type Lookup struct {
@@ -53,7 +53,7 @@ const (
 	Conflict                 // a state proof: it is bound to another
 	Expired                  // a state proof: unspent, at or after the spend's deadline or last round
 	Proof                    // a state proof, for a lookup
-	Pending                  // Proof, from a leader that had a spend of the state logged and undecided when it was asked
+	Pending                  // Proof, from a replica that had a spend of the state logged and undecided when it was asked
 	Refused                  // this submission logged nothing; the body is one Reason byte
 	Again                    // this submission logged nothing; send it again, to the shard's present leader
 	Unknown                  // it may have been logged; send it again

@@ -40,6 +40,8 @@ type Ask struct {
 	Origin
 	ID, Payload proof.Hash
 	Purpose     Purpose
+	// Of a lookup: that it is about an accepted spend, and that its state had an undecided one when it came.
+	Owed, Pending bool
 }
 
 // GiveUp answers an ask whose proof this replica will not get to.
@@ -74,6 +76,8 @@ func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err err
 	}
 	var kind wire.Kind
 	switch {
+	case a.Purpose == Lookup && a.Pending && !spent:
+		kind = wire.Pending
 	case a.Purpose == Lookup:
 		kind = wire.Proof
 	case spent && leaf.Payload == a.Payload:

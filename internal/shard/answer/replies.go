@@ -102,6 +102,7 @@ var (
 		wire.Conflict: meters.Answers.WithLabelValues("conflict"),
 		wire.Expired:  meters.Answers.WithLabelValues("expired"),
 		wire.Proof:    meters.Answers.WithLabelValues("lookup"),
+		wire.Pending:  meters.Answers.WithLabelValues("lookup"),
 		wire.Refused:  meters.Answers.WithLabelValues("refused"),
 		wire.Again:    meters.Answers.WithLabelValues("again"),
 		wire.Unknown:  meters.Answers.WithLabelValues("unknown"),

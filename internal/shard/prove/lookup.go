@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	maxLookups = 100_000 // in progress
-	maxParked  = time.Second
+	// Bounds on the lookups in progress. Those that are owed have room of their own.
+	maxLookups, maxWithOwed = 100_000, 150_000
+
+	maxParked = time.Second
 )
 
 // parkedLookup waits for a round that the gateway has seen and we have not applied.
@@ -34,21 +36,41 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 		p.cfg.Outlet.AgainAll(from, m.Tags)
 		return
 	}
-	taken := p.lookups+n <= maxLookups && p.cfg.TakeLookups(n)
-	if !taken {
+	if !p.takeLookups(n, m.Owed) {
 		p.cfg.Outlet.RefuseAll(from, m.Tags, wire.Overloaded)
 		return
 	}
 	p.lookups += n
+	p.inDemand = true
 	if m.MinRound > p.ledger.Round() || p.ledger.Lagging() {
 		p.parked = append(p.parked, parkedLookup{from, m, p.env.Elapsed()})
 		return
 	}
-	asks := make([]answer.Ask, n)
+	p.pending.follow(p.ledger.Tail())
+	view, asks := p.ledger.View(), make([]answer.Ask, n)
 	for i, tag := range m.Tags {
-		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: proof.Hash(m.Data[i*proof.HashSize:]), Purpose: answer.Lookup}
+		id := proof.Hash(m.Data[i*proof.HashSize:])
+		asks[i] = answer.Ask{Origin: answer.OriginOf(from, tag), ID: id, Purpose: answer.Lookup, Owed: m.Owed, Pending: p.pending.has(id, view)}
 	}
 	p.prove(asks, func() { p.lookups -= n })
+}
+
+func (p *Prover) takeLookups(n int, owed bool) bool {
+	if owed {
+		return p.lookups+n <= maxWithOwed
+	}
+	return p.lookups+n <= maxLookups && p.cfg.TakeLookups(n)
+}
+
+// applied follows each round. Gateways send lookups to the replicas that have the
+// newest, so one that is in demand does not wait for its next status to say so.
+func (p *Prover) applied() {
+	p.pending.trim(p.ledger.View())
+	if p.inDemand {
+		p.cfg.Announce()
+	}
+	p.inDemand = false
+	p.releaseLookups()
 }
 
 // releaseLookups answers those that waited for the round just applied.

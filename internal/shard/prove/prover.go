@@ -1,5 +1,5 @@
 // Package prove serves certified state: the proofs of spends and lookups, and
-// pages of leaves. It sees only a ledger's views, so nothing speculative can reach it.
+// pages of leaves. It proves only from a ledger's views, so nothing speculative can reach a proof.
 package prove
 
 import (
@@ -24,6 +24,7 @@ type Ledger interface {
 	Busy() bool
 	Round() uint64
 	View() ledger.View
+	Tail() []*ledger.Entry // only to say that a state is pending
 	Store() *leafstore.Store
 	Subscribe(func(ledger.Applied))
 
@@ -41,6 +42,8 @@ type Config struct {
 	Round func(number uint64) (chain.Round, error)
 	// TakeLookups reports whether n lookups may be answered just now.
 	TakeLookups func(n int) bool
+	// Announce tells the gateways which round is applied.
+	Announce func()
 }
 
 // Prover answers from one ledger, and lives as long as it does.
@@ -52,6 +55,8 @@ type Prover struct {
 	deliveries deliveries
 	lookups    int // being proved or parked
 	parked     []parkedLookup
+	pending    pendingStates
+	inDemand   bool // a lookup has come since the last round
 	reads      [priorities]readQueue
 	scans      int // pages being read
 }
@@ -59,7 +64,7 @@ type Prover struct {
 // New returns the prover of a ledger.
 func New(env loop.Env, cfg Config) *Prover {
 	p := &Prover{env: env, cfg: cfg, ledger: cfg.Ledger}
-	p.ledger.Subscribe(func(ledger.Applied) { p.releaseLookups() })
+	p.ledger.Subscribe(func(ledger.Applied) { p.applied() })
 	return p
 }
 
@@ -104,7 +109,7 @@ func (p *Prover) proveFromDisk(asks ...answer.Ask) {
 	out := p.cfg.Outlet.Replies()
 	for _, a := range asks {
 		priority := forSpends
-		if a.Purpose == answer.Lookup {
+		if a.Purpose == answer.Lookup && !a.Owed {
 			priority = forLookups
 		}
 		queued := p.read(priority, func(v ledger.View, out *answer.Replies) error {

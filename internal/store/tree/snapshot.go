@@ -140,16 +140,20 @@ func (s *Snapshot) appendSiblings(dst []proof.Hash, layers stack, id *proof.Hash
 	return dst
 }
 
-// open returns all of a bucket's leaves. What it reads is not cached, so that
-// lookups of old states cannot push out what the next round needs.
-func (v *view) open(b bucket, mayRead bool) (leaves []proof.Leaf, err error) {
-	if !v.openFromMemory(&b) {
-		if !mayRead {
-			return nil, ErrNeedsRead
-		}
-		err = v.readChecked(&b, proofReads)
+// open returns all of a bucket's leaves, for a proof.
+func (v *view) open(b bucket, mayRead bool) ([]proof.Leaf, error) {
+	hot := &v.snapshot.tree.hot
+	if v.openFromMemory(&b) || v.openFrom(&b, hot.get(b.at)) {
+		return b.leaves, nil
 	}
-	return b.leaves, err
+	if !mayRead {
+		return nil, ErrNeedsRead
+	}
+	if err := v.readChecked(&b, proofReads); err != nil {
+		return nil, err
+	}
+	hot.noteRead(&b)
+	return b.leaves, nil
 }
 
 // recentTail fills tail with a bucket's last leaves, if they are all recent, and

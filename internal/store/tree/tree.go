@@ -62,6 +62,7 @@ type Tree struct {
 	source Source
 	bases  [proof.Subtrees]base
 	cache  cache
+	hot    hotBuckets
 	reads  chan struct{} // a token for each read that Fork has in flight
 
 	mu      sync.Mutex // for changing latest and pending
@@ -74,7 +75,7 @@ type Tree struct {
 // New returns an empty tree. Load its subtrees, then call Start.
 func New(shape proof.Shape, source Source) *Tree {
 	t := &Tree{shape: shape, source: source, reads: make(chan struct{}, maxReads)}
-	t.cache.limit = cacheBytes
+	t.cache.limit, t.hot.limit = cacheBytes, hotBytes
 	for i := range t.bases {
 		t.bases[i].hash = emptyRoot
 	}
@@ -92,6 +93,7 @@ func (t *Tree) Start(round uint64, first, last uint8, roots *proof.Roots) *Snaps
 		s.rounds = old.rounds
 	}
 	t.cache.clear()
+	t.hot.clear()
 	t.latest.Store(s)
 	return s
 }
@@ -164,6 +166,7 @@ func (t *Tree) Close() {
 		t.bases[i].replace(contents{})
 	}
 	t.cache.clear()
+	t.hot.clear()
 }
 
 // serials tell apart rounds that have one number, such as an abandoned round

@@ -83,6 +83,22 @@ func TestCachedBucketServesAnOlderSnapshot(t *testing.T) {
 	w.must(w.prove(genesis, genesis.leaves[0].ID, false))
 }
 
+func TestAHotStateIsProvedFromMemory(t *testing.T) {
+	w := standardWorld(t, 5000)
+	w.tree.hot.limit = 20 << 10
+	hot := w.tip.leaves[0].ID
+	w.wantReads(2, func() {
+		for range 5 {
+			w.must(w.prove(w.tip, hot, true))
+		}
+	})
+	for _, cold := range w.tip.leaves[1:12] { // read once each, they would fill the cache twice over
+		w.must(w.prove(w.tip, cold.ID, true))
+	}
+	w.advance(crowd(w.rng, hot, 8, 2))
+	w.wantReads(0, func() { w.must(w.prove(w.tip, hot, false)) })
+}
+
 func TestCacheIsBounded(t *testing.T) {
 	w := standardWorld(t, 5000)
 	w.tree.cache.limit = 20 << 10
