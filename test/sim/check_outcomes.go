@@ -24,6 +24,7 @@ type call struct {
 	errand  *errand
 	order   dispatch.Order
 	hangsUp time.Duration
+	newest  uint64 // the round that the gateway knew when it came
 
 	mayBeLogged []uint64 // its sendings, but for those that the gateway has heard logged nothing
 	accepted    dispatch.Acceptance
@@ -34,6 +35,7 @@ type call struct {
 func newCall(h *dispatchHost, e *errand) *call {
 	r := h.run
 	c := &call{host: h, errand: e, hangsUp: never, order: dispatch.Order{Lookup: e.spend == nil, ID: e.id, Born: h.Elapsed()}}
+	c.newest = h.view.Chain.Tip().Newest.Round()
 	if e.spend != nil {
 		c.order.Spend = e.spend.raw.Signed()
 	} else {
@@ -50,8 +52,8 @@ func (c *call) failf(check, format string, args ...any) {
 }
 
 func (c *call) sent(tag uint64) {
-	if c.accepted.Deadline != 0 && c.host.view.Chain.Tip().CutRound() >= c.accepted.Deadline {
-		c.failf("revived", "has its spend sent again after its deadline, round %d", c.accepted.Deadline)
+	if c.accepted.Deadline != 0 {
+		c.failf("revived", "has its spend sent again after its acceptance, with the deadline %d", c.accepted.Deadline)
 	}
 	c.mayBeLogged = append(c.mayBeLogged, tag)
 }
@@ -143,6 +145,9 @@ func (c *call) checkProof(reply dispatch.Reply) {
 		c.failf("bad-proof", "gets %v with a proof that fails: %v", reply.Outcome, err)
 		return
 	}
+	if s == nil && got.AsOf < c.newest {
+		c.failf("stale-answer", "gets a proof as of round %d, though the gateway knew round %d", got.AsOf, c.newest)
+	}
 	var want pb.Outcome
 	switch {
 	case s == nil:
@@ -154,7 +159,7 @@ func (c *call) checkProof(reply dispatch.Reply) {
 	default:
 		want = pb.Outcome_OUTCOME_CONFLICT
 	}
-	if reply.Outcome != want || got != r.rounds.model.answer(c.order.ID, got.AsOf) || s != nil && s.forged {
+	if reply.Pending && got.Spent || reply.Outcome != want || got != r.rounds.model.answer(c.order.ID, got.AsOf) || s != nil && s.forged {
 		c.failf("wrong-outcome", "gets %v with a proof of %+v", reply.Outcome, got)
 	}
 }
