@@ -2,7 +2,10 @@ package proof_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
+	"math/bits"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -136,4 +139,54 @@ func FuzzBundle(f *testing.F) {
 			t.Fatal("one bundle has two binary forms")
 		}
 	})
+}
+
+// sampleTree is as deep and as full around each of ids as a tree of so many leaves
+// would be. A share of its leaves, later, were bound after those states.
+func sampleTree(rng *rand.Rand, ids []proof.Hash, leaves int, later float64) *chaintest.Tree {
+	prefixBits := max(proof.TopDepth, bits.Len(uint(leaves))-10)
+	var sample []proof.Leaf
+	for _, id := range ids {
+		sample = append(sample, proof.Leaf{ID: id, Round: 1})
+		for range leaves >> prefixBits {
+			near := proof.Leaf{ID: chaintest.Hash(rng.Uint64())}
+			binary.BigEndian.PutUint64(near.ID[:], binary.BigEndian.Uint64(id[:])^rng.Uint64()>>prefixBits)
+			if rng.Float64() < later {
+				near.Round = 2
+			}
+			sample = append(sample, near)
+		}
+	}
+	return chaintest.NewTree(proof.Standard, sample)
+}
+
+// BenchmarkBundleSize reports the mean size of a bundle with five votes and no
+// handover, and of the proof files that it replaces.
+func BenchmarkBundleSize(b *testing.B) {
+	for _, c := range []struct {
+		leaves int
+		later  float64
+	}{{1e4, 0}, {1e6, 0}, {200e6, 0}, {2e9, 0}, {200e6, 0.1}, {200e6, 0.5}} {
+		for _, count := range []int{1, 2, 3, 6} {
+			b.Run(fmt.Sprintf("leaves=%d/later=%v/states=%d", c.leaves, c.later, count), func(b *testing.B) {
+				rng, v := rand.New(rand.NewPCG(6, 6)), proof.NewVerifier(&proof.Network{})
+				var bundles, files int
+				for b.Loop() {
+					ids := make([]proof.Hash, count)
+					for i := range ids {
+						ids[i] = chaintest.Hash(rng.Uint64())
+					}
+					tree := sampleTree(rng, ids, c.leaves, c.later)
+					bundle := v.Bundle(chaintest.NewKeys("sizes").Sign(proof.Header{Round: 2, Root: tree.Root()}), nil)
+					for _, id := range ids {
+						bundle.States = append(bundle.States, proof.ProvedState{ID: id, Proof: tree.Prove(id)})
+						files += len(v.StateFile(bundle.Checkpoint, id, tree.Prove(id), nil).Encode())
+					}
+					bundles += len(encoded(b, bundle))
+				}
+				b.ReportMetric(float64(bundles/b.N), "B/bundle")
+				b.ReportMetric(float64(files/b.N), "B/files")
+			})
+		}
+	}
 }

@@ -32,8 +32,8 @@ func TestAnHonestRecordIsClean(t *testing.T) {
 		s := honestStory()
 		s.pause(8.5, 13.5)
 		r := s.judge(t, proofs)
-		if !r.Clean() || r.Spends != 9 || r.Lookups != 2 || r.Accepted != 5 || r.States != 7 || r.Rounds != lastRound ||
-			!r.RootRebuilt || !maps.Equal(r.Missed, map[uint64]int{14: 1}) || (r.Proofs == 8) != proofs {
+		if !r.Clean() || r.Spends != 12 || r.Lookups != 2 || r.Accepted != 5 || r.States != 8 || r.Rounds != lastRound ||
+			!r.RootRebuilt || !maps.Equal(r.Missed, map[uint64]int{14: 1}) || (r.Proofs == 10) != proofs {
 			t.Errorf("with proofs %v: %+v", proofs, *r)
 		}
 	}
@@ -133,6 +133,9 @@ var doctorings = []struct {
 	{"both rivals are told that they won", Rebound, says("rival", object{"outcome": certified, "payload": Hash{2}.String()})},
 	{"a spent state is called unspent", Rebound, says("after", object{"outcome": unspent})},
 	{"a refused spend is in the tree", Unsigned, func(s *story) { s.bind("refused", 7) }},
+	{"a dead spend is in the tree", LastRound, func(s *story) { s.bind("dead", 7) }},
+	{"a deadline is after the last round", LastRound, func(s *story) { s.requests["mate"].spend = signSpend(2, 1).until(10) }},
+	{"a spend with no last round is too late", Verdict, says("refused", object{"refusal": "too late"})},
 	{"a forged spend is in the tree", Unsigned, func(s *story) { s.bind("forged", 7) }},
 	{"a forged spend is accepted", Unsigned, func(s *story) {
 		x := s.requests["forged"]

@@ -124,7 +124,7 @@ func (r *run) take(l *line) error {
 		r.abandon()
 		r.start, r.open, r.known = l.Start, map[uint64]*request{}, map[uint64]*header{}
 	case "send":
-		if r.open[l.ID] != nil || l.Spend != nil && len(l.Spend) != spendSize {
+		if r.open[l.ID] != nil || l.Spend != nil && !hasSpendSize(l.Spend) {
 			return errors.New("the request is repeated, or its spend has the wrong length")
 		}
 		r.open[l.ID] = &request{sent: l}

@@ -20,10 +20,11 @@ const (
 
 // A state binds to at most one payload, for ever.
 const (
-	Rebound  Rule = "rebound"  // a state has two bindings, or is unspent after it was spent
-	Unsigned Rule = "unsigned" // a binding is not that of a signed spend which may have been logged
-	Verdict  Rule = "verdict"  // an outcome does not fit its request and its binding
-	Leaves   Rule = "leaves"   // the certified tree holds other leaves than the record explains
+	Rebound   Rule = "rebound"    // a state has two bindings, or is unspent after it was spent
+	Unsigned  Rule = "unsigned"   // a binding is not that of a signed spend which may have been logged
+	LastRound Rule = "last-round" // a spend is bound, or given a deadline, after its last round
+	Verdict   Rule = "verdict"    // an outcome does not fit its request and its binding
+	Leaves    Rule = "leaves"     // the certified tree holds other leaves than the record explains
 )
 
 // One root a round, chained, and proofs of certified state only.

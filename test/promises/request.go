@@ -19,7 +19,7 @@ func (q *request) String() string {
 }
 
 func (q *request) isSpend() bool { return q.sent.Spend != nil }
-func (q *request) spend() *spend { return (*spend)(q.sent.Spend) }
+func (q *request) spend() spend  { return spend(q.sent.Spend) }
 
 // claim returns the leaf that the result claims, or nil for none. proven says
 // whether it makes any claim about the tree.
@@ -86,6 +86,10 @@ func (c *Checker) judgeSpend(q *request) {
 		c.broke(Unsigned, "%v is forged, and was taken", q)
 	case valid && r.Refusal == "invalid":
 		c.broke(Verdict, "%v is valid, and was refused as invalid", q)
+	case r.Refusal == "too late" && s.lastRound() == noLastRound:
+		c.broke(Verdict, "%v has no last round, and was refused as too late", q)
+	case q.accepted != nil && q.accepted.Deadline > s.lastRound():
+		c.broke(LastRound, "%v was given deadline %d, after its last round %d", q, q.accepted.Deadline, s.lastRound())
 	case turnedAway && q.accepted != nil:
 		c.broke(Verdict, "%v was accepted, and then said to have logged nothing", q)
 	case r.Outcome == certified && r.Payload != s.payload(), r.Outcome == conflict && r.Payload == s.payload(),
@@ -94,7 +98,9 @@ func (c *Checker) judgeSpend(q *request) {
 	case r.Outcome == expired && (q.evidence == nil || q.accepted != nil && q.evidence.Round < q.accepted.Deadline):
 		c.broke(FalseExpiry, "%v expired before its deadline", q)
 	}
-	c.noteSpend(q.sent.StateID, s.payload(), valid && !turnedAway, r.Outcome == certified && r.Payload == s.payload())
+	// A state that was bound later is another signature's doing, if anyone's.
+	itsOwn := r.Outcome == certified && r.Payload == s.payload() && r.Round <= s.lastRound()
+	c.noteSpend(q.sent.StateID, offer{s.payload(), s.lastRound()}, valid && !turnedAway, itsOwn)
 }
 
 // tally records what requests say about the logs, the clocks and the totals.

@@ -21,9 +21,14 @@ type state struct {
 type part struct {
 	mu     sync.Mutex
 	states map[Hash]state
-	// offers are the payloads of valid spends that may have been logged, but
-	// were not seen certified.
-	offers map[Hash][]Hash
+	// offers are the valid spends that may have been logged, but were not seen certified.
+	offers map[Hash][]offer
+}
+
+// offer is what one signature allows.
+type offer struct {
+	payload   Hash
+	lastRound uint64
 }
 
 // noteAnswer records that a state has leaf l, or none, as of a round.
@@ -43,14 +48,14 @@ func (c *Checker) noteAnswer(id Hash, l *leaf, asOf uint64) {
 	p.states[id] = s
 }
 
-func (c *Checker) noteSpend(id, payload Hash, mayBind, certified bool) {
+func (c *Checker) noteSpend(id Hash, o offer, mayBind, certified bool) {
 	p := &c.parts[id[0]]
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s := p.states[id]
 	s.tried, s.vouched = true, s.vouched || mayBind && certified
-	if p.states[id] = s; mayBind && !s.vouched && !slices.Contains(p.offers[id], payload) {
-		p.offers[id] = append(p.offers[id], payload)
+	if p.states[id] = s; mayBind && !s.vouched && !slices.Contains(p.offers[id], o) {
+		p.offers[id] = append(p.offers[id], o)
 	}
 }
 
@@ -61,11 +66,21 @@ func (c *Checker) checkStates() {
 			if s.bound && s.round < s.unspentBelow {
 				c.broke(Rebound, "state %v is bound in round %d, and unspent in round %d", id, s.round, s.unspentBelow-1)
 			}
-			if imported := s.round == 0; s.bound && !imported && !s.vouched && !slices.Contains(p.offers[id], s.payload) {
-				c.broke(Unsigned, "state %v is bound to %v, which nobody signed, or which was only ever refused", id, s.payload)
+			if imported := s.round == 0; s.bound && !imported && !s.vouched {
+				c.checkOffered(id, s, p.offers[id])
 			}
 		}
 	})
+}
+
+// checkOffered requires a signature that allows a binding.
+func (c *Checker) checkOffered(id Hash, s state, offers []offer) {
+	switch {
+	case !slices.ContainsFunc(offers, func(o offer) bool { return o.payload == s.payload }):
+		c.broke(Unsigned, "state %v is bound to %v, which nobody signed, or which was only ever refused", id, s.payload)
+	case !slices.ContainsFunc(offers, func(o offer) bool { return o.payload == s.payload && s.round <= o.lastRound }):
+		c.broke(LastRound, "state %v is bound in round %d, after the last round that its owner signed", id, s.round)
+	}
 }
 
 func byID(a, b leaf) int { return bytes.Compare(a.id[:], b.id[:]) }

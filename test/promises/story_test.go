@@ -38,7 +38,7 @@ type object = map[string]any
 
 // exchange is one request. Times are in seconds from the genesis.
 type exchange struct {
-	spend                 *spend // nil for a lookup
+	spend                 spend // nil for a lookup
 	id                    Hash
 	sent, ended           float64
 	shard                 uint16
@@ -54,12 +54,20 @@ func testKey(seed byte) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(bytes.Repeat([]byte{seed}, 32))
 }
 
-func signSpend(source, payload byte) *spend {
+func signSpend(source, payload byte) spend {
 	key := testKey(100)
-	s := &spend{0: 1, 1: 1, 34: source, 66: payload}
+	s := spend{0: 1, 1: 1, 34: source, 66: payload, firstSize - 1: 0}
 	copy(s[2:], key[32:])
 	id := s.stateID()
 	copy(s[98:], ed25519.Sign(key, slices.Concat([]byte("keelstone/spend1"), networkID[:], id[:], s[66:98])))
+	return s
+}
+
+// until signs a spend again, with a last round.
+func (s spend) until(last uint64) spend {
+	s = binary.BigEndian.AppendUint64(slices.Concat([]byte{2}, s[1:firstSize]), last)
+	id := s.stateID()
+	copy(s[98:], ed25519.Sign(testKey(100), slices.Concat([]byte("keelstone/spend2"), networkID[:], id[:], s[66:98], s[firstSize:])))
 	return s
 }
 
@@ -68,17 +76,20 @@ func honestStory() *story {
 	forged[100] ^= 1
 	first := signSpend(1, 1)
 	s := &story{options: Options{Complete: true}, requests: map[string]*exchange{
-		"first":     {spend: first, sent: 1.2, ended: 2.1, term: 1, index: 1, deadline: 11, outcome: certified, asOf: 2},
-		"mate":      {spend: signSpend(2, 1), sent: 1.2, ended: 2.1, term: 1, index: 1, deadline: 11, outcome: certified, asOf: 2},
-		"rival":     {spend: signSpend(1, 2), sent: 1.3, ended: 2.1, outcome: conflict, asOf: 2},
-		"retry":     {spend: first, sent: 5.5, ended: 5.6, outcome: certified, asOf: 5},
-		"timed out": {spend: signSpend(3, 1), sent: 2.2, ended: 2.5, term: 1, index: 2, deadline: 12, outcome: unknown},
-		"last":      {spend: signSpend(4, 1), sent: 4.2, ended: 5.1, term: 2, index: 4, deadline: 14, outcome: certified, asOf: 5},
-		"expired":   {spend: signSpend(5, 1), sent: 4.2, ended: 14.1, shard: 1, term: 1, index: 1, deadline: 14, outcome: expired, asOf: 14},
-		"refused":   {spend: signSpend(6, 1), sent: 6.2, ended: 6.3, outcome: refused, says: object{"refusal": "overloaded"}},
-		"forged":    {spend: forged, sent: 6.2, ended: 6.3, outcome: refused, says: object{"refusal": "invalid"}},
-		"before":    {id: first.stateID(), sent: 1.1, ended: 1.2, outcome: unspent, asOf: 1, minRound: 1},
-		"after":     {id: first.stateID(), sent: 7.1, ended: 7.2, outcome: spent, asOf: 7},
+		"first":                      {spend: first, sent: 1.2, ended: 2.1, term: 1, index: 1, deadline: 11, outcome: certified, asOf: 2},
+		"mate":                       {spend: signSpend(2, 1).until(11), sent: 1.2, ended: 2.1, term: 1, index: 1, deadline: 11, outcome: certified, asOf: 2},
+		"rival":                      {spend: signSpend(1, 2), sent: 1.3, ended: 2.1, outcome: conflict, asOf: 2},
+		"retry":                      {spend: first, sent: 5.5, ended: 5.6, outcome: certified, asOf: 5},
+		"timed out":                  {spend: signSpend(3, 1), sent: 2.2, ended: 2.5, term: 1, index: 2, deadline: 12, outcome: unknown},
+		"last":                       {spend: signSpend(4, 1), sent: 4.2, ended: 5.1, term: 2, index: 4, deadline: 14, outcome: certified, asOf: 5},
+		"expired":                    {spend: signSpend(5, 1), sent: 4.2, ended: 14.1, shard: 1, term: 1, index: 1, deadline: 14, outcome: expired, asOf: 14},
+		"refused":                    {spend: signSpend(6, 1), sent: 6.2, ended: 6.3, outcome: refused, says: object{"refusal": "overloaded"}},
+		"too late":                   {spend: first.until(1), sent: 1.1, ended: 1.2, outcome: refused, says: object{"refusal": "too late"}},
+		"bound by another signature": {spend: first.until(1), sent: 5.5, ended: 5.6, outcome: certified, asOf: 5},
+		"dead":                       {spend: signSpend(9, 1).until(4), sent: 6.2, ended: 6.3, outcome: expired, asOf: 6},
+		"forged":                     {spend: forged, sent: 6.2, ended: 6.3, outcome: refused, says: object{"refusal": "invalid"}},
+		"before":                     {id: first.stateID(), sent: 1.1, ended: 1.2, outcome: unspent, asOf: 1, minRound: 1},
+		"after":                      {id: first.stateID(), sent: 7.1, ended: 7.2, outcome: spent, asOf: 7},
 	}}
 	for name, round := range map[string]uint64{"first": 2, "mate": 2, "timed out": 3, "last": 5} {
 		s.bind(name, round)
@@ -193,7 +204,7 @@ func (s *story) history(names []string, proofs bool) []byte {
 func (s *story) lines(x *exchange, proofs bool) []object {
 	send := object{"event": "send", "t_us": int64(x.sent * 1e6), "kind": "lookup", "min_round": x.minRound}
 	if x.spend != nil {
-		x.id, send["kind"], send["spend"] = x.spend.stateID(), "fresh", hex.EncodeToString(x.spend[:])
+		x.id, send["kind"], send["spend"] = x.spend.stateID(), "fresh", hex.EncodeToString(x.spend)
 	}
 	send["state_id"] = x.id.String()
 	lines := []object{send}

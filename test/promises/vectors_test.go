@@ -41,12 +41,14 @@ func TestTheVerifierAgreesWithThePublishedVectors(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	verifySpend := func(v vector, _ *epochs) (bool, bool) {
+		valid := hasSpendSize(v.Spend) && spend(v.Spend).valid(network.ID)
+		return valid, valid && spend(v.Spend).stateID() == v.StateID
+	}
 	// Each returns whether the case verifies, and whether to its expected answer.
 	for file, verify := range map[string]func(v vector, e *epochs) (valid, expected bool){
-		"spends": func(v vector, _ *epochs) (bool, bool) {
-			valid := len(v.Spend) == spendSize && (*spend)(v.Spend).valid(network.ID)
-			return valid, valid && (*spend)(v.Spend).stateID() == v.StateID
-		},
+		"spends":    verifySpend,
+		"spends_v2": verifySpend,
 		"states": func(v vector, _ *epochs) (bool, bool) {
 			l, err := verifyState(v.Root, v.RootRound, v.StateID, v.Proof)
 			if l == nil {
