@@ -178,9 +178,11 @@ func (o proofOut) check() error {
 	return nil
 }
 
-func (o proofOut) write(file *proof.File) error {
+func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }
+
+func (o proofOut) writeBytes(data []byte) error {
 	if o == "" {
 		return nil
 	}
-	return os.WriteFile(string(o), file.Encode(), 0o644)
+	return os.WriteFile(string(o), data, 0o644)
 }

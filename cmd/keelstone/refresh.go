@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -30,30 +31,61 @@ exits with 1. --out may name the same file.`,
 				return err
 			}
 			defer c.Close()
-			old, err := proof.LoadFile(args[0])
+			data, err := readProof(args[0])
 			if err != nil {
 				return err
 			}
 			if err := out.check(); err != nil {
 				return err
 			}
-			file, err := c.Refresh(cmd.Context(), old)
-			if err != nil {
+			refresh := refreshFile
+			if proof.IsBundle(data) {
+				refresh = refreshBundle
+			}
+			if err := refresh(cmd, c, data, out); err != nil {
 				return fmt.Errorf("%s was not refreshed: %w", args[0], err)
 			}
-			found, err := c.Verifier().VerifyFile(file, proof.Freshness{})
-			if err != nil {
-				return err
-			}
-			if err := out.write(file); err != nil {
-				return err
-			}
-			result := newFileResult(found)
-			return emit(cmd, result, result.String())
+			return nil
 		},
 	}
 	network.add(cmd)
 	out.add(cmd)
 	require(cmd, "out")
 	return cmd
+}
+
+func refreshFile(cmd *cobra.Command, c *client.Client, data []byte, out proofOut) error {
+	old, err := proof.ParseFile(data)
+	if err != nil {
+		return err
+	}
+	file, err := c.Refresh(cmd.Context(), old)
+	if err != nil {
+		return err
+	}
+	found, err := c.Verifier().VerifyFile(file, proof.Freshness{})
+	if err != nil {
+		return err
+	}
+	if err := out.write(file); err != nil {
+		return err
+	}
+	result := newFileResult(found)
+	return emit(cmd, result, result.String())
+}
+
+func refreshBundle(cmd *cobra.Command, c *client.Client, data []byte, out proofOut) error {
+	old, err := proof.ParseBundle(data)
+	if err != nil {
+		return err
+	}
+	bundle, err := c.RefreshBundle(cmd.Context(), old)
+	if err != nil {
+		return err
+	}
+	answers, err := c.Verifier().VerifyBundle(bundle, proof.Freshness{})
+	if err != nil {
+		return err
+	}
+	return saveBundle(cmd, out, bundle, answers)
 }

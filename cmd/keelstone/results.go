@@ -8,7 +8,7 @@ import (
 )
 
 // stateResult is what spend and lookup print, and verify after them. Every key
-// is always there, and is null where it does not apply.
+// but dead is always there, and is null where it does not apply.
 type stateResult struct {
 	Outcome   string      `json:"outcome"`
 	StateID   proof.Hash  `json:"state_id"`
@@ -16,10 +16,32 @@ type stateResult struct {
 	Round     *uint64     `json:"round"`
 	AsOfRound *uint64     `json:"as_of_round"`
 	Reason    *string     `json:"reason"`
+	Dead      bool        `json:"dead,omitzero"`
+}
+
+// newAnswerResult is the result of a verified proof, and of the spend that came with it, if any.
+func newAnswerResult(a proof.Answer, spend *proof.SignedSpend) stateResult {
+	r := client.Result{StateID: a.ID, Payload: a.Payload, Round: a.Round}
+	switch {
+	case spend != nil && spend.Dead(a):
+		r.Outcome, r.Dead = client.Expired, true
+	case !a.Spent:
+		// Also after a spend that only missed its deadline: a file cannot show that there was one.
+		r.Outcome = client.Unspent
+	case spend == nil:
+		r.Outcome = client.Spent
+	case spend.Payload == a.Payload:
+		r.Outcome = client.Certified
+	default:
+		r.Outcome = client.Conflict
+	}
+	result := newStateResult(r)
+	result.AsOfRound = &a.AsOf
+	return result
 }
 
 func newStateResult(r client.Result) stateResult {
-	result := stateResult{Outcome: r.Outcome.String(), StateID: r.StateID}
+	result := stateResult{Outcome: r.Outcome.String(), StateID: r.StateID, Dead: r.Dead}
 	switch r.Outcome {
 	case client.Certified, client.Conflict, client.Spent:
 		result.Payload, result.Round = &r.Payload, &r.Round
@@ -42,6 +64,8 @@ func reason(r client.Result) string {
 		return r.Refusal.String()
 	case r.Outcome == client.Conflict:
 		return "the state is bound to another payload"
+	case r.Dead:
+		return "the state was unspent after the spend's last round, so this signature is dead for good"
 	case r.Outcome == client.Expired && r.Unproven:
 		return fmt.Sprintf("round %d was certified without it; this is unproven while its shard is down", r.Deadline)
 	case r.Outcome == client.Expired:

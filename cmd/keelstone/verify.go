@@ -8,7 +8,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/evidence"
 )
@@ -23,9 +22,9 @@ func newVerifyCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "verify --network F PROOF",
 		Short: "Check a proof file, offline",
-		Long: `Checks a file that spend, lookup or consistency wrote with --out, against nothing
-but the network file, and prints what that command printed. It also checks the
-evidence of a fork from "audit --follow".
+		Long: `Checks a file that spend, lookup, prove or consistency wrote with --out, against
+nothing but the network file, and prints what that command printed. It also
+checks the evidence of a fork from "audit --follow".
 
 Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 (run "keelstone refresh").`,
@@ -80,6 +79,9 @@ func readProof(path string) ([]byte, error) {
 }
 
 func verifyFile(network *proof.Network, data []byte, fresh proof.Freshness) (fmt.Stringer, error) {
+	if proof.IsBundle(data) {
+		return verifyBundle(network, data, fresh)
+	}
 	if fork, ok := evidence.Parse(data); ok {
 		rounds, err := fork.Verify(network)
 		return forkResult{evidence.Kind, [2]proof.Header{rounds[0].Header, rounds[1].Header}, evidence.SignedBoth(rounds)}, err
@@ -95,23 +97,22 @@ func verifyFile(network *proof.Network, data []byte, fresh proof.Freshness) (fmt
 	return newFileResult(found), nil
 }
 
+func verifyBundle(network *proof.Network, data []byte, fresh proof.Freshness) (fmt.Stringer, error) {
+	bundle, err := proof.ParseBundle(data)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := proof.NewVerifier(network).VerifyBundle(bundle, fresh)
+	if err != nil {
+		return nil, err
+	}
+	return newBundleResult(answers, len(data)), nil
+}
+
 // newFileResult returns what the command that wrote a file printed.
 func newFileResult(found *proof.Finding) fmt.Stringer {
 	if found.Kind == proof.KindConsistency {
 		return newSpanResult(found.From, found.Checkpoint.Header)
 	}
-	a := found.Answer
-	r := client.Result{StateID: a.ID, Payload: a.Payload, Round: a.Round, AsOfRound: a.AsOf, Checkpoint: &found.Checkpoint}
-	switch {
-	case !a.Spent:
-		// Also after an expired spend: a file cannot show that there was a deadline.
-		r.Outcome = client.Unspent
-	case found.Spend == nil:
-		r.Outcome = client.Spent
-	case found.Spend.Payload() == a.Payload:
-		r.Outcome = client.Certified
-	default:
-		r.Outcome = client.Conflict
-	}
-	return newStateResult(r)
+	return newAnswerResult(found.Answer, found.Signed)
 }

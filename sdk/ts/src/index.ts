@@ -18,14 +18,25 @@ export type {
 export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
+export { type Bundle, encodeBundle, isBundle, MAX_BUNDLE_STATES, verifyBundle } from "./verify/bundle.js";
 export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";
 export { InvalidError, NeedsRefreshError, StaleError, UnknownEpochError } from "./verify/errors.js";
 export { type Finding, type ProofFile, toProofFile, verifyProofFile } from "./verify/file.js";
 export type { HistoryStep } from "./verify/history.js";
 export { MAX_FILE_BYTES } from "./verify/json.js";
+export { OwnerKey } from "./verify/keys.js";
 export { type Network, parseNetwork } from "./verify/network.js";
-export { encodeSpend, OwnerKey, parseSpend, type Spend, spendMessage, stateId, verifySpend } from "./verify/spend.js";
+export {
+  encodeSpend,
+  isDead,
+  parseSpend,
+  type Spend,
+  spendMessage,
+  stateId,
+  type UnsignedSpend,
+  verifySpend,
+} from "./verify/spend.js";
 export type { Bucket, Leaf, PathStep } from "./verify/state.js";
 export type { Binding, CertifiedRound, Consistency, Freshness, State, StateProof } from "./verify/verifier.js";
 export { Verifier } from "./verify/verifier.js";

@@ -45,6 +45,26 @@ describe("a network with two shards and two gateways", () => {
       assert.deepEqual([other.payload, other.round], [spend.payload, first.round]);
   });
 
+  test("states of both shards are proved at one round, in a bundle that the command reads and writes too", async () => {
+    const spends = Array.from({ length: 6 }, () => local.fresh());
+    const ids = (await Promise.all(spends.map((spend) => client.spend(spend)))).map((result) => result.stateId);
+    ids.push(sdk.hashOf("nobody's"));
+    const outcomes = (bundle: sdk.Bundle) => bundle.states.map((s) => [s.stateId, s.outcome]);
+    const want = ids.map((id, i) => [id, i < 6 ? "spent" : "unspent"]);
+    const bundle = await client.prove(ids);
+    assert.deepEqual(outcomes(bundle), want);
+
+    const path = join(local.scratch, "voucher.ksb");
+    await writeFile(path, sdk.encodeBundle(bundle));
+    const verified = await local.command("verify", "--network", local.file, path);
+    assert.equal(verified.as_of_round, bundle.asOf.header.round);
+    await local.command("refresh", "--network", local.file, path, "--out", path);
+    assert.deepEqual(outcomes(sdk.verifyBundle(new sdk.Verifier(local.network), await readFile(path))), want);
+    await local.command("prove", "--network", local.file, "--state-id", ids.join(), "--out", path);
+    assert.deepEqual(outcomes(await client.refreshBundle(await readFile(path))), want);
+    await assert.rejects(client.prove([]), sdk.InvalidError);
+  });
+
   test("bad spends are refused", async () => {
     const result = await client.spend({ ...local.fresh(), payload: sdk.hashOf("forged") });
     assert(result.outcome === "refused");

@@ -24,15 +24,38 @@ const consistencyAnswer = ({ from, to }: sdk.Consistency) => ({
   to_root: to.header.root,
 });
 
+function checkSpend(v: Vector): void {
+  const spend = sdk.parseSpend(fromHex(v.spend));
+  if (!sdk.verifySpend(network.id, spend)) throw new InvalidError("forged");
+  assert.equal(sdk.stateId(spend.owner, spend.source), v.state_id);
+  assert.equal(spend.lastRound, v.last_round);
+  assert.equal(toHex(sdk.spendMessage(network.id, spend)), v.message);
+  assert.equal(toHex(sdk.encodeSpend(spend)), v.spend);
+  if (!v.private_seed || v.last_round) return;
+  const signed = new sdk.OwnerKey(fromHex(v.private_seed)).sign(network.id, spend.source, spend.payload);
+  assert.deepEqual(signed, spend);
+}
+
+function checkFile(v: Vector): void {
+  const found = sdk.verifyProofFile(new sdk.Verifier(network), JSON.stringify(v.file));
+  if (found.kind === "consistency") assert.deepEqual(consistencyAnswer(found), v.consistency);
+  else assert.deepEqual([stateAnswer(found.outcome === "spent" ? found : undefined), found.dead], [v.state, v.dead]);
+  assert.deepEqual(sdk.toProofFile(found), v.file);
+}
+
 const checks: Record<string, (v: Vector) => void> = {
-  spends(v) {
-    const spend = sdk.parseSpend(fromHex(v.spend));
-    if (!sdk.verifySpend(network.id, spend)) throw new InvalidError("forged");
-    assert.equal(sdk.stateId(spend.owner, spend.source), v.state_id);
-    assert.equal(toHex(sdk.spendMessage(network.id, spend)), v.message);
-    if (!v.private_seed) return;
-    const signed = new sdk.OwnerKey(fromHex(v.private_seed)).sign(network.id, spend.source, spend.payload);
-    assert.equal(toHex(sdk.encodeSpend(signed)), v.spend);
+  spends: checkSpend,
+  spends_v2: checkSpend,
+  files: checkFile,
+  files_v2: checkFile,
+  bundles(v) {
+    const bundle = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle));
+    const states = bundle.states.map((s) => ({
+      state_id: s.stateId,
+      answer: stateAnswer(s.outcome === "spent" ? s : undefined),
+    }));
+    assert.deepEqual(states, v.states);
+    assert.equal(toHex(sdk.encodeBundle(bundle, { fromEpoch: v.handovers?.length ?? 0 })), v.bundle);
   },
   states(v) {
     assert.deepEqual(stateAnswer(openState(v.root, v.root_round, v.state_id, fromHex(v.proof)).leaf), v.answer);
@@ -46,12 +69,6 @@ const checks: Record<string, (v: Vector) => void> = {
   },
   consistency(v) {
     assert.deepEqual(consistencyAnswer(verifierFor(v).consistency(fromHex(v.proof))), v.answer);
-  },
-  files(v) {
-    const found = sdk.verifyProofFile(new sdk.Verifier(network), JSON.stringify(v.file));
-    if (found.kind === "consistency") assert.deepEqual(consistencyAnswer(found), v.consistency);
-    else assert.deepEqual(stateAnswer(found.outcome === "spent" ? found : undefined), v.state);
-    assert.deepEqual(sdk.toProofFile(found), v.file);
   },
   retired(v) {
     assert.deepEqual(sdk.toProofFile(sdk.verifyProofFile(verifierFor(v), v.file)), v.file);
@@ -107,6 +124,22 @@ test("no byte of a consistency proof, or of the checkpoint in it, can change", (
   const v = vector("consistency", "along the right edge");
   const verifier = verifierFor(v);
   for (const proof of alterations(v.proof)) assert.throws(() => verifier.consistency(proof), InvalidError);
+});
+
+test("an altered bundle is invalid, unless it now truly speaks of another state", () => {
+  const v = vector("bundles", "two states in one bucket");
+  const original = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle)).states.map((s) => s.stateId);
+  for (const bytes of alterations(v.bundle)) {
+    try {
+      const others = sdk.verifyBundle(verifierFor(v), bytes).states.filter((s) => !original.includes(s.stateId));
+      assert.deepEqual(
+        others.map((s) => s.outcome),
+        ["unspent"],
+      );
+    } catch (error) {
+      assert(error instanceof InvalidError, String(error));
+    }
+  }
 });
 
 test("a file with a value of the wrong kind gives an InvalidError", () => {

@@ -11,6 +11,11 @@ export interface Vector {
   private_seed?: string;
   state_id: string;
   message: string;
+  last_round?: number;
+  ordinary_signature?: string;
+  dead?: boolean;
+  bundle: string;
+  states: object[];
   root: string;
   root_round: number;
   proof: string;

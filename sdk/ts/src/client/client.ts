@@ -1,3 +1,4 @@
+import type { Bundle } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
@@ -6,7 +7,7 @@ import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings, singleCalls } from "./courier.js";
 import { Gateway, type Platform, webPlatform } from "./gateway.js";
-import { refresh } from "./refresh.js";
+import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
@@ -101,9 +102,19 @@ export class Client {
     return this.#courier.lookup(stateId, options);
   }
 
+  /** Proves up to 64 states at one round, or throws. `encodeBundle` gives the compact form to pass on. */
+  prove(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<Bundle> {
+    return this.#rounds.prove(stateIds, options);
+  }
+
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
   refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
     return refresh(this, file, options);
+  }
+
+  /** As refresh, for a bundle. */
+  refreshBundle(bundle: Uint8Array, options: CallOptions = {}): Promise<Bundle> {
+    return refreshBundle(this, bundle, options);
   }
 
   /** Opens a stream, for a terminal or server with many requests. */

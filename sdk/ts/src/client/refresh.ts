@@ -1,3 +1,4 @@
+import { type Bundle, bundleClaims } from "../verify/bundle.js";
 import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import { type State, Verifier } from "../verify/verifier.js";
@@ -17,14 +18,29 @@ export async function refresh(client: Client, file: Json, options: CallOptions):
     return toProofFile(now);
   }
   const now = await client.lookup(claim.stateId, options);
-  if (!sameAnswer(claim, now)) {
-    throw new AnswerDiffersError(
-      now.outcome === "spent"
-        ? `the state was bound to ${now.payload} in round ${now.round}`
-        : `the state is unspent as of round ${now.asOf.header.round}`,
-    );
-  }
+  requireSameAnswer(claim, now);
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
+}
+
+/** Proves a bundle's states again. Each must have the same answer as before. */
+export async function refreshBundle(client: Client, bytes: Uint8Array, options: CallOptions): Promise<Bundle> {
+  await client.latest(options); // which learns every handover, since the bundle may have left some out
+  const claims = bundleClaims(client.verifier.copy(), bytes).states;
+  const bundle = await client.prove(
+    claims.map((claim) => claim.stateId),
+    options,
+  );
+  for (const [i, now] of bundle.states.entries()) requireSameAnswer(claims[i], now);
+  return bundle;
+}
+
+function requireSameAnswer(was: State | undefined, now: State): void {
+  if (was && sameAnswer(was, now)) return;
+  throw new AnswerDiffersError(
+    now.outcome === "spent"
+      ? `state ${now.stateId} was bound to ${now.payload} in round ${now.round}`
+      : `state ${now.stateId} is unspent as of round ${now.asOf.header.round}`,
+  );
 }
 
 function sameAnswer(was: State, now: State): boolean {

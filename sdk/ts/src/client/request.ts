@@ -4,7 +4,7 @@ import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { fromHex, type Hash } from "../verify/bytes.js";
 import { cutHash } from "../verify/checkpoint.js";
 import { check, StaleError } from "../verify/errors.js";
-import { encodeSpend, parseSpend, type Spend, stateId, verifySpend } from "../verify/spend.js";
+import { encodeSpend, isDead, parseSpend, type Spend, stateId, verifySpend } from "../verify/spend.js";
 import type { CertifiedRound, Freshness, State } from "../verify/verifier.js";
 import type { Gateway } from "./gateway.js";
 import {
@@ -47,7 +47,12 @@ const REFUSALS: Readonly<Record<number, Refusal>> = {
   [pb.Refusal.NO_QUORUM]: "no quorum",
   [pb.Refusal.UNAUTHORIZED]: "unauthorized",
   [pb.Refusal.RATE_LIMITED]: "rate limited",
+  [pb.Refusal.TOO_LATE]: "too late",
 };
+
+export function refusalOf(failure: Pick<pb.Failure, "refusal"> | undefined): Refusal {
+  return REFUSALS[failure?.refusal ?? 0] ?? "other";
+}
 
 /** One spend or lookup, across all its tries. */
 export abstract class Request<T> {
@@ -72,7 +77,7 @@ export abstract class Request<T> {
     if (proof.length > 0 || (outcome !== pb.Outcome.REFUSED && outcome !== pb.Outcome.UNKNOWN)) {
       return this.conclude(reply, evidence);
     }
-    this.refusal = outcome === pb.Outcome.REFUSED ? (REFUSALS[failure?.refusal ?? 0] ?? "other") : undefined;
+    this.refusal = outcome === pb.Outcome.REFUSED ? refusalOf(failure) : undefined;
     this.reason = printable(failure?.message ?? "");
     this.retryAfterMs = failure?.retryAfterMs ?? 0;
     this.maybeLogged ||= !this.refusal;
@@ -166,7 +171,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   }
 
   call(gateway: Gateway, signal: AbortSignal): Promise<Reply> {
-    return gateway.rpc.spend({ ...this.spend, returnAccepted: this.untilAccepted }, { signal });
+    const lastRound = BigInt(this.spend.lastRound ?? 0);
+    return gateway.rpc.spend({ ...this.spend, lastRound, returnAccepted: this.untilAccepted }, { signal });
   }
 
   streamed(): Streamed {
@@ -216,7 +222,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       return { ...state, ...this.#about(), outcome: state.payload === this.spend.payload ? "certified" : "conflict" };
     }
     check(reply.outcome === pb.Outcome.EXPIRED, "the outcome comes with a proof that the state is unspent");
-    return { ...state, ...this.#about(), outcome: "expired", proven: true };
+    return { ...state, ...this.#about(), outcome: "expired", proven: true, dead: isDead(this.spend, state) };
   }
 
   /** While a shard is down, all that can be shown is that the certified cut stops short of the spend. */
@@ -232,7 +238,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       // Not a lie: this gateway may know only of another acceptance, or the state may have moved to another shard.
       throw new StaleError(`round ${evidence.header.round} does not show that the spend expired`);
     }
-    return { ...this.#about(), outcome: "expired", proven: false, asOf: evidence };
+    return { ...this.#about(), outcome: "expired", proven: false, dead: false, asOf: evidence };
   }
 
   #accepted(): Accepted {

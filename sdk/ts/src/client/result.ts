@@ -3,7 +3,8 @@ import type { Spend } from "../verify/spend.js";
 import type { Binding, CertifiedRound, State, StateProof } from "../verify/verifier.js";
 
 /** Why a request was refused. */
-export type Refusal = "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "other";
+export type Refusal =
+  "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "too late" | "other";
 
 /** Where a spend was first stored, by the gateway's word. */
 export interface Acceptance {
@@ -36,8 +37,11 @@ export type Certified = About & StateProof & Binding & { readonly outcome: "cert
 /** The state is bound to another payload. */
 export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
 
-/** The deadline passed without the spend. It is unproven if its shard is down. The signature still stands. */
-export type Expired = About & { readonly outcome: "expired" } & (
+/**
+ * The deadline passed without the spend. It is unproven if its shard is down. The signature still stands unless it is
+ * `dead`: then the proof is from its last round or later, and shows anyone that it can never be certified.
+ */
+export type Expired = About & { readonly outcome: "expired"; readonly dead: boolean } & (
     | (StateProof & { readonly proven: true })
     | { readonly proven: false; readonly asOf: CertifiedRound }
   );

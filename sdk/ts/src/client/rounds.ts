@@ -1,8 +1,11 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
+import { type Hash, parseHash } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 import type { CertifiedRound, Consistency } from "../verify/verifier.js";
-import { type CallOptions, checkRound, type Settings } from "./courier.js";
+import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./courier.js";
 import type { Gateway } from "./gateway.js";
+import { refusalOf } from "./request.js";
 import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "./time.js";
@@ -37,7 +40,7 @@ export interface Status {
   readonly shards: readonly number[];
 }
 
-/** The calls that read rounds rather than states. */
+/** The calls that read rounds, or many states at one. */
 export class Rounds {
   readonly #settings: Settings;
   readonly #trust: Trust;
@@ -93,6 +96,29 @@ export class Rounds {
       );
       check(got.from.round === from && got.to.header.round === to, "the consistency proof is of other rounds");
       return { ...got, to: await this.#trust.withPath(gateway, got.to, signal) };
+    });
+  }
+
+  async prove(ids: readonly Hash[], options: LookupOptions): Promise<Bundle> {
+    checkBundleSize(ids.length);
+    const stateIds = ids.map((id) => parseHash(id, "a state ID"));
+    const minRound = Math.max(checkRound(options.minRound ?? 0), this.#trust.newest);
+    const freshness = { minRound, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
+    const { verifier } = this.#trust;
+    return this.#persist(options, async (gateway, signal) => {
+      const request = { stateIds, minRound: BigInt(minRound), fromEpoch: verifier.epoch };
+      const { bundle, failure } = await gateway.rpc.prove(request, { signal });
+      if (failure) {
+        if (refusalOf(failure) === "unauthorized") throw new ConnectError(failure.message, Code.Unauthenticated);
+        await pause(Math.min(failure.retryAfterMs, MAX_RETRY_MS), signal);
+        throw new Error(`${refusalOf(failure)}: ${failure.message}`);
+      }
+      const unpacked = unpackBundle(bundle);
+      check(unpacked.states.map((s) => s.stateId).join() === stateIds.join(), "the bundle is about other states");
+      for (const handover of unpacked.handovers) verifier.learn(handover);
+      const round = await this.#trust.round(gateway, unpacked.checkpoint, signal);
+      verifier.requireCurrent(round);
+      return openBundle(round, unpacked, freshness);
     });
   }
 

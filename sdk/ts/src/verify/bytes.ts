@@ -85,6 +85,13 @@ export class Reader {
     return taken;
   }
 
+  /** Runs `read`, and also returns the bytes that it took. */
+  withBytes<T>(read: () => T): [T, Uint8Array] {
+    const before = this.#rest;
+    const value = read();
+    return [value, before.subarray(0, before.length - this.#rest.length)];
+  }
+
   hash(): Hash {
     return bytesToHex(this.bytes(HASH_BYTES));
   }

@@ -1,7 +1,7 @@
 import { fromHex, type Hash, parseHash, toHex } from "./bytes.js";
 import { check } from "./errors.js";
 import { type Fields, type Json, list, parseFile } from "./json.js";
-import { encodeSpend, parseSpend, type Spend, stateId, verifySpend } from "./spend.js";
+import { encodeSpend, isDead, parseSpend, type Spend, spendVersion, stateId, verifySpend } from "./spend.js";
 import type { Consistency, Freshness, State, StateProof, Verifier } from "./verifier.js";
 
 /** What JSON.stringify turns into a file for `keelstone verify`. It makes no claim of its own. */
@@ -13,13 +13,19 @@ export interface ProofFile {
   readonly state_id?: string;
   readonly checkpoint?: string;
   readonly spend?: string;
+  /** In place of `spend`, for one of the second version. */
+  readonly spend_v2?: string;
   readonly proof: string;
 }
 
 /** The request that a proof answered, if the file holds it. Its payload may differ from the one bound. */
 interface Requested {
   readonly spend?: Spend;
+  /** The state was unspent in the spend's last round or later, so that signature can never be certified. */
+  readonly dead?: boolean;
 }
+
+const SPEND_KEYS = { 1: "spend", 2: "spend_v2" } as const;
 
 export type Finding = (State & Requested) | Consistency;
 
@@ -37,7 +43,7 @@ export function toProofFile(proven: (StateProof & Requested) | Consistency): Pro
     ...head,
     state_id: proven.stateId,
     checkpoint: toHex(proven.asOf.checkpoint),
-    ...(proven.spend && { spend: toHex(encodeSpend(proven.spend)) }),
+    ...(proven.spend && { [SPEND_KEYS[spendVersion(proven.spend)]]: toHex(encodeSpend(proven.spend)) }),
     proof: toHex(proven.proof),
   };
 }
@@ -66,14 +72,19 @@ function readClaim(verifier: Verifier, f: Fields): Finding {
   for (const handover of list(f.handovers, "handovers")) verifier.learn(fromHex(handover, "a handover"));
   const proof = fromHex(f.proof, "the proof");
   if (f.kind === "consistency") {
-    check((f.state_id ?? f.checkpoint ?? f.spend ?? null) === null, "a consistency file has a state file's keys");
+    check(
+      (f.state_id ?? f.checkpoint ?? f.spend ?? f.spend_v2 ?? null) === null,
+      "a consistency file has a state file's keys",
+    );
     return verifier.claimedConsistency(proof);
   }
   const round = verifier.claimedCheckpoint(fromHex(f.checkpoint, "the checkpoint"));
   const state = round.state(parseHash(f.state_id, "the state ID"), proof);
-  if ((f.spend ?? null) === null) return state;
-  const spend = parseSpend(fromHex(f.spend, "the spend"));
+  const [key, another] = Object.values(SPEND_KEYS).filter((name) => (f[name] ?? null) !== null);
+  if (!key) return state;
+  const spend = parseSpend(fromHex(f[key], "the spend"));
+  check(!another && key === SPEND_KEYS[spendVersion(spend)], "the file must have one spend, under its version's key");
   check(stateId(spend.owner, spend.source) === state.stateId, "the file's spend is of another state");
   check(verifySpend(verifier.network.id, spend), "the file's spend is not signed by its owner for this network");
-  return { ...state, spend };
+  return { ...state, spend, ...(isDead(spend, state) && { dead: true }) };
 }

@@ -1,101 +1,104 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
 import { utf8ToBytes } from "@noble/hashes/utils.js";
-import { Domain, fromHex, type Hash, hashIn, join, parseHash, Reader, toHex } from "./bytes.js";
+import { Domain, fromHex, HASH_BYTES, type Hash, hashIn, integer, join, parseHash, Reader, toHex } from "./bytes.js";
 import { check } from "./errors.js";
+import { verifyP256 } from "./p256.js";
 import { verifySignature } from "./signature.js";
+import type { State } from "./verifier.js";
 
 /** An owner's signed request to bind a state to a payload. It survives JSON.stringify, so it is easy to save. */
 export interface Spend {
-  readonly owner: Hash;
+  /** A public key as hex: 32 bytes for Ed25519, or 33 for compressed P-256. */
+  readonly owner: string;
   readonly source: Hash;
   readonly payload: Hash;
+  /** The last round that may certify this signature. A shard takes the spend only while that is ten rounds away. */
+  readonly lastRound?: number;
   /** 64 bytes as hex. */
   readonly signature: string;
 }
 
-const VERSION = 1;
-const ED25519 = 1;
-const SIGNATURE_BYTES = 64;
-const SEED_BYTES = 32;
-/** What comes before the seed in the PKCS #8 form of an Ed25519 key (RFC 8410). */
-const PKCS8_PREFIX = "302e020100300506032b657004220420";
+export type UnsignedSpend = Omit<Spend, "signature">;
 
-/** The ID of the state that `owner` spends by naming `source`. */
-export function stateId(owner: Hash, source: Hash): Hash {
-  return hashIn(Domain.stateId, Uint8Array.of(ED25519), parseHash(owner, "the owner"), parseHash(source, "the source"));
+const ED25519 = 1;
+const OWNER_BYTES = 33;
+const SIGNATURE_BYTES = 64;
+
+/** An owner as it is hashed and sent: 1 and an Ed25519 key, or a P-256 key, which starts with 2 or 3. */
+function ownerBytes(owner: string): Uint8Array {
+  const key = fromHex(owner, "the owner");
+  if (key.length === OWNER_BYTES && (key[0] === 2 || key[0] === 3)) return key;
+  check(key.length === HASH_BYTES, "the owner must be 64 hex digits, or 66 that start with 02 or 03 for P-256");
+  return join(Uint8Array.of(ED25519), key);
 }
 
-/** The bytes that an owner signs, for keys that live in a keystore or in WebCrypto. */
-export function spendMessage(network: Hash, spend: Omit<Spend, "signature">): Uint8Array {
+/** The first version is for an Ed25519 owner with no last round, and the second for all others. */
+export function spendVersion({ owner, lastRound }: UnsignedSpend): 1 | 2 {
+  return ownerBytes(owner)[0] === ED25519 && lastRound === undefined ? 1 : 2;
+}
+
+/** What ends both the binary form and the message. */
+function lastRoundBytes(spend: UnsignedSpend): Uint8Array {
+  const { lastRound } = spend;
+  if (lastRound === undefined) return new Uint8Array(spendVersion(spend) === 1 ? 0 : 8);
+  check(Number.isSafeInteger(lastRound) && lastRound > 0, "the last round must be a whole number from 1 to 2^53 - 1");
+  return integer(lastRound, 8);
+}
+
+/** The ID of the state that `owner` spends by naming `source`. */
+export function stateId(owner: string, source: Hash): Hash {
+  return hashIn(Domain.stateId, ownerBytes(owner), parseHash(source, "the source"));
+}
+
+/** The bytes that an owner signs, for keys that live in a keystore. */
+export function spendMessage(network: Hash, spend: UnsignedSpend): Uint8Array {
   return join(
-    utf8ToBytes("keelstone/spend1"),
+    utf8ToBytes(`keelstone/spend${spendVersion(spend)}`),
     parseHash(network, "the network ID"),
     stateId(spend.owner, spend.source),
     parseHash(spend.payload, "the payload"),
+    lastRoundBytes(spend),
   );
 }
 
 export function verifySpend(network: Hash, spend: Spend): boolean {
   const signature = fromHex(spend.signature, "the signature", SIGNATURE_BYTES);
-  return verifySignature(spend.owner, spendMessage(network, spend), signature);
+  const [owner, message] = [ownerBytes(spend.owner), spendMessage(network, spend)];
+  return owner[0] === ED25519
+    ? verifySignature(spend.owner, message, signature)
+    : verifyP256(owner, message, signature);
+}
+
+/**
+ * Whether a verified state shows, for good, that this signature failed: it was still unspent in the spend's last round,
+ * or later. That says nothing of other signatures that the owner has made for the state.
+ */
+export function isDead(spend: Spend, state: State): boolean {
+  if (spend.lastRound === undefined || state.outcome !== "unspent") return false;
+  return state.asOf.header.round >= spend.lastRound && state.stateId === stateId(spend.owner, spend.source);
 }
 
 export function encodeSpend(spend: Spend): Uint8Array {
   return join(
-    Uint8Array.of(VERSION, ED25519),
-    parseHash(spend.owner, "the owner"),
+    Uint8Array.of(spendVersion(spend)),
+    ownerBytes(spend.owner),
     parseHash(spend.source, "the source"),
     parseHash(spend.payload, "the payload"),
     fromHex(spend.signature, "the signature", SIGNATURE_BYTES),
+    lastRoundBytes(spend),
   );
 }
 
-/** Reads the binary form. It does not check the signature. */
+/** Reads the binary form of either version. It does not check the signature. */
 export function parseSpend(bytes: Uint8Array): Spend {
   return Reader.whole(bytes, "spend", (r) => {
-    r.version();
-    check(r.number(1) === ED25519, "the spend has an unknown signature scheme");
-    return { owner: r.hash(), source: r.hash(), payload: r.hash(), signature: toHex(r.bytes(SIGNATURE_BYTES)) };
+    const version = r.number(1);
+    check(version === 1 || version === 2, `the spend has version ${version}, and this SDK reads versions 1 and 2`);
+    const key = r.bytes(OWNER_BYTES);
+    const owner = toHex(key[0] === ED25519 ? key.subarray(1) : key);
+    const fields = { owner, source: r.hash(), payload: r.hash(), signature: toHex(r.bytes(SIGNATURE_BYTES)) };
+    const lastRound = version === 2 ? r.number(8) : 0;
+    const spend = { ...fields, ...(lastRound > 0 && { lastRound }) };
+    check(spendVersion(spend) === version, "the spend's version does not suit its scheme and last round");
+    return spend;
   });
-}
-
-/** An owner's Ed25519 key. Logging it, or putting it in JSON, shows only the public half. */
-export class OwnerKey {
-  readonly publicKey: Hash;
-  readonly #seed: Uint8Array;
-
-  constructor(seed: Uint8Array) {
-    check(seed.length === SEED_BYTES, `a key's seed must be ${SEED_BYTES} bytes`);
-    this.#seed = Uint8Array.from(seed);
-    this.publicKey = toHex(ed25519.getPublicKey(this.#seed));
-  }
-
-  static generate(): OwnerKey {
-    return new OwnerKey(ed25519.utils.randomSecretKey());
-  }
-
-  /** Reads what `keelstone keygen` and `openssl genpkey -algorithm ed25519` write. */
-  static fromPem(pem: string): OwnerKey {
-    const problem = "the key is not an unencrypted Ed25519 key in PKCS #8 PEM";
-    const body = /-----BEGIN PRIVATE KEY-----([A-Za-z0-9+/]{64})-----END/.exec(pem.replace(/\s*\n\s*/g, ""))?.[1];
-    check(body, problem);
-    const der = Uint8Array.from(atob(body), (c) => c.charCodeAt(0));
-    check(toHex(der.subarray(0, -SEED_BYTES)) === PKCS8_PREFIX, problem);
-    return new OwnerKey(der.subarray(-SEED_BYTES));
-  }
-
-  toPem(): string {
-    const body = btoa(String.fromCharCode(...join(PKCS8_PREFIX, this.#seed)));
-    return `-----BEGIN PRIVATE KEY-----\n${body}\n-----END PRIVATE KEY-----\n`;
-  }
-
-  /** Signs a spend for one network. The same arguments always give the same spend. */
-  sign(network: Hash, source: Hash, payload: Hash): Spend {
-    const unsigned = {
-      owner: this.publicKey,
-      source: parseHash(source, "the source"),
-      payload: parseHash(payload, "the payload"),
-    };
-    return { ...unsigned, signature: toHex(ed25519.sign(spendMessage(network, unsigned), this.#seed)) };
-  }
 }

@@ -1,4 +1,4 @@
-import { Domain, fromHex, type Hash, hashIn, integer, parseHash, Reader, ZERO_HASH } from "./bytes.js";
+import { Domain, type Hash, hashIn, integer, parseHash, Reader, ZERO_HASH } from "./bytes.js";
 import { check } from "./errors.js";
 
 const MIN_DEPTH = 8;
@@ -49,10 +49,9 @@ export function openState(root: Hash, rootRound: number, stateId: Hash, proof: U
   const shown = [...bucket.shown.values()];
   checkShown(shown, id, siblings.length, rootRound);
 
-  const bits = fromHex(id);
   const path: PathStep[] = [];
   const top = siblings.reduceRight((below, sibling, depth) => {
-    const right = ((bits[depth >> 3] ?? 0) << (depth & 7)) & 0x80;
+    const right = goesRight(id, depth);
     const hash = right ? hashIn(Domain.node, sibling, below) : hashIn(Domain.node, below, sibling);
     path.unshift({ hash, sibling, turn: right ? "right" : "left" });
     return hash;
@@ -61,8 +60,13 @@ export function openState(root: Hash, rootRound: number, stateId: Hash, proof: U
   return { leaf: shown.find((leaf) => leaf.stateId === id), path, bucket };
 }
 
+/** Whether a state's path turns right at a depth. */
+export function goesRight(id: Hash, depth: number): boolean {
+  return ((Number.parseInt(id.charAt(depth >> 2), 16) << (depth & 3)) & 8) !== 0;
+}
+
 /** The tags alone decide where the opening starts and which leaves it shows. */
-function readBucket(r: Reader, id: Hash): Bucket {
+export function readBucket(r: Reader, id: Hash): Bucket {
   const capacity = CAPACITIES[Number.parseInt(id.slice(0, 2), 16) % CAPACITIES.length] ?? 0;
   const count = r.number(1);
   check(count <= capacity, "the state proof's bucket is over its capacity");

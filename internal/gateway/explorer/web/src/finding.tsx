@@ -1,4 +1,13 @@
-import { type CertifiedRound, type Consistency, type Finding, type State, toProofFile } from "@keelstone/sdk";
+import {
+  type Bundle,
+  type CertifiedRound,
+  type Consistency,
+  type Finding,
+  isDead,
+  type Spend,
+  type State,
+  toProofFile,
+} from "@keelstone/sdk";
 import type { ComponentChildren } from "preact";
 import { Banner } from "./banner.js";
 import { count, moment } from "./format.js";
@@ -9,26 +18,46 @@ import { RoundLink, Signers } from "./tables.js";
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
 
-export function FindingView({ finding, fileName }: { finding: Finding; fileName: string | undefined }) {
+export function FindingView({ finding, fileName }: { finding: Finding | Bundle; fileName: string | undefined }) {
+  if (finding.kind === "bundle") return <BundleView bundle={finding} fileName={fileName} />;
   const origin = fileName ? <Fact name="File">{fileName}</Fact> : <Save finding={finding} />;
   return finding.kind === "state" ? (
-    <StateView state={finding} payloadAsked={finding.spend?.payload} origin={origin} />
+    <StateView state={finding} spend={finding.spend} origin={origin} />
   ) : (
     <ConsistencyView proof={finding} origin={origin} />
   );
 }
 
-function StateView(props: { state: State; payloadAsked: string | undefined; origin: ComponentChildren }) {
-  const { state, payloadAsked, origin } = props;
+function BundleView({ bundle, fileName }: { bundle: Bundle; fileName: string | undefined }) {
   return (
     <>
-      <StateVerdict state={state} payloadAsked={payloadAsked} />
+      {bundle.states.map((state, i) => (
+        <StateView
+          key={i}
+          state={state}
+          spend={undefined}
+          origin={
+            <Fact name="File">
+              {fileName}, state {i + 1} of {bundle.states.length}
+            </Fact>
+          }
+        />
+      ))}
+    </>
+  );
+}
+
+function StateView(props: { state: State; spend: Spend | undefined; origin: ComponentChildren }) {
+  const { state, spend, origin } = props;
+  return (
+    <>
+      <StateVerdict state={state} spend={spend} />
       <div class="finding">
         <div>
           <dl class="facts">
             <Hash name="State ID" value={state.stateId} />
             {state.outcome === "spent" && <Hash name="Bound to" value={state.payload} />}
-            {payloadAsked && <Hash name="Spend asked for" value={payloadAsked} />}
+            {spend && <SpendFacts spend={spend} />}
             <RoundFacts round={state.asOf} />
             <Fact name="Proof">{count(state.proof.length)} bytes</Fact>
             {origin}
@@ -41,7 +70,25 @@ function StateView(props: { state: State; payloadAsked: string | undefined; orig
   );
 }
 
-function StateVerdict({ state, payloadAsked }: { state: State; payloadAsked: string | undefined }) {
+function SpendFacts({ spend }: { spend: Spend }) {
+  return (
+    <>
+      <Hash name="Spend asked for" value={spend.payload} />
+      <Hash name={spend.owner.length === 64 ? "Ed25519 owner" : "P-256 owner"} value={spend.owner} />
+      {spend.lastRound && <Fact name="Its last round">{count(spend.lastRound)}</Fact>}
+    </>
+  );
+}
+
+function StateVerdict({ state, spend }: { state: State; spend: Spend | undefined }) {
+  if (spend && isDead(spend, state)) {
+    return (
+      <Banner tone="unspent" title="Expired: this spend is dead for good">
+        This is not a payment. The state was unspent after the spend's last round, so no round can ever certify this
+        signature. The owner may have signed another.
+      </Banner>
+    );
+  }
   if (state.outcome === "unspent") {
     const { round, time } = state.asOf.header;
     const old = Date.now() - time > OLD_MS;
@@ -53,7 +100,7 @@ function StateVerdict({ state, payloadAsked }: { state: State; payloadAsked: str
     );
   }
   const when = state.round === 0 ? "in the genesis" : `in round ${count(state.round)}`;
-  return payloadAsked && payloadAsked !== state.payload ? (
+  return spend && spend.payload !== state.payload ? (
     <Banner tone="warn" title={`Conflict: spent ${when}, to another payload`}>
       Verified. The spend in this file lost: another spend of the same state came first.
     </Banner>

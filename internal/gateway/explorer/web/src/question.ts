@@ -2,13 +2,16 @@
 
 import {
   BadAnswerError,
+  type Bundle,
   type CertifiedRound,
   type Client,
   type Finding,
   InvalidError,
+  isBundle,
   MAX_FILE_BYTES,
   NeedsRefreshError,
   parseHash,
+  verifyBundle,
   verifyProofFile,
 } from "@keelstone/sdk";
 import { count, sentence } from "./format.js";
@@ -29,7 +32,7 @@ export const NOTHING: Question = { state: "", round: "", other: "" };
 
 export type Verdict =
   | { kind: "failed" | "outdated"; title: string; detail: string }
-  | { kind: "found"; finding: Finding; fileName?: string }
+  | { kind: "found"; finding: Finding | Bundle; fileName?: string }
   | { kind: "round"; round: CertifiedRound };
 
 /** The part of the address that asks this: #STATE_ID, #round/N or #round/N/M. */
@@ -113,7 +116,8 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
     const bytes = new Uint8Array(await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
     // A verifier of its own, so that a stranger's file teaches the page's client nothing. It starts from all that the
     // client has learned, since keys may have retired after the network file was written.
-    return { kind: "found", finding: verifyProofFile(client.verifier.copy(), bytes), fileName: file.name };
+    const verify = isBundle(bytes) ? verifyBundle : verifyProofFile;
+    return { kind: "found", finding: verify(client.verifier.copy(), bytes), fileName: file.name };
   } catch (error) {
     if (error instanceof NeedsRefreshError) {
       const advice = "It is shown neither true nor false. Run keelstone refresh on it, or look its state up here.";
@@ -124,7 +128,8 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
 }
 
 /** Whether a finding answers for the state ID that was typed. With none typed, any does. */
-export function isAbout(finding: Finding, typed: string): boolean {
+export function isAbout(finding: Finding | Bundle, typed: string): boolean {
   const id = typed.trim().toLowerCase().replace(/^0x/, "");
-  return typed.trim() === "" || (finding.kind === "state" && finding.stateId === id);
+  const proofs = finding.kind === "bundle" ? finding.states : [finding];
+  return typed.trim() === "" || proofs.some((proof) => proof.kind === "state" && proof.stateId === id);
 }

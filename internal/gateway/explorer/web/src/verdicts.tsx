@@ -42,7 +42,10 @@ function VerdictView({ verdict, typed }: { verdict: Verdict; typed: string }) {
   if (isAbout(finding, typed)) return <FindingView finding={finding} fileName={fileName} />;
   return (
     <>
-      <Banner tone="bad" title={`${fileName} is about ${finding.kind === "state" ? "another state" : "two rounds"}`}>
+      <Banner
+        tone="bad"
+        title={`${fileName} is about ${finding.kind === "consistency" ? "two rounds" : "another state"}`}
+      >
         It says nothing of the ID that you entered. Press Verify to look that up. The file's own answer follows.
       </Banner>
       <div class="unrelated">

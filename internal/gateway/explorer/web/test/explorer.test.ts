@@ -8,7 +8,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { join } from "node:path";
 import { after, afterEach, test } from "node:test";
-import { Client, hashOf, toProofFile } from "@keelstone/sdk";
+import { Client, encodeBundle, hashOf, toProofFile } from "@keelstone/sdk";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
 import { LocalNetwork, run, until } from "../../../../../sdk/ts/test/network.js";
@@ -256,6 +256,30 @@ test("with a shard down it is not live", async () => {
   await look("degraded");
   for (const node of replicas) local.restart(node);
   await shows("#condition", "Live");
+});
+
+test("it shows each state of a bundle", async () => {
+  const buffer = Buffer.from(encodeBundle(await client.prove([result.stateId, hashOf("nobody's")])));
+  await page.locator("input[type=file]").setInputFiles({ name: "voucher.ksb", mimeType: "", buffer });
+  await shows("#verdict", "voucher.ksb, state 2 of 2");
+  await shows("#verdict", `Spent in round ${result.round}`);
+  await shows("#verdict", "Unspent as of round");
+  await look("bundle");
+});
+
+test("it shows a P-256 spend dead only from its last round on", async () => {
+  const other = await browser.newPage();
+  await other.route("**/network.json", (route) => route.fulfill({ body: read("network") }));
+  await other.goto(origin);
+  for (const [name, hasText] of [
+    ["unspent in its last round", /dead for good.*P-256 owner/],
+    ["unspent before its last round", /Unspent as of round 3.*Its last round4/],
+  ] as const) {
+    const buffer = Buffer.from(JSON.stringify(vector("files_v2", name).file));
+    await other.locator("input[type=file]").setInputFiles({ name, mimeType: "", buffer });
+    await other.locator("#verdict", { hasText }).waitFor();
+  }
+  await other.close();
 });
 
 test("a file whose signers have retired needs a refresh, and shows no answer", async () => {
