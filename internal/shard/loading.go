@@ -25,7 +25,7 @@ type loadHost struct{ r *Replica }
 func (h loadHost) NewTarget() recovery.Target {
 	r := h.r
 	r.ledger = ledger.New(r.env, ledger.Config{
-		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, Host: h, Repairer: r.loader,
+		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, MinOutline: r.cfg.MinOutline, Host: h, Repairer: r.loader,
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
 	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups, Announce: r.announce})

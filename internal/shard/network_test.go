@@ -28,14 +28,15 @@ var showLogs = flag.Bool("logs", false, "print the nodes' logs")
 // network is a simulated network with a gateway that the test drives.
 type network struct {
 	*simloop.World
-	t        *testing.T
-	gateway  *simloop.Node
-	verifier *proof.Verifier
-	owner    ed25519.PrivateKey
-	requests []*request // by tag
-	cut      proof.Cut
-	round    uint64
-	limits   flow.Limits // of replicas that start from now on
+	t          *testing.T
+	gateway    *simloop.Node
+	verifier   *proof.Verifier
+	owner      ed25519.PrivateKey
+	requests   []*request // by tag
+	cut        proof.Cut
+	round      uint64
+	limits     flow.Limits // of replicas that start from now on
+	minOutline int64       // the same
 }
 
 // request is one submission or lookup, and what came back.
@@ -76,7 +77,7 @@ func newNetworkOf(t *testing.T, options simloop.Options) *network {
 func (n *network) addReplica(name string, leaves genesis.Source) {
 	n.Add(name, func(env loop.Env) (loop.Handler, error) {
 		r, err := Start(env, Config{
-			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, Flow: n.limits,
+			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
 			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10},
 		})

@@ -41,9 +41,10 @@ type Config struct {
 	// whatever the replica's own estimate says.
 	Strained func() bool
 
-	Flow  flow.Limits
-	Store leafstore.Options
-	Log   shardlog.Config // Shard is filled in
+	Flow       flow.Limits
+	Store      leafstore.Options
+	MinOutline int64           // see ledger.Config
+	Log        shardlog.Config // Shard is filled in
 }
 
 // Replica is one aggregator. Its methods run on the loop.

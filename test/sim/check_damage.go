@@ -21,6 +21,9 @@ func (w damageWatch) Enabled(context.Context, slog.Level) bool { return true }
 
 func (w damageWatch) Handle(ctx context.Context, record slog.Record) error {
 	text := record.Message
+	if strings.Contains(text, "from the stored outline") {
+		w.m.run.saw("starts-from-an-outline")
+	}
 	record.Attrs(func(a slog.Attr) bool {
 		if a.Key == "why" {
 			text += ": " + a.Value.String()

@@ -97,7 +97,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	} else {
 		var replica *shard.Replica
 		replica, err = shard.Start(env, shard.Config{
-			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
+			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
 			StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
 				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout})
 			},

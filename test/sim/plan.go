@@ -38,6 +38,7 @@ type plan struct {
 	genesis           genesis.Generated
 	store             leafstore.Options
 	log               shardlog.Config
+	minOutline        int64
 	maxRate, minStep  int
 
 	roundLength, certifyDelay, certifyTimeout time.Duration
@@ -82,6 +83,7 @@ func newPlan(seed uint64) plan {
 			CacheBytes:   oneOf[int64](rng, 1, 16<<10, 1<<20),
 		},
 		maxRate:        oneOf(rng, 0, 0, 0, 40),
+		minOutline:     []int64{0, 1, 1, 1, 4 << 10}[seed%5],
 		minStep:        []int{0, 1, 1, 3}[seed%4],
 		roundLength:    oneOf(rng, time.Second, time.Second, time.Second, time.Second, 500*ms),
 		certifyDelay:   oneOf(rng, 0, 0, 0, 300*ms, 1500*ms, 1500*ms, 3000*ms),

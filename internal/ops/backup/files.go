@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -47,7 +48,7 @@ func dataFiles(f *config.Folder) (names []string, err error) {
 	}
 	err = fs.WalkDir(os.DirFS(f.Path(config.DataDir)), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
-		case name == lostAndFound || name == config.SpareDir:
+		case name == lostAndFound || name == config.SpareDir || name == outline.Dir: // the leaves give the outline again
 			return fs.SkipDir
 		case err != nil || entry.IsDir() || strings.HasSuffix(name, disk.TempSuffix):
 		case !entry.Type().IsRegular():

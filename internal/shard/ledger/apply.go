@@ -141,7 +141,7 @@ func (l *Ledger) narrow(old Span) {
 	l.FlushAll()
 	var snapshot *tree.Snapshot
 	l.runAndAdvance(func() error {
-		l.tree.Fold()
+		l.outline.Fold()
 		snapshot = l.tree.Start(round.Header.Round, span.First, span.Last, round.Roots)
 		for subtree := range span.Above {
 			if old.Has(subtree) {

@@ -19,18 +19,20 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
 // Config is what a Ledger stands on.
 type Config struct {
-	Shard     uint16
-	Log       *shardlog.Log
-	Rounds    *rounds.Keeper
-	MemoryCap int64 // bytes for the whole process; 0 for none
-	Host      Host
-	Repairer  Repairer
+	Shard      uint16
+	Log        *shardlog.Log
+	Rounds     *rounds.Keeper
+	MemoryCap  int64 // bytes for the whole process; 0 for none
+	MinOutline int64 // the size of the least tree whose outline is kept; 0 for the default
+	Host       Host
+	Repairer   Repairer
 }
 
 // Host is the replica, as far as its ledger must know it.
@@ -67,11 +69,12 @@ const (
 
 // Ledger is one loading of the shard's tree. It lives on the loop.
 type Ledger struct {
-	env   loop.Env
-	cfg   Config
-	state state
-	store *leafstore.Store
-	tree  *tree.Tree
+	env     loop.Env
+	cfg     Config
+	state   state
+	store   *leafstore.Store
+	tree    *tree.Tree
+	outline *outline.Outline // every fold goes through it
 
 	// These change together, when a certified round is applied.
 	view    View

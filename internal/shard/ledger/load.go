@@ -3,11 +3,13 @@ package ledger
 import (
 	"fmt"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -22,12 +24,13 @@ const maxLoaders = 16
 // Open closes the store and tree of a retired ledger that no job uses, opens
 // the store afresh, and drops some subtrees from it.
 func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8, done func(error)) {
-	l.store, l.tree = previous.store, previous.tree // so that they are closed even if this job never runs
+	l.store, l.tree, l.outline = previous.store, previous.tree, previous.outline // so that they are closed even if this job never runs
 	l.Run(func() error {
 		if l.tree != nil {
 			l.tree.Close()
 			_ = l.store.Close() // what it had not synced is replayed
-			l.store, l.tree = nil, nil
+			_ = l.outline.Close()
+			l.store, l.tree, l.outline = nil, nil, nil
 		}
 		files, err := disk.Sub(l.env.FS, Dir)
 		if err != nil {
@@ -41,6 +44,7 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8,
 			l.env.Log.Warn("stored leaves are damaged", "error", damage)
 		}
 		l.store, l.tree = store, tree.New(l.env.Shape, store)
+		l.outline = outline.New(l.env.FS, l.tree, l.cfg.MinOutline)
 		for _, subtree := range drop {
 			if err := store.Drop(subtree); err != nil {
 				return err
@@ -50,16 +54,35 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8,
 	}, done)
 }
 
+// Origin says where the leaves came from that a tree is about to be loaded over.
+type Origin int
+
+// The origins.
+const (
+	// OwnDisk leaves reached a certified root once, so they can be checked after the start.
+	OwnDisk Origin = iota
+	// Copied leaves may be anything, and are checked first.
+	Copied
+)
+
 // Load builds the tree at a round that the store holds, and compares every root
 // with the certified one. If all agree it calls done, with what Begin takes.
-func (l *Ledger) Load(round chain.Round, done func(*tree.Snapshot)) {
-	span := l.SpanIn(round)
+func (l *Ledger) Load(round chain.Round, origin Origin, done func(*tree.Snapshot)) {
+	span, began := l.SpanIn(round), l.env.Elapsed()
+	workers := min(runtime.GOMAXPROCS(0), maxLoaders)
 	var snapshot *tree.Snapshot
+	var outlined []uint8
 	var errs [proof.Subtrees]error
 	l.Run(func() error {
+		if origin == OwnDisk {
+			outlined = l.outline.Restore(round.Header.Round, span.First, span.Last, round.Roots, workers)
+		}
 		var group errgroup.Group
-		group.SetLimit(min(runtime.GOMAXPROCS(0), maxLoaders))
+		group.SetLimit(workers)
 		for subtree := range span.Subtrees {
+			if slices.Contains(outlined, subtree) {
+				continue
+			}
 			group.Go(func() error {
 				errs[subtree] = l.loadSubtree(subtree, round)
 				return errs[subtree]
@@ -68,10 +91,15 @@ func (l *Ledger) Load(round chain.Round, done func(*tree.Snapshot)) {
 		err := group.Wait()
 		if err == nil {
 			snapshot = l.tree.Start(round.Header.Round, span.First, span.Last, round.Roots)
+			l.noteOutlineError(l.outline.Begin(round.Header.Round))
 		}
 		return err
 	}, func(err error) {
 		if err == nil {
+			if len(outlined) > 0 {
+				l.env.Log.Info("took subtrees from the stored outline", "subtrees", len(outlined))
+			}
+			l.scrubLater(outlined, round, l.env.Elapsed()-began)
 			done(snapshot)
 			return
 		}
@@ -81,6 +109,12 @@ func (l *Ledger) Load(round chain.Round, done func(*tree.Snapshot)) {
 			}
 		}
 	})
+}
+
+func (l *Ledger) noteOutlineError(err error) {
+	if err != nil {
+		l.env.Log.Warn("cannot keep the tree's outline, so the next start will read every leaf", "error", err)
+	}
 }
 
 func (l *Ledger) loadSubtree(subtree uint8, round chain.Round) error {

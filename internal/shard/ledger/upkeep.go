@@ -75,7 +75,7 @@ func (l *Ledger) fold() {
 	owed := u.unfolded
 	u.folding = true
 	l.runAndAdvance(func() error {
-		l.tree.Fold()
+		l.outline.Fold()
 		return nil
 	}, func(error) bool {
 		u.folding = false
@@ -87,7 +87,7 @@ func (l *Ledger) fold() {
 
 func (l *Ledger) flush() {
 	u, span, placement := &l.upkeep, l.Span(), l.Placement()
-	all, owed := u.flushAll, u.unflushed
+	all, owed, wasDurable := u.flushAll, u.unflushed, u.durable.Header.Round
 	write := l.store.Maintain
 	if all {
 		write = l.store.Flush
@@ -98,6 +98,7 @@ func (l *Ledger) flush() {
 	u.flushing = true
 	var durable chain.Round
 	l.runAndAdvance(func() (err error) {
+		l.noteOutlineError(l.outline.Write(wasDurable))
 		if err := write(); err != nil {
 			return err
 		}

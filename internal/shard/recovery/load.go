@@ -56,7 +56,7 @@ func (r *Loader) plan() {
 		case skipTo > durable.Header.Round:
 			r.copyEarlier(skipTo)
 		case whole && r.canResume(durable):
-			r.load(durable)
+			r.load(durable, ledger.OwnDisk)
 		case peerLacks != 0 && peerLacks <= r.cfg.Rounds.Number():
 			r.copyEarlier(peerLacks - 1)
 		default:
@@ -138,7 +138,7 @@ func (r *Loader) copy(round chain.Round) {
 		wants := append(lacking(l, span, round.Header.Round), ceded...)
 		r.env.Log.Info("copying leaves from peers", "round", round.Header.Round, "subtrees", len(wants))
 		r.target.Source.Fetch(span, wants, r.then(func() {
-			l.Run(func() error { return l.DropStale(span, placement) }, r.then(func() { r.load(round) }))
+			l.Run(func() error { return l.DropStale(span, placement) }, r.then(func() { r.load(round, ledger.Copied) }))
 		}))
 	})
 }
@@ -154,9 +154,9 @@ func lacking(l *ledger.Ledger, span ledger.Span, round uint64) (wants []*fetch.W
 	return wants
 }
 
-func (r *Loader) load(round chain.Round) {
+func (r *Loader) load(round chain.Round, origin ledger.Origin) {
 	l, start := r.target.Ledger, r.env.Elapsed()
-	l.Load(round, func(snapshot *tree.Snapshot) {
+	l.Load(round, origin, func(snapshot *tree.Snapshot) {
 		if !r.canResume(round) {
 			r.Reload("the log moved on while the tree was loading")
 			return

@@ -54,7 +54,8 @@ func MappedBytes() int64 { return mappedBytes.Load() }
 func (b *base) account() {
 	size, was := int64(len(b.arena)), b.offHeap
 	b.size.Store(size)
-	if b.offHeap = 0; b.mapped {
+	b.offHeap = 0
+	if b.mapped {
 		b.offHeap = size
 	}
 	mappedBytes.Add(b.offHeap - was)
@@ -86,16 +87,10 @@ func (c *contents) merge(old ref, from arena, changed ref) ref {
 	}
 	if !changed.isNode() {
 		count := from.count(changed)
-		if old == absent || len(c.arena.record(old)) != bucketSize(count) {
-			moved := c.move(old, bucketSize(count), bucketKind)
-			if changed.isTail() {
-				copy(c.arena[moved.offset():], c.arena.record(old))
-			}
-			old = moved
-		}
-		*c.arena.hash(old) = *from.hash(changed)
-		c.arena.setTags(old, count, from.tags(changed))
-		return old
+		bucket := c.refit(old, count, changed.isTail())
+		*c.arena.hash(bucket) = *from.hash(changed)
+		c.arena.setTags(bucket, count, from.tags(changed))
+		return bucket
 	}
 	left, right := absent, absent
 	if old.isNode() {
@@ -108,6 +103,19 @@ func (c *contents) merge(old ref, from arena, changed ref) ref {
 	right = c.merge(right, from, from.child(changed, 1))
 	c.arena.setChildren(old, left, right)
 	return old
+}
+
+// refit returns a record of the size for count tags, in place of a bucket's old
+// one, if any. Room has been reserved.
+func (c *contents) refit(old ref, count int, keepTags bool) ref {
+	if old != absent && len(c.arena.record(old)) == bucketSize(count) {
+		return old
+	}
+	moved := c.move(old, bucketSize(count), bucketKind)
+	if keepTags {
+		copy(c.arena[moved.offset():], c.arena.record(old))
+	}
+	return moved
 }
 
 // move gives up a bucket's record, if any, for a new record at the end.
@@ -148,6 +156,9 @@ func (c *contents) compact() {
 }
 
 func (p *packer) copy(from arena, r ref) ref {
+	if r == absent { // in a subtree that is still being patched
+		return absent
+	}
 	copied := makeRef(len(p.arena), r&kindMask)
 	p.arena = append(p.arena, from.record(r)...)
 	if r.isNode() {

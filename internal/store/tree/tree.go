@@ -126,7 +126,10 @@ func (t *Tree) Certify(o *Overlay, roots *proof.Roots) (*Snapshot, error) {
 
 // Fold merges the certified rounds into the base. Run it as a job after Certify:
 // until then they take memory and slow every walk.
-func (t *Tree) Fold() {
+func (t *Tree) Fold() { t.FoldEach(func(uint64, func() []byte) {}) }
+
+// FoldEach is Fold, and calls before ahead of each round. That may ask for the round's patches.
+func (t *Tree) FoldEach(before func(round uint64, patches func() []byte)) {
 	t.foldMu.Lock()
 	defer t.foldMu.Unlock()
 	t.mu.Lock()
@@ -134,6 +137,7 @@ func (t *Tree) Fold() {
 	t.pending = nil
 	t.mu.Unlock()
 	for _, r := range rounds {
+		before(r.number, r.patches)
 		for i, c := range r.changes {
 			if c != nil {
 				t.bases[i].fold(c, i)
