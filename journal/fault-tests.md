@@ -65,6 +65,14 @@ We built the program with eleven of the bugs in `test/planted`, and ran the one 
 | Failed log sync ignored | **Missed at first.** Every sync failed, so another file's stopped the node. Only one fails now |
 | Conflict called success | **Missed by the harness**, as the Go client reads the outcome from the proof. `TestABadCallGetsAClearErrorAndIsNeverLogged` now checks the gateway's word, and catches it |
 
+## Sick machines
+
+The harness passed c481835, which a slow disk or link made refuse and expire spends on real machines. It asked only that *some* spend be certified during a fault, and counted no refusals. The theme `--sick` counts them, by the seconds of each scenario, from bench's report.
+
+- **Links.** `tc` needs root and Linux, and a proxy between nodes needs a second roster. So the controls wrap the process's own connections, beneath TLS. They cannot lose packets; that is left to real machines.
+- **A wrong guess.** I expected counts to be enough. Played once at 300 spends a second on the old flow control, only 3 of the 38 scenarios lost spends: a gateway's narrow link (577 of 6,305 unknown), a leader's far link (254 of 6,351 refused) and the sequencer's flapping narrow link (315 of 6,877 refused). A leader whose syncs took 1.8 s lost none, and kept the lead.
+- **No limit on waits.** One would catch that, and fail on any busy test machine. The scenario asks instead that such a replica no longer leads at the end, which the old flow control failed.
+
 ## Runs
 
 | Commit | Run | Result |
