@@ -96,8 +96,11 @@ func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *cl
 	}
 	if cmd.Flags().Changed("from") {
 		o.From, err = c.Round(cmd.Context(), f.span.from)
-	} else if o.From, err = c.Latest(cmd.Context()); err == nil && o.From.Round > o.To {
-		err = usagef("round %d is past: give --from too", o.To)
+	} else {
+		o.From, err = c.Latest(cmd.Context())
+		if err == nil && o.From.Round > o.To {
+			err = usagef("round %d is past: give --from too", o.To)
+		}
 	}
 	if err != nil {
 		return err

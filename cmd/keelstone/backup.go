@@ -67,7 +67,8 @@ func takeBackup(cmd *cobra.Command, f *config.Folder, out string, o backup.Optio
 	} else {
 		err = backup.CreateFile(out, write)
 	}
-	if bar.clear(); err != nil {
+	bar.clear()
+	if err != nil {
 		return err
 	}
 	if err := backup.Stamp(f, taken); err != nil {

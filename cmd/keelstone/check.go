@@ -70,7 +70,8 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 	}
 	bar := newProgress(cmd)
 	r, err := inspect.Folder(cmd.Context(), f, bar.step)
-	if bar.clear(); pidfile.Held(f.Path(config.PIDFile)) {
+	bar.clear()
+	if pidfile.Held(f.Path(config.PIDFile)) {
 		return running
 	} else if err != nil {
 		return errors.Join(err, r.Err())

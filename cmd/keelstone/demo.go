@@ -70,7 +70,8 @@ func (d *demo) run(dir string) (err error) {
 	}
 	defer func() { err = errors.Join(err, nodes.Stop()) }()
 	d.network = operator.Network
-	if d.client, err = client.New(d.network, client.Options{}); err != nil {
+	d.client, err = client.New(d.network, client.Options{})
+	if err != nil {
 		return err
 	}
 	defer d.client.Close()

@@ -74,7 +74,8 @@ func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error)
 		return nil, err
 	}
 	if f.keysFile != "" {
-		if f.Committee, err = parseFile(f.keysFile, setup.ParseCommittee); err != nil {
+		f.Committee, err = parseFile(f.keysFile, setup.ParseCommittee)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -89,7 +90,8 @@ func parseFile[T any](path string, parse func(string) (T, error)) (parsed T, err
 	if err != nil {
 		return parsed, err
 	}
-	if parsed, err = parse(string(text)); err != nil {
+	parsed, err = parse(string(text))
+	if err != nil {
 		return parsed, fmt.Errorf("%s: %w", path, err)
 	}
 	return parsed, nil

@@ -58,7 +58,8 @@ func (f *operatorFlags) run(cmd *cobra.Command, work func(context.Context, *oper
 			warn(cmd, "%s", risk)
 		}
 	}
-	if err = errors.Join(err, o.Close()); err != nil {
+	err = errors.Join(err, o.Close())
+	if err != nil {
 		return err
 	}
 	return emit(cmd, result, text)

@@ -68,9 +68,10 @@ func scrapeTargets(f *config.Folder, only string) (groups []targetGroup) {
 		host, port, _ := net.SplitHostPort(n.Admin)
 		address := n.Admin
 		if only != "" {
-			if address = net.JoinHostPort("127.0.0.1", port); host != only {
+			if host != only {
 				continue
 			}
+			address = net.JoinHostPort("127.0.0.1", port)
 		}
 		labels := map[string]string{"network": f.Network.ID.String()[:8], "node": n.Name, "role": n.Role.String(), "instance": n.Admin}
 		if n.Role == roster.Aggregator {

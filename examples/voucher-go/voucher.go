@@ -56,7 +56,8 @@ func (v Voucher) Check(verifier *proof.Verifier, issuer proof.PublicKey) (Holdin
 		if found.Answer.ID != holding.ID() || !found.Answer.Spent {
 			return Holding{}, fmt.Errorf("transfer %d does not spend its holder's state", i)
 		}
-		if holding = holding.next(t.To); found.Answer.Payload != holding.Source {
+		holding = holding.next(t.To)
+		if found.Answer.Payload != holding.Source {
 			return Holding{}, fmt.Errorf("transfer %d went to someone else", i)
 		}
 	}

@@ -46,7 +46,8 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 				limit = want - limitStep/2
 				debug.SetMemoryLimit(max(limit, minHeap))
 			}
-			if strained.Store(live > limit*7/8); strained.Load() {
+			strained.Store(live > limit*7/8)
+			if strained.Load() {
 				runtime.GC() // an idle heap is never collected, and would look full for ever
 			}
 		}

@@ -67,13 +67,15 @@ type node struct {
 // nil, or until it fails. The process must then exit, as jobs may still be running.
 func Run(ctx context.Context, dir string, o Options) (err error) {
 	n := new(node)
-	if n.folder, err = config.Load(dir); err != nil {
+	n.folder, err = config.Load(dir)
+	if err != nil {
 		return err
 	}
 	if n.folder.Self().Role == roster.Operator {
 		return fmt.Errorf("%s holds the network operator's keys, and is not a node", dir)
 	}
-	if n.settings, err = n.folder.Effective(o.Settings); err != nil {
+	n.settings, err = n.folder.Effective(o.Settings)
+	if err != nil {
 		return err
 	}
 	pid, err := occupy(n.folder)
@@ -83,7 +85,8 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 	defer func() { err = errors.Join(err, pid.Release()) }()
 	n.log = openLog(n.folder, n.settings.LogLevel, o.Console)
 	n.log.Info("starting", "version", release.Version(), "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
-	if err = n.runCapped(ctx); err != nil {
+	err = n.runCapped(ctx)
+	if err != nil {
 		n.log.Error("stopped", "error", err)
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
@@ -123,7 +126,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	n.fail = fail
 	defer fail(nil)
 	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
-	if n.rosters, err = newRosters(n); err != nil {
+	n.rosters, err = newRosters(n)
+	if err != nil {
 		return err
 	}
 	shareCores(n.folder.Self(), n.rosters.current())

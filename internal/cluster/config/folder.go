@@ -105,7 +105,8 @@ func Load(dir string) (*Folder, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if f.Network, err = proof.LoadNetwork(f.Path(NetworkFile)); err != nil {
+	f.Network, err = proof.LoadNetwork(f.Path(NetworkFile))
+	if err != nil {
 		return nil, err
 	}
 	if err := errors.Join(f.loadGenesis(), f.loadRoster()); err != nil {
@@ -146,10 +147,12 @@ func (f *Folder) loadRoster() error {
 }
 
 func (f *Folder) readRoster(path string) (r *roster.Roster, signed []byte, err error) {
-	if signed, err = os.ReadFile(path); err != nil {
+	signed, err = os.ReadFile(path)
+	if err != nil {
 		return nil, nil, err
 	}
-	if r, err = f.OpenRoster(signed); err != nil {
+	r, err = f.OpenRoster(signed)
+	if err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if _, ok := r.Node(f.Name); !ok {

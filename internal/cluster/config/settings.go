@@ -117,7 +117,8 @@ func (s *Size) UnmarshalText(text []byte) error {
 		scale, number = math.Pow(base, float64(1+strings.IndexByte(sizePrefixes, number[at]))), number[:at]
 	}
 	n, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
-	if n *= scale; err != nil || !(n >= 0 && n < 1<<53) {
+	n *= scale
+	if err != nil || !(n >= 0 && n < 1<<53) {
 		return fmt.Errorf("%q is not a size such as 2GiB or 512MiB", text)
 	}
 	*s = Size(n)

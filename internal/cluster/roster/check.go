@@ -94,7 +94,9 @@ func (r *Roster) checkSplits() error {
 	shards := r.Shards()
 	for i, s := range r.Splits {
 		again := slices.ContainsFunc(r.Splits[:i], func(o Split) bool { return o.Shard == s.Shard })
-		if again || s.First == 0 || s.Shard <= s.Parent || !slices.Contains(shards, s.Parent) || !slices.Contains(shards, s.Shard) {
+		listed := slices.Contains(shards, s.Parent) && slices.Contains(shards, s.Shard)
+		possible := s.First > 0 && s.Shard > s.Parent
+		if again || !listed || !possible {
 			return fmt.Errorf("roster has an impossible split of shard %d into shard %d at subtree %d", s.Parent, s.Shard, s.First)
 		}
 	}

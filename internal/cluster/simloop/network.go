@@ -61,7 +61,8 @@ func (w *World) send(from *life, to string, m any) {
 	for _, n := range w.nodes {
 		self := n == from.node
 		// What a twin sends to its own name stays within its process.
-		if n.Name != to || !n.Up() || to == from.node.Name && !self || w.cut[[2]string{from.node.Name, to}] {
+		twin := to == from.node.Name && !self
+		if n.Name != to || twin || !w.reaches(from.node, n) {
 			continue
 		}
 		p := Packet{From: from.node, To: n, Message: m}
@@ -115,7 +116,7 @@ func (w *World) disconnect(dying *life) {
 			_, in := w.lanes[laneKey{to, from, lane}]
 			talked = talked || out || in
 		}
-		if !talked || to.Name == from.Name || !to.Up() || w.cut[[2]string{from.Name, to.Name}] {
+		if !talked || to.Name == from.Name || !w.reaches(from, to) {
 			continue
 		}
 		to.life.After(w.Draw(w.Latency), func() {
@@ -126,11 +127,16 @@ func (w *World) disconnect(dying *life) {
 	}
 }
 
+func (w *World) reaches(from, to *Node) bool { return to.Up() && !w.cut[[2]string{from.Name, to.Name}] }
+
 // authenticate is mutual TLS: each end must hold the key in the other's roster.
 func authenticate(from *life, to *Node) (roster.Node, bool) {
 	sender, known := to.roster().Node(from.node.Name)
 	receiver, _ := from.node.roster().Node(to.Name)
-	return sender, known && (to == from.node || sender.Key.Equal(from.key) && receiver.Key.Equal(to.life.key))
+	if !known || to == from.node {
+		return sender, known
+	}
+	return sender, sender.Key.Equal(from.key) && receiver.Key.Equal(to.life.key)
 }
 
 func encode(m any) (head, bulk []byte) {

@@ -105,7 +105,8 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 		}
 		return nil
 	}))
-	if err = c.writeByte(byte(lane)); err == nil {
+	err = c.writeByte(byte(lane))
+	if err == nil {
 		_, err = c.readByte()
 	}
 	if err != nil {
@@ -133,7 +134,8 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	c := &conn{socket: newSocket(raw)}
 	config := t.tlsConfig(func(key ed25519.PublicKey) error {
 		var known bool
-		if c.peer, known = t.config.Roster().ByKey(key); !known {
+		c.peer, known = t.config.Roster().ByKey(key)
+		if !known {
 			return errors.New("its key is not in the roster")
 		}
 		return nil

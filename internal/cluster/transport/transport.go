@@ -239,8 +239,10 @@ func (t *Transport) complain(topic, message string, attributes ...any) {
 // given direction: link.out and link.in for every peer, link.out.NAME and
 // link.in.NAME for one.
 func (t *Transport) cutOff(direction, peer string) bool {
-	return fault.Enabled && peer != t.config.Name &&
-		(fault.Active("link."+direction) || fault.Active("link."+direction+"."+peer))
+	if !fault.Enabled || peer == t.config.Name {
+		return false
+	}
+	return fault.Active("link."+direction) || fault.Active("link."+direction+"."+peer)
 }
 
 // deliver hands m to the receiver, and calls handled once it has been taken.

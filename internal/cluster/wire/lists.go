@@ -43,11 +43,13 @@ func shortLists(data []byte) bool {
 		for _, b := range data[1 : 1+width] {
 			argument = argument<<8 | uint64(b)
 		}
-		switch data = data[1+width:]; major {
+		data = data[1+width:]
+		switch major {
 		case byteString, textString:
 			data = data[min(argument, uint64(len(data))):]
 		case array:
-			if items += argument; argument > maxListItems || items > maxMessageItems {
+			items += argument
+			if argument > maxListItems || items > maxMessageItems {
 				return false
 			}
 		}

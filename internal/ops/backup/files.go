@@ -32,8 +32,10 @@ var (
 // neither taken nor restored, since it may have been withdrawn, but a backup by
 // an earlier release holds its file.
 func allowed(name string) bool {
-	return slices.Contains(keyFiles, name) || slices.Contains(settingFiles, name) || name == config.ApprovedFile ||
-		fs.ValidPath(name) && strings.HasPrefix(name, config.DataDir+"/") && !strings.ContainsRune(name, 0)
+	if slices.Contains(keyFiles, name) || slices.Contains(settingFiles, name) || name == config.ApprovedFile {
+		return true
+	}
+	return fs.ValidPath(name) && strings.HasPrefix(name, config.DataDir+"/") && !strings.ContainsRune(name, 0)
 }
 
 // present returns those of names that are in the folder.

@@ -172,7 +172,8 @@ func (r *reader) advance() error {
 	if err != nil {
 		return r.damaged("a record fails its checksum")
 	}
-	if r.kind, r.body = payload[0], payload[1:]; r.kind != kindEnd {
+	r.kind, r.body = payload[0], payload[1:]
+	if r.kind != kindEnd {
 		return nil
 	}
 	if !bytes.Equal(r.body, r.sum.Sum(nil)) {

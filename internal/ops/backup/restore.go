@@ -66,7 +66,8 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, err
 	}
 	result.Leaves = found.Leaves
-	if result.SetAside, err = p.install(); err != nil {
+	result.SetAside, err = p.install()
+	if err != nil {
 		return result, err
 	}
 	if err := vouch.MarkHasRun(disk.OS(dir)); err != nil {
@@ -92,7 +93,8 @@ type place struct {
 func (p *place) survey(m Manifest, replace bool) (err error) {
 	p.data = filepath.Join(p.dir, config.DataDir)
 	if config.Exists(p.data) {
-		if p.data, err = filepath.EvalSymlinks(p.data); err != nil {
+		p.data, err = filepath.EvalSymlinks(p.data)
+		if err != nil {
 			return err
 		}
 	}
@@ -109,7 +111,8 @@ func (p *place) survey(m Manifest, replace bool) (err error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if p.taken = len(stored) > 0; p.taken && !replace {
+	p.taken = len(stored) > 0
+	if p.taken && !replace {
 		return fmt.Errorf("%s is not empty, and may be newer than the backup: --replace sets it aside", p.data)
 	}
 	return os.RemoveAll(p.staging) // of a restore that was killed
@@ -123,11 +126,12 @@ func (p *place) surveyNode(m Manifest) error {
 	p.own = f.Name == m.Node && f.PublicKey == m.PublicKey
 	of, _ := roster.ParseName(m.Node)
 	self := f.Self()
+	sameShard := of.Role == roster.Aggregator && self.Role == of.Role && self.Shard == of.Shard
 	switch {
 	case f.Network.ID != m.Network:
 		return fmt.Errorf("the backup is of network %s, and %s is of network %s", m.Network, p.dir, f.Network.ID)
 	case p.own:
-	case m.Running && of.Role == roster.Aggregator && self.Role == of.Role && self.Shard == of.Shard:
+	case m.Running && sameShard:
 		// It holds only what is certified, which is the same for every replica of the shard.
 	case f.Name == m.Node:
 		return fmt.Errorf("the backup is of an earlier %s, which had another key", m.Node)

@@ -95,7 +95,8 @@ func (t *taker) copySubtree(source feed.Source, subtree uint8, root proof.Hash) 
 		}
 		return nil
 	})
-	if t.Leaves += leaves; err != nil {
+	t.Leaves += leaves
+	if err != nil {
 		return fmt.Errorf("subtree %d at round %d: %w", subtree, t.Round, err)
 	}
 	return nil
@@ -108,7 +109,8 @@ func (t *taker) runningCertifier() error {
 	var contents [][]byte
 	var err error
 	for range maxGlimpses {
-		if names, contents, err = t.glimpse(); err == nil || t.ctx.Err() != nil {
+		names, contents, err = t.glimpse()
+		if err == nil || t.ctx.Err() != nil {
 			break
 		}
 		time.Sleep(10 * time.Millisecond)
@@ -125,7 +127,8 @@ func (t *taker) runningCertifier() error {
 }
 
 func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
-	if names, err = dataFiles(t.folder); err != nil {
+	names, err = dataFiles(t.folder)
+	if err != nil {
 		return nil, nil, err
 	}
 	copied := disk.NewMem()

@@ -98,7 +98,8 @@ func unpackFile(ctx context.Context, r *reader, files disk.FS) error {
 }
 
 func unpackLeaves(ctx context.Context, r *reader, files disk.FS) (err error) {
-	if files, err = disk.Sub(files, path.Join(config.DataDir, ledger.Dir)); err != nil {
+	files, err = disk.Sub(files, path.Join(config.DataDir, ledger.Dir))
+	if err != nil {
 		return err
 	}
 	if len(r.body) != 2 || r.body[0] > r.body[1] {

@@ -93,7 +93,8 @@ func (o *Operator) commit(d *draft) (err error) {
 	}
 	folder := d.site.Operator
 	folder.Roster = d.roster
-	if folder.SignedRoster, err = d.roster.Sign(o.Network.ID, o.key); err != nil {
+	folder.SignedRoster, err = d.roster.Sign(o.Network.ID, o.key)
+	if err != nil {
 		return err
 	}
 	if err := o.forget(); err != nil {

@@ -50,10 +50,12 @@ func Open(root string) (*Operator, error) {
 	}
 	o := &Operator{root: root, Say: func(string) {}, Waiting: func(string) {}}
 	var err error
-	if o.lock, err = pidfile.Acquire(filepath.Join(dir, config.PIDFile)); err != nil {
+	o.lock, err = pidfile.Acquire(filepath.Join(dir, config.PIDFile))
+	if err != nil {
 		return nil, fmt.Errorf("another change to this network: %w", err)
 	}
-	if o.Folder, err = config.Load(dir); err == nil {
+	o.Folder, err = config.Load(dir)
+	if err == nil {
 		o.key, err = o.Key()
 	}
 	if err == nil {
@@ -115,7 +117,11 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 			return o.Survey(ctx)
 		}
 		l := reply.Latest
-		if l != nil && l.Round.Header.Round > s.Latest.Header.Round && o.verifier.Learn(l.Handovers...) == nil && l.Round.Verify(o.verifier) == nil {
+		if l == nil || l.Round.Header.Round <= s.Latest.Header.Round {
+			continue
+		}
+		err := o.verifier.Learn(l.Handovers...)
+		if err == nil && l.Round.Verify(o.verifier) == nil {
 			s.Latest = l.Round.Block
 		}
 	}

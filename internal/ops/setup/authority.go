@@ -100,7 +100,8 @@ func CertifiedNames(gatewayDir string) []string {
 
 // issue certifies a new key. The zero authority lets that key certify itself.
 func (a authority) issue(template *x509.Certificate, life time.Duration) (cert []byte, key *ecdsa.PrivateKey, err error) {
-	if key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader); err != nil {
+	key, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
 		return nil, nil, err
 	}
 	if a.cert == nil {

@@ -150,7 +150,8 @@ func Init(ctx context.Context, o Options) (*config.Folder, error) {
 		return nil, err
 	}
 	b := &builder{Options: o.withDefaults(), scratch: scratch}
-	if err = errors.Join(b.build(ctx), os.RemoveAll(scratch)); err != nil {
+	err = errors.Join(b.build(ctx), os.RemoveAll(scratch))
+	if err != nil {
 		if created {
 			_ = os.Remove(o.Dir) // only if it is empty
 		}

@@ -72,7 +72,8 @@ func (s *Supervisor) start(dir string) *child {
 }
 
 func (s *Supervisor) prepare(c *child, dir string) (err error) {
-	if c.folder, err = config.Load(dir); err != nil {
+	c.folder, err = config.Load(dir)
+	if err != nil {
 		return err
 	}
 	if _, err := c.folder.Key(); err != nil {
@@ -82,7 +83,8 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 		return err
 	}
 	settings, err := c.folder.Effective(config.Settings{})
-	if c.capped = settings.MemoryCap > 0; err == nil && c.capped {
+	c.capped = settings.MemoryCap > 0
+	if err == nil && c.capped {
 		_, _ = cgroup.Own() // before there are children in our own group; the child reports any failure
 	}
 	return err
@@ -91,7 +93,8 @@ func (s *Supervisor) prepare(c *child, dir string) (err error) {
 func (s *Supervisor) launch(c *child) (err error) {
 	c.cmd = exec.Command(s.Program, "node", c.folder.Dir, "--"+SupervisedFlag)
 	c.cmd.Stderr = &c.stderr
-	if c.stdin, err = c.cmd.StdinPipe(); err != nil {
+	c.stdin, err = c.cmd.StdinPipe()
+	if err != nil {
 		return err
 	}
 	return c.cmd.Start()

@@ -80,7 +80,8 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 		return nil, fmt.Errorf("%s holds no node folders; if it was made with --hosts, run each machine's folder on that machine", o.Dir)
 	}
 	s := &Supervisor{Options: o, seen: map[string]identity{}}
-	if s.lock, err = pidfile.Acquire(filepath.Join(o.Dir, lockFile)); err != nil {
+	s.lock, err = pidfile.Acquire(filepath.Join(o.Dir, lockFile))
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", o.Dir, err)
 	}
 	s.stopping, s.stop = context.WithCancel(ctx)
@@ -101,7 +102,10 @@ func (s *Supervisor) scan() {
 		var c config.Config
 		err := config.ReadJSON(filepath.Join(dir, config.ConfigFile), &c)
 		now := identity{c.PublicKey, config.Exists(filepath.Join(dir, config.KeyFile))}
-		if was, seen := s.seen[dir]; seen && (err != nil || was.key == now.key && (was.hasKey || !now.hasKey)) {
+		was, seen := s.seen[dir]
+		keyArrived := now.hasKey && !was.hasKey
+		changed := err == nil && (was.key != now.key || keyArrived)
+		if seen && !changed {
 			continue
 		}
 		s.seen[dir] = now

@@ -113,7 +113,8 @@ func (g Generated) Leaf(i uint64) (leaf proof.Leaf) {
 	gen, n := g.generator(), node{count: g.Leaves}
 	for n.count > 1 || n.depth < subtreeDepth {
 		left, right := gen.split(n)
-		if n = left; i >= right.first {
+		n = left
+		if i >= right.first {
 			n = right
 		}
 	}
@@ -132,7 +133,8 @@ func (g Generated) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 	gen, n := g.generator(), node{count: g.Leaves}
 	for n.count > 0 && n.depth < subtreeDepth {
 		left, right := gen.split(n)
-		if n = left; subtree>>(subtreeDepth-n.depth)&1 == 1 {
+		n = left
+		if subtree>>(subtreeDepth-n.depth)&1 == 1 {
 			n = right
 		}
 	}

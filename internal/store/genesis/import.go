@@ -102,7 +102,8 @@ func (p *progressReader) Read(buf []byte) (int, error) {
 		return 0, err
 	}
 	n, err := p.from.Read(buf)
-	if p.read += int64(n); p.report != nil {
+	p.read += int64(n)
+	if p.report != nil {
 		p.report(p.read, p.total)
 	}
 	return n, err

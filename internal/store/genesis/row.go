@@ -100,7 +100,8 @@ const checkedOwners = 1000
 func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 	var hashes [fieldCount]proof.Hash
 	for f := range fieldCount {
-		if !c.has(f) || (f == ownerField || f == sourceField) && !c.derivesID() {
+		partOfID := f == ownerField || f == sourceField
+		if !c.has(f) || partOfID && !c.derivesID() {
 			continue
 		}
 		hash, err := parseHash(values[c[f][0]])
@@ -133,7 +134,7 @@ func isKey(key proof.PublicKey) bool {
 // ="00ab" and '00ab.
 func trim(value string) string {
 	return strings.TrimFunc(value, func(r rune) bool {
-		return unicode.IsSpace(r) || r == '"' || r == '\'' || r == '=' || r == '\ufeff' || r == '\u200b'
+		return unicode.IsSpace(r) || strings.ContainsRune("\"'=\ufeff\u200b", r)
 	})
 }
 

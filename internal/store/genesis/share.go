@@ -63,7 +63,8 @@ func (s *Share) damaged() error {
 // readRecord reads a record whose payload must have the given size.
 func (s *Share) readRecord(offset int64, size int) ([]byte, error) {
 	payload, err := disk.ReadRecordAt(s.file, offset, size)
-	if errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) || err == nil && len(payload) != size {
+	tooShort := err == nil && len(payload) != size
+	if tooShort || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) {
 		return nil, s.damaged()
 	}
 	return payload, err

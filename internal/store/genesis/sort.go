@@ -39,7 +39,8 @@ func compareRows(a, b *row) int {
 }
 
 func (s *sorter) add(r row) error {
-	if s.rows = append(s.rows, r); len(s.rows) < s.limit {
+	s.rows = append(s.rows, r)
+	if len(s.rows) < s.limit {
 		return nil
 	}
 	return s.spillRows()
@@ -51,7 +52,8 @@ func (s *sorter) sort() {
 
 func (s *sorter) spillRows() (err error) {
 	if s.spill == nil {
-		if s.spill, err = os.CreateTemp(s.dir, "import-*"+disk.TempSuffix); err != nil {
+		s.spill, err = os.CreateTemp(s.dir, "import-*"+disk.TempSuffix)
+		if err != nil {
 			return err
 		}
 		// With no name, it is gone however the process ends.
@@ -138,7 +140,8 @@ func (r *spilledRun) advance(file io.ReaderAt) (more bool, err error) {
 		if r.offset == r.end {
 			return false, nil
 		}
-		if r.unread, err = disk.ReadRecordAt(file, r.offset, recordRows*rowSize); err != nil {
+		r.unread, err = disk.ReadRecordAt(file, r.offset, recordRows*rowSize)
+		if err != nil {
 			return false, fmt.Errorf("reading back sorted rows: %w", err)
 		}
 		r.offset += int64(disk.RecordHeader + len(r.unread))

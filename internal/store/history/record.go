@@ -89,7 +89,10 @@ func parseRecord(b []byte) (record, error) {
 	}
 	checkpoint, checkpointErr := proof.ParseCheckpoint(b[21 : 21+checkpointSize])
 	cut, cutErr := proof.ParseCut(b[recordHead : recordHead+cutSize])
-	if checkpointErr != nil || cutErr != nil || rec.roots > checkpoint.Round || rec.handover >= checkpoint.Round {
+	if checkpointErr != nil || cutErr != nil {
+		return record{}, errLayout
+	}
+	if rec.roots > checkpoint.Round || rec.handover >= checkpoint.Round {
 		return record{}, errLayout
 	}
 	rec.Header, rec.Certificate, rec.Cut = checkpoint.Header, checkpoint.Certificate, cut

@@ -22,13 +22,16 @@ const (
 func Open(files disk.FS, genesis chain.Block) (*Store, error) {
 	s := &Store{genesis: chain.Round{Block: genesis}}
 	var err error
-	if s.rounds, err = openOrCreate(files, roundsFile); err != nil {
+	s.rounds, err = openOrCreate(files, roundsFile)
+	if err != nil {
 		return nil, fmt.Errorf("history: %w", err)
 	}
-	if s.index, err = openOrCreate(files, indexFile); err != nil {
+	s.index, err = openOrCreate(files, indexFile)
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("history: %w", err), s.rounds.Close())
 	}
-	if err = files.SyncDir("."); err == nil {
+	err = files.SyncDir(".")
+	if err == nil {
 		err = s.load(math.MaxUint64)
 	}
 	if err != nil {
@@ -129,7 +132,8 @@ func (s *Store) scan(limit uint64) (*view, error) {
 		}
 		v.advance(rec, end)
 	}
-	if v.latest, err = s.get(v, v.latest.Header.Round); err != nil {
+	v.latest, err = s.get(v, v.latest.Header.Round)
+	if err != nil {
 		return nil, err
 	}
 	v.handovers, err = s.readHandovers(v)
@@ -171,7 +175,8 @@ func (s *Store) readHandovers(v *view) ([]proof.Handover, error) {
 			handovers = append(handovers, handover)
 		}
 		var err error
-		if rec, err = s.read(v, rec.handover); err != nil {
+		rec, err = s.read(v, rec.handover)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -93,7 +93,8 @@ func (s *Store) reopenManifest(capacity int) (err error) {
 
 func (s *Store) closeManifest() error {
 	cell := s.manifest
-	if s.manifest = nil; cell == nil {
+	s.manifest = nil
+	if cell == nil {
 		return nil
 	}
 	return cell.Close()

@@ -164,7 +164,8 @@ type staged struct {
 // overlapping visits the runs that may have leaves for p, with their selection.
 func (st *staged) overlapping(p *partition, visit func(*run, selection)) {
 	for _, q := range partitionsOf(st.pieces, st.last, st.round) {
-		if q.base != nil && q.first <= p.last && p.first <= q.last && q.base.maxRound > p.round {
+		overlaps := q.first <= p.last && p.first <= q.last
+		if overlaps && q.base != nil && q.base.maxRound > p.round {
 			visit(q.base, selectPrefixes(p.first, p.last, p.round+1, st.round))
 		}
 	}

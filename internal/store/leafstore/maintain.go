@@ -67,7 +67,8 @@ func (s *Store) step(inserted int, paid float64) error {
 func (s *Store) carryOut(tasks []task) error {
 	errs := make([]error, len(tasks))
 	err := inParallel(s.options.Workers, len(tasks), func(i int) error {
-		if errs[i] = tasks[i].do(s); errors.Is(errs[i], disk.ErrCorrupt) {
+		errs[i] = tasks[i].do(s)
+		if errors.Is(errs[i], disk.ErrCorrupt) {
 			return nil
 		}
 		return errs[i]

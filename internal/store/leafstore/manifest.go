@@ -107,7 +107,8 @@ func (m *manifestParser) require(ok bool) {
 }
 
 func (m *manifestParser) skip(n int) {
-	if m.require(n > 0); !m.bad {
+	m.require(n > 0)
+	if !m.bad {
 		m.rest = m.rest[n:]
 	}
 }
@@ -120,7 +121,8 @@ func (m *manifestParser) uint() uint64 {
 
 func (m *manifestParser) count(limit int) int {
 	v := m.uint()
-	if m.require(v <= uint64(limit)); m.bad {
+	m.require(v <= uint64(limit))
+	if m.bad {
 		return 0
 	}
 	return int(v)

@@ -82,7 +82,8 @@ func (s *Store) readManifest() (*manifest, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.manifest = cell; len(encoded) == 0 {
+	s.manifest = cell
+	if len(encoded) == 0 {
 		return &manifest{blockPages: s.options.BlockPages}, nil
 	}
 	return parseManifest(encoded)

@@ -92,7 +92,8 @@ func encodePage(page []byte, leaves []proof.Leaf) int {
 // decodePage appends those of a page's leaves that sel selects.
 func decodePage(dst []proof.Leaf, page []byte, sel selection) ([]proof.Leaf, error) {
 	l := pageLayout{int(page[4]), int(page[5]), int(page[6]), binary.BigEndian.Uint64(page[8:])}
-	if l.count == 0 || l.shared > maxShared || l.width > 8 || page[7] != 0 || !l.fits() {
+	inRange := l.count > 0 && l.shared <= maxShared && l.width <= 8
+	if !inRange || page[7] != 0 || !l.fits() {
 		return dst, errBadPage
 	}
 	// Each field is loaded at full width, from its end backwards, and masked.

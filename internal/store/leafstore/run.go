@@ -101,12 +101,14 @@ func (c *cursor) next() (out []proof.Leaf, err error) {
 			if c.page == c.end {
 				break
 			}
-			if c.unread, err = c.space.read(c.extent, c.page, c.end, c.buf); err != nil {
+			c.unread, err = c.space.read(c.extent, c.page, c.end, c.buf)
+			if err != nil {
 				return nil, err
 			}
 			c.page += len(c.unread) / pageSize
 		}
-		if out, err = decodePage(out, c.unread, c.sel); err != nil {
+		out, err = decodePage(out, c.unread, c.sel)
+		if err != nil {
 			return nil, err
 		}
 	}

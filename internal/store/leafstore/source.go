@@ -75,7 +75,8 @@ type input struct {
 
 func (in *input) refill() (err error) {
 	if len(in.unread) == 0 && in.source != nil {
-		if in.unread, err = in.source.next(); len(in.unread) == 0 {
+		in.unread, err = in.source.next()
+		if len(in.unread) == 0 {
 			in.source = nil
 		}
 	}

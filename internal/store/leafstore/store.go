@@ -64,8 +64,11 @@ func (s *Store) Head(subtree uint8) (round uint64, ok bool) {
 // A subtree that has the round already ignores it. One that is not held, or
 // lacks an earlier round, is left as it is and makes the result ErrNotHeld.
 func (s *Store) Append(first, last uint8, round uint64, leaves []proof.Leaf) (err error) {
-	if n := len(leaves); n > 0 && (leaves[0].ID[0] < first || leaves[n-1].ID[0] > last || leaves[0].Round != round) {
-		return fmt.Errorf("the leaves are not those of round %d in subtrees %d to %d", round, first, last)
+	if len(leaves) > 0 {
+		inRange := first <= leaves[0].ID[0] && leaves[len(leaves)-1].ID[0] <= last
+		if !inRange || leaves[0].Round != round {
+			return fmt.Errorf("the leaves are not those of round %d in subtrees %d to %d", round, first, last)
+		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()

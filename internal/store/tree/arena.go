@@ -131,7 +131,8 @@ func (s stack) find(id *proof.Hash, room *tagRoom) found {
 			r = a.child(r, id.Bit(d))
 		}
 		if r != absent {
-			if places, depth = append(places, place{uint32(i), r}), d; !r.isTail() {
+			places, depth = append(places, place{uint32(i), r}), d
+			if !r.isTail() {
 				break
 			}
 		}

@@ -83,7 +83,9 @@ func (p *pager) addScan() error {
 		return fmt.Errorf("scanning subtree %d for an audit: %w", subtree.Start[0], err)
 	}
 	p.scanned += len(leaves)
-	if insert.CheckLeaves(subtree, leaves, 0, p.To) != nil || subtree.Holds(&end) && (len(leaves) < 2 || !insert.Less(&leaves[len(leaves)-1].ID, &end)) {
+	// A scan that stops inside the subtree must have got somewhere.
+	advanced := len(leaves) >= 2 && insert.Less(&leaves[len(leaves)-1].ID, &end)
+	if insert.CheckLeaves(subtree, leaves, 0, p.To) != nil || subtree.Holds(&end) && !advanced {
 		return &DamageError{subtree.Start[0]}
 	}
 	for first := true; !p.done && subtree.Holds(&p.cursor) && len(p.page) < auditPageBytes; first = false {

@@ -54,7 +54,8 @@ func (b *builder) build(subtree uint8) (err error) {
 	b.draft = b.round.changes[subtree]
 	leaves := b.pick(subtree)
 	if len(leaves) > 0 {
-		if leaves, err = b.openBuckets(subtree, leaves); err != nil {
+		leaves, err = b.openBuckets(subtree, leaves)
+		if err != nil {
 			return err
 		}
 	}
@@ -135,7 +136,8 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 
 // survey returns the buckets to open, in ID order.
 func (b *builder) survey(subtree uint8, leaves []proof.Leaf) (opened []*bucket, err error) {
-	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+	b.layers, err = b.lock(b.layers[:0], subtree)
+	if err != nil {
 		return nil, err
 	}
 	defer b.unlock(subtree)
@@ -177,7 +179,8 @@ func (b *builder) dropSpent(opened []*bucket, leaves []proof.Leaf) []proof.Leaf 
 }
 
 func (b *builder) writeWitness(subtree uint8, leaves []proof.Leaf) (err error) {
-	if b.layers, err = b.lock(b.layers[:0], subtree); err != nil {
+	b.layers, err = b.lock(b.layers[:0], subtree)
+	if err != nil {
 		return err
 	}
 	defer b.unlock(subtree)

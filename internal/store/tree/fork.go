@@ -219,7 +219,8 @@ func inParallel(n, workers int, job func(i int) error) error {
 	errs := make([]error, n)
 	work := func() {
 		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			if errs[i] = job(i); errs[i] != nil {
+			errs[i] = job(i)
+			if errs[i] != nil {
 				next.Store(int64(n))
 			}
 		}

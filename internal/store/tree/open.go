@@ -96,7 +96,8 @@ func (v *view) certifiedPart(b *bucket, leaves []proof.Leaf) []proof.Leaf {
 func (v *view) complete(b *bucket, leaves []proof.Leaf) bool {
 	for _, r := range v.rounds {
 		c := r.changes[b.at.Start[0]]
-		if c != nil && len(leaves) < b.count && (len(leaves) == 0 || leaves[len(leaves)-1].Round < r.number) {
+		later := len(leaves) == 0 || leaves[len(leaves)-1].Round < r.number
+		if c != nil && later && len(leaves) < b.count {
 			start, end := c.under(&b.at)
 			leaves = append(leaves, c.leaves[start:end]...)
 		}

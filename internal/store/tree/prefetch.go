@@ -53,7 +53,10 @@ func (s *Snapshot) prefetch(ids []*proof.Hash, proofs bool) {
 	v, layers, paths := s.view(), make(stack, 0, maxPaths+usualLayers), make([]path, 0, maxPaths)
 	for _, id := range ids {
 		// Waiting for one lock while holding another could deadlock.
-		if held[id[0]] = held[id[0]] || s.tree.bases[id[0]].mu.TryRLock(); held[id[0]] && len(layers) < maxPaths {
+		if !held[id[0]] {
+			held[id[0]] = s.tree.bases[id[0]].mu.TryRLock()
+		}
+		if held[id[0]] && len(layers) < maxPaths {
 			if more, ok := v.layers(layers, id[0]); ok {
 				paths, layers = more.appendPaths(paths, len(layers), id), more
 			}

@@ -76,7 +76,9 @@ func (p *patcher) bucket(old ref, count int) ref {
 	given, chain := int(header[0]), proof.Hash(header[1:])
 	tags, kept := p.read(given*proof.TagSize), count-given
 	switch {
-	case p.failed || old.isNode() || kept < 0 || count > proof.MaxCapacity:
+	case p.failed:
+		return old
+	case old.isNode() || kept < 0 || count > proof.MaxCapacity:
 		p.failed = true
 		return old
 	case kept > 0 && old == absent: // a later sweep will give it whole

@@ -76,7 +76,9 @@ func (c *change) search(key uint32) int {
 	const reach = 32
 	guess := int(uint64(key) * uint64(len(c.keys)) >> 32)
 	low, high := max(guess-reach, 0), min(guess+reach, len(c.keys))
-	if low > 0 && c.keys[low-1] >= key || high < len(c.keys) && c.keys[high] < key {
+	before := low > 0 && c.keys[low-1] >= key
+	after := high < len(c.keys) && c.keys[high] < key
+	if before || after {
 		low, high = 0, len(c.keys)
 	}
 	i, _ := slices.BinarySearch(c.keys[low:high], key)

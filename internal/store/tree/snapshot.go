@@ -118,7 +118,8 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, mayRead bool) (out []byte, l
 	tail = tail[:needed]
 	chain, ok := s.recentTail(&b, tail)
 	if !ok {
-		if tail, err = v.open(b, mayRead); err != nil {
+		tail, err = v.open(b, mayRead)
+		if err != nil {
 			return dst, leaf, false, err
 		}
 	}

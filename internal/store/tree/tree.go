@@ -89,7 +89,9 @@ func (t *Tree) Start(round uint64, first, last uint8, roots *proof.Roots) *Snaps
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	s := &Snapshot{tree: t, round: round, first: first, last: last, serial: serials.Add(1), top: newTop(nil, roots)}
-	if old := t.latest.Load(); old != nil && old.round == round && old.first <= first && last <= old.last {
+	old := t.latest.Load()
+	narrows := old != nil && old.first <= first && last <= old.last
+	if narrows && old.round == round {
 		s.rounds = old.rounds
 	}
 	t.cache.clear()

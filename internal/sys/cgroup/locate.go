@@ -45,7 +45,11 @@ func locate(groups, mounts string) (*Parent, error) {
 		if path == "" || len(mount) < 5 || len(system) < 3 {
 			continue
 		}
-		if v2 && system[0] != "cgroup2" || !v2 && (system[0] != "cgroup" || !hasMemory(system[2])) {
+		wanted := system[0] == "cgroup2"
+		if !v2 {
+			wanted = system[0] == "cgroup" && hasMemory(system[2])
+		}
+		if !wanted {
 			continue
 		}
 		// A container's mount may show only a part of the hierarchy.

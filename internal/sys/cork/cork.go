@@ -81,7 +81,8 @@ func (c *Conn) flushLocked() {
 	if c.held == nil {
 		return
 	}
-	if _, c.err = c.Conn.Write(*c.held); c.err != nil {
+	_, c.err = c.Conn.Write(*c.held)
+	if c.err != nil {
 		c.Conn.Close()
 	}
 	*c.held = (*c.held)[:0]

@@ -153,7 +153,8 @@ func (c *Cell) Store(value []byte) error {
 	c.record = appendCellRecord(c.record[:0], c.sequence, value)
 	first := int(c.sequence%cellSlots) * CellCopies
 	for i := first; i < first+CellCopies; i++ {
-		if _, c.failed = c.file.WriteAt(c.record, int64(i*c.copySize)); c.failed != nil {
+		_, c.failed = c.file.WriteAt(c.record, int64(i*c.copySize))
+		if c.failed != nil {
 			return c.failed
 		}
 	}

@@ -38,10 +38,12 @@ func writeWhole(fs FS, name, temp string, write func(File) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(f); err == nil {
+	err = write(f)
+	if err == nil {
 		err = f.Sync()
 	}
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return errors.Join(err, fs.Remove(temp))
 	}
 	if err := fs.Rename(temp, name); err != nil {
@@ -76,7 +78,8 @@ func readFile(fs FS, name string) (data, contents []byte, err error) {
 		return nil, nil, err
 	}
 	contents, err = ReadAll(f)
-	if err = errors.Join(err, f.Close()); err != nil {
+	err = errors.Join(err, f.Close())
+	if err != nil {
 		return nil, nil, err
 	}
 	if data, rest, err := ReadRecord(contents); err == nil && len(rest) == 0 {

@@ -22,7 +22,8 @@ var (
 func fieldTables() (powers [blockSize]byte, logs [256]int) {
 	for i, x := 0, 1; i < blockSize; i++ {
 		powers[i], logs[x] = byte(x), i
-		if x <<= 1; x > 0xff {
+		x <<= 1
+		if x > 0xff {
 			x ^= fieldPolynomial
 		}
 	}
@@ -103,7 +104,8 @@ func correct(block [blockSize]byte) []byte {
 func syndromesOf(block [blockSize]byte) (syndromes [blockParity]byte) {
 	remainder := appendBlock(make([]byte, 0, blockSize), block[:blockData])[blockData:]
 	for i, b := range remainder {
-		if b ^= block[blockData+i]; b != 0 {
+		b ^= block[blockData+i]
+		if b != 0 {
 			for j := range syndromes {
 				syndromes[j] ^= times(b, powers[j*(blockParity-1-i)%blockSize])
 			}
@@ -126,7 +128,8 @@ func locatorOf(syndromes [blockParity]byte) [blockParity + 1]byte {
 		for i := shift; i < len(locator) && miss != 0; i++ {
 			locator[i] ^= times(factor, previous[i-shift])
 		}
-		if shift++; miss != 0 && 2*wrong <= n {
+		shift++
+		if miss != 0 && 2*wrong <= n {
 			previous, wrong, shift, scale = before, n+1-wrong, 1, miss
 		}
 	}

@@ -40,7 +40,8 @@ func readProtected(buf []byte) (payload []byte, ok bool) {
 		if len(buf) < blockSize {
 			return nil, false
 		}
-		if data = append(data, correct([blockSize]byte(buf))...); !bytes.HasPrefix(data, marker) {
+		data = append(data, correct([blockSize]byte(buf))...)
+		if !bytes.HasPrefix(data, marker) {
 			return nil, false
 		}
 		length, _ := payloadLength(data[markerSize:]) // ReadRecord judges it
