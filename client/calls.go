@@ -90,6 +90,10 @@ func (c *Client) call(ctx context.Context, call *singleCall, result *Result) {
 	if call.refusal == Invalid || !c.pursue(ctx, call, result) {
 		*result = call.standing()
 	}
+	c.allowance.earn(1)
+	if !call.lookup {
+		c.unsettled.note(result)
+	}
 }
 
 // pursue tries one gateway after another, and waits each time that all have had
@@ -102,7 +106,20 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 	}
 	r.reason = "cancelled before it was sent"
 	for turn, tries := c.firstTurn(), 1; ctx.Err() == nil; turn, tries = turn+1, tries+1 {
-		if v := c.hedgedTry(ctx, r, turn, call.send, result); v == final || (v == interim && call.returnAccepted) {
+		var v verdict
+		if refusal := c.heldBack(r, c.gateway(turn)); refusal != nil {
+			v = c.judgeRefusal(r, refusal, result)
+		} else {
+			v = c.hedgedTry(ctx, r, turn, call.send, result)
+		}
+		if r.busy && !answered(v, result) {
+			if tries%len(c.gateways) != 0 && r.busyAnswers < maxBusyAnswers {
+				c.move(turn, turn+1)
+				continue
+			}
+			v = c.afterRefusal(r, result)
+		}
+		if v == final || (v == interim && call.returnAccepted) {
 			return true
 		}
 		c.move(turn, turn+1)
@@ -115,6 +132,15 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 		}
 	}
 	return false
+}
+
+// heldBack returns the refusal to give in the name of a busy gateway, or nil if r may be sent there.
+func (s *shared) heldBack(r *request, g *gateway) *pb.Failure {
+	refusal := g.throttle.draw()
+	if refusal == nil || r.deadline != 0 || s.unsettled.has(r.id) {
+		return nil
+	}
+	return refusal
 }
 
 // patience is how long a try may take.

@@ -15,8 +15,8 @@
 //     that this client had verified before it asked.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
 //     reported Refused if one of its tries may have been logged.
-//   - A request is in flight at two gateways only if the first fell silent.
-//     Slow proofs alone never cause a second try.
+//   - A request is in flight at two gateways only if the first fell silent, or its
+//     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
 //     proved, and are the gateway's word.
 package client
@@ -77,16 +77,18 @@ type Client struct {
 	// current counts moves from one gateway to the next.
 	current   atomic.Uint32
 	askHomeAt atomic.Pointer[time.Time]
+	allowance allowance
 }
 
 // shared is what a client has in common with its forks.
 type shared struct {
-	network *proof.Network
-	options Options
-	tls     *tls.Config
-	rounds  *checkpoints
-	wrong   atomic.Uint64
-	spread  atomic.Uint32 // deals forks and streams out among the gateways
+	network   *proof.Network
+	options   Options
+	tls       *tls.Config
+	rounds    *checkpoints
+	unsettled unsettled
+	wrong     atomic.Uint64
+	spread    atomic.Uint32 // deals forks and streams out among the gateways
 }
 
 // New returns a client. It connects when first used.

@@ -15,9 +15,10 @@ func (s *Stream) run(ctx context.Context, l *link) {
 	reviews.Go(func() {
 		// Streams that open together should not all wake together.
 		for wait := rand.N(reviewEvery); pause(ctx, wait); wait = reviewEvery {
-			s.review(time.Now())
+			s.review(ctx, time.Now())
 		}
 	})
+	reviews.Go(func() { s.reportHeldBack(ctx) })
 	for l != nil {
 		next := s.successor(ctx, l)
 		s.dropFormer()
@@ -32,11 +33,11 @@ func (s *Stream) run(ctx context.Context, l *link) {
 	s.mu.Lock()
 	s.closed = true
 	s.mu.Unlock()
-	s.review(time.Now().Add(s.client.options.Timeout))
+	s.review(ctx, time.Now().Add(s.client.options.Timeout))
 }
 
-// successor returns the next connection once l has failed or fallen silent, or
-// the stream can go home. It returns nil once ctx has ended.
+// successor returns the next connection once l has failed or fallen silent, or the
+// stream is steered away or can go home. It returns nil once ctx has ended.
 func (s *Stream) successor(ctx context.Context, l *link) (next *link) {
 	began, back := time.Now(), make(chan struct{})
 	watching, stop := context.WithCancel(ctx)
@@ -51,6 +52,8 @@ func (s *Stream) successor(ctx context.Context, l *link) (next *link) {
 			return s.connect(ctx, l.turn+1, false)
 		case <-l.pulse.silent().Done():
 			next = s.standIn(ctx, l)
+		case c := <-l.courses:
+			next = s.follow(ctx, l, c)
 		case <-back:
 			next, _ = s.dialLink(ctx, 0) // if it fails, the stream stays where it is
 		}
@@ -122,9 +125,9 @@ func (s *Stream) attach(ctx context.Context, l *link) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.link, s.former, s.failure = l, s.link, nil
-	hedge := s.former != nil && s.former.pulse.silent().Err() != nil
+	hedge := s.former != nil && (s.former.slow || s.former.pulse.silent().Err() != nil)
 	for _, p := range s.slots {
-		if p.inUse && (hedge || !p.inFlight()) {
+		if p.inUse && !p.held && (hedge || !p.inFlight()) {
 			s.send(p)
 		}
 	}

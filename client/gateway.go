@@ -29,6 +29,7 @@ type gateway struct {
 	token     string
 	transport *transport
 	rpc       keelstonev1connect.GatewayClient
+	throttle  throttle
 }
 
 func checkURL(address string) (string, error) {

@@ -1,6 +1,10 @@
 package client
 
-import "context"
+import (
+	"context"
+	"sync/atomic"
+	"time"
+)
 
 // attempt is where a single call stands after a try.
 type attempt struct {
@@ -10,9 +14,10 @@ type attempt struct {
 	result  Result
 }
 
-// hedgedTry makes one try. If its gateway falls silent meanwhile, the others
-// are tried beside it. An answer from either side ends both, but a refusal
-// speaks only for its own try, and so waits for the other.
+// hedgedTry makes one try. If its gateway falls silent meanwhile, or its answer is
+// overdue and the allowance has room, others are tried beside it. An answer from
+// either side ends both, but a refusal speaks only for its own try, and so waits
+// for the other.
 func (c *Client) hedgedTry(ctx context.Context, r *request, turn uint32, send sendFunc, result *Result) verdict {
 	g := c.gateway(turn)
 	ctx, cancel := context.WithTimeout(ctx, c.patience(r))
@@ -22,32 +27,80 @@ func (c *Client) hedgedTry(ctx context.Context, r *request, turn uint32, send se
 	}
 	pulse := g.transport.pulse
 	pulse.begin()
-	before, hedged := *r, make(chan *attempt, 1)
-	disarm := context.AfterFunc(pulse.silent(), func() {
-		second := &attempt{request: before, turn: turn}
-		if !g.transport.onlyHTTP1.Load() {
-			c.tryOthers(ctx, second, send)
-		}
-		if answered(second.verdict, &second.result) {
-			c.move(turn, second.turn)
-			cancel()
-		}
-		hedged <- second
-	})
+	h := &hedge{client: c, send: send, ctx: ctx, cancel: cancel, second: attempt{request: *r, turn: turn}, ended: make(chan struct{})}
+	overdue := time.AfterFunc(c.overdueAfter(r, pulse.shortestRoundTrip()), h.onOverdue)
+	disarm := context.AfterFunc(pulse.silent(), h.onSilence)
 	v := c.try(ctx, r, g, send, result)
 	pulse.end()
-	if disarm() || answered(v, result) {
+	overdue.Stop()
+	disarm()
+	if h.claim() || answered(v, result) {
 		return v
 	}
-	return c.join(r, <-hedged, result)
+	<-h.ended
+	return c.join(r, &h.second, result)
 }
 
-// tryOthers goes on from the gateway after a's until one answers or refuses, or each has been tried.
-func (c *Client) tryOthers(ctx context.Context, a *attempt, send sendFunc) {
-	for left := len(c.gateways) - 1; left > 0 && a.verdict == retry && ctx.Err() == nil; left-- {
-		a.turn++
-		a.verdict = c.try(ctx, &a.request, c.gateway(a.turn), send, &a.result)
+// hedge is the attempt that may be made beside a try.
+type hedge struct {
+	client *Client
+	send   sendFunc
+	ctx    context.Context //nolint:containedctx // it lasts for one try
+	cancel func()          // ends the first try
+	// claimed is set by whichever comes first: silence, an overdue answer, or the end of the first try.
+	claimed atomic.Bool
+	second  attempt
+	ended   chan struct{} // closed once second is
+}
+
+func (h *hedge) claim() bool { return h.claimed.CompareAndSwap(false, true) }
+
+func (h *hedge) onSilence() {
+	c, first := h.client, h.second.turn
+	if c.gateway(first).transport.onlyHTTP1.Load() || !h.claim() {
+		return
 	}
+	if h.tryOthers() {
+		c.move(first, h.second.turn)
+	}
+	close(h.ended)
+}
+
+// onOverdue moves the client only if another gateway is prompt. Otherwise the shard or the committee may be what is slow.
+func (h *hedge) onOverdue() {
+	c := h.client
+	if h.claimed.Load() || !c.allowance.take() || !h.claim() {
+		return
+	}
+	first, began := h.second.turn, time.Now()
+	if h.tryOthers() && c.prompt(c.gateway(h.second.turn), &h.second.result, began) {
+		c.allowance.reward()
+		c.move(first, h.second.turn)
+	}
+	close(h.ended)
+}
+
+// prompt reports whether g has answered in good time a try that began then. It may have had to connect
+// first. A pending state shows nothing, as the first gateway may be waiting for its proof.
+func (c *Client) prompt(g *gateway, answer *Result, began time.Time) bool {
+	return !answer.Pending && time.Since(began) < lateBy+3*g.transport.pulse.shortestRoundTrip()
+}
+
+// tryOthers goes on from the gateway after the first until one answers or refuses,
+// or each has been tried. It reports whether one answered.
+func (h *hedge) tryOthers() bool {
+	c, a := h.client, &h.second
+	for left := len(c.gateways) - 1; left > 0 && a.verdict == retry && h.ctx.Err() == nil; left-- {
+		a.turn++
+		if g := c.gateway(a.turn); c.heldBack(&a.request, g) == nil {
+			a.verdict = c.try(h.ctx, &a.request, g, h.send, &a.result)
+		}
+	}
+	if !answered(a.verdict, &a.result) {
+		return false
+	}
+	h.cancel()
+	return true
 }
 
 // join settles a try that got no answer with the attempt that was made beside it.

@@ -27,6 +27,9 @@ type link struct {
 	silent, proofless atomic.Int32
 	// leaving takes no more requests. It is guarded by the stream's mu.
 	leaving bool
+	// Also guarded by that: the stream is moving on, and found it slower than another.
+	steered, slow bool
+	courses       chan course
 
 	mu      sync.Mutex
 	unsent  []pb.Batch
@@ -44,7 +47,7 @@ func (s *Stream) dialLink(ctx context.Context, turn uint32) (*link, error) {
 	g, began := s.client.gatewayIn(s.order, turn), time.Now()
 	l := &link{
 		shared: s.client.shared, gateway: g, turn: turn,
-		failed: make(chan error, 1), ended: make(chan struct{}), wake: make(chan struct{}, 1),
+		failed: make(chan error, 1), ended: make(chan struct{}), wake: make(chan struct{}, 1), courses: make(chan course, 1),
 	}
 	l.pulse = newPulse(l.probe, &s.caution)
 	var err error

@@ -30,6 +30,7 @@ type pulse struct {
 	quietFrom time.Time // the last word from the gateway, or when it began to owe
 	probedAt  time.Time // zero unless a probe is unanswered
 	roundTrip time.Duration
+	shortest  time.Duration // of all round trips; zero until one is measured
 	measured  bool
 	timer     *time.Timer // runs check while anything is owed
 	due       time.Time
@@ -95,8 +96,18 @@ func (p *pulse) hear() {
 	p.restart(now)
 	if !probedAt.IsZero() {
 		p.roundTrip, p.measured = max(now.Sub(probedAt), p.roundTrip*3/4), true
+		if took := max(now.Sub(probedAt), 1); p.shortest == 0 || took < p.shortest {
+			p.shortest = took
+		}
 		p.checkAt(now.Add(probeAfter))
 	}
+}
+
+// shortestRoundTrip is the distance to the gateway, without any queue.
+func (p *pulse) shortestRoundTrip() time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.shortest
 }
 
 func (p *pulse) restart(now time.Time) {

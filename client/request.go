@@ -42,6 +42,9 @@ type request struct {
 	reason     string
 	retryAfter time.Duration
 	wrong      error
+	// busy is set while the latest failure is a busy gateway's refusal. busyAnswers counts those that were sent.
+	busy        bool
+	busyAnswers uint8
 }
 
 // verdict says what to do after an answer.
@@ -61,6 +64,7 @@ func answered(v verdict, result *Result) bool {
 // judge takes one answer from g. evidence is the verified round that it refers to, if any.
 func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) verdict {
 	r.noteAcceptance(a.Acceptance)
+	r.busy = false
 	var err error
 	switch {
 	case len(a.Proof) > 0:
@@ -71,7 +75,12 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 		*result = r.result(Accepted)
 		return interim
 	case a.Outcome == pb.Outcome_OUTCOME_REFUSED:
-		return s.judgeRefusal(r, a.Failure, result)
+		v := s.judgeRefusal(r, a.Failure, result)
+		if r.busy {
+			r.busyAnswers = min(r.busyAnswers+1, maxBusyAnswers)
+			g.throttle.noteBusy(r)
+		}
+		return v
 	case a.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		r.noteFailure(a.Failure)
 		r.refusal, r.maybeLogged = 0, true
@@ -187,12 +196,14 @@ func (r *request) noteAcceptance(a *pb.Acceptance) {
 
 func (r *request) noteFailure(f *pb.Failure) {
 	r.refusal, r.reason = Refusal(f.GetRefusal()), printable(f.GetMessage())
+	r.busy = f.GetGatewayBusy() && r.refusal == Overloaded
 	r.retryAfter = time.Duration(f.GetRetryAfterMs()) * time.Millisecond
 }
 
 // lost notes a try that was sent, and got no usable answer.
 func (r *request) lost(err error) {
 	r.maybeLogged, r.refusal, r.reason, r.retryAfter = true, 0, printable(err.Error()), 0
+	r.busy = false
 	if errors.Is(err, ErrBadAnswer) {
 		r.wrong = err
 	}

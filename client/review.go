@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"time"
 )
@@ -22,21 +23,28 @@ var (
 
 // review gives up on requests that are out of time, retries those that are due,
 // and drops a connection that has stopped being useful.
-func (s *Stream) review(now time.Time) {
+func (s *Stream) review(ctx context.Context, now time.Time) {
 	s.judging.Lock()
 	defer s.judging.Unlock()
-	for _, p := range s.overdue(now) {
+	for _, p := range s.overdue(ctx, now) {
 		s.abandon(p)
 	}
 }
 
-func (s *Stream) overdue(now time.Time) (late []*slot) {
+func (s *Stream) overdue(ctx context.Context, now time.Time) (late []*slot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	var retrying bool
+	var latest *slot // the most overdue of those in flight
+	var latestBy time.Duration
+	var distance time.Duration
+	if s.link != nil {
+		distance = s.link.pulse.shortestRoundTrip()
+	}
 	for _, p := range s.slots {
 		switch {
 		case !p.inUse:
+		case p.held && ctx.Err() == nil: // reportHeldBack has it
 		case !now.Before(p.giveUp):
 			if p.inFlight() {
 				p.lost(errTimeout)
@@ -49,7 +57,14 @@ func (s *Stream) overdue(now time.Time) (late []*slot) {
 			if now.After(p.retryAt) {
 				s.send(p)
 			}
+		case p.isOn(s.link) && s.link != nil:
+			if by := now.Sub(p.sentAt) - s.client.overdueAfter(&p.request, distance); by > latestBy {
+				latest, latestBy = p, by
+			}
 		}
+	}
+	if latest != nil {
+		s.sendScout(ctx, latest, s.link)
 	}
 	if s.link != nil {
 		s.link.review(retrying && len(s.client.gateways) > 1)

@@ -12,7 +12,9 @@ type slot struct {
 	retryAt time.Time
 
 	// Guarded by the stream's mu.
-	inUse bool
+	inUse  bool
+	held   bool      // it is among the stream's heldBack
+	sentAt time.Time // its latest try
 	// on holds the links that owe it an answer, newest first: two if the older fell silent.
 	on [2]*link
 }
@@ -26,7 +28,7 @@ func (p *slot) beginTry(l *link) {
 	if !p.inFlight() {
 		p.wireTag += 1 << 32
 	}
-	p.on = [2]*link{l, p.on[0]}
+	p.on, p.sentAt = [2]*link{l, p.on[0]}, time.Now()
 	l.pulse.begin()
 	l.queue(p)
 }

@@ -37,26 +37,31 @@ type StreamOptions struct {
 // and sends what is pending again. If the gateway falls silent, it does the same
 // but keeps listening to the first. It is safe for concurrent use.
 type Stream struct {
-	order   []int // of the client's gateways
-	client  *Client
-	options StreamOptions
-	stop    context.CancelFunc
-	stopped chan struct{}
-	caution caution // shared by its links
+	order     []int // of the client's gateways
+	client    *Client
+	options   StreamOptions
+	stop      context.CancelFunc
+	stopped   chan struct{}
+	caution   caution // shared by its links
+	allowance allowance
+	// holding has a value while heldBack has some to report.
+	holding chan struct{}
 
 	// judging is held while answers and timeouts are handled and reported. It
 	// guards the fields of a slot that is in use, and comes before mu.
 	judging sync.Mutex
 	result  Result
 
-	mu      sync.Mutex
-	slots   []*slot
-	free    []*slot
-	link    *link // nil between connections
-	former  *link // the one before link, while that may still answer
-	failure error // why the last connection failed
-	closed  bool
-	drained chan struct{} // closed when nothing is pending; nil if nobody waits
+	mu        sync.Mutex
+	slots     []*slot
+	free      []*slot
+	link      *link // nil between connections
+	former    *link // the one before link, while that may still answer
+	failure   error // why the last connection failed
+	closed    bool
+	steeredAt time.Time
+	heldBack  []heldBack
+	drained   chan struct{} // closed when nothing is pending; nil if nobody waits
 }
 
 // OpenStream connects to a gateway. ctx bounds only the opening.
@@ -66,7 +71,7 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 	}
 	o.MaxPending = cmp.Or(o.MaxPending, DefaultMaxPending)
 	life, stop := context.WithCancel(context.Background())
-	s := &Stream{client: c, options: o, stop: stop, stopped: make(chan struct{})}
+	s := &Stream{client: c, options: o, stop: stop, stopped: make(chan struct{}), holding: make(chan struct{}, 1)}
 	opening, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	defer context.AfterFunc(opening, stop)()
@@ -115,7 +120,9 @@ func (s *Stream) add(tag uint64, r *request) error {
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
 	p.request, p.tag, p.inUse, p.retryAt = *r, tag, true, time.Time{}
-	s.send(p)
+	if !s.holdBack(p) {
+		s.send(p)
+	}
 	return nil
 }
 
@@ -149,6 +156,7 @@ func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
 	switch {
 	case hedged && !answered(v, &s.result):
 		s.endTry(p, l) // a refusal speaks only for its own try, so the other decides
+	case p.busy && s.divert(p, l):
 	case v == final:
 		s.finish(p)
 	case v == retry:
@@ -194,6 +202,7 @@ func (s *Stream) finish(p *slot) {
 		p.endTry(p.on[0])
 	}
 	p.inUse = false
+	s.allowance.earn(1)
 	s.free = append(s.free, p)
 	if s.drained != nil && len(s.free) == len(s.slots) {
 		close(s.drained)

@@ -49,6 +49,9 @@ func (b *budget) charge(bytes int64) (affordable bool) {
 	return affordable
 }
 
+// used returns the share of the limit that is held.
+func (b *budget) used() float64 { return float64(b.held.Load()) / float64(b.limit.Load()) }
+
 func (b *budget) refund(bytes int64) { b.charge(-bytes) }
 
 // take is charge, but leaves nothing to refund if it fails.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -18,6 +19,8 @@ type caller struct {
 	limits    atomic.Pointer[limits]
 	// lastNeighboured is the state of its last proof that showed another.
 	lastNeighboured atomic.Pointer[proof.Hash]
+
+	waste admission.Waste
 
 	// What it holds now.
 	memory                                    budget

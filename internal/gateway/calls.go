@@ -75,36 +75,49 @@ func parseField(name, text string, into encoding.TextUnmarshaler) error {
 type call struct {
 	ctx            context.Context
 	from           *caller
+	usher          *usher
 	returnAccepted bool
 	replies        chan dispatch.Reply
+	final          dispatch.Reply // while it waits for the usher
 }
 
 func (c *call) Gone() bool { return c.ctx.Err() != nil }
 
 func (c *call) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
-	return c.from.withhold(id, stateProof, now)
+	return c.from.Withhold(id, stateProof, now)
 }
 
-func (c *call) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Duration) {
-	if r.Outcome != pb.Outcome_OUTCOME_ACCEPTED || c.returnAccepted {
-		select {
-		case c.replies <- r:
-		default: // the call has returned with the first
-		}
+func (c *call) Deliver(_ uint64, r dispatch.Reply, now instant, _ time.Duration) {
+	c.from.Note(r)
+	interim := r.Outcome == pb.Outcome_OUTCOME_ACCEPTED
+	switch {
+	case interim && !c.returnAccepted:
+	case !interim && r.Accepted.Deadline != 0: // it comes with the rest of its round
+		c.final = r
+		c.usher.wakeInTurn(c, now)
+	default:
+		c.send(r)
+	}
+}
+
+func (c *call) wake() { c.send(c.final) }
+
+func (c *call) send(r dispatch.Reply) {
+	select {
+	case c.replies <- r:
+	default: // the call has returned with the first
 	}
 }
 
 func (g *Gateway) call(ctx context.Context, from *caller, o *dispatch.Order, returnAccepted bool) (*pb.Answer, error) {
-	o.Born = clock()
-	c := &call{ctx, from, returnAccepted, make(chan dispatch.Reply, 1)}
-	why := from.admit(!o.Lookup, o.Born)
-	if why == nil && !g.dispatchers.of(o).submit(o, c) {
-		why = overloaded
-	}
+	c := &call{ctx: ctx, from: from, usher: g.connections.usher, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
+	why := g.Submit(from, o, c)
 	if why != nil {
-		countFinal(dispatch.Refused(why), o.Lookup, 0)
-		if why == flooding {
+		switch why {
+		case flooding:
 			connectionOf(ctx).hangUpOn(from)
+		case busy:
+			connectionOf(ctx).noteBusy(o.Born)
 		}
 		return spellOut(o.ID, dispatch.Refused(why))
 	}

@@ -26,6 +26,7 @@ type connections struct {
 	room int // bounds total
 	// strangerRoom bounds the strangers' bytes.
 	strangerRoom int64
+	usher        *usher
 
 	mu        sync.Mutex
 	total     int
@@ -34,7 +35,7 @@ type connections struct {
 
 // newConnections is given how many sockets the process can spare.
 func newConnections(room int) *connections {
-	return &connections{room: room, strangerRoom: int64(min(maxStrangers, room/2)) * connectionCost}
+	return &connections{usher: newUsher(), room: room, strangerRoom: int64(min(maxStrangers, room/2)) * connectionCost}
 }
 
 // connection is one client's socket.
@@ -57,6 +58,13 @@ type connection struct {
 	// overdraft is the bytes held by calls that their callers could not pay for.
 	overdraft atomic.Int64
 
+	// refusedUntil is a time since born, which each call that finds the gateway busy puts off.
+	refusedUntil atomic.Int64
+
+	// These belong to the goroutine that reads.
+	turnBegan instant
+	turnUsed  int // bytes
+
 	// These are guarded by all.mu.
 	gone   bool
 	place  *list.Element // among its address's strangers
@@ -76,6 +84,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	dropIfVanished(socket)
 	c := &connection{Conn: cork.New(fault.Link(socket)), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
+	c.turnBegan = c.born
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.drop)
 	l.all.total++
@@ -125,6 +134,7 @@ func (all *connections) forget(c *connection) {
 // handler runs, and so before anyone is known to pay. HTTP/2 bounds its own.
 func (c *connection) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	c.takeTurn(n)
 	if c.calls.Load() == 0 && !c.http2.Load() {
 		unfinished := c.unfinished.Add(int64(n))
 		if unfinished > freeBytes {

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
@@ -14,13 +15,20 @@ type host struct{ Sender }
 func (host) Now() time.Time   { return time.Now() }
 func (host) Elapsed() instant { return clock() }
 
-// meter counts what dispatchers do in the process's metrics.
-type meter struct{}
+// meter counts what dispatchers do in the process's metrics, and in the signs of overload.
+type meter struct{ shards *shardWatch }
 
 func (meter) Resent() { resentTotal.Inc() }
 
-func (meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {
+func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {
 	countFinal(final, lookup, waited)
+	m.shards.finished.Add(1)
+	switch {
+	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending:
+		m.shards.answered(waited, clock())
+	case final.Failure == dispatch.Overloaded:
+		m.shards.refusedAt.Store(int64(clock()))
+	}
 }
 
 // dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
@@ -28,10 +36,11 @@ type dispatcher struct {
 	timing dispatch.Timing
 
 	pending atomic.Int64 // in the inbox or with logic
-	room    int64        // bounds pending
-	batches chan dispatch.Batch
+	batches chan postedBatch
 	nudged  chan struct{}
 	stopped <-chan struct{}
+	// oldest is when the answers in hand were posted, or zero if none waits.
+	oldest atomic.Int64
 
 	inboxMu    sync.Mutex
 	inbox      []dispatch.Submission
@@ -43,24 +52,20 @@ type dispatcher struct {
 	held  int // the part of pending that has left the inbox
 }
 
-func newDispatcher(g *Gateway, number, serial uint32, room int, stopped <-chan struct{}) *dispatcher {
+func newDispatcher(g *Gateway, number, serial uint32, stopped <-chan struct{}) *dispatcher {
 	return &dispatcher{
 		timing:     g.timing,
-		room:       int64(room),
-		batches:    make(chan dispatch.Batch, maxAnswerBatches),
+		batches:    make(chan postedBatch, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
 		inboxTimer: time.NewTimer(batchWait),
-		logic:      dispatch.New(dispatch.Config{View: g.view, Meter: meter{}, Timing: g.timing, Number: number, Serial: serial}),
+		logic:      dispatch.New(dispatch.Config{View: g.view, Meter: meter{&g.shards}, Timing: g.timing, Number: number, Serial: serial}),
 	}
 }
 
-// submit takes an order, or reports that too many are pending.
-func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) bool {
-	if d.pending.Add(1) > d.room {
-		d.pending.Add(-1)
-		return false
-	}
+// submit takes an order that has been admitted.
+func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) {
+	d.pending.Add(1)
 	d.inboxMu.Lock()
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to})
 	first := len(d.inbox) == 1
@@ -68,12 +73,16 @@ func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) bool {
 	if first {
 		d.inboxTimer.Reset(batchWait)
 	}
-	return true
+}
+
+type postedBatch struct {
+	dispatch.Batch
+	at instant
 }
 
 func (d *dispatcher) post(b dispatch.Batch) {
 	select {
-	case d.batches <- b:
+	case d.batches <- postedBatch{b, clock()}:
 	case <-d.stopped:
 	}
 }
@@ -86,7 +95,7 @@ func (d *dispatcher) run() {
 		case <-d.inboxTimer.C:
 			d.takeInbox()
 		case b := <-d.batches:
-			d.logic.TakeAnswers(b)
+			d.takeAnswers(b)
 		case <-d.nudged:
 			d.logic.Reroute()
 		case <-sweepTimer.C:
@@ -102,6 +111,14 @@ func (d *dispatcher) run() {
 		held := d.logic.Pending()
 		d.pending.Add(int64(held - d.held))
 		d.held = held
+	}
+}
+
+func (d *dispatcher) takeAnswers(b postedBatch) {
+	d.oldest.Store(int64(b.at))
+	d.logic.TakeAnswers(b.Batch)
+	if len(d.batches) == 0 {
+		d.oldest.Store(0)
 	}
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"runtime"
+	"time"
 
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
@@ -20,7 +21,7 @@ const coresPerDispatcher = 4
 func (ds *dispatchers) start(g *Gateway, stopped <-chan struct{}) {
 	count := min(dispatch.MaxDispatchers, (runtime.GOMAXPROCS(0)+coresPerDispatcher-1)/coresPerDispatcher)
 	for index := range count {
-		d := newDispatcher(g, uint32(index), rand.Uint32(), maxPending/count, stopped)
+		d := newDispatcher(g, uint32(index), rand.Uint32(), stopped)
 		ds.all = append(ds.all, d)
 		g.background.Go(d.run)
 	}
@@ -49,6 +50,16 @@ func (ds *dispatchers) nudge() {
 		default:
 		}
 	}
+}
+
+// behind returns how long the oldest answers have waited for their dispatcher.
+func (ds *dispatchers) behind(now instant) (longest time.Duration) {
+	for _, d := range ds.all {
+		if oldest := instant(d.oldest.Load()); oldest != 0 {
+			longest = max(longest, now-oldest)
+		}
+	}
+	return longest
 }
 
 func (ds *dispatchers) pending() (count int) {

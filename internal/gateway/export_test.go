@@ -11,3 +11,13 @@ func (g *Gateway) Charged() (bytes int64, connections int) {
 func (g *Gateway) Holdings() (pending, streams, backlog int) {
 	return g.dispatchers.pending(), int(g.access.streams.Load()), int(g.sessions.backlog.Load())
 }
+
+// Fill takes up a share of the callers' memory, or gives it back.
+func (g *Gateway) Fill(share float64) { g.access.memory.charge(int64(share * maxMemory)) }
+
+// Admitted returns the rate that the gateway admits.
+func (g *Gateway) Admitted() float64 {
+	g.intake.mu.Lock()
+	defer g.intake.mu.Unlock()
+	return g.intake.controller.Rate()
+}

@@ -7,6 +7,12 @@ import (
 
 // What a client is told when there is no proof. They are made once, so that refusing is cheap.
 var (
+	busy = &pb.Failure{
+		Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
+		Message: "this gateway is overloaded; try another, or try again shortly",
+	}
+	wasteful = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000,
+		"overloaded, and this caller's requests have mostly been forged, repeated, old or alike; try again shortly")
 	overloaded = dispatch.Overloaded
 	needsToken = dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, "this needs a valid access token; ask the gateway's operator for one")
 	noTokens   = dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, "this gateway has no usable tokens.json, so it is closed; "+HowToAdmit)

@@ -5,6 +5,7 @@ import (
 	"io"
 	"reflect"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -12,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -57,9 +59,10 @@ func FuzzExchange(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
+	passes := admission.NewPasses()
 	f.Fuzz(func(t *testing.T, message, answers []byte) {
-		g := &Gateway{view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
-		d, from := newDispatcher(g, 0, 0, maxPending, nil), &caller{}
+		g := &Gateway{intake: intake{passes: passes, controller: admission.New(1, time.Second)}, view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
+		d, from := newDispatcher(g, 0, 0, nil), &caller{}
 		from.limits.Store(&limits{})
 		from.memory.limit.Store(maxMemory)
 		g.dispatchers.all = []*dispatcher{d}

@@ -1,13 +1,14 @@
 // Package gateway holds clients' connections, and routes their requests to the
 // shards. It stores nothing, and nobody needs to trust it.
 //
-// A request goes from a handler (calls.go, session.go) to a dispatcher, a
-// goroutine that owns it from then on (dispatchers.go). What that does with it,
+// A request goes from a handler (calls.go, session.go), if there is room for it
+// (intake.go), to a dispatcher: a goroutine that owns it from then on (dispatchers.go). What that does with it,
 // and what each outcome promises, is in package dispatch.
 //
 // The invariants:
 //
 //   - A dispatcher never waits for a client. One that does not read is cut off.
+//   - Nor does it wait behind clients for a core: they take turns (usher.go).
 //   - Memory is charged to a connection (connections.go) or to a caller (door.go)
 //     before it is taken, and callers without a token cannot use up the rest's.
 package gateway
@@ -61,6 +62,8 @@ type Gateway struct {
 	access      *access
 	keyPair     *keyPair // nil without TLS
 	dispatchers dispatchers
+	intake      intake
+	shards      shardWatch
 	connections *connections
 	sessions    sessions
 	audits      chan struct{} // holds a token for each running audit
@@ -82,6 +85,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		config:      config,
 		sender:      sender,
 		timing:      dispatch.TimingFor(config.Network.RoundLength),
+		intake:      newIntake(config.Network.RoundLength),
 		replies:     newReplies(),
 		connections: newConnections(connectionRoom()),
 		audits:      make(chan struct{}, maxAudits),
@@ -110,6 +114,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	g.stop = stop
 	g.dispatchers.start(g, life.Done())
 	g.background.Go(func() { g.keepHouse(life) })
+	g.background.Go(func() { g.watchSigns(life) })
 	return g, nil
 }
 

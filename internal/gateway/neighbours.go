@@ -36,8 +36,8 @@ func neighboursFor(old *rate.Limiter, perSecond float64, burst int) *rate.Limite
 	return retune(old, perSecond/neighbourShare, spareNeighbours+burst/neighbourShare)
 }
 
-// withhold says why c may not have a proof about id, or returns nil.
-func (c *caller) withhold(id proof.Hash, stateProof []byte, at instant) *pb.Failure {
+// Withhold says why c may not have a proof about id, or returns nil.
+func (c *caller) Withhold(id proof.Hash, stateProof []byte, at instant) *pb.Failure {
 	if !showsOnlyNeighbours(id, stateProof) {
 		return nil
 	}
@@ -72,22 +72,37 @@ func (c *caller) admitNeighbour(l *limits, id proof.Hash, at instant) bool {
 	return true
 }
 
-// showsOnlyNeighbours reports whether a proof about id holds some leaf in full, and
-// not id's own. It verifies nothing, and is false for a proof that ends before its opening.
+// showsOnlyNeighbours reports whether a proof about id holds some leaf in full, and not id's own.
 func showsOnlyNeighbours(id proof.Hash, stateProof []byte) bool {
+	own, some := findLeaf(id, stateProof)
+	return some && own == nil
+}
+
+// spentIn returns the round in which a proof says that id was spent.
+func spentIn(id proof.Hash, stateProof []byte) (round uint64, spent bool) {
+	own, _ := findLeaf(id, stateProof)
+	if len(own) < proof.LeafSize {
+		return 0, false
+	}
+	return proof.DecodeLeaf(own).Round, true
+}
+
+// findLeaf returns a proof from id's own leaf on, or nil, and whether it holds any leaf
+// in full. It verifies nothing, and finds none in a proof that ends before its opening.
+func findLeaf(id proof.Hash, stateProof []byte) (own []byte, some bool) {
 	if len(stateProof) < 2 || len(stateProof) < 3+int(stateProof[1])*proof.HashSize {
-		return false
+		return nil, false
 	}
 	depth, count := proof.StateBucket(stateProof)
 	rest := stateProof[3+depth*proof.HashSize:]
 	if len(rest) < count*proof.TagSize {
-		return false
+		return nil, false
 	}
 	tags, opening := rest[:count*proof.TagSize], rest[count*proof.TagSize:]
 	tag := proof.Standard.Tag(id)
 	first := proof.FindTag(tags, tag)
 	if first == count {
-		return false
+		return nil, false
 	}
 	skip := func(size int) { opening = opening[min(size, len(opening)):] }
 	if first > 0 {
@@ -98,10 +113,10 @@ func showsOnlyNeighbours(id proof.Hash, stateProof []byte) bool {
 		case binary.BigEndian.Uint16(listed) != tag:
 			skip(proof.HashSize)
 		case bytes.HasPrefix(opening, id[:]):
-			return false
+			return opening, true
 		default:
 			skip(proof.LeafSize)
 		}
 	}
-	return true
+	return nil, true
 }

@@ -46,7 +46,7 @@ func newOutbox(abort func(), allBacklog *atomic.Int64, from *caller) *outbox {
 func (o *outbox) Gone() bool { return o.closed.Load() }
 
 func (o *outbox) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
-	return o.caller.withhold(id, stateProof, now)
+	return o.caller.Withhold(id, stateProof, now)
 }
 
 // expect notes a request that will get a final answer, and returns how many are owed.
@@ -61,6 +61,7 @@ func (o *outbox) expect(now instant) int32 {
 }
 
 func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now instant, hold time.Duration) {
+	o.caller.Note(r)
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed.Load() {

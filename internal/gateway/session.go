@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -148,10 +149,14 @@ func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	if err != nil {
 		return dispatch.Refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
 	}
-	if owed > maxStreamPending || !s.gateway.dispatchers.of(&o).submit(&o, s.outbox) {
+	if owed > maxStreamPending {
 		return overloaded
 	}
-	return nil
+	why := s.gateway.intake.admit(s.caller, &o, admission.Streamed)
+	if why == nil {
+		s.gateway.dispatchers.of(&o).submit(&o, s.outbox)
+	}
+	return why
 }
 
 var heartbeat = []*pb.Batch{new(pb.Batch)}

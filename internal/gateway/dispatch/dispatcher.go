@@ -146,7 +146,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.accepted.Deadline != 0 && !d.listening(r) {
 		d.claims.keep(r, true)
 	}
-	final.Accepted = r.accepted
+	final.ID, final.Accepted = r.ID, r.accepted
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
 	d.meter.Finished(final, r.Lookup, d.now-r.Born)
 	d.finishJoined(r, final)

@@ -35,6 +35,7 @@ func (a Acceptance) Encode(into *pb.Acceptance) *pb.Acceptance {
 
 // Reply is an outcome, as a Sink gets it.
 type Reply struct {
+	ID       proof.Hash // of the state; set in a final reply
 	Outcome  pb.Outcome
 	Accepted Acceptance
 	Evidence *Round

@@ -150,6 +150,41 @@ for (const carrier of ["single calls", "a stream"]) {
       assert.deepEqual([(await via.spend(spend)).outcome, tried.length], ["certified", 1]);
     });
 
+    const earnOneExtraTry = Array<Step>(32).fill(certified.answer);
+    scenario(
+      "a slow gateway is left for a prompt one",
+      [...earnOneExtraTry, slow(overloaded), certified.answer],
+      {},
+      async (via, tried) => {
+        for (let i = 0; i < 34; i++) assert.equal((await via.spend(spend)).outcome, "certified");
+        assert(tried.length === 35 && tried[33] !== tried[0] && tried[34] === tried[33], `tried ${tried}`);
+      },
+    );
+
+    scenario(
+      "slow rounds use up the extra tries",
+      [...earnOneExtraTry, slow(certified.answer)],
+      {},
+      async (via, tried) => {
+        for (const _ of earnOneExtraTry) await via.spend(spend);
+        await Promise.all(Array.from({ length: 10 }, () => via.spend(spend)));
+        assert.equal(tried.length, 32 + 10 + 1);
+      },
+    );
+
+    const busy: Answer = {
+      outcome: pb.Outcome.REFUSED,
+      failure: { refusal: pb.Refusal.OVERLOADED, gatewayBusy: true },
+    };
+    scenario("a busy gateway's callers go to another", [busy, certified.answer], {}, async (via, tried) => {
+      assert.deepEqual([(await via.spend(spend)).outcome, tried.toSorted()], ["certified", ["1", "2"]]);
+    });
+
+    scenario("busy gateways are spared most of a flood", [busy], {}, async (via, tried) => {
+      for (let i = 0; i < 300; i++) assert.equal((await via.spend(spend)).outcome, "refused");
+      assert(tried.length < 100, `${tried.length} tries`);
+    });
+
     scenario(
       "a silent gateway is not waited for, and is left",
       [silent({ outcome: pb.Outcome.CERTIFIED }), certified.answer],

@@ -7,6 +7,7 @@ import { type Gateway, NeverSentError } from "./gateway.js";
 import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
 import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
 import type { Rotation } from "./rotation.js";
+import { Allowance, LATE_BY_MS, MAX_BUSY_ANSWERS, Unsettled } from "./steering.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
@@ -55,9 +56,14 @@ export const singleCalls: Carrier = async (gateway, request, signal, progress) =
 };
 
 export function unauthorized(message: string): Reply {
-  const failure = { refusal: pb.Refusal.UNAUTHORIZED, message, retryAfterMs: 0, cut: [] };
+  return refused({ refusal: pb.Refusal.UNAUTHORIZED, message, retryAfterMs: 0, cut: [] });
+}
+
+function refused(failure: NonNullable<Reply["failure"]>): Reply {
   return { outcome: pb.Outcome.REFUSED, failure, proof: new Uint8Array(), checkpoint: new Uint8Array() };
 }
+
+type OnAnswer<T> = (from: Gateway, result: T) => void;
 
 /** Takes spends and lookups from one gateway to the next until they have an outcome. */
 export class Courier {
@@ -65,6 +71,8 @@ export class Courier {
   readonly #trust: Trust;
   readonly #rotation: Rotation;
   readonly #carrier: Carrier;
+  readonly #allowance = new Allowance();
+  readonly #unsettled = new Unsettled();
 
   constructor(settings: Settings, trust: Trust, rotation: Rotation, carrier: Carrier) {
     this.#settings = settings;
@@ -75,11 +83,11 @@ export class Courier {
 
   async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
     const request = new SpendRequest(spend, this.#trust.newest, this.#settings, false, onAccepted);
-    return (await this.#pursue(request, options)) as SpendResult; // acceptance does not end this request
+    return (await this.#pursueSpend(request, options)) as SpendResult; // acceptance does not end this request
   }
 
   async submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
-    return this.#pursue(new SpendRequest(spend, this.#trust.newest, this.#settings, true), options);
+    return this.#pursueSpend(new SpendRequest(spend, this.#trust.newest, this.#settings, true), options);
   }
 
   async lookup(stateId: Hash, options: LookupOptions): Promise<LookupResult> {
@@ -92,6 +100,12 @@ export class Courier {
     });
   }
 
+  async #pursueSpend(request: SpendRequest, options: CallOptions): Promise<SpendResult | Accepted> {
+    const result = await this.#pursue(request, options);
+    this.#unsettled.note(result);
+    return result;
+  }
+
   /** Tries one gateway after another, and waits after a refusal and each time that all have had a turn. */
   async #pursue<T>(request: Request<T>, options: CallOptions): Promise<T> {
     const { signal, timeoutMs = this.#settings.timeoutMs } = options;
@@ -102,10 +116,15 @@ export class Courier {
     let gateway = this.#rotation.start();
     for (let tries = 1; !signal?.aborted; tries++) {
       const result = await within(Math.min(patience, left()), signal, (s) => this.#hedgedTry(request, gateway, s));
-      if (result) return result;
-      if (signal?.aborted || !request.worthRetrying()) break;
+      if (result) {
+        this.#allowance.earn();
+        return result;
+      }
+      const untried = tries % this.#rotation.gateways.length !== 0 && left() > 0;
+      const divert = untried && request.busy && request.busyAnswers < MAX_BUSY_ANSWERS;
+      if (signal?.aborted || !(divert || request.worthRetrying())) break;
       gateway = this.#rotation.after(gateway);
-      if (tries % this.#rotation.gateways.length !== 0 && !request.refusal && left() > 0) continue;
+      if (divert || (untried && !request.refusal)) continue;
       const wait = Math.min(Math.max(request.retryAfterMs, MIN_RETRY_MS), MAX_RETRY_MS) * (1 + Math.random() / 4);
       // A try that the timeout cut off would turn a refusal into "unknown".
       if (!(wait + Math.min(1000, timeoutMs / 8) < left())) break;
@@ -115,34 +134,60 @@ export class Courier {
   }
 
   /**
-   * Makes one try. If its gateway falls silent meanwhile, the others are tried beside it. A result from either side
-   * ends both, but a refusal speaks only for its own try, and so waits for the other.
+   * Makes one try. If its gateway falls silent meanwhile, or its answer is overdue and the allowance has room, others
+   * are tried beside it. A result from either side ends both, but a refusal speaks only for its own try, and so waits
+   * for the other.
    */
   #hedgedTry<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal): Promise<T | undefined> {
     return new Promise((resolve) => {
       let second: Promise<T | undefined> | undefined;
-      const hedge = () => {
-        second ??= this.#tryOthers(request, gateway, signal);
+      const hedge = (onAnswer: OnAnswer<T>) => {
+        second ??= this.#tryOthers(request, gateway, signal, onAnswer);
         void second.then((result) => result && resolve(result));
       };
-      void this.#try(request, gateway, signal, hedge).then((result) => resolve(result ?? second));
+      const onOverdue = () => {
+        if (second || !this.#allowance.take()) return;
+        const began = performance.now();
+        hedge((other, result) => {
+          if ((result as Partial<{ pending: boolean }>).pending) return; // the first may be waiting for its proof
+          // Unless the other is prompt, the shard or the committee may be what is slow. It may have had to connect.
+          if (performance.now() - began >= LATE_BY_MS + 3 * other.pulse.distanceMs) return;
+          this.#allowance.payBack();
+          this.#rotation.move(gateway, other);
+        });
+      };
+      const roundMs =
+        request instanceof SpendRequest || this.#unsettled.has(request.stateId) ? this.#settings.roundMs : 0;
+      const overdue = setTimeout(onOverdue, roundMs + LATE_BY_MS + gateway.pulse.distanceMs);
+      const onSilence = () => hedge((other) => this.#rotation.move(gateway, other));
+      void this.#try(request, gateway, signal, onSilence).then((result) => {
+        clearTimeout(overdue);
+        resolve(result ?? second);
+      });
     });
   }
 
-  /** Goes on from the gateway after a silent one until one answers or refuses for good, or each has been tried. */
-  async #tryOthers<T>(request: Request<T>, silent: Gateway, signal: AbortSignal): Promise<T | undefined> {
-    for (const gateway of this.#rotation.others(silent)) {
+  /** Goes on from the gateway after the first until one answers or refuses for good, or each has been tried. */
+  async #tryOthers<T>(request: Request<T>, first: Gateway, signal: AbortSignal, onAnswer: OnAnswer<T>) {
+    for (const gateway of this.#rotation.others(first)) {
       const result = await this.#try(request, gateway, signal, () => {});
-      if (result) this.#rotation.move(silent, gateway);
+      if (result) onAnswer(gateway, result);
       if (result || signal.aborted || !request.worthRetrying()) return result;
     }
     return undefined;
   }
 
   async #try<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal, silent: () => void) {
+    const heldBack = gateway.throttle.draw();
+    if (heldBack && !request.accepted && !this.#unsettled.has(request.stateId))
+      return request.judge(heldBack, undefined);
     try {
       const interim = (reply: Reply) => void request.judge(reply, undefined);
       const reply = await this.#carrier(gateway, request, signal, { interim, silent });
+      if (reply.failure?.gatewayBusy) {
+        request.busyAnswers++;
+        gateway.throttle.noteBusy(refused({ ...reply.failure, refusal: pb.Refusal.OVERLOADED }));
+      }
       const { checkpoint } = reply;
       const evidence = checkpoint.length ? await this.#trust.round(gateway, checkpoint, signal) : undefined;
       // Not a lie: an honest answer may be on its way when the committee changes.

@@ -3,6 +3,8 @@ import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
 import { Caution } from "./caution.js";
 import { Pulse } from "./pulse.js";
+import type { Reply } from "./request.js";
+import { Throttle } from "./steering.js";
 import { within } from "./time.js";
 
 /** The part of a WebSocket that a stream uses. */
@@ -43,6 +45,7 @@ export class Gateway {
   readonly platform: Platform;
   /** Watches the single calls. */
   readonly pulse = new Pulse(PROBE_AFTER_MS, new Caution(), () => void this.#ping());
+  readonly throttle = new Throttle<Reply>();
   readonly #token: string | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {

@@ -105,6 +105,7 @@ export class Link {
       await unlessAborted(opened, signal);
       this.#opened = true;
       this.#pulse.measure((performance.now() - began) / 2); // opening takes at least two round trips
+      this.#gateway.pulse.noteDistance(this.#pulse.distanceMs);
       this.#pulse.hear();
       return undefined;
     } catch {

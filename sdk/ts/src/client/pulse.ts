@@ -19,6 +19,7 @@ export class Pulse {
   #quietFrom = 0;
   #probedAt: number | undefined;
   #roundTripMs: number | undefined;
+  #shortestMs: number | undefined;
   #silent = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
@@ -55,7 +56,17 @@ export class Pulse {
     this.#restart();
   }
 
+  /** The shortest round trip so far: the distance to the gateway, without any queue. */
+  get distanceMs(): number {
+    return this.#shortestMs ?? 0;
+  }
+
+  noteDistance(roundTripMs: number): void {
+    this.#shortestMs = Math.min(roundTripMs, this.#shortestMs ?? Infinity);
+  }
+
   measure(roundTripMs: number): void {
+    this.noteDistance(roundTripMs);
     this.#roundTripMs = Math.max(roundTripMs, (this.#roundTripMs ?? 0) * 0.75);
   }
 

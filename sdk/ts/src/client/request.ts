@@ -22,7 +22,9 @@ import {
 
 /** A gateway's answer. Nothing in it is trusted yet. */
 export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "acceptance"> & {
-  readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut">;
+  readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut"> & {
+    readonly gatewayBusy?: boolean;
+  };
   readonly pending?: boolean;
 };
 
@@ -60,6 +62,10 @@ export abstract class Request<T> {
   /** The latest try's refusal, if it was refused. */
   refusal: Refusal | undefined;
   retryAfterMs = 0;
+  /** Whether that refusal was a busy gateway's, which another may not give. */
+  busy = false;
+  /** How many busy gateways it has been sent to. */
+  busyAnswers = 0;
   protected readonly rules: Rules;
   protected reason = "cancelled before it was sent";
   /** Set once a try has ended without the gateway's word that it logged nothing. */
@@ -74,6 +80,7 @@ export abstract class Request<T> {
   /** Returns the result, or undefined if the request should go on. It throws if the reply is false or stale. */
   judge(reply: Reply, evidence: CertifiedRound | undefined): T | undefined {
     const { outcome, failure, proof } = reply;
+    this.busy = false;
     if (proof.length > 0 || (outcome !== pb.Outcome.REFUSED && outcome !== pb.Outcome.UNKNOWN)) {
       return this.conclude(reply, evidence);
     }
@@ -81,7 +88,13 @@ export abstract class Request<T> {
     this.reason = printable(failure?.message ?? "");
     this.retryAfterMs = failure?.retryAfterMs ?? 0;
     this.maybeLogged ||= !this.refusal;
+    this.busy = this.refusal === "overloaded" && failure?.gatewayBusy === true;
     return undefined;
+  }
+
+  /** Whether a gateway has said that it is stored. */
+  get accepted(): boolean {
+    return false;
   }
 
   /** Whether the latest try's failure is one that another try may get past. */
@@ -94,6 +107,7 @@ export abstract class Request<T> {
   lost(error: unknown): void {
     this.maybeLogged = true;
     this.refusal = undefined;
+    this.busy = false;
     this.reason = messageOf(error);
     this.retryAfterMs = 0;
     if (error instanceof BadAnswerError) this.wrong = error;
@@ -193,6 +207,10 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       this.maybeLogged = false; // no shard logs a forged spend
     }
     return result;
+  }
+
+  override get accepted(): boolean {
+    return this.#acceptance !== undefined;
   }
 
   override worthRetrying(): boolean {

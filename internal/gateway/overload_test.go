@@ -1,0 +1,215 @@
+package gateway_test
+
+import (
+	"context"
+	"net"
+	"path/filepath"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
+)
+
+// makeBusy leaves a gateway room only for spends that it has admitted.
+func makeBusy(g *gatewaytest.Gateway) {
+	g.Fill(0.96)
+	time.Sleep(moment)
+}
+
+func TestABusyGatewayAnswersOnlyForSpendsThatItTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		term, taken, other := openTerminal(t, n, ""), n.Spend("taken", "bob"), n.Spend("other", "bob")
+		term.send(spendRequest(1, taken))
+		term.after(moment, outcomes{1: accepted})
+		makeBusy(g)
+		n.Certify()
+		term.after(moment, outcomes{1: certified})
+
+		term.send(spendRequest(2, taken), lookupRequest(3, taken.StateID()), spendRequest(4, other), lookupRequest(5, other.StateID()))
+		got := term.after(moment, outcomes{2: certified, 3: proved, 4: refused, 5: refused})
+		if !got[4].Failure.GatewayBusy {
+			t.Fatalf("the refusal is %v", got[4].Failure)
+		}
+
+		g.Fill(0.04)
+		time.Sleep(moment)
+		term.send(spendRequest(6, taken))
+		term.after(moment, outcomes{6: refused})
+
+		g.Fill(-1)
+		time.Sleep(moment)
+		term.send(spendRequest(7, other))
+		term.after(moment, outcomes{7: accepted})
+	})
+}
+
+func TestAnOverloadedShardCostsTheWastefulTheirShareFirst(t *testing.T) {
+	for name, waste := range map[string]func(n *gatewaytest.Network, i uint64) *pb.StreamRequest{
+		"forgeries": func(n *gatewaytest.Network, i uint64) *pb.StreamRequest {
+			forged := n.Spend(i, "bob")
+			forged[proof.SpendPayloadOffset]++
+			return spendRequest(i, forged)
+		},
+		"replays": func(n *gatewaytest.Network, i uint64) *pb.StreamRequest { return spendRequest(i, n.Spend(i%50, "bob")) },
+		"old lookups": func(n *gatewaytest.Network, i uint64) *pb.StreamRequest {
+			return lookupRequest(i, new(n.Spend(i%50, "bob")).StateID())
+		},
+		"ground IDs": func(_ *gatewaytest.Network, i uint64) *pb.StreamRequest {
+			return lookupRequest(i, proof.Hash{7, byte(i)})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				n, path := gatewaytest.New(t, 1, 1), filepath.Join(t.TempDir(), "tokens.json")
+				abuserToken := addToken(t, path, gateway.Token{Name: "abuser", Rate: 1000})
+				shopToken := addToken(t, path, gateway.Token{Name: "shop", Rate: 1000})
+				n.Start(0, gateway.Config{TokensFile: path})
+				abuser, shop := openTerminal(t, n, abuserToken), openTerminal(t, n, shopToken)
+				for i := range uint64(50) {
+					shop.send(spendRequest(i, n.Spend(i, "bob")))
+				}
+				time.Sleep(moment)
+				n.Certify()
+				if name == "old lookups" {
+					for range 1001 {
+						n.Certify()
+					}
+				}
+				for i := range uint64(1000) {
+					abuser.send(waste(n, 100+i))
+				}
+				if lost := abuser.countOverloaded(); lost > 0 {
+					t.Fatalf("with room for all, %d were refused", lost)
+				}
+
+				n.Do(func() { n.Shards[0].Refusing = wire.Overloaded })
+				shop.send(spendRequest(99, n.Spend("refused", "bob")))
+				shop.countOverloaded()
+				for i := range uint64(100) {
+					unspent := new(n.Spend(5000+i, "bob")).StateID()
+					abuser.send(lookupRequest(i, unspent))
+					shop.send(lookupRequest(i, unspent))
+				}
+				if abusers, shops := abuser.countOverloaded(), shop.countOverloaded(); abusers < 50 || shops > 0 {
+					t.Fatalf("the abuser lost %d of 100, and the shop %d", abusers, shops)
+				}
+			})
+		})
+	}
+}
+
+// countOverloaded reads all the answers that come in a moment.
+func (term *terminal) countOverloaded() (count int) {
+	time.Sleep(moment)
+	for len(term.answers) > 0 {
+		if a := <-term.answers; a.Failure.GetRefusal() == pb.Refusal_REFUSAL_OVERLOADED {
+			count++
+		}
+	}
+	return count
+}
+
+func TestAGatewayWhoseLinkIsSlowAdmitsLess(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		term := openTerminal(t, n, "")
+		lose[wire.Answers](n) // so each is answered only when it is sent again
+		for tag := range uint64(200) {
+			term.send(lookupRequest(tag, proof.Hash{byte(tag)}))
+			time.Sleep(5 * time.Millisecond)
+		}
+		heal(n)
+		time.Sleep(2 * time.Second)
+		if rate := g.Admitted(); rate > 0.8 {
+			t.Fatalf("it admits %.2f", rate)
+		}
+	})
+}
+
+// countingClient returns a client, and a count of the writes to its connections.
+func countingClient(t *testing.T, n *gatewaytest.Network) (*client.Client, *atomic.Int32) {
+	var writes atomic.Int32
+	c, err := client.New(n.Public(), client.Options{Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := n.Dial(ctx, network, address)
+		return countedConn{conn, &writes}, err
+	}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return c, &writes
+}
+
+type countedConn struct {
+	net.Conn
+	writes *atomic.Int32
+}
+
+func (c countedConn) Write(b []byte) (int, error) {
+	c.writes.Add(1)
+	return c.Conn.Write(b)
+}
+
+func TestABusyGatewaysCallersGoToAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		n.Start(1, gateway.Config{})
+		makeBusy(n.Start(0, gateway.Config{}))
+		n.Every(time.Second, n.Certify)
+		c, _ := countingClient(t, n)
+		for i := range 2 { // forks and streams are dealt out in turn
+			if result, _ := c.Fork().Spend(t.Context(), n.Spend(i, "call")); result.Outcome != client.Certified {
+				t.Errorf("call %d: %v, %s", i, result.Outcome, result.Reason)
+			}
+		}
+		for i := range 2 {
+			results := make(chan client.Outcome, 1)
+			stream, err := c.OpenStream(t.Context(), client.StreamOptions{OnResult: func(r *client.Result) { results <- r.Outcome }})
+			if err != nil || stream.Spend(0, new(n.Spend(10+i, "stream"))) != nil {
+				t.Fatal(err)
+			}
+			if outcome := <-results; outcome != client.Certified {
+				t.Errorf("stream %d: %v", i, outcome)
+			}
+			stream.Close()
+		}
+	})
+}
+
+func TestAClientSparesABusyGatewayAllButItsAcceptedSpends(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		c, writes := countingClient(t, n)
+		taken := n.Spend("taken", "bob")
+		if result, _ := c.Submit(t.Context(), taken); result.Outcome != client.Accepted {
+			t.Fatal(result.Outcome)
+		}
+		n.Certify()
+		makeBusy(g)
+		for i := range 500 {
+			if result, _ := c.Spend(t.Context(), n.Spend(i, "bob")); result.Refusal != client.Overloaded {
+				t.Fatal(result.Outcome, result.Reason)
+			}
+		}
+		if result, _ := c.Spend(t.Context(), taken); result.Outcome != client.Certified || writes.Load() > 150 {
+			t.Fatalf("the accepted spend is %v, after %d writes for 500 refusals", result.Outcome, writes.Load())
+		}
+		g.Fill(-0.96)
+		time.Sleep(3 * time.Second)
+		for i := range 50 {
+			if result, _ := c.Submit(t.Context(), n.Spend(i, "bob")); result.Outcome != client.Accepted {
+				t.Fatalf("3 s after the overload: %v", result.Outcome)
+			}
+		}
+	})
+}
