@@ -64,7 +64,7 @@ func describeRestore(r backup.Restored, dir string) string {
 	case roster.Operator:
 		return strings.Join(lines, "\n")
 	case roster.Gateway:
-		lines = append(lines, "check its tokens.json: a backup's copy has any token that was revoked since")
+		lines = append(lines, "copy in the present tokens.json, if it lacks that")
 	case roster.Certifier:
 		lines = append(lines, "a certifier on old state counts as one of the two faults", waitsForPeers)
 	case roster.Aggregator:

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
 )
 
 func TestALocalNetworkIsOpenOnlyUntilItsFirstToken(t *testing.T) {
@@ -61,5 +63,18 @@ func TestANetworkOnManyMachinesCannotBeOpened(t *testing.T) {
 	}
 	if _, err := os.Stat(u.path("net/localhost/gateway-0/tokens.json")); err == nil {
 		t.Error("the gateway has a tokens file")
+	}
+}
+
+func TestARestoredGatewayBringsBackNoRevokedToken(t *testing.T) {
+	u := newUser(t)
+	u.check(os.WriteFile(u.path("hosts"), []byte("127.0.0.1\n"), 0o644))
+	u.run(0, "init --dir net --hosts hosts")
+	u.run(0, "token add --dir net thief")
+	u.run(0, "backup net/127.0.0.1/gateway-0 --with-keys --out gateway.backup")
+	u.run(0, "token revoke --dir net thief")
+	u.run(0, "restore restored --from gateway.backup")
+	if config.Exists(u.path("restored/tokens.json")) || !config.Exists(u.path("restored/tls.key")) {
+		t.Error("the restored folder must have its keys, and not its old tokens")
 	}
 }

@@ -66,6 +66,9 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, err
 	}
 	result.Leaves = found.Leaves
+	if err := dropTokens(p.staging); err != nil {
+		return result, err
+	}
 	result.SetAside, err = p.install()
 	if err != nil {
 		return result, err

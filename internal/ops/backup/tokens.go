@@ -1,0 +1,19 @@
+package backup
+
+import (
+	"os"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// dropTokens takes the tokens out of a public gateway's staged folder, since they
+// may have been revoked after the backup. It is closed until it gets the present ones.
+func dropTokens(staging string) error {
+	f, err := config.Load(staging)
+	if err != nil || f.Self().Role != roster.Gateway || !setup.NewSite(f).Spread() {
+		return err
+	}
+	return os.RemoveAll(f.Path(config.TokensFile))
+}
