@@ -41,6 +41,7 @@ var steps = map[string]step{
 	"calls":       {"the same, as single calls", loadAsCalls},
 	"ladder":      {"each of -rates in turn, until p99 is over 2 s", ladder},
 	"lookups":     {"unspent, recent and old states, one at a time and many at once", lookups},
+	"old-lookups": {"each of -rates in lookups of old states, half of them hot, beside a load", oldLookups},
 	"consistency": {"short proofs between random rounds", consistency},
 	"audit":       {"audits of one spend's round, and of all rounds so far", audit},
 	"follow":      {"load, while audit --follow runs", follow},
