@@ -58,6 +58,11 @@ func (w *World) Heal() { clear(w.cut) }
 
 func (w *World) send(from *life, to string, m any) {
 	head, bulk := encode(m)
+	if sent := wire.SentOf(m); sent != nil {
+		// A link here has no queue: the message is written at once, and its buffer is the sender's again.
+		bulk = bytes.Clone(bulk)
+		defer sent()
+	}
 	for _, n := range w.nodes {
 		self := n == from.node
 		// What a twin sends to its own name stays within its process.
