@@ -63,6 +63,10 @@ func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err err
 		}
 		return false, nil
 	}
+	if a.Purpose == Logged && p.outlet.links[a.Gateway].unsent() > maxQueued {
+		p.GiveUp(a)
+		return false, nil
+	}
 	if p.scratch == nil {
 		p.scratch = make([]byte, 0, usualProof)
 	}

@@ -10,11 +10,14 @@ import (
 	"keelstone.example/keelstone/internal/shard/flow"
 )
 
-// Proofs wait while maxUnsent bytes are queued for a gateway, unless it has taken
-// nothing for stuckFor, when it would only hold up the others.
+// A round's proofs come faster than links carry them, so they wait while most of
+// the gateways in use have maxUnsent bytes queued. They do not wait for a slow few.
+// Past maxQueued, those are told to fetch their proofs, which they do at their own pace.
 const (
 	maxUnsent = 8 << 20
-	stuckFor  = 200 * time.Millisecond
+	maxQueued = 32 << 20
+	// A gateway that has taken nothing for quietFor is idle or stuck, and has no say.
+	quietFor = 200 * time.Millisecond
 )
 
 // Outlet is the way to the gateways. Jobs may send through it.
@@ -33,20 +36,27 @@ type link struct {
 // NewOutlet returns an outlet that sends through l.
 func NewOutlet(l loop.Loop) *Outlet { return &Outlet{loop: l} }
 
-// Congested reports whether one of the gateways is working through a long queue.
-func (o *Outlet) Congested(gateways int) (congested bool) {
+func (l *link) unsent() int64 { return l.queued.Load() - l.written.Load() }
+
+// Congested reports whether most of the gateways in use are working through a long queue.
+func (o *Outlet) Congested(gateways int) bool {
 	now := o.loop.Elapsed()
+	behind, keepingUp := 0, 0
 	for i := range gateways {
 		link := &o.links[i]
 		written := link.written.Load()
 		if written != link.seen {
 			link.seen, link.seenAt = written, now
 		}
-		if link.queued.Load()-written > maxUnsent && now-link.seenAt < stuckFor {
-			congested = true
+		switch {
+		case now-link.seenAt >= quietFor:
+		case link.unsent() > maxUnsent:
+			behind++
+		default:
+			keepingUp++
 		}
 	}
-	return congested
+	return behind > keepingUp
 }
 
 // AgainAll tells a gateway to send all of a message's requests again.
