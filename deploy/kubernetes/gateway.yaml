@@ -10,3 +10,4 @@ spec:
   selector: {keelstone/node: $NODE}
   ports:
     - {name: https, port: $CLIENT_PORT}
+    - {name: datagrams, port: $CLIENT_PORT, protocol: UDP}

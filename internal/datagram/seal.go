@@ -31,41 +31,41 @@ type AnswerKey struct {
 	Secret [16]byte
 }
 
-// exporter is either end's HPKE context.
-type exporter interface {
-	Export(context string, length int) ([]byte, error)
-}
+const secretSize = len(AnswerKey{}.Secret)
 
-func newAnswerKey(id ID, enc Enc, context exporter) (AnswerKey, error) {
-	k := AnswerKey{ID: id, Enc: enc}
-	secret, err := context.Export(responseDomain, len(k.Secret))
-	copy(k.Secret[:], secret)
-	return k, err
-}
+// associated is the start of a Request, which its seal covers.
+func associated(id ID) []byte { return append([]byte{Version, byte(Request)}, id[:]...) }
 
-// associated is the start of a datagram, which its seal covers.
-func associated(kind Kind, id ID) []byte { return append([]byte{Version, byte(kind)}, id[:]...) }
+// Sealer sets up an HPKE context, seals one message with it, and exports 16 bytes.
+type Sealer = func(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error)
+
+// Seal is the Sealer of all but a load generator.
+func Seal(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error) {
+	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(to[:])
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	enc, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES128GCM(), info)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	ciphertext, sealErr := sender.Seal(associated, plaintext)
+	exported, exportErr := sender.Export(export, secretSize)
+	return enc, ciphertext, exported, errors.Join(sealErr, exportErr)
+}
 
 // SealRequest returns a Request with no cookie, and the key to its answers.
-func SealRequest(network proof.Hash, to [32]byte, id ID, contents Contents) ([]byte, AnswerKey, error) {
+func SealRequest(seal Sealer, network proof.Hash, to [32]byte, id ID, contents Contents) ([]byte, AnswerKey, error) {
 	plaintext, err := contents.Encode()
 	if err != nil {
 		return nil, AnswerKey{}, err
 	}
-	public, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(to[:])
+	enc, ciphertext, secret, err := seal(to, requestInfo(network), associated(id), plaintext, responseDomain)
 	if err != nil {
 		return nil, AnswerKey{}, err
 	}
-	enc, sender, err := hpke.NewSender(public, hpke.HKDFSHA256(), hpke.AES128GCM(), requestInfo(network))
-	if err != nil {
-		return nil, AnswerKey{}, err
-	}
-	ciphertext, err := sender.Seal(associated(Request, id), plaintext)
-	if err != nil {
-		return nil, AnswerKey{}, err
-	}
-	key, err := newAnswerKey(id, Enc(enc), sender)
-	return slices.Concat(Message{Kind: Request, ID: id}.Append(nil), to[:len(KeyID{})], enc, ciphertext), key, err
+	request := slices.Concat(Message{Kind: Request, ID: id}.Append(nil), to[:len(KeyID{})], enc, ciphertext)
+	return request, AnswerKey{id, Enc(enc), [secretSize]byte(secret)}, nil
 }
 
 // Opener opens the requests that are sealed to one key. It is safe for concurrent use.
@@ -128,15 +128,18 @@ func (o *Opener) open(m Message, exchange exchanged) (c Contents, k AnswerKey, e
 	if err != nil {
 		return c, k, err
 	}
-	plaintext, err := recipient.Open(associated(Request, m.ID), m.Body[len(KeyID{})+len(enc):])
+	plaintext, err := recipient.Open(associated(m.ID), m.Body[len(KeyID{})+len(enc):])
 	if err != nil {
 		return c, k, err
 	}
 	if c, err = ParseContents(plaintext); err != nil {
 		return c, k, err
 	}
-	k, err = newAnswerKey(m.ID, enc, recipient)
-	return c, k, err
+	secret, err := recipient.Export(responseDomain, secretSize)
+	if err != nil {
+		return c, k, err
+	}
+	return c, AnswerKey{m.ID, enc, [secretSize]byte(secret)}, nil
 }
 
 // Seal appends an Answer that holds p, under a nonce of its own.

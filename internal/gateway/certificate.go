@@ -58,10 +58,6 @@ func inDate(c *tls.Certificate, now time.Time) bool {
 	return !now.Before(c.Leaf.NotBefore) && !now.After(c.Leaf.NotAfter)
 }
 
-func (k *keyPair) certificate(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-	return k.current.Load(), nil
-}
-
 // outOfDate says why clients refuse the gateway's certificate. It is empty if they do not, or it has none.
 func (g *Gateway) outOfDate() string {
 	if g.keyPair == nil || g.keyPair.validAt(time.Now()) {

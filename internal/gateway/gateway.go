@@ -162,7 +162,7 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	case g.keyPair != nil:
 		err = g.server.ServeTLS(l, "", "")
 	case loopback:
-		err = g.server.Serve(l)
+		err = g.server.Serve(withOptionalTLS(l, g.localTLS()))
 	default:
 		l.Close()
 		return fmt.Errorf("%v is not a loopback address, so clients need TLS: give the gateway a certificate and its key", l.Addr())

@@ -50,9 +50,14 @@ func (g *Gateway) newServer() *http.Server {
 		ErrorLog: slog.NewLogLogger(g.config.Log.Handler(), slog.LevelDebug),
 	}
 	if g.keyPair != nil {
-		server.TLSConfig = &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: g.keyPair.certificate, GetConfigForClient: noteHello}
+		server.TLSConfig = g.tlsConfig()
 	}
 	return server
+}
+
+func (g *Gateway) tlsConfig() *tls.Config {
+	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate(), nil }
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: noteHello}
 }
 
 func (g *Gateway) newDoor() *door {

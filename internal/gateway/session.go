@@ -12,7 +12,6 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
-	"keelstone.example/keelstone/proof"
 )
 
 // carrier moves a stream's messages: over a WebSocket, or gRPC.
@@ -132,22 +131,12 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 // admit passes a request to the dispatcher, or says why not.
 func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	owed := s.expect(now)
-	o := dispatch.Order{Lookup: len(r.StateId) > 0, MinRound: r.MinRound, ClientTag: r.Tag, Born: now}
+	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
 	if why := s.caller.admit(!o.Lookup, now); why != nil {
 		return why
 	}
-	var err error
-	switch {
-	case !o.Lookup:
-		o.Spend, err = proof.ParseSignedSpend(r.Spend)
-		o.ID = o.Spend.StateID()
-	case len(r.StateId) != proof.HashSize || len(r.Spend) > 0:
-		err = errors.New("a lookup needs a state_id of 32 bytes, and no spend")
-	default:
-		o.ID = proof.Hash(r.StateId)
-	}
-	if err != nil {
-		return dispatch.Refusal(pb.Refusal_REFUSAL_INVALID, 0, err.Error())
+	if why := parseOrder(r, &o); why != nil {
+		return why
 	}
 	if owed > maxStreamPending {
 		return overloaded

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
+	"keelstone.example/keelstone/internal/sys/udp"
 )
 
 type gatewayService struct {
@@ -37,7 +38,28 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 			n.fail(err)
 		}
 	}()
+	n.serveDatagrams(g, clients.Addr().String())
 	return gatewayService{g, n.log}, transport.Receiver{Deliver: g.Handle}, nil
+}
+
+// leastReadBuffer holds the datagrams that come to a busy gateway in a few dozen milliseconds.
+const leastReadBuffer = 2 << 20
+
+// serveDatagrams takes the UDP port of the clients' address. Without it the gateway still serves everyone.
+func (n *node) serveDatagrams(g *gateway.Gateway, address string) {
+	socket, err := udp.Listen(address)
+	if err != nil {
+		n.log.Error("taking no datagrams, so phones will use HTTPS", "error", err)
+		return
+	}
+	if socket.ReadBuffer() < leastReadBuffer && !socket.Address().Addr().IsLoopback() {
+		n.log.Warn("a busy gateway will lose datagrams; set the sysctl net.core.rmem_max to 16777216", "buffer", socket.ReadBuffer())
+	}
+	go func() {
+		if err := g.ServeDatagrams(socket); !n.stopping.Load() {
+			n.fail(err)
+		}
+	}()
 }
 
 func (s gatewayService) ready(context.Context) (bool, error) { return s.gateway.Ready(), nil }

@@ -4,6 +4,8 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 )
 
 // An opening is wasted if the request is junk, too old, or refused for its token.
@@ -42,10 +44,7 @@ func (g *guard) reset() {
 }
 
 func (g *guard) counters(from netip.AddrPort) (port, address *atomic.Int32) {
-	subscriber := from.Addr()
-	if subscriber.Is6() {
-		subscriber = netip.PrefixFrom(subscriber, 64).Masked().Addr()
-	}
+	subscriber := lobby.HostOf(from.Addr())
 	return &g.ports[uint16(maphash.Comparable(g.seed, from))], &g.addresses[uint16(maphash.Comparable(g.seed, subscriber))]
 }
 

@@ -1,9 +1,9 @@
 package datagramserver
 
 import (
-	"sync"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
@@ -18,7 +18,7 @@ const (
 
 // turn lets one reader at a time at the socket.
 type turn struct {
-	mu sync.Mutex
+	taken chan struct{} // holds a token during a turn
 	// emptiedAt is when a read last left nothing in the socket.
 	emptiedAt time.Time
 	// backlogSince is when reads began to come back full; zero if the last did not.
@@ -26,8 +26,8 @@ type turn struct {
 }
 
 func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, behind bool, err error) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+	t.taken <- struct{}{}
+	defer func() { <-t.taken }()
 	time.Sleep(time.Until(t.emptiedAt.Add(gatherFor)))
 	n, err = conn.Read(into)
 	now := time.Now()
@@ -64,11 +64,7 @@ type reader struct {
 }
 
 func newReader(s *Server) *reader {
-	r := &reader{Server: s, in: make([]udp.Datagram, udp.BatchSize), out: s.newBatch()}
-	for i := range r.in {
-		r.in[i].Data = make([]byte, datagram.MaxSize+1) // so that a longer one shows
-	}
-	return r
+	return &reader{Server: s, in: udp.NewBatch(datagram.MaxSize + 1), out: s.newBatch()} // one more, so that a longer one shows
 }
 
 func (r *reader) run() error {
@@ -77,16 +73,20 @@ func (r *reader) run() error {
 		if err != nil {
 			return err
 		}
-		r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
-		r.behind = behind || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
-		for _, d := range r.in[:n] {
-			r.counts[r.sort(d)]++
-		}
-		for _, k := range r.ring.keys {
-			r.openAll(k)
-		}
+		r.take(r.in[:n], behind)
 		r.out.flush()
 		count(&r.counts)
+	}
+}
+
+func (r *reader) take(batch []udp.Datagram, behind bool) {
+	r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
+	r.behind = behind || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
+	for _, d := range batch {
+		r.counts[r.sort(d)]++
+	}
+	for _, k := range r.ring.keys {
+		r.openAll(k)
 	}
 }
 
@@ -192,7 +192,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	}
 	f := r.table.add(x)
 	if f == taken {
-		go r.backend.Submit(opened.Token, a.path.Remote.Addr(), opened.Asked, x)
+		go r.backend.Submit(opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, x)
 	}
 	return f
 }

@@ -62,7 +62,8 @@ const maxWorkers = 8
 func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logger) *Server {
 	return &Server{
 		conn: conn, backend: backend, round: network.RoundLength, log: log,
-		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(), outbox: outbox{ready: make(chan struct{}, 1)},
+		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
+		turn: turn{taken: make(chan struct{}, 1)}, outbox: outbox{ready: make(chan struct{}, 1)},
 	}
 }
 

@@ -22,12 +22,12 @@ var leases sync.Map
 // now. They lie below the range that systems lend to outgoing connections.
 //
 // The nodes will not listen for a while, and meanwhile another network might
-// choose the same ports. So this process binds the first as a UDP port until it
-// exits, which other callers respect and the nodes' TCP does not notice.
+// choose the same ports. So this process binds the UDP port before the first until
+// it exits, which other callers respect and no node needs.
 func FreePorts(count int) (int, error) {
 	for range 100 {
 		base := 10000 + 100*rand.IntN(200)
-		lease, err := net.ListenPacket("udp", address(loopback, base))
+		lease, err := net.ListenPacket("udp", address(loopback, base-1))
 		if err != nil {
 			continue
 		}

@@ -5,9 +5,11 @@ package fault
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -120,6 +122,15 @@ func (l *link) deliver() {
 			return
 		}
 	}
+}
+
+// SyscallConn lets a gateway peek at the socket.
+func (l *link) SyscallConn() (syscall.RawConn, error) {
+	socket, ok := l.Conn.(syscall.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
 }
 
 // Close loses what is still underway.

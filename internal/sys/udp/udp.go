@@ -27,12 +27,22 @@ type Datagram struct {
 	Data []byte
 }
 
+// NewBatch returns room for Read.
+func NewBatch(datagramSize int) []Datagram {
+	batch := make([]Datagram, BatchSize)
+	for i := range batch {
+		batch[i].Data = make([]byte, datagramSize)
+	}
+	return batch
+}
+
 // Conn is a socket. It is safe for concurrent use.
 type Conn interface {
 	// Read waits for datagrams, and returns how many came. Each is cut to the capacity of its Data.
 	Read(batch []Datagram) (int, error)
 	// Write sends datagrams. One that the system will not take is as good as lost.
 	Write(batch []Datagram)
+	Address() netip.AddrPort
 	Close() error
 }
 

@@ -10,10 +10,7 @@ import (
 )
 
 func echo(s *Socket) {
-	batch := make([]Datagram, BatchSize)
-	for i := range batch {
-		batch[i].Data = make([]byte, 100)
-	}
+	batch := NewBatch(100)
 	for {
 		n, err := s.Read(batch)
 		if err != nil {

@@ -19,7 +19,12 @@ import (
 // Host names the owner of an address. One IPv6 customer has a whole /64.
 func Host(address net.Addr) netip.Addr {
 	parsed, _ := netip.ParseAddrPort(address.String()) // all that are not IP addresses are one host
-	host := parsed.Addr().Unmap()
+	return HostOf(parsed.Addr())
+}
+
+// HostOf is Host for an IP address.
+func HostOf(address netip.Addr) netip.Addr {
+	host := address.Unmap()
 	if host.Is6() {
 		return netip.PrefixFrom(host, 64).Masked().Addr()
 	}

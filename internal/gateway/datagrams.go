@@ -1,0 +1,61 @@
+package gateway
+
+import (
+	"crypto/tls"
+	"net/netip"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/datagramserver"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/udp"
+	"keelstone.example/keelstone/proof"
+)
+
+// ServeDatagrams takes sealed requests from conn until Shutdown, and then returns nil.
+// It does not wait for their answers: a phone that hears nothing asks another gateway.
+func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
+	g.background.Add(1)
+	defer g.background.Done()
+	if !conn.Address().Addr().IsLoopback() {
+		g.access.goPublic()
+	}
+	return datagramserver.New(conn, datagramBackend{g}, g.config.Network, g.config.Log).Serve(g.closing)
+}
+
+type datagramBackend struct{ *Gateway }
+
+func (b datagramBackend) Certificate() *tls.Certificate { return b.certificate() }
+
+func (b datagramBackend) Submit(token string, address netip.Addr, asked *pb.StreamRequest, to *datagramserver.Exchange) {
+	from, why := b.Identify(token, address)
+	var o dispatch.Order
+	if why == nil {
+		why = parseOrder(asked, &o)
+	}
+	if why != nil {
+		countFinal(dispatch.Refused(why), len(asked.StateId) > 0, 0)
+	} else {
+		why = b.Gateway.Submit(from, &o, datagramSink{from, to})
+	}
+	if why != nil {
+		to.Deliver(dispatch.Refused(why))
+	}
+}
+
+type datagramSink struct {
+	from *Caller
+	to   *datagramserver.Exchange
+}
+
+func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Duration) {
+	s.from.Note(r)
+	s.to.Deliver(r)
+}
+
+// Gone is never true: a phone does not say when it leaves, and its exchange must end in an answer.
+func (s datagramSink) Gone() bool { return false }
+
+func (s datagramSink) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
+	return s.from.Withhold(id, stateProof, now)
+}

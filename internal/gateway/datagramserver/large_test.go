@@ -1,0 +1,138 @@
+package datagramserver
+
+import (
+	"bytes"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"log/slog"
+	"net/netip"
+	"testing"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/udp"
+	"keelstone.example/keelstone/proof"
+)
+
+// giant has a long certificate chain, and answers everything with the largest proof that a tree can have.
+type giant struct{ certificate *tls.Certificate }
+
+const largestProof = 14_157
+
+func (g giant) Submit(_ string, _ netip.Addr, _ *pb.StreamRequest, to *Exchange) {
+	to.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Proof: make([]byte, largestProof+proof.MaxCheckpointSize)})
+}
+func (g giant) Strained() bool                { return false }
+func (g giant) Certificate() *tls.Certificate { return g.certificate }
+
+// rig is a server whose reader and writer the test drives by hand.
+type rig struct{ *reader }
+
+func newRig() rig {
+	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	backend := giant{&tls.Certificate{Certificate: [][]byte{make([]byte, 3000)}, PrivateKey: key}}
+	s := New(nil, backend, &proof.Network{RoundLength: time.Second}, slog.New(slog.DiscardHandler))
+	s.keepHouse(time.Now())
+	return rig{newReader(s)}
+}
+
+// send returns the replies to a datagram, and their size.
+func (r rig) send(b []byte) (replies []datagram.Message, size int) {
+	r.out = r.newBatch()
+	before := r.table.count.Load()
+	r.take([]udp.Datagram{{Path: udp.Path{Remote: netip.MustParseAddrPort("192.0.2.1:9")}, Data: b}}, false)
+	if r.table.count.Load() > before {
+		<-r.outbox.ready
+		r.outbox.take(nil)[0].tell(r.out, time.Now())
+	}
+	for _, d := range r.out.datagrams {
+		m, _ := datagram.Parse(d.Data)
+		replies = append(replies, m)
+	}
+	return replies, len(r.out.bytes)
+}
+
+func (r rig) seal(k *key) ([]byte, datagram.AnswerKey) {
+	contents := datagram.Contents{Stamp: k.clock(time.Now()), Token: "any", Asked: &pb.StreamRequest{}}
+	request, answerKey, _ := datagram.SealRequest(datagram.Seal, proof.Hash{}, k.Public, datagram.ID{}, contents)
+	return request, answerKey
+}
+
+func TestLargeRepliesWaitForACookie(t *testing.T) {
+	r := newRig()
+	request, answerKey := r.seal(r.keys.ring.Load().keys[0])
+	for name, b := range map[string][]byte{"hello": datagram.NewHello(datagram.ID{}), "request": request} {
+		replies, _ := r.send(b)
+		if len(replies) != 1 || replies[0].Kind != datagram.Retry {
+			t.Fatalf("an unproven %s drew %d datagrams", name, len(replies))
+		}
+		datagram.SetCookie(b, replies[0].Cookie)
+		replies, _ = r.send(b)
+		var pieces datagram.Pieces
+		var whole []byte
+		for _, m := range replies {
+			part, err := datagram.ParsePart(m.Body)
+			if m.Kind == datagram.Answer {
+				part, err = answerKey.Open(m)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			whole = pieces.Add(part)
+		}
+		if len(whole) < 3000 {
+			t.Fatalf("a proven %s drew %d bytes in %d datagrams", name, len(whole), len(replies))
+		}
+	}
+	total := 0
+	for range 100 {
+		_, size := r.send(request)
+		total += size
+	}
+	if total > maxFinals*datagram.MaxParts*datagram.MaxSize {
+		t.Fatalf("repeats drew %d bytes", total)
+	}
+}
+
+func TestAKeyOpensForADayAfterItsLastAnnouncement(t *testing.T) {
+	r := newRig()
+	first := r.keys.ring.Load().keys[0]
+	for _, c := range []struct {
+		after            time.Duration
+		announced, opens bool
+	}{{datagram.KeyLife - time.Second, true, true}, {datagram.KeyLife, false, true}, {2*datagram.KeyLife - time.Second, false, true}, {2 * datagram.KeyLife, false, false}} {
+		r.keepHouse(first.born.Add(c.after))
+		request, _ := r.seal(first)
+		replies, _ := r.send(request)
+		announced := bytes.HasPrefix(r.keys.ring.Load().announcement[0].Piece, first.Public[:])
+		if opens := replies[0].Kind != datagram.Stale; announced != c.announced || opens != c.opens {
+			t.Errorf("after %v: announced is %v, and opens is %v", c.after, announced, opens)
+		}
+	}
+}
+
+// The fuzzer changes a good hello or request by XOR, as the key is new on each run.
+func FuzzReplies(f *testing.F) {
+	f.Add(true, uint16(800), []byte{})
+	f.Add(false, uint16(800), []byte{})
+	f.Add(false, uint16(1200), []byte{0, 3})
+	r := newRig()
+	f.Fuzz(func(t *testing.T, hello bool, length uint16, changes []byte) {
+		b, _ := r.seal(r.keys.ring.Load().keys[0])
+		if hello {
+			b = datagram.NewHello(datagram.ID{})
+		}
+		b = append(b, make([]byte, 500)...)[:length%1300]
+		for i := range min(len(b), len(changes)) {
+			b[i] ^= changes[i]
+		}
+		r.keepHouse(time.Now())
+		if _, size := r.send(b); size > 3*len(b) {
+			t.Fatalf("%d bytes drew %d", len(b), size)
+		}
+	})
+}

@@ -1,0 +1,218 @@
+package datagramserver_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/gateway"
+)
+
+// slack covers the gateway's batching.
+const slack = 10 * time.Millisecond
+
+func (a *air) within(what string, took, limit time.Duration) {
+	a.t.Helper()
+	if took > limit {
+		a.t.Errorf("%s took %v, want at most %v", what, took, limit)
+	}
+}
+
+func TestAKeptKeyMakesItOneDatagram(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		first, _ := a.spend(c, 1, client.Certified, time.Second)
+		if first.Deadline == 0 || len(a.seen(datagram.Hello)) != 1 || len(a.seen(datagram.Request)) != 1 {
+			t.Fatalf("a new phone sent %d hellos and %d requests, and got %+v", len(a.seen(datagram.Hello)), len(a.seen(datagram.Request)), first)
+		}
+		time.Sleep(time.Minute)
+		a.Certify()
+		began := time.Now()
+		if found, err := c.Lookup(t.Context(), first.StateID, 0); err != nil || found.Outcome != client.Spent {
+			t.Fatal(found, err)
+		}
+		a.within("a lookup", time.Since(began), roundTrip+slack)
+		if result, err := c.Submit(t.Context(), a.Spend(2, "payload")); err != nil || result.Outcome != client.Accepted || result.Deadline == 0 {
+			t.Fatal(result, err)
+		}
+		if len(a.seen(datagram.Hello)) != 1 || len(a.seen(datagram.Request)) != 3 || a.https != 0 {
+			t.Fatalf("three calls took %d hellos, %d requests and %d connections", len(a.seen(datagram.Hello)), len(a.seen(datagram.Request)), a.https)
+		}
+	})
+}
+
+func TestAnyOneLossCostsLittle(t *testing.T) {
+	// A hello, a key, a request, a notice and two parts of the proof.
+	for nth := range 6 {
+		scenario(t, 1, func(t *testing.T, a *air) {
+			a.loseNth(nth, func(flight) bool { return true })
+			// The round closes as soon as a spend that met a loss can be in it.
+			closes := 3*oneWay + 125*time.Millisecond + slack
+			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
+			a.within(fmt.Sprint("a spend that lost datagram ", nth), took, closes+oneWay+roundTrip+20*time.Millisecond+slack)
+			a.wantSubmits(1)
+		})
+	}
+}
+
+func TestAProofThatIsWhollyLostIsAskedForWhenDue(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		lost := 0
+		a.setLoss(func(f flight) bool {
+			if f.isProof() {
+				lost++
+			}
+			return f.isProof() && lost <= 2
+		})
+		_, took := a.spend(a.client(client.Options{}), 1, client.Certified, 3*oneWay+time.Second)
+		a.within("the spend", took, 2*roundTrip+time.Second+200*time.Millisecond)
+		a.wantSubmits(1)
+	})
+}
+
+func TestHeavyLossLosesNoSpend(t *testing.T) {
+	scenario(t, 3, func(t *testing.T, a *air) {
+		a.Every(time.Second, a.Certify)
+		rng := rand.New(rand.NewPCG(1, 2))
+		a.setLoss(func(flight) bool { return rng.Float64() < 0.2 })
+		var phones sync.WaitGroup
+		for i := range 100 {
+			c := a.client(client.Options{Calls: client.Datagrams})
+			phones.Go(func() {
+				if result, err := c.Spend(t.Context(), a.Spend(i, "payload")); err != nil || result.Outcome != client.Certified {
+					t.Errorf("spend %d: %v (%s), %v", i, result.Outcome, result.Reason, err)
+				}
+			})
+		}
+		phones.Wait()
+	})
+}
+
+func TestAnotherGatewayAnswersForOneThatDies(t *testing.T) {
+	for _, diesAt := range []time.Duration{0, 2 * oneWay, 500 * time.Millisecond} {
+		scenario(t, 2, func(t *testing.T, a *air) {
+			began, first := time.Now(), ""
+			a.setLoss(func(f flight) bool {
+				if first == "" {
+					first = f.gateway
+				}
+				return f.gateway == first && time.Since(began) >= diesAt
+			})
+			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, time.Second)
+			a.within(fmt.Sprint("a spend whose gateway died after ", diesAt), took, 1750*time.Millisecond)
+			if a.https != 0 {
+				t.Error("it fell back to HTTPS")
+			}
+		})
+	}
+}
+
+func TestASlowRoundDrawsNoSecondGateway(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.spend(a.client(client.Options{}), 1, client.Certified, 4*time.Second)
+		a.wantSubmits(1)
+	})
+}
+
+func TestARestartedGatewayGivesItsNewKey(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		a.spend(c, 1, client.Certified, time.Second)
+		a.Stop(0)
+		a.start(0, gateway.Config{})
+		_, took := a.spend(c, 1, client.Certified)
+		a.within("a repeat", took, 3*roundTrip+slack)
+	})
+}
+
+func TestBlockedDatagramsFallBackOnce(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.setLoss(func(flight) bool { return true })
+		c := a.client(client.Options{})
+		a.spend(c, 1, client.Certified, 650*time.Millisecond)
+		hellos := len(a.seen(datagram.Hello))
+		// Nothing sealed has left, so a refusal is still a refusal.
+		a.Do(func() { a.Shards[0].Refusing = wire.Full })
+		_, took := a.spend(c, 2, client.Refused)
+		a.within("the next call", took, slack)
+		if len(a.seen(datagram.Hello)) != hellos {
+			t.Error("it tried datagrams again at once")
+		}
+
+		a.setLoss(nil)
+		time.Sleep(6 * time.Minute)
+		a.Certify()
+		a.spend(c, 1, client.Certified)
+		if len(a.seen(datagram.Request)) != 1 {
+			t.Error("it never went back to datagrams")
+		}
+	})
+}
+
+func TestARefusalSpeaksOnlyForItsOwnRequest(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.Do(func() { a.Shards[0].Refusing = wire.Full })
+		c := a.client(client.Options{Timeout: 3 * time.Second})
+		a.spend(c, 1, client.Refused)
+
+		silent := a.seen(datagram.Request)[0].gateway
+		a.setLoss(func(f flight) bool { return f.gateway == silent && !f.fromPhone() })
+		a.spend(c, 2, client.Unknown)
+	})
+}
+
+func TestCallsAtOnceShareAConnection(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		time.AfterFunc(time.Second, a.Certify)
+		var calls sync.WaitGroup
+		for i := range 20 {
+			calls.Go(func() { _, _ = c.Spend(context.Background(), a.Spend(i, "payload")) })
+		}
+		calls.Wait()
+		a.wantSubmits(20)
+		if requests := len(a.seen(datagram.Request)); requests != 1 || a.https != 1 {
+			t.Fatalf("%d sealed requests and %d connections, want one of each", requests, a.https)
+		}
+	})
+}
+
+func TestATokenTooLongForADatagramUsesHTTPS(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.spend(a.client(client.Options{Token: strings.Repeat("t", 900)}), 1, client.Certified, time.Second)
+		if a.https != 0 || len(a.seen(datagram.Request)[0].raw) != datagram.MaxSize {
+			t.Fatal("a token of 900 bytes did not go in the larger datagram")
+		}
+		a.spend(a.client(client.Options{Token: strings.Repeat("t", 1200)}), 2, client.Certified, time.Second)
+		if a.https != 1 {
+			t.Fatalf("%d connections, want 1", a.https)
+		}
+	})
+}
+
+func TestNothingInTheClearLinksTwoSpends(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{Token: "the-same-token-each-time"})
+		a.spend(c, 1, client.Certified, time.Second)
+		a.spend(c, 2, client.Certified, time.Second)
+		a.spend(a.client(client.Options{Token: "another"}), 3, client.Certified, time.Second)
+		sent := a.seen(datagram.Request)
+		if sent[0].phone == sent[1].phone || len(sent[0].raw) != len(sent[2].raw) || sent[0].KeyID() != sent[2].KeyID() {
+			t.Fatal("the port, the size or the key's ID tells the phones apart")
+		}
+		// The key's ID is every phone's, so a run of seven bytes is more than it and chance can give.
+		for at := 2; at+7 <= len(sent[0].raw); at++ {
+			if run := sent[0].raw[at : at+7]; bytes.Contains(sent[1].raw[2:], run) && !bytes.Contains(run, sent[0].Body[:4]) {
+				t.Fatalf("both spends have %x", run)
+			}
+		}
+	})
+}
