@@ -55,6 +55,7 @@ type singleCall struct {
 	request
 	send           sendFunc
 	returnAccepted bool
+	byDatagram     bool // until datagrams fail it
 }
 
 func (s *shared) newSpendCall(spend *proof.SignedSpend, returnAccepted bool) *singleCall {
@@ -87,6 +88,8 @@ func (s *shared) newLookupCall(id proof.Hash, minRound uint64) *singleCall {
 
 // call fills in the result of a call. One that is malformed is never sent.
 func (c *Client) call(ctx context.Context, call *singleCall, result *Result) {
+	call.byDatagram = c.startsByDatagram(c.waitingCalls.Add(1))
+	defer c.waitingCalls.Add(-1)
 	if call.refusal == Invalid || !c.pursue(ctx, call, result) {
 		*result = call.standing()
 	}
@@ -110,7 +113,7 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 		if refusal := c.heldBack(r, c.gateway(turn)); refusal != nil {
 			v = c.judgeRefusal(r, refusal, result)
 		} else {
-			v = c.hedgedTry(ctx, r, turn, call.send, result)
+			v = c.oneTry(ctx, call, turn, result)
 		}
 		if r.busy && !answered(v, result) {
 			if tries%len(c.gateways) != 0 && r.busyAnswers < maxBusyAnswers {

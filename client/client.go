@@ -27,6 +27,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"slices"
@@ -34,6 +35,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -67,6 +69,11 @@ type Options struct {
 	Carrier Carrier
 	// Dial opens connections, for a program that needs a tunnel. The default is TCP.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
+	// Calls is what carries single spends and lookups.
+	Calls CallCarrier
+	// DialDatagram opens a socket for sealed datagrams. Each Write sends one, and each
+	// that comes is given to receive to keep; nil says that the socket has failed. The default is UDP.
+	DialDatagram func(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error)
 }
 
 // Client talks to one network. It is safe for concurrent use.
@@ -78,6 +85,11 @@ type Client struct {
 	current   atomic.Uint32
 	askHomeAt atomic.Pointer[time.Time]
 	allowance allowance
+
+	phone             *datagram.Phone
+	waitingCalls      atomic.Int32
+	datagramsFailedAt atomic.Pointer[time.Time]
+	borrowing         bool // it is one of Devices, and has no connections of its own yet
 }
 
 // shared is what a client has in common with its forks.
@@ -89,6 +101,9 @@ type shared struct {
 	unsettled unsettled
 	wrong     atomic.Uint64
 	spread    atomic.Uint32 // deals forks and streams out among the gateways
+
+	trust            *datagram.Trust
+	datagramGateways []datagram.Gateway
 }
 
 // New returns a client. It connects when first used.
@@ -118,6 +133,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
+	o.settleCalls()
 	if o.Dial == nil {
 		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
@@ -126,13 +142,17 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		options: o,
 		tls:     &tls.Config{RootCAs: o.RootCAs, MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		rounds:  newCheckpoints(network),
+		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},
+	}
+	for _, address := range o.Gateways {
+		s.datagramGateways = append(s.datagramGateways, datagramGateway(address))
 	}
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
 	return s.newClient(), nil
 }
 
 func (s *shared) newClient() *Client {
-	c := &Client{shared: s}
+	c := &Client{shared: s, phone: s.newPhone(s.options.Token)}
 	for _, url := range s.options.Gateways {
 		c.gateways = append(c.gateways, s.newGateway(url))
 	}

@@ -108,7 +108,7 @@ func (n *network) start(ctx context.Context, flags ...string) error {
 	if n.public, err = proof.LoadNetwork(n.file()); err != nil {
 		return err
 	}
-	if n.client, err = client.New(n.public, client.Options{}); err != nil {
+	if n.client, err = client.New(n.public, client.Options{Calls: client.HTTPS}); err != nil {
 		return err
 	}
 	return up.await(ctx, func() bool {

@@ -2,6 +2,7 @@
 
 export { Client, type ClientOptions } from "./client/client.js";
 export type { CallOptions, LookupOptions } from "./client/courier.js";
+export type { CallCarrier } from "./client/datagrams.js";
 export type { Platform, Socket } from "./client/gateway.js";
 export type {
   Acceptance,

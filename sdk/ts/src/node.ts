@@ -3,6 +3,7 @@
 import { Agent, fetch, WebSocket } from "undici";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
 import type { Platform, Socket } from "./client/gateway.js";
+import { Phone } from "./datagram/phone.js";
 import type { Network } from "./verify/network.js";
 
 export * from "./index.js";
@@ -12,8 +13,18 @@ const CONNECT_TIMEOUT_MS = 3000;
 /** A Client that checks the gateways' certificates against the network file's `ca`, if it has one. */
 export class Client extends WebClient {
   constructor(network: Network, options: ClientOptions = {}) {
-    super(network, { ...options, platform: options.platform ?? nodePlatform(network.ca) });
+    super(network, {
+      ...options,
+      platform: options.platform ?? { ...nodePlatform(network.ca), datagrams: datagramsFor(network, options) },
+    });
   }
+}
+
+/** Datagrams must not go round a proxy, and off loopback a gateway's key can be checked only against the `ca`. */
+function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Phone | undefined {
+  const remote = gateways.some((url) => !url.startsWith("http:"));
+  const proxied = remote && calls !== "datagram" && (process.env.HTTPS_PROXY || process.env.https_proxy);
+  return proxied || (remote && !network.ca) ? undefined : new Phone(network);
 }
 
 function nodePlatform(ca: string | undefined): Platform {

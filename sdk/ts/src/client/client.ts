@@ -5,7 +5,8 @@ import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
-import { type CallOptions, Courier, type LookupOptions, type Settings, singleCalls } from "./courier.js";
+import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
+import { type CallCarrier, carrierOfCalls } from "./datagrams.js";
 import { Gateway, type Platform, webPlatform } from "./gateway.js";
 import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
@@ -25,6 +26,8 @@ export interface ClientOptions {
   readonly maxAgeMs?: number;
   /** Also retries the refusals "overloaded" and "rate limited". */
   readonly retryOverloaded?: boolean;
+  /** What carries single spends and lookups: by default "auto". */
+  readonly calls?: CallCarrier;
   /** Replaces fetch and WebSocket, for a program that needs a tunnel or runs somewhere unusual. */
   readonly platform?: Platform;
 }
@@ -70,7 +73,8 @@ export class Client {
     this.#platform = platform;
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
-    this.#courier = new Courier(this.#settings, this.#trust, rotation, singleCalls);
+    const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, token ?? "", rotation);
+    this.#courier = new Courier(this.#settings, this.#trust, rotation, carrier);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
   }
 

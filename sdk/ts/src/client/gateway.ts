@@ -2,6 +2,7 @@ import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
 import { Caution } from "./caution.js";
+import type { Datagrams } from "./datagrams.js";
 import { Pulse } from "./pulse.js";
 import type { Reply } from "./request.js";
 import { Throttle } from "./steering.js";
@@ -16,6 +17,8 @@ export interface Platform {
   openSocket(url: string, protocols: string[]): Socket;
   /** Whether an error from fetch shows that no byte of the request left this machine. */
   neverSent(error: unknown): boolean;
+  /** Absent where there is no UDP, as in a browser. */
+  readonly datagrams?: Datagrams;
   close(): void;
 }
 

@@ -1,0 +1,109 @@
+package client
+
+import (
+	"context"
+	"io"
+	"net"
+	"slices"
+	"strings"
+
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/proof"
+)
+
+// Devices makes each call as a new phone would, for load tests: with no
+// connection, TLS session or gateway key from any earlier call. They share only
+// what a gateway cannot see, which is the rounds and signatures already verified.
+//
+// A gateway on loopback is called over TLS even if its URL says http.
+type Devices struct {
+	common *Client // its connections fetch changes of committee
+	seal   datagram.Sealer
+}
+
+// DeviceOptions replace the client's Options of the same names, where they are set.
+type DeviceOptions struct {
+	Calls        CallCarrier
+	Dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	DialDatagram func(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error)
+	// Seal, if set, stands in for the HPKE library: it seals one message, and exports 16 bytes.
+	Seal func(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error)
+}
+
+// Devices returns a crowd of phones for the client's network.
+func (c *Client) Devices(o DeviceOptions) *Devices {
+	s := &shared{network: c.network, options: c.options, tls: c.tls.Clone(), rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
+	s.options.Calls = o.Calls
+	if o.Dial != nil {
+		s.options.Dial = o.Dial
+	}
+	if o.DialDatagram != nil {
+		s.options.DialDatagram = o.DialDatagram
+	}
+	s.tls.ClientSessionCache = nil
+	// Plain HTTP is allowed only on loopback, where a gateway makes up its own certificate.
+	s.tls.InsecureSkipVerify = !slices.ContainsFunc(s.options.Gateways, func(url string) bool { return strings.HasPrefix(url, "https:") })
+	return &Devices{s.newClient(), o.Seal}
+}
+
+// newDevice borrows the common connections until it needs its own, which most never do.
+func (d *Devices) newDevice(token string) *Client {
+	s := d.common.shared
+	if token == "" {
+		token = s.options.Token
+	}
+	c := &Client{shared: s, order: s.deal(), borrowing: true, phone: s.newPhone(token)}
+	if d.seal != nil {
+		c.phone.Seal = d.seal
+	}
+	for _, g := range d.common.gateways {
+		c.gateways = append(c.gateways, &gateway{url: g.url, transport: g.transport, rpc: g.rpc})
+	}
+	return c
+}
+
+func (s *shared) newPhone(token string) *datagram.Phone {
+	return &datagram.Phone{Trust: s.trust, Dial: s.options.DialDatagram, Seal: datagram.Seal, Token: token}
+}
+
+// connectDevice gives a device connections of its own. It does nothing for any other client.
+func (c *Client) connectDevice() {
+	if !c.borrowing {
+		return
+	}
+	c.borrowing = false
+	for i, g := range c.gateways {
+		url := g.url
+		if c.tls.InsecureSkipVerify {
+			url = strings.Replace(url, "http:", "https:", 1)
+		}
+		c.gateways[i] = c.newGateway(url)
+		c.gateways[i].token = c.phone.Token
+	}
+}
+
+func (c *Client) closeDevice() {
+	if !c.borrowing {
+		c.Close()
+	}
+}
+
+// SpendSigned is Client.SpendSigned from a new device. An empty token stands for the client's.
+func (d *Devices) SpendSigned(ctx context.Context, token string, spend proof.SignedSpend) (Result, error) {
+	c := d.newDevice(token)
+	defer c.closeDevice()
+	return c.SpendSigned(ctx, spend)
+}
+
+// Lookup is Client.Lookup from a new device.
+func (d *Devices) Lookup(ctx context.Context, token string, id proof.Hash, minRound uint64) (Result, error) {
+	c := d.newDevice(token)
+	defer c.closeDevice()
+	return c.Lookup(ctx, id, minRound)
+}
+
+// WrongAnswers counts the answers to the devices that failed verification.
+func (d *Devices) WrongAnswers() uint64 { return d.common.WrongAnswers() }
+
+// Close drops the connections that the devices share.
+func (d *Devices) Close() { d.common.Close() }

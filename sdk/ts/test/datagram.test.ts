@@ -1,0 +1,139 @@
+import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { connect, createServer } from "node:net";
+import { after, before, type TestContext, test } from "node:test";
+import { create, toBinary } from "@bufbuild/protobuf";
+import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
+import { contents, Kind, openAnswer, parseMessage, parsePart, sealRequest, suite } from "../src/datagram/format.js";
+import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
+import { Client, type ClientOptions, fromHex, toHex } from "../src/node.js";
+import { LocalNetwork } from "./network.js";
+import { network, read } from "./vectors.js";
+
+const file = JSON.parse(read("datagram"));
+const bytes = (hex: string) => Buffer.from(hex, "hex");
+
+test("the vectors' announcements", () => {
+  for (const c of file.announcements) {
+    const verify = () =>
+      verifyAnnouncement(bytes(c.announcement), network.id, parseAuthorities(file.ca), c.host, c.now_ms);
+    if (c.valid) assert.deepEqual(verify(), { key: fromHex(c.key), timeMs: c.time_ms }, c.name);
+    else assert.throws(verify, c.name);
+  }
+});
+
+test("the vectors' request, and its answers", async () => {
+  const r = file.request;
+  const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, { spend: fromHex(r.spend) }));
+  const plaintext = contents(r.stamp_ms, r.token, asked);
+  assert.equal(toHex(plaintext), r.plaintext);
+  const sent = fromHex(r.datagram);
+  const oneTime = {
+    privateKey: await suite.kem.deserializePrivateKey(fromHex(r.one_time_private_key)),
+    publicKey: await suite.kem.deserializePublicKey(sent.slice(30, 62)),
+  };
+  const sealed = await sealRequest(network.id, fromHex(r.gateway_public_key), sent.slice(2, 10), plaintext, oneTime);
+  assert.equal(toHex(sealed.datagram), r.datagram);
+  assert.equal(toHex(sealed.key.secret), r.secret);
+
+  for (const c of file.answers) {
+    const open = () => {
+      const message = parseMessage(bytes(c.datagram));
+      assert(message);
+      const { index, count, piece } = parsePart(openAnswer(sealed.key, message));
+      return toHex(Uint8Array.of(index, count, ...piece));
+    };
+    if (c.valid) assert.equal(open(), c.part, c.name);
+    else assert.throws(open, c.name);
+  }
+});
+
+let local: LocalNetwork;
+before(async () => {
+  local = await LocalNetwork.start("--round", "250ms", "--replicas", "1", "--gateways", "2");
+});
+after(() => local.stop());
+
+/** Stands in front of a gateway. It passes on every connection, and each datagram that `passes`. */
+async function relay(t: TestContext, gateway: number, passes: (kind: number, size: number) => boolean = () => true) {
+  const port = Number(new URL(local.network.gateways[gateway] as string).port);
+  const seen = { kinds: [] as number[], connections: 0, url: "" };
+  const pass = (datagram: Buffer) => {
+    seen.kinds.push(datagram.readUInt8(1));
+    return passes(datagram.readUInt8(1), datagram.length);
+  };
+  const tcp = createServer((near) => {
+    seen.connections++;
+    const far = connect(port, "127.0.0.1");
+    for (const socket of [near, far]) socket.on("error", () => {});
+    near.pipe(far).pipe(near);
+  }).listen(0, "127.0.0.1");
+  await once(tcp, "listening");
+  const own = (tcp.address() as { port: number }).port;
+  const front = createSocket("udp4").bind(own, "127.0.0.1");
+  const back = createSocket("udp4");
+  const phones = new Map<string, number>();
+  front.on("message", (datagram, from) => {
+    phones.set(datagram.toString("hex", 2, 10), from.port);
+    if (pass(datagram)) back.send(datagram, port, "127.0.0.1");
+  });
+  back.on("message", (datagram) => {
+    if (pass(datagram)) front.send(datagram, phones.get(datagram.toString("hex", 2, 10)), "127.0.0.1");
+  });
+  t.after(() => {
+    for (const socket of [tcp, front, back]) socket.close();
+  });
+  seen.url = `http://127.0.0.1:${own}`;
+  return seen;
+}
+
+function clientOf(t: TestContext, relays: { url: string }[], options: ClientOptions = {}) {
+  const client = new Client(local.network, { gateways: relays.map(({ url }) => url), ...options });
+  t.after(() => client.close());
+  return client;
+}
+
+test("single calls go by datagram, and a kept key needs no hello", async (t) => {
+  const seen = await relay(t, 0);
+  const client = clientOf(t, [seen]);
+  const spend = local.fresh();
+  const accepted = await client.submit(spend);
+  assert.match(accepted.outcome, /accepted|certified/);
+  assert(accepted.acceptance?.deadline);
+  assert.equal((await client.spend(spend)).outcome, "certified");
+  seen.kinds.length = 0;
+  assert.equal((await client.lookup(accepted.stateId)).outcome, "spent");
+  assert.equal(seen.kinds[0], Kind.request);
+  assert.equal(seen.connections, 0);
+});
+
+test("losing the first of every kind of datagram loses no spend", async (t) => {
+  const lost = new Set<string>();
+  const seen = await relay(t, 0, (kind, size) => lost.size === lost.add(`${kind} ${size > 200}`).size);
+  const client = clientOf(t, [seen], { calls: "datagram" });
+  assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert(lost.size >= 5 && seen.connections === 0);
+});
+
+test("another gateway answers for one that falls silent", async (t) => {
+  let silent: number | undefined;
+  const passes = (gateway: number) => (kind: number) => {
+    if (kind === Kind.answer) silent ??= gateway;
+    return gateway !== silent;
+  };
+  const relays = [await relay(t, 0, passes(0)), await relay(t, 1, passes(1))];
+  const client = clientOf(t, relays, { calls: "datagram" });
+  assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert(relays.every(({ kinds, connections }) => kinds.includes(Kind.answer) && connections === 0));
+});
+
+test("blocked datagrams fall back to HTTPS, and are not tried again at once", async (t) => {
+  const seen = await relay(t, 0, () => false);
+  const client = clientOf(t, [seen]);
+  assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert(seen.connections > 0 && seen.kinds.length > 0);
+  seen.kinds.length = 0;
+  assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert.deepEqual(seen.kinds, []);
+});
