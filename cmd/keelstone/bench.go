@@ -46,6 +46,9 @@ answer is wrong. The spends stay in the tree for ever, so use a test network.`,
 	flags.Uint64Var(&c.Seed, "seed", 0, "fixes the schedule and the mix; the states are new on every run (default random)")
 	flags.IntVar(&c.Connections, "connections", 0, "how many to open (default rate/37.5, from 4 to 4000)")
 	flags.Float64Var(&c.CallShare, "call-share", 0, "the `share` of requests sent as single calls, from 0 to 1; the rest go on streams")
+	flags.Float64Var(&c.PhoneShare, "phone-share", 0, "the `share` of requests that each come from a new phone, with nothing kept from any before")
+	flags.StringVar(&c.PhoneCarrier, "phone-carrier", "", "what phones use: datagram, https, or auto, which is the SDK's choice for 19 in 20 and https for the rest (default auto)")
+	flags.IntVar(&c.PhoneFlood, "phone-flood", 0, "follow each phone's sealed request with this `many` junk and replayed datagrams")
 	flags.BoolVar(&f.grpc, "grpc", false, "carry streams over gRPC instead of WebSocket")
 	flags.StringVar(&f.ca, "ca", "", "check the gateways' certificates against this PEM `file` (default the network file's, or the system's)")
 	flags.StringVar(&f.history, "history", "", "write all that is sent and received to this `file`, as JSON Lines")
@@ -96,7 +99,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		}
 		defer stop()
 	}
-	if f.config.CallShare > 0 && os.Getenv("GOGC") == "" {
+	if f.config.CallShare+f.config.PhoneShare > 0 && os.Getenv("GOGC") == "" {
 		// The heap is then mostly waiting calls, which the default would scan several times a round.
 		defer debug.SetGCPercent(debug.SetGCPercent(400))
 	}
@@ -131,6 +134,7 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 	} else if f.config.Start, err = time.Parse(time.RFC3339, f.start); err != nil && f.start != "" {
 		return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
 	}
+	f.network.options.Calls = client.HTTPS // on standing connections; phones choose for themselves
 	if f.grpc {
 		f.network.options.Carrier = client.GRPC
 	}

@@ -18,6 +18,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -71,6 +72,11 @@ type Config struct {
 	// P256Share is the share of owners whose keys are P-256.
 	P256Share float64
 
+	// PhoneShare of the requests each come from a new device. The connections carry the rest.
+	PhoneShare   float64
+	PhoneCarrier string // auto, the default, datagram or https
+	PhoneFlood   int    // hostile datagrams for each sealed request
+
 	History       io.Writer // gets JSON Lines, if set
 	HistoryProofs bool      // puts each proof in the history
 
@@ -98,6 +104,12 @@ func (c Config) Check() error {
 		return errors.New("--hostile-kinds needs --hostile, such as --hostile 0.1")
 	case !(c.P256Share >= 0 && c.P256Share <= 1):
 		return errors.New("--p256-share must be from 0 to 1")
+	case !(c.PhoneShare >= 0 && c.PhoneShare <= 1):
+		return errors.New("--phone-share must be from 0 to 1")
+	case c.PhoneShare == 0 && (c.PhoneCarrier != "" || c.PhoneFlood != 0):
+		return errors.New("--phone-carrier and --phone-flood need --phone-share, such as --phone-share 0.8")
+	case c.PhoneFlood < 0 || c.PhoneFlood > 1000:
+		return errors.New("--phone-flood must be from 0 to 1000")
 	case !(c.Unruly >= 0 && c.Unruly <= 1):
 		return errors.New("--unruly must be from 0 to 1")
 	case c.Unruly == 0 && len(c.UnrulyHabits) > 0:
@@ -107,6 +119,7 @@ func (c Config) Check() error {
 	}
 	return cmp.Or(
 		checkChoices("--hostile-kinds", c.HostileKinds, kindNames[firstHostile:firstUnruly]),
+		checkChoices("--phone-carrier", []string{cmp.Or(c.PhoneCarrier, "auto")}, slices.Sorted(maps.Keys(phoneCarriers))),
 		checkChoices("--unruly-habits", c.UnrulyHabits, habitNames))
 }
 
@@ -120,7 +133,7 @@ func checkChoices(flag string, chosen, known []string) error {
 }
 
 func (c Config) withDefaults() Config {
-	c.Connections = cmp.Or(c.Connections, min(max(int(math.Ceil(c.Rate/ratePerConnection)), 4), 4000))
+	c.Connections = cmp.Or(c.Connections, min(max(int(math.Ceil(c.Rate*(1-c.PhoneShare)/ratePerConnection)), 4), 4000))
 	c.PrefixBits = cmp.Or(c.PrefixBits, 12)
 	if c.Progress == nil {
 		c.Progress = func(string) {}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -22,6 +23,7 @@ type connection struct {
 	sender
 	number int
 	calls  bool                             // it carries single calls, and is no stream
+	phones bool                             // each of its calls comes from a new phone
 	seen   atomic.Pointer[proof.Checkpoint] // the last one that the judge compared
 
 	mu      sync.Mutex
@@ -67,6 +69,9 @@ type connections struct {
 	all       []*connection
 	callers   int
 	callShare float64
+
+	phones     []*connection
+	phoneShare float64
 }
 
 func newConnections(count int, callShare float64) *connections {
@@ -97,11 +102,26 @@ func (c *connections) open(ctx context.Context, t target, interim bool, onResult
 	return group.Wait()
 }
 
+func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, onResult func(*connection, *client.Result)) error {
+	var onResults []func(*client.Result)
+	for range phoneGroups {
+		conn := &connection{number: len(c.all) + 1, calls: true, phones: true}
+		c.phones = append(c.phones, conn)
+		onResults = append(onResults, func(result *client.Result) { onResult(conn, result) })
+	}
+	senders, err := t.openPhones(config, tallies, onResults)
+	for i, s := range senders {
+		c.phones[i].sender = s
+	}
+	c.phoneShare = config.PhoneShare
+	return err
+}
+
 // close returns once every request has had its final result.
 func (c *connections) close() {
 	var group errgroup.Group
 	group.SetLimit(maxOpening)
-	for _, conn := range c.all {
+	for _, conn := range slices.Concat(c.all, c.phones) {
 		if conn.sender != nil {
 			group.Go(func() error { conn.Close(); return nil })
 		}
@@ -111,6 +131,9 @@ func (c *connections) close() {
 
 // pick chooses a connection for one request.
 func (c *connections) pick(rng *rand.Rand) *connection {
+	if c.phoneShare > 0 && rng.Float64() < c.phoneShare {
+		return c.phones[rng.IntN(len(c.phones))]
+	}
 	among := c.all[c.callers:]
 	if rng.Float64() < c.callShare {
 		among = c.all[:c.callers]

@@ -122,6 +122,14 @@ type fakeConnection struct {
 	requests int
 }
 
+func (f *fake) openPhones(_ Config, _ *PhoneTallies, onResults []func(*client.Result)) (senders []sender, _ error) {
+	for _, onResult := range onResults {
+		s, _ := f.open(context.Background(), true, client.StreamOptions{OnResult: onResult})
+		senders = append(senders, s)
+	}
+	return senders, nil
+}
+
 func (c *fakeConnection) SpendSigned(tag uint64, spend *proof.SignedSpend) error {
 	id, valid := []proof.Hash{spend.StateID()}, []bool{true}
 	if c.signatures {

@@ -105,6 +105,9 @@ func (h *history) sent(now time.Duration, q *request, connection int, call bool)
 	if call {
 		l.value("call", true)
 	}
+	if q.phone {
+		l.value("phone", true)
+	}
 	if q.kind.isLookup() {
 		l.number("min_round", q.round)
 	} else {

@@ -12,6 +12,7 @@ import (
 // expectation is what bench remembers of a request until its answer.
 type expectation struct {
 	kind    kind
+	phone   bool
 	subtree uint8         // of a fresh spend: the first byte of its ID
 	at      time.Duration // when it was due, from the start of the run
 	serial  uint64        // names it in the history

@@ -47,6 +47,7 @@ func (r *Report) add(other *Report, offset time.Duration) {
 	for i := range other.Seconds {
 		sum, part := &r.Seconds[shift+i], &other.Seconds[i]
 		sum.Fresh.add(&part.Fresh)
+		sum.Phones.add(&part.Phones)
 		sum.Proofs += part.Proofs
 		for place := range sum.Shards {
 			sum.Shards[place].add(&part.Shards[place])
@@ -58,6 +59,7 @@ func (r *Report) add(other *Report, offset time.Duration) {
 	for why, count := range other.Refusals {
 		r.Refusals[why] += count
 	}
+	r.Phones.add(&other.Phones)
 	r.RefusalWait.add(&other.RefusalWait)
 	r.SendLag.add(&other.SendLag)
 	if other.FirstProof != 0 {

@@ -10,7 +10,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Version 1 had no shards and no unruly kinds.
+// Version 1 had no shards, phones or unruly kinds.
 const reportVersion = 2
 
 // Tallies holds a Tally for each kind of request.
@@ -64,6 +64,7 @@ func (t *Tally) add(other *Tally) {
 type Second struct {
 	Fresh  Tally   `json:"fresh"`            // the fresh spends that were due in it
 	Shards []Tally `json:"shards,omitempty"` // the same spends, for each of the report's Shards
+	Phones Tally   `json:"phones"`           // those of them that came from phones
 	Proofs uint64  `json:"proofs"`           // the certified answers that arrived in it, to fresh spends and rivals
 }
 
@@ -83,6 +84,7 @@ type Report struct {
 	Shards      []Shard                        `json:"shards,omitempty"`
 	Seconds     []Second                       `json:"seconds"`
 	Kinds       Tallies                        `json:"kinds"` // of all but fresh spends
+	Phones      PhoneTallies                   `json:"phones"`
 	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
 	RefusalWait Histogram                      `json:"refusal_wait"`
 	SendLag     Histogram                      `json:"send_lag"`
@@ -106,12 +108,18 @@ func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time
 
 // update changes each tally that counts a request.
 func (r *Report) update(e *expectation, change func(*Tally)) {
+	if e.phone && e.kind.isLookup() {
+		change(&r.Phones.Lookups)
+	}
 	if e.kind != fresh {
 		change(&r.Kinds[e.kind])
 		return
 	}
 	second := &r.Seconds[e.at/time.Second]
 	change(&second.Fresh)
+	if e.phone {
+		change(&second.Phones)
+	}
 	if place := r.shardOf(e.subtree); place >= 0 {
 		change(&second.Shards[place])
 	}

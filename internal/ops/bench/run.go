@@ -42,7 +42,9 @@ type run struct {
 // timeout. Cancelling ctx ends the run early, with a report of what was sent.
 // There is a report whenever the clock started, even along with an error.
 func Run(ctx context.Context, c *client.Client, config Config) (*Report, error) {
-	return runOn(ctx, &liveTarget{Client: c}, config, maxInFlight)
+	t := &liveTarget{Client: c}
+	defer t.close()
+	return runOn(ctx, t, config, maxInFlight)
 }
 
 func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, error) {
@@ -71,7 +73,11 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	if err != nil {
 		return nil, err
 	}
-	if err = r.connections.open(ctx, t, r.history != nil, r.receive); err == nil {
+	err = r.connections.open(ctx, t, r.history != nil, r.receive)
+	if err == nil && config.PhoneShare > 0 {
+		err = r.connections.openPhones(t, config, &r.report.Phones, r.receive)
+	}
+	if err == nil {
 		err = r.startClock(ctx)
 	}
 	if err != nil {
@@ -187,6 +193,7 @@ func (r *run) send(q *request, rng *rand.Rand) {
 }
 
 func (r *run) sendOn(conn *connection, q *request) {
+	q.phone = conn.phones
 	r.report.update(&q.expectation, (*Tally).countOffered)
 	if r.inFlight.Add(1) > r.limit {
 		r.unsent(&q.expectation)

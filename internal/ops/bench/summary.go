@@ -42,12 +42,13 @@ type Period struct {
 	Figures
 	Proofs uint64         `json:"proofs"`           // certified answers that arrived in the period, whenever they were due
 	Shards []ShardFigures `json:"shards,omitempty"` // of a window
+	Phones *Figures       `json:"phones,omitzero"`  // of a window
 }
 
-// Window is Period with each shard's figures too.
+// Window is Period with each shard's figures too, and the phones'.
 func (r *Report) Window(from, to int) Period {
 	p := r.Period(from, to)
-	p.Shards = r.byShard(p.From, p.To)
+	p.Shards, p.Phones = r.byShard(p.From, p.To), r.phoneFigures(p.From, p.To)
 	return p
 }
 
@@ -74,6 +75,7 @@ type Summary struct {
 
 	Fresh       uint64             `json:"fresh"`
 	Shards      []ShardFigures     `json:"shards,omitempty"`
+	Phones      *PhoneFigures      `json:"phones,omitzero"`
 	Refusals    map[string]uint64  `json:"refusals"`
 	RefusalWait Waits              `json:"refusal_wait"`
 	Rivals      Figures            `json:"rivals"`
@@ -111,6 +113,9 @@ func (r *Report) Summary() *Summary {
 		Hostile: map[string]Figures{}, Unruly: map[string]Figures{}, Unground: r.Unground, Examples: r.Examples,
 		SendLag: waitsOf(&r.SendLag, r.SendLag.count()), Unsent: r.Unsent, Cores: hundredths(r.CPU.Seconds() / r.Duration.Seconds()),
 		Start: r.Start, Duration: r.Duration.Seconds(), Interrupted: r.Interrupted, Connections: r.Connections, Seed: r.Seed,
+	}
+	if whole.Phones != nil {
+		s.Phones = &PhoneFigures{*whole.Phones, figuresOf(&r.Phones.Lookups), r.Phones.Connections, r.Phones.Starved, r.Phones.Flood}
 	}
 	s.add(&k[rival].Counts)
 	s.Wrong += r.Unverified

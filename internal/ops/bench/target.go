@@ -19,6 +19,8 @@ type target interface {
 	// open returns a connection that gives each request one final result,
 	// at the latest when it is closed.
 	open(ctx context.Context, calls bool, o client.StreamOptions) (sender, error)
+	// openPhones returns a sender for each of onResults, whose requests each come from a new phone.
+	openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result)) ([]sender, error)
 }
 
 // sender is a client.Stream, or single calls made to look like one.
@@ -31,25 +33,62 @@ type sender interface {
 type liveTarget struct {
 	*client.Client
 	calls atomic.Int64 // in flight
+	crowd *crowd       // nil without phones
+}
+
+func (t *liveTarget) WrongAnswers() uint64 {
+	if t.crowd == nil {
+		return t.Client.WrongAnswers()
+	}
+	return t.Client.WrongAnswers() + t.crowd.wrongAnswers()
+}
+
+func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result)) (senders []sender, err error) {
+	if t.crowd, err = newCrowd(t.Client, c, tallies); err != nil {
+		return nil, err
+	}
+	for _, onResult := range onResults {
+		senders = append(senders, newCaller(phoneCalls{t.crowd}, &t.crowd.inFlight, maxPhonesInFlight, onResult))
+	}
+	return senders, nil
+}
+
+func (t *liveTarget) close() {
+	if t.crowd != nil {
+		t.crowd.close()
+	}
 }
 
 func (t *liveTarget) open(ctx context.Context, calls bool, o client.StreamOptions) (sender, error) {
 	if !calls {
 		return t.OpenStream(ctx, o)
 	}
-	c := &caller{client: t.Fork(), inFlight: &t.calls, onResult: o.OnResult}
-	if _, err := c.client.Latest(ctx); err != nil { // connects before the clock starts
-		c.client.Close()
+	own := t.Fork()
+	if _, err := own.Latest(ctx); err != nil { // connects before the clock starts
+		own.Close()
 		return nil, err
 	}
+	return newCaller(own, &t.calls, maxCallsInFlight, o.OnResult), nil
+}
+
+// singleCalls are those of a client.Client.
+type singleCalls interface {
+	SpendSigned(context.Context, proof.SignedSpend) (client.Result, error)
+	Lookup(ctx context.Context, id proof.Hash, minRound uint64) (client.Result, error)
+	Close()
+}
+
+func newCaller(calls singleCalls, inFlight *atomic.Int64, limit int64, onResult func(*client.Result)) *caller {
+	c := &caller{client: calls, inFlight: inFlight, limit: limit, onResult: onResult}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
-	return c, nil
+	return c
 }
 
 // caller sends each request as a single call, in a goroutine of its own.
 type caller struct {
-	client   *client.Client
+	client   singleCalls
 	inFlight *atomic.Int64
+	limit    int64
 	onResult func(*client.Result)
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -69,7 +108,7 @@ func (c *caller) Lookup(tag uint64, id proof.Hash, minRound uint64) error {
 
 // call runs fill, which may drop its error: the result says the same.
 func (c *caller) call(tag uint64, fill func(*client.Result)) error {
-	if c.inFlight.Add(1) > maxCallsInFlight {
+	if c.inFlight.Add(1) > c.limit {
 		c.inFlight.Add(-1)
 		return errTooManyCalls
 	}

@@ -53,9 +53,19 @@ func (s *Summary) String() string {
 			line(fmt.Sprint("minute ", i+1), "%v", minute.Waits)
 		}
 	}
+	if p := s.Phones; p != nil {
+		line("phones", "%v; %d HTTPS connections", p.Figures, p.Connections)
+		line("  lookups", "%v", p.Lookups)
+		if p.Flood > 0 {
+			line("  flood", "%d datagrams", p.Flood)
+		}
+	}
 	shards := s.Shards
 	if w := s.Window; w != nil {
 		line(fmt.Sprintf("%d-%d s", w.From, w.To), "%v", w.Figures)
+		if w.Phones != nil {
+			line("  phones", "%v", w.Phones)
+		}
 		shards = w.Shards
 	}
 	for _, shard := range shards {
@@ -96,6 +106,9 @@ func (s *Summary) notes() (notes []string) {
 	}
 	if s.Unsent > 0 {
 		notes = append(notes, fmt.Sprintf("%d requests were not sent, as too many were waiting; they count as unknown", s.Unsent))
+	}
+	if s.Phones != nil && s.Phones.Starved > 0 {
+		notes = append(notes, fmt.Sprintf("%d times a phone waited because bench could open no more files: raise ulimit -n, or run several", s.Phones.Starved))
 	}
 	if s.Unground > 0 {
 		notes = append(notes, fmt.Sprintf(`%d of the "full" spends found no full bucket to aim at`, s.Unground))
