@@ -64,7 +64,7 @@ func TestACopyLeavesASourceWhosePagesGoNowhere(t *testing.T) {
 			starts[m.ID], stuck = m.Start, cmp.Or(stuck, p.To.Name)
 		case *wire.Leaves:
 			if p.From.Name == stuck {
-				m.Next, m.Data = starts[m.ID], nil
+				p.Message = &wire.Leaves{ID: m.ID, Next: starts[m.ID]}
 			}
 		}
 	}

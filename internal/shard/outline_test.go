@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/outline"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -72,6 +74,30 @@ func TestWrongLeavesBehindAnOutlineAreFoundUnasked(t *testing.T) {
 	n.until("the tree is loaded", func() bool { return n.replica(node.Name).ledger.Loaded() })
 	first := n.replica(node.Name).ledger
 	n.until("the damage is found", first.Retired)
+	n.proves(node.Name, bound)
+}
+
+func TestCopiedLeavesAreCheckedBeforeTheTreeIsLoaded(t *testing.T) {
+	n, node, bound := outlined(t)
+	node.Restart()
+	n.proves(node.Name, bound[:1])
+	n.Run(20 * time.Second) // so that the outline has the newest roots
+	lied := false
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Leaves); ok && len(m.Data) > 0 && !lied {
+			wrong := p.Clone().(*wire.Leaves)
+			wrong.Data[proof.HashSize]++
+			p.Message, lied = wrong, true
+		}
+	}
+	r := n.replica(node.Name)
+	r.ledger.NoteDamage(&tree.DamageError{Subtree: bound[0].id[0]})
+	n.until("it has a tree again", func() bool { return lied && r.ledger.Loaded() })
+	loaded := r.ledger
+	n.Run(20 * time.Second)
+	if loaded.Retired() {
+		t.Fatal("a tree was loaded over wrong leaves")
+	}
 	n.proves(node.Name, bound)
 }
 

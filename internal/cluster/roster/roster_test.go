@@ -3,6 +3,8 @@ package roster_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
 	"reflect"
 	"slices"
 	"testing"
@@ -47,6 +49,47 @@ func without(name string) func(*roster.Roster) {
 	}
 }
 
+// adding enlists nodes that are sound in themselves.
+func adding(nodes []roster.Node) func(*roster.Roster) {
+	return func(r *roster.Roster) {
+		for _, n := range nodes {
+			key := sha256.Sum256([]byte(n.Name))
+			n.Key, n.Address = key[:], "node.invalid:1"
+			r.Nodes = append(r.Nodes, n)
+		}
+	}
+}
+
+func gateways(from, to int) (nodes []roster.Node) {
+	for i := from; i < to; i++ {
+		nodes = append(nodes, roster.NewNode(roster.Gateway, 0, i))
+	}
+	return nodes
+}
+
+func TestAShardMayGainAPairOfReplicas(t *testing.T) {
+	c, _, _ := changed(t)
+	next := c.Roster.Next()
+	adding(roster.NewReplicas(0, 3, 5))(next)
+	if err := errors.Join(next.Check(), c.Roster.CheckSuccessor(next)); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestOpeningRefusesWrongSizes(t *testing.T) {
+	c, operator, signed := changed(t)
+	padded := append(bytes.Repeat([]byte(" "), roster.MaxSignedSize), signed...)
+	if _, err := roster.Open(padded, c.Network.ID, operator); err == nil {
+		t.Error("opened a file over the bound")
+	}
+	if _, err := roster.Open(signed, c.Network.ID, operator[:31]); err == nil {
+		t.Error("opened a roster under a short key")
+	}
+	if c.Roster.Nodes[0].Signed([]byte("message"), make([]byte, 63)) {
+		t.Error("a short signature verified")
+	}
+}
+
 func TestMalformedRostersAreRefused(t *testing.T) {
 	c, _, _ := changed(t)
 	for name, spoil := range map[string]func(*roster.Roster){
@@ -57,6 +100,8 @@ func TestMalformedRostersAreRefused(t *testing.T) {
 		"a short key":        func(r *roster.Roster) { r.Nodes[0].Key = r.Nodes[0].Key[:31] },
 		"a false name":       func(r *roster.Roster) { r.Nodes[0].Name = "../certifier-0" },
 		"no address":         func(r *roster.Roster) { r.Nodes[0].Address = "" },
+		"nine replicas":      adding(roster.NewReplicas(0, 3, 9)),
+		"too many nodes":     adding(gateways(1, roster.MaxNodes)),
 		"a split to nobody":  func(r *roster.Roster) { r.Splits[0].Shard = 9 },
 	} {
 		r := c.Roster.Next()

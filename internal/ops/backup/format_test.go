@@ -78,6 +78,23 @@ func TestOnlyANodesFilesAreUnpacked(t *testing.T) {
 	}
 }
 
+func TestSubtreesAreUnpackedOnlyInOrder(t *testing.T) {
+	for second, want := range map[string]error{"\x01\x01": nil, "\x00\x01": ErrDamaged, "\x01\x02": ErrDamaged} {
+		var b bytes.Buffer
+		w := newWriter(&b, Manifest{})
+		w.put(kindSubtree, []byte("\x00\x01"))
+		w.put(kindSubtree, []byte(second))
+		_ = w.finish() // a buffer takes anything
+		r, err := newReader(&b)
+		if err == nil {
+			err = unpack(t.Context(), r, disk.NewMem())
+		}
+		if !errors.Is(err, want) {
+			t.Errorf("subtree 0 of two, and then %q: %v", second, err)
+		}
+	}
+}
+
 // FuzzUnpack tries raw bytes, and also records whose checksums are made good.
 func FuzzUnpack(f *testing.F) {
 	good, _ := sample("data/file")

@@ -7,9 +7,11 @@ import (
 	"strings"
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/ops/inspect"
 	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -53,6 +55,15 @@ func TestGoodFoldersAreIntact(t *testing.T) {
 	if got.Latest != r.Chain.Latest().Header || got.Leaves != inspecttest.Leaves || got.Subtrees != 256 || got.TreeRound != inspecttest.Rounds {
 		t.Fatalf("found %+v", got)
 	}
+}
+
+func TestAShareOfAnImportIsCheckedOverItsOwnRange(t *testing.T) {
+	right, wrong := inspecttest.New(t), inspecttest.New(t)
+	check(t, genesis.WriteShare(right.Path(config.ShareFile), right.Source, 64, 127))
+	check(t, run(t, right).Err())
+	wrong.Source.Seed++
+	check(t, genesis.WriteShare(wrong.Path(config.ShareFile), wrong.Source, 64, 127))
+	wantDamage(t, run(t, wrong), config.ShareFile, "subtree 100")
 }
 
 func TestDamageIsNamed(t *testing.T) {

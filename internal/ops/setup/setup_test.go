@@ -183,6 +183,31 @@ func TestHostsAreSpreadSoThatAnyOneCanBeLost(t *testing.T) {
 	}
 }
 
+func TestImpossibleSizesAreRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*Options){
+		"two replicas":      func(o *Options) { o.Replicas = 2 },
+		"nine replicas":     func(o *Options) { o.Replicas = 9 },
+		"four of shard 0":   func(o *Options) { o.SequencerReplicas = 4 },
+		"fewer of shard 0":  func(o *Options) { o.SequencerReplicas = 1 },
+		"no ports for five": func(o *Options) { o.SequencerReplicas, o.BasePort = 5, maxPort+1-o.withDefaults().ports() },
+	} {
+		o := options(t)
+		spoil(&o)
+		if o.Check() == nil {
+			t.Errorf("%s: passed", name)
+		}
+	}
+}
+
+func TestANodeThatJoinsNeedsTwoPorts(t *testing.T) {
+	o := options(t)
+	o.BasePort = maxPort + 1 - o.withDefaults().ports()
+	operator, _ := made(t, o)
+	if err := NewSite(operator).Locate(new(roster.NewNode(roster.Aggregator, 1, 0)), ""); err == nil {
+		t.Error("a node got a port past the last")
+	}
+}
+
 func TestBadHostsFiles(t *testing.T) {
 	for text, want := range map[string]string{
 		"# none\n": "no host", "a\n\na": "line 3", "a:7400": "--base-port", "../a": "line 1", "a certifer": "certifer", "operator": "full name",

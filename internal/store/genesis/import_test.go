@@ -120,6 +120,21 @@ func TestAShareHoldsItsRangeAndNoticesAnyDamage(t *testing.T) {
 	}
 }
 
+func TestAShareWithSoundChecksumsMustStillBeInOrder(t *testing.T) {
+	header, rest, err := disk.ReadRecord(shareBytes(t, Generated{Leaves: 5000}, 3, 3))
+	must(t, err)
+	for name, spoil := range map[string]func(pairs []byte){
+		"a leaf twice":           func(pairs []byte) { copy(pairs[pairSize:], pairs[:pairSize]) },
+		"another subtree's leaf": func(pairs []byte) { pairs[0]-- },
+	} {
+		block := slices.Clone(rest[disk.RecordHeader:])
+		spoil(block[blockPrefix:])
+		if _, err := readShare(disk.AppendRecord(disk.AppendRecord(nil, header), block)); !errors.Is(err, disk.ErrCorrupt) {
+			t.Errorf("%s gave %v", name, err)
+		}
+	}
+}
+
 // The fuzzer changes the records' payloads, so that it gets past the checksums.
 func FuzzShare(f *testing.F) {
 	header, rest, err := disk.ReadRecord(shareBytes(f, Generated{Leaves: 1000}, 3, 3))

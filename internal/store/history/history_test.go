@@ -212,10 +212,41 @@ func TestFailedSyncIsNotRetried(t *testing.T) {
 	files.FailSyncs(true)
 	first := s.Append(sample().Rounds[1])
 	files.FailSyncs(false)
+	files.SetHook(func(op disk.Op, name string) error {
+		if op.Mutates() {
+			t.Errorf("%s of %s after a failed sync", op, name)
+		}
+		return nil
+	})
 	if first == nil || s.Append(sample().Rounds[1]) == nil {
 		t.Fatal("an append succeeded after a failed sync")
 	}
 	holds(t, s, 0)
+}
+
+// A later release's record must stop the node, and not be repaired as if it were damage.
+func TestARecordOfAnotherVersionIsNotDamage(t *testing.T) {
+	payload, _, err := disk.ReadRecord(record{Round: sample().Rounds[0]}.child(sample().Rounds[1]).append(nil))
+	must(t, err)
+	if _, err := parseRecord(append(slices.Clone(payload), make([]byte, proof.HashSize)...)); !isDamage(err) {
+		t.Errorf("a record with a hash too many gave %v", err)
+	}
+	payload[0]++
+	if _, err := parseRecord(payload); err == nil || isDamage(err) {
+		t.Errorf("a record of the next version gave %v", err)
+	}
+}
+
+func TestAnIndexPageInAnothersPlaceIsDamage(t *testing.T) {
+	_, s := filled(t)
+	page := make([]byte, pageSize)
+	_, err := s.index.ReadAt(page, 0)
+	must(t, err)
+	_, err = s.index.WriteAt(page, pageSize)
+	must(t, err)
+	if _, err := s.readPage(1); !isDamage(err) {
+		t.Errorf("the misplaced page gave %v", err)
+	}
 }
 
 // A flipped bit, met while running or at a restart, is never served, and the
