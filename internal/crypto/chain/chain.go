@@ -55,6 +55,18 @@ func (b Block) NextEpoch() uint32 {
 // Check reports a part that is not the one that the header names. It is safe
 // on a block from anyone, and must pass before any other method is used on one.
 func (b Block) Check() error {
+	if b.Thin() {
+		return fmt.Errorf("round %d: it lacks its subtree roots", b.Header.Round)
+	}
+	return b.checkParts()
+}
+
+// Thin reports whether the block lacks its Roots. Only recent rounds are stored
+// with them, since they are most of a round's size.
+func (b Block) Thin() bool { return b.Roots == nil }
+
+// checkParts is Check for a block that may be thin.
+func (b Block) checkParts() error {
 	h := b.Header
 	if err := b.Cut.Check(); err != nil {
 		return fmt.Errorf("round %d: %w", h.Round, err)
@@ -62,7 +74,7 @@ func (b Block) Check() error {
 	switch {
 	case b.Cut.Hash() != h.Cut:
 		return fmt.Errorf("round %d: the cut does not match the header", h.Round)
-	case b.Roots == nil || b.Roots.Root() != h.Root:
+	case !b.Thin() && b.Roots.Root() != h.Root:
 		return fmt.Errorf("round %d: the subtree roots do not match the header", h.Round)
 	case len(b.Frontier) != bits.OnesCount64(h.Round) || proof.HistoryRoot(b.Frontier) != h.History:
 		return fmt.Errorf("round %d: the history frontier does not match the header", h.Round)
@@ -76,6 +88,11 @@ func (b Block) CheckChild(parent Block) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
+	return b.Follows(parent)
+}
+
+// Follows is CheckChild for a block that has been checked. Either may be thin.
+func (b Block) Follows(parent Block) error {
 	if err := b.follows(parent); err != nil {
 		return fmt.Errorf("round %d cannot follow round %d: %w", b.Header.Round, parent.Header.Round, err)
 	}
@@ -141,6 +158,14 @@ func (r Round) Handover() (proof.Handover, bool) {
 // Check is Block.Check, and also matches Next with the header. It does not
 // check signatures: Verify does.
 func (r Round) Check() error {
+	if r.Thin() {
+		return r.Block.Check()
+	}
+	return r.CheckThin()
+}
+
+// CheckThin is Check for a round that may be thin.
+func (r Round) CheckThin() error {
 	var next proof.Hash
 	if r.Next != nil {
 		next = r.Next.Hash()
@@ -151,13 +176,21 @@ func (r Round) Check() error {
 	if next != r.Header.NextCommittee {
 		return fmt.Errorf("round %d: the next committee does not match the header", r.Header.Round)
 	}
-	return r.Block.Check()
+	return r.checkParts()
 }
 
 // Verify runs Check and verifies the certificate. If the round ends an epoch,
 // v learns the next committee.
 func (r Round) Verify(v *proof.Verifier) error {
-	if err := r.Check(); err != nil {
+	if r.Thin() {
+		return r.Check()
+	}
+	return r.VerifyThin(v)
+}
+
+// VerifyThin is Verify for a round that may be thin.
+func (r Round) VerifyThin(v *proof.Verifier) error {
+	if err := r.CheckThin(); err != nil {
 		return err
 	}
 	if handover, ok := r.Handover(); ok {

@@ -1,0 +1,164 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/proof"
+)
+
+// Archive is one network's archive. It is safe for concurrent use.
+type Archive struct {
+	bucket  bucket.Bucket
+	network proof.Hash
+}
+
+const (
+	labelName = "archive.json"
+	maxLabel  = 4096
+)
+
+// label says whose a bucket is, so that no two networks share one.
+type label struct {
+	Version int        `json:"version"`
+	Network proof.Hash `json:"network"`
+}
+
+// Open opens a network's archive for reading.
+func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
+	a := &Archive{b, network}
+	data, err := a.read(ctx, labelName, maxLabel)
+	if errors.Is(err, ErrMissing) {
+		return nil, fmt.Errorf("this place holds no archive: %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	var l label
+	switch {
+	case json.Unmarshal(data, &l) != nil:
+		err = ErrDamaged
+	case l.Version != version:
+		err = fmt.Errorf("its format is %d, and this release reads %d", l.Version, version)
+	case l.Network != network:
+		err = fmt.Errorf("%w: this is the archive of network %s, not %s", ErrForeign, l.Network, network)
+	}
+	if err != nil {
+		return nil, &ObjectError{labelName, err}
+	}
+	return a, nil
+}
+
+// Claim opens a network's archive for writing, and starts it if the bucket has
+// none. It refuses a bucket that lets a name be created twice, as some servers
+// do, since racing writers would then replace each other's runs.
+func Claim(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
+	a, err := Open(ctx, b, network)
+	if err != nil && !errors.Is(err, ErrMissing) {
+		return nil, err
+	}
+	data, _ := json.Marshal(label{version, network}) // cannot fail
+	for range 2 {
+		err = (&Archive{b, network}).write(ctx, labelName, data)
+		switch {
+		case errors.Is(err, fs.ErrExist) && a != nil:
+			return a, nil
+		case errors.Is(err, fs.ErrExist):
+			return Open(ctx, b, network)
+		case err != nil:
+			return nil, err
+		}
+	}
+	return nil, errors.New("this server ignores If-None-Match and overwrites objects, so it cannot hold an archive")
+}
+
+func (a *Archive) write(ctx context.Context, name string, data []byte) error {
+	if err := a.bucket.Create(ctx, name, data); err != nil {
+		return outage{fmt.Errorf("write %s to the archive: %w", name, err)}
+	}
+	return nil
+}
+
+// put seals and stores an object from newObject. If the name is taken, the error matches fs.ErrExist.
+func (a *Archive) put(ctx context.Context, name string, h header, object []byte) error {
+	h.Network = a.network
+	seal(object, h)
+	return a.write(ctx, name, object)
+}
+
+// putFixed is put for an object whose name fixes its contents, so that it does not matter who wrote it.
+func (a *Archive) putFixed(ctx context.Context, name string, h header, object []byte) error {
+	err := a.put(ctx, name, h, object)
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	return err
+}
+
+func (a *Archive) read(ctx context.Context, name string, limit int) ([]byte, error) {
+	data, err := a.bucket.Read(ctx, name, limit)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, &ObjectError{name, ErrMissing}
+	case err != nil:
+		return nil, outage{fmt.Errorf("read %s from the archive: %w", name, err)}
+	}
+	return data, nil
+}
+
+// address is an object's name, and what its header must therefore say.
+type address struct {
+	name  string
+	kind  kind
+	owner uint16
+	first uint64
+}
+
+// object is what was read from an address.
+type object struct {
+	header
+	name string
+	body []byte
+}
+
+// blame names the object in an error.
+func (o object) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &ObjectError{o.name, err}
+}
+
+// get reads an object, and checks that it is whole and in its place.
+func (a *Archive) get(ctx context.Context, at address) (object, error) {
+	o, err := a.getStart(ctx, at, maxObject)
+	if err != nil {
+		return o, err
+	}
+	return o, o.blame(o.checkBody(o.body))
+}
+
+// getStart reads the first bytes of an object, and checks its header alone.
+func (a *Archive) getStart(ctx context.Context, at address, limit int) (object, error) {
+	o := object{name: at.name}
+	data, err := a.read(ctx, at.name, limit)
+	if err != nil {
+		return o, err
+	}
+	o.header, err = parseHeader(data)
+	rightKind := o.Kind == at.kind || o.Kind == kindGap && at.kind == kindLeaves
+	switch {
+	case err != nil:
+	case o.Network != a.network:
+		err = fmt.Errorf("%w: it is of network %s", ErrForeign, o.Network)
+	case !rightKind || o.Owner != at.owner || o.First != at.first || o.Last < o.First || o.Last == Newest:
+		err = fmt.Errorf("%w: it was written under another name", ErrForeign)
+	default:
+		o.body = data[headerSize:]
+	}
+	return o, o.blame(err)
+}

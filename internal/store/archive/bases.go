@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/proof"
+)
+
+// PartLeaves is the size of each part of a base but its end. It is fixed, so
+// that replicas that write the same base write the same objects. Tests make it small.
+var PartLeaves = 1 << 17
+
+// PutBase stores all of a subtree's leaves up to a round. Since a leaf names its
+// round, the base serves for every earlier round too.
+func (a *Archive) PutBase(ctx context.Context, subtree uint8, round uint64, scan tree.Scan) (size int, err error) {
+	h := header{Kind: kindPart, Owner: uint16(subtree), First: round, Last: round}
+	object := newObject(0)
+	err = scan(func(leaves []proof.Leaf) error {
+		for i := range leaves {
+			object = leaves[i].Append(object)
+			if len(object) < headerSize+PartLeaves*proof.LeafSize {
+				continue
+			}
+			if err := a.putFixed(ctx, partName(subtree, round, h.Extra), h, object); err != nil {
+				return err
+			}
+			size += len(object)
+			object = newObject(len(object))
+			h.Extra++
+		}
+		return nil
+	})
+	if err != nil {
+		return size, err
+	}
+	h.Kind = kindBase
+	return size + len(object), a.putFixed(ctx, basesOf(subtree).name(round), h, object)
+}
+
+// NewestBase returns the round of a subtree's newest base.
+func (a *Archive) NewestBase(ctx context.Context, subtree uint8) (round uint64, found bool, err error) {
+	return a.floor(ctx, basesOf(subtree), Newest)
+}
+
+// scanBase visits a base's leaves in ID order. visit may change them.
+func (a *Archive) scanBase(ctx context.Context, subtree uint8, round uint64, visit func([]proof.Leaf) error) error {
+	end, err := a.get(ctx, address{basesOf(subtree).name(round), kindBase, uint16(subtree), round})
+	if err != nil {
+		return err
+	}
+	var previous *proof.Hash
+	for part := uint64(0); part <= end.Extra; part++ {
+		o := end
+		if part < end.Extra {
+			o, err = a.get(ctx, address{partName(subtree, round, part), kindPart, uint16(subtree), round})
+		}
+		if err != nil {
+			return err
+		}
+		if o.Extra != part {
+			return o.blame(fmt.Errorf("%w: it is part %d", ErrForeign, o.Extra))
+		}
+		leaves, err := parseLeaves(o.body)
+		if err != nil {
+			return o.blame(err)
+		}
+		for i := range leaves {
+			leaf := &leaves[i]
+			if leaf.ID[0] != subtree || leaf.Round > round || previous != nil && previous.Compare(leaf.ID) >= 0 {
+				return o.blame(fmt.Errorf("%w: the leaf of state %s is out of place", ErrDamaged, leaf.ID))
+			}
+			previous = &leaf.ID
+		}
+		if previous != nil {
+			previous = new(*previous)
+		}
+		if err := visit(leaves); err != nil {
+			return err
+		}
+	}
+	return nil
+}

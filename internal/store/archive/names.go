@@ -1,0 +1,110 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// series is a folder of objects that are named by a round. The round is spread
+// over three levels, as in 000012/345/678, so that no folder lists more than a
+// thousand names and any round is found in a few listings.
+type series string
+
+const roundsSeries series = "rounds"
+
+func leavesOf(shard uint16) series { return series(fmt.Sprintf("leaves/%03d", shard)) }
+func basesOf(subtree uint8) series { return series(fmt.Sprintf("bases/%03d", subtree)) }
+
+func spendsName(shard uint16, first, last uint64) string {
+	return fmt.Sprintf("%s-%d", series(fmt.Sprintf("spends/%03d", shard)).name(first), last)
+}
+
+func partName(subtree uint8, round, part uint64) string {
+	return fmt.Sprintf("%s-%d", series(fmt.Sprintf("parts/%03d", subtree)).name(round), part)
+}
+
+const (
+	perFolder = 1000
+	levels    = 3
+	// Newest stands for the last round that there is.
+	Newest = math.MaxUint64
+)
+
+func (s series) name(round uint64) string { return s.path(round, 0) }
+
+// path returns the name of a round's object at level 0, of its folder at level 1,
+// and so on up to the series itself.
+func (s series) path(round uint64, level int) string {
+	digits := fmt.Sprintf("%06d/%03d/%03d", round/perFolder/perFolder, round/perFolder%perFolder, round%perFolder)
+	return strings.Join(append([]string{string(s)}, strings.Split(digits, "/")[:levels-level]...), "/")
+}
+
+// roundsUnder is how many rounds one name covers at each level.
+var roundsUnder = [levels]uint64{1, perFolder, perFolder * perFolder}
+
+// listed is an object or a folder, by the first round that it covers.
+type listed struct {
+	round uint64
+	size  int64
+}
+
+// siblings lists, in order, the names at a level that share a folder with round's.
+func (a *Archive) siblings(ctx context.Context, s series, round uint64, level int) ([]listed, error) {
+	folder := s.path(round, level+1)
+	entries, err := a.bucket.List(ctx, folder)
+	if err != nil {
+		return nil, outage{fmt.Errorf("list %s in the archive: %w", folder, err)}
+	}
+	var start uint64
+	if level+1 < levels {
+		start = round - round%roundsUnder[level+1]
+	}
+	var found []listed
+	for _, e := range entries {
+		n, err := strconv.ParseUint(e.Name, 10, 32)
+		first := start + n*roundsUnder[level]
+		if err == nil && s.path(first, level) == folder+"/"+e.Name { // anything else is not ours
+			found = append(found, listed{first, e.Size})
+		}
+	}
+	return found, nil
+}
+
+// floor returns the highest round up to limit that names an object. It looks in
+// limit's own folder first, so the usual cost is one listing.
+func (a *Archive) floor(ctx context.Context, s series, limit uint64) (round uint64, found bool, err error) {
+	if limit == Newest {
+		return a.floorAmong(ctx, s, limit, levels-1, false)
+	}
+	for level := 0; level < levels && !found && err == nil; level++ {
+		round, found, err = a.floorAmong(ctx, s, limit, level, level > 0)
+	}
+	return round, found, err
+}
+
+// floorAmong searches what is in the same folder as limit at a level, from limit
+// down. skipOwn leaves out the folder that holds limit itself.
+func (a *Archive) floorAmong(ctx context.Context, s series, limit uint64, level int, skipOwn bool) (uint64, bool, error) {
+	names, err := a.siblings(ctx, s, limit, level)
+	if err != nil {
+		return 0, false, err
+	}
+	for _, name := range slices.Backward(names) {
+		end := name.round + roundsUnder[level] - 1
+		if name.round > limit || skipOwn && end >= limit {
+			continue
+		}
+		if level == 0 {
+			return name.round, true, nil
+		}
+		round, found, err := a.floorAmong(ctx, s, min(end, limit), level-1, false)
+		if found || err != nil {
+			return round, found, err
+		}
+	}
+	return 0, false, nil
+}

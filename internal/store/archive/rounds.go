@@ -1,0 +1,165 @@
+package archive
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// The body of a run of rounds has four records of package disk for each:
+//
+//	the checkpoint
+//	the cut
+//	the history frontier, then the next committee if the header names one
+//	the subtree roots, or nothing if they are left out
+//
+// An idle round leaves out its roots, which are its parent's, unless its number
+// is a multiple of rootsEvery. So does a round that was thin when it was archived.
+const rootsEvery = 16
+
+// PutRounds stores consecutive rounds, which follow parent. If the chain already
+// has a run from there, the error matches fs.ErrExist.
+func (a *Archive) PutRounds(ctx context.Context, parent proof.Header, rounds []chain.Round) (size int, err error) {
+	object := newObject(0)
+	for _, r := range rounds {
+		var hashes, roots []byte
+		for _, hash := range r.Frontier {
+			hashes = append(hashes, hash[:]...)
+		}
+		if r.Next != nil {
+			hashes = r.Next.Append(hashes)
+		}
+		if !r.Thin() && (r.Header.Root != parent.Root || r.Header.Round%rootsEvery == 0) {
+			roots, _ = r.Roots.MarshalBinary() // cannot fail
+		}
+		for _, field := range [][]byte{r.Checkpoint().Append(nil), r.Cut.Append(nil), hashes, roots} {
+			object = disk.AppendRecord(object, field)
+		}
+		parent = r.Header
+	}
+	first := rounds[0].Header.Round
+	return len(object), a.put(ctx, roundsSeries.name(first), header{Kind: kindRounds, First: first, Last: parent.Round}, object)
+}
+
+func parseRounds(o object) (rounds []chain.Round, err error) {
+	for rest := o.body; len(rest) > 0; {
+		var fields [4][]byte
+		for i := 0; i < len(fields) && err == nil; i++ {
+			fields[i], rest, err = disk.ReadRecord(rest)
+		}
+		var r chain.Round
+		if err == nil {
+			r, err = parseRound(fields[0], fields[1], fields[2], fields[3])
+		}
+		if err != nil {
+			return nil, o.blame(fmt.Errorf("%w: %w", ErrDamaged, err))
+		}
+		if r.Header.Round != o.First+uint64(len(rounds)) {
+			return nil, o.blame(fmt.Errorf("%w: round %d is out of place", ErrDamaged, r.Header.Round))
+		}
+		rounds = append(rounds, r)
+	}
+	if uint64(len(rounds)) != o.Last-o.First+1 {
+		return nil, o.blame(fmt.Errorf("%w: it has %d of the rounds %d to %d", ErrDamaged, len(rounds), o.First, o.Last))
+	}
+	return rounds, nil
+}
+
+func parseRound(checkpoint, cut, hashes, roots []byte) (r chain.Round, err error) {
+	c, err := proof.ParseCheckpoint(checkpoint)
+	if err != nil {
+		return r, err
+	}
+	r.Header, r.Certificate = c.Header, c.Certificate
+	r.Cut, err = proof.ParseCut(cut)
+	if err != nil {
+		return r, err
+	}
+	r.Frontier = make([]proof.Hash, bits.OnesCount64(c.Round))
+	size, err := binary.Decode(hashes, binary.BigEndian, r.Frontier)
+	if err == nil && !c.NextCommittee.IsZero() {
+		r.Next = new(proof.Committee)
+		_, err = binary.Decode(hashes[size:], binary.BigEndian, r.Next)
+	}
+	if err == nil && len(roots) > 0 {
+		r.Roots = new(proof.Roots)
+		err = r.Roots.UnmarshalBinary(roots)
+	}
+	return r, err
+}
+
+// Rounds yields verified rounds in order. It is not safe for concurrent use.
+type Rounds struct {
+	walker   *walker
+	verifier *proof.Verifier
+	parent   chain.Block
+	run      object
+	waiting  []chain.Round // of run
+}
+
+// RoundsAfter returns the rounds that follow one which the caller trusts. The
+// verifier must know that round's committee, and learns the later ones.
+func (a *Archive) RoundsAfter(parent chain.Block, verifier *proof.Verifier) *Rounds {
+	return &Rounds{walker: a.RoundsChain().walk(parent.Header.Round + 1), verifier: verifier, parent: parent}
+}
+
+// Next returns a round that is certified and follows the one before. It is thin
+// only if it was when it was archived. At the end the error matches ErrNotYet.
+func (r *Rounds) Next(ctx context.Context) (round chain.Round, err error) {
+	if len(r.waiting) == 0 {
+		r.run, err = r.walker.read(ctx)
+		if err != nil {
+			return round, err
+		}
+		rounds, err := parseRounds(r.run)
+		if err != nil {
+			return round, err
+		}
+		r.waiting = rounds[r.parent.Header.Round+1-r.run.First:]
+	}
+	round = r.waiting[0]
+	if round.Thin() && round.Header.Root == r.parent.Header.Root {
+		round.Roots = r.parent.Roots
+	}
+	err = round.VerifyThin(r.verifier)
+	if err == nil {
+		err = round.Follows(r.parent)
+	}
+	if err != nil {
+		return chain.Round{}, r.run.blame(err)
+	}
+	r.parent, r.waiting = round.Block, r.waiting[1:]
+	return round, nil
+}
+
+// Round returns one round, without reading all those before it. The verifier
+// must know its committee, and only its own votes vouch for it.
+func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Verifier) (round chain.Round, err error) {
+	walker := a.RoundsChain().walk(max(1, number-number%rootsEvery))
+	for round.Header.Round < number {
+		run, err := walker.read(ctx)
+		if err != nil {
+			return chain.Round{}, err
+		}
+		rounds, err := parseRounds(run)
+		if err != nil {
+			return chain.Round{}, err
+		}
+		for _, next := range rounds[:min(run.Last, number)-run.First+1] {
+			if next.Thin() && next.Header.Root == round.Header.Root {
+				next.Roots = round.Roots
+			}
+			round = next
+		}
+		if round.Header.Round == number {
+			return round, run.blame(round.VerifyThin(verifier))
+		}
+	}
+	return round, errors.New("round 0 is in the network's own files, and not in its archive")
+}

@@ -1,0 +1,63 @@
+// Package bucket stores objects that are written once, in a folder or on S3.
+//
+// Both kinds promise the same three things:
+//   - An object appears whole or not at all, and is durable once Create returns.
+//   - Of several writers that create one name, exactly one succeeds.
+//   - Read and List see every object whose Create has returned.
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+)
+
+// Bucket is a place for objects. Names are slash-separated. It is safe for concurrent use.
+type Bucket interface {
+	// Create stores an object. If the name is taken, the error matches fs.ErrExist.
+	Create(ctx context.Context, name string, data []byte) error
+	// Read returns an object, or its first limit bytes. If there is none, the
+	// error matches fs.ErrNotExist.
+	Read(ctx context.Context, name string, limit int) ([]byte, error)
+	// List returns what lies directly in a folder, which need not exist, in order of name.
+	List(ctx context.Context, folder string) ([]Entry, error)
+}
+
+// Entry is an object or a folder.
+type Entry struct {
+	Name string // within its folder
+	Size int64  // of an object
+}
+
+const s3Scheme = "s3://"
+
+// maxPlace bounds a place, which every roster repeats.
+const maxPlace = 1024
+
+// IsFolder tells the two kinds of place apart.
+func IsFolder(place string) bool { return !strings.Contains(place, "://") }
+
+// Clean checks a place as a person gave it, and returns a form that means the
+// same in any working directory.
+func Clean(place string) (string, error) {
+	switch {
+	case place == "":
+		return "", errors.New("the archive's place is empty")
+	case len(place) > maxPlace:
+		return "", fmt.Errorf("the archive's place is longer than %d bytes", maxPlace)
+	case IsFolder(place):
+		return filepath.Abs(place)
+	}
+	_, err := parseS3(place)
+	return place, err
+}
+
+// Open returns the bucket at a place: a folder, or an s3:// URL. It does no I/O.
+func Open(place string) (Bucket, error) {
+	if IsFolder(place) {
+		return folder(place), nil
+	}
+	return openS3(place)
+}

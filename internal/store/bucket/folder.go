@@ -1,0 +1,96 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// folder is a bucket whose objects are the files under a root.
+//
+// It never makes the root. A missing one is most likely a network share that is
+// not mounted, and objects written there would be lost with the machine.
+type folder string
+
+func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+// explain tells a missing root, which is an outage, from a missing object.
+func (f folder) explain(err error) error {
+	if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	_, rootErr := os.Stat(string(f))
+	if rootErr != nil {
+		return fmt.Errorf("the folder %s does not exist on this machine: make or mount it", string(f))
+	}
+	return err
+}
+
+func (f folder) Create(_ context.Context, name string, data []byte) error {
+	if err := f.makeFolder(path.Dir(name)); err != nil {
+		return f.explain(err)
+	}
+	return f.explain(disk.CreatePath(f.path(name), 0o640, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	}))
+}
+
+// makeFolder durably makes a folder under the root, and those above it.
+func (f folder) makeFolder(name string) error {
+	_, err := os.Stat(f.path(name))
+	if name == "." || !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := f.makeFolder(path.Dir(name)); err != nil {
+		return err
+	}
+	err = os.Mkdir(f.path(name), 0o750)
+	if err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return disk.OS(string(f)).SyncDir(path.Dir(name))
+}
+
+func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return nil, f.explain(err)
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	data := make([]byte, min(info.Size(), int64(limit)))
+	_, err = io.ReadFull(file, data)
+	return data, err
+}
+
+func (f folder) List(_ context.Context, name string) ([]Entry, error) {
+	found, err := os.ReadDir(f.path(name))
+	err = f.explain(err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	var entries []Entry
+	for _, e := range found {
+		if strings.HasSuffix(e.Name(), disk.TempSuffix) {
+			continue
+		}
+		info, err := e.Info()
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, Entry{e.Name(), info.Size()})
+	}
+	return entries, nil
+}

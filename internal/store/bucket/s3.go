@@ -1,0 +1,159 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
+)
+
+const (
+	// s3Tries is how often the client sends a request that is throttled or fails
+	// on the server, with growing, random waits. Callers then try again later.
+	s3Tries = 4
+	// s3Patience bounds one call, so that a server that has stopped answering is noticed.
+	s3Patience = 2 * time.Minute
+	// conflictWait follows S3's answer that another write of the name is under way.
+	conflictWait = 200 * time.Millisecond
+)
+
+// s3Place is s3://BUCKET/PREFIX?endpoint=URL&region=NAME.
+type s3Place struct {
+	bucket, prefix, region string
+	endpoint               *url.URL
+}
+
+func parseS3(place string) (s3Place, error) {
+	u, err := url.Parse(place)
+	if err != nil || !strings.HasPrefix(place, s3Scheme) {
+		return s3Place{}, errors.New("the archive's place must be a folder, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME")
+	}
+	if u.User != nil {
+		return s3Place{}, errors.New("the archive's URL must not hold credentials: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
+	}
+	if err := s3utils.CheckValidBucketNameStrict(u.Host); err != nil {
+		return s3Place{}, fmt.Errorf("the archive's bucket %q: %w", u.Host, err)
+	}
+	query, err := url.ParseQuery(u.RawQuery)
+	if err != nil {
+		return s3Place{}, fmt.Errorf("the archive's URL: %w", err)
+	}
+	for key := range query {
+		if key != "endpoint" && key != "region" {
+			return s3Place{}, fmt.Errorf("the archive's URL has the option %q, and only endpoint and region exist", key)
+		}
+	}
+	p := s3Place{bucket: u.Host, prefix: strings.Trim(u.Path, "/"), region: cmp.Or(query.Get("region"), os.Getenv("AWS_REGION"))}
+	p.endpoint, err = url.Parse(cmp.Or(query.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
+	if err != nil || !isServer(p.endpoint) {
+		return s3Place{}, errors.New("the archive's endpoint must be http://HOST[:PORT] or https://HOST[:PORT]")
+	}
+	return p, nil
+}
+
+func isServer(u *url.URL) bool {
+	web := u.Scheme == "http" || u.Scheme == "https"
+	return web && u.Host != "" && u.User == nil && strings.Trim(u.Path, "/") == ""
+}
+
+// s3 is a bucket on a server that speaks S3's API.
+type s3 struct {
+	s3Place
+	client *minio.Core
+}
+
+// openS3 takes credentials from the environment or AWS's shared files. It asks
+// no metadata service for them.
+func openS3(place string) (Bucket, error) {
+	p, err := parseS3(place)
+	if err != nil {
+		return nil, err
+	}
+	client, err := minio.NewCore(p.endpoint.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}),
+		Secure: p.endpoint.Scheme == "https", Region: p.region, MaxRetries: s3Tries,
+	})
+	return &s3{p, client}, err
+}
+
+func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
+
+// Create is one PUT with If-None-Match. Its MD5 lets the server refuse a body
+// that was damaged on the way, and buckets with Object Lock require one.
+//
+// If the answer to a PUT that worked is lost, the retry finds the name taken. So
+// fs.ErrExist does not show that someone else wrote the object.
+func (s *s3) Create(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, s3Patience)
+	defer cancel()
+	sum := md5.Sum(data)
+	options := minio.PutObjectOptions{ContentType: "application/octet-stream", DisableContentSha256: true}
+	options.SetMatchETagExcept("*")
+	for try := 1; ; try++ {
+		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
+		switch status := minio.ToErrorResponse(err).StatusCode; {
+		case status == http.StatusPreconditionFailed:
+			return fs.ErrExist
+		case status != http.StatusConflict || try == s3Tries:
+			return err
+		}
+		time.Sleep(conflictWait)
+	}
+}
+
+func (s *s3) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Patience)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(0, int64(limit)-1); err != nil {
+		return nil, err
+	}
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.key(name), options)
+	switch code := minio.ToErrorResponse(err).Code; {
+	case code == minio.NoSuchKey:
+		return nil, fs.ErrNotExist
+	case code == minio.InvalidRange: // an empty object has no first byte
+		return nil, nil
+	case err != nil:
+		return nil, err
+	}
+	defer body.Close()
+	if info.Size < 0 { // a proxy has left out the length
+		return io.ReadAll(io.LimitReader(body, int64(limit)))
+	}
+	data := make([]byte, min(info.Size, int64(limit)))
+	_, err = io.ReadFull(body, data)
+	return data, err
+}
+
+// List follows S3's continuation tokens, since a page holds at most 1,000 names.
+func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
+	ctx, cancel := context.WithTimeout(ctx, s3Patience)
+	defer cancel()
+	var entries []Entry
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.key(folder) + "/", FetchOwner: new(false)}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		entries = append(entries, Entry{path.Base(object.Key), object.Size})
+	}
+	// Each page gives its folders after its objects, and some servers do not sort at all.
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, ctx.Err()
+}
