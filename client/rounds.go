@@ -16,6 +16,14 @@ type Status struct {
 	Gateway    string           // the name of the gateway that answered
 	Paused     bool             // no round has been certified lately
 	Nodes      []NodeStatus
+	Archive    ArchiveStatus
+}
+
+// ArchiveStatus is the health of the network's archive.
+type ArchiveStatus struct {
+	State  string // none, copying, lagging or current
+	Round  uint64 // the archive has every shard up to here
+	Detail string // what is wrong, if anything
 }
 
 // NodeStatus is one node's health.
@@ -67,6 +75,8 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 		return Status{}, fmt.Errorf("%s: %w", g.url, err)
 	}
 	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}
+	archive := response.GetArchive()
+	status.Archive = ArchiveStatus{printable(archive.GetState()), archive.GetRound(), printable(archive.GetDetail())}
 	for _, n := range response.Nodes {
 		status.Nodes = append(status.Nodes, NodeStatus{printable(n.Name), printable(n.Role), n.Up, n.Ready, n.Leader, n.Round, printable(n.Detail), printable(n.Version)})
 	}

@@ -40,6 +40,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
+	textFlag(cmd, (*place)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp)
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
@@ -153,6 +154,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		fmt.Fprintf(&text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))
 		for _, risk := range setup.Risks(operator.Roster) {
 			warn(cmd, "%s", risk)
+		}
+		if f.Archive == "" {
+			warn(cmd, "with no --archive, a shard that loses all its disks is lost for good; `keelstone archive set` adds one")
 		}
 	} else {
 		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)

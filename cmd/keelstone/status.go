@@ -22,13 +22,31 @@ const exitNotReady = 8
 const everyNode = "all"
 
 type statusResult struct {
-	Round  uint64       `json:"round"`
-	Root   proof.Hash   `json:"root"`
-	Leaves uint64       `json:"leaves"`
-	Epoch  uint32       `json:"epoch"`
-	Time   time.Time    `json:"time"`
-	Paused bool         `json:"paused"`
-	Nodes  []nodeResult `json:"nodes"`
+	Round   uint64        `json:"round"`
+	Root    proof.Hash    `json:"root"`
+	Leaves  uint64        `json:"leaves"`
+	Epoch   uint32        `json:"epoch"`
+	Time    time.Time     `json:"time"`
+	Paused  bool          `json:"paused"`
+	Nodes   []nodeResult  `json:"nodes"`
+	Archive archiveResult `json:"archive"`
+}
+
+type archiveResult struct {
+	State  string `json:"state"`
+	Round  uint64 `json:"round"`
+	Detail string `json:"detail,omitzero"`
+}
+
+// String is empty for a local network that has no archive.
+func (a archiveResult) String() string {
+	switch {
+	case a.Detail != "":
+		return fmt.Sprintf("archive %s: %s\n", strings.ToUpper(a.State), a.Detail)
+	case a.State == "current":
+		return fmt.Sprintf("archive current, to round %d\n", a.Round)
+	}
+	return ""
 }
 
 type nodeResult struct {
@@ -96,7 +114,7 @@ func (r statusResult) unready(required []string) (names []string, err error) {
 
 func newStatusResult(s client.Status) statusResult {
 	h := s.Checkpoint.Header
-	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}}
+	result := statusResult{h.Round, h.Root, h.Leaves, h.Epoch, time.UnixMilli(h.Time).UTC(), s.Paused, []nodeResult{}, archiveResult(s.Archive)}
 	for _, n := range s.Nodes {
 		node := nodeResult{n.Name, n.Up, n.Ready, n.Leader, n.Round, n.Detail, nil}
 		if n.Version != "" {
@@ -113,7 +131,7 @@ func (r statusResult) String() string {
 	if r.Paused {
 		text.WriteString("; ROUNDS ARE PAUSED")
 	}
-	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n", r.Root, count(r.Leaves))
+	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, n := range r.Nodes {
 		state := "down"

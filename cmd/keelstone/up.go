@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/ops/operator"
 	"keelstone.example/keelstone/internal/ops/supervisor"
 	"keelstone.example/keelstone/proof"
 )
@@ -61,13 +62,25 @@ func initIfNew(cmd *cobra.Command, f *initFlags) error {
 				warn(cmd, "%s already holds a network, so --%s changes nothing", f.Dir, name)
 			}
 		}
-		return nil
+		return checkSameArchive(f)
 	}
 	if f.hostsFile != "" || f.keysFile != "" {
 		return usagef("a network made with --hosts or --certifier-keys needs files copied before it can start: use `keelstone init`")
 	}
 	_, err := f.run(cmd)
 	return err
+}
+
+// checkSameArchive refuses to start a network that would not archive where --archive says.
+func checkSameArchive(f *initFlags) error {
+	if f.Archive == "" {
+		return nil
+	}
+	folder, err := operator.LoadAny(f.Dir)
+	if err != nil || folder.Roster.Archive == f.Archive {
+		return err
+	}
+	return usagef("%s already holds a network that does not archive there: start it without --archive, then run `keelstone archive set`", f.Dir)
 }
 
 // supervise runs the nodes in dir until the command is interrupted.

@@ -47,6 +47,7 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 		Latest:  pb.EncodeRound(t.Newest.Checkpoint()),
 		Paused:  s.view.Chain.Paused(),
 		Cut:     pb.EncodeCut(t.Cut),
+		Archive: s.archiveStatus(t),
 	}
 	live := map[string]dispatch.Report{}
 	for _, r := range s.view.Nodes.Live(func(*dispatch.Report) bool { return true }) {

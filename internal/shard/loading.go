@@ -29,6 +29,7 @@ func (h loadHost) NewTarget() recovery.Target {
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
 	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups, Announce: r.announce})
+	r.archiver.Follow(r.ledger)
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,

@@ -18,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
@@ -35,8 +36,10 @@ type network struct {
 	requests   []*request // by tag
 	cut        proof.Cut
 	round      uint64
-	limits     flow.Limits // of replicas that start from now on
-	minOutline int64       // the same
+	limits     flow.Limits                        // of replicas that start from now on
+	holdBytes  int64                              // the same
+	buckets    func(replica string) bucket.Bucket // once the roster names an archive
+	minOutline int64                              // the same
 }
 
 // request is one submission or lookup, and what came back.
@@ -79,7 +82,8 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		r, err := Start(env, Config{
 			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
-			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10},
+			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10, HoldBytes: n.holdBytes},
+			OpenBucket: func(string) (bucket.Bucket, error) { return n.buckets(name), nil },
 		})
 		if err == nil {
 			n.t.Cleanup(r.Release)

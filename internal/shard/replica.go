@@ -19,10 +19,12 @@ import (
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/answer"
+	"keelstone.example/keelstone/internal/shard/archiver"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/recovery"
 	"keelstone.example/keelstone/internal/shard/split"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
@@ -35,6 +37,9 @@ type Config struct {
 
 	// StartGuest, if set, is called each time this replica starts to lead shard 0.
 	StartGuest func(loop.Env, *GuestLog) Guest
+
+	// OpenBucket, if set, stands in for bucket.Open.
+	OpenBucket func(place string) (bucket.Bucket, error)
 
 	MemoryCap int64 // bytes for the whole process; 0 for none
 	// Strained, if set, reports that the process is close to its cap just now,
@@ -57,6 +62,7 @@ type Replica struct {
 	rounds   *rounds.Keeper
 	loader   *recovery.Loader
 	children *split.Children
+	archiver *archiver.Archiver
 	outlet   *answer.Outlet
 	relay    *relay
 	traffic  flow.Traffic
@@ -92,6 +98,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
+	r.archiver = archiver.New(env, archiver.Config{Shard: r.shard, Index: self.Index, Log: r.log, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
@@ -145,6 +152,7 @@ func (r *Replica) tick() {
 	r.fetcher.Tick()
 	r.prover.Tick()
 	r.splitter.Tick()
+	r.archiver.Tick(r.term != nil)
 	if r.term != nil {
 		r.term.tick()
 	}

@@ -1124,6 +1124,7 @@ type StatusResponse struct {
 	Nodes  []*Node `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// The newest cut that the gateway knows.
 	Cut           []*ShardCut `protobuf:"bytes,6,rep,name=cut,proto3" json:"cut,omitempty"`
+	Archive       *Archive    `protobuf:"bytes,15,opt,name=archive,proto3" json:"archive,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1200,6 +1201,77 @@ func (x *StatusResponse) GetCut() []*ShardCut {
 	return nil
 }
 
+func (x *StatusResponse) GetArchive() *Archive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+// Archive is the health of the network's archive, as the replicas last reported it.
+type Archive struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// none, copying (a first base is being written), lagging or current.
+	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The archive has every shard up to this round.
+	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`
+	// What is wrong, for a person. Empty if nothing is.
+	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Archive) Reset() {
+	*x = Archive{}
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Archive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Archive) ProtoMessage() {}
+
+func (x *Archive) ProtoReflect() protoreflect.Message {
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Archive.ProtoReflect.Descriptor instead.
+func (*Archive) Descriptor() ([]byte, []int) {
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *Archive) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+func (x *Archive) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Archive) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
 // Node is one node's health, as it last reported it.
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1223,7 +1295,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1235,7 +1307,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[14]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1248,7 +1320,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{14}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Node) GetName() string {
@@ -1317,7 +1389,7 @@ type GetRoundRequest struct {
 
 func (x *GetRoundRequest) Reset() {
 	*x = GetRoundRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1401,7 @@ func (x *GetRoundRequest) String() string {
 func (*GetRoundRequest) ProtoMessage() {}
 
 func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[15]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1414,7 @@ func (x *GetRoundRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoundRequest.ProtoReflect.Descriptor instead.
 func (*GetRoundRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{15}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetRoundRequest) GetRound() uint64 {
@@ -1362,7 +1434,7 @@ type WatchRoundsRequest struct {
 
 func (x *WatchRoundsRequest) Reset() {
 	*x = WatchRoundsRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1446,7 @@ func (x *WatchRoundsRequest) String() string {
 func (*WatchRoundsRequest) ProtoMessage() {}
 
 func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[16]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1459,7 @@ func (x *WatchRoundsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRoundsRequest.ProtoReflect.Descriptor instead.
 func (*WatchRoundsRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{16}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRoundsRequest) GetFrom() uint64 {
@@ -1419,7 +1491,7 @@ type Round struct {
 
 func (x *Round) Reset() {
 	*x = Round{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1503,7 @@ func (x *Round) String() string {
 func (*Round) ProtoMessage() {}
 
 func (x *Round) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[17]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1516,7 @@ func (x *Round) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Round.ProtoReflect.Descriptor instead.
 func (*Round) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{17}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Round) GetRound() uint64 {
@@ -1520,7 +1592,7 @@ type GetHandoversRequest struct {
 
 func (x *GetHandoversRequest) Reset() {
 	*x = GetHandoversRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1604,7 @@ func (x *GetHandoversRequest) String() string {
 func (*GetHandoversRequest) ProtoMessage() {}
 
 func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[18]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1617,7 @@ func (x *GetHandoversRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversRequest.ProtoReflect.Descriptor instead.
 func (*GetHandoversRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{18}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetHandoversRequest) GetFromEpoch() uint32 {
@@ -1565,7 +1637,7 @@ type GetHandoversResponse struct {
 
 func (x *GetHandoversResponse) Reset() {
 	*x = GetHandoversResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1649,7 @@ func (x *GetHandoversResponse) String() string {
 func (*GetHandoversResponse) ProtoMessage() {}
 
 func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[19]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1662,7 @@ func (x *GetHandoversResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHandoversResponse.ProtoReflect.Descriptor instead.
 func (*GetHandoversResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{19}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetHandoversResponse) GetHandovers() [][]byte {
@@ -1610,7 +1682,7 @@ type ConsistencyRequest struct {
 
 func (x *ConsistencyRequest) Reset() {
 	*x = ConsistencyRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1694,7 @@ func (x *ConsistencyRequest) String() string {
 func (*ConsistencyRequest) ProtoMessage() {}
 
 func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[20]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1707,7 @@ func (x *ConsistencyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyRequest.ProtoReflect.Descriptor instead.
 func (*ConsistencyRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{20}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ConsistencyRequest) GetFrom() uint64 {
@@ -1666,7 +1738,7 @@ type ConsistencyResponse struct {
 
 func (x *ConsistencyResponse) Reset() {
 	*x = ConsistencyResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1750,7 @@ func (x *ConsistencyResponse) String() string {
 func (*ConsistencyResponse) ProtoMessage() {}
 
 func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[21]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1763,7 @@ func (x *ConsistencyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsistencyResponse.ProtoReflect.Descriptor instead.
 func (*ConsistencyResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{21}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ConsistencyResponse) GetFrom() uint64 {
@@ -1741,7 +1813,7 @@ type AuditRequest struct {
 
 func (x *AuditRequest) Reset() {
 	*x = AuditRequest{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1825,7 @@ func (x *AuditRequest) String() string {
 func (*AuditRequest) ProtoMessage() {}
 
 func (x *AuditRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[22]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1838,7 @@ func (x *AuditRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRequest.ProtoReflect.Descriptor instead.
 func (*AuditRequest) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{22}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AuditRequest) GetFrom() uint64 {
@@ -1800,7 +1872,7 @@ type AuditResponse struct {
 
 func (x *AuditResponse) Reset() {
 	*x = AuditResponse{}
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1884,7 @@ func (x *AuditResponse) String() string {
 func (*AuditResponse) ProtoMessage() {}
 
 func (x *AuditResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_keelstone_v1_keelstone_proto_msgTypes[23]
+	mi := &file_keelstone_v1_keelstone_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1897,7 @@ func (x *AuditResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditResponse.ProtoReflect.Descriptor instead.
 func (*AuditResponse) Descriptor() ([]byte, []int) {
-	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{23}
+	return file_keelstone_v1_keelstone_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditResponse) GetPage() []byte {
@@ -1919,14 +1991,19 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"acceptance\x12/\n" +
 	"\afailure\x18\a \x01(\v2\x15.keelstone.v1.FailureR\afailure\x12\x18\n" +
 	"\apending\x18\b \x01(\bR\apending\"\x0f\n" +
-	"\rStatusRequest\"\xdd\x01\n" +
+	"\rStatusRequest\"\x8e\x02\n" +
 	"\x0eStatusResponse\x12\x18\n" +
 	"\anetwork\x18\x01 \x01(\tR\anetwork\x12\x18\n" +
 	"\agateway\x18\x02 \x01(\tR\agateway\x12+\n" +
 	"\x06latest\x18\x03 \x01(\v2\x13.keelstone.v1.RoundR\x06latest\x12\x16\n" +
 	"\x06paused\x18\x04 \x01(\bR\x06paused\x12(\n" +
 	"\x05nodes\x18\x05 \x03(\v2\x12.keelstone.v1.NodeR\x05nodes\x12(\n" +
-	"\x03cut\x18\x06 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\"\xb4\x01\n" +
+	"\x03cut\x18\x06 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\x12/\n" +
+	"\aarchive\x18\x0f \x01(\v2\x15.keelstone.v1.ArchiveR\aarchive\"M\n" +
+	"\aArchive\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\tR\x05state\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\"\xb4\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x0e\n" +
@@ -2019,7 +2096,7 @@ func file_keelstone_v1_keelstone_proto_rawDescGZIP() []byte {
 }
 
 var file_keelstone_v1_keelstone_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_keelstone_v1_keelstone_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(Outcome)(0),                 // 0: keelstone.v1.Outcome
 	(Refusal)(0),                 // 1: keelstone.v1.Refusal
@@ -2037,16 +2114,17 @@ var file_keelstone_v1_keelstone_proto_goTypes = []any{
 	(*StreamAnswer)(nil),         // 13: keelstone.v1.StreamAnswer
 	(*StatusRequest)(nil),        // 14: keelstone.v1.StatusRequest
 	(*StatusResponse)(nil),       // 15: keelstone.v1.StatusResponse
-	(*Node)(nil),                 // 16: keelstone.v1.Node
-	(*GetRoundRequest)(nil),      // 17: keelstone.v1.GetRoundRequest
-	(*WatchRoundsRequest)(nil),   // 18: keelstone.v1.WatchRoundsRequest
-	(*Round)(nil),                // 19: keelstone.v1.Round
-	(*GetHandoversRequest)(nil),  // 20: keelstone.v1.GetHandoversRequest
-	(*GetHandoversResponse)(nil), // 21: keelstone.v1.GetHandoversResponse
-	(*ConsistencyRequest)(nil),   // 22: keelstone.v1.ConsistencyRequest
-	(*ConsistencyResponse)(nil),  // 23: keelstone.v1.ConsistencyResponse
-	(*AuditRequest)(nil),         // 24: keelstone.v1.AuditRequest
-	(*AuditResponse)(nil),        // 25: keelstone.v1.AuditResponse
+	(*Archive)(nil),              // 16: keelstone.v1.Archive
+	(*Node)(nil),                 // 17: keelstone.v1.Node
+	(*GetRoundRequest)(nil),      // 18: keelstone.v1.GetRoundRequest
+	(*WatchRoundsRequest)(nil),   // 19: keelstone.v1.WatchRoundsRequest
+	(*Round)(nil),                // 20: keelstone.v1.Round
+	(*GetHandoversRequest)(nil),  // 21: keelstone.v1.GetHandoversRequest
+	(*GetHandoversResponse)(nil), // 22: keelstone.v1.GetHandoversResponse
+	(*ConsistencyRequest)(nil),   // 23: keelstone.v1.ConsistencyRequest
+	(*ConsistencyResponse)(nil),  // 24: keelstone.v1.ConsistencyResponse
+	(*AuditRequest)(nil),         // 25: keelstone.v1.AuditRequest
+	(*AuditResponse)(nil),        // 26: keelstone.v1.AuditResponse
 }
 var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	8,  // 0: keelstone.v1.ProveResponse.failure:type_name -> keelstone.v1.Failure
@@ -2060,34 +2138,35 @@ var file_keelstone_v1_keelstone_proto_depIdxs = []int32{
 	0,  // 8: keelstone.v1.StreamAnswer.outcome:type_name -> keelstone.v1.Outcome
 	7,  // 9: keelstone.v1.StreamAnswer.acceptance:type_name -> keelstone.v1.Acceptance
 	8,  // 10: keelstone.v1.StreamAnswer.failure:type_name -> keelstone.v1.Failure
-	19, // 11: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
-	16, // 12: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
+	20, // 11: keelstone.v1.StatusResponse.latest:type_name -> keelstone.v1.Round
+	17, // 12: keelstone.v1.StatusResponse.nodes:type_name -> keelstone.v1.Node
 	9,  // 13: keelstone.v1.StatusResponse.cut:type_name -> keelstone.v1.ShardCut
-	2,  // 14: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
-	3,  // 15: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
-	4,  // 16: keelstone.v1.Gateway.Prove:input_type -> keelstone.v1.ProveRequest
-	10, // 17: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
-	14, // 18: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
-	17, // 19: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
-	18, // 20: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
-	20, // 21: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
-	22, // 22: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
-	24, // 23: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
-	6,  // 24: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
-	6,  // 25: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
-	5,  // 26: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
-	12, // 27: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
-	15, // 28: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
-	19, // 29: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
-	19, // 30: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
-	21, // 31: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
-	23, // 32: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
-	25, // 33: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
-	24, // [24:34] is the sub-list for method output_type
-	14, // [14:24] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 14: keelstone.v1.StatusResponse.archive:type_name -> keelstone.v1.Archive
+	2,  // 15: keelstone.v1.Gateway.Spend:input_type -> keelstone.v1.SpendRequest
+	3,  // 16: keelstone.v1.Gateway.Lookup:input_type -> keelstone.v1.LookupRequest
+	4,  // 17: keelstone.v1.Gateway.Prove:input_type -> keelstone.v1.ProveRequest
+	10, // 18: keelstone.v1.Gateway.Exchange:input_type -> keelstone.v1.ExchangeRequest
+	14, // 19: keelstone.v1.Gateway.Status:input_type -> keelstone.v1.StatusRequest
+	18, // 20: keelstone.v1.Gateway.GetRound:input_type -> keelstone.v1.GetRoundRequest
+	19, // 21: keelstone.v1.Gateway.WatchRounds:input_type -> keelstone.v1.WatchRoundsRequest
+	21, // 22: keelstone.v1.Gateway.GetHandovers:input_type -> keelstone.v1.GetHandoversRequest
+	23, // 23: keelstone.v1.Gateway.Consistency:input_type -> keelstone.v1.ConsistencyRequest
+	25, // 24: keelstone.v1.Gateway.Audit:input_type -> keelstone.v1.AuditRequest
+	6,  // 25: keelstone.v1.Gateway.Spend:output_type -> keelstone.v1.Answer
+	6,  // 26: keelstone.v1.Gateway.Lookup:output_type -> keelstone.v1.Answer
+	5,  // 27: keelstone.v1.Gateway.Prove:output_type -> keelstone.v1.ProveResponse
+	12, // 28: keelstone.v1.Gateway.Exchange:output_type -> keelstone.v1.ExchangeResponse
+	15, // 29: keelstone.v1.Gateway.Status:output_type -> keelstone.v1.StatusResponse
+	20, // 30: keelstone.v1.Gateway.GetRound:output_type -> keelstone.v1.Round
+	20, // 31: keelstone.v1.Gateway.WatchRounds:output_type -> keelstone.v1.Round
+	22, // 32: keelstone.v1.Gateway.GetHandovers:output_type -> keelstone.v1.GetHandoversResponse
+	24, // 33: keelstone.v1.Gateway.Consistency:output_type -> keelstone.v1.ConsistencyResponse
+	26, // 34: keelstone.v1.Gateway.Audit:output_type -> keelstone.v1.AuditResponse
+	25, // [25:35] is the sub-list for method output_type
+	15, // [15:25] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_keelstone_v1_keelstone_proto_init() }
@@ -2097,15 +2176,15 @@ func file_keelstone_v1_keelstone_proto_init() {
 	}
 	file_keelstone_v1_keelstone_proto_msgTypes[3].OneofWrappers = []any{}
 	file_keelstone_v1_keelstone_proto_msgTypes[4].OneofWrappers = []any{}
-	file_keelstone_v1_keelstone_proto_msgTypes[15].OneofWrappers = []any{}
 	file_keelstone_v1_keelstone_proto_msgTypes[16].OneofWrappers = []any{}
+	file_keelstone_v1_keelstone_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_keelstone_v1_keelstone_proto_rawDesc), len(file_keelstone_v1_keelstone_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -154,6 +154,8 @@ type Roster struct {
 	Version uint64  `json:"version"`
 	Nodes   []Node  `json:"nodes"`
 	Splits  []Split `json:"splits,omitempty"`
+	// Archive is where the replicas archive: a folder or an s3:// URL. It holds no secret.
+	Archive string `json:"archive,omitempty"`
 }
 
 // Node finds a node by name.
@@ -232,7 +234,7 @@ func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 
 // Next returns a copy with the next version, for the caller to change.
 func (r *Roster) Next() *Roster {
-	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits)}
+	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

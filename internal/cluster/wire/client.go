@@ -124,4 +124,11 @@ type Status struct {
 	Leader   bool
 	Term     uint64
 	Refusing Reason // why the leader takes no new spends; zero if it does
+	Archived Archived
+}
+
+// Archived is what a replica knows of its shard's archive.
+type Archived struct {
+	Round uint64 // the archive lacks nothing of the shard up to here
+	Based bool   // it has a base of every subtree. Only a leader knows
 }

@@ -166,5 +166,10 @@ func (l *Log) trim() {
 	if l.disk.short {
 		keep = 0
 	}
-	l.wal.Trim(min(l.hostCut.Index, l.commit), keep, maxTail)
+	needless := min(l.hostCut.Index, l.commit)
+	if l.hold < needless && !l.disk.short {
+		l.wal.Trim(needless, max(keep, l.config.HoldBytes), maxOnHold)
+		needless = l.hold
+	}
+	l.wal.Trim(needless, keep, maxTail)
 }

@@ -1,6 +1,8 @@
 package shardlog
 
 import (
+	"math"
+
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -73,6 +75,13 @@ func (l *Log) Compact(cut proof.Position) {
 	l.trim()
 	l.startJobs()
 }
+
+// Hold keeps the entries after an index from being trimmed, in place of the last
+// hold. It gives way to Config.HoldBytes, and to a disk that is short of space.
+func (l *Log) Hold(after uint64) { l.hold = after }
+
+// Release ends the hold.
+func (l *Log) Release() { l.hold = math.MaxUint64 }
 
 // Restore is Compact for a cut that the log may not hold, in which case the log
 // starts again after it. The host calls it at each start, and after copying a tree.

@@ -23,6 +23,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +48,7 @@ const (
 	maxUnmarked = 32 << 20     // proposals that wait for a mark
 	maxBacklog  = 32 << 20     // entries that wait for this replica's disk
 	maxTail     = 1 << 16      // entries kept for peers, however small
+	maxOnHold   = 1 << 20      // entries kept for a hold
 )
 
 // tick is the period of all timers but the start of a campaign.
@@ -65,6 +67,7 @@ type Config struct {
 	Shard        uint16
 	SegmentBytes int64 // of one file; 64 MiB
 	TailBytes    int64 // kept behind the host's synced cut, for lagging peers; 1 GiB
+	HoldBytes    int64 // kept at most for a Hold; 32 GiB
 	CacheBytes   int64 // of recent entries kept in memory; 64 MiB
 }
 
@@ -105,6 +108,7 @@ type Log struct {
 	wal           *wal.Log
 	readable      atomic.Uint64  // the marked index, for Read
 	hostCut       proof.Position // the host's tree is synced up to here
+	hold          uint64         // see Hold
 	certifiedTerm uint64         // of the newest certified cut, which the log may not hold
 
 	node     *raft.RawNode
@@ -130,7 +134,7 @@ type told struct {
 
 // Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.
 func Open(env loop.Env, config Config, host Host) (*Log, error) {
-	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64()}
+	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64(), hold: math.MaxUint64}
 	l.roster = env.Roster()
 	for _, n := range l.roster.Replicas(config.Shard) {
 		l.names = append(l.names, n.Name)
@@ -154,6 +158,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 func (c Config) withDefaults() Config {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 1<<30)
+	c.HoldBytes = cmp.Or(c.HoldBytes, 32<<30)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	return c
 }

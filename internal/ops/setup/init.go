@@ -51,6 +51,8 @@ type Options struct {
 	Settings config.Settings
 	// AdminOn holds for the nodes that are added later too.
 	AdminOn config.AdminOn
+	// Archive, if set, is where the replicas archive. See bucket.Clean.
+	Archive string
 	// Progress, if set, is told how far each long step has come, from 0 to 1.
 	Progress func(step string, done float64)
 }
@@ -182,7 +184,7 @@ func (b *builder) build(ctx context.Context) error {
 	if err := b.writeShares(ctx, leaves); err != nil {
 		return err
 	}
-	return b.publish()
+	return b.publish(ctx)
 }
 
 // enlist makes the network's identity and signs its first roster.
@@ -192,7 +194,7 @@ func (b *builder) enlist() (err error) {
 		network.Generated = b.Generated
 	}
 	_, _ = rand.Read(network.ID[:]) // never fails
-	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1}}
+	operator := &config.Folder{Dir: filepath.Join(b.scratch, roster.OperatorName), Network: network, Roster: &roster.Roster{Version: 1, Archive: b.Archive}}
 	operator.Name, operator.Settings, operator.AdminOn = roster.OperatorName, b.Settings, b.AdminOn
 	b.site = NewSite(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
@@ -272,7 +274,7 @@ func (b *builder) openToAll() error {
 }
 
 // publish moves the folders out of the scratch folder, then writes network.json.
-func (b *builder) publish() error {
+func (b *builder) publish(ctx context.Context) error {
 	entries, err := os.ReadDir(b.scratch)
 	if err != nil {
 		return err
@@ -280,6 +282,11 @@ func (b *builder) publish() error {
 	for _, e := range entries {
 		if path := filepath.Join(b.Dir, e.Name()); e.IsDir() && config.Exists(path) {
 			return fmt.Errorf("%s exists, and init never overwrites: choose another --dir", path)
+		}
+	}
+	if b.Archive != "" { // last, since a claimed place is no use to the next attempt's network
+		if err := ClaimArchive(ctx, b.Archive, b.site.Operator.Network.ID); err != nil {
+			return err
 		}
 	}
 	for _, e := range entries {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -81,6 +82,15 @@ func SpendsOf(data []byte) []byte {
 		return nil
 	}
 	return data[spendsStart:]
+}
+
+// Offered returns the spends that an entry's stored form offers to a round.
+func Offered(data []byte, round uint64) spendbatch.Batch {
+	spends := SpendsOf(data)
+	if spends == nil || binary.BigEndian.Uint64(data[2:]) < round {
+		return nil
+	}
+	return spends
 }
 
 func parseEntry(at proof.Position, data []byte) (*Entry, error) {

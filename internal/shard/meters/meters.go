@@ -23,6 +23,13 @@ var (
 	MemoryBytes = gauge("memory_bytes", "Memory that the tree and the leaf store hold.")
 	FreeBytes   = gauge("disk_free_bytes", "Free space on the data disk.")
 
+	ArchiveBytes    = counter("archive_written_bytes_total", "Bytes that this replica wrote to the archive.")
+	ArchiveErrors   = counter("archive_errors_total", "Failed attempts to read or write the archive.")
+	ArchiveGaps     = counter("archive_gaps_total", "Runs of rounds whose signed spends were lost to the archive.")
+	ArchiveLag      = gauge("archive_lag_seconds", "How far the archive is behind this replica, as far as it knows. A follower's is a few seconds too high.")
+	ArchiveBaseless = gauge("archive_baseless_subtrees", "On a leader: subtrees that the archive cannot restore until their base is written.")
+	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")
+
 	BuildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
 	StepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five certifiers have checked it.")
 	MarkSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")

@@ -1,0 +1,252 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// startArchive gives the running network an archive.
+func (n *network) startArchive() *buckettest.Memory {
+	b := new(buckettest.Memory)
+	n.buckets = func(string) bucket.Bucket { return b }
+	n.Roster = n.Roster.Next()
+	n.Roster.Archive = "memory"
+	return b
+}
+
+func (n *network) restartReplicas() {
+	for _, node := range n.Roster.Aggregators() {
+		n.Node(node.Name).Kill()
+		n.Node(node.Name).Restart()
+	}
+	n.until("every shard takes spends", n.open)
+}
+
+// untilArchived waits for the leaders to say that the present round can be restored.
+func (n *network) untilArchived() uint64 {
+	n.t.Helper()
+	round := n.round
+	n.until("the archive is current", func() bool {
+		return !slices.ContainsFunc(n.cut, func(span proof.ShardCut) bool {
+			r := n.replica(n.leader(span.Shard))
+			return r == nil || r.Status().Archived.Round < round || !r.Status().Archived.Based
+		})
+	})
+	return round
+}
+
+// checkArchive requires that the archive restores each shard, and that its runs
+// hold exactly the signed spends of those requests. It returns how many gaps it has.
+func (n *network) checkArchive(b bucket.Bucket, signed []*request) (gaps int) {
+	n.t.Helper()
+	ctx, number := n.t.Context(), n.untilArchived()
+	a, err := archive.Open(ctx, b, n.Network.ID)
+	n.must(err)
+	rounds, round := a.RoundsAfter(n.Genesis, proof.NewShapedVerifier(n.Network, n.Shape)), chain.Round{}
+	for round.Header.Round < number {
+		round, err = rounds.Next(ctx)
+		n.must(err)
+	}
+
+	var restored uint64
+	for _, span := range round.Cut {
+		source, err := a.Source(ctx, archive.Want{Round: round.Block, First: span.First, Last: span.Last, Shape: n.Shape, Scratch: disk.NewMem()})
+		n.must(err)
+		for subtree := range ledger.Span(span).Subtrees {
+			n.must(source.Scan(subtree, func(leaves []proof.Leaf) error {
+				restored += uint64(len(leaves))
+				return nil
+			}))
+		}
+	}
+	if restored != round.Header.Leaves {
+		n.t.Fatalf("the archive restores %d of %d leaves", restored, round.Header.Leaves)
+	}
+
+	owed := map[proof.Leaf]*request{}
+	for _, q := range signed {
+		owed[proof.Leaf{ID: q.id, Payload: q.answer.Payload, Round: q.answer.Round}] = q
+	}
+	for _, span := range round.Cut {
+		runs := a.RunsFrom(span.Shard, n.birthOf(span.Shard)+1)
+		for run, err := runs.Next(ctx); !errors.Is(err, archive.ErrNotYet); run, err = runs.Next(ctx) {
+			n.must(err)
+			if run.Gap {
+				gaps++
+			}
+			spends, err := a.Spends(ctx, run)
+			n.must(err)
+			for i, spend := range spends.All() {
+				q := owed[run.Leaves[i]]
+				if q == nil && gaps == 0 || q != nil && !bytes.Equal(spend, q.spend[:]) {
+					n.t.Fatalf("%s has a leaf or a spend that was not certified: %+v", run.Name(), run.Leaves[i])
+				}
+				delete(owed, run.Leaves[i])
+			}
+		}
+	}
+	if len(owed) > 0 {
+		n.t.Fatalf("the archive lacks %d of %d signed spends", len(owed), len(signed))
+	}
+	return gaps
+}
+
+func (n *network) checkWholeArchive(b bucket.Bucket, signed []*request) {
+	n.t.Helper()
+	if gaps := n.checkArchive(b, signed); gaps > 0 {
+		n.t.Fatalf("the archive has %d gaps", gaps)
+	}
+}
+
+func (n *network) birthOf(shard uint16) uint64 {
+	for number := uint64(0); ; number++ {
+		round, err := n.replica(n.leader(0)).rounds.Get(number)
+		n.must(err)
+		if _, born := round.Cut.Of(shard); born {
+			return number
+		}
+	}
+}
+
+func (n *network) must(err error) {
+	n.t.Helper()
+	if err != nil {
+		n.t.Fatal(err)
+	}
+}
+
+func TestTheArchiveFollowsChangesOfLeader(t *testing.T) {
+	n := newNetwork(t, 2)
+	b := n.startArchive()
+	var bound []*request
+	for turn := range 6 {
+		bound = append(bound, n.certify(3, 40)...)
+		leader := n.Node(n.leader(uint16(turn % 2)))
+		leader.Kill()
+		n.Run(3 * time.Second)
+		leader.Restart()
+		n.until("every shard takes spends", n.open)
+	}
+	n.checkWholeArchive(b, bound)
+}
+
+func TestTheArchiveCatchesUpAfterTenMinutesAndARestart(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.startArchive()
+	bound := n.certify(3, 40)
+	n.untilArchived()
+	b.SetDown(true)
+	held := n.cut[0].Index
+	for start := n.round; n.round < start+600; n.Run(20 * time.Second) {
+		bound = append(bound, n.certify(1, 40)...)
+	}
+	n.restartReplicas()
+	if lag := n.round - n.replica(n.leader(0)).Status().Archived.Round; lag < 600 {
+		t.Fatalf("the leader reports a lag of %d rounds", lag)
+	}
+	b.SetDown(false)
+	n.checkWholeArchive(b, bound)
+	for _, node := range n.Roster.Replicas(0) {
+		n.until(node.Name+" trims its log", func() bool { return n.replica(node.Name).log.First() > held+100 })
+	}
+}
+
+func TestAFollowerArchivesForALeaderThatCannot(t *testing.T) {
+	n := newNetwork(t, 1)
+	b, cutOff, leader := n.startArchive(), new(buckettest.Memory), n.leader(0)
+	cutOff.SetDown(true)
+	n.buckets = func(name string) bucket.Bucket {
+		if name == leader {
+			return cutOff
+		}
+		return b
+	}
+	bound := n.certify(20, 20)
+	last := n.round
+	n.until("a follower has archived", func() bool { return n.replica(n.follower(0)).Status().Archived.Round >= last })
+	if n.leader(0) != leader {
+		t.Fatal("the leader changed")
+	}
+	n.Node(leader).Kill()
+	n.checkWholeArchive(b, bound)
+}
+
+func TestTheArchiveFollowsASplit(t *testing.T) {
+	for _, outage := range []bool{false, true} {
+		n := newNetwork(t, 1)
+		b := n.startArchive()
+		bound := n.certify(3, 60)
+		n.untilArchived()
+		b.SetDown(outage)
+		n.startSplit()
+		var during []proof.Spend // some are certified by the split's own round, and some must be sent again
+		for len(n.cut) < 2 {
+			spends := n.fresh(30)
+			during = append(during, spends...)
+			n.await("all are answered", n.submit(spends...), answered)
+		}
+		n.until("every shard takes spends", n.open)
+		bound = append(bound, n.expect(wire.Bound, n.submit(during...))...)
+		bound = append(bound, n.certify(3, 60)...)
+		n.untilCededIsDropped()
+		b.SetDown(false)
+		n.checkWholeArchive(b, bound)
+	}
+}
+
+func TestAnOutageBeyondTheBoundLeavesAGapThatBasesCover(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.holdBytes = 256 << 10
+	b := n.startArchive()
+	n.restartReplicas()
+	signed := n.certify(3, 40)
+	n.untilArchived()
+	b.SetDown(true)
+	held := n.cut[0].Index
+	n.certify(80, 40)
+	if first := n.replica(n.leader(0)).log.First(); first <= held {
+		t.Fatalf("the log is still held at %d", first)
+	}
+	b.SetDown(false)
+	n.untilArchived()
+	signed = append(signed, n.certify(3, 40)...)
+	if n.checkArchive(b, signed) == 0 {
+		t.Fatal("no gap is marked")
+	}
+}
+
+func TestAnArchiveCanBeAddedToAnOldNetwork(t *testing.T) {
+	n := newNetwork(t, 2)
+	n.certify(30, 40)
+	b := n.startArchive()
+	n.untilArchived()
+	if gaps := n.checkArchive(b, n.certify(3, 40)); gaps != 2 {
+		t.Fatalf("%d gaps, want one for each shard", gaps)
+	}
+}
+
+// No leader logs a state that is spent, but the tree's rule allows it.
+func TestALoggedSpendThatLostIsNotArchived(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.startArchive()
+	bound := n.certify(2, 10)
+	l := n.replica(n.leader(0)).ledger
+	rival, entry := n.sign(0, "another payload"), ledger.NewSpends(n.round+8, 1)
+	entry.Add(rival.StateID(), &rival, true)
+	if rival.StateID() != bound[0].id || !l.Propose(entry, nil) {
+		t.Fatal("the rival was not logged")
+	}
+	n.checkWholeArchive(b, append(bound, n.certify(2, 10)...))
+}

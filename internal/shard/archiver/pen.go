@@ -1,0 +1,96 @@
+package archiver
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"time"
+
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+const (
+	// watchEvery is how often a replica that does not write looks at the end of a
+	// chain. A writer knows it, and looks only in case the archive was emptied.
+	watchEvery, confirmEvery = 2 * time.Second, 30 * time.Second
+	// A follower stands in once a chain has lacked a round and not moved for
+	// standInAfter, and a further watchEvery for each replica before it.
+	standInAfter = 4 * time.Second
+)
+
+// pen is a replica's place at the end of one chain.
+//
+// The leader writes, since it has each round first. But it may not reach the
+// archive, or may have been rebuilt without the log that is needed. So a follower
+// that sees the chain stand still writes too, until it loses a race. Any number
+// of writers are safe, as only one can create the next name.
+type pen struct {
+	head     archive.Link // the last run, as far as this replica knows
+	sure     bool         // nothing suggests that head is out of date
+	lookedAt time.Duration
+	movedAt  time.Duration // when the chain last grew, or lacked nothing
+	role     role
+}
+
+type role int
+
+const (
+	watching role = iota
+	leading
+	standingIn
+)
+
+// look brings the role up to date, and the head if that is due.
+func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking bool) error {
+	if v.leading != (p.role == leading) {
+		p.role, p.sure = watching, false
+		if v.leading {
+			p.role = leading
+		}
+	}
+	if !lacking {
+		p.movedAt = v.now
+	}
+	every := confirmEvery
+	if p.role == watching && lacking {
+		every = watchEvery
+	}
+	if p.sure && v.now-p.lookedAt < every {
+		return nil
+	}
+	head, err := chain.Find(ctx, v.round.Header.Round+1)
+	if err != nil || head != p.head || p.lookedAt == 0 {
+		p.movedAt = v.now // time in which the archive was down does not count against the leader
+	}
+	p.sure = err == nil
+	if err != nil {
+		return err
+	}
+	p.head, p.lookedAt = head, v.now
+	if p.role == watching && p.stillFor() > standInAfter+time.Duration(v.Index)*watchEvery {
+		v.env.Log.Info("the archive stands still, so this follower writes it", "after", head.Last)
+		p.role = standingIn
+	}
+	return nil
+}
+
+// stillFor returns how long the chain is known to have lacked a round and not moved.
+func (p *pen) stillFor() time.Duration { return p.lookedAt - p.movedAt }
+
+// wrote takes the outcome of writing a run. Losing a race is no error.
+func (p *pen) wrote(v view, link archive.Link, size int, err error) error {
+	if err == nil {
+		meters.ArchiveBytes.Add(float64(size))
+		p.head, p.movedAt = link, v.now
+		return nil
+	}
+	p.sure = false
+	if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	if p.role == standingIn {
+		p.role = watching
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"time"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// runLeaves is the size at which a run takes no further round.
+	runLeaves = 1 << 17
+	// gapAfter is how long a chain must stand still before a replica that cannot
+	// continue it gives rounds up. Every follower has had its turn by then.
+	gapAfter = 20 * time.Second
+)
+
+// runWriter archives the shard's leaves and spends.
+//
+// An idle round needs no object of its own, since readers can tell from the
+// roots that it added nothing. The next run that is written covers it.
+type runWriter struct {
+	pen
+	birth *chain.Round // the first round that names the shard, once found
+	// done is the last round that lacks nothing: the chain's last, or an idle one after it.
+	done chain.Round
+}
+
+func (w *runWriter) step(ctx context.Context, v view) (progress, error) {
+	newest := v.round.Header.Round
+	err := w.locate(ctx, v)
+	if err == nil && w.role != watching {
+		err = w.write(ctx, v)
+	}
+	stuck := errors.Is(err, errBeyondReach)
+	if stuck {
+		err = w.giveUp(ctx, v)
+	}
+	if err != nil {
+		return progress{}, err
+	}
+	done := w.done.Header.Round
+	v.counts.forgetUpTo(done)
+	return progress{
+		known: true, round: done, logIndex: v.span(w.done).Index, needsBase: w.end().NeedsBase,
+		more: !stuck && w.role != watching && done < newest,
+	}, nil
+}
+
+// end returns the chain's last run. Before the first, it stands for the shard's birth.
+func (w *runWriter) end() archive.Link {
+	if w.head.Last > 0 {
+		return w.head
+	}
+	return archive.Link{Last: w.birth.Header.Round, NeedsBase: w.birth.Header.Round}
+}
+
+// locate brings done up to date with the archive, and past any idle rounds.
+func (w *runWriter) locate(ctx context.Context, v view) error {
+	if w.birth == nil {
+		birth, err := v.firstRound(0, func(r chain.Round) bool { return v.span(r).Has(v.span(v.round).First) })
+		if err != nil {
+			return err
+		}
+		w.birth, w.done = &birth, birth
+	}
+	if err := w.skipIdle(v); err != nil {
+		return err
+	}
+	before := w.end().Last
+	err := w.look(ctx, v, v.archive.LeavesChain(v.Shard), w.done.Header.Round < v.round.Header.Round)
+	if err != nil {
+		return err
+	}
+	last := min(w.end().Last, v.round.Header.Round)
+	if last <= w.done.Header.Round && w.end().Last >= before {
+		return nil
+	}
+	done, err := v.Rounds.Get(last)
+	if err != nil {
+		w.head, w.sure, w.done = archive.Link{}, false, *w.birth
+		return err
+	}
+	w.done = done
+	return w.skipIdle(v)
+}
+
+func (w *runWriter) skipIdle(v view) error {
+	for range maxRunRounds {
+		if w.done.Header.Round >= v.round.Header.Round {
+			break
+		}
+		next, err := v.Rounds.Get(w.done.Header.Round + 1)
+		if err != nil || !idle(w.done, next, v.span(w.done)) {
+			return err
+		}
+		w.done = next
+	}
+	return nil
+}
+
+// idle reports whether a round is known to have added nothing to a span.
+func idle(parent, round chain.Round, span ledger.Span) bool {
+	if parent.Thin() || round.Thin() {
+		return parent.Header.Root == round.Header.Root
+	}
+	return slices.Equal(parent.Roots[span.First:int(span.Last)+1], round.Roots[span.First:int(span.Last)+1])
+}
+
+// write writes the next run, if there is anything to put in it.
+func (w *runWriter) write(ctx context.Context, v view) error {
+	end, last := w.end(), w.done
+	run := archive.Run{Link: archive.Link{First: end.Last + 1, NeedsBase: end.NeedsBase}, Shard: v.Shard}
+	var spends []spendbatch.Spend
+	limit := min(v.round.Header.Round, last.Header.Round+maxRunRounds)
+	for last.Header.Round < limit && len(spends) < runLeaves {
+		next, err := v.Rounds.Get(last.Header.Round + 1)
+		if err != nil {
+			return err
+		}
+		added, err := v.added(last, next)
+		if err != nil {
+			return err
+		}
+		run.Leaves, spends = slices.Grow(run.Leaves, len(added)), slices.Grow(spends, len(added))
+		for _, c := range added {
+			run.Leaves = append(run.Leaves, proof.Leaf{ID: c.id, Payload: c.spend.Payload(), Round: next.Header.Round})
+			spends = append(spends, c.spend)
+		}
+		last = next
+	}
+	run.Last = last.Header.Round
+	// An idle shard writes now and then, so that nobody has to look far back for its chain's end.
+	if len(spends) == 0 && run.Last < end.Last+maxRunRounds {
+		w.done = last
+		return nil
+	}
+	return w.put(ctx, v, run, spends, last)
+}
+
+func (w *runWriter) put(ctx context.Context, v view, run archive.Run, spends []spendbatch.Spend, last chain.Round) error {
+	size, err := v.archive.PutRun(ctx, run, spends)
+	if err == nil {
+		w.done = last
+	}
+	return w.wrote(v, run.Link, size, err)
+}
+
+// giveUp marks the rounds that this replica cannot reach as a gap, once no other
+// has written them for a good while. Their leaves go into the next bases, but
+// their spends are lost to the archive.
+func (w *runWriter) giveUp(ctx context.Context, v view) error {
+	if w.stillFor() < gapAfter {
+		w.sure = w.sure && v.now-w.lookedAt < watchEvery
+		return nil
+	}
+	last, err := v.firstRound(w.done.Header.Round+1, v.reaches)
+	if err != nil {
+		return err
+	}
+	number := last.Header.Round
+	run := archive.Run{Link: archive.Link{First: w.end().Last + 1, Last: number, NeedsBase: number}, Shard: v.Shard, Gap: true}
+	err = w.put(ctx, v, run, nil, last)
+	if w.head == run.Link {
+		meters.ArchiveGaps.Inc()
+		v.env.Log.Warn("no log has the spends of these rounds any more, so the archive gets only their leaves", "from", run.First, "to", run.Last)
+	}
+	return err
+}
+
+// span returns the shard's span in a round, which has no subtree if the shard was not born.
+func (v view) span(round chain.Round) ledger.Span {
+	span, born := round.Cut.Of(v.Shard)
+	if !born {
+		return ledger.Span{First: 1, Last: 0}
+	}
+	return ledger.Span(span)
+}
+
+// firstRound returns the first round from low on of which reached is true, or
+// else the view's own. Once true, reached must stay so.
+func (v view) firstRound(low uint64, reached func(chain.Round) bool) (chain.Round, error) {
+	found := v.round
+	var failed error
+	sort.Search(int(v.round.Header.Round-low), func(i int) bool {
+		round, err := v.Rounds.Get(low + uint64(i))
+		failed = cmp.Or(failed, err)
+		if err != nil || !reached(round) {
+			return false
+		}
+		found = round
+		return true
+	})
+	return found, failed
+}
