@@ -17,7 +17,7 @@ import type { Message } from "@bufbuild/protobuf";
  * Describes the file keelstone/v1/keelstone.proto.
  */
 export const file_keelstone_v1_keelstone: GenFile = /*@__PURE__*/
-  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEifgoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgSEgoKbGFzdF9yb3VuZBgGIAEoBCI0Cg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBCJICgxQcm92ZVJlcXVlc3QSEQoJc3RhdGVfaWRzGAEgAygJEhEKCW1pbl9yb3VuZBgCIAEoBBISCgpmcm9tX2Vwb2NoGAMgASgNInEKDVByb3ZlUmVzcG9uc2USDgoGYnVuZGxlGAEgASgMEhgKC2FzX29mX3JvdW5kGAIgASgESACIAQESJgoHZmFpbHVyZRgDIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlQg4KDF9hc19vZl9yb3VuZCKlAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAwSDwoHcGVuZGluZxgKIAEoCEIICgZfcm91bmRCDgoMX2FzX29mX3JvdW5kIkoKCkFjY2VwdGFuY2USDQoFc2hhcmQYASABKA0SDAoEdGVybRgCIAEoBBINCgVpbmRleBgDIAEoBBIQCghkZWFkbGluZRgEIAEoBCKVAQoHRmFpbHVyZRImCgdyZWZ1c2FsGAEgASgOMhUua2VlbHN0b25lLnYxLlJlZnVzYWwSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIjCgNjdXQYBCADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQSFAoMZ2F0ZXdheV9idXN5GAUgASgIIlMKCFNoYXJkQ3V0Eg0KBXNoYXJkGAEgASgNEg0KBWZpcnN0GAIgASgNEgwKBGxhc3QYAyABKA0SDAoEdGVybRgEIAEoBBINCgVpbmRleBgFIAEoBCJACg9FeGNoYW5nZVJlcXVlc3QSLQoIcmVxdWVzdHMYASADKAsyGy5rZWVsc3RvbmUudjEuU3RyZWFtUmVxdWVzdCJQCg1TdHJlYW1SZXF1ZXN0EgsKA3RhZxgBIAEoBBINCgVzcGVuZBgCIAEoDBIQCghzdGF0ZV9pZBgDIAEoDBIRCgltaW5fcm91bmQYBCABKAQiPwoQRXhjaGFuZ2VSZXNwb25zZRIrCgdhbnN3ZXJzGAEgAygLMhoua2VlbHN0b25lLnYxLlN0cmVhbUFuc3dlciLiAQoMU3RyZWFtQW5zd2VyEgsKA3RhZxgBIAEoBBImCgdvdXRjb21lGAIgASgOMhUua2VlbHN0b25lLnYxLk91dGNvbWUSEwoLYXNfb2Zfcm91bmQYAyABKAQSEgoKY2hlY2twb2ludBgEIAEoDBINCgVwcm9vZhgFIAEoDBIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg8KB3BlbmRpbmcYCCABKAgiDwoNU3RhdHVzUmVxdWVzdCKvAQoOU3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIPCgdnYXRld2F5GAIgASgJEiMKBmxhdGVzdBgDIAEoCzITLmtlZWxzdG9uZS52MS5Sb3VuZBIOCgZwYXVzZWQYBCABKAgSIQoFbm9kZXMYBSADKAsyEi5rZWVsc3RvbmUudjEuTm9kZRIjCgNjdXQYBiADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQifQoETm9kZRIMCgRuYW1lGAEgASgJEgwKBHJvbGUYAiABKAkSCgoCdXAYAyABKAgSDQoFcmVhZHkYBCABKAgSDgoGbGVhZGVyGAUgASgIEg0KBXJvdW5kGAYgASgEEg4KBmRldGFpbBgHIAEoCRIPCgd2ZXJzaW9uGAggASgJIi8KD0dldFJvdW5kUmVxdWVzdBISCgVyb3VuZBgBIAEoBEgAiAEBQggKBl9yb3VuZCIwChJXYXRjaFJvdW5kc1JlcXVlc3QSEQoEZnJvbRgBIAEoBEgAiAEBQgcKBV9mcm9tIpkBCgVSb3VuZBINCgVyb3VuZBgBIAEoBBINCgVlcG9jaBgCIAEoDRIPCgd0aW1lX21zGAMgASgDEgwKBGhhc2gYBCABKAkSEAoIcHJldmlvdXMYBSABKAkSDAoEcm9vdBgGIAEoCRIOCgZsZWF2ZXMYByABKAQSDwoHc2lnbmVycxgIIAMoDRISCgpjaGVja3BvaW50GAkgASgMIikKE0dldEhhbmRvdmVyc1JlcXVlc3QSEgoKZnJvbV9lcG9jaBgBIAEoDSIpChRHZXRIYW5kb3ZlcnNSZXNwb25zZRIRCgloYW5kb3ZlcnMYASADKAwiLgoSQ29uc2lzdGVuY3lSZXF1ZXN0EgwKBGZyb20YASABKAQSCgoCdG8YAiABKAQiYgoTQ29uc2lzdGVuY3lSZXNwb25zZRIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEhEKCWZyb21fcm9vdBgDIAEoCRIPCgd0b19yb290GAQgASgJEg0KBXByb29mGAUgASgMIjgKDEF1ZGl0UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEEg4KBmN1cnNvchgDIAEoCSIdCg1BdWRpdFJlc3BvbnNlEgwKBHBhZ2UYASABKAwq3wEKB091dGNvbWUSFwoTT1VUQ09NRV9VTlNQRUNJRklFRBAAEhQKEE9VVENPTUVfQUNDRVBURUQQARIVChFPVVRDT01FX0NFUlRJRklFRBACEhQKEE9VVENPTUVfQ09ORkxJQ1QQAxITCg9PVVRDT01FX0VYUElSRUQQBBITCg9PVVRDT01FX1JFRlVTRUQQBRITCg9PVVRDT01FX1VOS05PV04QBhIRCg1PVVRDT01FX1NQRU5UEAcSEwoPT1VUQ09NRV9VTlNQRU5UEAgSEQoNT1VUQ09NRV9QUk9PRhAJKsIBCgdSZWZ1c2FsEhcKE1JFRlVTQUxfVU5TUEVDSUZJRUQQABITCg9SRUZVU0FMX0lOVkFMSUQQARIWChJSRUZVU0FMX09WRVJMT0FERUQQAhIQCgxSRUZVU0FMX0ZVTEwQAxIVChFSRUZVU0FMX05PX1FVT1JVTRAEEhgKFFJFRlVTQUxfVU5BVVRIT1JJWkVEEAUSGAoUUkVGVVNBTF9SQVRFX0xJTUlURUQQBhIUChBSRUZVU0FMX1RPT19MQVRFEAcy8QUKB0dhdGV3YXkSPgoFU3BlbmQSGi5rZWVsc3RvbmUudjEuU3BlbmRSZXF1ZXN0GhQua2VlbHN0b25lLnYxLkFuc3dlciIDkAICEkAKBkxvb2t1cBIbLmtlZWxzdG9uZS52MS5Mb29rdXBSZXF1ZXN0GhQua2VlbHN0b25lLnYxLkFuc3dlciIDkAIBEkUKBVByb3ZlEhoua2VlbHN0b25lLnYxLlByb3ZlUmVxdWVzdBobLmtlZWxzdG9uZS52MS5Qcm92ZVJlc3BvbnNlIgOQAgESTQoIRXhjaGFuZ2USHS5rZWVsc3RvbmUudjEuRXhjaGFuZ2VSZXF1ZXN0Gh4ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVzcG9uc2UoATABEkgKBlN0YXR1cxIbLmtlZWxzdG9uZS52MS5TdGF0dXNSZXF1ZXN0Ghwua2VlbHN0b25lLnYxLlN0YXR1c1Jlc3BvbnNlIgOQAgESQwoIR2V0Um91bmQSHS5rZWVsc3RvbmUudjEuR2V0Um91bmRSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kIgOQAgESRgoLV2F0Y2hSb3VuZHMSIC5rZWVsc3RvbmUudjEuV2F0Y2hSb3VuZHNSZXF1ZXN0GhMua2VlbHN0b25lLnYxLlJvdW5kMAESWgoMR2V0SGFuZG92ZXJzEiEua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1JlcXVlc3QaIi5rZWVsc3RvbmUudjEuR2V0SGFuZG92ZXJzUmVzcG9uc2UiA5ACARJXCgtDb25zaXN0ZW5jeRIgLmtlZWxzdG9uZS52MS5Db25zaXN0ZW5jeVJlcXVlc3QaIS5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXNwb25zZSIDkAIBEkIKBUF1ZGl0Ehoua2VlbHN0b25lLnYxLkF1ZGl0UmVxdWVzdBobLmtlZWxzdG9uZS52MS5BdWRpdFJlc3BvbnNlMAFCOlo4a2VlbHN0b25lLmV4YW1wbGUva2VlbHN0b25lL2FwaS9rZWVsc3RvbmUvdjE7a2VlbHN0b25ldjFiBnByb3RvMw");
+  fileDesc("ChxrZWVsc3RvbmUvdjEva2VlbHN0b25lLnByb3RvEgxrZWVsc3RvbmUudjEifgoMU3BlbmRSZXF1ZXN0Eg0KBW93bmVyGAEgASgJEg4KBnNvdXJjZRgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhEKCXNpZ25hdHVyZRgEIAEoCRIXCg9yZXR1cm5fYWNjZXB0ZWQYBSABKAgSEgoKbGFzdF9yb3VuZBgGIAEoBCI0Cg1Mb29rdXBSZXF1ZXN0EhAKCHN0YXRlX2lkGAEgASgJEhEKCW1pbl9yb3VuZBgCIAEoBCJICgxQcm92ZVJlcXVlc3QSEQoJc3RhdGVfaWRzGAEgAygJEhEKCW1pbl9yb3VuZBgCIAEoBBISCgpmcm9tX2Vwb2NoGAMgASgNInEKDVByb3ZlUmVzcG9uc2USDgoGYnVuZGxlGAEgASgMEhgKC2FzX29mX3JvdW5kGAIgASgESACIAQESJgoHZmFpbHVyZRgDIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlQg4KDF9hc19vZl9yb3VuZCKlAgoGQW5zd2VyEiYKB291dGNvbWUYASABKA4yFS5rZWVsc3RvbmUudjEuT3V0Y29tZRIQCghzdGF0ZV9pZBgCIAEoCRIPCgdwYXlsb2FkGAMgASgJEhIKBXJvdW5kGAQgASgESACIAQESGAoLYXNfb2Zfcm91bmQYBSABKARIAYgBARIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg0KBXByb29mGAggASgMEhIKCmNoZWNrcG9pbnQYCSABKAwSDwoHcGVuZGluZxgKIAEoCEIICgZfcm91bmRCDgoMX2FzX29mX3JvdW5kIkoKCkFjY2VwdGFuY2USDQoFc2hhcmQYASABKA0SDAoEdGVybRgCIAEoBBINCgVpbmRleBgDIAEoBBIQCghkZWFkbGluZRgEIAEoBCKVAQoHRmFpbHVyZRImCgdyZWZ1c2FsGAEgASgOMhUua2VlbHN0b25lLnYxLlJlZnVzYWwSDwoHbWVzc2FnZRgCIAEoCRIWCg5yZXRyeV9hZnRlcl9tcxgDIAEoDRIjCgNjdXQYBCADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQSFAoMZ2F0ZXdheV9idXN5GAUgASgIIlMKCFNoYXJkQ3V0Eg0KBXNoYXJkGAEgASgNEg0KBWZpcnN0GAIgASgNEgwKBGxhc3QYAyABKA0SDAoEdGVybRgEIAEoBBINCgVpbmRleBgFIAEoBCJACg9FeGNoYW5nZVJlcXVlc3QSLQoIcmVxdWVzdHMYASADKAsyGy5rZWVsc3RvbmUudjEuU3RyZWFtUmVxdWVzdCJQCg1TdHJlYW1SZXF1ZXN0EgsKA3RhZxgBIAEoBBINCgVzcGVuZBgCIAEoDBIQCghzdGF0ZV9pZBgDIAEoDBIRCgltaW5fcm91bmQYBCABKAQiPwoQRXhjaGFuZ2VSZXNwb25zZRIrCgdhbnN3ZXJzGAEgAygLMhoua2VlbHN0b25lLnYxLlN0cmVhbUFuc3dlciLiAQoMU3RyZWFtQW5zd2VyEgsKA3RhZxgBIAEoBBImCgdvdXRjb21lGAIgASgOMhUua2VlbHN0b25lLnYxLk91dGNvbWUSEwoLYXNfb2Zfcm91bmQYAyABKAQSEgoKY2hlY2twb2ludBgEIAEoDBINCgVwcm9vZhgFIAEoDBIsCgphY2NlcHRhbmNlGAYgASgLMhgua2VlbHN0b25lLnYxLkFjY2VwdGFuY2USJgoHZmFpbHVyZRgHIAEoCzIVLmtlZWxzdG9uZS52MS5GYWlsdXJlEg8KB3BlbmRpbmcYCCABKAgiDwoNU3RhdHVzUmVxdWVzdCLXAQoOU3RhdHVzUmVzcG9uc2USDwoHbmV0d29yaxgBIAEoCRIPCgdnYXRld2F5GAIgASgJEiMKBmxhdGVzdBgDIAEoCzITLmtlZWxzdG9uZS52MS5Sb3VuZBIOCgZwYXVzZWQYBCABKAgSIQoFbm9kZXMYBSADKAsyEi5rZWVsc3RvbmUudjEuTm9kZRIjCgNjdXQYBiADKAsyFi5rZWVsc3RvbmUudjEuU2hhcmRDdXQSJgoHYXJjaGl2ZRgPIAEoCzIVLmtlZWxzdG9uZS52MS5BcmNoaXZlIjcKB0FyY2hpdmUSDQoFc3RhdGUYASABKAkSDQoFcm91bmQYAiABKAQSDgoGZGV0YWlsGAMgASgJIn0KBE5vZGUSDAoEbmFtZRgBIAEoCRIMCgRyb2xlGAIgASgJEgoKAnVwGAMgASgIEg0KBXJlYWR5GAQgASgIEg4KBmxlYWRlchgFIAEoCBINCgVyb3VuZBgGIAEoBBIOCgZkZXRhaWwYByABKAkSDwoHdmVyc2lvbhgIIAEoCSIvCg9HZXRSb3VuZFJlcXVlc3QSEgoFcm91bmQYASABKARIAIgBAUIICgZfcm91bmQiMAoSV2F0Y2hSb3VuZHNSZXF1ZXN0EhEKBGZyb20YASABKARIAIgBAUIHCgVfZnJvbSKZAQoFUm91bmQSDQoFcm91bmQYASABKAQSDQoFZXBvY2gYAiABKA0SDwoHdGltZV9tcxgDIAEoAxIMCgRoYXNoGAQgASgJEhAKCHByZXZpb3VzGAUgASgJEgwKBHJvb3QYBiABKAkSDgoGbGVhdmVzGAcgASgEEg8KB3NpZ25lcnMYCCADKA0SEgoKY2hlY2twb2ludBgJIAEoDCIpChNHZXRIYW5kb3ZlcnNSZXF1ZXN0EhIKCmZyb21fZXBvY2gYASABKA0iKQoUR2V0SGFuZG92ZXJzUmVzcG9uc2USEQoJaGFuZG92ZXJzGAEgAygMIi4KEkNvbnNpc3RlbmN5UmVxdWVzdBIMCgRmcm9tGAEgASgEEgoKAnRvGAIgASgEImIKE0NvbnNpc3RlbmN5UmVzcG9uc2USDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIRCglmcm9tX3Jvb3QYAyABKAkSDwoHdG9fcm9vdBgEIAEoCRINCgVwcm9vZhgFIAEoDCI4CgxBdWRpdFJlcXVlc3QSDAoEZnJvbRgBIAEoBBIKCgJ0bxgCIAEoBBIOCgZjdXJzb3IYAyABKAkiHQoNQXVkaXRSZXNwb25zZRIMCgRwYWdlGAEgASgMKt8BCgdPdXRjb21lEhcKE09VVENPTUVfVU5TUEVDSUZJRUQQABIUChBPVVRDT01FX0FDQ0VQVEVEEAESFQoRT1VUQ09NRV9DRVJUSUZJRUQQAhIUChBPVVRDT01FX0NPTkZMSUNUEAMSEwoPT1VUQ09NRV9FWFBJUkVEEAQSEwoPT1VUQ09NRV9SRUZVU0VEEAUSEwoPT1VUQ09NRV9VTktOT1dOEAYSEQoNT1VUQ09NRV9TUEVOVBAHEhMKD09VVENPTUVfVU5TUEVOVBAIEhEKDU9VVENPTUVfUFJPT0YQCSrCAQoHUmVmdXNhbBIXChNSRUZVU0FMX1VOU1BFQ0lGSUVEEAASEwoPUkVGVVNBTF9JTlZBTElEEAESFgoSUkVGVVNBTF9PVkVSTE9BREVEEAISEAoMUkVGVVNBTF9GVUxMEAMSFQoRUkVGVVNBTF9OT19RVU9SVU0QBBIYChRSRUZVU0FMX1VOQVVUSE9SSVpFRBAFEhgKFFJFRlVTQUxfUkFURV9MSU1JVEVEEAYSFAoQUkVGVVNBTF9UT09fTEFURRAHMvEFCgdHYXRld2F5Ej4KBVNwZW5kEhoua2VlbHN0b25lLnYxLlNwZW5kUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACAhJACgZMb29rdXASGy5rZWVsc3RvbmUudjEuTG9va3VwUmVxdWVzdBoULmtlZWxzdG9uZS52MS5BbnN3ZXIiA5ACARJFCgVQcm92ZRIaLmtlZWxzdG9uZS52MS5Qcm92ZVJlcXVlc3QaGy5rZWVsc3RvbmUudjEuUHJvdmVSZXNwb25zZSIDkAIBEk0KCEV4Y2hhbmdlEh0ua2VlbHN0b25lLnYxLkV4Y2hhbmdlUmVxdWVzdBoeLmtlZWxzdG9uZS52MS5FeGNoYW5nZVJlc3BvbnNlKAEwARJICgZTdGF0dXMSGy5rZWVsc3RvbmUudjEuU3RhdHVzUmVxdWVzdBocLmtlZWxzdG9uZS52MS5TdGF0dXNSZXNwb25zZSIDkAIBEkMKCEdldFJvdW5kEh0ua2VlbHN0b25lLnYxLkdldFJvdW5kUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZCIDkAIBEkYKC1dhdGNoUm91bmRzEiAua2VlbHN0b25lLnYxLldhdGNoUm91bmRzUmVxdWVzdBoTLmtlZWxzdG9uZS52MS5Sb3VuZDABEloKDEdldEhhbmRvdmVycxIhLmtlZWxzdG9uZS52MS5HZXRIYW5kb3ZlcnNSZXF1ZXN0GiIua2VlbHN0b25lLnYxLkdldEhhbmRvdmVyc1Jlc3BvbnNlIgOQAgESVwoLQ29uc2lzdGVuY3kSIC5rZWVsc3RvbmUudjEuQ29uc2lzdGVuY3lSZXF1ZXN0GiEua2VlbHN0b25lLnYxLkNvbnNpc3RlbmN5UmVzcG9uc2UiA5ACARJCCgVBdWRpdBIaLmtlZWxzdG9uZS52MS5BdWRpdFJlcXVlc3QaGy5rZWVsc3RvbmUudjEuQXVkaXRSZXNwb25zZTABQjpaOGtlZWxzdG9uZS5leGFtcGxlL2tlZWxzdG9uZS9hcGkva2VlbHN0b25lL3YxO2tlZWxzdG9uZXYxYgZwcm90bzM");
 
 /**
  * @generated from message keelstone.v1.SpendRequest
@@ -570,6 +570,11 @@ export type StatusResponse = Message<"keelstone.v1.StatusResponse"> & {
    * @generated from field: repeated keelstone.v1.ShardCut cut = 6;
    */
   cut: ShardCut[];
+
+  /**
+   * @generated from field: keelstone.v1.Archive archive = 15;
+   */
+  archive?: Archive;
 };
 
 /**
@@ -578,6 +583,41 @@ export type StatusResponse = Message<"keelstone.v1.StatusResponse"> & {
  */
 export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
   messageDesc(file_keelstone_v1_keelstone, 13);
+
+/**
+ * Archive is the health of the network's archive, as the replicas last reported it.
+ *
+ * @generated from message keelstone.v1.Archive
+ */
+export type Archive = Message<"keelstone.v1.Archive"> & {
+  /**
+   * none, copying (a first base is being written), lagging or current.
+   *
+   * @generated from field: string state = 1;
+   */
+  state: string;
+
+  /**
+   * The archive has every shard up to this round.
+   *
+   * @generated from field: uint64 round = 2;
+   */
+  round: bigint;
+
+  /**
+   * What is wrong, for a person. Empty if nothing is.
+   *
+   * @generated from field: string detail = 3;
+   */
+  detail: string;
+};
+
+/**
+ * Describes the message keelstone.v1.Archive.
+ * Use `create(ArchiveSchema)` to create a new message.
+ */
+export const ArchiveSchema: GenMessage<Archive> = /*@__PURE__*/
+  messageDesc(file_keelstone_v1_keelstone, 14);
 
 /**
  * Node is one node's health, as it last reported it.
@@ -643,7 +683,7 @@ export type Node = Message<"keelstone.v1.Node"> & {
  * Use `create(NodeSchema)` to create a new message.
  */
 export const NodeSchema: GenMessage<Node> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 14);
+  messageDesc(file_keelstone_v1_keelstone, 15);
 
 /**
  * @generated from message keelstone.v1.GetRoundRequest
@@ -662,7 +702,7 @@ export type GetRoundRequest = Message<"keelstone.v1.GetRoundRequest"> & {
  * Use `create(GetRoundRequestSchema)` to create a new message.
  */
 export const GetRoundRequestSchema: GenMessage<GetRoundRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 15);
+  messageDesc(file_keelstone_v1_keelstone, 16);
 
 /**
  * @generated from message keelstone.v1.WatchRoundsRequest
@@ -681,7 +721,7 @@ export type WatchRoundsRequest = Message<"keelstone.v1.WatchRoundsRequest"> & {
  * Use `create(WatchRoundsRequestSchema)` to create a new message.
  */
 export const WatchRoundsRequestSchema: GenMessage<WatchRoundsRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 16);
+  messageDesc(file_keelstone_v1_keelstone, 17);
 
 /**
  * Round is a checkpoint, and its header spelt out.
@@ -748,7 +788,7 @@ export type Round = Message<"keelstone.v1.Round"> & {
  * Use `create(RoundSchema)` to create a new message.
  */
 export const RoundSchema: GenMessage<Round> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 17);
+  messageDesc(file_keelstone_v1_keelstone, 18);
 
 /**
  * @generated from message keelstone.v1.GetHandoversRequest
@@ -767,7 +807,7 @@ export type GetHandoversRequest = Message<"keelstone.v1.GetHandoversRequest"> & 
  * Use `create(GetHandoversRequestSchema)` to create a new message.
  */
 export const GetHandoversRequestSchema: GenMessage<GetHandoversRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 18);
+  messageDesc(file_keelstone_v1_keelstone, 19);
 
 /**
  * @generated from message keelstone.v1.GetHandoversResponse
@@ -786,7 +826,7 @@ export type GetHandoversResponse = Message<"keelstone.v1.GetHandoversResponse"> 
  * Use `create(GetHandoversResponseSchema)` to create a new message.
  */
 export const GetHandoversResponseSchema: GenMessage<GetHandoversResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 19);
+  messageDesc(file_keelstone_v1_keelstone, 20);
 
 /**
  * @generated from message keelstone.v1.ConsistencyRequest
@@ -808,7 +848,7 @@ export type ConsistencyRequest = Message<"keelstone.v1.ConsistencyRequest"> & {
  * Use `create(ConsistencyRequestSchema)` to create a new message.
  */
 export const ConsistencyRequestSchema: GenMessage<ConsistencyRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 20);
+  messageDesc(file_keelstone_v1_keelstone, 21);
 
 /**
  * @generated from message keelstone.v1.ConsistencyResponse
@@ -847,7 +887,7 @@ export type ConsistencyResponse = Message<"keelstone.v1.ConsistencyResponse"> & 
  * Use `create(ConsistencyResponseSchema)` to create a new message.
  */
 export const ConsistencyResponseSchema: GenMessage<ConsistencyResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 21);
+  messageDesc(file_keelstone_v1_keelstone, 22);
 
 /**
  * @generated from message keelstone.v1.AuditRequest
@@ -876,7 +916,7 @@ export type AuditRequest = Message<"keelstone.v1.AuditRequest"> & {
  * Use `create(AuditRequestSchema)` to create a new message.
  */
 export const AuditRequestSchema: GenMessage<AuditRequest> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 22);
+  messageDesc(file_keelstone_v1_keelstone, 23);
 
 /**
  * AuditResponse is one page of an audit. The stream ends after the last.
@@ -895,7 +935,7 @@ export type AuditResponse = Message<"keelstone.v1.AuditResponse"> & {
  * Use `create(AuditResponseSchema)` to create a new message.
  */
 export const AuditResponseSchema: GenMessage<AuditResponse> = /*@__PURE__*/
-  messageDesc(file_keelstone_v1_keelstone, 23);
+  messageDesc(file_keelstone_v1_keelstone, 24);
 
 /**
  * @generated from enum keelstone.v1.Outcome
