@@ -56,7 +56,7 @@ func (b Block) NextEpoch() uint32 {
 // on a block from anyone, and must pass before any other method is used on one.
 func (b Block) Check() error {
 	if b.Thin() {
-		return fmt.Errorf("round %d: it lacks its subtree roots", b.Header.Round)
+		return fmt.Errorf("round %d: the subtree roots are missing", b.Header.Round)
 	}
 	return b.checkParts()
 }
