@@ -100,6 +100,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		c.catchUp.done = true
 		c.releaseStrandedLock()
 		c.registry.Activate()
+		c.briefChecker()
 		c.env.Log.Info("caught up", "round", c.latestRound().Header.Round, "epoch", c.voter.Epoch.Number, "seated", c.seated)
 		c.sendStatus()
 	}

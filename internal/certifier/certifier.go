@@ -1,21 +1,18 @@
-// Package certifier is one member of the committee. It holds no tree: it checks
-// every owner's signature and every insert from what the shards send it, and
-// votes by the rules of package ballot. It also hosts the registry of claims
-// and marks.
+// Package certifier is one member of the committee. It votes by the rules of
+// package ballot, for headers whose every change five seats have attested. It
+// hosts its seat's checker, and the registry of claims and marks.
 //
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
 //   - Nothing is signed after a start until four peers have said what they
 //     know. State that parity cannot correct is lost state.
-//   - A leaf can only come from a spend whose signature this certifier checked.
-//   - Memory is bounded for each shard, whatever its replicas send.
 package certifier
 
 import (
 	"errors"
-	"runtime"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -28,7 +25,6 @@ import (
 const (
 	tickEvery   = 50 * time.Millisecond
 	statusEvery = 250 * time.Millisecond
-	maxWorkers  = 16
 )
 
 // Config holds a certifier's settings. The zero Config is the default.
@@ -36,11 +32,7 @@ type Config struct {
 	// Approved reports whether this certifier's operator agrees to hand over to
 	// next at the end of that epoch. If it is nil, the roster's committee is approved.
 	Approved func(epoch uint32, next proof.Committee) bool
-	// Workers bounds the checks that run at once. The default follows the
-	// number of processors, so a simulation sets it.
-	Workers int
-	// SpendBytes and WitnessBytes bound the memory that one shard can take.
-	SpendBytes, WitnessBytes int
+	Check    check.Config
 }
 
 // Certifier is a running certifier. Its methods are called on the loop.
@@ -50,14 +42,15 @@ type Certifier struct {
 	registry *fence.Registry
 	verifier *proof.Verifier
 	store    *store
-	checker  *checker
+	checker  *check.Checker
 	catchUp  catchUp
 
-	latest *chain.Round // nil until a round after the genesis is known
-	voter  ballot.Voter
-	seated bool              // its key is in the epoch's committee
-	open   *ballot.Open      // proves the voter's promise; nil if no Open of it is known
-	held   []*ballot.Prepare // of the promised ballot, by round: they wait for slices or a parent
+	latest  *chain.Round // nil until a round after the genesis is known
+	settled chain.Block  // the newest that is certified, or prepared in the promised ballot
+	voter   ballot.Voter
+	seated  bool              // its key is in the epoch's committee
+	open    *ballot.Open      // proves the voter's promise; nil if no Open of it is known
+	held    []*ballot.Prepare // of the promised ballot, by round: they wait for a parent
 }
 
 // Start loads the certifier's state and starts catching up from its peers.
@@ -65,13 +58,9 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Approved == nil {
 		cfg.Approved = func(_ uint32, next proof.Committee) bool { return next == env.Roster().Committee() }
 	}
-	if cfg.Workers <= 0 {
-		// One processor is left for the loop, so that votes never queue behind checks.
-		cfg.Workers = min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers)
-	}
 	env.Loop = withLies(env.Loop)
 	c := &Certifier{env: env, cfg: cfg, verifier: proof.NewShapedVerifier(env.Network, env.Shape)}
-	c.checker = newChecker(env, cfg, c.onSliceHeld)
+	c.checker = check.Start(env, cfg.Check)
 	if err := c.load(); err != nil {
 		return nil, err
 	}
@@ -86,7 +75,6 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		if !c.catchUp.done {
 			c.askPeers()
 		}
-		c.checker.tick()
 	})
 	loop.Every(env, statusEvery, c.sendStatus)
 	return c, nil
@@ -98,10 +86,6 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		return
 	}
 	switch m := m.(type) {
-	case *wire.Ahead:
-		c.checker.addSpends(from, m)
-	case *wire.SlicePart:
-		c.checker.addPart(from, m)
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
 			c.env.Send(from.Name, m)
@@ -112,8 +96,6 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.onPrepare(from, m)
 	case *ballot.Commit:
 		c.onCommit(from, m)
-	case *ballot.SliceQuery:
-		c.onSliceQuery(from, m)
 	case *wire.Certified:
 		if err := c.learnRound(&m.Round); errors.Is(err, proof.ErrUnknownEpoch) {
 			c.askPeers()
@@ -124,6 +106,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.onInquiry(from, m)
 	case *Knowledge:
 		c.onKnowledge(from, m)
+	default:
+		c.checker.Handle(from, m)
 	}
 }
 
@@ -164,7 +148,7 @@ func (c *Certifier) learnRound(round *chain.Round) error {
 	}
 	c.latest = round
 	latestRound.Set(float64(round.Header.Round))
-	c.checker.settle(round.Block)
+	c.settle(round.Block)
 	c.followEpoch()
 	return nil
 }
@@ -187,4 +171,10 @@ func (c *Certifier) enterEpoch() {
 	c.open, c.held = nil, nil
 	self, _ := c.env.Roster().Node(c.env.Name)
 	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])
+	c.briefChecker()
+}
+
+// briefChecker follows every change of the epoch, of readiness, or of the settled round.
+func (c *Certifier) briefChecker() {
+	c.checker.Brief(check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.Ready(), Settled: c.settled.Header.Round, Cut: c.settled.Cut})
 }

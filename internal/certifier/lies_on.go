@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
@@ -42,6 +43,8 @@ func (l lyingLoop) garble(m any) func() any {
 		reply, round = m.Reply, m.Round
 	case *ballot.CommitVote:
 		reply, round = m.Reply, m.Round
+	case *wire.Attestation:
+		return func() any { return &wire.Attestation{StepID: m.StepID} }
 	case *Knowledge:
 		return func() any {
 			return &Knowledge{Nonce: m.Nonce, Open: l.inventedOpen(0), Lock: &ballot.Prepared{Ballot: proof.Ballot{Term: 1}}}
@@ -88,8 +91,6 @@ func (c *Certifier) lie(from roster.Node, m any) bool {
 			signatures := c.signatures(epoch.CommitStatements(m.Open.Ballot, &m.Prepared))
 			return &ballot.CommitVote{Reply: c.reply(&m.Open), Round: m.Prepared.Block.Header.Round, Signatures: signatures}
 		}
-	case *ballot.SliceQuery:
-		answer = func() any { return &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name} }
 	}
 	if answer == nil || !fault.Active("certifier.sign-anything") {
 		return false

@@ -56,7 +56,8 @@ func (c *Certifier) promise(open *ballot.Open) {
 func (c *Certifier) enterBallot(open *ballot.Open) {
 	c.open, c.held = open, nil
 	c.store.changed()
-	c.checker.unsettle(c.latestRound().Block)
+	c.settled = c.latestRound().Block // the new ballot may build the rounds after it again
+	c.briefChecker()
 }
 
 // squarePromise makes sure, at the start, that the stored promise can be outbid.

@@ -2,7 +2,6 @@ package certifier
 
 import (
 	"crypto/ed25519"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -56,7 +55,7 @@ func newRig(t testing.TB, cfg Config) *rig {
 			}
 		})
 	}
-	cfg.Workers = 2
+	cfg.Check.Workers = 2
 	for _, n := range r.Roster.Certifiers() {
 		r.Add(n.Name, func(env loop.Env) (loop.Handler, error) { return Start(env, cfg) })
 	}
@@ -111,23 +110,13 @@ type slice struct {
 	entries []*wire.Ahead
 }
 
-// sliceOn builds the next round's slice as if the shard held these old leaves.
-func (r *rig) sliceOn(old []proof.Leaf, shard uint16, entries ...*wire.Ahead) slice {
-	return r.stepsOn(old, shard, entries)
-}
-
-// stepsOn is sliceOn with a list of entries for each step.
-func (r *rig) stepsOn(old []proof.Leaf, shard uint16, steps ...[]*wire.Ahead) slice {
-	entries := slices.Concat(steps...)
+// slice builds a shard's slice of the next round.
+func (r *rig) slice(shard uint16, entries ...*wire.Ahead) slice {
 	span, _ := r.Genesis.Cut.Of(shard)
 	span.Position = proof.Position{Term: 1, Index: entries[len(entries)-1].Index}
 	r.build++
-	label := wire.SlicePart{Round: r.base.Block.Header.Round + 1, Build: r.build, First: span.First, Last: span.Last}
-	return slice{slicetest.BuildSteps(r.Shape, label, old, steps...), span, entries}
-}
-
-func (r *rig) slice(shard uint16, entries ...*wire.Ahead) slice {
-	return r.sliceOn(r.leaves[shard], shard, entries...)
+	label := wire.StepID{Round: r.base.Block.Header.Round + 1, Build: r.build, First: span.First, Last: span.Last}
+	return slice{slicetest.Build(r.Shape, label, r.leaves[shard], entries...), span, entries}
 }
 
 func (s slice) leader() string { return roster.AggregatorName(s.Shard, 0) }

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -83,34 +83,29 @@ func (c *Certifier) onPrepare(from roster.Node, m *ballot.Prepare) {
 		c.held = slices.Insert(c.held, i, m)
 		c.held = slices.Delete(c.held, 0, max(len(c.held)-maxHeld, 0))
 	}
-	// Slices that are merely still being checked are not worth a message, so
-	// only a Prepare that had to be repeated is told what it lacks.
-	c.voteOnHeld(repeated)
+	c.voteOnHeld()
 }
 
-// settle drops work on rounds that the ballot's owner says are prepared. That
-// is taken on trust, as it can only make this certifier slower to vote.
-func (c *Certifier) settle(prepared chain.Block) {
-	c.checker.settle(prepared)
-	c.held = slices.DeleteFunc(c.held, func(h *ballot.Prepare) bool { return heldRound(h) <= prepared.Header.Round })
+// settle drops work on the rounds up to one that is certified, or that the ballot's
+// owner says is prepared. That is taken on trust, as it can only cost attestations.
+func (c *Certifier) settle(block chain.Block) {
+	c.held = slices.DeleteFunc(c.held, func(h *ballot.Prepare) bool { return heldRound(h) <= block.Header.Round })
+	if block.Header.Round > c.settled.Header.Round {
+		c.settled = block
+		c.briefChecker()
+	}
 }
 
 // voteOnHeld answers each held Prepare that can now be answered, oldest first.
-func (c *Certifier) voteOnHeld(complain bool) {
+func (c *Certifier) voteOnHeld() {
 	c.held = slices.DeleteFunc(c.held, func(m *ballot.Prepare) (answered bool) {
 		round := heldRound(m)
 		out, err := c.voter.Prepare(m.Open.Ballot, &m.Proposal, c.judge)
-		var lacking lackingSlices
 		switch {
 		case err == nil:
 			c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
 				return &ballot.PrepareVote{Reply: r, Round: round, Signature: s[0]}
 			})
-		case errors.As(err, &lacking):
-			if complain {
-				c.env.Send(c.open.Owner(), &ballot.Lacking{Reply: c.reply(c.open), Round: round, Shards: lacking})
-			}
-			return false
 		case errors.Is(err, ballot.ErrEarly):
 			return false
 		case !errors.Is(err, ballot.ErrPassed):
@@ -120,15 +115,7 @@ func (c *Certifier) voteOnHeld(complain bool) {
 	})
 }
 
-// lackingSlices lists the shards whose slices a header names and that have not
-// been checked yet.
-type lackingSlices []uint16
-
-func (l lackingSlices) Error() string {
-	return fmt.Sprintf("lacking the slices of shards %d", []uint16(l))
-}
-
-// judge is the ballot.Judge: it accepts a child only if checked slices account
+// judge is the ballot.Judge: it accepts a child only if attestations account
 // for every changed subtree and every new leaf.
 func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	h := p.Block.Header
@@ -143,26 +130,7 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 			return fmt.Errorf("round %d hands over to a committee that this certifier's operator has not approved", h.Round)
 		}
 	}
-	var lacking lackingSlices
-	leaves := parent.Header.Leaves
-	for _, s := range parent.Cut { // disjoint, and all 256 subtrees
-		before, after := parent.Roots[s.First:int(s.Last)+1], p.Block.Roots[s.First:int(s.Last)+1]
-		if slices.Equal(before, after) {
-			continue
-		}
-		inserted, ok := c.checker.holds(s.Shard, wire.SliceName(h.Round, s.First, s.Last, before, after))
-		if !ok {
-			lacking = append(lacking, s.Shard)
-		}
-		leaves += inserted
-	}
-	if lacking != nil {
-		return lacking
-	}
-	if leaves != h.Leaves {
-		return fmt.Errorf("round %d counts %d leaves, but its slices give %d", h.Round, h.Leaves, leaves)
-	}
-	return nil
+	return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
@@ -183,22 +151,4 @@ func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
 		return &ballot.CommitVote{Reply: r, Round: round, Signatures: s}
 	})
 	c.settle(m.Prepared.Block)
-}
-
-func (c *Certifier) onSliceHeld(held *ballot.SliceHeld) {
-	if c.Ready() && c.open != nil && !c.store.closed {
-		c.env.Send(c.open.Owner(), held)
-		c.voteOnHeld(false)
-	}
-}
-
-func (c *Certifier) onSliceQuery(from roster.Node, m *ballot.SliceQuery) {
-	if !c.heeds(from, &m.Open) {
-		return
-	}
-	if inserted, ok := c.checker.holds(m.Shard, m.Name); ok {
-		c.env.Send(from.Name, &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name, Inserted: inserted})
-	} else if leader, ok := c.env.Roster().Node(m.Leader); ok && leader.Shard == m.Shard {
-		c.checker.want(leader, m.Round)
-	}
 }

@@ -5,9 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	dto "github.com/prometheus/client_model/go"
-
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -17,12 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
-
-func counted(c prometheus.Counter) float64 {
-	var m dto.Metric
-	_ = c.Write(&m) // a counter's Write cannot fail
-	return m.GetCounter().GetValue()
-}
 
 func TestOnlyABallotsOwnerMayUseIt(t *testing.T) {
 	r := newRig(t, Config{})
@@ -296,11 +287,11 @@ func TestTheLargestStateFitsItsFile(t *testing.T) {
 }
 
 // FuzzMessages feeds a certifier whatever the wire would let a node send it. It
-// must not crash, nor vote for a changed root without a slice.
+// must not crash, nor vote for a changed root without attestations.
 func FuzzMessages(f *testing.F) {
 	r := newRig(f, Config{})
 	s := r.slice(0, r.entry(0, 1, 2))
-	seeds := []any{s.entries[0], s.Parts[0], &r.open, r.prepareOf(r.child(0, s)), &ballot.SliceQuery{Open: r.open}, &Inquiry{Epoch: 3}}
+	seeds := []any{s.entries[0], s.Parts[0], &r.open, r.prepareOf(r.child(0, s)), &wire.StepQuery{StepID: s.Parts[0].StepID}, &Inquiry{Epoch: 3}}
 	r.advance(s)
 	seeds = append(seeds, r.commitOf(r.base), r.certified(),
 		&Knowledge{Nonce: r.subject().catchUp.nonce, Open: &r.open, Lock: &r.commitOf(r.base).Prepared, Latest: &r.certified().Round})

@@ -24,11 +24,12 @@ type attempt struct {
 	opened  time.Duration
 	canvass *ballot.Canvass // nil once the base is chosen
 
-	base     *ballot.Prepared  // the highest prepared, first from a lower ballot and then from this one
-	statuses []ballot.Status   // justify a base from a lower ballot
-	flights  []*flight         // the uncertified rounds, oldest first
-	gather   *gather           // the round after them, if it has closed
-	asked    map[uint16]*slice // by shard: for that round, or booked for a later one
+	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
+	statuses  []ballot.Status  // justify a base from a lower ballot
+	flights   []*flight        // the uncertified rounds, oldest first
+	gather    *gather          // the round after them, if it has closed
+	sealedAny bool
+	offers    offers // for that round and those after it
 
 	refused ballot.Seats
 	heard   ballot.Seats
@@ -61,7 +62,7 @@ func (s *Sequencer) open() {
 		open:    ballot.SignOpen(s.epoch, s.ballot, s.log.Claim(), s.env.Key),
 		opened:  s.env.Elapsed(),
 		canvass: ballot.NewCanvass(s.epoch, s.ballot),
-		asked:   map[uint16]*slice{},
+		offers:  offers{},
 	}
 	s.attempt, s.due = a, true
 	s.persist(func() bool { return a.canvass != nil }, func() {
@@ -137,6 +138,7 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 	s.remember(base)
 	s.resume(base)
 	s.closeIfDue()
+	s.after(resendEvery, func() { s.persist(func() bool { return true }, s.sendAgendas) })
 }
 
 func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
@@ -203,7 +205,6 @@ func (s *Sequencer) fail(reason string) {
 		if f.next != nil {
 			s.handoverAfter = s.env.Elapsed() + handoverBackoff
 		}
-		s.blameMissing(f)
 		s.blameDate(f)
 	}
 	pause := min(time.Duration(s.failures)*resendEvery/2, maxBackoff)

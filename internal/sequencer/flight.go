@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/fault"
@@ -14,16 +15,15 @@ import (
 // flight is a round that has a header and no certificate yet. A descendant's
 // votes serve it too, so it may be certified with none of its own.
 type flight struct {
-	parent  chain.Block
-	block   chain.Block
-	next    *proof.Committee
-	slices  []*slice      // nil if it is from an earlier ballot
-	closed  time.Duration // or when this ballot took it up
-	release time.Duration // no Commit before this
-	since   time.Duration // when its present phase began
+	parent   chain.Block
+	block    chain.Block
+	next     *proof.Committee
+	evidence []attest.Evidence // none if it is from an earlier ballot
+	closed   time.Duration     // or when this ballot took it up
+	release  time.Duration     // no Commit before this
+	since    time.Duration     // when its present phase began
 
 	prepareVotes *ballot.Tally
-	lacking      [proof.CommitteeSize][]uint16 // the shards that each certifier is waiting for
 	prepared     *ballot.Prepared
 	commitVotes  *ballot.Tally
 }
@@ -88,42 +88,12 @@ func (s *Sequencer) propose(f *flight) {
 
 func (s *Sequencer) prepareMessage(f *flight) *ballot.Prepare {
 	a := s.attempt
-	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: f.block, Next: f.next}
+	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: f.block, Evidence: f.evidence, Next: f.next}
 	p.Base.Ancestors, p.Base.Endorsement = nil, nil // they matter only to a lock
 	if f.round() > a.base.Block.Header.Round+1 {
 		p.Parent = &f.parent
 	}
 	return &ballot.Prepare{Open: a.open, Proposal: p}
-}
-
-// onLacking notes the slices that a certifier's vote is waiting for, and tells
-// it where to get them.
-func (s *Sequencer) onLacking(from roster.Node, m *ballot.Lacking) {
-	f := s.flight(m.Round)
-	if f == nil || f.prepared != nil || len(m.Shards) > len(f.slices) {
-		return
-	}
-	f.lacking[from.Index] = m.Shards
-	for _, sl := range f.slices {
-		if sl.in && slices.Contains(m.Shards, sl.Shard) {
-			s.env.Send(from.Name, s.queryMessage(sl))
-			if f.prepareVotes != nil && s.env.Elapsed()-f.since >= resendEvery { // a liar alone cannot delay it so
-				s.reportStragglers(sl)
-			}
-		}
-	}
-}
-
-// blameMissing leaves out, once, each shard whose slice a failed header named
-// and that kept a certifier from voting.
-func (s *Sequencer) blameMissing(f *flight) {
-	for _, sl := range f.slices {
-		for seat, shards := range f.lacking {
-			if slices.Contains(shards, sl.Shard) && f.prepareVotes != nil && !f.prepareVotes.Voted.Has(seat) {
-				s.pace(sl.Shard).skip = true
-			}
-		}
-	}
 }
 
 func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {

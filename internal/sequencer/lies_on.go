@@ -21,9 +21,9 @@ type lies struct {
 }
 
 // proposing shows the even seats a valid rival first, and the odd seats second.
-// The rival inserts nothing, so it needs no slices.
+// The rival inserts nothing, so it needs no attestations.
 func (l *lies) proposing(s *Sequencer, f *flight) {
-	if f.slices == nil || f.block.Header.Root == f.parent.Header.Root || !fault.Active("sequencer.two-roots") {
+	if len(f.evidence) == 0 || !fault.Active("sequencer.two-roots") {
 		return
 	}
 	a, parent := s.attempt, f.parent

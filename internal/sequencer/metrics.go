@@ -12,7 +12,7 @@ import (
 var (
 	phaseSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "keelstone_sequencer_phase_seconds",
-		Help: "Time in each phase of a round. build (one shard's slice), gather (the header) and total " +
+		Help: "Time in each phase of a round. build (a shard's offer), gather (the header) and total " +
 			"(the certificate) count from the close; open, prepare, mark and commit from their own start.",
 		Buckets: prometheus.ExponentialBucketsRange(0.0005, 10, 30),
 	}, []string{"phase"})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -37,7 +38,7 @@ type net struct {
 
 	rounds    []chain.Round // every one announced; the genesis is first
 	certified []time.Duration
-	closed    map[uint64]time.Duration // when each round's slices were last asked for afresh
+	closed    map[uint64]time.Duration // when each round last closed
 	hook      func(*simloop.Packet)
 }
 
@@ -60,7 +61,7 @@ func newCommittee(t *testing.T, seed uint64, shards int, cfg Config) *net {
 	n.Hook, n.lag = n.watch, func() int { return n.Rand().IntN(3) }
 	for _, c := range n.Roster.Certifiers() {
 		n.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
-			return certifier.Start(env, certifier.Config{Workers: 2, Approved: func(_ uint32, next proof.Committee) bool {
+			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}, Approved: func(_ uint32, next proof.Committee) bool {
 				return n.approve == nil || n.approve(c.Index, next)
 			}})
 		})
@@ -224,5 +225,11 @@ func untilSent[T any](n *net) (sent *T) {
 func drop[T any](p *simloop.Packet) {
 	if _, ok := p.Message.(*T); ok {
 		p.Drop = true
+	}
+}
+
+func (n *net) untilClosed() {
+	for !untilSent[wire.Agenda](n).Closed {
+		continue
 	}
 }

@@ -20,8 +20,8 @@ var steps = []struct {
 	name  string
 	reach func(*net)
 }{
-	{"closed", func(n *net) { untilSent[wire.SliceRequest](n) }},
-	{"built", func(n *net) { untilSent[wire.SliceReady](n) }},
+	{"closed", func(n *net) { n.untilClosed() }},
+	{"built", func(n *net) { untilSent[wire.Offer](n) }},
 	{"proposed", func(n *net) { untilSent[ballot.PrepareVote](n) }},
 	{"marked", func(n *net) { untilSent[ballot.Commit](n) }},
 	{"committing", func(n *net) { untilSent[ballot.CommitVote](n) }},

@@ -51,9 +51,9 @@ func TestAFailedAttemptDropsTwoSpeculativeRoundsAndLosesNothing(t *testing.T) {
 	n.wantRounds(2, 2*time.Second)
 	n.hook = drop[ballot.PrepareVote]
 	n.wantPause(4500 * ms)
-	requests := n.shards[0].requests
-	if last := requests[len(requests)-1]; last.Round != 5 || len(last.Steps) != 3 {
-		t.Fatalf("the newest request is for round %d on %d steps, want two speculative rounds", last.Round, len(last.Steps))
+	closes := n.shards[0].closes
+	if last := closes[len(closes)-1]; last.Round() != 5 || len(last.Cuts) != 3 {
+		t.Fatalf("the newest close is of round %d on %d cuts, want two speculative rounds", last.Round(), len(last.Cuts))
 	}
 	n.hook = func(p *simloop.Packet) {
 		if m, ok := p.Message.(*ballot.PrepareVote); ok && m.Ballot.Attempt == 1 {
@@ -212,7 +212,7 @@ func TestThreeRefusalsEndAnAttemptEarly(t *testing.T) {
 
 func TestASequencerOutbidsItsOwnForgottenBallots(t *testing.T) {
 	n := newNet(t, 14, 1, Config{})
-	n.hook = drop[wire.SliceReady]
+	n.hook = drop[wire.Offer]
 	n.wantPause(12 * time.Second)
 	n.hook = nil
 	n.leader.Restart() // in the same term

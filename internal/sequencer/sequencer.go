@@ -1,7 +1,7 @@
 // Package sequencer closes rounds and gets them certified. The leader of shard
 // 0 runs it for as long as it leads.
 //
-// A round is gathered (the shards build slices and five certifiers check them),
+// A round is gathered (the shards offer slices that five seats have attested),
 // prepared, marked in shard 0's log, committed and announced. Up to
 // [ballot.MaxAncestors] speculative rounds stand on the oldest uncertified one.
 // When an attempt fails, a new ballot drops all that lies past its base.
@@ -27,11 +27,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Defaults for Config.
-const (
-	DefaultTimeout   = 4 * time.Second
-	DefaultMaxSpends = 450_000
-)
+// DefaultTimeout is the default for Config.Timeout.
+const DefaultTimeout = 4 * time.Second
 
 // resendEvery is how long a request waits for its answer before it is repeated.
 const resendEvery = 200 * time.Millisecond
@@ -66,9 +63,6 @@ type Config struct {
 	Timeout time.Duration
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
-	// MaxSpends caps one shard's slice. A shard that keeps missing rounds is
-	// asked for less, down to a quarter.
-	MaxSpends int
 }
 
 // Sequencer is one term's sequencer. Its methods are called on the loop.
@@ -86,7 +80,8 @@ type Sequencer struct {
 	stopped  bool
 
 	due           bool // a tick has passed since the last close
-	paces         map[uint16]*pace
+	nextTick      time.Duration
+	pulses        pulses
 	handoverAfter time.Duration // a failed handover is not tried again before this
 	heldBackUntil time.Duration // until then, headers are dated to suit the slowest clock
 	lies          lies
@@ -97,8 +92,7 @@ type Sequencer struct {
 func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 	cfg.RoundLength = cmp.Or(cfg.RoundLength, env.Network.RoundLength)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
-	cfg.MaxSpends = cmp.Or(cfg.MaxSpends, DefaultMaxSpends)
-	s := &Sequencer{env: env, log: log, cfg: cfg, paces: map[uint16]*pace{}, ballot: proof.Ballot{Term: log.Claim().Term}}
+	s := &Sequencer{env: env, log: log, cfg: cfg, pulses: pulses{}, ballot: proof.Ballot{Term: log.Claim().Term}}
 	known := log.Latest()
 	recovered, unlogged, err := s.replay(known)
 	if err != nil {
@@ -143,22 +137,14 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		if s.heard(from, m.Reply) {
 			s.onCommitVote(from, m)
 		}
-	case *ballot.Lacking:
-		if s.heard(from, m.Reply) {
-			s.onLacking(from, m)
-		}
 	case *ballot.Refusal:
 		if s.heard(from, m.Reply) {
 			s.onRefusal(from, m)
 		}
-	case *ballot.SliceHeld:
-		s.onSliceHeld(from, m)
-	case *wire.SliceBuilding:
-		if sl := s.answering(from, m.Ballot, m.Round); sl != nil && m.Overloaded {
-			sl.overloaded = true
-		}
-	case *wire.SliceReady:
-		s.onSliceReady(from, m)
+	case *wire.Offer:
+		s.onOffer(from, m)
+	case *wire.Pulse:
+		s.onPulse(from, m)
 	default:
 		return false
 	}
@@ -174,7 +160,7 @@ func (s *Sequencer) tick(at time.Duration) {
 	now, length := s.env.Elapsed(), s.cfg.RoundLength
 	next := now + length - (now-at)%length
 	s.env.After(next-now, func() { s.tick(next) })
-	s.due = true
+	s.due, s.nextTick = true, next
 	s.closeIfDue()
 }
 

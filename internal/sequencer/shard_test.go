@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,7 +18,8 @@ const (
 )
 
 // shard stands in for a shard's leader: a log that grows steadily, and slices
-// built from scratch by the real tree.
+// built from scratch by the real tree. It starts on a round only at its close,
+// and takes one step for the first entry and another for the rest.
 type shard struct {
 	n    *net
 	id   uint16
@@ -28,14 +30,18 @@ type shard struct {
 	buildTime func(spends int) time.Duration
 	split     *wire.Split
 
-	log      []*wire.Ahead // entry i has index i+1
-	requests []*wire.SliceRequest
-	ready    *wire.SliceReady             // answers the last request
-	parts    map[uint64][]*wire.SlicePart // by round
+	log       []*wire.Ahead  // entry i has index i+1
+	closes    []*wire.Agenda // the first word of each
+	sequencer string
+
+	// These are of the last close, once its slice is built.
+	parts  []*wire.SlicePart
+	offers []*wire.Offer // by step
+	votes  []*ballot.Tally
 }
 
 func (n *net) addShard() *shard {
-	s := &shard{n: n, id: uint16(len(n.shards)), loaded: true, parts: map[uint64][]*wire.SlicePart{}}
+	s := &shard{n: n, id: uint16(len(n.shards)), loaded: true}
 	s.buildTime = func(int) time.Duration { return 20 * time.Millisecond }
 	n.shards = append(n.shards, s)
 	if s.id > 0 {
@@ -65,69 +71,108 @@ func (s *shard) toCertifiers(m any) { loop.Broadcast(s.env, s.n.Roster.Certifier
 
 func (s *shard) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
-	case *wire.SliceRequest:
-		s.answer(from, m)
+	case *wire.Agenda:
+		s.sequencer = from.Name
+		if s.node != nil {
+			s.env.Send(from.Name, &wire.Pulse{})
+		}
+		if m.Closed {
+			s.answer(m)
+		}
+	case *wire.Attestation:
+		if len(s.parts) > 0 && m.Build == s.parts[0].Build && !s.votes[m.Step].Voted.Quorum() {
+			_ = s.votes[m.Step].Add(from.Index, []proof.Signature{m.Signature}) // a bad one is not counted
+			s.offer(int(m.Step))
+		}
 	case *wire.SliceNeed:
 		for _, index := range m.Entries {
 			s.env.Send(from.Name, s.log[index-1])
 		}
-		for _, part := range s.parts[m.Round] {
-			s.env.Send(from.Name, part)
+		for _, part := range s.parts {
+			if part.Build == m.From.Build {
+				s.env.Send(from.Name, part)
+			}
 		}
 	}
 }
 
-func (s *shard) answer(from roster.Node, m *wire.SliceRequest) {
-	s.env.Send(from.Name, &wire.SliceBuilding{Ballot: m.Ballot, Round: m.Round})
-	if len(s.requests) > 0 {
-		last := s.requests[len(s.requests)-1]
-		if order := m.Ballot.Compare(last.Ballot); order < 0 || order == 0 && m.Round <= last.Round {
-			if s.ready != nil {
-				s.env.Send(from.Name, s.ready)
-			}
-			return
-		}
+func (s *shard) offer(step int) {
+	if o := *s.offers[step]; o.Added == 0 || s.votes[step].Voted.Quorum() {
+		o.Votes = s.votes[step].Votes(0)
+		s.env.Send(s.sequencer, &o)
 	}
-	s.requests, s.ready = append(s.requests, m), nil
+}
+
+func (s *shard) answer(m *wire.Agenda) {
+	if len(s.closes) > 0 && m.Compare(s.closes[len(s.closes)-1]) <= 0 {
+		if len(s.offers) > 0 {
+			s.offer(len(s.offers) - 1)
+			s.toCertifiers(&wire.StepQuery{StepID: s.parts[len(s.parts)-1].StepID})
+		}
+		return
+	}
+	s.closes, s.parts, s.offers, s.votes = append(s.closes, m), nil, nil, nil
 	if s.id == 0 {
-		s.n.closed[m.Round] = s.n.Elapsed()
+		s.n.closed[m.Round()] = s.n.Elapsed()
 	}
-	old, span := s.replay(m.Steps)
-	entries := s.log[span.Index:]
-	entries = entries[:min(len(entries), max(m.MaxSpends/entrySpends, 1))]
+	span, born := s.n.rounds[m.Certified].Cut.Of(s.id)
+	if !born {
+		return
+	}
+	old, parent := s.replay(m)
+	entries := s.log[parent.Index:]
 	s.env.After(s.buildTime(len(entries)*entrySpends), func() {
-		if s.requests[len(s.requests)-1] != m {
-			return
+		if s.closes[len(s.closes)-1] == m {
+			span.Position = parent
+			s.build(m, span, old, entries)
 		}
-		label := wire.SlicePart{Round: m.Round, Build: s.env.Rand().Uint64(), First: span.First, Last: span.Last}
-		slice := slicetest.Build(s.n.Shape, label, old, entries...)
-		s.ready = &wire.SliceReady{
-			Ballot: m.Ballot, Round: m.Round, Cut: proof.Position{Term: 1, Index: span.Index + uint64(len(entries))},
-			Roots: slice.Roots, Inserted: uint64(len(slice.Leaves)),
-		}
-		if s.split != nil && s.split.First <= span.Last {
-			s.ready.Split = s.split
-		}
-		if s.parts[m.Round] = slice.Parts; len(entries) > 0 {
-			for _, part := range slice.Parts {
-				s.toCertifiers(part)
-			}
-		}
-		s.env.Send(from.Name, s.ready)
 	})
 }
 
-// replay returns the shard's leaves and place as of the last step.
-func (s *shard) replay(steps []wire.Step) (leaves []proof.Leaf, span proof.ShardCut) {
-	for round := range steps[len(steps)-1].Round + 1 {
-		var cut proof.Cut
-		if round < steps[0].Round {
-			cut = s.n.rounds[round].Cut
-		} else {
-			cut = steps[round-steps[0].Round].Cut
-		}
-		next, _ := cut.Of(s.id)
-		leaves, span = append(leaves, slicetest.Leaves(round, s.log[span.Index:next.Index]...)...), next
+func (s *shard) build(m *wire.Agenda, span proof.ShardCut, old []proof.Leaf, entries []*wire.Ahead) {
+	steps := [][]*wire.Ahead{entries}
+	if len(entries) > 1 {
+		steps = [][]*wire.Ahead{entries[:1], entries[1:]}
 	}
-	return leaves, span
+	label := wire.StepID{Round: m.Round(), Build: s.env.Rand().Uint64(), First: span.First, Last: span.Last}
+	epoch, cut := ballot.CurrentEpoch(s.n.Network, s.n.verifier.Handovers()), proof.Position{Term: 1, Index: span.Index}
+	for i := range steps {
+		slice := slicetest.BuildSteps(s.n.Shape, label, old, steps[:i+1]...)
+		fact := slice.Facts[i]
+		fact.Shard, cut.Index = s.id, cut.Index+uint64(len(steps[i]))
+		o := &wire.Offer{
+			Ballot: m.Ballot, Round: fact.Round, First: span.First, Last: span.Last, Parent: span.Position, Before: fact.Before,
+			Cut: cut, Added: fact.Added, Final: i == len(steps)-1,
+		}
+		if o.Added > 0 {
+			o.Roots = slice.Roots
+		}
+		if o.Final && s.split != nil && s.split.First <= span.Last {
+			o.Split = s.split
+		}
+		s.parts, s.offers = slice.Parts, append(s.offers, o)
+		s.votes = append(s.votes, ballot.NewTally(epoch, fact.Statement(s.n.Network.ID, epoch.Number)))
+	}
+	if len(entries) == 0 {
+		s.offer(0)
+		return
+	}
+	for _, part := range s.parts {
+		s.toCertifiers(part)
+	}
+}
+
+// replay returns the shard's leaves and cut as of the agenda's last sealed round.
+func (s *shard) replay(m *wire.Agenda) (leaves []proof.Leaf, cut proof.Position) {
+	for round := range m.Round() {
+		var next proof.Position
+		if round < m.Certified {
+			span, _ := s.n.rounds[round].Cut.Of(s.id)
+			next = span.Position
+		} else {
+			next = m.Cuts[round-m.Certified]
+		}
+		leaves, cut = append(leaves, slicetest.Leaves(round, s.log[cut.Index:next.Index]...)...), next
+	}
+	return leaves, cut
 }

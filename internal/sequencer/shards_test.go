@@ -4,10 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -21,151 +19,191 @@ func TestADeadShardDelaysOnlyItself(t *testing.T) {
 			t.Fatalf("round %d took %v, with cut %v", round, n.wait(round), n.rounds[round].Cut)
 		}
 	}
-	// It returns with a backlog, and is waited for at once.
-	n.shards[1].buildTime = func(int) time.Duration { return 350 * ms }
 	n.shards[1].node.Restart()
-	n.wantRounds(1, 2*time.Second)
-	if !n.includes(n.round(), 1) {
+	n.wantRounds(2, 3*time.Second) // the certifiers must first ask for the entries that they missed
+	if !n.includes(n.round(), 1) && !n.includes(n.round()-1, 1) {
 		t.Fatal("the returning shard was left out")
 	}
 	n.wantAllIn(2 * time.Second)
 }
 
-func TestAShardThatIsBehindDoesNotStarve(t *testing.T) {
-	n := newNet(t, 21, 2, Config{})
-	n.wantRounds(1, time.Second)
-	n.shards[1].node.Crash()
-	n.wantRounds(4, 5*time.Second)
-	// Each round that it misses makes its next slice slower still.
-	n.shards[1].buildTime = func(spends int) time.Duration { return time.Duration(spends) * 45 * ms }
-	n.shards[1].node.Restart()
-	n.wantRounds(2, 4*time.Second)
-	if n.includes(6, 1) || !n.includes(7, 1) {
-		t.Fatalf("cuts %v then %v, want one miss and then a long wait", n.rounds[6].Cut, n.rounds[7].Cut)
-	}
-	n.wantRounds(4, 5*time.Second)
-	if !n.includes(10, 1) || !n.includes(11, 1) {
-		t.Fatal("it did not stay in")
-	}
-}
-
-func TestABacklogTooLargeForAnyWaitGoesInSmallerSlices(t *testing.T) {
-	n := newNet(t, 22, 2, Config{MaxSpends: 40})
-	n.shards[1].node.Crash()
-	n.wantRounds(10, 11*time.Second)
-	n.shards[1].loaded = false
-	n.shards[1].buildTime = func(spends int) time.Duration { return time.Duration(spends) * 60 * ms }
-	n.shards[1].node.Restart()
-	n.wantAllIn(20 * time.Second)
-}
-
-func TestAStuckShardHoldsUpOnlyItsFirstTwoRounds(t *testing.T) {
+func TestAStuckShardCostsTheOthersOnlyTheLeastWait(t *testing.T) {
 	n := newNet(t, 23, 2, Config{})
 	n.shards[1].buildTime = func(int) time.Duration { return time.Hour }
 	n.wantRounds(60, 62*time.Second)
-	for round := uint64(3); round <= 60; round++ {
+	for round := uint64(2); round <= 60; round++ {
 		if n.wait(round) > 130*ms {
 			t.Fatalf("round %d took %v", round, n.wait(round))
 		}
 	}
 	n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
-	n.wantAllIn((maxLead + 2) * time.Second)
+	n.wantAllIn(2 * time.Second)
 }
 
-func TestASlowShardDelaysOnlyItselfAndMeetsItsDeadlines(t *testing.T) {
-	const known = 9 // rounds, until it is known to be slow
-	for build, gap := range map[time.Duration]uint64{600 * ms: 1, 1200 * ms: 2, 1900 * ms: 3} {
-		n := newNet(t, 27, 2, Config{})
-		n.shards[1].buildTime = func(int) time.Duration { return build }
-		n.wantRounds(30, 31*time.Second)
-		var last uint64
-		for round := uint64(1); round <= 30; round++ {
-			if round-last > 4 || round > known && (round-last > gap || n.wait(round) > 130*ms) {
-				t.Fatalf("building in %v: round %d took %v, and it was last in round %d", build, round, n.wait(round), last)
-			}
-			if n.includes(round, 1) {
-				last = round
-			}
+// Were the idle shard's answer not enough, it would soon refuse spends for want of rounds.
+func TestRoundsGoOnWhenTheOnlyBusyShardDies(t *testing.T) {
+	n := newNet(t, 31, 2, Config{})
+	n.shards[0].loaded = false
+	n.wantRounds(2, 2*time.Second)
+	n.shards[1].node.Crash()
+	n.wantRounds(10, 11*time.Second)
+}
+
+func TestNoRoundIsMadeUntilSomeShardHasOffered(t *testing.T) {
+	n := newNet(t, 32, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.hook = drop[wire.Offer]
+	n.wantPause(3 * time.Second)
+	n.hook = nil
+	n.wantRounds(1, resendEvery+50*ms)
+}
+
+func TestALateShardLosesOnlyItsLastStep(t *testing.T) {
+	n := newNet(t, 21, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Offer); ok && m.Final && p.From == n.shards[1].node {
+			p.Delay = 200 * ms
 		}
-		n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
-		n.wantRounds(2*maxLead+1, 10*time.Second)
-		if n.sequencer.attempt.asked[1] != nil || !n.includes(n.round(), 1) {
-			t.Fatalf("after building in %v, it is quick again, and still booked or left out", build)
+	}
+	n.wantRounds(3, 4*time.Second)
+	for round := uint64(3); round <= 5; round++ {
+		if moved := n.rounds[round].Cut[1].Index - n.rounds[round-1].Cut[1].Index; moved != 1 || n.wait(round) > 130*ms {
+			t.Fatalf("round %d took %v, and %d of the shard's entries", round, n.wait(round), moved)
 		}
+	}
+	n.hook = nil
+	n.wantAllIn(2 * time.Second)
+}
+
+func TestTheFurthestOfferIsTakenWhateverTheOrder(t *testing.T) {
+	n := newNet(t, 33, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.shards[0].buildTime = func(int) time.Duration { return 80 * ms }
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Offer); ok && !m.Final && p.From == n.shards[1].node {
+			p.Delay = 20 * ms
+		}
+	}
+	n.wantRounds(1, 2*time.Second)
+	if cut := n.latest().Cut[1]; cut.Position != n.shards[1].offers[1].Cut {
+		t.Fatalf("cut %v", cut)
 	}
 }
 
-func TestShardsThatAreAllSlowAreNeitherLeftOutNorBooked(t *testing.T) {
+func TestShardsThatAreAllSlowAreAllWaitedFor(t *testing.T) {
 	n := newNet(t, 30, 4, Config{})
-	for i, build := range []time.Duration{250 * ms, 400 * ms, 550 * ms, 700 * ms} {
+	for i, build := range []time.Duration{150 * ms, 220 * ms, 300 * ms, 400 * ms} {
 		n.shards[i].buildTime = func(int) time.Duration { return build }
 	}
 	n.wantRounds(1, 2*time.Second)
 	for range 6 {
 		n.wantRounds(1, 2*time.Second)
-		if !n.includes(n.round(), 3) || len(n.sequencer.attempt.asked) > 0 {
-			t.Fatalf("round %d has cut %v, and %d shards are booked", n.round(), n.latest().Cut, len(n.sequencer.attempt.asked))
+		if !n.includes(n.round(), 3) {
+			t.Fatalf("round %d has cut %v", n.round(), n.latest().Cut)
 		}
 	}
 }
 
-func TestASlowShardIsNotStarvedByShortRounds(t *testing.T) {
-	n := newNet(t, 28, 2, Config{RoundLength: 100 * ms})
-	n.shards[1].buildTime = func(int) time.Duration { return 1200 * ms }
-	n.Run(10 * time.Second)
-	n.wantAllIn(10 * time.Second)
-}
-
-func TestABookedShardThatDiesIsAskedAtEachCloseAgain(t *testing.T) {
-	n := newNet(t, 29, 2, Config{})
-	n.shards[1].buildTime = func(int) time.Duration { return 1900 * ms }
-	n.wantRounds(10, 13*time.Second)
-	if booked := n.sequencer.attempt.asked[1]; booked == nil || booked.lead != maxLead {
-		t.Fatal("the shard is not booked")
-	}
-	n.shards[1].node.Crash()
-	n.wantRounds(maxLead, 4*time.Second)
-	n.shards[1].buildTime = func(int) time.Duration { return 20 * ms }
-	n.shards[1].node.Restart()
-	n.wantRounds(1, 2*time.Second)
-	if !n.includes(n.round(), 1) {
-		t.Fatal("the returning shard was left out")
-	}
-}
-
-func TestAShardWhoseSliceWentMissingIsLeftOutOnce(t *testing.T) {
-	n := newNet(t, 24, 2, Config{})
+func TestShardsThatAreMostlyDeadAreNotWaitedFor(t *testing.T) {
+	n := newNet(t, 34, 4, Config{})
 	n.wantRounds(2, 2*time.Second)
-	// Shard 1 reaches three honest certifiers. Two liars confirm its slice, and never vote.
-	for _, seat := range []int{3, 4} {
-		n.Cut(n.shards[1].node.Name, n.certifier(seat).Name)
+	for _, s := range n.shards[1:] {
+		s.node.Crash()
 	}
-	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*ballot.PrepareVote); ok && m.Ballot.Attempt == 1 && (p.From == n.certifier(5) || p.From == n.certifier(6)) {
-			p.Drop = true
-		}
+	n.wantRounds(3, 4*time.Second)
+	if wait := n.wait(5); wait > 130*ms {
+		t.Fatalf("a round took %v", wait)
 	}
-	n.wantRounds(2, 7*time.Second)
-	if n.includes(3, 1) || !n.includes(3, 0) || !n.includes(4, 1) {
+}
+
+func TestABallotsFirstRoundWaitsForABacklog(t *testing.T) {
+	n := newNet(t, 35, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.Run(900 * ms)
+	n.shards[1].buildTime = func(int) time.Duration { return 400 * ms }
+	n.lag = func() int { return 0 }
+	n.elect()
+	n.wantRounds(2, 3*time.Second)
+	if !n.includes(3, 1) || n.includes(4, 1) {
 		t.Fatalf("cuts %v then %v", n.rounds[3].Cut, n.rounds[4].Cut)
 	}
 }
 
+// Each shard misses two certifiers, so only three have seen both slices.
+func TestAnyFiveMayAttestAndAnyFiveVote(t *testing.T) {
+	n := newNet(t, 24, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.SlicePart); ok {
+			to, _ := n.Roster.Node(p.To.Name)
+			p.Drop = to.Index/2 == int(m.First>>7)
+		}
+	}
+	n.wantRounds(3, 4*time.Second)
+	for round := uint64(3); round <= 5; round++ {
+		if !n.includes(round, 0) || !n.includes(round, 1) || n.wait(round) > 60*ms {
+			t.Fatalf("round %d took %v, with cut %v", round, n.wait(round), n.rounds[round].Cut)
+		}
+	}
+}
+
+// It stands on the very roots and cut that the next round does. But its leaves
+// carry the round that it missed, so replicas would replay it to another root.
+func TestALateOfferIsNotTakenInTheNextRound(t *testing.T) {
+	n := newNet(t, 36, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Offer); ok && p.From == n.shards[1].node {
+			p.Drop, p.Delay = m.Round != 3, time.Second
+		}
+	}
+	n.wantRounds(3, 4*time.Second)
+	if n.rounds[5].Cut[1] != n.rounds[2].Cut[1] || n.sequencer.ballot.Attempt != 1 {
+		t.Fatalf("cut %v in attempt %d", n.rounds[5].Cut, n.sequencer.ballot.Attempt)
+	}
+}
+
+func TestALeaderHearsWhetherMostOthersAreLate(t *testing.T) {
+	n := newNet(t, 37, 4, Config{})
+	n.wantRounds(1, time.Second)
+	pulse := func(shard int) (othersLate bool) {
+		n.hook = func(p *simloop.Packet) {
+			if m, ok := p.Message.(*wire.PulseAnswer); ok && m.Sent == 7 {
+				othersLate = m.OthersLate
+			}
+		}
+		n.shards[shard].env.Send(n.leader.Name, &wire.Pulse{Sent: 7, Late: true})
+		n.Run(10 * ms)
+		return othersLate
+	}
+	pulse(1) // a shard counts once
+	if pulse(1) || pulse(2) || !pulse(3) {
+		t.Fatal("want it said only once two of the three others are late")
+	}
+	if n.Run(pulseMemory); pulse(3) {
+		t.Fatal("it is still said when they are no longer late")
+	}
+}
+
 func TestABadAnswerFromOneShardSpoilsNoHeader(t *testing.T) {
-	for name, spoil := range map[string]func(*wire.SliceReady){
-		"roots missing":     func(m *wire.SliceReady) { m.Roots = m.Roots[1:] },
-		"cut goes back":     func(m *wire.SliceReady) { m.Cut = proof.Position{} },
-		"no count":          func(m *wire.SliceReady) { m.Inserted = 0 },
-		"wrong count":       func(m *wire.SliceReady) { m.Inserted++ },
-		"unproven root":     func(m *wire.SliceReady) { m.Roots[3][0]++ },
-		"split elsewhere":   func(m *wire.SliceReady) { m.Split = &wire.Split{Shard: 2, First: 7} },
-		"split onto shard0": func(m *wire.SliceReady) { m.Split = &wire.Split{First: 200} },
+	for name, spoil := range map[string]func(*wire.Offer){
+		"roots missing":     func(m *wire.Offer) { m.Roots = m.Roots[1:] },
+		"cut goes back":     func(m *wire.Offer) { m.Cut = proof.Position{} },
+		"no count":          func(m *wire.Offer) { m.Added = 0 },
+		"wrong count":       func(m *wire.Offer) { m.Added++ },
+		"unproven root":     func(m *wire.Offer) { m.Roots[3][0]++ },
+		"four attestations": func(m *wire.Offer) { m.Votes = m.Votes[1:] },
+		"another parent":    func(m *wire.Offer) { m.Parent.Index-- },
+		"another ballot":    func(m *wire.Offer) { m.Ballot.Attempt++ },
+		"split elsewhere":   func(m *wire.Offer) { m.Split = &wire.Split{Shard: 2, First: 7} },
+		"split onto shard0": func(m *wire.Offer) { m.Split = &wire.Split{First: 200} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newNet(t, 25, 2, Config{})
 			n.wantRounds(2, 2*time.Second)
 			n.hook = func(p *simloop.Packet) {
-				if m, ok := p.Clone().(*wire.SliceReady); ok && p.From == n.shards[1].node {
+				if m, ok := p.Clone().(*wire.Offer); ok && p.From == n.shards[1].node {
 					spoil(m)
 					p.Message = m
 				}
@@ -193,43 +231,4 @@ func TestASplitGivesTheTopOfARangeToANewShard(t *testing.T) {
 		t.Fatal("the new shard's spends are not certified")
 	}
 	n.wantAllIn(2 * time.Second)
-}
-
-func TestAShardIsNotBookedForWhatTheCommitteeLacked(t *testing.T) {
-	n := newNet(t, 21, 2, Config{})
-	n.wantRounds(1, time.Second)
-	n.hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*ballot.SliceHeld); ok && m.Shard == 1 && p.From.Name >= roster.CertifierName(4) {
-			p.Drop = true
-		}
-	}
-	n.wantRounds(5, 10*time.Second) // a miss, a long wait, and the rest after it
-	n.hook = nil
-	n.wantRounds(1, 3*time.Second)
-	if n.includes(6, 1) || !n.includes(7, 1) {
-		t.Fatalf("cuts %v then %v, want it in as soon as five hold its slice", n.rounds[6].Cut, n.rounds[7].Cut)
-	}
-}
-
-// A real shard builds nothing on such a split, and would be booked ahead for being late.
-func TestAShardIsNotAskedToBuildOnItsUncertifiedSplit(t *testing.T) {
-	n := newNet(t, 26, 2, Config{CertifyDelay: 3 * time.Second, Timeout: 10 * time.Second})
-	n.wantRounds(2, 10*time.Second)
-	others := 0
-	n.hook = func(p *simloop.Packet) {
-		m, ok := p.Message.(*wire.SliceRequest)
-		if !ok || len(m.Steps[0].Cut) == len(m.Steps[len(m.Steps)-1].Cut) {
-			return
-		}
-		if p.To.Name == roster.AggregatorName(1, 0) || p.To.Name == roster.AggregatorName(2, 0) {
-			t.Errorf("%s is asked for round %d", p.To.Name, m.Round)
-		}
-		others++
-	}
-	n.Split(1, 192)
-	n.shards[1].split = &wire.Split{Shard: 2, First: 192}
-	n.wantRounds(8, 20*time.Second)
-	if cut := n.latest().Cut; len(cut) != 3 || others == 0 || !n.includes(n.round(), 1) {
-		t.Fatalf("cut %v, and %d requests while the split was uncertified", cut, others)
-	}
 }

@@ -12,12 +12,17 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// leaveOutShard1 is a hook by which rounds go on, and take nothing from that shard.
+func leaveOutShard1(p *simloop.Packet) {
+	switch p.Message.(type) {
+	case *wire.Agenda, *wire.Offer, *wire.Relay:
+		p.Drop = strings.HasPrefix(p.To.Name, "aggregator-1-") || strings.HasPrefix(p.From.Name, "aggregator-1-")
+	}
+}
+
 func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
 	n := newNetwork(t, 2)
-	n.Hook = func(p *simloop.Packet) { // rounds go on, and take nothing from shard 1
-		_, request := p.Message.(*wire.SliceRequest)
-		p.Drop = request && strings.HasPrefix(p.To.Name, "aggregator-1-")
-	}
+	n.Hook = leaveOutShard1
 	var backlog []*request
 	for source := 1 << 20; ; {
 		var spends []proof.Spend
@@ -26,7 +31,7 @@ func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
 				spends = append(spends, s)
 			}
 		}
-		batch, round := n.submit(spends...), n.round
+		batch, round := n.offer(spends...), n.round
 		n.await("they are accepted or refused", batch, func(q *request) bool { return accepted(q) || answered(q) })
 		if batch[0].reason == wire.Overloaded {
 			break
@@ -78,7 +83,7 @@ func TestSpendsThatCannotBeScreenedInTimeAreRefused(t *testing.T) {
 	n.JobTime = simloop.Span{Min: 150 * time.Millisecond, Max: 150 * time.Millisecond}
 	var flood []*request
 	for batch := range slices.Chunk(spends, wire.MaxEntrySpends) {
-		flood = append(flood, n.submit(batch...)...)
+		flood = append(flood, n.offer(batch...)...)
 	}
 	n.Run(1500 * time.Millisecond)
 	unscreened := len(flood) - count(flood, wire.Refused) - int(n.replica(n.leader(0)).ledger.Applied().Header.Leaves) - n.replica(n.leader(0)).term.admitter.Pending()

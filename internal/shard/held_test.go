@@ -16,7 +16,7 @@ func (n *network) wantRecovery() {
 	flooded, _ := n.flood(2000, 5)
 	if bound := count(flooded, wire.Bound); bound != len(flooded) {
 		n.t.Errorf("%d of %d certified, at a supposed rate of %.0f a second",
-			bound, len(flooded), n.replica(n.leader(1)).term.flow.Rate(n.Elapsed()))
+			bound, len(flooded), n.replica(n.leader(1)).term.flow.Capacity())
 	}
 }
 
@@ -42,84 +42,26 @@ func TestOneSlowStepDoesNotLowerTheRateForGood(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	n.Hook = func(p *simloop.Packet) {
-		if _, ok := p.Message.(*wire.StepDone); ok {
+		if _, ok := p.Message.(*wire.Attestation); ok {
 			p.Delay = 3800 * time.Millisecond
 		}
 	}
-	n.expect(wire.Bound, n.submit(n.freshIn(1, 520)...))
+	slow := n.submit(n.freshIn(1, 520)...)
+	n.Run(4 * time.Second)
 	n.Hook = nil
+	n.await("they are answered", slow, answered)
 	n.Run(10 * time.Second)
 	n.wantRecovery()
 }
 
-// The liar calls a step done just often enough to be waited for again.
-func TestOneLiarCannotHoldBackAShard(t *testing.T) {
-	t.Parallel()
-	certified := func(lying bool) int {
-		n := newNetwork(t, 2)
-		n.narrowLinks(1, 27_000_000)
-		narrow := n.Hook
-		n.Hook = func(p *simloop.Packet) {
-			switch p.Message.(type) {
-			case *wire.StepDone:
-				if r := n.replica(p.To.Name); p.From.Name == "certifier-6" && r.term != nil {
-					p.Drop = !lying || !r.term.flow.Excused(6)
-				}
-			case *ballot.CommitVote: // certification takes as long as the brief says
-				p.Delay = 1500 * time.Millisecond
-			}
-			narrow(p)
-		}
-		flooded, _ := n.flood(5000, 12)
-		t.Logf("lying %v: %d certified, %d refused, %d expired", lying, count(flooded, wire.Bound), count(flooded, wire.Refused), count(flooded, wire.Expired))
-		return count(flooded, wire.Bound)
-	}
-	if silent, lying := certified(false), certified(true); lying < silent*9/10 {
-		t.Errorf("%d certified beside the liar, and %d if it is silent", lying, silent)
-	}
-}
-
-// As TestLiarsCannotHideASlowCertifierFromTheWindow, but they never call a slice's last step done.
-func TestLiarsThatSkipTheLastStepCannotHideASlowCertifier(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 2)
-	var busyUntil time.Duration
-	last := map[wire.StepDone]bool{}
-	n.Hook = func(p *simloop.Packet) {
-		switch m := p.Message.(type) {
-		case *wire.SlicePart:
-			last[wire.StepDone{Build: m.Build, Step: m.Step}] = !m.More
-		case *wire.StepDone:
-			p.Drop = last[*m] && p.From.Name >= "certifier-5"
-		case *ballot.SliceHeld:
-			p.Drop = p.From.Name >= "certifier-5"
-		}
-		if between(p) && p.To.Name == "certifier-0" && wire.LaneOf(p.Message) != wire.Control {
-			head, bulk, _ := wire.Encode(p.Message)
-			busyUntil = max(busyUntil, n.Elapsed()) + time.Duration(len(head)+len(bulk))*2*time.Microsecond
-			p.Delay = busyUntil - n.Elapsed()
-		}
-	}
-	var flooded []*request
-	for range 1000 {
-		flooded = append(flooded, n.submit(n.freshIn(1, 40)...)...)
-		n.Run(20 * time.Millisecond)
-	}
-	n.Run(time.Minute)
-	bound := count(flooded, wire.Bound)
-	if t.Log(bound, "certified"); bound < 20*780*3/4 || bound+count(flooded, wire.Refused) != len(flooded) {
-		t.Errorf("want about %d certified, and all the rest refused; %d expired", 20*780, count(flooded, wire.Expired))
-	}
-}
-
-// The liar gives its word every 1.4 s, so always before the round is certified.
-func TestALiarThatIsLateButNeverExcusedCannotHoldBackAShard(t *testing.T) {
+// The liar attests every 1.4 s, so always before the round is certified.
+func TestALiarThatIsAlwaysLateCannotHoldBackAShard(t *testing.T) {
 	t.Parallel()
 	const every = 1400 * time.Millisecond
 	n := newNetwork(t, 2)
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *wire.StepDone:
+		case *wire.Attestation:
 			if p.From.Name == "certifier-6" {
 				p.Delay = every - n.Elapsed()%every
 			}
@@ -131,4 +73,18 @@ func TestALiarThatIsLateButNeverExcusedCannotHoldBackAShard(t *testing.T) {
 	if bound := count(flooded, wire.Bound); bound < len(flooded)*9/10 {
 		t.Errorf("%d of %d certified", bound, len(flooded))
 	}
+}
+
+// No round is made without it, so nothing else would ever drop it.
+func TestASliceThatWasSpoiledOnItsWayIsBuiltAgain(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.certify(1, 20)
+	var spoiled uint64
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*wire.SlicePart); ok && (spoiled == 0 || spoiled == m.Build) {
+			spoiled, p.Message = m.Build, m
+			m.Data[len(m.Data)-1] ^= 1
+		}
+	}
+	n.certify(1, 20)
 }

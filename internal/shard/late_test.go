@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 // between reports whether a packet passes between shard 1 and a certifier.
@@ -55,7 +54,7 @@ func TestAShardWhoseSlicesAreLateLetsNothingExpire(t *testing.T) {
 	}
 }
 
-// Two liars call every step done at once, and hold no slice. One of the five
+// Two liars answer every step at once, with a signature of nothing. One of the five
 // honest certifiers takes about 780 spends a second, so that is the capacity.
 func TestLiarsCannotHideASlowCertifierFromTheWindow(t *testing.T) {
 	t.Parallel()
@@ -63,11 +62,8 @@ func TestLiarsCannotHideASlowCertifierFromTheWindow(t *testing.T) {
 		n := newNetwork(t, 2)
 		var busyUntil time.Duration
 		n.Hook = func(p *simloop.Packet) {
-			switch p.Message.(type) {
-			case *wire.StepDone:
-				p.Drop = !lying && p.From.Name >= "certifier-5"
-			case *ballot.SliceHeld:
-				p.Drop = p.From.Name >= "certifier-5"
+			if m, ok := p.Message.(*wire.Attestation); ok && p.From.Name >= "certifier-5" {
+				p.Drop, p.Message = !lying, &wire.Attestation{StepID: m.StepID}
 			}
 			if between(p) && p.To.Name == "certifier-0" {
 				n.enqueue(p, &busyUntil, 500_000)
@@ -75,7 +71,7 @@ func TestLiarsCannotHideASlowCertifierFromTheWindow(t *testing.T) {
 		}
 		var flooded []*request
 		for range 1000 {
-			flooded = append(flooded, n.submit(n.freshIn(1, 40)...)...)
+			flooded = append(flooded, n.offer(n.freshIn(1, 40)...)...)
 			n.Run(20 * time.Millisecond)
 		}
 		n.Run(time.Minute)

@@ -28,7 +28,7 @@ func (h loadHost) NewTarget() recovery.Target {
 		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, MinOutline: r.cfg.MinOutline, Host: h, Repairer: r.loader,
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
-	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, TakeLookups: h.takeLookups, Announce: r.announce})
+	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce})
 	r.archiver.Follow(r.ledger)
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{
@@ -42,7 +42,7 @@ func (h loadHost) Unloading() {
 	r := h.r
 	r.log.SetEligible(false)
 	if r.elected != 0 {
-		r.log.Yield()
+		r.log.Yield(r.lead.Successors(r.env.Elapsed())...)
 	}
 	r.endTerm()
 }
@@ -84,14 +84,11 @@ func (h loadHost) Inherit(next chain.Round, done func([][]proof.Leaf)) {
 
 func (h loadHost) applied(round ledger.Applied) {
 	r := h.r
-	r.traffic.Note(len(round.Leaves), r.env.Network.RoundLength)
+	weight := len(round.Leaves) // only the leader that logged them knows which were costly
 	if r.term != nil {
-		r.term.applied()
+		weight = max(weight, r.term.admitter.Applied())
 	}
-}
-
-func (h loadHost) takeLookups(n int) bool {
-	return h.r.term == nil || h.r.term.flow.TakeLookups(n, h.r.env.Elapsed())
+	r.gauges.NoteRound(weight, r.env.Network.RoundLength)
 }
 
 func (h loadHost) splitDue(s wire.Split) {

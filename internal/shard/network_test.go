@@ -1,15 +1,18 @@
 package shard
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"flag"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -40,17 +43,22 @@ type network struct {
 	holdBytes  int64                              // the same
 	buckets    func(replica string) bucket.Bucket // once the roster names an archive
 	minOutline int64                              // the same
+	again      []uint64                           // tags to send again
+	slowJobs   map[string]*slowLoop               // of each replica
 }
 
 // request is one submission or lookup, and what came back.
 type request struct {
-	spend    proof.Spend
-	id       proof.Hash
-	deadline uint64 // once accepted
-	kind     wire.Kind
-	reason   wire.Reason
-	answer   proof.Answer
-	finals   int
+	spend        proof.Spend
+	id           proof.Hash
+	deadline     uint64 // once accepted
+	kind         wire.Kind
+	reason       wire.Reason
+	answer       proof.Answer
+	finals       int
+	began, ended time.Duration
+	// A persistent request follows a change of leader, as a real gateway's do.
+	persistent, maybeLogged bool
 }
 
 func newNetwork(t *testing.T, shards int) *network {
@@ -64,10 +72,12 @@ func newNetworkOf(t *testing.T, options simloop.Options) *network {
 	if *showLogs {
 		options.Log = os.Stderr
 	}
-	n := &network{World: simloop.New(1, options), t: t, owner: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
+	n := &network{World: simloop.New(1, options), t: t, slowJobs: map[string]*slowLoop{}, owner: ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))}
 	n.verifier, n.cut = proof.NewShapedVerifier(n.Network, n.Shape), n.Genesis.Cut
 	for _, node := range n.Roster.Certifiers() {
-		n.Add(node.Name, func(env loop.Env) (loop.Handler, error) { return certifier.Start(env, certifier.Config{Workers: 2}) })
+		n.Add(node.Name, func(env loop.Env) (loop.Handler, error) {
+			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}})
+		})
 	}
 	for _, node := range n.Roster.Aggregators() {
 		n.addReplica(node.Name, genesis.Generated{})
@@ -79,6 +89,8 @@ func newNetworkOf(t *testing.T, options simloop.Options) *network {
 
 func (n *network) addReplica(name string, leaves genesis.Source) {
 	n.Add(name, func(env loop.Env) (loop.Handler, error) {
+		n.slowJobs[name] = &slowLoop{Loop: env.Loop}
+		env.Loop = n.slowJobs[name]
 		r, err := Start(env, Config{
 			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
@@ -90,6 +102,22 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		}
 		return r, err
 	})
+}
+
+// slowLoop holds back the next job, or each, if it is asked to.
+type slowLoop struct {
+	loop.Loop
+	next, each time.Duration
+}
+
+func (l *slowLoop) Go(work, done func()) {
+	by := l.next + l.each
+	l.next = 0
+	if by == 0 {
+		l.Loop.Go(work, done)
+		return
+	}
+	l.After(by, func() { l.Loop.Go(work, done) })
 }
 
 func (n *network) until(what string, done func() bool) {
@@ -145,7 +173,7 @@ func (n *network) receive(_ roster.Node, m any) {
 		for data := m.Data; len(data) > 0 && err == nil; {
 			var a wire.Answer
 			if a, data, err = wire.NextAnswer(data); err == nil {
-				err = n.requests[a.Tag].take(a, certified)
+				err = n.take(a, certified)
 			}
 		}
 		if err != nil {
@@ -154,10 +182,34 @@ func (n *network) receive(_ roster.Node, m any) {
 	}
 }
 
+func (n *network) take(a wire.Answer, certified *proof.Certified) error {
+	q := n.requests[a.Tag]
+	q.maybeLogged = q.maybeLogged || a.Kind == wire.Unknown
+	if q.persistent && (a.Kind == wire.Again || a.Kind == wire.Unknown || a.Kind == wire.Refused && q.maybeLogged) {
+		n.sendAgain(a.Tag)
+		return nil
+	}
+	q.ended = n.Elapsed()
+	return q.take(a, certified)
+}
+
+// sendAgain submits a request again shortly, in one message with others of its shard.
+func (n *network) sendAgain(tag uint64) {
+	n.again = append(n.again, tag)
+	if len(n.again) == 1 {
+		n.After(20*time.Millisecond, func() {
+			tags := n.again
+			n.again = nil
+			n.send(tags)
+		})
+	}
+}
+
 func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 	switch a.Kind {
 	case wire.Accepted:
-		_, q.deadline, err = wire.ParseAccepted(a.Body)
+		_, deadline, err := wire.ParseAccepted(a.Body)
+		q.deadline = cmp.Or(q.deadline, deadline)
 		return err
 	case wire.Refused:
 		q.reason = wire.Reason(a.Body[0])
@@ -165,6 +217,9 @@ func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 		q.answer, err = certified.State(q.id, a.Body, proof.Freshness{})
 	}
 	q.kind, q.finals = a.Kind, q.finals+1
+	if q.kind == wire.Bound && accepted(q) && q.answer.Round > q.deadline {
+		q.kind = wire.Expired // and was logged again
+	}
 	return err
 }
 
@@ -183,24 +238,38 @@ func (n *network) fresh(count int) []proof.Spend {
 	return spends
 }
 
-// submit sends spends to their shards' leaders.
-func (n *network) submit(spends ...proof.Spend) []*request {
+// submit sends spends to their shards' leaders, once.
+func (n *network) submit(spends ...proof.Spend) []*request { return n.request(false, spends) }
+
+// offer sends spends until they have an answer that a gateway would pass on.
+func (n *network) offer(spends ...proof.Spend) []*request { return n.request(true, spends) }
+
+func (n *network) request(persistent bool, spends []proof.Spend) []*request {
 	first := len(n.requests)
+	var tags []uint64
+	for _, s := range spends {
+		tags = append(tags, uint64(len(n.requests)))
+		n.requests = append(n.requests, &request{spend: s, id: s.StateID(), persistent: persistent, began: n.Elapsed()})
+	}
+	n.send(tags)
+	return n.requests[first:]
+}
+
+func (n *network) send(tags []uint64) {
 	for _, span := range n.cut {
-		m := new(wire.Submit)
-		for i, s := range spends {
-			q := &request{spend: s, id: s.StateID()}
-			if ledger.Span(span).Has(q.id[0]) {
-				m.Tags, m.Data = append(m.Tags, uint64(len(n.requests))), append(m.Data, s[:]...)
-				n.requests = append(n.requests, q)
+		leader := n.leader(span.Shard)
+		own := slices.DeleteFunc(slices.Clone(tags), func(tag uint64) bool { return !ledger.Span(span).Has(n.requests[tag].id[0]) })
+		for chunk := range slices.Chunk(own, wire.MaxEntrySpends) {
+			m := &wire.Submit{Tags: chunk}
+			for _, tag := range chunk {
+				m.Data = append(m.Data, n.requests[tag].spend[:]...)
+				if leader == "" && n.requests[tag].persistent {
+					n.sendAgain(tag)
+				}
 			}
-			if len(m.Tags) == wire.MaxEntrySpends || i == len(spends)-1 && len(m.Tags) > 0 {
-				n.gateway.Env.Send(n.leader(span.Shard), m)
-				m = new(wire.Submit)
-			}
+			n.gateway.Env.Send(leader, m)
 		}
 	}
-	return n.requests[first:]
 }
 
 func (n *network) await(what string, requests []*request, done func(*request) bool) {

@@ -48,8 +48,8 @@ func (n *network) flood(rate, seconds int) (flooded []*request, worst time.Durat
 	const every = 20 * time.Millisecond
 	waiting := map[*request]time.Duration{}
 	for end := n.Elapsed() + time.Duration(seconds)*time.Second; n.Elapsed() < end; n.Run(every) {
-		flooded = append(flooded, n.submit(n.freshIn(1, rate/int(time.Second/every))...)...)
-		waiting[n.submit(n.freshIn(0, 1)...)[0]] = n.Elapsed()
+		flooded = append(flooded, n.offer(n.freshIn(1, rate/int(time.Second/every))...)...)
+		waiting[n.offer(n.freshIn(0, 1)...)[0]] = n.Elapsed()
 		for q, sent := range waiting {
 			if worst = max(worst, n.Elapsed()-sent); q.kind == wire.Bound {
 				delete(waiting, q)
@@ -93,11 +93,19 @@ func TestALeaderOfferedMoreThanItsLinkCarriesShedsTheRest(t *testing.T) {
 func TestMostOfASliceIsSentBeforeItsRoundCloses(t *testing.T) {
 	n := newNetwork(t, 2)
 	var early, late int
+	var closed uint64
 	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*wire.SlicePart); ok && m.First > 0 && m.More {
-			early += len(m.Refs)
-		} else if ok && m.First > 0 {
-			late += len(m.Refs)
+		switch m := p.Message.(type) {
+		case *wire.Agenda:
+			if m.Closed {
+				closed = m.Round()
+			}
+		case *wire.SlicePart:
+			if m.First > 0 && m.Round > closed {
+				early += len(m.Refs)
+			} else if m.First > 0 {
+				late += len(m.Refs)
+			}
 		}
 	}
 	flooded, _ := n.flood(2000, 4)
@@ -111,7 +119,7 @@ func TestSlowWordFromTheCertifiersRefusesNothing(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *wire.StepDone, *wire.Echo:
+		case *wire.Attestation, *wire.Echo:
 			if strings.HasPrefix(p.From.Name, "certifier") {
 				p.Delay = 400 * time.Millisecond
 			}
@@ -125,13 +133,9 @@ func TestALeaderRecoversFromTheLowestRate(t *testing.T) {
 	n := newNetwork(t, 2)
 	// A step of one spend that took twenty seconds leaves the smallest window and rate.
 	n.Run(20 * time.Second)
-	c, step := n.replica(n.leader(1)).term.flow, wire.StepDone{Build: 1}
-	c.NoteStep(step, 0, 1, true, n.Elapsed()-20*time.Second)
-	for seat := range proof.Quorum {
-		c.NoteDone(seat, &step, n.Elapsed())
-	}
-	c.Review(0, n.Elapsed())
-	if rate := c.Rate(n.Elapsed()); rate > 1 {
+	c := n.replica(n.leader(1)).term.flow
+	c.Land(c.Launch(1, n.Elapsed()-20*time.Second), n.Elapsed())
+	if rate := c.Capacity(); rate > 1 {
 		t.Fatalf("the rate is still %.0f", rate)
 	}
 	n.flood(2000, 1)
@@ -157,7 +161,7 @@ func TestAShortStallOfTheLogRefusesNothing(t *testing.T) {
 			}
 			var during []*request
 			for range 12 {
-				during = append(during, n.submit(n.freshIn(1, 400)...)...)
+				during = append(during, n.offer(n.freshIn(1, 400)...)...)
 				n.Run(100 * time.Millisecond)
 			}
 			for _, node := range nodes {

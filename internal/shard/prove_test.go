@@ -11,13 +11,11 @@ import (
 )
 
 func TestAdmissionWaitsForLateProofs(t *testing.T) {
-	n := newNetwork(t, 1)
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1}) // or another would take over
 	// The jobs that prove four entries hang, as if the gateways took nothing.
 	r := n.replica(n.leader(0))
-	jobs := &slowLoop{Loop: r.relay.Loop}
-	r.relay.Loop = jobs
 	for range 4 {
-		jobs.by = 4 * time.Second
+		n.slowJobs[n.leader(0)].next = 4 * time.Second
 		r.prover.Deliver(func() []answer.Ask { return nil }, func() {})
 	}
 	late := n.submit(n.fresh(5)...)

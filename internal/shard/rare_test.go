@@ -34,14 +34,15 @@ func TestClientsThatComeBackTogetherGetTheWholeRate(t *testing.T) {
 	const rate, gap, tries = 100, 1500 * time.Millisecond, 10
 	n := newNetwork(t, 1)
 	n.limitRate(rate)
-	leader := n.replica(n.leader(0)).term
-	weight := 0
+	l, weight := n.replica(n.leader(0)).ledger, 0
 	for range tries {
 		n.submit(n.fresh(3 * rate)...)
-		before := leader.flow.Credit(n.Elapsed())
-		n.Run(20 * time.Millisecond)
-		weight += int(before - leader.flow.Credit(n.Elapsed()))
-		n.Run(gap - 20*time.Millisecond)
+		before := l.End()
+		n.Run(100 * time.Millisecond)
+		for _, e := range l.Between(max(before, l.Span().Index), l.End()) {
+			weight += e.Weight()
+		}
+		n.Run(gap - 100*time.Millisecond)
 	}
 	if want := int(rate * (tries - 1) * gap / time.Second); weight < want {
 		t.Fatalf("it admitted a weight of %d, and its rate allows %d", weight, want)

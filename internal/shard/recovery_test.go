@@ -41,7 +41,7 @@ func TestALeaderThatRoundsKeepLeavingOutYields(t *testing.T) {
 	leader := n.leader(1)
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *wire.SliceReady, *wire.Relay:
+		case *wire.Offer, *wire.Relay:
 			p.Drop = p.From.Name == leader
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/shard/propose"
 )
 
 // relay is the loop of a replica's parts. Outside shard 0, what passes between the
@@ -13,14 +12,13 @@ import (
 // finding that out and changing leader would take several.
 type relay struct {
 	loop.Env
-	shard         uint16
-	heardDirectly *wire.SliceRequest // the last that came by no relay
+	shard uint16
 }
 
 // relayed reports whether a message takes that way too.
 func relayed(m any) bool {
 	switch m.(type) {
-	case *wire.SliceRequest, *wire.Certified, *wire.SliceBuilding, *wire.SliceReady:
+	case *wire.Agenda, *wire.Certified, *wire.Offer:
 		return true
 	}
 	return false
@@ -36,9 +34,6 @@ func (l *relay) Send(to string, m any) {
 
 // passOn sends the leader what a follower has heard from the sequencer.
 func (l *relay) passOn(from roster.Node, m any, leader string) {
-	if request, ok := m.(*wire.SliceRequest); ok {
-		l.heardDirectly = request
-	}
 	if l.shard != 0 && relayed(m) && leader != "" && leader != l.Name {
 		l.Env.Send(leader, wire.NewRelay(from.Name, leader, m))
 	}
@@ -56,14 +51,6 @@ func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
 	m, err := wrapped.Open()
 	if !known || from.Role != roster.Aggregator || err != nil || !relayed(m) {
 		return
-	}
-	if request, ok := m.(*wire.SliceRequest); ok {
-		if r.term != nil {
-			r.term.flow.NoteOverheard(request.Round)
-		}
-		if r.relay.heardDirectly != nil && propose.Rank(request, r.relay.heardDirectly) == 0 {
-			return
-		}
 	}
 	r.route(from, m)
 }

@@ -62,7 +62,7 @@ func TestARelayGoesOnlyOneHopAndCarriesOnlyItsKinds(t *testing.T) {
 			passed++
 		}
 	}
-	n.Node(from).Env.Send(via, wire.NewRelay("nobody", to, &wire.SliceBuilding{}))
+	n.Node(from).Env.Send(via, wire.NewRelay("nobody", to, &wire.Offer{}))
 	n.Node(from).Env.Send(via, wire.NewRelay(from, to, &wire.Leaves{Released: []uint16{7}}))
 	n.Node(from).Env.Send(via, &wire.Relay{From: from, To: to, Head: []byte("junk")})
 	n.Node(from).Env.Send(via, &wire.Relay{From: from, To: "nobody"})

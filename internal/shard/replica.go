@@ -1,7 +1,7 @@
 // Package shard is one replica of a shard. It only wires the parts together and
 // routes messages to them. The parts have three lifetimes:
 //
-//	the process    the log, the certified rounds, recovery
+//	the process    the log, the certified rounds, recovery, the calendar, health
 //	one loading    ledger, and with it prove, fetch and split
 //	one term       admit, propose and flow, and shard 0's guest
 //
@@ -10,7 +10,6 @@ package shard
 
 import (
 	"fmt"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -22,6 +21,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/archiver"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/shard/propose"
 	"keelstone.example/keelstone/internal/shard/recovery"
 	"keelstone.example/keelstone/internal/shard/split"
 	"keelstone.example/keelstone/internal/store/bucket"
@@ -65,14 +65,15 @@ type Replica struct {
 	archiver *archiver.Archiver
 	outlet   *answer.Outlet
 	relay    *relay
-	traffic  flow.Traffic
+	calendar propose.Calendar
+	gauges   flow.Gauges
+	lead     flow.Lead
 
 	loading
 
-	elected   uint64 // the term in which the log says that we lead; 0 if we do not
-	term      *term  // set once an elected replica has read the whole log
-	leaving   bool   // the process is shutting down, and must not lead again
-	restUntil time.Duration
+	elected uint64 // the term in which the log says that we lead; 0 if we do not
+	term    *term  // set once an elected replica has read the whole log
+	leaving bool   // the process is shutting down, and must not lead again
 }
 
 // Start opens the replica's data and starts to catch up.
@@ -102,6 +103,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
+	loop.Every(env, flow.PulseEvery, r.pulse)
 	return r, nil
 }
 
@@ -112,11 +114,16 @@ func (r *Replica) Handle(from roster.Node, m any) {
 }
 
 func (r *Replica) route(from roster.Node, m any) {
-	taken := r.log.Handle(from, m) || r.term != nil && r.term.handle(from, m)
+	taken := r.log.Handle(from, m) || r.takeHealth(from, m) || r.term != nil && r.term.handle(from, m)
 	if taken {
 		return
 	}
 	switch m := m.(type) {
+	case *wire.Agenda:
+		taken := r.calendar.Take(from, m, r.env.Elapsed())
+		if taken && r.term != nil {
+			r.term.proposer.AgendaCame()
+		}
 	case *wire.Submit:
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:

@@ -144,10 +144,7 @@ func TestSpendsOfADeadShardExpireWithProof(t *testing.T) {
 			spends = append(spends, s)
 		}
 	}
-	n.Hook = func(p *simloop.Packet) {
-		_, request := p.Message.(*wire.SliceRequest)
-		p.Drop = request && strings.HasPrefix(p.To.Name, "aggregator-1-")
-	}
+	n.Hook = leaveOutShard1
 	for _, q := range n.expect(wire.Expired, n.submit(spends...)) {
 		if !accepted(q) || q.answer.Spent || q.answer.AsOf < q.deadline {
 			t.Fatalf("expired with %+v, deadline %d", q.answer, q.deadline)

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -153,24 +152,12 @@ func TestANewReplicaIsReadyOnlyOnceItsInheritanceIsOnDisk(t *testing.T) {
 	}
 }
 
-// slowLoop holds back the next job, if it is asked to.
-type slowLoop struct {
-	loop.Loop
-	by time.Duration
-}
-
-func (l *slowLoop) Go(work, done func()) {
-	by := l.by
-	l.by = 0
-	l.After(by, func() { l.Loop.Go(work, done) })
-}
-
 func TestACededRangeOutlastsTheJobsThatBeganBeforeItsSplit(t *testing.T) {
 	n := newNetwork(t, 1)
 	n.certify(5, 60)
 	n.startSplit()
 	r := n.replica(n.follower(0))
-	r.relay.Loop = &slowLoop{r.relay.Loop, 15 * time.Second}
+	n.slowJobs[n.follower(0)].next = 15 * time.Second
 	l := r.ledger
 	round, read := l.Round(), errors.New("it has not run")
 	l.Run(func() error { return l.Store().Scan(200, 0, round, func([]proof.Leaf) error { return nil }) }, func(err error) { read = err })

@@ -37,7 +37,6 @@ func (r *Replica) announce() {
 		meters.Leader.Set(0)
 	} else {
 		meters.Leader.Set(1)
-		meters.AdmitRate.Set(r.term.flow.Rate(r.env.Elapsed()))
 	}
 	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
 }

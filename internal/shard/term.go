@@ -16,6 +16,8 @@ type term struct {
 	proposer *propose.Proposer
 	guest    Guest // in shard 0
 	guestLog *GuestLog
+
+	othersLate bool // the sequencer last said that most other shards are
 }
 
 func (t *term) handle(from roster.Node, m any) bool {
@@ -31,18 +33,12 @@ func (t *term) tick() {
 		t.guestLog.propose()
 	}
 	t.admitter.Tick()
-	t.proposer.Tick()
-}
-
-func (t *term) applied() {
-	t.admitter.Applied()
-	t.flow.NoteApplied()
 }
 
 func (r *Replica) beginTerm() {
-	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.traffic)}
+	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges)}
 	t.proposer = propose.Start(r.env, propose.Config{
-		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Wake: r.advance, GiveWay: r.giveWay,
+		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Wake: r.advance,
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
@@ -74,26 +70,6 @@ func (r *Replica) endTerm() {
 }
 
 func (r *Replica) strained() bool { return r.cfg.Strained != nil && r.cfg.Strained() }
-
-// eligible reports whether a replica whose tree is loaded should stand for election.
-func (r *Replica) eligible() bool {
-	return !r.leaving && !r.rounds.OutOfRoom() && r.env.Elapsed() >= r.restUntil
-}
-
-func (r *Replica) giveWay() {
-	r.restUntil = r.env.Elapsed() + flow.RestRounds*r.env.Network.RoundLength
-	r.log.Yield()
-}
-
-// Leader reports whether the replica leads its shard.
-func (r *Replica) Leader() bool { return r.elected != 0 }
-
-// Yield passes the lead to another replica, ahead of a clean shutdown.
-func (r *Replica) Yield() {
-	r.leaving = true
-	r.log.SetEligible(false)
-	r.log.Yield()
-}
 
 // logHost is the replica as its log sees it.
 type logHost struct{ r *Replica }

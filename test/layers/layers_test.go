@@ -69,7 +69,7 @@ func importsOf(t *testing.T, file string) (packages []string) {
 }
 
 // forTests reports whether a package only supports tests, as chaintest does.
-func forTests(pkg string) bool { return strings.HasSuffix(pkg, "test") }
+func forTests(pkg string) bool { return strings.HasSuffix(pkg, "test") && path.Base(pkg) != "attest" }
 
 func checkFile(t *testing.T, file string) {
 	folder, line := place(path.Dir(file))

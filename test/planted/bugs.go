@@ -57,12 +57,9 @@ var bugs = []bug{
 	}`),
 	plant("votes-not-verified",
 		"internal/consensus/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
-	plant("slices-not-checked",
-		"internal/certifier/vote.go", `	var lacking lackingSlices
-	leaves := parent`, `	return nil
-	var lacking lackingSlices
-	leaves := parent`,
-		"internal/sequencer/gather.go", ` && !sl.holders().Quorum()`, ` && false`),
+	plant("attestations-not-checked",
+		"internal/certifier/vote.go", `return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)`, `_ = attest.CheckChild; return nil`,
+		"internal/sequencer/offers.go", `return s.epoch.Committee.VerifyVotes(`, `return func([]byte, []proof.Vote) error { return nil }(`),
 	plant("sequencer-forgets-its-log",
 		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
 	plant("owner-signatures-not-checked",
@@ -71,13 +68,13 @@ var bugs = []bug{
 	// Steps. The simulation's leaders forge none, so the verifier's refusals have direct tests.
 	plant("steps-chained-in-the-order-sent",
 		"internal/crypto/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
-	plant("slice-of-several-steps-never-held",
-		"internal/certifier/slices.go", `b.subtrees(); !p.More {`, `b.subtrees(); !p.More && p.Step == 0 {`).in(sim.Calm),
+	plant("later-steps-never-attested",
+		"internal/certifier/check/slices.go", `if c.brief.Attesting {`, `if c.brief.Attesting && step.Step == 0 {`).in(sim.Calm),
 	plant("later-steps-refused",
-		"internal/certifier/slices.go", `leaves, m.Data, m.More)`, `leaves, m.Data, false)`).in(sim.Calm),
-	plant("only-the-last-step-counted",
-		"internal/certifier/slices.go", `	b.inserted += p.leaves()`, `	if !p.More {
-		b.inserted += p.leaves()
+		"internal/certifier/check/slices.go", `leaves, m.Data, true)`, `leaves, m.Data, false)`).in(sim.Calm),
+	plant("only-the-first-step-counted",
+		"internal/certifier/check/slices.go", `	b.added += p.leaves()`, `	if p.Step == 0 {
+		b.added += p.leaves()
 	}`).in(sim.Calm),
 
 	// Claims and marks.
@@ -161,7 +158,8 @@ var bugs = []bug{
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
-		"internal/shard/propose/proposer.go", `if p.flow.FollowerHears(p.ledger.Round()) {`, `if false {`).in(sim.LostSlices),
+		"internal/shard/lead.go", `if why != flow.Stay {`, `if false {`,
+		"internal/shard/lead.go", `if ready && r.lead.TakeOver(`, `if false && r.lead.TakeOver(`).in(sim.LostSlices),
 	plant("rebuilt-without-the-range-it-gave-away",
 		"internal/shard/split/ceded.go", `if s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),
 	plant("nothing-relayed",

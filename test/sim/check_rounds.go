@@ -25,7 +25,7 @@ type rounds struct {
 
 	chain   []proposal
 	blocks  map[proof.Hash]proposal
-	closed  map[ballot.Rank]time.Duration // when shard 0 was first asked for each round
+	closed  map[ballot.Rank]time.Duration // when each round was first said to have closed
 	commits map[attempt][]*ballot.Prepared
 	votes   map[vote]ballot.Seats
 	parts   map[uint64][]sentPart // by round
@@ -68,22 +68,21 @@ func newRounds(r *run, m *model) *rounds {
 func (c *rounds) number() uint64      { return uint64(len(c.chain) - 1) }
 func (c *rounds) latest() chain.Block { return c.chain[c.number()].Block }
 
-func (c *rounds) closing(m *wire.SliceRequest) {
-	if key := (ballot.Rank{Ballot: m.Ballot, Round: m.Round}); c.closed[key] == 0 {
+func (c *rounds) closing(m *wire.Agenda) {
+	if key := (ballot.Rank{Ballot: m.Ballot, Round: m.Round()}); m.Closed && c.closed[key] == 0 {
 		c.closed[key] = c.run.Elapsed()
 	}
 }
 
-// proposed takes a header from a sequencer, which is nil if it is a rogue.
-func (c *rounds) proposed(by *life, in proof.Ballot, b chain.Block) {
+// proposed takes a header from a sequencer.
+func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	hash := b.Header.Hash()
 	if _, seen := c.blocks[hash]; seen {
 		return
 	}
 	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
-		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime &&
-			(by == nil || !by.shortOfHolders(offered{span.Shard, b.Header.Round}, p.closed))
+		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
 	}
 	c.blocks[hash] = p
 }
@@ -107,7 +106,7 @@ func (c *rounds) lied(message any) {
 	switch m := message.(type) {
 	case *ballot.Prepare:
 		if m.Proposal.Block.Check() == nil {
-			c.proposed(nil, m.Open.Ballot, m.Proposal.Block)
+			c.proposed(m.Open.Ballot, m.Proposal.Block)
 		}
 	case *ballot.Commit:
 		if linked(m.Prepared.Blocks()) {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -9,40 +10,80 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// holdLimit is how long the certifiers of a calm run may take over a finished slice.
-const holdLimit = time.Second
+// offerLimit is how long a calm run may take from a step's last part to its offer.
+const offerLimit = 250 * time.Millisecond
 
-// offers follows each slice of a calm run to the certifiers. One that they never
-// hold breaks no promise, as it is built again in one step for the next ballot
-// or round, so no other check would miss it.
-type offers struct {
-	vouched map[ballot.SliceHeld]ballot.Seats // with no name, which a leader does not give
-	newest  proof.Ballot                      // that a slice has been asked for in
+// shardRound names a shard's slices for one round.
+type shardRound struct {
+	shard uint16
+	round uint64
 }
 
-func (o *offers) asked(m *wire.SliceRequest) {
-	if m.Ballot.Compare(o.newest) > 0 {
-		o.newest = m.Ballot
+// offers follows each step of a calm run to the sequencer. One that never gets
+// there breaks no promise, as its spends go in a later round, so no other check
+// would miss it.
+type offers struct {
+	sent    map[wire.StepID]uint64 // the leaves of each slice so far, by its first step
+	offered map[shardRound]uint64  // the most leaves
+	newest  wire.Agenda
+}
+
+func (o *offers) agenda(m *wire.Agenda) {
+	if m.Compare(&o.newest) > 0 {
+		o.newest = *m
 	}
 }
 
-func (o *offers) held(seat int, m ballot.SliceHeld) {
-	m.Name = proof.Hash{}
-	o.vouched[m] |= 1 << seat
+func (o *offers) offer(shard uint16, m *wire.Offer) {
+	key := shardRound{shard, m.Round}
+	o.offered[key] = max(o.offered[key], m.Added)
 }
 
-// checkOffer requires five certifiers to hold a slice, unless a new ballot ends the need.
-func (r *run) checkOffer(from *machine, m *wire.SliceReady) {
-	if r.plan.mode != calm || m.Inserted == 0 {
+// checkStep requires a step to be offered, unless its round or its ballot ends first.
+func (r *run) checkStep(from *machine, to string, m *wire.SlicePart) {
+	o, slice := &r.offers, m.StepID
+	if r.plan.mode != calm || to != r.certifiers()[0].Name {
 		return
 	}
-	r.After(holdLimit, func() {
-		seats := r.offers.vouched[ballot.SliceHeld{Shard: from.id.Shard, Round: m.Round, Inserted: m.Inserted}]
-		switch holders := bits.OnesCount8(uint8(seats)); {
-		case holders >= quorum:
-			r.saw("calm-slices-held")
-		case r.offers.newest == m.Ballot:
-			r.failf("slice-not-held", "with no fault, %d certifiers hold the slice that %s offered for round %d", holders, from, m.Round)
+	slice.Step = 0
+	o.sent[slice] += uint64(len(m.Refs) / wire.RefSize)
+	if m.PartLast != m.Last {
+		return
+	}
+	leaves, in := o.sent[slice], o.newest.Ballot
+	r.After(offerLimit, func() {
+		switch {
+		case o.offered[shardRound{from.id.Shard, m.Round}] >= leaves:
+			r.saw("calm-steps-offered")
+		case o.newest.Ballot == in && o.newest.Round() <= m.Round && r.leader(from.id.Shard) == from:
+			r.failf("step-not-offered", "with no fault, %s has not offered step %d of round %d", from, m.Step, m.Round)
 		}
 	})
 }
+
+// attesters is the seats whose attestations of each step have reached a leader.
+type attesters map[wire.StepID]ballot.Seats
+
+// note counts any but one that is plainly garbled.
+func (a attesters) note(seat int, m *wire.Attestation) {
+	if m.Signature != (proof.Signature{}) {
+		a[m.StepID] |= 1 << seat
+	}
+}
+
+// noteQuery excuses a shard that does all it can while the committee fails it:
+// every certifier in working order has attested its step, fewer than five have
+// in all, and a liar is among those that have not. That takes three faulty
+// certifiers. If none lies, the sequencer can see that it has no quorum.
+func (r *run) noteQuery(from *life, step wire.StepID) {
+	seats := from.attesters[step]
+	owes := func(m *machine) bool { return !seats.Has(m.id.Index) }
+	lazy := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.sound() && owes(m) })
+	withheld := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.lie != honest && owes(m) })
+	if !lazy && withheld && bits.OnesCount8(uint8(seats)) < quorum {
+		r.logOf(from.m.id.Shard).downAt = r.Elapsed()
+	}
+}
+
+// sound reports whether a certifier is honest, running, and under no fault.
+func (m *machine) sound() bool { return m.lie == honest && m.Up() && m.troubles == 0 }

@@ -62,7 +62,7 @@ func (r *run) reorderMessages() {
 // steps are the messages that mark a step of some protocol.
 var steps = []any{
 	&ballot.Open{}, &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.CommitVote{},
-	&ballot.SliceHeld{}, &wire.Certified{}, &wire.SliceRequest{}, &wire.SliceReady{}, &wire.SlicePart{}, &wire.Ahead{},
+	&wire.Attestation{}, &wire.Certified{}, &wire.Agenda{}, &wire.Offer{}, &wire.SlicePart{}, &wire.Ahead{},
 	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.SplitProgress{},
 	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &shardlog.Append{},
 }
@@ -210,8 +210,8 @@ func (r *run) tamperWithSlices() {
 			if lie := *m; how == 1 && len(m.Refs) > 0 {
 				lie.Data, p.Message = flip(m.Data), &lie
 			}
-		case *wire.SliceReady:
-			if lie := *m; how == 2 && m.Inserted > 0 {
+		case *wire.Offer:
+			if lie := *m; how == 2 && m.Added > 0 {
 				lie.Roots = slices.Repeat([]proof.Hash{proof.BucketHash(nil, proof.Hash{})}, len(m.Roots))
 				p.Message = rewrap(p.Message, &lie)
 			}

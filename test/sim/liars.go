@@ -117,8 +117,8 @@ func (l *life) assent(message any) any {
 			vote.Signatures = append(vote.Signatures, sign(statement))
 		}
 		return vote
-	case *ballot.SliceQuery:
-		return &ballot.SliceHeld{Shard: m.Shard, Round: m.Round, Name: m.Name}
+	case *wire.StepQuery:
+		return &wire.Attestation{StepID: m.StepID} // it has checked nothing, so it knows no fact to sign
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce}
 	case *wire.LatestRequest:
@@ -172,8 +172,7 @@ func (l *life) garble(answer any) any {
 	case *ballot.Promised:
 		return oneOf[any](rng, refuse(m.Reply, 0), &ballot.Promised{Reply: m.Reply, Lock: &ballot.Prepared{Ballot: proof.Ballot{Term: 1}}})
 	case *ballot.PrepareVote:
-		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.PrepareVote{Reply: m.Reply, Round: m.Round},
-			&ballot.Lacking{Reply: m.Reply, Round: m.Round, Shards: []uint16{r.anyShard()}})
+		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.PrepareVote{Reply: m.Reply, Round: m.Round})
 	case *ballot.CommitVote:
 		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.CommitVote{Reply: m.Reply, Round: m.Round, Signatures: make([]proof.Signature, rng.IntN(4))})
 	case *certifier.Knowledge:

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/internal/shard"
@@ -44,8 +44,6 @@ type machine struct {
 	badSyncs int
 	fuse     *fuse
 
-	unsoundAt time.Duration // when a certifier was last seen not sound
-
 	backups []*disk.Mem
 	loss    *loss // until it has made up for what its disk lost
 	rotten  bool  // it may hold damage that nothing has read yet
@@ -59,14 +57,14 @@ type machine struct {
 // world, and shows the checks all that goes in and out.
 type life struct {
 	loop.Loop
-	m       *machine
-	node    loop.Handler
-	status  wire.Status
-	floor   uint64                   // a round that every honest certifier knew when it started
-	owed    map[uint64]time.Duration // when it accepted each tag that it has not answered
-	holders holders
-	started bool
-	badSync bool // one has failed
+	m         *machine
+	node      loop.Handler
+	status    wire.Status
+	floor     uint64                   // a round that every honest certifier knew when it started
+	owed      map[uint64]time.Duration // when it accepted each tag that it has not answered
+	attesters attesters
+	started   bool
+	badSync   bool // one has failed
 
 	firstMark firstMark
 }
@@ -85,7 +83,7 @@ func (m *machine) certifies() bool { return m.id.Role == roster.Certifier }
 func (m *machine) ready() bool { return m.Up() && m.life.status.Ready }
 
 func (m *machine) boot(env loop.Env) (loop.Handler, error) {
-	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, holders: holders{}}
+	l := &life{Loop: env.Loop, m: m, owed: map[uint64]time.Duration{}, attesters: attesters{}}
 	m.life, env.Loop, env.Log = l, l, slog.New(damageWatch{env.Log.Handler(), m})
 	m.Disk.SetHook(m.onDisk)
 	m.Disk.SetFull(m.full > 0)
@@ -93,7 +91,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	p := &m.run.plan
 	var err error
 	if m.certifies() {
-		l.node, err = certifier.Start(env, certifier.Config{Workers: 2})
+		l.node, err = certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}})
 	} else {
 		var replica *shard.Replica
 		replica, err = shard.Start(env, shard.Config{
@@ -125,8 +123,8 @@ func (l *life) Handle(from roster.Node, message any) {
 	switch m := message.(type) {
 	case *wire.Submit:
 		l.m.run.spends.delivered(m)
-	case *ballot.SliceHeld:
-		l.holders.note(from.Index, m)
+	case *wire.Attestation:
+		l.attesters.note(from.Index, m)
 	case *fence.Noted:
 		l.firstMark.heard(from.Index, m)
 	}

@@ -22,22 +22,21 @@ func (r *run) observe(from *life, to string, message any) {
 	case *wire.Status:
 		r.onStatus(from, *message)
 	case *ballot.Prepare:
-		r.rounds.proposed(from, message.Open.Ballot, message.Proposal.Block)
-	case *wire.SliceReady:
-		r.checkOffer(m, message)
-	case *ballot.SliceHeld:
-		r.offers.held(m.id.Index, *message)
-	case *wire.SliceRequest:
-		r.offers.asked(message)
-		if to == m.Name { // other shards may be asked rounds ahead
-			r.rounds.closing(message)
-		}
+		r.rounds.proposed(message.Open.Ballot, message.Proposal.Block)
+	case *wire.Offer:
+		r.offers.offer(m.id.Shard, message)
+	case *wire.Agenda:
+		r.offers.agenda(message)
+		r.rounds.closing(message)
+	case *wire.StepQuery:
+		r.noteQuery(from, message.StepID)
 	case *ballot.Commit:
 		r.rounds.committing(message)
 	case *ballot.CommitVote:
 		r.rounds.voted(m, message)
 	case *wire.SlicePart:
 		r.rounds.notePart(m, message)
+		r.checkStep(m, to, message)
 	case *wire.Certified:
 		r.rounds.shown(m, message.Round.Checkpoint())
 	case *wire.Latest:
@@ -97,11 +96,6 @@ const settleTime = 3 * time.Second
 // noteHealth records when each shard last had an excuse for missing rounds: a
 // fault of the whole network, or no majority of its replicas in working order.
 func (r *run) noteHealth() {
-	for _, m := range r.certifiers() {
-		if !m.sound() {
-			m.unsoundAt = r.Elapsed()
-		}
-	}
 	for _, shard := range r.Roster.Shards() {
 		replicas, working := r.replicas(shard), 0
 		for _, m := range replicas {

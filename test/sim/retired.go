@@ -45,7 +45,7 @@ func (p *replayer) forgeAsReplica(old retiredKey) {
 		return
 	}
 	epoch := ballot.CurrentEpoch(r.Network, r.rounds.verifier.Handovers())
-	open := ballot.SignOpen(epoch, proof.Ballot{Term: term, Attempt: farFrom(p.rng, r.offers.newest.Attempt)}, claim, old.key)
+	open := ballot.SignOpen(epoch, proof.Ballot{Term: term, Attempt: farFrom(p.rng, r.offers.newest.Ballot.Attempt)}, claim, old.key)
 	prepared := p.loot.seen.recall(reflect.ValueOf(ballot.Prepared{}), newest).Interface().(ballot.Prepared)
 	p.loot.forged.note(p.rng, reflect.ValueOf(ballot.SignCommit(epoch, open, prepared, old.key)))
 }

@@ -65,7 +65,7 @@ func (g *rogue) act() {
 		p.Block = parent.Child(parent.Header.Time+1+r.Rand().Int64N(20), parent.Cut, parent.Roots, parent.Header.Leaves, nil)
 	}
 	b.bids = append(b.bids, &bid{p.Block, ballot.NewTally(g.epoch, g.epoch.PrepareStatement(b.open.Ballot, p.Block.Header))})
-	r.rounds.proposed(nil, b.open.Ballot, p.Block)
+	r.rounds.proposed(b.open.Ballot, p.Block)
 	g.send(&ballot.Prepare{Open: b.open, Proposal: p})
 }
 

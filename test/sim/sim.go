@@ -26,7 +26,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
-	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 // maxEvents stops a run whose nodes spin without letting time pass.
@@ -71,7 +71,7 @@ type run struct {
 // fault, and with messages set, every message sent too.
 func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
-	r.offers.vouched = map[ballot.SliceHeld]ballot.Seats{}
+	r.offers = offers{sent: map[wire.StepID]uint64{}, offered: map[shardRound]uint64{}}
 	r.loot = loot{seen: hearsay{}, forged: hearsay{}}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
@@ -44,21 +45,22 @@ type Slice struct {
 	Parts  []*wire.SlicePart // in order of step, then of range
 	Roots  []proof.Hash      // of subtrees First to Last
 	Leaves []proof.Leaf      // inserted
+	Facts  []attest.Fact     // what each step brings it to, with no Shard
 }
 
 // Build returns the slice that adds entries to a tree of old leaves in one step.
 // label gives the Round, Build, First and Last of its parts. It panics on any error.
-func Build(shape proof.Shape, label wire.SlicePart, old []proof.Leaf, entries ...*wire.Ahead) Slice {
+func Build(shape proof.Shape, label wire.StepID, old []proof.Leaf, entries ...*wire.Ahead) Slice {
 	return BuildSteps(shape, label, old, entries)
 }
 
 // BuildSteps is Build with a list of entries for each step.
-func BuildSteps(shape proof.Shape, label wire.SlicePart, old []proof.Leaf, steps ...[]*wire.Ahead) (s Slice) {
-	t := load(shape, label, old)
+func BuildSteps(shape proof.Shape, label wire.StepID, old []proof.Leaf, steps ...[]*wire.Ahead) (s Slice) {
+	t, before := load(shape, label, old)
 	defer t.Close()
 	var overlay *tree.Overlay
 	for i, entries := range steps {
-		label.Step, label.More = uint8(i), i < len(steps)-1
+		label.Step = uint8(i)
 		leaves, parts := Leaves(label.Round, entries...), newCollector(label, entries)
 		var err error
 		if i == 0 {
@@ -68,12 +70,15 @@ func BuildSteps(shape proof.Shape, label wire.SlicePart, old []proof.Leaf, steps
 		}
 		must(err)
 		slices.SortFunc(parts.parts, func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
-		s.Parts = append(s.Parts, parts.parts...)
+		s.Parts, s.Leaves, s.Roots = append(s.Parts, parts.parts...), overlay.Leaves(), nil
+		for i := int(label.First); i <= int(label.Last); i++ {
+			s.Roots = append(s.Roots, overlay.Root(uint8(i)))
+		}
+		s.Facts = append(s.Facts, attest.Fact{
+			Round: label.Round, First: label.First, Last: label.Last,
+			Before: attest.Digest(before), After: attest.Digest(s.Roots), Added: uint64(len(s.Leaves)),
+		})
 	}
-	for i := int(label.First); i <= int(label.Last); i++ {
-		s.Roots = append(s.Roots, overlay.Root(uint8(i)))
-	}
-	s.Leaves = overlay.Leaves()
 	return s
 }
 
@@ -82,8 +87,8 @@ func (s Slice) Step(step uint8) []*wire.SlicePart {
 	return slices.DeleteFunc(slices.Clone(s.Parts), func(p *wire.SlicePart) bool { return p.Step != step })
 }
 
-// load returns the tree that label's round is built on.
-func load(shape proof.Shape, label wire.SlicePart, old []proof.Leaf) *tree.Tree {
+// load returns the tree that label's round is built on, and the roots of its range.
+func load(shape proof.Shape, label wire.StepID, old []proof.Leaf) (*tree.Tree, []proof.Hash) {
 	store := new(treetest.Store)
 	store.Add(old...)
 	t, roots := tree.New(shape, store), *proof.EmptyRoots()
@@ -93,7 +98,7 @@ func load(shape proof.Shape, label wire.SlicePart, old []proof.Leaf) *tree.Tree 
 		roots[i] = root
 	}
 	t.Start(label.Round-1, label.First, label.Last, &roots)
-	return t
+	return t, roots[label.First : int(label.Last)+1]
 }
 
 // collector turns what the tree emits for one step into messages.
@@ -105,8 +110,8 @@ type collector struct {
 	parts []*wire.SlicePart
 }
 
-func newCollector(label wire.SlicePart, entries []*wire.Ahead) *collector {
-	c := &collector{label: label}
+func newCollector(label wire.StepID, entries []*wire.Ahead) *collector {
+	c := &collector{label: wire.SlicePart{StepID: label}}
 	for _, e := range entries {
 		c.label.Base = entries[0].Index
 		for slot := range len(e.Data) / proof.SpendSize {

@@ -38,27 +38,31 @@ var messages = []listing{
 	{17, "wire.Answers", Data, from{aggregator}},
 	{18, "wire.Status", Control, from{aggregator, certifier, gateway}},
 
-	// Building a round: the sequencer closes it, and the leaders show their slices to the certifiers.
+	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},
-	{2, "wire.SliceRequest", Control, from{aggregator}},
-	{19, "wire.SliceBuilding", Control, from{aggregator}},
-	{3, "wire.SliceReady", Control, from{aggregator}},
 	{4, "wire.SlicePart", Burst, from{aggregator}},
+	{100, "wire.Attestation", Control, from{certifier}},
+	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier}},
-	{35, "wire.StepDone", Control, from{certifier}},
+
+	// The sequencer makes rounds of them.
+	{102, "wire.Agenda", Control, from{aggregator}},
+	{103, "wire.Offer", Control, from{aggregator}},
+
+	// Replicas measure their health, and compare it.
 	{36, "wire.Echo", Control, from{aggregator, certifier}},
+	{104, "wire.Pulse", Control, from{aggregator}},
+	{105, "wire.PulseAnswer", Control, from{aggregator}},
+	{106, "wire.Health", Control, from{aggregator}},
 
 	// Certifying a round.
 	{40, "ballot.Open", Control, from{aggregator}},
 	{41, "ballot.Prepare", Control, from{aggregator}},
 	{42, "ballot.Commit", Control, from{aggregator}},
-	{43, "ballot.SliceQuery", Control, from{aggregator}},
 	{44, "ballot.Promised", Control, from{certifier}},
 	{45, "ballot.PrepareVote", Control, from{certifier}},
 	{46, "ballot.CommitVote", Control, from{certifier}},
 	{47, "ballot.Refusal", Control, from{certifier}},
-	{48, "ballot.Lacking", Control, from{certifier}},
-	{49, "ballot.SliceHeld", Control, from{certifier}},
 
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator}},

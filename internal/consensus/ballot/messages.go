@@ -16,13 +16,10 @@ func init() {
 	wire.Register[Open]()
 	wire.Register[Prepare]()
 	wire.Register[Commit]()
-	wire.Register[SliceQuery]()
 	wire.Register[Promised]()
 	wire.Register[PrepareVote]()
 	wire.Register[CommitVote]()
 	wire.Register[Refusal]()
-	wire.Register[Lacking]()
-	wire.Register[SliceHeld]()
 }
 
 // Open starts a ballot. It is signed so that certifiers can show it to others
@@ -88,7 +85,7 @@ func (o *Open) checkForm(e Epoch) error {
 	return nil
 }
 
-// Prepare asks for a PrepareVote. The other answers are Lacking and Refusal.
+// Prepare asks for a PrepareVote. The other answer is Refusal.
 type Prepare struct {
 	Open     Open
 	Proposal Proposal
@@ -98,24 +95,6 @@ type Prepare struct {
 type Commit struct {
 	Open     Open
 	Prepared Prepared
-}
-
-// SliceQuery asks for a SliceHeld that is overdue. A certifier that does not
-// hold the slice asks Leader for it.
-type SliceQuery struct {
-	Open   Open
-	Shard  uint16
-	Round  uint64
-	Name   proof.Hash
-	Leader string
-}
-
-// SliceHeld tells the sequencer that a certifier has checked all of a slice.
-type SliceHeld struct {
-	Shard    uint16
-	Round    uint64
-	Name     proof.Hash
-	Inserted uint64
 }
 
 // MaxClockLead is how far ahead of a certifier's clock a header may be dated,
@@ -152,13 +131,6 @@ type CommitVote struct {
 	Reply
 	Round      uint64
 	Signatures []proof.Signature
-}
-
-// Lacking says which shards' slices a held Prepare is waiting for.
-type Lacking struct {
-	Reply
-	Round  uint64
-	Shards []uint16
 }
 
 // MaxReason bounds Refusal.Reason.

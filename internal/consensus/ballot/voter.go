@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -82,12 +83,14 @@ type Proposal struct {
 	// Parent is set unless Block is Base's, or its child.
 	Parent *chain.Block
 	Block  chain.Block
+	// Evidence accounts for Block's changes, unless Block is Base's.
+	Evidence []attest.Evidence
 	// Next is set if Block ends the epoch.
 	Next *proof.Committee
 }
 
 // Judge decides on what the protocol cannot see in a well-formed child: its
-// slices, its time and the committee that it names.
+// evidence, its time and the committee that it names.
 type Judge func(parent chain.Block, p *Proposal) error
 
 // Prepare votes for a header in ballot b. An error from judge is returned as it is.

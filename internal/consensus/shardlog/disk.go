@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	stallAfter = 2 * time.Second        // a sync or a mark that takes this long has stalled
+	stallAfter = 2 * time.Second        // a sync that takes this long has stalled
 	retryFull  = 250 * time.Millisecond // between tries at a full disk
 	checkFree  = time.Second
 	shortBytes = 2 << 30   // with less free, no tail is kept for peers
@@ -26,17 +26,17 @@ const (
 
 // diskState is the log's dealings with its files.
 type diskState struct {
-	held      []heldAnswer
-	stuck     int           // ticks for which a sync has been awaited
-	slowUntil time.Duration // a stalled sync counts against the disk until then
-	flushAt   time.Duration // when a write may next be tried
-	tidyAt    time.Duration
-	checkAt   time.Duration
-	checking  bool
-	full      bool // a write failed for lack of space, and none has worked since
-	short     bool
-	scarce    bool
-	lastSyncs uint64
+	held                 []heldAnswer
+	stuck                int           // ticks for which a sync has been awaited
+	lastSync, syncBefore time.Duration // how long they took
+	flushAt              time.Duration // when a write may next be tried
+	tidyAt               time.Duration
+	checkAt              time.Duration
+	checking             bool
+	full                 bool // a write failed for lack of space, and none has worked since
+	short                bool
+	scarce               bool
+	lastSyncs            uint64
 }
 
 // heldAnswer is a Raft message that promises the first so many changes to the log are durable.
@@ -86,7 +86,8 @@ func (l *Log) startJobs() {
 	d, now := &l.disk, l.env.Elapsed()
 	if now >= d.flushAt {
 		l.run(l.wal.Flush(), &d.flushAt, func() {
-			syncSeconds.Observe((l.env.Elapsed() - now).Seconds())
+			d.lastSync, d.syncBefore = l.env.Elapsed()-now, d.lastSync
+			syncSeconds.Observe(d.lastSync.Seconds())
 			d.full = d.full && l.wal.Backlog() > 0
 		})
 	}
@@ -129,18 +130,13 @@ func (l *Log) noRoom(err error, blocking bool) {
 	l.trim()
 }
 
-func (l *Log) diskStalled() bool { return l.disk.full || l.disk.syncStalled() }
-
-func (d *diskState) syncStalled() bool { return time.Duration(d.stuck)*tick > stallAfter }
+func (l *Log) diskStalled() bool { return l.disk.full || time.Duration(l.disk.stuck)*tick > stallAfter }
 
 func (l *Log) tickDisk() {
 	d, now := &l.disk, l.env.Elapsed()
 	d.stuck++
 	if synced := l.wal.Synced(); synced != d.lastSyncs || synced == l.wal.Changes() {
 		d.lastSyncs, d.stuck = synced, 0
-	}
-	if d.syncStalled() {
-		d.slowUntil = now + 2*stallAfter // long enough for the next to stall too
 	}
 	if d.checking || now < d.checkAt {
 		return

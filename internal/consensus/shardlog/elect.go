@@ -25,13 +25,15 @@ const (
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
 	patience     = 2 * time.Second         // with rivals that never finish
-	reliefWait   = 400 * time.Millisecond  // for a leader's next note and heartbeat
+	reluctance   = 500 * time.Millisecond  // that a poor candidate leaves to better ones
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
 // election is a replica's state while it does not lead.
 type election struct {
 	eligible   bool
+	reluctant  bool
+	leaderless time.Duration // when the last leader was lost
 	silence    int           // ticks since the leader was heard
 	leaderMark uint64        // the mark that it last gave
 	notBefore  time.Duration // of the next campaign
@@ -42,15 +44,13 @@ type election struct {
 	campaign   *campaign
 }
 
-// A campaign has three stages. It sounds out the peers by pre-vote or, when the
-// leader invited it, the certifiers by ping. Then it claims a term. Only with
+// A campaign has three stages. It sounds out the peers by pre-vote or, when it
+// takes over from a live leader, the certifiers by ping. Then it claims a term. Only with
 // five grants does Raft enter that term and ask for votes. Neither terms nor
 // claims therefore climb while a replica is cut off.
 type campaign struct {
 	deadline  time.Duration
-	ping      uint64           // the nonce of its pings, if it was invited
-	relief    bool             // invited because the leader cannot reach the certifiers
-	pingAt    time.Duration    // of a relief's second pings
+	ping      uint64           // the nonce of its pings, if it takes over
 	answered  uint8            // a bit for each peer or seat that is for it
 	candidacy *fence.Candidacy // from the second stage
 	contested bool             // a certifier has granted the term to a rival
@@ -65,7 +65,7 @@ func (e *election) won(term uint64) bool {
 // rank orders the replicas by preference, differently in each shard so that leaders spread.
 func (l *Log) rank(replica int) int {
 	n := len(l.names)
-	return (replica + n - int(l.config.Shard)%n) % n
+	return (replica + n - l.Preferred()) % n
 }
 
 func (l *Log) stagger() time.Duration { return time.Duration(l.rank(l.self)) * rankStagger }
@@ -88,10 +88,6 @@ func (l *Log) fit() bool {
 	return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
 }
 
-// sound is fit, with no sync stalled lately. A slow disk is no bar to leading,
-// as all may be slow, but its replica gives way to one that is sound.
-func (l *Log) sound() bool { return l.fit() && l.env.Elapsed() >= l.disk.slowUntil }
-
 // campaignAfter ends any campaign, and sets the time of the next.
 func (l *Log) campaignAfter(wait time.Duration) {
 	e := &l.election
@@ -111,7 +107,8 @@ func (l *Log) campaignAfter(wait time.Duration) {
 
 func (l *Log) maybeCampaign() {
 	e, now := &l.election, l.env.Elapsed()
-	if e.campaign == nil && l.leader == nobody && now >= e.notBefore && l.fit() {
+	holdsBack := e.reluctant && now < e.leaderless+reluctance
+	if e.campaign == nil && l.leader == nobody && now >= e.notBefore && !holdsBack && l.fit() {
 		e.campaign = &campaign{deadline: now + pollTime}
 		l.canvass()
 		l.support(l.self, len(l.names)/2+1)
@@ -145,7 +142,7 @@ func (l *Log) canvass() {
 		return
 	case c.candidacy != nil:
 		c.candidacy.Ask()
-	case c.ping != 0 && l.env.Elapsed() >= c.pingAt:
+	case c.ping != 0:
 		loop.Broadcast(l.env, l.env.Roster().Certifiers(), &fence.Ping{Nonce: c.ping})
 	}
 	if l.leader == nobody {
@@ -186,16 +183,8 @@ func (l *Log) support(who, enough int) {
 }
 
 func (l *Log) onPong(seat int, nonce uint64) {
-	switch c := l.election.campaign; {
-	case c == nil || c.ping == 0 || c.ping != nonce:
-	case !c.relief || c.pingAt != 0:
+	if c := l.election.campaign; c != nil && c.ping != 0 && c.ping == nonce {
 		l.support(seat, proof.Quorum)
-	default:
-		// The certifiers may only just be back, so the leader gets time to hear from them too.
-		if c.answered |= 1 << seat; bits.OnesCount8(c.answered) == proof.Quorum {
-			c.answered, c.ping, c.pingAt = 0, c.ping+2, l.env.Elapsed()+reliefWait
-			c.deadline = c.pingAt + pollTime
-		}
 	}
 }
 

@@ -146,12 +146,7 @@ func TestYieldingLosesNoProposal(t *testing.T) {
 
 func TestALeaderThatCannotWorkIsRelieved(t *testing.T) {
 	for name, fault := range map[string]func(*shard, *replica){
-		"ineligible": func(_ *shard, a *replica) { a.log.SetEligible(false) },
-		"cut off from the certifiers": func(s *shard, a *replica) {
-			for _, n := range s.certifiers[:3] {
-				s.Cut(a.Name, n.Name)
-			}
-		},
+		"ineligible":             func(_ *shard, a *replica) { a.log.SetEligible(false) },
 		"every sync takes 2.5 s": func(_ *shard, a *replica) { a.jobDelay = 2500 * time.Millisecond },
 		"deaf to its followers": func(s *shard, a *replica) {
 			s.Cut(s.replicas[1].Name, a.Name)

@@ -52,6 +52,7 @@ func (l *Log) disconnected(peer int) {
 func (l *Log) loseLeader(why string) {
 	l.env.Log.Info("lost the shard's leader", "leader", l.Leader(), "why", why)
 	l.forgetLeader()
+	l.election.leaderless = l.env.Elapsed()
 	if e := &l.election; e.campaign == nil {
 		l.campaignAfter(max(l.stagger(), e.notBefore-l.env.Elapsed()))
 	}
@@ -111,10 +112,23 @@ func (l *Log) onVote(peer int, s *Signal, m *pb.Message) {
 	l.deliver(m)
 }
 
-// onInvitation starts a campaign at the leader's request.
-func (l *Log) onInvitation(peer int, term uint64, relief bool) {
-	if e := &l.election; peer == l.leader && term == l.wal.Term() && e.campaign == nil && l.fit() {
-		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1, relief: relief}
+// Challenge takes the lead from a live leader, unless a replica of better rank
+// does so first. If this log is short of the marks its campaign fails, but its
+// claim has deposed the leader.
+func (l *Log) Challenge() {
+	term := l.wal.Term()
+	l.env.After(l.stagger(), func() {
+		if !l.closed && l.wal.Term() == term {
+			l.takeOver()
+			l.settle()
+		}
+	})
+}
+
+// takeOver starts a campaign although there is a leader.
+func (l *Log) takeOver() {
+	if e := &l.election; l.leading == nil && e.campaign == nil && l.fit() {
+		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1}
 		l.canvass()
 	}
 }

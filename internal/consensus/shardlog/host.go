@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"math"
+	"time"
 
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
@@ -105,8 +106,22 @@ func (l *Log) SetEligible(eligible bool) {
 		return
 	}
 	if l.election.eligible = eligible; eligible {
+		l.election.leaderless = l.env.Elapsed()
 		l.campaignAfter(l.firstWait())
 	}
+}
+
+// SetReluctant says whether the host would lead badly just now. It then stands
+// for election only once the others have had time to.
+func (l *Log) SetReluctant(reluctant bool) { l.election.reluctant = reluctant }
+
+// Preferred is the replica that leads when all are well, so that leaders are spread over the machines.
+func (l *Log) Preferred() int { return int(l.config.Shard) % len(l.names) }
+
+// SyncTime is how long this replica's disk takes over a sync. One slow sync that has ended is ignored.
+func (l *Log) SyncTime() time.Duration {
+	d := &l.disk
+	return max(min(d.lastSync, d.syncBefore), time.Duration(d.stuck)*tick)
 }
 
 // Leader is the name of the replica that is believed to lead, or "".
@@ -141,16 +156,14 @@ func (l *Log) CaughtUp() bool {
 // maxLag is how far a follower may trail the mark in a heartbeat, which overtakes appends.
 const maxLag = 64
 
-// Trouble returns why new spends should be refused, or nil: ErrLost,
-// ErrDiskShort or ErrStalled. It clears by itself when the cause goes.
+// Trouble returns why new spends should be refused, or nil: ErrLost or
+// ErrDiskShort. It clears by itself when the cause goes.
 func (l *Log) Trouble() error {
 	switch {
 	case l.repair.lost:
 		return ErrLost
 	case l.disk.full || l.disk.scarce:
 		return ErrDiskShort
-	case l.leading != nil && len(l.leading.proposed) > 0 && l.env.Elapsed()-l.leading.proposed[0].at > stallAfter:
-		return ErrStalled
 	}
 	return nil
 }

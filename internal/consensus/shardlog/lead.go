@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	yieldTime   = time.Second            // for which yielding holds up proposals
-	drainTime   = 200 * time.Millisecond // of which this much may go on waiting for the last mark
-	fitTime     = 500 * time.Millisecond // for which a follower's word that it could lead counts
-	reliefTicks = 20                     // of struggling, before each attempt of a leader to be replaced
+	yieldTime  = time.Second            // for which yielding holds up proposals
+	drainTime  = 50 * time.Millisecond  // of which this much may go on waiting for the last mark
+	fitTime    = 500 * time.Millisecond // for which a follower's word that it could lead counts
+	unfitTicks = 20                     // between the tries of a leader that is unfit to be replaced
 )
 
 // leadState lasts for one term that this replica leads.
@@ -27,10 +27,9 @@ type leadState struct {
 
 	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
 
-	yieldEnd    time.Duration
-	struggling  int // ticks
 	unwitnessed int // ticks
-	invited     int // the follower last asked to take over
+	yieldEnd    time.Duration
+	candidates  []int // the followers that it yields to; nil for any
 }
 
 type follower struct {
@@ -48,8 +47,7 @@ func (l *Log) startLeading() {
 		panic("shardlog: Raft leads a term that was not granted")
 	}
 	l.leading = &leadState{
-		marker:  fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
-		invited: l.self,
+		marker: fence.NewMarker(l.env, l.election.campaign.mandate.Claim),
 	}
 	l.election.campaign, l.election.leaderMark = nil, 0
 }
@@ -64,6 +62,7 @@ func (l *Log) stopLeading() {
 func (l *Log) stepDown(why string) {
 	l.env.Log.Info("no longer leading the shard", "term", l.Claim().Term, "why", why)
 	l.rebuild()
+	l.election.leaderless = l.env.Elapsed()
 	l.campaignAfter(l.jittered(asideTime))
 }
 
@@ -89,7 +88,9 @@ func (l *Log) tickLeader() {
 	if l.leading != s {
 		return
 	}
-	l.seekRelief()
+	if !l.fit() && s.ticks%unfitTicks == 0 {
+		l.Yield()
+	}
 	l.continueYield()
 }
 
@@ -157,64 +158,53 @@ func (l *Log) forgetProgress(peer int) {
 	l.drain()
 }
 
-// Yield asks the best follower to take over, if one could. Proposals are
-// refused for a second, by when Following has normally been called.
-func (l *Log) Yield() {
-	if l.leading == nil || l.yielding() || l.successor() == nobody {
+// Yield asks a follower to take over, if one could: one of candidates, or any if
+// there are none. Proposals are refused for a second, by when Following has
+// normally been called.
+func (l *Log) Yield(candidates ...int) {
+	if l.leading == nil || l.yielding() {
 		return
 	}
-	l.leading.yieldEnd = l.env.Elapsed() + yieldTime
-	l.continueYield()
+	l.leading.candidates = candidates
+	if l.successor() != nobody {
+		l.leading.yieldEnd = l.env.Elapsed() + yieldTime
+		l.continueYield()
+	}
 }
 
 func (l *Log) yielding() bool { return l.leading != nil && l.env.Elapsed() < l.leading.yieldEnd }
 
-// continueYield invites the successor once all proposals are marked, so that none ends unknown.
+// continueYield invites the successor once it has the whole log, and all is
+// marked. A sick leader may never get that far, and then the marked log will do.
 func (l *Log) continueYield() {
 	if !l.yielding() {
 		return
 	}
-	s := l.leading
-	if len(s.proposed) > 0 && l.env.Elapsed() < s.yieldEnd-yieldTime+drainTime {
+	s, peer := l.leading, l.successor()
+	if peer == nobody {
 		return
 	}
-	if peer := l.successor(); peer != nobody && l.progress(peer).Match == l.wal.Last().Index {
-		l.invite(peer, false)
+	held := l.progress(peer).Match
+	drained := len(s.proposed) == 0 && held == l.wal.Last().Index
+	overdue := l.env.Elapsed() >= s.yieldEnd-yieldTime+drainTime
+	if drained || overdue && held >= l.Marked().Index {
+		l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term()})
+		s.candidates = []int{peer} // two that were both invited would spoil each other's claims
 	}
 }
 
-// successor is the fit follower with the longest log, or nobody. Among equals
-// the first after the one last passed over wins.
+// successor is the fit candidate with the longest log, or nobody. The first wins among equals.
 func (l *Log) successor() int {
+	candidates := l.leading.candidates
+	if len(candidates) == 0 {
+		candidates = l.peers()
+	}
 	best, longest := nobody, uint64(0)
-	for i := range l.names {
-		peer := (l.leading.invited + 1 + i) % len(l.names)
-		if match := l.progress(peer).Match; l.env.Elapsed() < l.leading.followers[peer].fitUntil && match > longest {
-			best, longest = peer, match
+	for _, peer := range candidates {
+		held := l.progress(peer).Match
+		if l.env.Elapsed() < l.leading.followers[peer].fitUntil && held > longest {
+			best, longest = peer, held
 		}
 	}
 	return best
-}
-
-func (l *Log) invite(peer int, relief bool) {
-	l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term(), Fit: relief})
-}
-
-// seekRelief tries to replace a leader that cannot do the job. If the trouble
-// is the certifiers, the follower's pings fail too and nothing changes.
-func (l *Log) seekRelief() {
-	s := l.leading
-	if l.sound() && s.marker.Witnessed() {
-		s.struggling = 0
-		return
-	}
-	if s.struggling++; s.struggling%reliefTicks != 0 {
-		return
-	}
-	if !l.sound() {
-		l.Yield()
-	} else if peer := l.successor(); peer != nobody {
-		s.invited = peer
-		l.invite(peer, true)
-	}
 }

@@ -59,7 +59,6 @@ var (
 	ErrCompacted = wal.ErrCompacted
 	ErrLost      = errors.New("the shard has lost every copy of a marked log entry: restore a replica from a backup that holds it")
 	ErrDiskShort = errors.New("the disk is full or nearly so: free some space")
-	ErrStalled   = errors.New("log entries are not being marked: check the other replicas, their disks and the certifiers")
 )
 
 // Config is a log's settings. Zero sizes mean the defaults.

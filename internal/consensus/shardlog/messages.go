@@ -19,10 +19,8 @@ type Signal struct {
 	Hint    uint64
 	Reject  bool
 
-	Mark uint64 // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
-	// Fit says in a heartbeat that the leader is witnessed, in its answer that the
-	// follower could lead, and in an invitation that the leader lacks only witnesses.
-	Fit     bool
+	Mark    uint64         // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
+	Fit     bool           // in the answer to a heartbeat: the follower could lead
 	Mandate *fence.Mandate // in a request for votes
 }
 

@@ -143,9 +143,9 @@ func (l *Log) signal(m *pb.Message) {
 	}
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		s.Mark, s.Fit = l.Marked().Index, l.Witnessed()
+		s.Mark = l.Marked().Index
 	case pb.MsgHeartbeatResp:
-		s.Fit = l.sound()
+		s.Fit = l.fit()
 	case pb.MsgVote:
 		s.Mandate = l.election.campaign.mandate
 		l.election.campaign.request = s
@@ -169,9 +169,6 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	m := s.message(peer, l.self)
 	switch s.Type {
 	case pb.MsgHeartbeat:
-		if c := l.election.campaign; s.Fit && c != nil && c.relief && c.candidacy == nil {
-			l.election.campaign = nil
-		}
 		l.fromLeader(m, s.Mark)
 	case pb.MsgHeartbeatResp, pb.MsgAppResp:
 		if l.leading == nil || s.Term != l.wal.Term() || l.heardFollower(peer, s) {
@@ -188,7 +185,9 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	case pb.MsgVoteResp:
 		l.deliver(m)
 	case pb.MsgTimeoutNow:
-		l.onInvitation(peer, s.Term, s.Fit)
+		if peer == l.leader && s.Term == l.wal.Term() {
+			l.takeOver()
+		}
 	}
 }
 

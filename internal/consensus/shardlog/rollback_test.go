@@ -182,8 +182,8 @@ func TestFourCertifiersMarkNothing(t *testing.T) {
 	s.certifiers[6].Crash()
 	e := s.propose(a)
 	s.never("a mark by four, or a change of leader", func() bool { return s.marked(e) || a.term != term })
-	if a.log.Witnessed() || !errors.Is(a.log.Trouble(), ErrStalled) {
-		t.Fatalf("witnessed %v, trouble %v", a.log.Witnessed(), a.log.Trouble())
+	if a.log.Witnessed() {
+		t.Fatal("it counts as witnessed")
 	}
 	s.certifiers[0].Restart()
 	s.await("the mark", time.Second, func() bool { return s.marked(e) && a.log.Witnessed() && a.log.Trouble() == nil })

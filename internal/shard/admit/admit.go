@@ -17,11 +17,7 @@ func (a *Admitter) admit(spends []spend) {
 		a.sendBack(spends)
 		return
 	}
-	refusal, bottleneck := a.ReviewHealth(), flow.NoBottleneck
-	if refusal == 0 {
-		bottleneck = a.reviewLoad()
-	}
-	snapshot, born, credit := a.ledger.View().Snapshot, a.ledger.Born(), a.flow.Credit(a.env.Elapsed())
+	refusal, snapshot, born := a.ReviewHealth(), a.ledger.View().Snapshot, a.ledger.Born()
 	b, out := newBatch(a.ledger.Round()+flow.DeadlineRounds, len(spends)), a.cfg.Outlet.Replies()
 	var stale []spend
 	for i := range spends {
@@ -36,10 +32,6 @@ func (a *Admitter) admit(spends []spend) {
 			out.Add(s.Origin, wire.Again, nil)
 		case refusal != 0:
 			out.Refuse(s.Origin, refusal)
-		case bottleneck != flow.NoBottleneck:
-			out.Shed(s.Origin, bottleneck)
-		case float64(b.Weight()) >= credit:
-			out.Shed(s.Origin, flow.RateSpent)
 		default:
 			a.add(b, s, out)
 		}
@@ -84,7 +76,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	a.batches = append(a.batches, b)
 	a.backlog += b.Weight()
-	a.flow.Charge(b.Weight(), a.env.Elapsed())
+	a.flow.Charge(b.Weight())
 }
 
 // accept tells those who wait for a marked entry that their spend is safe.

@@ -122,12 +122,17 @@ func (a *Admitter) sendBack(spends []spend) {
 
 // Applied takes each applied round. It answers those who wait for the entries
 // that the round has passed, and for those that it left behind at their deadline.
-func (a *Admitter) Applied() {
+// It returns the weight of the former.
+func (a *Admitter) Applied() (weight int) {
+	cut := a.ledger.Span().Index
 	for _, b := range a.batches {
 		if b.decided || !a.ledger.Decided(b.Entry) {
 			continue
 		}
 		b.decided = true
+		if b.At.Index <= cut {
+			weight += b.Weight()
+		}
 		waiters := len(b.waiters) + len(b.rivals)
 		a.cfg.Prover.Deliver(b.takeAsks, func() {
 			a.forget(b) // only now, as it takes a while
@@ -135,8 +140,8 @@ func (a *Admitter) Applied() {
 			a.waiters -= waiters
 		})
 	}
-	cut := a.ledger.Span().Index
 	a.batches = slices.DeleteFunc(a.batches, func(b *batch) bool { return b.At.Index <= cut })
+	return weight
 }
 
 // forget takes a batch's states out of pending.

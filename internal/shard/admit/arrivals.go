@@ -19,6 +19,7 @@ type spend struct {
 	raw     *proof.Spend
 	came    time.Duration
 	id      proof.Hash
+	paid    bool           // it was charged at the door
 	signed  bool           // its signature is good, and id is set
 	unspent *tree.Snapshot // the snapshot in which its state was last seen unspent
 	costly  bool           // its bucket must be read and shown
@@ -56,7 +57,8 @@ func (q *arrivals) drop(n int) {
 	}
 }
 
-// Submit takes a gateway's spends.
+// Submit takes a gateway's spends, as far as the rate allows. It refuses the rest
+// here, before they have cost anything.
 func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	q, now := &a.arrivals, a.env.Elapsed()
 	switch {
@@ -66,21 +68,44 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	case a.ledger.Standing() == ledger.Unsure:
 		a.cfg.Outlet.AgainAll(from, m.Tags)
 		return
-	case a.flow.Screening.Full(q.len(), q.inJobs, a.ledger.Room(), q.oldest(now)):
+	case q.len()+q.inJobs >= flow.MaxArrivals:
 		a.cfg.Outlet.ShedAll(from, m.Tags, flow.ScreeningBehind)
 		return
 	}
-	// A leader that logs nothing at all still screens, to answer spends of spent states.
-	bottleneck := a.reviewLoad()
-	shed := bottleneck != flow.NoBottleneck && a.ReviewHealth() == 0
-	if shed {
-		a.cfg.Outlet.ShedAll(from, m.Tags, bottleneck)
-		return
+	a.Review()
+	allowed, bottleneck := a.flow.Allowance()
+	if a.ReviewHealth() != 0 {
+		allowed = len(m.Tags) // it will log none, and still answers those of spent states
 	}
+	refusals := a.cfg.Outlet.UrgentReplies()
 	for i, tag := range m.Tags {
-		q.spends = append(q.spends, spend{Origin: answer.OriginOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:])})
+		s := spend{Origin: answer.OriginOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:]), paid: i < allowed}
+		if s.paid || a.isPending(s.raw) {
+			q.spends = append(q.spends, s)
+		} else {
+			refusals.Shed(s.Origin, bottleneck)
+		}
 	}
+	refusals.Send()
+	a.flow.Charge(min(allowed, len(m.Tags)))
 	a.gather(flow.GatherSpends)
+}
+
+// isPending reports whether a spend's state is in the log already. Such a spend
+// adds no work but its screening, and its sender may have been told that it is accepted.
+func (a *Admitter) isPending(s *proof.Spend) bool {
+	_, pending := a.pending[s.StateID()]
+	return pending
+}
+
+// paidFor counts the spends that were charged at the door.
+func paidFor(spends []spend) (n int) {
+	for i := range spends {
+		if spends[i].paid {
+			n++
+		}
+	}
+	return n
 }
 
 // screenAgain queues spends whose screening a new round has overtaken.
@@ -89,7 +114,10 @@ func (a *Admitter) screenAgain(spends ...spend) {
 		a.sendBack(spends)
 		return
 	}
-	a.arrivals.spends = append(a.arrivals.spends, spends...)
+	for _, s := range spends {
+		s.came, s.paid = a.env.Elapsed(), false
+		a.arrivals.spends = append(a.arrivals.spends, s)
+	}
 	a.gather(flow.GatherSpends)
 }
 
@@ -120,7 +148,7 @@ func (a *Admitter) gather(enough int) {
 
 func (a *Admitter) shedLate() {
 	q, out, now := &a.arrivals, a.cfg.Outlet.UrgentReplies(), a.env.Elapsed()
-	for a.flow.Screening.Hopeless(q.len(), q.oldest(now)) {
+	for q.len() > flow.GatherSpends && q.oldest(now) > flow.ScreeningLimit {
 		out.Shed(q.waiting()[0].Origin, flow.ScreeningBehind)
 		q.drop(1)
 	}

@@ -20,29 +20,21 @@ func (a *Admitter) ReviewHealth() wire.Reason {
 	return 0
 }
 
-// reviewLoad shows the controller what waits at each stage, and returns its verdict.
-func (a *Admitter) reviewLoad() flow.Bottleneck {
+// Review shows the controller what waits at each stage, and returns its verdict.
+func (a *Admitter) Review() flow.Verdict {
 	l, now := a.ledger, a.env.Elapsed()
 	load := flow.Load{
-		Unmarked: l.Weigh(l.Proposed()), Queued: l.Weigh(l.Between(l.Top().Index, l.End())),
-		RoundsLeft: a.roundsLeft(), Lagging: l.Lagging(), ProofWait: a.cfg.Prover.ProofWait(),
-		Backlog: a.backlog, Waiters: a.waiters, Room: l.Room(), Strained: a.cfg.Strained(),
+		Screening:  a.arrivals.oldest(now),
+		Proofs:     a.cfg.Prover.ProofWait(),
+		Queued:     l.Weigh(l.Proposed()) + l.Weigh(l.Between(l.Top().Index, l.End())),
+		RoundsUsed: l.RoundsUsed(),
+		Memory:     max(float64(a.backlog)/float64(max(l.Room(), 1)), float64(a.waiters)/flow.MaxWaiters),
 	}
-	for i, e := range l.Proposed() {
-		if i == 0 {
-			load.UnmarkedFor = now - e.ProposedAt
-		}
-		load.UnmarkedSpends += len(e.Leaves)
+	if unmarked := l.Proposed(); len(unmarked) > 0 {
+		load.Log = now - unmarked[0].ProposedAt
 	}
-	return a.flow.NoteLoad(load, now)
-}
-
-// roundsLeft counts the rounds to the deadline of the oldest accepted spend that waits.
-func (a *Admitter) roundsLeft() int {
-	for _, b := range a.batches {
-		if b.Marked() && !b.decided {
-			return int(b.Deadline - a.ledger.Round())
-		}
+	if a.cfg.Strained() {
+		load.Memory = 1
 	}
-	return flow.DeadlineRounds
+	return a.flow.Review(load, now)
 }

@@ -16,7 +16,7 @@ import (
 // screen checks signatures and looks the states up, in a job. It answers
 // forgeries and spent states there, and hands the rest to admit.
 func (a *Admitter) screen(spends []spend) {
-	q, n := &a.arrivals, len(spends)
+	q, n, paid := &a.arrivals, len(spends), paidFor(spends)
 	view, start := a.ledger.View(), a.env.Elapsed()
 	q.jobs++
 	q.inJobs += n
@@ -34,6 +34,7 @@ func (a *Admitter) screen(spends []spend) {
 		for _, s := range unread {
 			a.readBucket(s)
 		}
+		a.flow.Charge(-paid) // those that are logged pay by their weight instead
 		a.admit(spends)
 		if !a.stopped {
 			a.gather(flow.GatherSpends)

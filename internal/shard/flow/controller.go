@@ -2,46 +2,45 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
-// recentDecay is what a round leaves of the rate that earlier ones showed.
-const recentDecay = 0.8
-
-// Traffic remembers about the most leaves a second that a recent round held. It
-// outlives terms, so that a new leader knows what is usual.
-type Traffic struct{ perSecond float64 }
-
-// Note takes the size of each round that is applied.
-func (t *Traffic) Note(leaves int, roundLength time.Duration) {
-	t.perSecond = max(float64(leaves)/roundLength.Seconds(), recentDecay*t.perSecond)
-}
-
-// Controller is the state of the rules for one term.
+// Controller is the state of a leader's rules for one term.
 type Controller struct {
-	limits  Limits
-	round   time.Duration
-	traffic *Traffic
+	limits Limits
+	round  time.Duration
+	gauges *Gauges
 
-	Screening  Screening
-	gate       gate
-	window     window
-	stragglers stragglers
-	schedule   schedule
-	reach      reach
+	Screening Screening
+	door      door
+	window    window
+	schedule  schedule
 }
 
 // NewController returns the controller of a term that has just begun.
-func NewController(limits Limits, roundLength time.Duration, traffic *Traffic) *Controller {
+func NewController(limits Limits, roundLength time.Duration, gauges *Gauges) *Controller {
 	limits.MaxRate = cmp.Or(limits.MaxRate, defaultMaxRate)
 	limits.MinStep = cmp.Or(limits.MinStep, defaultMinStep)
 	return &Controller{
-		limits: limits, round: roundLength, traffic: traffic, window: newWindow(traffic.perSecond),
-		gate: gate{spends: newAllowance(limits.MaxRate, spendBurst), lookups: newAllowance(shedLookupRate, lookupBurst)},
+		limits: limits, round: roundLength, gauges: gauges,
+		window:   window{rate: max(firstRate, 2*gauges.certified)},
+		schedule: schedule{hurry: true},
 	}
 }
 
-// Rate is the most that the leader expects to certify a second.
-func (c *Controller) Rate(now time.Duration) float64 {
-	return min(c.window.rate(now), float64(c.limits.MaxRate))
+// usual is the weight a second that the shard has lately been seen to get through.
+func (c *Controller) usual(now time.Duration) float64 {
+	return max(c.gauges.certified, c.window.attested.at(now), minWindow)
 }
+
+// recent is an amount of which each second leaves a share of 1/e. A steady flow
+// into it makes it that flow's amount a second.
+type recent struct {
+	amount float64
+	asOf   time.Duration
+}
+
+func (r recent) at(now time.Duration) float64 { return r.amount * math.Exp((r.asOf - now).Seconds()) }
+
+func (r *recent) add(amount int, now time.Duration) { *r = recent{r.at(now) + float64(amount), now} }

@@ -1,8 +1,15 @@
-// Package flow holds every rule by which a shard's leader paces itself: what it
-// refuses, how large its steps are, and when it gives up the lead.
+// Package flow holds every rule by which a shard paces itself. There are four,
+// and each has a file:
 //
-// The rules are pure. They read no clock and send nothing: signals go in, and a
-// refusal, a step size or a change of leader comes out.
+//	admission  how many spends a second are let in
+//	window     how much work may be on its way to the certifiers
+//	schedule   when a slice takes a step, and its last
+//	lead       which replica should lead
+//
+// None asks why something is slow. Each looks at how long work waits, which
+// shows a slow disk, link or processor and a flood alike.
+//
+// The rules are pure. They read no clock and send nothing.
 package flow
 
 import "time"
@@ -26,4 +33,7 @@ const (
 	// CostlyWeight is what a bucket that must be read and shown adds to a
 	// spend, in ordinary spends. It is the ratio of their witness bytes.
 	CostlyWeight = 8
+
+	// MaxWaiters bounds the requests that wait for logged spends.
+	MaxWaiters = 1_500_000
 )

@@ -21,29 +21,17 @@ const (
 	// Jobs that share too few cores would otherwise hold seconds of work between them.
 	minBatch = 64
 	jobTime  = 100 * time.Millisecond
-	// maxArrivals bounds the spends being screened. A new leader gets two or
+	// MaxArrivals bounds the spends being screened. A new leader gets two or
 	// three rounds' worth at once, as the gateways send again what is pending.
-	maxArrivals = 400_000
-	// maxScreenWait bounds them in time too, as forgeries make screening several times slower.
-	maxScreenWait = 500 * time.Millisecond
+	MaxArrivals = 400_000
+	// ScreeningLimit is the longest that a spend waits to be screened. It is then
+	// refused, well before its gateway would give up on the answer and send it again.
+	ScreeningLimit = 800 * time.Millisecond
 )
 
 // Screening paces the checking of signatures.
 type Screening struct {
 	batch int // the most that a job takes; 0 until one has ended
-}
-
-// Full reports whether more spends would be too many, or wait too long.
-func (s *Screening) Full(queued, inJobs, room int, oldest time.Duration) bool {
-	tooMany := queued+inJobs >= min(maxArrivals, max(room, minRoom))
-	return tooMany || queued > GatherSpends && oldest > maxScreenWait
-}
-
-// Hopeless reports whether the oldest spend has waited twice the bound. A queue
-// that was let in within it can take far longer to empty, and the gateways would
-// send it all again.
-func (s *Screening) Hopeless(queued int, oldest time.Duration) bool {
-	return queued > GatherSpends && oldest > 2*maxScreenWait
 }
 
 // Batch returns the most that the next job should take.

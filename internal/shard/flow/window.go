@@ -1,139 +1,169 @@
 package flow
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
 const (
-	// flightTime is how long a step may take, from its start until five
-	// certifiers have checked it, beyond what the distance to them takes. It is
-	// about how late an overloaded shard's slice is.
+	// flightTime is how long a step may take, from its start until five seats
+	// have attested it, beyond what the distance to them takes.
 	flightTime = 200 * time.Millisecond
-	// lostAfter is when a step that has had no answer stops taking up room.
-	lostAfter = 4 * time.Second
+	// forgetAfter is how long a low rate is believed with no step being late.
+	// Small steps cannot show that it has recovered.
+	forgetAfter = 5 * time.Second
 
-	// rateMemory is about how much waiting the rate is an average over.
-	rateMemory = time.Second
-
-	// The window, in weight.
-	minWindow   = 512
-	firstWindow = 16384
-	maxGrowth   = 4 // at each step that is checked
+	minWindow     = 512    // weight
+	firstRate     = 80_000 // weight a second, until steps show otherwise
+	overheadSteps = 3
+	maxGrowth     = 4 // at each step that is attested
 )
 
 // window is how much weight may be on its way through the leader's cores, its
 // link and the certifiers at once: what they get through in flightTime. It does
 // not know which of those is slowest, and need not.
+//
+// Only five verified attestations take a step out of it. Liars can therefore not
+// make a leader outrun the honest seats, and no slow seat is ever waited for.
 type window struct {
-	size     int
-	flights  []flight // oldest first
-	distance distance
+	rate     float64   // weight a second
+	flights  []*Flight // oldest first
+	attested recent
+	lastLate time.Duration
 
-	// Lately, so much weight has landed in so many seconds of waiting for it.
-	landed, waited float64
-	lastLanding    time.Duration
+	// A step may take time that depends neither on its size nor on the distance,
+	// such as a read from a slow disk. No window cures that, so once even the
+	// smallest steps are late, the quickest of them is allowed for.
+	overhead  time.Duration
+	leastLate []time.Duration // what those in a row took
+
+	// waitingSince outlasts steps that are lost, if others follow them at once.
+	waitingSince, lastLost time.Duration
 }
 
-// flight is a step that is still waited for.
-type flight struct {
-	name    wire.StepDone
-	cut     uint64 // the log index that it reaches
-	weight  int
-	load    int  // its weight and all that was ahead of it
-	least   bool // the window could not have been smaller
-	start   time.Duration
-	checked ballot.Seats
-	fifth   time.Duration // when five had; 0 until then
+// Flight is a step that waits for its attestations.
+type Flight struct {
+	weight int
+	load   int  // its weight and all that was ahead of it
+	least  bool // the window could not have been smaller
+	start  time.Duration
 }
 
-// newWindow starts from the weight a second that the shard has lately certified.
-func newWindow(recent float64) window {
-	size := max(firstWindow, int(2*recent*flightTime.Seconds()))
-	return window{size: size, landed: float64(size), waited: flightTime.Seconds()}
-}
-
-func (w *window) allowed() time.Duration { return flightTime + w.distance.roundTrip() }
-
-// rate is the weight a second that steps get through while there are any. It is
-// steadier than the size, which follows each stall.
-func (w *window) rate(now time.Duration) float64 {
-	if len(w.flights) == 0 {
-		return w.landed / w.waited
-	}
-	return w.landed / (w.waited + w.waitFor(&w.flights[0], now))
-}
-
-// waitFor is the seconds for which a flight has been the one that others wait for.
-func (w *window) waitFor(f *flight, now time.Duration) float64 {
-	return max(now-max(f.start+w.distance.roundTrip(), w.lastLanding), time.Millisecond).Seconds()
-}
-
-// step is the most that one step should weigh. Two are in flight, so that the
-// link is not idle while one is built or checked.
-func (w *window) step() int { return w.size / 2 }
+func (w *window) size() int { return max(int(w.rate*flightTime.Seconds()), minWindow) }
 
 func (w *window) load() (weight int) {
-	for i := range w.flights {
-		weight += w.flights[i].weight
+	for _, f := range w.flights {
+		weight += f.weight
 	}
 	return weight
 }
 
-func (w *window) room() int { return w.size - w.load() }
+func (w *window) room() int { return w.size() - w.load() }
 
 func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flights) == 0 }
 
-func (w *window) launch(name wire.StepDone, cut uint64, weight int, now time.Duration) {
-	least := w.size == minWindow && weight <= wire.MaxEntrySpends
-	w.flights = append(w.flights, flight{name: name, cut: cut, weight: weight, load: w.load() + weight, least: least, start: now})
-}
-
-// review lands the steps that five certifiers have done, with those awaited, and
-// shrinks the window as soon as the oldest of the rest is late.
-func (w *window) review(awaited ballot.Seats, now time.Duration) {
-	for len(w.flights) > 0 && w.flights[0].checked.Quorum() && awaited&^w.flights[0].checked == 0 {
-		w.land(&w.flights[0], now)
-		w.flights = w.flights[1:]
+// age is how long steps have been waited for with none getting through.
+func (w *window) age(now time.Duration) time.Duration {
+	if len(w.flights) == 0 {
+		return 0
 	}
-	if len(w.flights) > 0 && now-w.flights[0].start > w.allowed() {
-		w.size = min(w.size, w.measure(&w.flights[0], now))
-	}
-	w.flights = slices.DeleteFunc(w.flights, func(f flight) bool { return now-f.start > lostAfter })
+	return now - w.waitingSince
 }
 
-// measure is the window that a flight which ended now would call for.
-func (w *window) measure(f *flight, now time.Duration) int {
-	growth := flightTime.Seconds() / max(now-f.start-w.distance.roundTrip(), time.Millisecond).Seconds()
-	return max(int(float64(f.load)*min(growth, maxGrowth)), minWindow)
+// measure returns the rate that a flight which ended now would show, and whether it is late.
+func (f *Flight) measure(distance, now time.Duration) (rate float64, late bool) {
+	took := max(now-f.start-distance, flightTime/maxGrowth)
+	return float64(f.load) / took.Seconds(), took > flightTime
 }
 
-// done counts a certifier's word for a step and those sent before it.
-func (w *window) done(seat int, m *wire.StepDone, now time.Duration) {
-	last := slices.IndexFunc(w.flights, func(f flight) bool { return f.name == *m })
-	for i := range last + 1 {
-		f := &w.flights[i]
-		if f.checked.Add(seat); f.fifth == 0 && f.checked.Quorum() {
-			f.fifth = now
+// review lowers the rate as soon as the oldest step is late.
+func (w *window) review(distance, now time.Duration) {
+	if len(w.flights) > 0 {
+		if rate, late := w.flights[0].measure(distance, now); late {
+			w.rate, w.lastLate = min(w.rate, rate), now
 		}
 	}
+	if now-w.lastLate > forgetAfter {
+		w.rate = max(w.rate, firstRate)
+	}
 }
 
-// land takes the time of a step that five certifiers have checked. One that was
-// in time cannot shrink the window, as it may have had little to carry.
-func (w *window) land(f *flight, now time.Duration) {
-	took := now - f.start
-	w.distance.noteStep(took, f.least && took > w.allowed(), now)
-	if size := w.measure(f, now); size > w.size || took > w.allowed() {
-		w.size = size
+func (w *window) remove(f *Flight) {
+	w.flights = slices.DeleteFunc(w.flights, func(other *Flight) bool { return other == f })
+}
+
+// noteOverhead takes the time of each step that lands.
+func (w *window) noteOverhead(took time.Duration, leastAndLate bool) {
+	w.overhead = min(w.overhead, took)
+	if !leastAndLate {
+		w.leastLate = nil
+		return
 	}
-	wait := w.waitFor(f, now)
-	kept := math.Exp(-wait / rateMemory.Seconds())
-	w.landed, w.waited, w.lastLanding = w.landed*kept+float64(f.weight), w.waited*kept+wait, now
-	meters.StepSeconds.Observe(took.Seconds())
+	w.leastLate = append(w.leastLate, took)
+	if len(w.leastLate) == overheadSteps {
+		w.overhead, w.leastLate = slices.Min(w.leastLate), nil
+	}
+}
+
+// distance is the time that any step takes, however small.
+func (c *Controller) distance() time.Duration { return max(c.gauges.Distance(), c.window.overhead) }
+
+// allowed is how long a step may take.
+func (c *Controller) allowed() time.Duration { return flightTime + c.distance() }
+
+// Capacity is the weight a second that the window lets through.
+func (c *Controller) Capacity() float64 {
+	return min(c.window.rate*flightTime.Seconds()/c.allowed().Seconds(), float64(c.limits.MaxRate))
+}
+
+// Launch takes a step that is starting.
+func (c *Controller) Launch(weight int, now time.Duration) *Flight {
+	w := &c.window
+	if len(w.flights) == 0 && (w.lastLost == 0 || now-w.lastLost > flightTime) {
+		w.waitingSince = now
+	}
+	f := &Flight{weight: weight, load: w.load() + weight, least: w.size() == minWindow, start: now}
+	w.flights = append(w.flights, f)
+	c.schedule.stepped, c.schedule.hurry = now, false
+	return f
+}
+
+// Overdue reports whether a step that began at start has waited longer than it should.
+func (c *Controller) Overdue(start, now time.Duration) bool { return now-start > c.allowed() }
+
+// Land takes a step that five seats have attested. One that was in time cannot
+// lower the rate, as it may have had little to carry.
+func (c *Controller) Land(f *Flight, now time.Duration) {
+	w := &c.window
+	rate, late := f.measure(c.distance(), now)
+	if late {
+		w.rate, w.lastLate = rate, now
+	} else {
+		w.rate = max(w.rate, rate)
+	}
+	w.noteOverhead(now-f.start, f.least && late)
+	w.attested.add(f.weight, now)
+	w.remove(f)
+	w.lastLost = 0
+	if len(w.flights) > 0 {
+		w.waitingSince = w.flights[0].start
+	}
+	meters.StepSeconds.Observe((now - f.start).Seconds())
+}
+
+// Lose takes the steps, oldest first, that a round went on without. Their spends
+// have missed one round already, so they go again at once.
+func (c *Controller) Lose(lost []*Flight, now time.Duration) {
+	c.schedule.hurry = true
+	if len(lost) == 0 {
+		return
+	}
+	c.window.review(c.distance(), now)
+	for _, f := range lost {
+		c.window.remove(f)
+	}
+	c.window.lastLost = now
+	c.NoteLastStep(2 * (now - lost[0].start)) // all that is known is that it takes longer
 }

@@ -23,6 +23,8 @@ type Witness interface {
 	// Add takes one part, in the job that builds it. The part's picks are
 	// indexes into places, which count entries from the log index base.
 	Add(part tree.Part, base uint64, places []Place)
+	// Built says that the overlay, or another step of it, has become the top one.
+	Built(*Overlay)
 	// Open reports whether more steps will be added to the overlay.
 	Open() bool
 	// End says that the overlay has been applied or dropped.
@@ -52,13 +54,25 @@ func (l *Ledger) Top() proof.Position {
 	return l.overlays[len(l.overlays)-1].Cut
 }
 
+// TopRoots returns the roots of the shard's range at that cut.
+func (l *Ledger) TopRoots() (roots []proof.Hash) {
+	for subtree := range l.Span().Subtrees {
+		root := l.applied.Roots[subtree]
+		if len(l.overlays) > 0 {
+			root = l.overlays[len(l.overlays)-1].Root(subtree)
+		}
+		roots = append(roots, root)
+	}
+	return roots
+}
+
 // KeepOverlays drops all but the first n. Their spends stay in the tail.
 func (l *Ledger) KeepOverlays(n int) {
 	for _, o := range l.overlays[n:] {
-		o.end()
 		if !o.Open() {
 			meters.Requeued.Add(float64(len(o.Leaves())))
 		}
+		o.end()
 	}
 	clear(l.overlays[n:])
 	l.overlays = l.overlays[:n]
@@ -122,6 +136,9 @@ func (l *Ledger) stack(o *Overlay, depth int, job func(round uint64) (*tree.Over
 		}
 		meters.BuildSeconds.Observe((l.env.Elapsed() - start).Seconds())
 		l.overlays = append(l.overlays[:depth], o)
+		if o.Witness != nil {
+			o.Witness.Built(o)
+		}
 		return true
 	})
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"keelstone.example/keelstone/internal/shard/flow"
 )
 
 // readAhead bounds the spends that a replica that is catching up holds beyond
@@ -55,6 +57,18 @@ func (l *Ledger) HasWholeLog() bool {
 // passed the entry, or no later round may take it.
 func (l *Ledger) Decided(e *Entry) bool {
 	return e.At.Index <= l.Span().Index || e.Deadline <= l.Round()
+}
+
+// RoundsUsed returns how many of its rounds the oldest undecided spend has had.
+// With none, it is how many a spend would lose by being logged now.
+func (l *Ledger) RoundsUsed() int {
+	logged := l.Round()
+	for _, entries := range [][]*Entry{l.proposed, l.tail.entries} {
+		if i := slices.IndexFunc(entries, func(e *Entry) bool { return !l.Decided(e) }); i >= 0 {
+			logged = min(logged, entries[i].Deadline-flow.DeadlineRounds)
+		}
+	}
+	return int(max(l.cfg.Rounds.HeardOf(), logged) - logged)
 }
 
 // Weigh returns the weight of those entries that are not decided.

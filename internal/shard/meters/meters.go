@@ -8,11 +8,12 @@ import (
 
 // The metrics. Each one's help says what it is.
 var (
-	Admitted = counter("admitted_total", "Spends that this replica logged as leader.")
-	Requeued = counter("requeued_total", "Leaves in speculative rounds that were dropped, to be built again.")
-	Repairs  = counter("repairs_total", "Damaged subtrees and rounds that had to be fetched again.")
-	Answers  = counters("answers_total", "Answers sent to gateways.", "kind")
-	Shed     = counters("shed_total", "Spends refused as overloaded, by what was behind.", "bottleneck")
+	Admitted  = counter("admitted_total", "Spends that this replica logged as leader.")
+	Requeued  = counter("requeued_total", "Leaves in speculative rounds that were dropped, to be built again.")
+	Repairs   = counter("repairs_total", "Damaged subtrees and rounds that had to be fetched again.")
+	Answers   = counters("answers_total", "Answers sent to gateways.", "kind")
+	LeadMoves = counters("lead_moves_total", "Times that this replica set out to give up the lead, or to take it.", "reason")
+	Shed      = counters("shed_total", "Spends refused as overloaded, by what was behind.", "bottleneck")
 
 	Round       = gauge("round", "The newest certified round applied.")
 	Leaves      = gauge("leaves", "Leaves in the whole tree at that round.")
@@ -31,7 +32,7 @@ var (
 	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")
 
 	BuildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")
-	StepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five certifiers have checked it.")
+	StepSeconds  = histogram("step_seconds", "Time from starting a step of a slice until five seats have attested it.")
 	MarkSeconds  = histogram("mark_seconds", "Time from proposing spends to their mark.")
 )
 

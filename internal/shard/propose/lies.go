@@ -28,9 +28,10 @@ func tamperPart(part *wire.SlicePart) {
 	}
 }
 
-// tamperReady deletes every leaf of the shard's first subtree.
-func tamperReady(ready *wire.SliceReady) {
-	if fault.Active("slice.delete") {
-		ready.Roots[0] = proof.BucketHash(nil, proof.Hash{})
+// tamperOffer deletes every leaf of the shard's first subtree.
+func tamperOffer(offer *wire.Offer) {
+	if len(offer.Roots) > 0 && fault.Active("slice.delete") {
+		offer.Roots = slices.Clone(offer.Roots)
+		offer.Roots[0] = proof.BucketHash(nil, proof.Hash{})
 	}
 }

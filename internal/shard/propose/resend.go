@@ -32,13 +32,10 @@ func (p *Proposer) resend(to roster.Node, m *wire.SliceNeed) {
 		indexes := p.uncertified(m.Entries[:min(len(m.Entries), maxResent)])
 		p.env.Go(func() { p.sendEntries(to, indexes) }, func() { pace.reading = false })
 	}
-	for _, o := range p.ledger.Overlays() {
-		if sliceOf(o) != nil && o.Round() == m.Round && now >= pace.nextParts {
-			pace.nextParts = now + resendPartsEvery
-			for _, part := range sliceOf(o).sentParts() {
-				p.env.Send(to.Name, part)
-			}
-		}
+	if s := p.find(m.From); s != nil && now >= pace.nextParts {
+		pace.nextParts = now + resendPartsEvery
+		s.doubted.Add(to.Index)
+		s.outbox.resend(to.Name, m.From.Step)
 	}
 }
 
@@ -51,11 +48,13 @@ func (p *Proposer) uncertified(indexes []uint64) []uint64 {
 
 // SendAhead streams a marked entry to the certifiers, who check its signatures while the round is open.
 func (p *Proposer) SendAhead(e *ledger.Entry) {
-	loop.Broadcast(p.env, p.env.Roster().Certifiers(), ahead(e.At.Index, e.Spends()))
+	loop.Broadcast(p.env, p.env.Roster().Certifiers(), p.ahead(e.At.Index, e.Spends()))
 }
 
-func ahead(index uint64, spends []byte) *wire.Ahead {
-	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends)}}
+// ahead returns an entry's message. A seat that is too slow to get it before it is certified is spared it.
+func (p *Proposer) ahead(index uint64, spends []byte) *wire.Ahead {
+	stale := func() bool { return index <= p.certifiedCut.Load() }
+	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends), Stale: stale}}
 }
 
 // sendEntries runs in a job. The certifier asks again for any that cannot be read.
@@ -63,7 +62,7 @@ func (p *Proposer) sendEntries(to roster.Node, indexes []uint64) {
 	for _, index := range indexes {
 		read, _ := p.cfg.Log.Read(index-1, index)
 		if len(read) == 1 && ledger.SpendsOf(read[0].Data) != nil {
-			p.env.Send(to.Name, ahead(index, ledger.SpendsOf(read[0].Data)))
+			p.env.Send(to.Name, p.ahead(index, ledger.SpendsOf(read[0].Data)))
 		}
 	}
 }

@@ -1,89 +1,227 @@
 package propose
 
 import (
-	"cmp"
 	"slices"
-	"sync"
-	"sync/atomic"
+	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
-// slice is the witness of a round that we propose, kept until it is certified.
+// state is where a slice is in its life.
+type state int
+
+const (
+	open     state = iota // more steps will be added
+	finished              // it has had its last step
+	ended                 // its round is sealed, with it or without, or the term is over
+)
+
+// slice is a round that this leader proposes, from its first step until it is sealed.
+// It is the ledger.Witness of that round's overlay.
 type slice struct {
-	env loop.Env
-	to  []roster.Node
-
-	// These change only between steps.
-	label  wire.SlicePart // what the parts of its latest step share
-	ballot proof.Ballot   // that it was finished for
-	after  uint64         // the log index that its parent round reached
+	p      *Proposer
+	id     wire.StepID    // of its latest step; it changes only between builds
+	parent proof.Position // the cut that it stands on
+	before proof.Hash     // the digest of the roots there
+	state  state
 	weight int
-
-	over atomic.Bool // it is certified or dropped, so a certifier that is behind can skip it
-
-	mu    sync.Mutex // guards the rest while a step is being built
-	parts []*wire.SlicePart
-	sent  int // parts go out in order, so that a simulation replays
+	steps  []*step
+	best   *step // the latest that may be offered
+	outbox outbox
+	// These seats have signed some other fact, or asked for parts again. It may be the slice that is bad.
+	doubted ballot.Seats
 }
 
-// sliceOf returns the slice that an overlay was built for, or nil.
-func sliceOf(o *ledger.Overlay) *slice {
-	s, _ := o.Witness.(*slice)
+// step is a slice as far as one of its steps.
+type step struct {
+	start  time.Duration
+	last   bool         // it was taken as the last
+	flight *flow.Flight // nil once it is attested, or if it has no spends
+
+	// These are set once it is built. Attestations can overtake word of that, and then wait.
+	offer wire.Offer
+	votes *ballot.Tally
+	early map[int]proof.Signature // by seat
+}
+
+// newSlice starts a slice on the top overlay.
+func (p *Proposer) newSlice(round uint64) *slice {
+	l, span := p.ledger, p.ledger.Span()
+	s := &slice{
+		p: p, id: wire.StepID{Round: round, Build: p.env.Rand().Uint64(), First: span.First, Last: span.Last},
+		parent: l.Top(), before: attest.Digest(l.TopRoots()),
+	}
+	s.outbox.env, s.outbox.to = p.env, p.env.Roster().Certifiers()
+	p.slices = append(p.slices, s)
 	return s
 }
 
+// sliceOf returns the slice that an overlay was built for, or nil if it has ended.
+func (p *Proposer) sliceOf(o *ledger.Overlay) *slice {
+	if s, ok := o.Witness.(*slice); ok && s.state != ended {
+		return s
+	}
+	return nil
+}
+
 // Open implements ledger.Witness.
-func (s *slice) Open() bool { return s.label.More }
+func (s *slice) Open() bool { return s.state == open }
 
-// End implements ledger.Witness.
-func (s *slice) End() { s.over.Store(true) }
-
-// Add implements ledger.Witness. It sends each part as it is ready.
+// Add implements ledger.Witness.
 func (s *slice) Add(p tree.Part, base uint64, places []ledger.Place) {
-	part := s.label
-	part.PartFirst, part.PartLast, part.Base, part.Data = p.First, p.Last, base, p.Witness
+	part := &wire.SlicePart{StepID: s.id, PartFirst: p.First, PartLast: p.Last, Base: base, Bulk: wire.Bulk{Data: p.Witness}}
 	part.Refs = make([]byte, 0, len(p.Picks)*wire.RefSize)
 	for _, pick := range p.Picks {
 		part.Refs = wire.AppendRef(part.Refs, places[pick].Entry, places[pick].Slot)
 	}
-	if !part.Paced || part.PartLast != part.Last { // that one draws the StepDone
-		part.Stale = s.over.Load
-	}
-	tamperPart(&part)
+	tamperPart(part)
+	s.outbox.add(part)
+}
 
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.parts = append(s.parts, &part)
-	slices.SortFunc(s.parts[s.sent:], func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
-	for ; s.sent < len(s.parts); s.sent++ {
-		next := part.First
-		if s.sent > 0 && s.parts[s.sent-1].Step == part.Step {
-			next = s.parts[s.sent-1].PartLast + 1
+// Built implements ledger.Witness.
+func (s *slice) Built(o *ledger.Overlay) {
+	if s.state == ended {
+		return
+	}
+	p, number := s.p, len(s.steps)-1
+	st, roots := s.steps[number], p.ledger.TopRoots()
+	fact := attest.Fact{
+		Round: s.id.Round, Shard: p.ledger.Span().Shard, First: s.id.First, Last: s.id.Last,
+		Before: s.before, After: attest.Digest(roots), Added: uint64(len(o.Leaves())),
+	}
+	st.votes = ballot.NewTally(p.epoch, fact.Statement(p.env.Network.ID, p.epoch.Number))
+	st.offer = wire.Offer{Round: fact.Round, First: fact.First, Last: fact.Last, Parent: s.parent, Before: s.before, Cut: o.Cut, Split: o.Split}
+	if fact.Added == 0 {
+		s.land(number)
+		return
+	}
+	st.offer.Added, st.offer.Roots = fact.Added, roots
+	for seat := range proof.CommitteeSize {
+		if signature, ok := st.early[seat]; ok {
+			s.count(number, seat, signature)
 		}
-		if s.parts[s.sent].PartFirst != next {
+	}
+}
+
+// attested takes a seat's attestation of one of the slice's steps.
+func (s *slice) attested(seat int, m *wire.Attestation) {
+	st := s.steps[m.Step]
+	if st.votes != nil {
+		s.count(int(m.Step), seat, m.Signature)
+		s.p.cfg.Wake()
+		return
+	}
+	if st.early == nil {
+		st.early = map[int]proof.Signature{}
+	}
+	st.early[seat] = m.Signature
+}
+
+func (s *slice) count(number, seat int, signature proof.Signature) {
+	st := s.steps[number]
+	if slices.Index(s.steps, s.best) >= number {
+		return
+	}
+	if err := st.votes.Add(seat, []proof.Signature{signature}); err != nil {
+		s.doubted.Add(seat)
+		s.p.env.Log.Debug("ignored an attestation", "seat", seat, "round", s.id.Round, "error", err)
+	}
+	if st.votes.Voted.Quorum() {
+		st.offer.Votes = st.votes.Votes(0)
+		s.land(number)
+	}
+}
+
+// land offers a step. Whoever attested it has checked those before it too.
+func (s *slice) land(number int) {
+	now, st := s.p.env.Elapsed(), s.steps[number]
+	if st.last && st.flight != nil {
+		s.p.flow.NoteLastStep(now - st.start)
+	}
+	for _, earlier := range s.steps[:number+1] {
+		if earlier.flight != nil {
+			s.p.flow.Land(earlier.flight, now)
+			earlier.flight = nil
+		}
+	}
+	s.best = st
+	s.offer()
+}
+
+// offer sends the sequencer the furthest that the slice has got, if anywhere.
+func (s *slice) offer() {
+	if s.best == nil {
+		return
+	}
+	offer := s.best.offer
+	offer.Ballot = s.p.ballot
+	offer.Final = s.state == finished && s.best == s.steps[len(s.steps)-1]
+	tamperOffer(&offer)
+	s.p.env.Send(s.p.cfg.Calendar.sequencer, &offer)
+	if offer.Final {
+		fault.Point("kill.after-slice")
+	}
+}
+
+// flights returns those of the steps that are not attested, oldest first.
+func (s *slice) flights() (flights []*flow.Flight) {
+	for _, st := range s.steps {
+		if st.flight != nil {
+			flights = append(flights, st.flight)
+		}
+	}
+	return flights
+}
+
+// chase asks about the newest step that is built, once it has waited too long.
+func (s *slice) chase() {
+	p := s.p
+	for number, st := range slices.Backward(s.steps) {
+		if st == s.best {
 			return
 		}
-		loop.Broadcast(s.env, s.to, s.parts[s.sent])
+		if st.votes == nil || !p.flow.Overdue(st.start, p.env.Elapsed()) {
+			continue
+		}
+		query := &wire.StepQuery{StepID: s.id}
+		query.Step = uint8(number)
+		for _, seat := range p.env.Roster().Certifiers() {
+			if !st.votes.Voted.Has(seat.Index) {
+				p.env.Send(seat.Name, query)
+			}
+		}
+		return
 	}
 }
 
-// sentParts returns the parts that have gone out. A step may be adding to them.
-func (s *slice) sentParts() []*wire.SlicePart {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.Clip(s.parts[:s.sent])
+// End implements ledger.Witness. The overlay was applied or dropped before any
+// agenda said that the slice was taken.
+func (s *slice) End() {
+	if s.state != ended && s.weight > 0 {
+		s.p.missed++
+		s.p.flow.Lose(s.flights(), s.p.env.Elapsed())
+	}
+	s.end()
 }
 
-// settle ends a slice that a later round stands on, and perhaps frees its witness.
-func (s *slice) settle(free bool) {
-	s.label.More = false
-	if free {
-		s.parts, s.sent = nil, 0
+// taken ends a slice that its round holds in full. If some steps are still not
+// attested here, an earlier leader's offer reached the same cut.
+func (s *slice) taken() {
+	if flights := s.flights(); len(flights) > 0 {
+		s.p.flow.Lose(flights, s.p.env.Elapsed())
 	}
+	s.end()
+}
+
+func (s *slice) end() {
+	s.state, s.steps, s.best = ended, nil, nil
+	s.outbox.close()
+	s.p.slices = slices.DeleteFunc(s.p.slices, func(other *slice) bool { return other == s })
 }

@@ -4,142 +4,128 @@ import (
 	"math"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
-// A leader does not wait for a round to close. It builds the slice in steps
-// while the round is open, and the certifiers check each as it comes, so that
-// the close leaves only a small last step to do. The window paces the steps. A
-// leader that cannot keep up therefore closes on time, with what it has.
+// maxSliceWeight keeps a slice within the memory that a certifier has for it.
+const maxSliceWeight = 450_000
 
-// firstSliceCap stands in for the sequencer's cap on a slice until it has named one.
-const firstSliceCap = 450_000
+// stretch is a part of the log for a step to take.
+type stretch struct {
+	cut      proof.Position
+	weight   int
+	full     bool   // more was waiting than its limit allowed
+	splits   bool   // it ends in a split
+	deadline uint64 // of its first spend
+}
 
-// open returns the top overlay, if more steps will be added to it.
-func (p *Proposer) open() *ledger.Overlay {
-	overlays := p.ledger.Overlays()
-	if n := len(overlays); n > 0 && overlays[n-1].Open() {
-		return overlays[n-1]
+// work makes the next move on the newest slice, or starts one. unsealed is the
+// oldest round that is not sealed.
+func (p *Proposer) work(unsealed uint64) {
+	l, now := p.ledger, p.env.Elapsed()
+	s, round := p.openSlice(), l.Round()+uint64(len(l.Overlays()))
+	if s == nil {
+		round++
+		if round > unsealed+wire.MaxAhead || p.topSplits() {
+			return
+		}
+	}
+	next := p.nextStretch(s, round, p.flow.StepLimit())
+	alone := len(l.Applied().Cut) == 1 // then no round is made without its first step
+	maySkip := s == nil && !alone && round < unsealed+wire.MaxAhead && round < next.deadline
+	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
+	move, lastBy := p.flow.Next(p.cfg.Calendar.slot(round, p.env.Network.RoundLength, now), waiting, now)
+	onlyLastLeft := s != nil && len(s.steps) == math.MaxUint8
+	switch {
+	case move == flow.Skip:
+		p.takeStep(p.newSlice(round), stretch{cut: l.Top()}, finished)
+	case move == flow.LastStep:
+		p.finish(s, round)
+	case move == flow.Step && s == nil:
+		p.takeStep(p.newSlice(round), next, open)
+	case move == flow.Step && !onlyLastLeft:
+		p.takeStep(s, next, open)
+	default:
+		p.wake(lastBy)
+	}
+}
+
+// finish takes a slice's last step. s is nil if that is also its first.
+func (p *Proposer) finish(s *slice, round uint64) {
+	fault.Point("kill.before-slice")
+	last := p.nextStretch(s, round, p.flow.LastStepLimit())
+	switch {
+	case s == nil:
+		p.takeStep(p.newSlice(round), last, finished)
+	case (last.weight > 0 || last.splits) && len(s.steps) <= math.MaxUint8:
+		p.takeStep(s, last, finished)
+	default:
+		s.state = finished
+		s.offer()
+	}
+}
+
+// openSlice returns the slice that more steps will be added to, or nil.
+func (p *Proposer) openSlice() *slice {
+	if n := len(p.slices); n > 0 && p.slices[n-1].state == open {
+		return p.slices[n-1]
 	}
 	return nil
 }
 
-// draft adds a step to the round that has not closed yet, if one is due.
-func (p *Proposer) draft() {
-	overlays, now := p.ledger.Overlays(), p.env.Elapsed()
-	if n := len(overlays); n > 0 && overlays[n-1].Split != nil {
-		return
-	}
-	if p.request != nil && p.request.Patient { // which round it will be asked for next is not known
-		return
-	}
-	s := p.nextStep(p.flow.OpenStep(now))
-	if s.full || p.flow.StepDue(s.weight, now) {
-		p.tryStep(s)
-	}
+func (p *Proposer) topSplits() bool {
+	overlays := p.ledger.Overlays()
+	return len(overlays) > 0 && overlays[len(overlays)-1].Split != nil
 }
 
-// finish ends the slice that the sequencer has asked for, or catches up first.
-func (p *Proposer) finish() {
-	now, limit := p.env.Elapsed(), p.flow.LastStep()
-	if p.request.Patient {
-		limit = math.MaxInt
+// nextStretch takes all that is marked, up to a limit of weight, a split or the
+// most that a slice may hold. s is nil for a slice's first step.
+func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
+	l := p.ledger
+	next := stretch{cut: l.Top()}
+	if p.topSplits() {
+		return next
 	}
-	last := p.nextStep(limit)
-	if last.full && last.cut.Index < p.upTo && now < p.finishBy {
-		stepped := p.tryStep(p.nextStep(p.flow.CatchUpStep()))
-		if !stepped && !p.timer {
-			p.timer = true
-			p.env.After(p.finishBy-now, func() {
-				p.timer = false
-				p.cfg.Wake()
-			})
-		}
-		return
+	parent, room := next.cut, maxSliceWeight
+	if s != nil {
+		parent, room = s.parent, maxSliceWeight-s.weight
 	}
-	futile := p.flow.NoteSlice()
-	if futile {
-		p.cfg.Log.Yield()
-	}
-	fault.Point("kill.before-slice")
-	p.takeStep(last, false).ballot = p.request.Ballot
-}
-
-// step is a stretch of the log for a slice to take next.
-type step struct {
-	cut    proof.Position
-	weight int
-	full   bool // more was waiting than its limit allowed
-}
-
-// nextStep takes all that is marked, up to a limit of weight, a split or the
-// slice's cap. The cap yields to deadlines: it never keeps out what would expire
-// if this round were left out.
-func (p *Proposer) nextStep(limit int) step {
-	l, open := p.ledger, p.open()
-	s := step{cut: l.Top()}
-	round, after, room := l.Round()+uint64(len(l.Overlays()))+1, s.cut.Index, firstSliceCap
-	if p.request != nil {
-		room = p.request.MaxSpends
-	}
-	if open != nil {
-		if open.Split != nil {
-			return s
-		}
-		round, after, room = open.Round(), sliceOf(open).after, room-sliceOf(open).weight
-	}
-	for _, e := range l.Between(s.cut.Index, min(l.End(), after+wire.MaxSliceEntries-1)) {
+	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
-			weight, first := s.weight+e.Weight(), s.weight == 0
-			if weight > room && e.Deadline > round+1 && (!first || open != nil) {
+			weight, first := next.weight+e.Weight(), next.weight == 0
+			if weight > room {
 				break
 			}
 			if weight > limit && !first {
-				s.full = true
+				next.full = true
 				break
 			}
-			s.weight = weight
+			if first {
+				next.deadline = e.Deadline
+			}
+			next.weight = weight
 		}
-		s.cut = e.At
-		if e.Split != nil {
+		next.cut, next.splits = e.At, e.Split != nil
+		if next.splits {
 			break
 		}
 	}
-	return s
+	return next
 }
 
-// tryStep takes a step that is not the last, if the window has room for it.
-func (p *Proposer) tryStep(s step) bool {
-	open := p.open()
-	onlyLastLeft := open != nil && sliceOf(open).label.Step == math.MaxUint8-1
-	if onlyLastLeft || !p.flow.Fits(s.weight) {
-		return false
+// takeStep starts to build a step, and leaves its slice in a state.
+func (p *Proposer) takeStep(s *slice, next stretch, then state) {
+	st := &step{last: then == finished, start: p.env.Elapsed()}
+	if next.weight > 0 {
+		st.flight = p.flow.Launch(next.weight, st.start)
 	}
-	p.takeStep(s, true)
-	return true
-}
-
-// takeStep starts to build a step, and returns its slice.
-func (p *Proposer) takeStep(s step, more bool) *slice {
-	l, open := p.ledger, p.open()
-	var sl *slice
-	if open != nil {
-		sl = sliceOf(open)
-		sl.label.Step++
+	s.id.Step = uint8(len(s.steps))
+	s.steps, s.weight, s.state = append(s.steps, st), s.weight+next.weight, then
+	if len(s.steps) == 1 {
+		p.ledger.Build(next.cut, s)
 	} else {
-		sl = &slice{env: p.env, to: p.env.Roster().Certifiers(), after: l.Top().Index, label: wire.SlicePart{
-			Round: l.Round() + uint64(len(l.Overlays())) + 1, Build: p.env.Rand().Uint64(), First: l.Span().First, Last: l.Span().Last,
-		}}
+		p.ledger.Extend(next.cut)
 	}
-	sl.label.More = more
-	sl.weight += s.weight
-	sl.label.Paced = p.flow.NoteStep(wire.StepDone{Build: sl.label.Build, Step: sl.label.Step}, s.cut.Index, s.weight, more, p.env.Elapsed())
-	if open != nil {
-		l.Extend(s.cut)
-	} else {
-		l.Build(s.cut, sl)
-	}
-	return sl
 }

@@ -59,7 +59,7 @@ func (p *Prover) takeLookups(n int, owed bool) bool {
 	if owed {
 		return p.lookups+n <= maxWithOwed
 	}
-	return p.lookups+n <= maxLookups && p.cfg.TakeLookups(n)
+	return p.lookups+n <= maxLookups
 }
 
 // applied follows each round. Gateways send lookups to the replicas that have the

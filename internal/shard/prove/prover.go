@@ -40,8 +40,6 @@ type Config struct {
 	Outlet *answer.Outlet
 	// Round reads a certified round, in a job.
 	Round func(number uint64) (chain.Round, error)
-	// TakeLookups reports whether n lookups may be answered just now.
-	TakeLookups func(n int) bool
 	// Announce tells the gateways which round is applied.
 	Announce func()
 }

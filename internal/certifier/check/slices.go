@@ -1,6 +1,7 @@
-package certifier
+package check
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"iter"
 	"slices"
@@ -9,14 +10,16 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )
 
 const (
-	// maxBuilds bounds the slices of one shard that are checked at a time.
-	maxBuilds = ballot.MaxAncestors + 2
+	// maxBuilds bounds the slices of one shard that are kept: one for each round
+	// that may be sealed and not prepared, and each that a leader may be at work on.
+	maxBuilds = ballot.MaxAncestors + 1 + wire.MaxAhead + 1
 	// maxWaitingParts bounds those of one shard, which the loop often looks through.
 	maxWaitingParts = 4096
 	// partQuiet is how long an overdue slice may go with no part arriving before
@@ -51,44 +54,46 @@ func (s *shard) drop(b *build) {
 	for _, p := range b.waiting {
 		s.witnessBytes -= p.size()
 	}
-	s.witnessBytes -= b.inserted * proof.LeafSize
+	s.witnessBytes -= b.added * proof.LeafSize
 	b.waiting = nil
 	s.builds = slices.DeleteFunc(s.builds, func(other *build) bool { return other == b })
 }
 
-// build returns the build with this ID, making it if need be, or nil if it has
-// already been checked.
-func (s *shard) build(id buildID, shape proof.Shape) *build {
-	if i := slices.IndexFunc(s.builds, func(b *build) bool { return b.buildID == id }); i >= 0 {
+// find returns the build that a step belongs to, or nil.
+func (s *shard) find(step wire.StepID) *build {
+	if i := slices.IndexFunc(s.builds, func(b *build) bool { return b.id == buildOf(step) }); i >= 0 {
 		return s.builds[i]
 	}
-	if slices.ContainsFunc(s.held, func(h heldSlice) bool { return h.build == id }) {
-		return nil
+	return nil
+}
+
+// begin starts a build. A leader that begins a round again has given up on that
+// round's earlier builds, and on those that stood on them.
+func (s *shard) begin(id wire.StepID, leader string, shape proof.Shape) *build {
+	for _, b := range slices.Clone(s.builds) {
+		if b.leader == leader && b.id.Round >= id.Round {
+			s.drop(b)
+		}
 	}
 	if len(s.builds) == maxBuilds {
 		s.drop(s.builds[0])
 	}
-	b := newBuild(id, shape)
+	b := newBuild(id, leader, shape)
 	s.builds = append(s.builds, b)
 	return b
 }
 
-func (c *checker) addPart(from roster.Node, m *wire.SlicePart) {
+func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	s, now := c.shardOf(from), c.env.Elapsed()
-	if s == nil || !wellFormed(m) {
+	if s == nil || !wellFormed(m) || m.Round <= c.brief.Settled {
 		return
 	}
-	if m.Round <= c.settled.Header.Round {
-		if m.PartLast == m.Last {
-			c.env.Send(from.Name, &wire.StepDone{Build: m.Build, Step: m.Step})
-		}
-		return
-	}
-	b := s.build(buildID{m.Round, m.Build, m.First, m.Last}, c.env.Shape)
+	b := s.find(m.StepID)
 	if b == nil {
-		return
+		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
 	}
-	if s.leader = from.Name; m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
+	s.leader = from.Name
+	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
 	}
 	if !b.lacks(m) {
@@ -160,10 +165,10 @@ func (s *shard) entriesOf(p *part) ([]*entry, bool) {
 }
 
 // startPart starts checking the oldest part whose spends and earlier steps have been checked.
-func (c *checker) startPart(s *shard) bool {
+func (c *Checker) startPart(s *shard) bool {
 	for _, b := range s.builds {
 		for i, p := range b.waiting {
-			if int(p.Step) != b.step {
+			if int(p.Step) != b.step() {
 				continue
 			}
 			entries, ok := s.entriesOf(p)
@@ -172,7 +177,7 @@ func (c *checker) startPart(s *shard) bool {
 			}
 			b.waiting = slices.Delete(b.waiting, i, i+1)
 			var err error
-			c.run(func() { err = checkPart(b.checked, p.SlicePart, entries) }, func() {
+			c.run(func() { err = checkPart(b.tree, p.SlicePart, entries) }, func() {
 				s.witnessBytes -= p.size()
 				switch {
 				case !slices.Contains(s.builds, b):
@@ -205,15 +210,15 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error 
 		}
 		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
 	}
-	return round.Step(m.PartFirst, m.PartLast, leaves, m.Data, m.More)
+	return round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it
 }
 
 // reject drops a build that has a bad part, and the entries that the part used:
 // the fault may lie in them, and an honest leader will send them again. Spoiled
 // entries go too, or each would cost that leader another try.
-func (c *checker) reject(s *shard, b *build, p *part, err error) {
+func (c *Checker) reject(s *shard, b *build, p *part, err error) {
 	badSlices.Inc()
-	c.env.Log.Warn("refused a slice", "from", s.leader, "round", b.round, "error", err)
+	c.env.Log.Warn("refused a slice", "from", b.leader, "round", b.id.Round, "error", err)
 	s.drop(b)
 	s.discard(func(index uint64) bool {
 		_, used := slices.BinarySearch(p.uses, uint16(index-p.Base))
@@ -221,45 +226,50 @@ func (c *checker) reject(s *shard, b *build, p *part, err error) {
 	})
 }
 
-func (c *checker) accept(s *shard, b *build, p *part) {
-	b.inserted += p.leaves()
+func (c *Checker) accept(s *shard, b *build, p *part) {
+	b.added += p.leaves()
 	s.witnessBytes += p.leaves() * proof.LeafSize
-	if b.unchecked -= int(p.PartLast-p.PartFirst) + 1; b.unchecked > 0 {
+	b.unchecked -= int(p.PartLast-p.PartFirst) + 1
+	if b.unchecked > 0 {
 		return
 	}
-	if b.step, b.unchecked = b.step+1, b.subtrees(); !p.More {
-		c.hold(s, b)
+	began := b.endStep(s.id)
+	sliceSeconds.Observe((c.env.Elapsed() - began).Seconds())
+	c.attest(b.leader, p.StepID, b.facts[p.Step])
+}
+
+func (c *Checker) attest(leader string, step wire.StepID, fact attest.Fact) {
+	if c.brief.Attesting {
+		signature := ed25519.Sign(c.env.Key, fact.Statement(c.env.Network.ID, c.brief.Epoch))
+		c.env.Send(leader, &wire.Attestation{StepID: step, Signature: proof.Signature(signature)})
 	}
-	c.env.Send(s.leader, &wire.StepDone{Build: b.nonce, Step: p.Step})
 }
 
-// hold keeps the name of a slice whose last step has been checked.
-func (c *checker) hold(s *shard, b *build) {
-	s.drop(b)
-	sliceSeconds.Observe((c.env.Elapsed() - b.closed).Seconds())
-	end := int(b.last) + 1
-	name := wire.SliceName(b.round, b.first, b.last, b.checked.Before[b.first:end], b.checked.After[b.first:end])
-	s.held = append(s.held[max(len(s.held)+1-maxHeldSlices, 0):], heldSlice{name, uint64(b.inserted), b.buildID})
-	c.onHeld(&ballot.SliceHeld{Shard: s.id, Round: b.round, Name: name, Inserted: uint64(b.inserted)})
-}
-
-// want is called each time the sequencer asks about a slice that is not held.
+// onQuery answers a leader that has waited too long for a step's attestation.
 // If its parts have stopped coming, the leader is asked for them again.
-func (c *checker) want(leader roster.Node, round uint64) {
+func (c *Checker) onQuery(leader roster.Node, step wire.StepID) {
 	s, now := c.shardOf(leader), c.env.Elapsed()
-	if s == nil {
+	if s == nil || step.Round <= c.brief.Settled {
 		return
 	}
-	if s.leader = leader.Name; s.wanted != round {
-		s.wanted, s.quietSince = round, now
+	gap := 0
+	if b := s.find(step); b != nil {
+		if int(step.Step) < b.step() {
+			c.attest(leader.Name, step, b.facts[step.Step])
+			return
+		}
+		gap = b.firstGap()
+	}
+	if gap > int(step.Step) {
+		return // it has all come, and waits for entries or workers
+	}
+	if s.wanted != step.Round {
+		s.wanted, s.quietSince = step.Round, now
 	}
 	if now-s.quietSince < partQuiet {
 		return
 	}
-	if slices.ContainsFunc(s.builds, func(b *build) bool { return b.round == round && b.allArrived() }) {
-		return // it has all arrived, and is waiting for entries or workers
-	}
-	s.quietSince = now
+	s.quietSince, step.Step = now, uint8(gap)
 	asks.WithLabelValues("parts").Inc()
-	c.env.Send(leader.Name, &wire.SliceNeed{Round: round})
+	c.env.Send(leader.Name, &wire.SliceNeed{From: step})
 }

@@ -28,7 +28,7 @@ func (n *network) narrowPairs(rate int, seatsByShard map[uint16][]int) {
 func (n *network) floodBoth(rate, seconds int) (flooded []*request) {
 	const every = 20 * time.Millisecond
 	for end := n.Elapsed() + time.Duration(seconds)*time.Second; n.Elapsed() < end; n.Run(every) {
-		flooded = append(flooded, n.submit(n.fresh(2*rate/int(time.Second/every))...)...)
+		flooded = append(flooded, n.offer(n.fresh(2*rate/int(time.Second/every))...)...)
 	}
 	n.await("all are answered", flooded, answered)
 	return flooded

@@ -1,4 +1,4 @@
-package certifier
+package check
 
 import (
 	"maps"
@@ -99,7 +99,7 @@ func (b *spendBuffer) spoiled(index uint64) bool {
 	return e != nil && slices.Contains(e.valid, false)
 }
 
-func (c *checker) addSpends(from roster.Node, m *wire.Ahead) {
+func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	s, count := c.shardOf(from), len(m.Data)/proof.SpendSize
 	if s == nil || count == 0 || count > wire.MaxEntrySpends || len(m.Data)%proof.SpendSize != 0 {
 		return
@@ -129,7 +129,7 @@ func (c *checker) addSpends(from roster.Node, m *wire.Ahead) {
 
 // startBatch starts checking the oldest queued spends, if they make a batch or
 // have been flushed.
-func (c *checker) startBatch(s *shard) bool {
+func (c *Checker) startBatch(s *shard) bool {
 	if s.queued < sigcheck.Batch && s.flushed == 0 {
 		return false
 	}
@@ -195,7 +195,7 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 // askForEntries asks the leader for the entries that waiting parts refer to and
 // that seem lost. Entries come in order, so that is one below the highest, or
 // any once the stream has paused.
-func (c *checker) askForEntries(s *shard) {
+func (c *Checker) askForEntries(s *shard) {
 	now := c.env.Elapsed()
 	if now < s.nextAsk {
 		return

@@ -1,4 +1,4 @@
-package certifier
+package check
 
 import (
 	"maps"
@@ -7,68 +7,83 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )
 
-// buildID tells a shard's attempts at a slice apart.
-type buildID struct {
-	round, nonce uint64
-	first, last  uint8
+// buildOf returns the ID that all the steps of one slice share.
+func buildOf(step wire.StepID) wire.StepID {
+	step.Step = 0
+	return step
 }
 
-func (id buildID) subtrees() int { return int(id.last-id.first) + 1 }
-
 // build is a slice whose parts are being checked, a step at a time. The parts of
-// one step never overlap, so their jobs can share checked.
+// one step never overlap, so their jobs can share tree.
 type build struct {
-	buildID
-	steps  map[int]*arrivals
-	closed time.Duration // when a part of the last step first came
-	owed   int           // steps up to the latest whose last part has come; the leader waits to hear of them
+	id     wire.StepID // of its first step
+	leader string
+	steps  map[int]*arrivals // those that are not checked yet
 
-	waiting   []*part // in no job yet
-	step      int     // being checked
-	unchecked int     // subtrees that no checked part of it covers
-	checked   *witness.Round
-	inserted  int
+	facts     []attest.Fact // what each checked step has brought it to
+	waiting   []*part       // in no job yet
+	unchecked int           // subtrees that no checked part of the next step covers
+	tree      *witness.Round
+	added     int
 }
 
 // arrivals is what has come of one step.
 type arrivals struct {
-	more    bool
+	began   time.Duration
 	covered [proof.Subtrees]bool
 	count   int // of subtrees covered
 }
 
-func newBuild(id buildID, shape proof.Shape) *build {
-	return &build{buildID: id, steps: map[int]*arrivals{}, unchecked: id.subtrees(), checked: witness.NewRound(shape, id.round)}
+func newBuild(id wire.StepID, leader string, shape proof.Shape) *build {
+	b := &build{id: id, leader: leader, steps: map[int]*arrivals{}, tree: witness.NewRound(shape, id.Round)}
+	b.unchecked = b.subtrees()
+	return b
 }
 
-// lacks reports whether a part is new, and agrees with those of its step on
-// whether that is the last.
+func (b *build) subtrees() int { return int(b.id.Last-b.id.First) + 1 }
+
+// step is the number of the step that is being checked.
+func (b *build) step() int { return len(b.facts) }
+
+// lacks reports whether a part is new.
 func (b *build) lacks(m *wire.SlicePart) bool {
+	if int(m.Step) < b.step() {
+		return false
+	}
 	a := b.steps[int(m.Step)]
-	return a == nil || a.more == m.More && !slices.Contains(a.covered[m.PartFirst:int(m.PartLast)+1], true)
+	return a == nil || !slices.Contains(a.covered[m.PartFirst:int(m.PartLast)+1], true)
 }
 
 // add takes a part that the build lacks.
 func (b *build) add(p *part, now time.Duration) {
 	a := b.steps[int(p.Step)]
 	if a == nil {
-		a = &arrivals{more: p.More}
-		if b.steps[int(p.Step)] = a; !p.More {
-			b.closed = now
-		}
+		a = &arrivals{began: now}
+		b.steps[int(p.Step)] = a
 	}
 	for i := int(p.PartFirst); i <= int(p.PartLast); i++ {
 		a.covered[i] = true
 		a.count++
 	}
-	if p.PartLast == p.Last {
-		b.owed = max(b.owed, int(p.Step)+1)
-	}
 	b.waiting = append(b.waiting, p)
+}
+
+// endStep notes the fact that a fully checked step has reached, and returns when the step began to come.
+func (b *build) endStep(shard uint16) (began time.Duration) {
+	first, end := b.id.First, int(b.id.Last)+1
+	began = b.steps[b.step()].began
+	delete(b.steps, b.step())
+	b.unchecked = b.subtrees()
+	b.facts = append(b.facts, attest.Fact{
+		Round: b.id.Round, Shard: shard, First: first, Last: b.id.Last, Added: uint64(b.added),
+		Before: attest.Digest(b.tree.Before[first:end]), After: attest.Digest(b.tree.After[first:end]),
+	})
+	return began
 }
 
 // forgetAfter drops the steps after one that is not checked yet, as if they had
@@ -84,16 +99,13 @@ func (b *build) forgetAfter(step uint8) (size int) {
 	return size
 }
 
-func (b *build) allArrived() bool {
-	for step := b.step; ; step++ {
-		a := b.steps[step]
-		if a == nil || a.count < b.subtrees() {
-			return false
-		}
-		if !a.more {
-			return true
-		}
+// firstGap returns the first step that has not all come.
+func (b *build) firstGap() int {
+	step := b.step()
+	for b.steps[step] != nil && b.steps[step].count == b.subtrees() {
+		step++
 	}
+	return step
 }
 
 // part is a wire.SlicePart that waits for its entries, or for a worker.

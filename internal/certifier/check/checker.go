@@ -1,0 +1,175 @@
+// Package check is the half of a certifier that checks slices and attests them.
+// It holds no tree and keeps nothing on disk. It hears from its seat's voter
+// only by a [Brief], and tells it nothing: attestations go to the shard's leader.
+//
+// Invariants:
+//   - A leaf can only come from a spend whose signature this checker checked.
+//   - Memory is bounded for each shard, whatever its replicas send.
+package check
+
+import (
+	"cmp"
+	"runtime"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Defaults for Config. Each fits a slice of 450,000 spends that arrives at once.
+const (
+	DefaultSpendBytes   = 128 << 20
+	DefaultWitnessBytes = 256 << 20
+)
+
+const (
+	tickEvery  = 50 * time.Millisecond
+	maxWorkers = 16
+)
+
+// Config holds a checker's settings. The zero Config is the default.
+type Config struct {
+	// Workers bounds the checks that run at once. The default follows the
+	// number of processors, so a simulation sets it.
+	Workers int
+	// SpendBytes and WitnessBytes bound the memory that one shard can take.
+	SpendBytes, WitnessBytes int
+}
+
+// Brief is all that a checker knows of the rounds.
+type Brief struct {
+	Epoch uint32
+	// Attesting says that the voter has caught up, and has a seat in that epoch.
+	Attesting bool
+	// Nothing up to the Settled round, whose cut is Cut, needs checking any more.
+	// It may go back, since a new ballot may build a prepared round again.
+	Settled uint64
+	Cut     proof.Cut
+}
+
+// Checker turns what the shards send into attestations. It lives on the loop.
+//
+// Work waits in bounded queues and is handed to a bounded number of jobs, so a
+// checker that falls behind can drop what has gone stale instead of doing it.
+type Checker struct {
+	env   loop.Env
+	cfg   Config
+	brief Brief
+
+	shards  []*shard // in the order first heard from
+	turn    int      // which of them is offered the next job
+	running int
+}
+
+// shard is all that is kept for one shard.
+type shard struct {
+	id     uint16
+	leader string // the replica to ask for entries
+	spendBuffer
+
+	builds       []*build // the oldest is first
+	witnessBytes int
+
+	wanted     uint64        // the round of the step that its leader last asked about
+	quietSince time.Duration // when it began to, or a part last came or was asked for
+}
+
+// Start returns a checker that attests nothing until it is briefed.
+func Start(env loop.Env, cfg Config) *Checker {
+	// One processor is left for the loop, so that votes never queue behind checks.
+	cfg.Workers = cmp.Or(cfg.Workers, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers))
+	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
+	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
+	c := &Checker{env: env, cfg: cfg}
+	loop.Every(env, tickEvery, c.tick)
+	return c
+}
+
+// Handle implements loop.Handler.
+func (c *Checker) Handle(from roster.Node, m any) {
+	switch m := m.(type) {
+	case *wire.Ahead:
+		c.addSpends(from, m)
+	case *wire.SlicePart:
+		c.addPart(from, m)
+	case *wire.StepQuery:
+		c.onQuery(from, m.StepID)
+	}
+}
+
+// Brief takes the voter's word, and drops the work that it settles.
+func (c *Checker) Brief(b Brief) {
+	c.brief = b
+	for _, s := range c.shards {
+		c.forgetSettled(s)
+	}
+}
+
+func (c *Checker) find(id uint16) *shard {
+	if i := slices.IndexFunc(c.shards, func(s *shard) bool { return s.id == id }); i >= 0 {
+		return c.shards[i]
+	}
+	return nil
+}
+
+// shardOf returns the shard of a replica, or nil for any other node. What a
+// replica sends can only ever count for its own shard.
+func (c *Checker) shardOf(from roster.Node) *shard {
+	if from.Role != roster.Aggregator {
+		return nil
+	}
+	s := c.find(from.Shard)
+	if s == nil {
+		s = &shard{id: from.Shard, spendBuffer: newSpendBuffer()}
+		c.shards = append(c.shards, s)
+		c.forgetSettled(s)
+	}
+	return s
+}
+
+func (c *Checker) forgetSettled(s *shard) {
+	for _, b := range slices.Clone(s.builds) {
+		if b.id.Round > c.brief.Settled {
+			continue
+		}
+		if len(b.steps) > 0 {
+			staleSlices.Inc()
+		}
+		s.drop(b)
+	}
+	cut, _ := c.brief.Cut.Of(s.id)
+	s.setFloor(cut.Index)
+}
+
+func (c *Checker) tick() {
+	for _, s := range c.shards {
+		s.flush()
+		c.askForEntries(s)
+	}
+	c.pump()
+}
+
+// pump starts jobs while there are workers, giving the shards turns. Parts go
+// before signatures, since a closed round is waiting for them.
+func (c *Checker) pump() {
+	for idle := 0; idle < len(c.shards) && c.running < c.cfg.Workers; {
+		c.turn = (c.turn + 1) % len(c.shards)
+		if s := c.shards[c.turn]; c.startPart(s) || c.startBatch(s) {
+			idle = 0
+		} else {
+			idle++
+		}
+	}
+}
+
+func (c *Checker) run(work, done func()) {
+	c.running++
+	c.env.Go(work, func() {
+		c.running--
+		done()
+		c.pump()
+	})
+}

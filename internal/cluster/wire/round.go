@@ -1,0 +1,105 @@
+package wire
+
+import (
+	"cmp"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	Register[Agenda]()
+	Register[Offer]()
+	Register[Pulse]()
+	Register[PulseAnswer]()
+	Register[Echo]()
+	Register[Health]()
+}
+
+const (
+	// MinPatience is how long every closed round waits for a shard's last step.
+	MinPatience = 100 * time.Millisecond
+	// MaxAhead is how far past the agenda's round a leader may label a slice.
+	MaxAhead = 3
+)
+
+// Agenda tells one shard where the rounds stand. The sequencer sends it at each
+// close and each seal, and repeats it in between.
+type Agenda struct {
+	Ballot    proof.Ballot
+	Certified uint64 // the newest certified round
+	// Cuts are the shard's in that round, and in each that has been sealed since.
+	Cuts []proof.Position
+	// Closed says that Round has closed, and waits for last steps.
+	Closed bool
+	// Patience is how long after its close Round is sure to wait for them.
+	Patience time.Duration
+	// ClosesIn is the time to the next close: Round's, or if that is Closed, the one
+	// after. It is negative while a close is held up.
+	ClosesIn time.Duration
+}
+
+// Round is the oldest round that is not sealed.
+func (a *Agenda) Round() uint64 { return a.Certified + uint64(len(a.Cuts)) }
+
+// Compare orders agendas by when they were made. Repeats are equal.
+func (a *Agenda) Compare(b *Agenda) int {
+	stage := func(a *Agenda) uint64 {
+		if a.Closed {
+			return 2*a.Round() + 1
+		}
+		return 2 * a.Round()
+	}
+	return cmp.Or(a.Ballot.Compare(b.Ballot), cmp.Compare(stage(a), stage(b)))
+}
+
+// Split hands the subtrees from First to the end of a shard's range to a new shard.
+type Split struct {
+	Shard uint16
+	First uint8
+}
+
+// Offer is a slice that the sequencer may put in a round. A leader makes one
+// after each step that five seats attest. The shard is the sender's.
+type Offer struct {
+	Ballot      proof.Ballot
+	Round       uint64
+	First, Last uint8
+	// Parent and Before are the cut, and the digest of the roots, that it stands on.
+	Parent proof.Position
+	Before proof.Hash
+
+	Cut   proof.Position
+	Split *Split
+	// A slice that adds no leaves has no Roots, and needs no Votes.
+	Added uint64
+	Roots []proof.Hash
+	Votes []proof.Vote
+	// Final says that no further step will come, so the round need not wait for one.
+	Final bool
+}
+
+// Pulse tells the sequencer whether a leader's work is late. The answer shows
+// the leader how far away the sequencer is, and whether the trouble is its own.
+type Pulse struct {
+	Sent time.Duration // by the leader's clock
+	Late bool
+}
+
+// PulseAnswer answers a Pulse.
+type PulseAnswer struct {
+	Sent       time.Duration
+	OthersLate bool // most of the other shards are
+}
+
+// Echo is sent straight back by a certifier, to show a replica how far away it is.
+type Echo struct {
+	Sent time.Duration // by the replica's clock
+}
+
+// Health tells a leader how a follower would do in its place.
+type Health struct {
+	Ready   bool          // it has caught up, and is in touch with the committee and the sequencer
+	Resting bool          // it failed as leader not long ago
+	Cost    time.Duration // to sync and to reach five seats, at its recent worst
+}

@@ -1,0 +1,82 @@
+// Package attest is what a certifier signs once it has checked a slice.
+//
+// An attestation is a fact about the tree and not a vote: these roots become
+// those by adding so many leaves of this round, each signed by its owner. A fact
+// cannot contradict another, so signing one needs no ballot, no sync and no
+// memory. Three of any five attesters are honest. A voter therefore takes their
+// word for a slice that it never saw, and no round waits for a particular seat.
+package attest
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+const domain = "keelstone/attest1" // ends in the statement's version
+
+// Fact is the change that a round makes to subtrees First to Last, as a replica of Shard showed it.
+type Fact struct {
+	Round         uint64
+	Shard         uint16
+	First, Last   uint8
+	Before, After proof.Hash // the Digest of the range's roots
+	Added         uint64
+}
+
+// Digest stands for a range's roots.
+func Digest(roots []proof.Hash) proof.Hash {
+	h := sha256.New()
+	for i := range roots {
+		h.Write(roots[i][:])
+	}
+	return proof.Hash(h.Sum(nil))
+}
+
+// Statement is what the committee of an epoch signs.
+func (f Fact) Statement(network proof.Hash, epoch uint32) []byte {
+	m := append([]byte(domain), network[:]...)
+	m = binary.BigEndian.AppendUint32(m, epoch)
+	m = binary.BigEndian.AppendUint64(m, f.Round)
+	m = binary.BigEndian.AppendUint16(m, f.Shard)
+	m = append(m, f.First, f.Last)
+	m = append(m, f.Before[:]...)
+	m = append(m, f.After[:]...)
+	return binary.BigEndian.AppendUint64(m, f.Added)
+}
+
+// Evidence is five attestations of one range. The rest of their Fact is in the
+// block that it comes with, and in that block's parent.
+type Evidence struct {
+	Added uint64
+	Votes []proof.Vote
+}
+
+// CheckChild checks that evidence accounts for every root that a block changes,
+// and for every leaf that it counts. There is one piece for each range of the
+// parent's cut that changes, in order. committee is that of the block's epoch.
+func CheckChild(committee proof.Committee, parent, child chain.Block, evidence []Evidence) error {
+	h, leaves := child.Header, parent.Header.Leaves
+	for _, span := range parent.Cut { // disjoint, and all 256 subtrees
+		before, after := parent.Roots[span.First:int(span.Last)+1], child.Roots[span.First:int(span.Last)+1]
+		if slices.Equal(before, after) {
+			continue
+		}
+		if len(evidence) == 0 {
+			return fmt.Errorf("round %d changes shard %d with no attestations", h.Round, span.Shard)
+		}
+		fact := Fact{h.Round, span.Shard, span.First, span.Last, Digest(before), Digest(after), evidence[0].Added}
+		if err := committee.VerifyVotes(fact.Statement(h.Network, h.Epoch), evidence[0].Votes); err != nil {
+			return fmt.Errorf("round %d changes shard %d without five attestations: %w", h.Round, span.Shard, err)
+		}
+		leaves, evidence = leaves+fact.Added, evidence[1:]
+	}
+	if leaves != h.Leaves {
+		return fmt.Errorf("round %d counts %d leaves, but its slices give %d", h.Round, h.Leaves, leaves)
+	}
+	return nil
+}

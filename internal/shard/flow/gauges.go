@@ -1,0 +1,67 @@
+package flow
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// PulseEvery is how often a replica measures its health.
+	PulseEvery = 125 * time.Millisecond
+	// certifiedDecay is what a round leaves of the rate that earlier ones showed.
+	certifiedDecay = 0.9
+)
+
+// Gauges are what every replica keeps measuring, so that a new leader starts
+// with them, and a follower can say how it would do.
+type Gauges struct {
+	certified float64 // about the most weight a second that a recent round held
+	seats     [proof.CommitteeSize]roundTrip
+	sequencer roundTrip
+}
+
+// roundTrip is the time to one node and back.
+type roundTrip struct {
+	latest, previous time.Duration
+	answered         time.Duration // when the newest probe that it has answered was sent
+}
+
+func (r *roundTrip) note(sent, now time.Duration) {
+	if r.answered < sent && sent <= now {
+		*r = roundTrip{latest: now - sent, previous: r.latest, answered: sent}
+	}
+}
+
+// time ignores one slow answer.
+func (r roundTrip) time() time.Duration { return min(r.latest, r.previous) }
+
+// NoteRound takes the weight of each round that is applied.
+func (g *Gauges) NoteRound(weight int, roundLength time.Duration) {
+	g.certified = max(float64(weight)/roundLength.Seconds(), certifiedDecay*g.certified)
+}
+
+// NoteEcho takes a certifier's answer to a probe.
+func (g *Gauges) NoteEcho(seat int, sent, now time.Duration) { g.seats[seat].note(sent, now) }
+
+// NotePulse takes the sequencer's answer to a probe.
+func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now) }
+
+// Distance is the time to five seats and back.
+func (g *Gauges) Distance() time.Duration { return g.fifth(roundTrip.time) }
+
+// Unanswered is how long the oldest probe that five seats have not answered has waited.
+func (g *Gauges) Unanswered(now time.Duration) time.Duration {
+	return g.fifth(func(r roundTrip) time.Duration { return max(now-r.answered-PulseEvery, 0) })
+}
+
+// fifth is the fifth lowest of the seats' times, which two liars cannot take outside the honest ones'.
+func (g *Gauges) fifth(of func(roundTrip) time.Duration) time.Duration {
+	var times [proof.CommitteeSize]time.Duration
+	for seat, r := range g.seats {
+		times[seat] = of(r)
+	}
+	slices.Sort(times[:])
+	return times[proof.Quorum-1]
+}

@@ -1,0 +1,90 @@
+package flow
+
+import "time"
+
+// A leader does not wait for a round to close. It takes a step when half the
+// time to the close has passed, and again and again, so that the close leaves
+// only a small last step. Equal steps would cost more: small ones share fewer paths.
+// These are the longest and shortest gaps, as divisors of a round.
+const longestGap, shortestGap = 2, 12
+
+// schedule is when a leader takes its steps.
+type schedule struct {
+	stepped   time.Duration    // the latest began
+	hurry     bool             // the next is not to wait for its time
+	lastSteps [2]time.Duration // how long the last steps of the latest slices took
+}
+
+// Slot is a round's timetable, by the leader's clock.
+type Slot struct {
+	Closed bool
+	// Close is when the round closed, or is expected to. One that is open and
+	// Overdue is expected to close at any moment.
+	Close, Overdue time.Duration
+	// Patience is how long after that it is sure to wait for last steps.
+	Patience time.Duration
+}
+
+// Waiting is what a slice's next step would take.
+type Waiting struct {
+	Weight int
+	Full   bool // more waits behind it
+	// MaySkip says that the slice has no step yet, and that a later round is in time for its spends.
+	MaySkip bool
+}
+
+// Move is what a leader should do next.
+type Move int
+
+// The moves.
+const (
+	Wait     Move = iota
+	Step          // take a step of up to StepLimit
+	LastStep      // take one of up to LastStepLimit, and finish the slice
+	Skip          // finish the slice empty, since no step would reach its round
+)
+
+// StepLimit is half the window, so that the link is not idle while a step is built or checked.
+func (c *Controller) StepLimit() int { return c.window.size() / 2 }
+
+// LastStepLimit is what the window has room for. A last step cannot wait for more.
+func (c *Controller) LastStepLimit() int { return max(c.window.room(), minWindow) }
+
+// NoteLastStep takes the time from a slice's last step to its attestations.
+func (c *Controller) NoteLastStep(took time.Duration) {
+	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
+}
+
+// reach is how long a last step of this weight would take to come before the
+// sequencer: what the window says, or more if the last two both took more. The
+// trip to the sequencer counts both ways, since word of the close came by it.
+func (c *Controller) reach(weight int) time.Duration {
+	filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
+	expected := c.distance() + time.Duration(filled*float64(flightTime))
+	seen := min(c.schedule.lastSteps[0], c.schedule.lastSteps[1])
+	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
+}
+
+// Next returns the move for a slice. For Wait, it also returns when the last
+// step will be due, or zero if only the close can make it so.
+//
+// The last step is timed to arrive with half the round's patience to spare. So
+// a leader that is far away or overloaded takes it before the close, and no round waits for it.
+func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.Duration) {
+	reach := c.reach(w.Weight)
+	lastBy := slot.Close + slot.Patience/2 - reach
+	toLast := max(min(lastBy, slot.Close)-now, slot.Overdue)
+	gap := min(max(toLast, c.round/shortestGap), c.round/longestGap)
+	due := w.Weight >= c.limits.MinStep && now-c.schedule.stepped >= gap
+	switch {
+	case w.MaySkip && now+reach > slot.Close+slot.Patience:
+		return Skip, 0
+	case now >= lastBy, slot.Closed && !w.Full:
+		return LastStep, 0
+	case w.Weight > 0 && (due || w.Full || c.schedule.hurry) && c.window.fits(w.Weight):
+		return Step, 0
+	case slot.Closed || lastBy < slot.Close:
+		return Wait, lastBy
+	}
+	return Wait, 0
+}

@@ -1,0 +1,109 @@
+package shard
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/meters"
+)
+
+// outOfTouch is how much longer than usual five seats may take to answer a follower that would lead.
+const outOfTouch = 250 * time.Millisecond
+
+// pulse measures the replica's health, and moves the lead if flow.Lead says so.
+func (r *Replica) pulse() {
+	now, leader := r.env.Elapsed(), r.log.Leader()
+	r.lead.NotePulse(leader, r.rounds.HeardOf(), r.log.SyncTime()+max(r.gauges.Distance(), r.gauges.Unanswered(now)), now)
+	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.Echo{Sent: now})
+	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
+	switch {
+	case r.elected != 0:
+		r.pulseAsLeader(now)
+	case leader != "" && leader != r.env.Name:
+		r.pulseAsFollower(leader, now)
+	}
+}
+
+func (r *Replica) pulseAsLeader(now time.Duration) {
+	work := flow.Work{Behind: true} // it has been elected, and is still reading its log
+	if r.term != nil {
+		verdict := r.term.admitter.Review()
+		work = flow.Work{
+			Behind: verdict.Late() || r.ledger.Lagging(), Missed: r.term.proposer.Missed(),
+			RoundsUsed: r.ledger.RoundsUsed(), OthersLate: r.term.othersLate,
+		}
+		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
+		r.term.proposer.Pulse()
+		if r.calendar.Current(now) {
+			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: work.Late()})
+		}
+	}
+	why, candidates := r.lead.Review(work, r.log.Preferred(), now)
+	if why != flow.Stay {
+		r.noteMove(why)
+		r.log.Yield(candidates...)
+	}
+}
+
+func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
+	ready := r.couldLead(now)
+	r.env.Send(leader, r.lead.Health(ready, now))
+	if ready && r.lead.TakeOver(r.ledger.RoundsUsed(), now) {
+		r.noteMove(flow.TakenOver)
+		r.log.Challenge()
+	}
+}
+
+// couldLead reports whether a follower could take up the work at once. The
+// leader of shard 0 is its own sequencer, and need not hear from another.
+func (r *Replica) couldLead(now time.Duration) bool {
+	l := r.ledger
+	caughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging() && r.log.CaughtUp()
+	inTouch := r.gauges.Unanswered(now) < r.gauges.Distance()+outOfTouch && (r.shard == 0 || r.calendar.Current(now))
+	return caughtUp && inTouch && r.eligible()
+}
+
+func (r *Replica) noteMove(why flow.Reason) {
+	meters.LeadMoves.WithLabelValues(string(why)).Inc()
+	r.env.Log.Info("moving the lead", "why", why, "round", r.ledger.Round())
+}
+
+// takeHealth takes a message about health, and reports whether it was one.
+func (r *Replica) takeHealth(from roster.Node, m any) bool {
+	now := r.env.Elapsed()
+	switch m := m.(type) {
+	case *wire.Echo:
+		if from.Role == roster.Certifier {
+			r.gauges.NoteEcho(from.Index, m.Sent, now)
+		}
+	case *wire.PulseAnswer:
+		r.gauges.NotePulse(m.Sent, now)
+		if r.term != nil {
+			r.term.othersLate = m.OthersLate
+		}
+	case *wire.Health:
+		if from.Shard == r.shard {
+			r.lead.NoteFollower(from.Index, *m, now)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// eligible reports whether a replica whose tree is loaded may stand for election.
+func (r *Replica) eligible() bool { return !r.leaving && !r.rounds.OutOfRoom() }
+
+// Leader reports whether the replica leads its shard.
+func (r *Replica) Leader() bool { return r.elected != 0 }
+
+// Yield passes the lead to another replica, ahead of a clean shutdown.
+func (r *Replica) Yield() {
+	r.leaving = true
+	r.log.SetEligible(false)
+	r.log.Yield(r.lead.Successors(r.env.Elapsed())...)
+}

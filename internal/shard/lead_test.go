@@ -1,0 +1,223 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+)
+
+// A sickness starts on a replica, and lasts to the end of the test.
+var sicknesses = map[string]func(n *network, name string){
+	"200 ms away": func(n *network, name string) {
+		n.Hook = func(p *simloop.Packet) {
+			if p.From.Name == name && p.To.Name != name {
+				p.Delay = 200 * time.Millisecond
+			}
+		}
+	},
+	"a third of the link that it needs": func(n *network, name string) {
+		var busyUntil time.Duration
+		n.Hook = func(p *simloop.Packet) {
+			if p.From.Name == name {
+				n.enqueue(p, &busyUntil, 1_500_000)
+			}
+		}
+	},
+	"every job takes 400 ms": func(n *network, name string) { n.slowJobs[name].each = 400 * time.Millisecond },
+	"cut off from three certifiers": func(n *network, name string) {
+		for seat := range 3 {
+			n.Cut(name, roster.CertifierName(seat))
+		}
+	},
+}
+
+// waits offers each shard 1,000 spends a second, wants them all certified, and
+// returns how long they waited, in ascending order.
+func (n *network) waits(seconds int) (waits []time.Duration) {
+	n.t.Helper()
+	for _, q := range n.expect(wire.Bound, n.floodBoth(1000, seconds)) {
+		waits = append(waits, q.ended-q.began)
+	}
+	slices.Sort(waits)
+	return waits
+}
+
+// terms adds up the terms of all shards, so it rises with each change of leader.
+func (n *network) terms() (sum uint64) {
+	n.until("every shard takes spends", n.open)
+	for _, span := range n.cut {
+		sum += n.replica(n.leader(span.Shard)).elected
+	}
+	return sum
+}
+
+func (n *network) watch(f func()) {
+	f()
+	n.After(50*time.Millisecond, func() { n.watch(f) })
+}
+
+func TestASickLeaderCostsNobodyTheirSpend(t *testing.T) {
+	for name, sicken := range sicknesses {
+		for shard, role := range []string{"the sequencer ", "a leader "} {
+			t.Run(role+name, func(t *testing.T) {
+				t.Parallel()
+				n := newNetwork(t, 2)
+				n.waits(2)
+				sick, before := n.leader(uint16(shard)), n.terms()
+				sicken(n, sick)
+				waits := n.waits(5)
+				if worst := waits[len(waits)-1]; worst > 2500*time.Millisecond || n.leader(uint16(shard)) == sick {
+					t.Errorf("a spend waited %v, and %s leads", worst, n.leader(uint16(shard)))
+				}
+				if changes := n.terms() - before; changes > 2 {
+					t.Errorf("it took %d terms", changes)
+				}
+			})
+		}
+	}
+}
+
+func TestASickFollowerChangesNothingAndIsPassedOver(t *testing.T) {
+	for name, sicken := range sicknesses {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 2)
+			leader, sick, before := n.leader(1), n.follower(1), n.terms()
+			sicken(n, sick)
+			if waits := n.waits(3); waits[len(waits)-1] > 1100*time.Millisecond || n.terms() != before {
+				t.Errorf("a spend waited %v, and there were %d new terms", waits[len(waits)-1], n.terms()-before)
+			}
+			n.replica(leader).Yield()
+			n.until("another leads", func() bool { return n.leader(1) != leader && n.leader(1) != "" })
+			if n.leader(1) == sick && name != "a third of the link that it needs" { // a follower cannot tell that
+				t.Error("the sick follower leads")
+			}
+		})
+	}
+}
+
+func TestASlowCommitteeChangesNoLeader(t *testing.T) {
+	t.Parallel()
+	for name, slow := range map[string]func(any) bool{
+		"all that it sends": func(any) bool { return true },
+		"its attestations":  func(m any) bool { _, ok := m.(*wire.Attestation); return ok },
+	} {
+		n := newNetwork(t, 2)
+		n.waits(2)
+		before := n.terms()
+		n.Hook = func(p *simloop.Packet) {
+			if from, _ := n.Roster.Node(p.From.Name); from.Role == roster.Certifier && slow(p.Message) {
+				p.Delay = 450 * time.Millisecond
+			}
+		}
+		n.floodBoth(1000, 6)
+		if changes := n.terms() - before; changes > 0 {
+			t.Errorf("%s is slow, and there were %d new terms", name, changes)
+		}
+	}
+}
+
+func TestAnOverloadIsBlamedOnceEveryReplicaHasTried(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.narrowPairs(500_000, map[uint16][]int{1: {0, 1, 2}}) // about 1,000 spends a second
+	led := map[string]bool{}
+	n.watch(func() { led[n.leader(1)] = true })
+	n.flood(1500, 10)
+	settled := n.terms()
+	n.flood(1500, 10)
+	if delete(led, ""); len(led) != 3 || n.terms() != settled {
+		t.Errorf("%d replicas led at first, and then there were %d new terms", len(led), n.terms()-settled)
+	}
+}
+
+func TestThePreferredReplicaLeadsAgainOnceItIsWell(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	preferred := n.leader(1)
+	sicknesses["200 ms away"](n, preferred)
+	n.Run(70 * time.Second)
+	if n.leader(1) == preferred {
+		t.Fatal("it leads while it is sick")
+	}
+	n.Hook = nil
+	n.Run(25 * time.Second)
+	if n.leader(1) != preferred {
+		t.Fatalf("%s leads, and not %s", n.leader(1), preferred)
+	}
+}
+
+// It hears nothing of its followers' health, so it knows of nobody to yield to.
+func TestAFollowerTakesTheLeadFromALeaderTooSickToGiveIt(t *testing.T) {
+	n := newNetwork(t, 2)
+	sick := n.leader(1)
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.Health:
+			p.Drop = p.To.Name == sick
+		case *wire.SlicePart:
+			p.Drop = p.From.Name == sick
+		}
+	}
+	n.expect(wire.Bound, n.offer(n.freshIn(1, 20)...))
+}
+
+func TestAReplicaWhoseTreeLagsLeadsOnlyIfItMustAndNotForLong(t *testing.T) {
+	for _, must := range []bool{false, true} {
+		n := newNetwork(t, 2)
+		leader, laggard, other := n.leader(1), roster.AggregatorName(1, 2), roster.AggregatorName(1, 0) // in order of rank
+		missed, term, cut := n.round+1, n.replica(leader).elected, false
+		n.Hook = func(p *simloop.Packet) {
+			switch m := p.Message.(type) {
+			case *wire.Certified:
+				p.Drop = p.To.Name == laggard && m.Round.Header.Round == missed
+			case *wire.Rounds, *wire.Latest:
+				p.Drop = p.To.Name == laggard
+			case *shardlog.Append:
+				p.Drop = cut && p.From.Name == leader && p.To.Name == other
+			}
+		}
+		n.until("it lags", n.replica(laggard).ledger.Lagging)
+		n.Run(300 * time.Millisecond)
+		cut = must // so that only the laggard has the whole log
+		n.await("they are accepted", n.submit(n.freshIn(1, 5)...), accepted)
+		n.Node(leader).Kill()
+		if !n.RunUntil(2*time.Second, func() bool { return n.leader(1) == other }) {
+			t.Fatalf("must %v: %q leads", must, n.leader(1))
+		}
+		if terms := n.replica(other).elected - term; !must && terms != 1 {
+			t.Errorf("it took %d terms", terms)
+		}
+	}
+}
+
+// No other replica can take over from these, so they must do the best that they can.
+func TestADistantLeaderDelaysOnlyItsOwnSpends(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 1100 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			t.Parallel()
+			n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
+			far := n.leader(1)
+			n.Hook = func(p *simloop.Packet) {
+				if p.From.Name == far && p.To.Name != far {
+					p.Delay = delay
+				}
+			}
+			n.flood(200, 5)
+			flooded, worst := n.flood(200, 10)
+			for _, q := range n.expect(wire.Bound, flooded) {
+				if waited := q.ended - q.began; waited > 1200*time.Millisecond+5*delay {
+					t.Fatalf("a spend waited %v", waited)
+				}
+			}
+			if worst > 1100*time.Millisecond {
+				t.Errorf("the other shard waited %v", worst)
+			}
+		})
+	}
+}

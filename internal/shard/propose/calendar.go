@@ -1,0 +1,58 @@
+package propose
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/flow"
+)
+
+// agendaLife is how long an agenda that is not repeated keeps out one that ranks lower.
+const agendaLife = time.Second
+
+// Calendar is what a replica knows of the rounds that are not certified yet.
+// Followers keep it too, so that a new leader can start at once.
+type Calendar struct {
+	agenda    *wire.Agenda // nil until one is heard
+	sequencer string
+	heardAt   time.Duration
+	beganAt   time.Duration // when that agenda was first heard, repeats aside
+}
+
+// Take keeps an agenda, and reports whether it did.
+func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) bool {
+	if from.Shard != 0 || len(m.Cuts) == 0 || c.Current(now) && m.Compare(c.agenda) < 0 {
+		return false
+	}
+	if c.agenda == nil || m.Compare(c.agenda) != 0 {
+		c.beganAt = now
+	}
+	c.agenda, c.sequencer, c.heardAt = m, from.Name, now
+	return true
+}
+
+// Current reports whether a sequencer has been heard lately.
+func (c *Calendar) Current(now time.Duration) bool {
+	return c.agenda != nil && now-c.heardAt < agendaLife
+}
+
+// Sequencer names the replica that sent the agenda, or nobody.
+func (c *Calendar) Sequencer() string { return c.sequencer }
+
+// slot returns the timetable of the agenda's round, or of a later one.
+func (c *Calendar) slot(round uint64, roundLength, now time.Duration) flow.Slot {
+	a := c.agenda
+	later := round - a.Round()
+	if a.Closed && later == 0 {
+		return flow.Slot{Closed: true, Close: c.beganAt, Patience: a.Patience}
+	}
+	expected := c.heardAt + a.ClosesIn
+	if later == 0 {
+		return flow.Slot{Close: max(expected, now), Overdue: max(now-expected, 0), Patience: a.Patience}
+	}
+	if a.Closed {
+		later--
+	}
+	return flow.Slot{Close: max(expected, now) + time.Duration(later)*roundLength, Patience: min(a.Patience, wire.MinPatience)}
+}

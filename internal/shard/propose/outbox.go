@@ -1,0 +1,65 @@
+package propose
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// outbox sends a slice's parts to the certifiers, and keeps them for any that
+// asks again. The jobs that build a step add to it while the loop reads it.
+type outbox struct {
+	env loop.Env
+	to  []roster.Node
+
+	closed atomic.Bool // nobody needs the parts, so those still queued for a slow seat are dropped
+
+	mu    sync.Mutex
+	parts []*wire.SlicePart
+	sent  int // parts go out in order, so that a simulation replays
+}
+
+// add sends a part, and any that waited for it.
+func (o *outbox) add(part *wire.SlicePart) {
+	part.Stale = o.closed.Load
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed.Load() {
+		return
+	}
+	o.parts = append(o.parts, part)
+	slices.SortFunc(o.parts[o.sent:], func(a, b *wire.SlicePart) int { return cmp.Compare(a.PartFirst, b.PartFirst) })
+	for ; o.sent < len(o.parts); o.sent++ {
+		next := part.First
+		if o.sent > 0 && o.parts[o.sent-1].Step == part.Step {
+			next = o.parts[o.sent-1].PartLast + 1
+		}
+		if o.parts[o.sent].PartFirst != next {
+			return
+		}
+		loop.Broadcast(o.env, o.to, o.parts[o.sent])
+	}
+}
+
+// resend sends one certifier again the parts of a step and of all later ones.
+func (o *outbox) resend(to string, from uint8) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for _, part := range o.parts[:o.sent] {
+		if part.Step >= from {
+			o.env.Send(to, part)
+		}
+	}
+}
+
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed.Store(true)
+	o.parts, o.sent = nil, 0
+}
