@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/test/testnet"
 )
@@ -62,6 +63,7 @@ func (u *user) program() *testnet.Program {
 func (u *user) start(format string, a ...any) *process {
 	u.Helper()
 	line := strings.ReplaceAll(fmt.Sprintf(format, a...), "NET", "--network net/network.json")
+	line += u.leasePorts(line)
 	p := &process{Job: u.program().Go(strings.Fields(line)...), u: u, line: line}
 	u.Cleanup(func() {
 		p.interrupt()
@@ -70,6 +72,18 @@ func (u *user) start(format string, a ...any) *process {
 		}
 	})
 	return p
+}
+
+// leasePorts returns a flag for a command that makes the network "net". The test
+// process then holds its ports, so that no other test takes them while it is stopped.
+func (u *user) leasePorts(line string) string {
+	makes := strings.HasPrefix(line, "init --dir net ") || strings.HasPrefix(line, "up --dir net ")
+	if !makes || strings.Contains(line, "--base-port") || config.Exists(u.path("net/network.json")) {
+		return ""
+	}
+	base, err := setup.FreePorts(60)
+	u.check(err)
+	return fmt.Sprint(" --base-port ", base)
 }
 
 func (p *process) wait() int {
