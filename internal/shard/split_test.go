@@ -88,6 +88,30 @@ func TestACededRangeSurvivesRebuildingEachOldReplicaInTurn(t *testing.T) {
 	n.untilCededIsDropped()
 }
 
+// No tree is loaded from a ceded range, so nothing else would notice.
+func TestAWrongCopyOfACededRangeIsFetchedAgain(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.splitAndLoseChild()
+	var truth []proof.Leaf
+	n.Hook = func(p *simloop.Packet) {
+		m, ok := p.Message.(*wire.Leaves)
+		if ok && truth == nil && len(m.Data) > 0 && m.Data[0] >= splitAt {
+			truth, _ = wire.ParseLeaves(m.Data)
+			wrong := p.Clone().(*wire.Leaves)
+			wrong.Data[proof.HashSize]++
+			p.Message = wrong
+		}
+	}
+	name := n.follower(0)
+	n.rebuild(name)
+	store := n.replica(name).ledger.Store()
+	round, _ := store.Head(truth[0].ID[0])
+	held, _, err := store.ScanFrom(truth[0].ID, 0, round, len(truth))
+	if err != nil || !slices.Equal(held, truth) {
+		t.Fatalf("it holds %v, want %v; error %v", held, truth, err)
+	}
+}
+
 // A backup of a running replica has only the range that it still owns.
 func TestAReplicaThatLacksOnlyACededRangeWorksButIsNotReady(t *testing.T) {
 	n := newNetwork(t, 1)
