@@ -20,7 +20,7 @@ const socketBuffer = 16<<10 + 64
 
 // A gateway's refusals to open a stream.
 var (
-	errUnauthorized = errors.New("unauthorized: the gateway does not know this access token")
+	errUnauthorized = errors.New("unauthorized: the gateway does not know this access token, or it has expired")
 	errOverLimit    = errors.New("rate limited: too many open streams or requests; use fewer, or a token with higher limits")
 )
 

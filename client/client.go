@@ -52,7 +52,7 @@ const (
 type Options struct {
 	// Gateways replaces the URLs in the network file.
 	Gateways []string
-	// Token is an access token, if the gateways ask for one.
+	// Token is an access token or a device token, if the gateways ask for one.
 	Token string
 	// RootCAs checks the gateways' TLS certificates. The default is the network
 	// file's CA if it has one, and otherwise the system's.
@@ -96,6 +96,7 @@ type Client struct {
 type shared struct {
 	network   *proof.Network
 	options   Options
+	token     atomic.Pointer[string] // replaces options.Token
 	tls       *tls.Config
 	rounds    *checkpoints
 	unsettled unsettled
@@ -127,10 +128,6 @@ func New(network *proof.Network, o Options) (*Client, error) {
 			return nil, errors.New("the network file's ca holds no PEM certificate")
 		}
 	}
-	o.Token = strings.TrimSpace(o.Token) // one read from a file keeps its line end
-	if strings.ContainsFunc(o.Token, func(c rune) bool { return c <= ' ' || c > '~' }) {
-		return nil, errors.New("the access token has a space or other stray character")
-	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
 	o.settleCalls()
@@ -147,12 +144,30 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	for _, address := range o.Gateways {
 		s.datagramGateways = append(s.datagramGateways, datagramGateway(address))
 	}
+	if err := s.setToken(o.Token); err != nil {
+		return nil, err
+	}
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
 	return s.newClient(), nil
 }
 
+// SetToken replaces the token of a client and its forks, as a wallet must before its
+// device token expires. A stream that is open keeps the token that opened it.
+func (c *Client) SetToken(token string) error { return c.setToken(token) }
+
+func (s *shared) currentToken() string { return *s.token.Load() }
+
+func (s *shared) setToken(token string) error {
+	token = strings.TrimSpace(token) // one read from a file keeps its line end
+	if strings.ContainsFunc(token, func(c rune) bool { return c <= ' ' || c > '~' }) {
+		return errors.New("the access token has a space or other stray character")
+	}
+	s.token.Store(&token)
+	return nil
+}
+
 func (s *shared) newClient() *Client {
-	c := &Client{shared: s, phone: s.newPhone(s.options.Token)}
+	c := &Client{shared: s, phone: s.newPhone()}
 	for _, url := range s.options.Gateways {
 		c.gateways = append(c.gateways, s.newGateway(url))
 	}

@@ -33,6 +33,7 @@ type DeviceOptions struct {
 // Devices returns a crowd of phones for the client's network.
 func (c *Client) Devices(o DeviceOptions) *Devices {
 	s := &shared{network: c.network, options: c.options, tls: c.tls.Clone(), rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
+	s.token.Store(c.token.Load())
 	s.options.Calls = o.Calls
 	if o.Dial != nil {
 		s.options.Dial = o.Dial
@@ -49,10 +50,10 @@ func (c *Client) Devices(o DeviceOptions) *Devices {
 // newDevice borrows the common connections until it needs its own, which most never do.
 func (d *Devices) newDevice(token string) *Client {
 	s := d.common.shared
-	if token == "" {
-		token = s.options.Token
+	c := &Client{shared: s, order: s.deal(), borrowing: true, phone: s.newPhone()}
+	if token != "" {
+		c.phone.Token = func() string { return token }
 	}
-	c := &Client{shared: s, order: s.deal(), borrowing: true, phone: s.newPhone(token)}
 	if d.seal != nil {
 		c.phone.Seal = d.seal
 	}
@@ -62,8 +63,8 @@ func (d *Devices) newDevice(token string) *Client {
 	return c
 }
 
-func (s *shared) newPhone(token string) *datagram.Phone {
-	return &datagram.Phone{Trust: s.trust, Dial: s.options.DialDatagram, Seal: datagram.Seal, Token: token}
+func (s *shared) newPhone() *datagram.Phone {
+	return &datagram.Phone{Trust: s.trust, Dial: s.options.DialDatagram, Seal: datagram.Seal, Token: s.currentToken}
 }
 
 // connectDevice gives a device connections of its own. It does nothing for any other client.

@@ -26,7 +26,7 @@ const (
 // gateway is one client's connection to one gateway.
 type gateway struct {
 	url       string
-	token     string
+	token     func() string
 	transport *transport
 	rpc       keelstonev1connect.GatewayClient
 	throttle  throttle
@@ -45,7 +45,7 @@ func checkURL(address string) (string, error) {
 }
 
 func (s *shared) newGateway(url string) *gateway {
-	g := &gateway{url: url, token: s.options.Token, transport: s.newTransport(strings.HasPrefix(url, "https:"))}
+	g := &gateway{url: url, token: s.currentToken, transport: s.newTransport(strings.HasPrefix(url, "https:"))}
 	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
 	return g
 }
@@ -66,8 +66,8 @@ func (g *gateway) Do(r *http.Request) (*http.Response, error) {
 }
 
 func (g *gateway) authorize(h http.Header) {
-	if g.token != "" {
-		h.Set("Authorization", "Bearer "+g.token)
+	if token := g.token(); token != "" {
+		h.Set("Authorization", "Bearer "+token)
 	}
 }
 

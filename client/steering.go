@@ -70,6 +70,8 @@ type throttle struct {
 const (
 	halvingsPerRefusal = 0.5
 	maxHalvings        = 6
+	// Refusals within sameNews count once: they were sent before the share was cut.
+	sameNews = 100 * time.Millisecond
 	// throttleFor is how long after the last refusal everything is sent again.
 	throttleFor = 2500 * time.Millisecond
 )
@@ -84,6 +86,9 @@ func (t *throttle) noteBusy(r *request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
+	if now.Sub(t.refusedAt) < sameNews {
+		return
+	}
 	t.halvings, t.refusedAt = min(t.halvingsAt(now)+halvingsPerRefusal, maxHalvings), now
 	t.refusal = &pb.Failure{
 		Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: true, Message: r.reason, RetryAfterMs: uint32(r.retryAfter.Milliseconds()),

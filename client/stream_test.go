@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -149,7 +150,7 @@ func TestToken(t *testing.T) {
 	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
 		synctest.Test(t, func(t *testing.T) {
 			path := t.TempDir() + "/tokens.json"
-			secret, err := gateway.AddToken(path, gateway.Token{Name: "shop"})
+			secret, err := access.AddToken(path, access.Token{Name: "shop"})
 			if err != nil {
 				t.Fatal(err)
 			}

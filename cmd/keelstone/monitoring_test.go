@@ -50,6 +50,7 @@ func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 	u := newUser(t)
 	u.run(0, "init --dir net --round 200ms --replicas 1")
 	token := u.run(0, "token add --dir net wallet")["token"].(string)
+	u.run(0, "maker add --dir net acme %s", u.run(0, "keygen --out maker.key")["public_key"])
 	u.env = append(u.env, tokenVariable+"="+token)
 	u.run(0, "keygen --out owner")
 	u.start("up --dir net --log-level debug").await("ready")

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/operator"
 )
 
@@ -40,7 +40,7 @@ func withTokens(cmd *cobra.Command, work func(t *operator.Tokens, args []string)
 }
 
 func newAddTokenCommand() *cobra.Command {
-	var token gateway.Token
+	var token access.Token
 	cmd := &cobra.Command{
 		Use:   "add --dir D NAME",
 		Short: "Make a token, and print its secret once",
@@ -51,7 +51,7 @@ token ends the openness of a local network.`,
   keelstone token add --dir net regulator --audit`,
 		Args: cobra.ExactArgs(1),
 	}
-	cmd.Flags().Float64Var(&token.Rate, "rate", gateway.DefaultTokenRate, "requests a second")
+	cmd.Flags().Float64Var(&token.Rate, "rate", access.DefaultTokenRate, "requests a second")
 	cmd.Flags().IntVar(&token.Burst, "burst", 0, "requests that it may save up (default: two seconds' worth)")
 	cmd.Flags().IntVar(&token.Quota, "quota", 0, "spends a day (default: a tenth of a day at its rate)")
 	cmd.Flags().IntVar(&token.Streams, "streams", 0, "streams that it may have open (default: a tenth of its rate, and at least 16)")
@@ -63,7 +63,7 @@ token ends the openness of a local network.`,
 		var secret string
 		token.Name = args[0]
 		err := t.Edit(func(path string) (err error) {
-			secret, err = gateway.AddToken(path, token)
+			secret, err = access.AddToken(path, token)
 			return err
 		})
 		return map[string]string{"name": token.Name, "token": secret},
@@ -74,7 +74,7 @@ token ends the openness of a local network.`,
 func newListTokensCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "list --dir D", Short: "List the tokens and their limits", Example: `  keelstone token list --dir net`}
 	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
-		tokens, err := gateway.ListTokens(t.Master)
+		tokens, err := access.ListTokens(t.Master)
 		var text strings.Builder
 		table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 		fmt.Fprintln(table, "NAME\tRATE\tBURST\tQUOTA\tSTREAMS\tAUDIT")
@@ -86,7 +86,7 @@ func newListTokensCommand() *cobra.Command {
 			fmt.Fprintf(table, "%s\t%g\t%d\t%d\t%d\t%s\n", token.Name, token.Rate, token.Burst, token.Quota, token.Streams, audit)
 		}
 		table.Flush()
-		return map[string]any{"tokens": append([]gateway.Token{}, tokens...)}, text.String(), err
+		return map[string]any{"tokens": append([]access.Token{}, tokens...)}, text.String(), err
 	})
 }
 
@@ -96,7 +96,7 @@ func newRevokeTokenCommand() *cobra.Command {
 		Example: `  keelstone token revoke --dir net corner-shop`, Args: cobra.ExactArgs(1),
 	}
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
-		err := t.Edit(func(path string) error { return gateway.RevokeToken(path, args[0]) })
+		err := t.Edit(func(path string) error { return access.RevokeToken(path, args[0]) })
 		return map[string]string{"revoked": args[0]}, "revoked " + args[0], err
 	})
 }
@@ -119,7 +119,7 @@ func newPublishTokensCommand() *cobra.Command {
 		Example: `  keelstone token publish --dir net`,
 	}
 	return withTokens(cmd, func(t *operator.Tokens, _ []string) (any, string, error) {
-		_, err := gateway.ListTokens(t.Master)
+		_, err := access.ListTokens(t.Master)
 		if err == nil {
 			err = t.Publish()
 		}

@@ -47,6 +47,15 @@ groups:
         annotations:
           summary: "{{ $labels.node }} keeps closing its callers' connections."
           runbook: docs/runbook.md#keelstonegatewayflooded
+      - alert: KeelstoneCallerLimited
+        expr: |
+          sum by (network, holder, limit) (rate(keelstone_gateway_limited_total{limit=~"rate|quota"}[2m])) > 0
+          or sum by (network, holder, limit) (rate(keelstone_gateway_limited_total{limit=~"device_.*"}[2m])) > 10
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.holder }} keeps meeting its limit: {{ $labels.limit }}."
+          runbook: docs/runbook.md#keelstonecallerlimited
       - alert: KeelstoneShardFull
         expr: keelstone_aggregator_refusing == 3
         for: 30s

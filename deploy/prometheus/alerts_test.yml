@@ -79,6 +79,20 @@ tests:
           - {labels: '{alertname="KeelstoneGatewayClosed",node="a"}', value: 1}
           - {labels: '{alertname="KeelstoneGatewayFlooded",node="b"}', value: 1}
 
+  - name: a maker at its limit is named, and one device that meets its own now and then is not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x20}
+      - {series: 'keelstone_gateway_limited_total{holder="acme",limit="rate"}', values: 0+10x20}
+      - {series: 'keelstone_gateway_limited_total{holder="acme",limit="device_rate"}', values: 0+10x20}
+      - {series: 'keelstone_gateway_limited_total{holder="other",limit="device_rate"}', values: 0+6000x20}
+    promql_expr_test:
+      - expr: count by (alertname, holder, limit) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneCallerLimited",holder="acme",limit="rate"}', value: 1}
+          - {labels: '{alertname="KeelstoneCallerLimited",holder="other",limit="device_rate"}', value: 1}
+
   - name: strangers at the peer port set off nothing, and another release and a slow peer do
     interval: 1m
     input_series:

@@ -39,7 +39,7 @@ type Phone struct {
 	Trust *Trust
 	Dial  Dialer
 	Seal  Sealer
-	Token string
+	Token func() string
 
 	kept sync.Map // from a Gateway to its *keptKey, which saves the next request a round trip
 }
@@ -215,7 +215,7 @@ func (e *errand) drop(l *leg, now time.Time) {
 
 // ask seals the request for l's gateway, and sends it.
 func (e *errand) ask(l *leg, key *keptKey, cookie Cookie, now time.Time) {
-	contents := Contents{key.time + now.Sub(key.heard).Milliseconds(), e.Token, e.asked}
+	contents := Contents{key.time + now.Sub(key.heard).Milliseconds(), e.Token(), e.asked}
 	sealed, answerKey, err := SealRequest(e.Seal, e.Trust.Network, key.key, l.id, contents)
 	if err != nil {
 		e.outcome.Err = err

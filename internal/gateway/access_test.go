@@ -16,13 +16,14 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
 
-func addToken(t *testing.T, path string, token gateway.Token) string {
+func addToken(t *testing.T, path string, token access.Token) string {
 	t.Helper()
-	secret, err := gateway.AddToken(path, token)
+	secret, err := access.AddToken(path, token)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -31,7 +32,7 @@ func addToken(t *testing.T, path string, token gateway.Token) string {
 
 func openToAll(t *testing.T, path string) {
 	t.Helper()
-	if err := gateway.OpenToAll(path); err != nil {
+	if err := access.OpenToAll(path); err != nil {
 		t.Fatal(err)
 	}
 }
@@ -44,8 +45,8 @@ func withTokens(t *testing.T, test func(t *testing.T, n *gatewaytest.Network, pa
 
 func TestFloodingTokenDoesNotStarveAnother(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		flooder := addToken(t, path, gateway.Token{Name: "flooder", Rate: 10, Burst: 11})
-		shop := addToken(t, path, gateway.Token{Name: "shop"})
+		flooder := addToken(t, path, access.Token{Name: "flooder", Rate: 10, Burst: 11})
+		shop := addToken(t, path, access.Token{Name: "shop"})
 		n.Start(0, gateway.Config{TokensFile: path})
 		flood, term, want := openTerminal(t, n, flooder), openTerminal(t, n, shop), outcomes{}
 		for tag := range uint64(200) {
@@ -65,11 +66,11 @@ func TestFloodingTokenDoesNotStarveAnother(t *testing.T) {
 
 func TestQuotaLimitsSpendsAndSurvivesAReload(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		secret := addToken(t, path, gateway.Token{Name: "shop", Quota: 1, Streams: 1})
+		secret := addToken(t, path, access.Token{Name: "shop", Quota: 1, Streams: 1})
 		n.Start(0, gateway.Config{TokensFile: path})
 		term := openTerminal(t, n, secret)
 		term.send(spendRequest(1, n.Spend(1, "bob")))
-		addToken(t, path, gateway.Token{Name: "another"})
+		addToken(t, path, access.Token{Name: "another"})
 		term.after(3*time.Second, outcomes{1: accepted})
 		term.send(spendRequest(2, n.Spend(2, "bob")), lookupRequest(3, proof.Hash{}))
 		wantRefusal(t, term.after(moment, outcomes{2: refused, 3: proved})[2], pb.Refusal_REFUSAL_RATE_LIMITED)
@@ -94,7 +95,7 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 		want("on loopback with no file", "Spend", "", body, "keelstone token open")
 		openToAll(t, path)
 		want("once open", "Spend", "", body, "OUTCOME_ACCEPTED")
-		secret := addToken(t, path, gateway.Token{Name: "shop"})
+		secret := addToken(t, path, access.Token{Name: "shop"})
 		want("with no token", "Spend", "", body, "REFUSAL_UNAUTHORIZED")
 		want("reading with no token", "Status", "", "{}", `"nodes"`)
 		want("with a wrong token", "Status", secret+"x", "{}", "unauthenticated")
@@ -113,7 +114,7 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 		if err := os.WriteFile(path, stored, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := gateway.RevokeToken(path, "shop"); err != nil {
+		if err := access.RevokeToken(path, "shop"); err != nil {
 			t.Fatal(err)
 		}
 		want("after revoking", "Spend", secret, body, "unauthenticated")
@@ -124,16 +125,16 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 
 func TestBadTokensAreErrors(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "tokens.json")
-	addToken(t, path, gateway.Token{Name: "shop"})
-	for _, token := range []gateway.Token{{Name: "shop"}, {Name: ""}, {Name: "a b"}, {Name: "slow", Rate: -1}, {Name: "poor", Quota: -1}} {
-		if _, err := gateway.AddToken(path, token); err == nil {
+	addToken(t, path, access.Token{Name: "shop"})
+	for _, token := range []access.Token{{Name: "shop"}, {Name: ""}, {Name: "a b"}, {Name: "slow", Rate: -1}, {Name: "poor", Quota: -1}} {
+		if _, err := access.AddToken(path, token); err == nil {
 			t.Errorf("added %+v", token)
 		}
 	}
-	if err := gateway.RevokeToken(path, "nobody"); err == nil {
+	if err := access.RevokeToken(path, "nobody"); err == nil {
 		t.Error("revoked a token that does not exist")
 	}
-	if tokens, err := gateway.ListTokens(path); err != nil || len(tokens) != 1 {
+	if tokens, err := access.ListTokens(path); err != nil || len(tokens) != 1 {
 		t.Fatalf("listed %v, %v", tokens, err)
 	}
 	if err := os.WriteFile(path, []byte(`{"version":1,"tokenz":[]}`), 0o600); err != nil {
@@ -178,7 +179,7 @@ func TestPublicGatewayLimitsEachAddressAndReloadsItsCertificate(t *testing.T) {
 			return code
 		}
 		flooder := from("2001:db8::1", roots)
-		for i := range gateway.DefaultAnonymous.Burst {
+		for i := range access.DefaultAnonymous.Burst {
 			if code := status(flooder); code != http.StatusOK {
 				t.Fatalf("call %d got %d", i, code)
 			}

@@ -45,9 +45,8 @@ func (s service) Audit(ctx context.Context, r *pb.AuditRequest, stream *connect.
 	if err := s.checkRange(ctx, r.From, r.To); err != nil {
 		return err
 	}
-	running := from.audits.Add(1)
-	defer from.audits.Add(-1)
-	if int(running) > from.limits.Load().audits {
+	defer from.EndAudit()
+	if !from.BeginAudit() {
 		return exhausted("this token has too many audits running; wait for one to end")
 	}
 	select {
@@ -105,7 +104,7 @@ func (l *auditLane) hold(ctx context.Context, page []byte) error {
 func (l *auditLane) sendTo(ctx context.Context, stream *connect.ServerStream[pb.AuditResponse]) error {
 	for page := range l.pages {
 		// The right may be taken away in the middle of an audit.
-		if err := visitOf(ctx).caller.mayAudit(); err != nil {
+		if err := visitOf(ctx).caller.MayAudit(); err != nil {
 			return err
 		}
 		if err := sendInTime(ctx, stream, &pb.AuditResponse{Page: page}); err != nil {

@@ -19,7 +19,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
-	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 var (
@@ -42,7 +42,7 @@ func startBenchGateway(b *testing.B, secure bool, args ...string) *benchGateway 
 		g.url, g.roots = "https://", writeCertificate(b, folder)
 	}
 	tokens := filepath.Join(b.TempDir(), "tokens.json")
-	if err := gateway.OpenToAll(tokens); err != nil {
+	if err := access.OpenToAll(tokens); err != nil {
 		b.Fatal(err)
 	}
 	process := exec.Command(os.Args[0], args...)

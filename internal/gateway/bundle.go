@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -30,10 +31,10 @@ func (s service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespon
 	}
 	v.understood = true
 	cost := int64(len(ids) * proof.MaxStateProofSize)
-	if !v.caller.memory.take(cost) {
+	if !v.caller.Memory.Take(cost) {
 		return nil, errOverBudget
 	}
-	defer v.caller.memory.refund(cost)
+	defer v.caller.Memory.Refund(cost)
 
 	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
 	for range maxBundlePasses {
@@ -67,7 +68,7 @@ func parseStateIDs(texts []string) ([]proof.Hash, error) {
 }
 
 // lookUpThoseBehind replaces each answer that is missing, or is from before round.
-func (g *Gateway) lookUpThoseBehind(ctx context.Context, from *caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
+func (g *Gateway) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
 	errs := make([]error, len(ids))
 	var wg sync.WaitGroup
 	for i, id := range ids {

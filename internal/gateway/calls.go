@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -32,7 +33,7 @@ func isMalformed(err error) bool {
 	return err != nil && connect.CodeOf(err) == connect.CodeInvalidArgument
 }
 
-func (g *Gateway) spend(ctx context.Context, from *caller, r *pb.SpendRequest) (*pb.Answer, error) {
+func (g *Gateway) spend(ctx context.Context, from *access.Caller, r *pb.SpendRequest) (*pb.Answer, error) {
 	var o dispatch.Order
 	if err := parseSpend(r, &o); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -53,7 +54,7 @@ func parseSpend(r *pb.SpendRequest, o *dispatch.Order) error {
 	return s.CheckFormat()
 }
 
-func (g *Gateway) lookup(ctx context.Context, from *caller, r *pb.LookupRequest) (*pb.Answer, error) {
+func (g *Gateway) lookup(ctx context.Context, from *access.Caller, r *pb.LookupRequest) (*pb.Answer, error) {
 	o := dispatch.Order{Lookup: true, MinRound: r.MinRound}
 	if err := parseField("state_id", r.StateId, &o.ID); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
@@ -74,7 +75,7 @@ func parseField(name, text string, into encoding.TextUnmarshaler) error {
 // call is the sink of a single call.
 type call struct {
 	ctx            context.Context
-	from           *caller
+	from           *access.Caller
 	usher          *usher
 	returnAccepted bool
 	replies        chan dispatch.Reply
@@ -83,8 +84,8 @@ type call struct {
 
 func (c *call) Gone() bool { return c.ctx.Err() != nil }
 
-func (c *call) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
-	return c.from.Withhold(id, stateProof, now)
+func (c *call) Withhold(id proof.Hash, stateProof []byte, _ instant) *pb.Failure {
+	return c.from.Withhold(id, stateProof)
 }
 
 func (c *call) Deliver(_ uint64, r dispatch.Reply, now instant, _ time.Duration) {
@@ -109,12 +110,12 @@ func (c *call) send(r dispatch.Reply) {
 	}
 }
 
-func (g *Gateway) call(ctx context.Context, from *caller, o *dispatch.Order, returnAccepted bool) (*pb.Answer, error) {
+func (g *Gateway) call(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) (*pb.Answer, error) {
 	c := &call{ctx: ctx, from: from, usher: g.connections.usher, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
 	why := g.Submit(from, o, c)
 	if why != nil {
 		switch why {
-		case flooding:
+		case access.Flooding:
 			connectionOf(ctx).hangUpOn(from)
 		case busy:
 			connectionOf(ctx).noteBusy(o.Born)

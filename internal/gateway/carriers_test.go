@@ -11,6 +11,7 @@ import (
 	"github.com/gorilla/websocket"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // The WebSocket library clears the write deadline at each write. So a write that
@@ -30,7 +31,7 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 	defer deaf.Close()
 	c := &socketCarrier{conn: <-conns}
 	defer c.conn.Close()
-	s := &session{outbox: newOutbox(c.abort, new(atomic.Int64), new(caller)), carrier: c}
+	s := &session{outbox: newOutbox(c.abort, new(atomic.Int64), new(access.Caller)), carrier: c}
 
 	s.close()
 	ended := make(chan error, 1)

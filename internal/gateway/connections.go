@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/sys/cork"
 	"keelstone.example/keelstone/internal/sys/fault"
 )
@@ -49,7 +50,7 @@ type connection struct {
 	http2    atomic.Bool
 
 	// owner is the token that it counts against, or nil while it is a stranger.
-	owner atomic.Pointer[caller]
+	owner atomic.Pointer[access.Caller]
 	// shared is set once a second token has used it, which shows a proxy.
 	shared atomic.Bool
 	calls  atomic.Int32
@@ -126,7 +127,7 @@ func (all *connections) forget(c *connection) {
 	all.total--
 	all.strangers.remove(c)
 	if owner := c.owner.Load(); owner != nil {
-		owner.connections.Add(-1)
+		owner.ReturnConnection()
 	}
 }
 
@@ -152,14 +153,14 @@ func (c *connection) speaksHTTP2() {
 
 // beginCall notes that a request's headers have arrived, and from whom. It
 // returns the bytes that came with them, which the connection stops paying for.
-func (c *connection) beginCall(from *caller) (arrived int64) {
+func (c *connection) beginCall(from *access.Caller) (arrived int64) {
 	c.calls.Add(1)
 	if !c.used.Load() {
 		c.extendDeadline()
 	}
 	owner := c.owner.Load()
 	switch {
-	case from.anonymous || from == owner:
+	case from.Anonymous() || from == owner:
 	case owner == nil:
 		c.passTo(from)
 	default:
@@ -183,7 +184,15 @@ func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 	return nil, nil //nolint:nilnil // this keeps the server's configuration
 }
 
-func (c *connection) endCall() { c.calls.Add(-1) }
+// endCall leaves a device's connection to be dropped once it is idle. Phones are
+// many and rarely come back, so theirs would otherwise take all the room.
+func (c *connection) endCall() {
+	idle := c.calls.Add(-1) == 0
+	if owner := c.owner.Load(); idle && owner != nil && owner.Device() {
+		c.estrange()
+		c.reweigh()
+	}
+}
 
 func (c *connection) extendDeadline() {
 	c.all.mu.Lock()
@@ -196,14 +205,13 @@ func (c *connection) extendDeadline() {
 
 // passTo gives a stranger to a token. If the token has all the connections that
 // it may, this one still serves it, but only while there is room for strangers.
-func (c *connection) passTo(token *caller) {
+func (c *connection) passTo(token *access.Caller) {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	if c.place == nil || int(token.connections.Load()) >= token.limits.Load().connections {
+	if c.place == nil || !token.TakeConnection() {
 		return
 	}
 	c.all.strangers.remove(c)
-	token.connections.Add(1)
 	c.owner.Store(token)
 }
 
@@ -212,7 +220,7 @@ func (c *connection) estrange() {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
 	if owner := c.owner.Load(); owner != nil && !c.gone {
-		owner.connections.Add(-1)
+		owner.ReturnConnection()
 		c.owner.Store(nil)
 		c.all.strangers.add(c)
 	}
@@ -229,7 +237,7 @@ func (c *connection) overdraw(bytes int64) bool {
 
 // hangUpOn ends the handler that calls it, with no answer. It drops the connection
 // too, unless that carries another token's calls, as a proxy's does.
-func (c *connection) hangUpOn(offender *caller) {
+func (c *connection) hangUpOn(offender *access.Caller) {
 	owner := c.owner.Load()
 	if owner == nil || (owner == offender && !c.shared.Load()) {
 		hungUpTotal.Inc()

@@ -2,10 +2,15 @@ package gateway
 
 import (
 	"io"
+	"log/slog"
 	"net"
+	"net/netip"
+	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // pipes is a listener at which a client is always waiting.
@@ -19,11 +24,24 @@ func (p *pipes) Accept() (server net.Conn, _ error) {
 	return server, nil
 }
 
+// callerWith returns the caller that has a token with these limits.
+func callerWith(t testing.TB, token access.Token) *access.Caller {
+	path := filepath.Join(t.TempDir(), "tokens.json")
+	token.Name = "caller"
+	secret, addErr := access.AddToken(path, token)
+	gate, err := access.New(path, 10*time.Second, slog.Default())
+	if addErr != nil || err != nil {
+		t.Fatal(addErr, err)
+	}
+	from, _ := gate.Identify(secret, netip.Addr{})
+	return from
+}
+
 func TestABusyConnectionEndsAfterADay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sockets pipes
 		conn, _ := clientListener{&sockets, newConnections(10)}.Accept()
-		conn.(*connection).beginCall(&caller{anonymous: true})
+		conn.(*connection).beginCall(callerWith(t, access.Token{}))
 		start := time.Now()
 		_, _ = io.ReadAll(sockets.client) // until it is closed
 		if lived := time.Since(start); lived != 24*time.Hour {
@@ -35,19 +53,21 @@ func TestABusyConnectionEndsAfterADay(t *testing.T) {
 func TestOneTokenCannotKeepEveryConnection(t *testing.T) {
 	all := newConnections(10)
 	listener := clientListener{new(pipes), all}
-	connect := func(from *caller) *connection {
+	connect := func(from *access.Caller) *connection {
 		conn, _ := listener.Accept()
 		t.Cleanup(func() { conn.Close() })
 		conn.(*connection).beginCall(from)
 		return conn.(*connection)
 	}
-	var greedy, shop caller
-	greedy.limits.Store(&limits{connections: 7})
-	shop.limits.Store(&limits{connections: 7})
+	sevenConnections := access.Token{Rate: 0.1, Burst: 5, Streams: 1}
+	greedy, shop := callerWith(t, sevenConnections), callerWith(t, sevenConnections)
+	var owned []*connection
 	for range 100 {
-		connect(&greedy)
+		if c := connect(greedy); c.owner.Load() == greedy {
+			owned = append(owned, c)
+		}
 	}
-	if c := connect(&shop); c.gone || c.owner.Load() != &shop || all.total > 10 || greedy.connections.Load() != 7 {
-		t.Fatalf("the shop's is gone: %v; %d are open, and one token owns %d", c.gone, all.total, greedy.connections.Load())
+	if c := connect(shop); c.gone || c.owner.Load() != shop || all.total > 10 || len(owned) != 7 {
+		t.Fatalf("the shop's is gone: %v; %d are open, and one token owns %d", c.gone, all.total, len(owned))
 	}
 }

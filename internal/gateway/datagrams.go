@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/sys/udp"
@@ -18,7 +19,7 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 	g.background.Add(1)
 	defer g.background.Done()
 	if !conn.Address().Addr().IsLoopback() {
-		g.access.goPublic()
+		g.access.GoPublic()
 	}
 	return datagramserver.New(conn, datagramBackend{g}, g.config.Network, g.config.Log).Serve(g.closing)
 }
@@ -44,7 +45,7 @@ func (b datagramBackend) Submit(token string, address netip.Addr, asked *pb.Stre
 }
 
 type datagramSink struct {
-	from *Caller
+	from *access.Caller
 	to   *datagramserver.Exchange
 }
 
@@ -56,6 +57,6 @@ func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Dura
 // Gone is never true: a phone does not say when it leaves, and its exchange must end in an answer.
 func (s datagramSink) Gone() bool { return false }
 
-func (s datagramSink) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
-	return s.from.Withhold(id, stateProof, now)
+func (s datagramSink) Withhold(id proof.Hash, stateProof []byte, _ instant) *pb.Failure {
+	return s.from.Withhold(id, stateProof)
 }

@@ -8,13 +8,14 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // door is the handler that every request meets first, whatever its path. It
 // finds out who is calling, and charges them for the memory that the request
 // will hold, before any of its body is read.
 type door struct {
-	access *access
+	access *access.Gate
 	// plain, by path, is a short cut past routes for the calls that carry the load.
 	plain              map[string]plainHandler
 	routes, overBudget http.Handler
@@ -22,10 +23,11 @@ type door struct {
 
 // visit is what a handler knows of its HTTP request.
 type visit struct {
-	caller       *caller
-	unknownToken bool
-	connection   *connection
-	control      *http.ResponseController
+	caller *access.Caller
+	// badToken is why its token was refused, if it was.
+	badToken   *pb.Failure
+	connection *connection
+	control    *http.ResponseController
 	// understood is set by a handler that meters its own calls, once it has.
 	understood bool
 }
@@ -35,8 +37,8 @@ type visitKey struct{}
 func visitOf(ctx context.Context) *visit { return ctx.Value(visitKey{}).(*visit) }
 
 // countRefusal notes a refusal of r that is its caller's fault, and may hang up.
-func countRefusal(r *http.Request, from *caller) {
-	if from.refuse(overRate, clock()) == flooding {
+func countRefusal(r *http.Request, from *access.Caller) {
+	if from.Refuse(access.OverRate) == access.Flooding {
 		connectionOf(r.Context()).hangUpOn(from)
 	}
 }
@@ -47,7 +49,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuseHeaders(w)
 		return
 	}
-	from, unknownToken := d.access.identify(tokenOf(r), conn.address)
+	from, badToken := d.access.Identify(tokenOf(r), conn.address)
 	arrived := conn.beginCall(from)
 	defer conn.endCall()
 	if r.ProtoMajor == 2 {
@@ -58,19 +60,19 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	cost := costOf(r)
-	if !from.memory.take(cost) {
+	if !from.Memory.Take(cost) {
 		d.turnAway(w, r, from)
 		return
 	}
-	defer from.memory.refund(cost)
+	defer from.Memory.Refund(cost)
 
 	// A plain call within its token's rate does without finish, which would add a
 	// frame to each answer. That rate and the write timeout bound what it leaves.
-	if plain := d.plain[r.URL.Path]; plain != nil && !from.anonymous && isPlain(r) && !needsCORS(r) {
+	if plain := d.plain[r.URL.Path]; plain != nil && !from.Anonymous() && isPlain(r) && !needsCORS(r) {
 		plain(w, r, from)
 		return
 	}
-	serve(d.routes, w, r, &visit{caller: from, unknownToken: unknownToken, connection: conn})
+	serve(d.routes, w, r, &visit{caller: from, badToken: badToken, connection: conn})
 }
 
 // sentAhead reports whether much more arrived than r itself. The rest could be the
@@ -84,9 +86,9 @@ func sentAhead(r *http.Request, arrived int64) bool {
 }
 
 func costOf(r *http.Request) int64 {
-	cost := callCost + headersCost(r)
+	cost := access.CallCost + headersCost(r)
 	if r.URL.Path == keelstonev1connect.GatewayExchangeProcedure {
-		cost += messageCost
+		cost += access.MessageCost
 	}
 	return cost
 }
@@ -110,9 +112,9 @@ func measureHeaders(r *http.Request) (text, count int64) {
 
 // turnAway answers a request that its caller cannot pay for. That too takes
 // memory until the answer is read, so the connection pays.
-func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *caller) {
+func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *access.Caller) {
 	v := &visit{caller: from, connection: connectionOf(r.Context())}
-	cost := callCost + headersCost(r)
+	cost := access.CallCost + headersCost(r)
 	affordable := v.connection.overdraw(cost)
 	defer v.connection.overdraw(-cost)
 	if !affordable {
@@ -178,7 +180,7 @@ func finish(w http.ResponseWriter, r *http.Request) {
 // smallBody, so one that gets that far pays for the largest, and only a few may.
 type meteredBody struct {
 	io.ReadCloser
-	from  *caller
+	from  *access.Caller
 	read  int
 	large bool // it has been charged as such
 	err   error
@@ -194,8 +196,8 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 	b.read += n
 	if b.read > smallBody && !b.large {
 		b.large = true
-		affordable := b.from.memory.charge(messageCost)
-		others := b.from.largeBodies.Add(1) - 1
+		affordable := b.from.Memory.Charge(access.MessageCost)
+		others := b.from.LargeBodies.Add(1) - 1
 		if !affordable || others >= maxLargeBodies {
 			b.err = errOverBudget
 		}
@@ -212,7 +214,7 @@ func (b *meteredBody) Read(p []byte) (int, error) {
 
 func (b *meteredBody) refund() {
 	if b.large {
-		b.from.memory.refund(messageCost)
-		b.from.largeBodies.Add(-1)
+		b.from.Memory.Refund(access.MessageCost)
+		b.from.LargeBodies.Add(-1)
 	}
 }

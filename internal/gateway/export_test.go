@@ -1,19 +1,21 @@
 package gateway
 
+import "keelstone.example/keelstone/internal/gateway/access"
+
 // Charged returns the bytes that callers are charged for, and the connections that are counted.
 func (g *Gateway) Charged() (bytes int64, connections int) {
 	g.connections.mu.Lock()
 	defer g.connections.mu.Unlock()
-	return g.access.memory.held.Load(), g.connections.total
+	return int64(g.access.Memory.Used() * access.MaxMemory), g.connections.total
 }
 
 // Holdings returns the requests, streams and unsent bytes that the gateway holds.
 func (g *Gateway) Holdings() (pending, streams, backlog int) {
-	return g.dispatchers.pending(), int(g.access.streams.Load()), int(g.sessions.backlog.Load())
+	return g.dispatchers.pending(), g.access.Streams(), int(g.sessions.backlog.Load())
 }
 
 // Fill takes up a share of the callers' memory, or gives it back.
-func (g *Gateway) Fill(share float64) { g.access.memory.charge(int64(share * maxMemory)) }
+func (g *Gateway) Fill(share float64) { g.access.Memory.Charge(int64(share * access.MaxMemory)) }
 
 // Admitted returns the rate that the gateway admits.
 func (g *Gateway) Admitted() float64 {

@@ -77,7 +77,7 @@ func fetch[Reply any](ctx context.Context, g *Gateway, round uint64, keep func(r
 func askEach[Reply any](ctx context.Context, g *Gateway, replicas []dispatch.Report, timeout time.Duration, request func(id uint64) any, check func(*Reply) error) error {
 	failure := errors.New("none is up")
 	room := maxFetches
-	if visitOf(ctx).caller.anonymous {
+	if visitOf(ctx).caller.Anonymous() {
 		room /= 2
 	}
 	for _, replica := range replicas {

@@ -19,6 +19,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -34,8 +35,8 @@ type guarded struct {
 // withGuarded also checks that nothing stays charged once every client has gone.
 func withGuarded(t *testing.T, test func(g guarded)) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		g := guarded{T: t, Network: n, shop: addToken(t, path, gateway.Token{Name: "shop", Streams: 1})}
-		g.other = addToken(t, path, gateway.Token{Name: "other"})
+		g := guarded{T: t, Network: n, shop: addToken(t, path, access.Token{Name: "shop", Streams: 1})}
+		g.other = addToken(t, path, access.Token{Name: "other"})
 		page := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "a short page") })
 		g.gateway = n.Start(0, gateway.Config{TokensFile: path, Explorer: page})
 		test(g)

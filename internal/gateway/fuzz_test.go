@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"encoding/json"
 	"io"
-	"reflect"
 	"testing"
 	"time"
 
@@ -13,25 +11,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
-
-func FuzzPolicy(f *testing.F) {
-	seed, _ := json.Marshal(policy{Version: policyVersion, Anonymous: DefaultAnonymous, Tokens: []Token{{Name: "shop", Hash: proof.Hash{1}, Rate: 1, Burst: 1}}})
-	f.Add(seed)
-	f.Fuzz(func(t *testing.T, data []byte) {
-		p, err := parsePolicy(data)
-		if err != nil {
-			return
-		}
-		written, _ := json.Marshal(p)
-		if again, err := parsePolicy(written); err != nil || !reflect.DeepEqual(p, again) {
-			t.Fatalf("%+v came back as %+v, %v", p, again, err)
-		}
-	})
-}
 
 // oneMessage is a client that sends one message and then closes its side.
 type oneMessage struct{ message pb.Batch }
@@ -59,12 +43,11 @@ func FuzzExchange(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
+	from := callerWith(f, access.Token{Rate: 1e7})
 	passes := admission.NewPasses()
 	f.Fuzz(func(t *testing.T, message, answers []byte) {
 		g := &Gateway{intake: intake{passes: passes, controller: admission.New(1, time.Second)}, view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
-		d, from := newDispatcher(g, 0, 0, nil), &caller{}
-		from.limits.Store(&limits{})
-		from.memory.limit.Store(maxMemory)
+		d := newDispatcher(g, 0, 0, nil)
 		g.dispatchers.all = []*dispatcher{d}
 		s := g.newSession(&oneMessage{message}, from)
 		defer s.retire()

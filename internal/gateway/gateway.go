@@ -25,6 +25,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
@@ -59,7 +60,7 @@ type Gateway struct {
 	timing      dispatch.Timing
 	view        *dispatch.View
 	replies     *replies
-	access      *access
+	access      *access.Gate
 	keyPair     *keyPair // nil without TLS
 	dispatchers dispatchers
 	intake      intake
@@ -88,17 +89,17 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		intake:      newIntake(config.Network.RoundLength),
 		replies:     newReplies(),
 		connections: newConnections(connectionRoom()),
-		audits:      make(chan struct{}, maxAudits),
+		audits:      make(chan struct{}, access.MaxAudits),
 	}
 	var err error
 	if g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log); err != nil {
 		return nil, err
 	}
-	if g.access, err = newAccess(config.TokensFile, g.timing); err != nil {
+	if g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Log); err != nil {
 		return nil, err
 	}
-	if !g.access.hasFile() {
-		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + HowToAdmit)
+	if !g.access.HasFile() {
+		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToAdmit)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		if g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile); err != nil {
@@ -155,7 +156,7 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	address, _ := l.Addr().(*net.TCPAddr)
 	loopback := address != nil && address.IP.IsLoopback()
 	if !loopback {
-		g.access.goPublic()
+		g.access.GoPublic()
 	}
 	l = clientListener{l, g.connections}
 	switch {
@@ -214,7 +215,7 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 }
 
 func (g *Gateway) reloadFiles() {
-	if err := g.access.reload(); err != nil {
+	if err := g.access.Reload(); err != nil {
 		g.config.Log.Error("keeping the previous tokens, and taking no spends without one", "error", err)
 	}
 	if g.keyPair != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
@@ -29,16 +30,9 @@ func newIntake(round time.Duration) intake {
 	return intake{passes: admission.NewPasses(), controller: admission.New(runtime.GOMAXPROCS(0), round)}
 }
 
-// Caller is whoever answers for a request.
-type Caller = caller
-
 // Identify returns who answers for a request, or why its token is refused.
-func (g *Gateway) Identify(token string, address netip.Addr) (*Caller, *pb.Failure) {
-	from, unknownToken := g.access.identify(token, address)
-	if unknownToken {
-		return from, needsToken
-	}
-	return from, nil
+func (g *Gateway) Identify(token string, address netip.Addr) (*access.Caller, *pb.Failure) {
+	return g.access.Identify(token, address)
 }
 
 // Strained reports whether the gateway is refusing some ordinary requests.
@@ -50,9 +44,9 @@ func (g *Gateway) Strained() bool {
 
 // Submit passes an order to the shards, or says why it is refused. The sink must
 // call the caller's Withhold and Note.
-func (g *Gateway) Submit(from *Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
+func (g *Gateway) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
 	o.Born = clock()
-	why := from.admit(!o.Lookup, o.Born)
+	why := from.Admit(!o.Lookup)
 	if why == nil {
 		why = g.intake.admit(from, o, admission.Call)
 	}
@@ -65,9 +59,9 @@ func (g *Gateway) Submit(from *Caller, o *dispatch.Order, to dispatch.Sink) *pb.
 }
 
 // admit says why there is no room for an order that is within its caller's limits, or returns nil.
-func (in *intake) admit(from *Caller, o *dispatch.Order, work admission.Work) *pb.Failure {
+func (in *intake) admit(from *access.Caller, o *dispatch.Order, work admission.Work) *pb.Failure {
 	in.mu.Lock()
-	verdict := in.controller.Admit(o.Born, work, from.waste.Share(), rand.Float64())
+	verdict := in.controller.Admit(o.Born, work, from.Waste(), rand.Float64())
 	if verdict != admission.Admitted && !in.outOfMemory.Load() && in.passes.Use(o.ID) {
 		verdict = admission.Admitted
 		in.controller.Charge(o.Born, work)
@@ -82,24 +76,4 @@ func (in *intake) admit(from *Caller, o *dispatch.Order, work admission.Work) *p
 		in.passes.Grant(o.ID)
 	}
 	return nil
-}
-
-// oldAfter is how many rounds after its spend a lookup is likely to need the disk.
-const oldAfter = 1000
-
-// Note learns from a reply whether the caller's request was a waste of the shard's time.
-func (c *caller) Note(r dispatch.Reply) {
-	switch r.Outcome {
-	case pb.Outcome_OUTCOME_CERTIFIED, pb.Outcome_OUTCOME_CONFLICT:
-		replayed := r.Accepted.Deadline == 0
-		c.waste.Note(r.ID, replayed)
-	case pb.Outcome_OUTCOME_PROOF:
-		round, spent := spentIn(r.ID, r.Proof)
-		c.waste.Note(r.ID, spent && round+oldAfter < r.Evidence.Round())
-	case pb.Outcome_OUTCOME_REFUSED:
-		if r.Failure.Refusal == pb.Refusal_REFUSAL_INVALID {
-			c.waste.Note(r.ID, true)
-		}
-	default:
-	}
 }

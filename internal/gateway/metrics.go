@@ -15,7 +15,6 @@ var (
 	newestRound       = gauge("round", "The newest certified round that the gateway knows.")
 	pendingRequests   = gauge("pending_requests", "Spends and lookups without a final answer.")
 	openConnections   = gauge("connections", "Open HTTP connections, not counting WebSockets.")
-	openStreams       = gauge("streams", "Open streams of every kind.")
 	certificateExpiry = gauge("certificate_expiry_seconds", "When the TLS certificate in use expires, or 0 without one.")
 	admittedShare     = gauge("admitted_share", "The rate that the gateway admits, as a share of what its cores could serve at best.")
 	resentTotal       = counter("resent_total", "Requests sent to a shard again.")

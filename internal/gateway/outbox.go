@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -26,7 +27,7 @@ type outbox struct {
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
 	// caller pays for them.
-	caller *caller
+	caller *access.Caller
 
 	mu         sync.Mutex
 	abort      func() // makes the stream's reads and writes fail
@@ -38,15 +39,15 @@ type outbox struct {
 	acceptance pb.Acceptance
 }
 
-func newOutbox(abort func(), allBacklog *atomic.Int64, from *caller) *outbox {
+func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
 	// The first message is a heartbeat, which tells the client that the stream is open.
 	return &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(0), due: already}
 }
 
 func (o *outbox) Gone() bool { return o.closed.Load() }
 
-func (o *outbox) Withhold(id proof.Hash, stateProof []byte, now instant) *pb.Failure {
-	return o.caller.Withhold(id, stateProof, now)
+func (o *outbox) Withhold(id proof.Hash, stateProof []byte, _ instant) *pb.Failure {
+	return o.caller.Withhold(id, stateProof)
 }
 
 // expect notes a request that will get a final answer, and returns how many are owed.
@@ -98,10 +99,10 @@ func (o *outbox) append(a *pb.StreamAnswer) {
 	if n := len(o.chunks); n == 0 || len(*o.chunks[n-1])+need > chunkSize {
 		o.backlog += chunkSize
 		all := o.allBacklog.Add(chunkSize)
-		affordable := o.caller.memory.charge(chunkSize)
+		affordable := o.caller.Memory.Charge(chunkSize)
 		scarce := all > maxBacklog || !affordable
 		o.chunks = append(o.chunks, chunkPool.Get().(*pb.Batch))
-		if o.backlog > maxStreamBacklog || (scarce && o.backlog > fairBacklog) {
+		if o.backlog > maxStreamBacklog || (scarce && o.backlog > access.FairBacklog) {
 			cutOffTotal.Inc()
 			o.closeLocked()
 		}
@@ -143,7 +144,7 @@ func (o *outbox) release(chunks []*pb.Batch) {
 		chunks[i] = nil
 	}
 	o.allBacklog.Add(int64(-chunkSize * len(chunks)))
-	o.caller.memory.refund(int64(chunkSize * len(chunks)))
+	o.caller.Memory.Refund(int64(chunkSize * len(chunks)))
 	o.mu.Lock()
 	o.backlog -= chunkSize * len(chunks)
 	o.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 const (
@@ -31,13 +32,13 @@ func isPlain(r *http.Request) bool {
 }
 
 // plainHandler serves a call for which isPlain holds.
-type plainHandler func(w http.ResponseWriter, r *http.Request, from *caller)
+type plainHandler func(w http.ResponseWriter, r *http.Request, from *access.Caller)
 
 // servePlain answers the calls that the SDKs make without the RPC library. A
 // spend waits for a round, and through the library it would hold twice the
 // stack and several more objects for all that time.
-func servePlain[Request any](answer func(context.Context, *caller, *Request) (*pb.Answer, error)) plainHandler {
-	return func(w http.ResponseWriter, r *http.Request, from *caller) {
+func servePlain[Request any](answer func(context.Context, *access.Caller, *Request) (*pb.Answer, error)) plainHandler {
+	return func(w http.ResponseWriter, r *http.Request, from *access.Caller) {
 		var a *pb.Answer
 		request := new(Request)
 		err := readPlain(r, request)
@@ -53,7 +54,7 @@ func servePlain[Request any](answer func(context.Context, *caller, *Request) (*p
 		if err != nil {
 			_ = errorWriter.Write(w, r, err) // the caller may have gone
 		}
-		if err != nil || a.Failure == overRate {
+		if err != nil || a.Failure == access.OverRate {
 			finish(w, r) // the caller's rate does not bound these
 		}
 	}
@@ -62,7 +63,7 @@ func servePlain[Request any](answer func(context.Context, *caller, *Request) (*p
 // or leaves every call that is not plain to library.
 func (plain plainHandler) or(library http.Handler) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		if v := visitOf(r.Context()); isPlain(r) && !v.unknownToken {
+		if v := visitOf(r.Context()); isPlain(r) && v.badToken == nil {
 			plain(w, r, v.caller)
 		} else {
 			library.ServeHTTP(w, r)

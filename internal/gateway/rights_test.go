@@ -20,6 +20,7 @@ import (
 	rpc "keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -63,8 +64,8 @@ func audit(ctx context.Context, n *gatewaytest.Network, token string) (pages int
 
 func TestAuditIsARightThatATokenIsGiven(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		shop := addToken(t, path, gateway.Token{Name: "shop"})
-		auditor := addToken(t, path, gateway.Token{Name: "auditor", Audit: true})
+		shop := addToken(t, path, access.Token{Name: "shop"})
+		auditor := addToken(t, path, access.Token{Name: "auditor", Audit: true})
 		n.Start(0, gateway.Config{TokensFile: path})
 		for who, token := range map[string]string{"no token": "", "a shop's token": shop} {
 			pages, err := audit(t.Context(), n, token)
@@ -80,8 +81,8 @@ func TestAuditIsARightThatATokenIsGiven(t *testing.T) {
 
 func TestNobodyHoldsEveryAuditSlot(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		greedy := addToken(t, path, gateway.Token{Name: "greedy", Audit: true})
-		honest := addToken(t, path, gateway.Token{Name: "honest", Audit: true})
+		greedy := addToken(t, path, access.Token{Name: "greedy", Audit: true})
+		honest := addToken(t, path, access.Token{Name: "honest", Audit: true})
 		n.Start(0, gateway.Config{TokensFile: path})
 		lose[wire.AuditRequest](n) // so that these hold whatever they get
 		for range 8 {
@@ -98,12 +99,12 @@ func TestNobodyHoldsEveryAuditSlot(t *testing.T) {
 
 func TestRevokingATokenEndsItsAudit(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		auditor := addToken(t, path, gateway.Token{Name: "auditor", Audit: true})
+		auditor := addToken(t, path, access.Token{Name: "auditor", Audit: true})
 		n.Start(0, gateway.Config{TokensFile: path})
 		lose[wire.AuditRequest](n) // until the gateway asks another replica
 		time.AfterFunc(time.Second, func() {
 			heal(n)
-			if err := gateway.RevokeToken(path, "auditor"); err != nil {
+			if err := access.RevokeToken(path, "auditor"); err != nil {
 				t.Error(err)
 			}
 		})
@@ -115,8 +116,8 @@ func TestRevokingATokenEndsItsAudit(t *testing.T) {
 
 func TestLookupsDoNotListTheLedger(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
-		shop := addToken(t, path, gateway.Token{Name: "shop"})
-		auditor := addToken(t, path, gateway.Token{Name: "auditor", Audit: true})
+		shop := addToken(t, path, access.Token{Name: "shop"})
+		auditor := addToken(t, path, access.Token{Name: "auditor", Audit: true})
 		n.Start(0, gateway.Config{TokensFile: path})
 		term := openTerminal(t, n, shop)
 		// A made-up ID has only the bucket and the tag of a real one, which any proof gives away.
@@ -186,7 +187,7 @@ func wantClosed(t *testing.T, n *gatewaytest.Network) {
 		t.Errorf("an audit got %d pages, and %v", pages, err)
 	}
 	status := 0
-	for range gateway.DefaultAnonymous.Burst + 1 {
+	for range access.DefaultAnonymous.Burst + 1 {
 		status, _ = post(t, transport, base+"Status", "", "{}")
 	}
 	if status != http.StatusTooManyRequests {
@@ -271,7 +272,7 @@ func TestATokensFileOfVersion1KeepsItsTokens(t *testing.T) {
 			if _, err := audit(t.Context(), n, secret); connect.CodeOf(err) != connect.CodePermissionDenied {
 				t.Errorf("an audit got %v", err)
 			}
-			addToken(t, path, gateway.Token{Name: fmt.Sprint("new", tag)})
+			addToken(t, path, access.Token{Name: fmt.Sprint("new", tag)})
 			time.Sleep(2 * time.Second)
 		}
 	})

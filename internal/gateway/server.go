@@ -14,6 +14,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // service implements the calls of keelstone.proto, but for Exchange, which
@@ -145,8 +146,8 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 		v := visitOf(r.Context())
 		err := v.check(r, kind)
 		if err == nil && (kind == streaming || kind == auditing) {
-			if g.access.openStream(v.caller) {
-				defer g.access.closeStream(v.caller)
+			if g.access.OpenStream(v.caller) {
+				defer g.access.CloseStream(v.caller)
 				err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))
 			} else {
 				err = exhausted("too many open streams; close some, or try again later")
@@ -165,9 +166,12 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 
 // check counts a call against its caller's rate, and says why it may not go on.
 func (v *visit) check(r *http.Request, kind callKind) error {
-	if v.unknownToken {
+	if v.badToken.GetGatewayBusy() {
+		return connect.NewError(connect.CodeUnavailable, errors.New(v.badToken.Message))
+	}
+	if v.badToken != nil {
 		countRefusal(r, v.caller)
-		return connect.NewError(connect.CodeUnauthenticated, errors.New("unknown access token; ask the gateway's operator for one"))
+		return connect.NewError(connect.CodeUnauthenticated, errors.New(v.badToken.Message))
 	}
 	if isForm(r) {
 		countRefusal(r, v.caller)
@@ -176,15 +180,15 @@ func (v *visit) check(r *http.Request, kind callKind) error {
 	if kind == selfMetered {
 		return nil
 	}
-	why := v.caller.admit(false, clock())
-	if why == flooding {
+	why := v.caller.Admit(false)
+	if why == access.Flooding {
 		v.connection.hangUpOn(v.caller)
 	}
 	if why != nil {
-		return exhausted(overRate.Message)
+		return exhausted(access.OverRate.Message)
 	}
 	if kind == auditing {
-		return v.caller.mayAudit()
+		return v.caller.MayAudit()
 	}
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
@@ -36,9 +37,9 @@ type session struct {
 
 var errCutOff = errors.New("the gateway closed the stream; open another and send what is pending again")
 
-var errFlooding = errors.New(flooding.Message)
+var errFlooding = errors.New(access.Flooding.Message)
 
-func (g *Gateway) newSession(c carrier, from *caller) *session {
+func (g *Gateway) newSession(c carrier, from *access.Caller) *session {
 	out := newOutbox(c.abort, &g.sessions.backlog, from)
 	return &session{outbox: out, carrier: c, gateway: g, probes: newProbeLimiter()}
 }
@@ -49,7 +50,7 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
-func (g *Gateway) exchange(c carrier, from *caller) error {
+func (g *Gateway) exchange(c carrier, from *access.Caller) error {
 	s := g.newSession(c, from)
 	defer s.retire()
 	if !g.sessions.add(s) {
@@ -121,7 +122,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 			countFinal(dispatch.Refused(why), len(r.StateId) > 0, 0)
 			s.Deliver(r.Tag, dispatch.Refused(why), now, s.gateway.timing.BriefHold)
 		}
-		if why == flooding {
+		if why == access.Flooding {
 			return requests, errFlooding
 		}
 	}
@@ -132,7 +133,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	owed := s.expect(now)
 	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
-	if why := s.caller.admit(!o.Lookup, now); why != nil {
+	if why := s.caller.Admit(!o.Lookup); why != nil {
 		return why
 	}
 	if why := parseOrder(r, &o); why != nil {

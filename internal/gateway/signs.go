@@ -36,7 +36,7 @@ func (g *Gateway) signs(now instant) admission.Signs {
 		Requests:     reader,
 		Link:         g.shards.quickest(now),
 		Answers:      g.dispatchers.behind(now) + answer,
-		Memory:       max(g.access.memory.used(), float64(g.dispatchers.pending())/maxPending),
+		Memory:       max(g.access.Memory.Used(), float64(g.dispatchers.pending())/maxPending),
 		ShardsRefuse: g.shards.refusing(now),
 		Finished:     finished,
 	}

@@ -4,6 +4,8 @@ import (
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // connectionRoom is how many clients' sockets the process can hold, and still
@@ -11,7 +13,7 @@ import (
 func connectionRoom() int {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for an unknown resource
-	return int(min(files.Cur-files.Cur/8, maxConnections))
+	return int(min(files.Cur-files.Cur/8, access.MaxConnections))
 }
 
 // dropIfVanished has the kernel end a connection whose client has not

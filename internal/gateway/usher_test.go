@@ -9,6 +9,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
@@ -45,7 +46,7 @@ func TestOtherWorkNeverQueuesBehindAllTheClients(t *testing.T) {
 			return func() { (&connection{all: all}).takeTurn(turnBytes) }
 		},
 		"a round's answers": func(int) func() {
-			c := &call{from: new(caller), usher: all.usher, replies: make(chan dispatch.Reply, 1)}
+			c := &call{from: new(access.Caller), usher: all.usher, replies: make(chan dispatch.Reply, 1)}
 			c.Deliver(0, dispatch.Reply{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Accepted: dispatch.Acceptance{Deadline: 1}}, clock(), 0)
 			return func() { <-c.replies }
 		},

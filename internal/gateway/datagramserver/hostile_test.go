@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 const gateway0 = "127.0.0.1:7400"
@@ -76,7 +77,7 @@ func (a *air) replay(during time.Duration) {
 func TestReplaysUseNoQuota(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
 		tokens := filepath.Join(t.TempDir(), "tokens.json")
-		secret, err := gateway.AddToken(tokens, gateway.Token{Name: "phone", Rate: 1, Burst: 2, Quota: 2, Streams: 1})
+		secret, err := access.AddToken(tokens, access.Token{Name: "phone", Rate: 1, Burst: 2, Quota: 2, Streams: 1})
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 )
@@ -110,7 +111,7 @@ func (n *Network) Start(index int, config gateway.Config) *Gateway {
 	config.Roster = func() *roster.Roster { return n.roster }
 	if config.TokensFile == "" {
 		config.TokensFile = filepath.Join(n.t.TempDir(), "tokens.json")
-		if err := gateway.OpenToAll(config.TokensFile); err != nil {
+		if err := access.OpenToAll(config.TokensFile); err != nil {
 			n.t.Fatal(err)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -105,7 +105,7 @@ func (r *Result) checkSettings(f *config.Folder) {
 	check(config.ApprovedFile, err)
 	_, err = f.Effective(config.Settings{})
 	check(config.UpFile, err)
-	_, err = gateway.ListTokens(f.Path(config.TokensFile))
+	_, err = access.ListTokens(f.Path(config.TokensFile))
 	check(config.TokensFile, err)
 	_, err = tls.LoadX509KeyPair(f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile))
 	check(config.TLSKeyFile, err)

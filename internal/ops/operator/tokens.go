@@ -10,7 +10,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -80,7 +80,7 @@ func (t *Tokens) Open() error {
 	if !t.local {
 		return errors.New("only a local development network can be open; admit clients with `keelstone token add`")
 	}
-	return t.Edit(gateway.OpenToAll)
+	return t.Edit(access.OpenToAll)
 }
 
 // Publish replaces each copy with the master file.

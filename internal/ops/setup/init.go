@@ -16,7 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -266,9 +266,9 @@ func (b *builder) writeFolders() error {
 // openToAll lets anyone use a local network, until it is given a token. The
 // operator's file is the one that gateways which join later get.
 func (b *builder) openToAll() error {
-	err := gateway.OpenToAll(b.site.Operator.Path(config.TokensFile))
+	err := access.OpenToAll(b.site.Operator.Path(config.TokensFile))
 	for _, n := range b.site.Operator.Roster.Gateways() {
-		err = errors.Join(err, gateway.OpenToAll(filepath.Join(b.scratch, b.site.Path(n), config.TokensFile)))
+		err = errors.Join(err, access.OpenToAll(filepath.Join(b.scratch, b.site.Path(n), config.TokensFile)))
 	}
 	return err
 }

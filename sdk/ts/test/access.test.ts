@@ -1,6 +1,7 @@
 // TLS and access tokens, against a real network.
 
 import assert from "node:assert/strict";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { readFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -11,6 +12,16 @@ test("gateways with TLS and tokens", async (t) => {
   const local = await LocalNetwork.init("--round", "250ms", "--replicas", "1");
   t.after(() => local.stop());
   const token = String((await local.command("token", "add", "--dir", local.dir, "wallet")).token);
+  const maker = generateKeyPairSync("ed25519");
+  const makersKey = maker.publicKey.export({ type: "spki", format: "der" }).subarray(-32).toString("hex");
+  await local.command("maker", "add", "--dir", local.dir, "acme", makersKey);
+  /** As a maker's server would, from the manual. */
+  function deviceToken(lifeSeconds: number): string {
+    const claims = { sub: "phone", exp: Math.floor(Date.now() / 1000) + lifeSeconds };
+    const parts = [{ alg: "EdDSA", kid: makersKey.slice(0, 8) }, claims];
+    const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
+    return `${signed}.${sign(null, Buffer.from(signed), maker.privateKey).toString("base64url")}`;
+  }
   await local.up();
 
   // A local gateway serves TLS once its folder has a certificate.
@@ -38,6 +49,12 @@ test("gateways with TLS and tokens", async (t) => {
   };
   assert.deepEqual(await outcomes(network, { token }), ["certified", "certified"]);
   assert.deepEqual(await outcomes(network, { token: "wrong" }), ["unauthorized", "unauthorized"]);
+  assert.deepEqual(await outcomes(network, { token: deviceToken(600) }), ["certified", "certified"]);
+  reader.setToken(deviceToken(-600));
+  const expired = await reader.spend(local.fresh());
+  assert(expired.outcome === "refused" && expired.reason.includes("expired"));
+  reader.setToken(deviceToken(600));
+  assert.equal((await reader.spend(local.fresh())).outcome, "certified");
   assert.deepEqual(await outcomes(network, {}), ["unauthorized", "unauthorized"]);
   assert.deepEqual(await outcomes({ ...network, ca: undefined }, { token, timeoutMs: 500 }), ["unknown", "unknown"]);
 });

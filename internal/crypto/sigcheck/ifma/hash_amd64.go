@@ -21,10 +21,12 @@ var sha512Start = [8]uint64{
 	0x510e527fade682d1, 0x9b05688c2b3e6c1f, 0x1f83d9abfb41bd6b, 0x5be0cd19137e2179,
 }
 
-// hasher computes k = SHA-512(R | A | M) in each lane, for messages of one length.
+// hasher computes k = SHA-512(R | A | M) in each lane, for messages that fill the
+// same number of blocks.
 type hasher struct {
 	state  [8][lanes]uint64
 	padded [lanes][hashStride]byte
+	sizes  [lanes]int // of the messages that the lanes are padded for
 }
 
 func paddedSize(messageSize int) int {
@@ -34,12 +36,20 @@ func paddedSize(messageSize int) int {
 // pad prepares a new hasher for messages of the given size.
 func (h *hasher) pad(messageSize int) {
 	for lane := range h.padded {
-		h.padded[lane][64+messageSize] = 0x80
-		binary.BigEndian.PutUint64(h.padded[lane][paddedSize(messageSize)-8:], uint64(8*(64+messageSize)))
+		h.padLane(lane, messageSize)
 	}
 }
 
+func (h *hasher) padLane(lane, messageSize int) {
+	h.sizes[lane], h.padded[lane] = messageSize, [hashStride]byte{}
+	h.padded[lane][64+messageSize] = 0x80
+	binary.BigEndian.PutUint64(h.padded[lane][paddedSize(messageSize)-8:], uint64(8*(64+messageSize)))
+}
+
 func (h *hasher) set(lane int, r, a *[32]byte, message []byte) {
+	if len(message) != h.sizes[lane] {
+		h.padLane(lane, len(message))
+	}
 	b := &h.padded[lane]
 	*(*[32]byte)(b[:]), *(*[32]byte)(b[32:]) = *r, *a
 	copy(b[64:], message)

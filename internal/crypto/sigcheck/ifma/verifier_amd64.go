@@ -19,7 +19,7 @@ type signature struct {
 	index  int    // the place of its verdict
 }
 
-// Verifier checks batches of signatures over messages of one size. It takes
+// Verifier checks batches of signatures over messages of similar size. It takes
 // about 2 MB, allocates nothing once made, and serves one goroutine at a time.
 type Verifier struct {
 	// These hold vectors, so they come first and are multiples of 64 bytes: an
@@ -55,7 +55,7 @@ type keySum struct {
 }
 
 // NewVerifier returns an empty Verifier for messages of up to MaxMessage bytes,
-// all of the given size.
+// which all take as many blocks of SHA-512 as one of the given size.
 func NewVerifier(messageSize int) *Verifier {
 	if messageSize < 0 || messageSize > MaxMessage {
 		panic("ifma: messages must fit in MaxMessage bytes")
@@ -69,8 +69,8 @@ func NewVerifier(messageSize int) *Verifier {
 
 // Add adds a signature to the batch. It keeps none of its arguments.
 func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte) {
-	if len(message) != v.messageSize || v.added == MaxBatch {
-		panic("ifma: add up to MaxBatch messages, of the size given to NewVerifier")
+	if paddedSize(len(message)) != paddedSize(v.messageSize) || v.added == MaxBatch {
+		panic("ifma: add up to MaxBatch messages, of about the size given to NewVerifier")
 	}
 	s := &v.signatures[v.kept]
 	s.index = v.added

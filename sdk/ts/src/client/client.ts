@@ -18,7 +18,7 @@ import { Trust } from "./trust.js";
 export interface ClientOptions {
   /** Replaces the URLs in the network file. */
   readonly gateways?: readonly string[];
-  /** An access token, if the gateways ask for one. */
+  /** An access token or a device token, if the gateways ask for one. */
   readonly token?: string;
   /** How long one request is retried: by default 15 s, or three rounds if that is longer. */
   readonly timeoutMs?: number;
@@ -58,8 +58,7 @@ export class Client {
   constructor(network: Network, options: ClientOptions = {}) {
     const { roundMs } = network;
     const { gateways = network.gateways, token, platform = webPlatform } = options;
-    if (token && !/^[\w.~+-]+$/.test(token))
-      throw new TypeError("the access token has a space or other stray character");
+    checkToken(token);
     this.network = network;
     this.#settings = {
       network: network.id,
@@ -76,6 +75,12 @@ export class Client {
     const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, token ?? "", rotation);
     this.#courier = new Courier(this.#settings, this.#trust, rotation, carrier);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
+  }
+
+  /** Replaces the token, as a wallet must before its device token expires. An open stream keeps the one that opened it. */
+  setToken(token: string): void {
+    checkToken(token);
+    for (const gateway of this.#gateways) gateway.token = token;
   }
 
   /** Knows every committee that this client has met. */
@@ -157,4 +162,8 @@ export class Client {
     for (const stream of this.#streams) stream.close();
     this.#platform.close();
   }
+}
+
+function checkToken(token: string | undefined): void {
+  if (token && !/^[\w.~+-]+$/.test(token)) throw new TypeError("the access token has a space or other stray character");
 }

@@ -49,19 +49,19 @@ export class Gateway {
   /** Watches the single calls. */
   readonly pulse = new Pulse(PROBE_AFTER_MS, new Caution(), () => void this.#ping());
   readonly throttle = new Throttle<Reply>();
-  readonly #token: string | undefined;
+  token: string | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {
     this.url = checkUrl(address);
     this.platform = platform;
-    this.#token = token;
+    this.token = token;
     const send: typeof fetch = (input, init) => this.#send(input, init);
     this.rpc = createClient(Service, createConnectTransport({ baseUrl: this.url, useBinaryFormat: true, fetch: send }));
   }
 
   /** A browser cannot set a header on a WebSocket, so the token travels as a subprotocol. */
   openSocket(): Socket {
-    const protocols = ["keelstone.v1", ...(this.#token ? [`keelstone.token.${this.#token}`] : [])];
+    const protocols = ["keelstone.v1", ...(this.token ? [`keelstone.token.${this.token}`] : [])];
     return this.platform.openSocket(`${this.url.replace(/^http/, "ws")}/${Service.typeName}/Exchange`, protocols);
   }
 
@@ -85,7 +85,7 @@ export class Gateway {
 
   async #send(input: Parameters<typeof fetch>[0], init: RequestInit | undefined): Promise<Response> {
     const headers = new Headers(init?.headers);
-    if (this.#token) headers.set("Authorization", `Bearer ${this.#token}`);
+    if (this.token) headers.set("Authorization", `Bearer ${this.token}`);
     const response = await this.platform.fetch(input, { ...init, headers, redirect: "error" });
     this.pulse.hear();
     // A stream of rounds has no end. Its reader hangs up when no round verifies in time.

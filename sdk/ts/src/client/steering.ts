@@ -34,6 +34,8 @@ export class Allowance {
 
 const HALVINGS_PER_REFUSAL = 0.5;
 const MAX_HALVINGS = 6;
+/** Refusals this close count once: they were sent before the share was cut. */
+const SAME_NEWS_MS = 100;
 /** How long after the last refusal everything is sent again. */
 const THROTTLE_MS = 2500;
 
@@ -48,6 +50,7 @@ export class Throttle<Refusal> {
   #refusedAt = 0;
 
   noteBusy(refusal: Refusal): void {
+    if (this.#refusal && performance.now() - this.#refusedAt < SAME_NEWS_MS) return;
     this.#halvings = Math.min(this.#halvingsNow() + HALVINGS_PER_REFUSAL, MAX_HALVINGS);
     this.#refusal = refusal;
     this.#refusedAt = performance.now();

@@ -1,4 +1,4 @@
-package gateway
+package access
 
 import (
 	"bytes"
@@ -55,7 +55,7 @@ var DefaultAnonymous = Anonymous{Rate: 50, Burst: 200, Streams: 16, TotalRate: 5
 const DefaultTokenRate = 100
 
 const (
-	// Version 1 had neither "open" nor "audit", so it reads as giving neither.
+	// Version 1 had no "open", "audit" or "makers", so it reads as giving none.
 	policyVersion = 2
 	secretPrefix  = "kst_"
 	secondsADay   = 24 * 60 * 60
@@ -71,6 +71,7 @@ type policy struct {
 	Open      bool      `json:"open,omitzero"`
 	Anonymous Anonymous `json:"anonymous"`
 	Tokens    []Token   `json:"tokens"`
+	Makers    []Maker   `json:"makers,omitzero"`
 }
 
 var tokenName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$`)
@@ -96,8 +97,8 @@ func (p *policy) check() error {
 	if p.Version < 1 || p.Version > policyVersion {
 		return fmt.Errorf("version is %d, and this release reads versions 1 to %d", p.Version, policyVersion)
 	}
-	if p.Open && len(p.Tokens) > 0 {
-		return errors.New("a network that has tokens cannot be open; revoke them first")
+	if p.Open && len(p.Tokens)+len(p.Makers) > 0 {
+		return errors.New("a network that has tokens or makers cannot be open; revoke them first")
 	}
 	if a := p.Anonymous; min(a.Rate, a.TotalRate) < 0 || max(a.Rate, a.TotalRate) > maxTokenRate || min(a.Burst, a.Streams, a.Quota) < 0 {
 		return fmt.Errorf("anonymous: no limit may be negative, nor a rate over %g", maxTokenRate)
@@ -111,13 +112,21 @@ func (p *policy) check() error {
 			return fmt.Errorf("there is already a token named %s; revoke it, or choose another name", t.Name)
 		case t.Hash.IsZero() || hashes[t.Hash]:
 			return fmt.Errorf("token %s needs a sha256 of its own", t.Name)
-		case !(t.Rate > 0 && t.Rate <= maxTokenRate) || t.Burst < 1 || min(t.Quota, t.Streams) < 0:
+		case !validRate(t.Rate, t.Burst) || min(t.Quota, t.Streams) < 0:
 			return fmt.Errorf("token %s needs a rate above 0 and up to %g, a burst of at least 1, and no negative limit", t.Name, maxTokenRate)
 		}
 		names[t.Name], hashes[t.Hash] = true, true
 	}
-	return nil
+	return checkMakers(p.Makers, names)
 }
+
+func validRate(perSecond float64, burst int) bool {
+	return perSecond > 0 && perSecond <= maxTokenRate && burst >= 1
+}
+
+// usualBurst is two seconds of a rate, and usualQuota a tenth of a day.
+func usualBurst(perSecond float64) int { return int(2*perSecond) + 1 }
+func usualQuota(perSecond float64) int { return int(perSecond*secondsADay/10) + 1 }
 
 func hashSecret(secret string) proof.Hash { return sha256.Sum256([]byte(secret)) }
 
@@ -128,8 +137,8 @@ func AddToken(path string, t Token) (secret string, err error) {
 	secret = secretPrefix + rand.Text()
 	t.Hash = hashSecret(secret)
 	t.Rate = cmp.Or(t.Rate, DefaultTokenRate)
-	t.Burst = cmp.Or(t.Burst, int(2*t.Rate)+1)
-	t.Quota = cmp.Or(t.Quota, int(t.Rate*secondsADay/10)+1)
+	t.Burst = cmp.Or(t.Burst, usualBurst(t.Rate))
+	t.Quota = cmp.Or(t.Quota, usualQuota(t.Rate))
 	t.Streams = cmp.Or(t.Streams, max(16, int(t.Rate/10)))
 	if err := editPolicy(path, func(p *policy) error {
 		p.Open = false

@@ -1,14 +1,12 @@
-package gateway
+package access
 
 import (
 	"bytes"
 	"encoding/binary"
 	"slices"
-
-	"golang.org/x/time/rate"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -29,15 +27,10 @@ const (
 	spareNeighbours = 8
 )
 
-var neighbourNeedsToken = dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0,
-	"the proof that this state is unspent would show another state, so it needs an access token")
-
-func neighboursFor(old *rate.Limiter, perSecond float64, burst int) *rate.Limiter {
-	return retune(old, perSecond/neighbourShare, spareNeighbours+burst/neighbourShare)
-}
+var neighbourNeedsToken = unauthorized("the proof that this state is unspent would show another state, so it needs an access token")
 
 // Withhold says why c may not have a proof about id, or returns nil.
-func (c *caller) Withhold(id proof.Hash, stateProof []byte, at instant) *pb.Failure {
+func (c *Caller) Withhold(id proof.Hash, stateProof []byte) *pb.Failure {
 	if !showsOnlyNeighbours(id, stateProof) {
 		return nil
 	}
@@ -45,11 +38,11 @@ func (c *caller) Withhold(id proof.Hash, stateProof []byte, at instant) *pb.Fail
 	switch {
 	case l.revoked:
 		return needsToken
-	case l.neighbours == nil:
+	case l.own.neighbours == nil:
 		return nil
-	case c.anonymous && l.quota.Burst() == 0:
+	case c.anonymous && !l.maySpend():
 		return neighbourNeedsToken
-	case !c.admitNeighbour(l, id, at):
+	case !c.admitNeighbour(l, id):
 		return tooManyNeighbours
 	}
 	return nil
@@ -57,15 +50,12 @@ func (c *caller) Withhold(id proof.Hash, stateProof []byte, at instant) *pb.Fail
 
 // admitNeighbour counts a proof about id that shows another state, and reports
 // whether it is within c's ration.
-func (c *caller) admitNeighbour(l *limits, id proof.Hash, at instant) bool {
+func (c *Caller) admitNeighbour(l *limits, id proof.Hash) bool {
 	if last := c.lastNeighboured.Load(); last != nil && *last == id {
 		return true // a wallet that polls one state learns nothing more
 	}
-	now := processStart.Add(at)
-	if !l.neighbours.AllowN(now, 1) {
-		return false
-	}
-	if l.sharedNeighbours != nil && !l.sharedNeighbours.AllowN(now, 1) {
+	now := time.Now()
+	if !allows(l.own.neighbours, now) || !allows(l.shared.neighbours, now) {
 		return false
 	}
 	c.lastNeighboured.Store(new(id))

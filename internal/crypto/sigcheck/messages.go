@@ -1,0 +1,44 @@
+package sigcheck
+
+import (
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"keelstone.example/keelstone/internal/crypto/sigrule"
+	"keelstone.example/keelstone/proof"
+)
+
+// Signed is an Ed25519 signature of a message that is not a spend.
+type Signed struct {
+	Key       proof.PublicKey
+	Message   []byte
+	Signature proof.Signature
+}
+
+// checkFitting checks the messages that the vectors can take, and returns the indexes of the rest.
+var checkFitting = func(signed []Signed, _ []bool) (rest []int) {
+	for i := range signed {
+		rest = append(rest, i)
+	}
+	return rest
+}
+
+// Messages returns whether each signature is valid, by the rule for spends. Pass
+// at most Batch. Messages of 48 to 175 bytes are the quickest.
+func Messages(signed []Signed) (valid []bool) {
+	valid = make([]bool, len(signed))
+	rest := checkFitting(signed, valid)
+	if len(rest) == 0 {
+		return valid
+	}
+	v := libraryVerifiers.Get().(*ed25519.BatchVerifier)
+	defer libraryVerifiers.Put(v)
+	v.Reset().ForceNoPublicKeyExpansion()
+	for _, i := range rest {
+		v.AddWithOptions(signed[i].Key[:], signed[i].Message, signed[i].Signature[:], sigrule.Options)
+	}
+	_, verdicts := v.Verify(nil)
+	for n, i := range rest {
+		valid[i] = verdicts[n]
+	}
+	return valid
+}

@@ -1,0 +1,35 @@
+//go:build !purego
+
+package sigcheck
+
+import "keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+
+func init() {
+	if ifma.Supported {
+		checkFitting = checkMessagesWithVectors
+	}
+}
+
+// minVectorMessage is the shortest that takes two blocks of SHA-512, as a spend's does.
+const minVectorMessage = ifma.MaxMessage - 127
+
+func checkMessagesWithVectors(signed []Signed, valid []bool) (rest []int) {
+	v := takeVerifier()
+	var added []int
+	for i := range signed {
+		s := &signed[i]
+		if len(s.Message) < minVectorMessage || len(s.Message) > ifma.MaxMessage {
+			rest = append(rest, i)
+			continue
+		}
+		v.Add((*[32]byte)(&s.Key), s.Message, (*[64]byte)(&s.Signature))
+		added = append(added, i)
+	}
+	verdicts := make([]bool, len(added))
+	v.Verify(verdicts)
+	returnVerifier(v)
+	for n, i := range added {
+		valid[i] = verdicts[n]
+	}
+	return rest
+}

@@ -1,0 +1,172 @@
+package access
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// clockSkew is how far a maker's clock may be from the gateway's.
+	clockSkew = time.Minute
+	// What one device may have open.
+	deviceStreams, deviceConnections = 2, 8
+)
+
+// maker is what a maker's devices share. It outlives reloads, which change only its terms.
+type maker struct {
+	terms       atomic.Pointer[terms]
+	memory      Budget
+	connections atomic.Int32
+	log         *slog.Logger
+	logging     rate.Sometimes
+}
+
+// terms is a maker as the tokens file last listed it. It is immutable. One that was removed has no keys.
+type terms struct {
+	Maker
+	shared  allowance
+	revoked map[string]bool
+}
+
+// makerKey is a key that signs device tokens.
+type makerKey struct {
+	public proof.PublicKey
+	maker  *maker
+}
+
+// applyMakers gives every maker its terms under the present policy. The caller holds mu.
+func (g *Gate) applyMakers() {
+	makers, keys := map[string]*maker{}, map[string]makerKey{}
+	for _, listed := range g.policy.Makers {
+		m := g.makers[listed.Name]
+		if m == nil {
+			m = &maker{memory: Budget{parent: &g.Memory}, log: g.log, logging: rate.Sometimes{Interval: time.Minute}}
+			m.terms.Store(new(terms))
+			for _, limit := range []string{"rate", "quota", "device_rate", "device_quota"} {
+				limitedTotal.WithLabelValues(listed.Name, limit) // shows as zero
+			}
+		}
+		t := &terms{listed, m.terms.Load().shared.retuned(listed.Rate, listed.Burst, listed.Quota), map[string]bool{}}
+		for _, id := range listed.Revoked {
+			t.revoked[id] = true
+		}
+		m.terms.Store(t)
+		m.memory.limit.Store(budgetFor(g.callsFor(listed.Rate, listed.Burst), 0))
+		makers[listed.Name] = m
+		for _, key := range listed.Keys {
+			keys[KeyID(key)] = makerKey{key, m}
+		}
+	}
+	for name, m := range g.makers {
+		if makers[name] == nil {
+			m.terms.Store(new(terms))
+		}
+	}
+	g.makers, g.makerKeys = makers, keys
+}
+
+// logLimited names a device that is over its limit now and then, so that it can be revoked.
+func (m *maker) logLimited(device string) {
+	m.logging.Do(func() { m.log.Info("a device is over its limit", "maker", m.terms.Load().Name, "device", device) })
+}
+
+// device is what a Caller that is one has besides.
+type device struct {
+	deviceName
+	grant atomic.Pointer[grant]
+	// limitedBy is the terms that the Caller's limits were made from.
+	limitedBy atomic.Pointer[terms]
+}
+
+type deviceName struct {
+	maker *maker
+	id    string
+}
+
+// grant is the last token of a device whose signature was checked.
+type grant struct {
+	hash    proof.Hash
+	key     proof.PublicKey
+	expires time.Time
+}
+
+// lapsed says why a device's token no longer counts, or returns nil. d may be nil.
+func (d *device) lapsed(now time.Time) *pb.Failure {
+	if d == nil {
+		return nil
+	}
+	return d.maker.terms.Load().judge(d.id, d.grant.Load(), now)
+}
+
+func (t *terms) judge(device string, g *grant, now time.Time) *pb.Failure {
+	switch {
+	case !slices.Contains(t.Keys, g.key):
+		return unknownMaker
+	case t.revoked[device]:
+		return revokedDevice
+	case now.After(g.expires.Add(clockSkew)):
+		return expiredDeviceToken
+	}
+	return nil
+}
+
+// identifyDevice returns the device that a token names, or why it is refused.
+// The signature comes last, and only if the device has not shown this token before.
+func (g *Gate) identifyDevice(text string) (*Caller, *pb.Failure) {
+	token, ok := parseDeviceToken(text)
+	if !ok {
+		return nil, malformedDeviceToken
+	}
+	g.mu.RLock()
+	key, listed := g.makerKeys[token.keyID]
+	g.mu.RUnlock()
+	if !listed {
+		return nil, unknownMaker
+	}
+	now, t := time.Now(), key.maker.terms.Load()
+	shown := &grant{hashSecret(text), key.public, token.expires}
+	if why := t.judge(token.device, shown, now); why != nil {
+		return nil, why
+	}
+	latest := now.Add(clockSkew)
+	if token.notBefore.After(latest) || token.expires.Sub(latest) > time.Duration(t.MaxLife)*time.Second {
+		return nil, earlyDeviceToken
+	}
+
+	name := deviceName{key.maker, token.device}
+	c := g.devices.find(name)
+	if c == nil || c.device.grant.Load().hash != shown.hash {
+		if why := g.checker.check(key.public, token.signed, token.signature); why != nil {
+			return nil, why
+		}
+		if c == nil {
+			c = g.devices.add(g.newDevice(name, shown, t), now)
+		}
+		c.device.grant.Store(shown)
+	}
+	if c.device.limitedBy.Load() != t {
+		g.limitDevice(c, t)
+	}
+	return c, nil
+}
+
+func (g *Gate) newDevice(name deviceName, shown *grant, t *terms) *Caller {
+	c := &Caller{device: &device{deviceName: name}, Memory: Budget{parent: &name.maker.memory}}
+	c.device.grant.Store(shown)
+	g.limitDevice(c, t)
+	return c
+}
+
+func (g *Gate) limitDevice(c *Caller, t *terms) {
+	l := g.resize(c, t.DeviceRate, t.DeviceBurst, t.DeviceQuota, deviceStreams)
+	l.holder, l.shared, l.unauthorized, l.connections = t.Name, t.shared, needsToken, deviceConnections
+	c.limits.Store(l)
+	c.device.limitedBy.Store(t)
+}

@@ -1,0 +1,59 @@
+package access
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+)
+
+// What a caller is told of its rights and limits. They are made once, so that refusing is cheap.
+var (
+	needsToken   = unauthorized("this needs a valid access token; ask the gateway's operator for one")
+	unknownToken = unauthorized("unknown access token; ask the gateway's operator for one")
+	noTokens     = unauthorized("this gateway has no usable tokens.json, so it is closed; " + HowToAdmit)
+
+	malformedDeviceToken = unauthorized("a device token must be a JWT of at most 900 bytes, with alg EdDSA, a kid, a sub of 1 to 64 bytes and an exp")
+	unknownMaker         = unauthorized("the device token's kid is not that of any maker's key")
+	forgedDeviceToken    = unauthorized("the device token's signature is not its maker's")
+	expiredDeviceToken   = unauthorized("the device token has expired; get another from the wallet's maker")
+	earlyDeviceToken     = unauthorized("the device token is not valid yet, or lasts longer than its maker's may")
+	revokedDevice        = unauthorized("this device has been revoked")
+	tooManyChecks        = &pb.Failure{
+		Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
+		Message: "this gateway has too many device tokens to check; try another, or try again shortly",
+	}
+
+	OverRate = dispatch.Refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "over the rate limit; slow down")
+	// Flooding is for a caller who has stayed far over its limits, and is hung up on.
+	Flooding          = dispatch.Refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 1000, "far over the rate limit; slow down")
+	tooManyNeighbours = dispatch.Refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 5000, "too many lookups whose proofs show other states; try again later")
+	overQuota         = dispatch.Refusal(pb.Refusal_REFUSAL_RATE_LIMITED, 60_000, "over the daily quota of spends; try again later")
+)
+
+func unauthorized(why string) *pb.Failure {
+	return dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, why)
+}
+
+// HowToAdmit is what the operator of a gateway that has no tokens file must do.
+const HowToAdmit = "its operator must put the file back, or run `keelstone token add`, " +
+	"or for a local development network `keelstone token open --dir D`"
+
+// Only names from the tokens file become labels, so callers cannot add series.
+var (
+	limitedTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_gateway_limited_total", Help: "Requests over a limit, by the name of the token or maker and by the limit.",
+	}, []string{"holder", "limit"})
+	badDeviceTokensTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_gateway_bad_device_tokens_total", Help: "Device tokens that were refused, by reason.",
+	}, []string{"reason"})
+	badDeviceTokenReasons = map[*pb.Failure]string{
+		malformedDeviceToken: "malformed", unknownMaker: "unknown_key", forgedDeviceToken: "forged",
+		expiredDeviceToken: "expired", earlyDeviceToken: "early", revokedDevice: "revoked", tooManyChecks: "unchecked",
+	}
+	openStreams = promauto.NewGauge(prometheus.GaugeOpts{Name: "keelstone_gateway_streams", Help: "Open streams of every kind."})
+)
+
+// anonymousHolder can be no token's name.
+const anonymousHolder = "(no token)"

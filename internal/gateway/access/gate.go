@@ -1,0 +1,270 @@
+// Package access decides who is calling a gateway, and holds each caller to the
+// limits of the tokens file. A caller is a token (tokens.go), a device whose token
+// a wallet maker has signed (makers.go, devices.go), or else an address.
+//
+// Every right comes from something that the file says. So a file that is missing
+// or broken gives none, and where a caller connects from gives none either.
+package access
+
+import (
+	"fmt"
+	"hash/maphash"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/proof"
+)
+
+// Bounds on all callers together, and on one.
+const (
+	MaxConnections      = 1 << 16
+	maxTokenConnections = MaxConnections / 4 // beyond those of its streams
+	maxMakerConnections = MaxConnections * 3 / 4
+	maxStreams          = 1 << 15 // of every kind
+	MaxAudits           = 8
+	maxTokenAudits      = 2
+)
+
+// addressBuckets bounds the memory for callers without a token. Addresses share
+// a bucket by a keyed hash, so that nobody can choose whose to share.
+const addressBuckets = 1 << 16
+
+// Gate knows the callers. It is safe for concurrent use.
+type Gate struct {
+	// Memory is what all of them hold.
+	Memory Budget
+
+	log  *slog.Logger
+	seed maphash.Seed
+	// callLife is how long a caller's budget expects its calls to wait, at worst.
+	callLife                                 time.Duration
+	streams, anonymousStreams, deviceStreams atomic.Int32
+	anonymousMemory                          Budget
+	file                                     watchedFile // belongs to Reload
+	devices                                  deviceTable
+	checker                                  checker
+
+	mu     sync.RWMutex
+	public bool // it listens off loopback
+	policy *policy
+	// unauthorized is needsToken, or noTokens while the file is missing or broken.
+	unauthorized *pb.Failure
+	tokens       map[proof.Hash]*Caller
+	makers       map[string]*maker
+	makerKeys    map[string]makerKey // by KeyID
+	addresses    map[uint64]*Caller
+	anonymous    allowance // shared by all addresses
+	everyone     Caller    // the only caller of an open network
+}
+
+// New reads a tokens file, which may be missing. A call may wait for up to callLife.
+func New(path string, callLife time.Duration, log *slog.Logger) (*Gate, error) {
+	g := &Gate{
+		log: log, seed: maphash.MakeSeed(), callLife: callLife, file: watchedFile{path: path}, devices: newDeviceTable(),
+		addresses: map[uint64]*Caller{}, policy: closedPolicy(), unauthorized: noTokens,
+	}
+	g.Memory.limit.Store(MaxMemory)
+	g.anonymousMemory.parent = &g.Memory
+	g.everyone.Memory.parent = &g.Memory
+	g.everyone.Memory.limit.Store(MaxMemory)
+	g.apply()
+	return g, g.Reload()
+}
+
+// GoPublic says that strangers can reach the gateway, which can then not be open.
+func (g *Gate) GoPublic() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.public = true
+	g.apply()
+}
+
+// HasFile reports whether the tokens file could be read.
+func (g *Gate) HasFile() bool {
+	g.mu.RLock()
+	defer g.mu.RUnlock()
+	return g.unauthorized != noTokens
+}
+
+// isOpen reports whether anyone may do anything. The caller holds mu.
+func (g *Gate) isOpen() bool { return g.policy.Open && !g.public }
+
+// Reload is called from one goroutine at a time. If the file has gone or is
+// broken, callers without a token can no longer spend. The tokens and makers already
+// read stay, or a file caught in the middle of a copy would stop every shop.
+func (g *Gate) Reload() error {
+	changed, err := g.file.refresh()
+	if !changed && err == nil {
+		return nil
+	}
+	var p *policy
+	if err == nil {
+		p, err = parsePolicy(g.file.data)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if err != nil {
+		g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
+		g.apply()
+		return fmt.Errorf("%s: %w", g.file.path, err)
+	}
+	g.policy, g.unauthorized = p, needsToken
+	g.apply()
+	return nil
+}
+
+// apply gives every caller its limits under the present policy. The caller holds mu.
+func (g *Gate) apply() {
+	tokens := map[proof.Hash]*Caller{}
+	for _, t := range g.policy.Tokens {
+		c := g.tokens[t.Hash]
+		if c == nil {
+			c = &Caller{Memory: Budget{parent: &g.Memory}}
+		}
+		g.limitToken(c, t)
+		tokens[t.Hash] = c
+	}
+	for hash, c := range g.tokens {
+		if tokens[hash] == nil {
+			c.revoke()
+		}
+	}
+	g.tokens = tokens
+	g.applyMakers()
+
+	n := g.policy.Anonymous
+	burst := int(2 * n.TotalRate)
+	g.anonymous = g.anonymous.retuned(n.TotalRate, burst, n.Quota)
+	g.anonymousMemory.limit.Store(min(max(minAnonymousMemory, int64(burst)*CallCost), MaxMemory/2))
+	for _, c := range g.addresses {
+		g.limitAddress(c)
+	}
+
+	if g.isOpen() {
+		g.everyone.limits.Store(&limits{connections: MaxConnections, streams: maxStreams, audits: MaxAudits})
+	} else {
+		g.everyone.revoke()
+	}
+}
+
+func (g *Gate) limitToken(c *Caller, t Token) {
+	l := g.resize(c, t.Rate, t.Burst, t.Quota, t.Streams)
+	l.holder, l.unauthorized = t.Name, needsToken
+	// Over HTTP/1.1, each call and each stream has a connection of its own.
+	l.connections = min(g.callsFor(t.Rate, t.Burst), maxTokenConnections) + l.streams
+	if t.Audit {
+		l.audits, l.own.neighbours = maxTokenAudits, nil
+	}
+	c.limits.Store(l)
+}
+
+func (g *Gate) limitAddress(c *Caller) {
+	n := g.policy.Anonymous
+	l := g.resize(c, n.Rate, n.Burst, 0, n.Streams)
+	l.own.quota = nil // they have one between them
+	l.holder, l.shared, l.unauthorized = anonymousHolder, g.anonymous, g.unauthorized
+	c.limits.Store(l)
+}
+
+// resize gives c the budget that its rate and streams need, so that a caller who
+// keeps to those does not meet it. It returns the start of c's new limits.
+func (g *Gate) resize(c *Caller, perSecond float64, burst, quota, streams int) *limits {
+	old := c.limits.Load()
+	if old == nil {
+		old = &limits{}
+	}
+	l := &limits{
+		own:      old.own.retuned(perSecond, burst, quota),
+		refusals: refusalsFor(old.refusals, perSecond),
+		streams:  min(streams, maxStreams),
+	}
+	c.Memory.limit.Store(budgetFor(g.callsFor(perSecond, burst), l.streams))
+	return l
+}
+
+// callsFor returns how many calls a caller with this rate may be expected to have waiting.
+func (g *Gate) callsFor(perSecond float64, burst int) int {
+	return int(min(float64(burst)+perSecond*g.callLife.Seconds(), MaxMemory/CallCost))
+}
+
+// Identify returns who answers for a request. If its token is refused, it also says
+// why, and the address answers. A device token that is new waits for a few milliseconds.
+func (g *Gate) Identify(token string, address netip.Addr) (c *Caller, refusal *pb.Failure) {
+	g.mu.RLock()
+	open, closed := g.isOpen(), g.unauthorized == noTokens
+	if token != "" && !isDeviceToken(token) {
+		c, refusal = g.tokens[hashSecret(token)], unknownToken
+	}
+	g.mu.RUnlock()
+	if open {
+		return &g.everyone, nil
+	}
+	if isDeviceToken(token) {
+		c, refusal = g.identifyDevice(token)
+		if refusal != nil {
+			badDeviceTokensTotal.WithLabelValues(badDeviceTokenReasons[refusal]).Inc()
+		}
+	}
+	if c != nil {
+		return c, nil
+	}
+	if closed {
+		refusal = nil // without the file it may be a good one, and the refusal of a spend says so
+	}
+	return g.addressee(address), refusal
+}
+
+func (g *Gate) addressee(address netip.Addr) *Caller {
+	bucket := maphash.Comparable(g.seed, address) % addressBuckets
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	c := g.addresses[bucket]
+	if c == nil {
+		c = &Caller{anonymous: true, Memory: Budget{parent: &g.anonymousMemory}}
+		g.limitAddress(c)
+		g.addresses[bucket] = c
+	}
+	return c
+}
+
+// OpenStream counts a stream, if there is room. Devices and callers without a token
+// get at most a quarter of it each, so that there is always room for terminals.
+func (g *Gate) OpenStream(c *Caller) bool {
+	all := g.streams.Add(1)
+	room := int(c.streams.Add(1)) <= c.limits.Load().streams && all <= maxStreams
+	if crowd := g.crowdStreams(c); crowd != nil && crowd.Add(1) > maxStreams/4 {
+		room = false
+	}
+	openStreams.Inc()
+	if !room {
+		g.CloseStream(c)
+	}
+	return room
+}
+
+// CloseStream undoes OpenStream.
+func (g *Gate) CloseStream(c *Caller) {
+	g.streams.Add(-1)
+	c.streams.Add(-1)
+	if crowd := g.crowdStreams(c); crowd != nil {
+		crowd.Add(-1)
+	}
+	openStreams.Dec()
+}
+
+func (g *Gate) crowdStreams(c *Caller) *atomic.Int32 {
+	switch {
+	case c.anonymous:
+		return &g.anonymousStreams
+	case c.device != nil:
+		return &g.deviceStreams
+	}
+	return nil
+}
+
+// Streams returns how many are open.
+func (g *Gate) Streams() int { return int(g.streams.Load()) }
