@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -34,24 +33,16 @@ func (n *network) floodBoth(rate, seconds int) (flooded []*request) {
 	return flooded
 }
 
-// Five certifiers hold each shard's slice at once, but only three hold both.
-// A narrow link carries about 1,000 spends a second.
-func TestShardsThatLeaveDifferentCertifiersBehindSlowDownForThem(t *testing.T) {
+// Only three certifiers get both shards' slices in time. A narrow link carries about 1,000 spends a second.
+func TestShardsThatLeaveDifferentCertifiersBehindWaitForNone(t *testing.T) {
 	t.Parallel()
-	const seconds = 20
-	for _, offered := range []int{1500, 2500, 4000} {
-		t.Run(fmt.Sprint(offered), func(t *testing.T) {
-			t.Parallel()
-			n := newNetwork(t, 2)
-			n.narrowPairs(500_000, map[uint16][]int{0: {0, 1}, 1: {2, 3}})
-			first := n.round
-			flooded := n.floodBoth(offered, seconds)
-			bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
-			t.Logf("%d certified and %d refused, in %d rounds of %v", bound, refused, n.round-first, n.Elapsed())
-			if bound+refused != len(flooded) || bound < seconds*2*1000*3/4 || n.Elapsed() > (seconds+10)*time.Second {
-				t.Error("want the links' worth certified as it comes, and all the rest refused")
-			}
-		})
+	const seconds = 8
+	n := newNetwork(t, 2)
+	n.narrowPairs(500_000, map[uint16][]int{0: {0, 1}, 1: {2, 3}})
+	began := n.Elapsed()
+	n.expect(wire.Bound, n.floodBoth(4000, seconds))
+	if took := n.Elapsed() - began; took > (seconds+1)*time.Second+100*time.Millisecond {
+		t.Errorf("it took %v", took)
 	}
 }
 

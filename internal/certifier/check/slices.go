@@ -71,7 +71,7 @@ func (s *shard) find(step wire.StepID) *build {
 // round's earlier builds, and on those that stood on them.
 func (s *shard) begin(id wire.StepID, leader string, shape proof.Shape) *build {
 	for _, b := range slices.Clone(s.builds) {
-		if b.leader == leader && b.id.Round >= id.Round {
+		if b.leader == leader && b.id.Build < id.Build && b.id.Round >= id.Round {
 			s.drop(b)
 		}
 	}

@@ -222,3 +222,22 @@ func TestEmptyPartsAreBoundedInNumber(t *testing.T) {
 	}
 	r.wantAttested(r.deliver(r.slice(1, r.entry(1, 1, 10))))
 }
+
+func TestOnlyBuildsThatTheirLeaderGaveUpAreDropped(t *testing.T) {
+	r := newRig(t, Config{})
+	e := r.entry(0, 1, 10)
+	abandoned, again := r.slice(0, e), r.slice(0, e)
+	r.brief.Settled++
+	next := r.sliceOn(again.Leaves, 0, r.entry(0, 2, 10))
+	r.brief.Settled--
+	r.send(shard0, messages(slices.Concat(abandoned.Parts, next.Parts))...)
+	r.send(shard0, messages(again.Parts)...) // overtaken by the round that stands on it
+	r.send(shard0, e, next.entries[0])
+	var builds []uint64
+	for _, a := range take[wire.Attestation](r) {
+		builds = append(builds, a.Build)
+	}
+	if slices.Sort(builds); !slices.Equal(builds, []uint64{again.Parts[0].Build, next.Parts[0].Build}) {
+		t.Fatalf("it attested builds %v", builds)
+	}
+}

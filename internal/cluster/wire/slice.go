@@ -31,7 +31,7 @@ type Ahead struct {
 // StepID names one step of a slice. The steps up to it are a slice too.
 type StepID struct {
 	Round       uint64
-	Build       uint64 // random; tells attempts at one round apart
+	Build       uint64 // tells attempts at one round apart; a leader counts up from a random start
 	First, Last uint8  // the shard's range
 	Step        uint8
 }

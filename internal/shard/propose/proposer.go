@@ -45,6 +45,7 @@ type Proposer struct {
 	ballot proof.Ballot // that its slices are offered in
 	epoch  ballot.Epoch // whose committee attests them
 	slices []*slice     // of the rounds that are not sealed, oldest first
+	build  uint64       // of the newest slice
 	wakeAt time.Duration
 
 	sealedCut uint64 // the log index of the newest sealed round
@@ -56,7 +57,7 @@ type Proposer struct {
 
 // Start returns the proposer of a new term.
 func Start(env loop.Env, cfg Config) *Proposer {
-	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow}
+	return &Proposer{env: env, cfg: cfg, ledger: cfg.Ledger, flow: cfg.Flow, build: env.Rand().Uint64() >> 1}
 }
 
 // Stop ends the term. Its overlays stay, since their rounds may yet be certified.

@@ -54,8 +54,9 @@ type step struct {
 // newSlice starts a slice on the top overlay.
 func (p *Proposer) newSlice(round uint64) *slice {
 	l, span := p.ledger, p.ledger.Span()
+	p.build++
 	s := &slice{
-		p: p, id: wire.StepID{Round: round, Build: p.env.Rand().Uint64(), First: span.First, Last: span.Last},
+		p: p, id: wire.StepID{Round: round, Build: p.build, First: span.First, Last: span.Last},
 		parent: l.Top(), before: attest.Digest(l.TopRoots()),
 	}
 	s.outbox.env, s.outbox.to = p.env, p.env.Roster().Certifiers()

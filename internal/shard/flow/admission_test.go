@@ -1,0 +1,94 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+const ms = time.Millisecond
+
+// start is a time at which a new controller has saved up all that it may.
+const start = time.Minute
+
+// busy returns the controller of a shard that certifies 10,000 a second.
+func busy() *Controller {
+	gauges := new(Gauges)
+	gauges.NoteRound(10_000, time.Second)
+	return NewController(Limits{}, time.Second, gauges)
+}
+
+func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
+	for _, c := range []struct {
+		name                Bottleneck
+		normal, half, limit Load
+	}{
+		{ScreeningBehind, Load{Screening: 200 * ms}, Load{Screening: 500 * ms}, Load{Screening: 800 * ms}},
+		{LogBehind, Load{Log: 200 * ms}, Load{Log: 1450 * ms}, Load{Log: 2700 * ms}},
+		{SlicesBehind, Load{Queued: 60_000}, Load{Queued: 130_000}, Load{Queued: 200_000}},
+		{RoundsBehind, Load{RoundsUsed: 4}, Load{RoundsUsed: 5}, Load{RoundsUsed: 6}},
+		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 1000 * ms}, Load{Proofs: 1500 * ms}},
+		{MemoryShort, Load{Memory: 0.9}, Load{Memory: 0.95}, Load{Memory: 1}},
+	} {
+		if v := busy().Review(c.normal, start); v != (Verdict{Rate: defaultMaxRate}) {
+			t.Errorf("%s, in time: %+v", c.name, v)
+		}
+		v := busy().Review(c.half, start)
+		if v.Bottleneck != c.name || v.Rate < 9_900 || v.Rate > 10_100 || v.Late() == (c.name == MemoryShort) {
+			t.Errorf("%s, halfway to its limit: %+v", c.name, v)
+		}
+		if v := busy().Review(c.limit, start); v != (Verdict{Bottleneck: c.name}) {
+			t.Errorf("%s, at its limit: %+v", c.name, v)
+		}
+	}
+}
+
+func TestStepsThatAreLostOneAfterAnotherStopAdmission(t *testing.T) {
+	c, now := busy(), start
+	for range 3 {
+		f := c.Launch(100, now)
+		now += time.Second
+		c.Lose([]*Flight{f}, now)
+	}
+	f := c.Launch(100, now)
+	if v := c.Review(Load{}, now); v != (Verdict{Bottleneck: SlicesBehind}) {
+		t.Fatalf("%+v", v)
+	}
+	c.Lose([]*Flight{f}, now)
+	now += time.Second // their spends have expired, and nothing followed
+	c.Launch(100, now)
+	if v := c.Review(Load{}, now); v.Bottleneck != NoBottleneck {
+		t.Fatalf("much later: %+v", v)
+	}
+}
+
+func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
+	c := busy()
+	c.Review(Load{}, start)
+	if n, why := c.Allowance(); n != 2*defaultMaxRate || why != RateSpent {
+		t.Fatalf("%d, %q", n, why)
+	}
+	c.Review(Load{RoundsUsed: 5}, start)
+	if n, why := c.Allowance(); n != 2500 || why != RoundsBehind {
+		t.Fatalf("%d, %q", n, why)
+	}
+}
+
+func TestWhatHasJustBeenAttestedCountsAsUsual(t *testing.T) {
+	c := NewController(Limits{}, time.Second, new(Gauges))
+	c.Land(c.Launch(8000, start), start)
+	if v := c.Review(Load{RoundsUsed: 5}, start); v.Rate != 8000 {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestDistanceIsNotLateness(t *testing.T) {
+	c := busy()
+	for sent := start - 2*time.Second; sent < start; sent += time.Second {
+		for seat := range 7 {
+			c.gauges.NoteEcho(seat, sent, sent+time.Duration(seat)*100*ms) // the fifth takes 400 ms
+		}
+	}
+	if c.Review(Load{Log: 600 * ms}, start).Late() || !c.Review(Load{Log: 601 * ms}, start).Late() {
+		t.Fatalf("at a distance of %v", c.gauges.Distance())
+	}
+}

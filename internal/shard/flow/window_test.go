@@ -1,0 +1,105 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestTheWindowIsWhatGetsThroughInTime(t *testing.T) {
+	c := busy()
+	want := func(size int, why string) {
+		t.Helper()
+		if got := c.window.size(); got != size {
+			t.Fatalf("%s: it is %d, want %d", why, got, size)
+		}
+	}
+	c.Land(c.Launch(16_000, start), start+ms)
+	want(64_000, "it grows at most fourfold")
+	c.Land(c.Launch(10, start), start+150*ms)
+	want(64_000, "a small step in time shows nothing")
+	f := c.Launch(32_000, start)
+	c.Review(Load{}, start+400*ms)
+	want(16_000, "it shrinks as soon as a step is late")
+	c.Land(f, start+800*ms)
+	want(8000, "and by how late it was in the end")
+	c.Land(c.Launch(10, start), start+time.Second)
+	c.Review(Load{}, start+time.Second+forgetAfter)
+	want(minWindow, "there is always room for a step")
+	c.Review(Load{}, start+time.Second+forgetAfter+ms)
+	want(16_000, "a low rate is forgotten")
+}
+
+func TestANewLeaderStartsFromWhatItsShardCertifies(t *testing.T) {
+	gauges := new(Gauges)
+	gauges.NoteRound(150_000, time.Second)
+	gauges.NoteRound(0, time.Second) // the round that the old leader missed
+	if capacity := NewController(Limits{}, time.Second, gauges).Capacity(); capacity < 250_000 {
+		t.Fatalf("%.0f", capacity)
+	}
+}
+
+func TestTimeThatNoWindowCuresIsAllowedForUntilItEnds(t *testing.T) {
+	c, now := busy(), start
+	step := func(took time.Duration) {
+		f := c.Launch(min(c.StepLimit(), 300), now)
+		now += took
+		c.Land(f, now)
+	}
+	for range overheadSteps + 3 {
+		step(600 * ms)
+	}
+	if c.window.size() <= minWindow || c.Overdue(now, now+700*ms) {
+		t.Fatalf("the window is %d, and a step may take %v", c.window.size(), c.allowed())
+	}
+	if step(10 * ms); !c.Overdue(now, now+300*ms) {
+		t.Fatalf("a step may still take %v", c.allowed())
+	}
+}
+
+func TestTheSchedule(t *testing.T) {
+	open := func(left time.Duration) Slot { return Slot{Close: start + left, Patience: 100 * ms} }
+	closed := Slot{Closed: true, Close: start, Patience: 100 * ms}
+	slowLastSteps := func(c *Controller) { c.NoteLastStep(400 * ms); c.NoteLastStep(600 * ms) }
+	farSequencer := func(c *Controller) { c.gauges.NotePulse(ms, 301*ms); c.gauges.NotePulse(2*ms, 302*ms) }
+	inFlight := func(weight int) func(*Controller) { return func(c *Controller) { c.Launch(weight, start-100*ms) } }
+	some := Waiting{Weight: 600}
+	for name, c := range map[string]struct {
+		set     func(*Controller)
+		slot    Slot
+		waiting Waiting
+		want    Move
+	}{
+		"early in the round":             {nil, open(700 * ms), some, Wait},
+		"at half of what is left":        {nil, open(300 * ms), some, Step},
+		"with little waiting":            {nil, open(300 * ms), Waiting{Weight: 500}, Wait},
+		"with a backlog":                 {nil, open(700 * ms), Waiting{Weight: 600, Full: true}, Step},
+		"with the window full":           {inFlight(16_000), open(700 * ms), Waiting{Weight: 600, Full: true}, Wait},
+		"after steps were lost":          {func(c *Controller) { c.Lose(nil, start) }, open(700 * ms), Waiting{Weight: 1}, Step},
+		"while the close is held up":     {nil, Slot{Close: start, Overdue: time.Second, Patience: 100 * ms}, some, Wait},
+		"at the close":                   {nil, closed, some, LastStep},
+		"with time to catch up":          {nil, closed, Waiting{Weight: 600, Full: true}, Step},
+		"with none":                      {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
+		"with much in flight":            {inFlight(16_000), open(140 * ms), some, LastStep},
+		"after one slow last step":       {func(c *Controller) { c.NoteLastStep(400 * ms) }, open(440 * ms), some, Wait},
+		"after two":                      {slowLastSteps, open(440 * ms), some, LastStep},
+		"far from the sequencer":         {farSequencer, open(250 * ms), some, LastStep},
+		"too late for the round":         {slowLastSteps, open(390 * ms), Waiting{Weight: 1, MaySkip: true}, Skip},
+		"too late, and near a deadline":  {slowLastSteps, open(390 * ms), Waiting{Weight: 1}, LastStep},
+		"after two lost, one in the air": {loseTwice, open(440 * ms), some, LastStep},
+	} {
+		controller := busy()
+		controller.schedule = schedule{stepped: start - 300*ms}
+		if c.set != nil {
+			c.set(controller)
+		}
+		if got, _ := controller.Next(c.slot, c.waiting, start); got != c.want {
+			t.Errorf("%s: move %d, want %d", name, got, c.want)
+		}
+	}
+}
+
+func loseTwice(c *Controller) {
+	for range 2 {
+		c.Lose([]*Flight{c.Launch(10, start-200*ms)}, start)
+	}
+}
