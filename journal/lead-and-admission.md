@@ -1,0 +1,43 @@
+# One controller, and a lead that follows health
+
+**Decision.** Admission is one table of stages, each with a normal and a limit, and one formula. A leader yields when that table says that it is late, or when a follower is 100 ms nearer
+its disk and the committee. They replace 13 overload conditions and 8 triggers, of which nine could be switched off together with no test failing.
+
+## The problem
+
+A slow leader looked like an overloaded shard. With its disk at 100 IOPS the sequencer never gave up the lead, and 281,000 spends were refused beside two idle followers.
+
+## Admission
+
+| Option | Why not |
+|---|---|
+| On and off at a threshold, as before | A threshold that rides out a 1.2 s stall lets in 1.2 s of any flood. That needed the rule "only for a leader that has refused nothing for ten rounds" |
+| Ages alone | A backlog's age rises by a second a second whether the flood is twofold or tenfold. Work that no step has taken is divided by the window's rate instead |
+| A rate averaged over a second of waiting, as before | A long trickle of small steps took it down to hundreds a second, and a burst was then refused. The window's own rate only falls when a step is late |
+| **Twice the usual rate, times the slack of the worst stage** | Chosen. The usual traffic passes until a stage is halfway to its limit, and a flood is cut to twice the usual at the first sign |
+
+Spends pay at the door and are refunded after screening, so that a new leader's resends, forgeries and replays use up nothing. The limit on lookups in an overload went, since followers now answer them.
+
+## The lead
+
+The design asked for a second of refusals or late rounds. That is too late: 0.1% of 25 s is 0.2 s of one shard's traffic, so the lead must move before anything is refused.
+It moves after 625 ms of lateness, and admission passes the usual traffic for 1.45 s.
+
+| Question | Choice |
+|---|---|
+| How to tell a slow committee | Leaders tell the sequencer whether they are late, and hear whether most others are. Offers could not carry this, as a slow committee leaves none to send |
+| Whose measurement is trusted | The leader's least of three against a follower's decaying worst. In an outage of the committee both costs climb, and any fresher comparison made every leader look slower |
+| Does "slower" overrule a rest | No. On full links leading itself makes a replica slower, and the lead would bounce |
+
+## Wrong guesses
+
+- **That a new leader's grace could be counted in seconds.** With every job at 300 ms, a spend with four rounds left made each new sequencer yield after 1.1 s, before it had made a round.
+  Rounds stopped, so the spend stayed urgent, and the lead changed every 2.6 s for ever. The grace is now two certified rounds.
+- **That a follower which takes over should rest, so as not to repeat itself.** Both followers tried at once, split the grants, and being at rest left the election to the sick leader.
+  They now try in order of rank, and it is the deposed leader that rests.
+- **That the tests' gateway could stay as it was.** Seven tests failed only because it did not follow a change of leader.
+
+## What is left
+
+- On one queue that carries both the log and the steps, admission at nearly twice the usual rate starves the steps, and the two oscillate with a period of about 7 s. Nothing expired.
+- A follower cannot tell that its link or its processors would be too little to lead with. It finds out by leading for 625 ms.
