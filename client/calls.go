@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -157,6 +158,8 @@ func (s *shared) patience(r *request) time.Duration {
 	return min(patience, time.Until(r.giveUp))
 }
 
+var noHandshake = &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: true, RetryAfterMs: 1000, Message: errNoHandshake.Error()}
+
 func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
 	a, err := send(ctx, g)
 	var evidence *round
@@ -167,6 +170,8 @@ func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc,
 			return retry
 		}
 	case err == nil:
+	case errors.Is(err, errNoHandshake):
+		a = &pb.Answer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: noHandshake}
 	case neverSent(err):
 		r.unsent(err)
 		return retry

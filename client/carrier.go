@@ -43,6 +43,7 @@ func (s *shared) dial(ctx context.Context, g *gateway, hear func()) (carrier, er
 	dialer := websocket.Dialer{
 		NetDialContext:   heardDial(s.options.Dial, hear),
 		TLSClientConfig:  s.tls,
+		Proxy:            s.proxy,
 		HandshakeTimeout: 2 * dialTimeout,
 		Subprotocols:     []string{pb.Subprotocol},
 		ReadBufferSize:   socketBuffer,

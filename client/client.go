@@ -30,6 +30,8 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -67,7 +69,8 @@ type Options struct {
 	RetryOverloaded bool
 	// Carrier is the protocol under streams.
 	Carrier Carrier
-	// Dial opens connections, for a program that needs a tunnel. The default is TCP.
+	// Dial opens connections, for a program that needs a tunnel. The default is TCP,
+	// through the proxy that HTTPS_PROXY and NO_PROXY name.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Calls is what carries single spends and lookups.
 	Calls CallCarrier
@@ -96,7 +99,8 @@ type Client struct {
 type shared struct {
 	network   *proof.Network
 	options   Options
-	token     atomic.Pointer[string] // replaces options.Token
+	proxy     func(*http.Request) (*url.URL, error) // nil with Options.Dial
+	token     atomic.Pointer[string]                // replaces options.Token
 	tls       *tls.Config
 	rounds    *checkpoints
 	unsettled unsettled
@@ -131,12 +135,15 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
 	o.settleCalls()
+	var proxy func(*http.Request) (*url.URL, error)
 	if o.Dial == nil {
+		proxy = http.ProxyFromEnvironment
 		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
 	}
 	s := &shared{
 		network: network,
 		options: o,
+		proxy:   proxy,
 		tls:     &tls.Config{RootCAs: o.RootCAs, MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
 		rounds:  newCheckpoints(network),
 		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},

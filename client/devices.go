@@ -32,11 +32,11 @@ type DeviceOptions struct {
 
 // Devices returns a crowd of phones for the client's network.
 func (c *Client) Devices(o DeviceOptions) *Devices {
-	s := &shared{network: c.network, options: c.options, tls: c.tls.Clone(), rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
+	s := &shared{network: c.network, options: c.options, proxy: c.proxy, tls: c.tls.Clone(), rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
 	s.token.Store(c.token.Load())
 	s.options.Calls = o.Calls
 	if o.Dial != nil {
-		s.options.Dial = o.Dial
+		s.options.Dial, s.proxy = o.Dial, nil
 	}
 	if o.DialDatagram != nil {
 		s.options.DialDatagram = o.DialDatagram

@@ -45,7 +45,7 @@ func checkURL(address string) (string, error) {
 }
 
 func (s *shared) newGateway(url string) *gateway {
-	g := &gateway{url: url, token: s.currentToken, transport: s.newTransport(strings.HasPrefix(url, "https:"))}
+	g := &gateway{url: url, token: s.currentToken, transport: s.newTransport(url)}
 	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
 	return g
 }
@@ -74,7 +74,7 @@ func (g *gateway) authorize(h http.Header) {
 // neverSent reports whether err shows that no byte of a request left this machine.
 func neverSent(err error) bool {
 	var op *net.OpError
-	return errors.As(err, &op) && op.Op == "dial"
+	return errors.As(err, &op) && (op.Op == "dial" || op.Op == "proxyconnect")
 }
 
 // hopeless reports whether err blames the request or its token, so that trying again will not help.

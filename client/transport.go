@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"sync/atomic"
 	"time"
 
@@ -17,9 +19,15 @@ const (
 	// A connection that has said nothing for probeAfter is pinged, and dropped if
 	// it then says nothing for pingTimeout.
 	pingTimeout = 2*time.Second - probeAfter
+	// maxIdleHTTP1 is how many connections are kept where each call needs its own.
+	maxIdleHTTP1 = 64
 )
 
-var errOnlyHTTP1 = errors.New("the server does not speak HTTP/2")
+var (
+	errOnlyHTTP1 = errors.New("the server does not speak HTTP/2")
+	// errNoHandshake is how a busy gateway turns away a new connection.
+	errNoHandshake = errors.New("the gateway refused to shake hands, as it does when overloaded; try another, or try again shortly")
+)
 
 // transport carries calls to one gateway.
 type transport struct {
@@ -32,11 +40,16 @@ type transport struct {
 	// so its silence shows nothing.
 	http1     *http.Transport
 	onlyHTTP1 atomic.Bool
+	// spokeHTTP2 is set once a connection without TLS has.
+	spokeHTTP2 atomic.Bool
 }
 
-func (s *shared) newTransport(secure bool) *transport {
+func (s *shared) newTransport(gateway string) *transport {
+	u, _ := url.Parse(gateway) // it has been checked
+	secure := u.Scheme == "https"
 	t := &transport{http1: s.newHTTP(), http2: s.newHTTP(), pulse: newPulse(func() {}, new(caution))}
 	t.http1.Protocols.SetHTTP1(true)
+	t.http1.MaxIdleConnsPerHost = maxIdleHTTP1
 	t.http2.Protocols.SetHTTP1(secure) // offered only to learn that it is all there is
 	t.http2.Protocols.SetHTTP2(secure)
 	t.http2.Protocols.SetUnencryptedHTTP2(!secure)
@@ -58,30 +71,75 @@ func (s *shared) newTransport(secure bool) *transport {
 			return nil, err
 		}
 		t.pulse.greeted(time.Now())
+		if !secure {
+			conn = &sniffedConn{Conn: conn, transport: t}
+		}
 		corked := cork.New(conn)
 		corked.Cork()
 		return heardConn{corked, t.pulse.hear}, nil
+	}
+	if s.proxy == nil || !behindProxy([]string{gateway}) {
+		t.http2.DialTLSContext = t.shakeHands
 	}
 	return t
 }
 
 func (s *shared) newHTTP() *http.Transport {
 	return &http.Transport{
-		Protocols:           new(http.Protocols),
-		DialContext:         s.options.Dial,
-		TLSClientConfig:     s.tls.Clone(),
-		TLSHandshakeTimeout: 2 * dialTimeout,
-		IdleConnTimeout:     idleTimeout,
-		DisableCompression:  true,
+		Protocols:              new(http.Protocols),
+		Proxy:                  s.proxy,
+		OnProxyConnectResponse: checkTunnel,
+		DialContext:            s.options.Dial,
+		TLSClientConfig:        s.tls.Clone(),
+		TLSHandshakeTimeout:    2 * dialTimeout,
+		IdleConnTimeout:        idleTimeout,
+		DisableCompression:     true,
 	}
 }
+
+// checkTunnel makes a proxy's refusal a failure to dial, which shows that nothing was sent.
+func checkTunnel(_ context.Context, proxy *url.URL, _ *http.Request, r *http.Response) error {
+	if r.StatusCode == http.StatusOK {
+		return nil
+	}
+	return &net.OpError{Op: "dial", Net: "tcp", Err: fmt.Errorf("the proxy %s answers %d", proxy.Host, r.StatusCode)}
+}
+
+// shakeHands does what the HTTP library would, but reports a failure as one to dial.
+func (t *transport) shakeHands(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := t.http2.DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	config := t.http2.TLSClientConfig.Clone()
+	config.ServerName, _, _ = net.SplitHostPort(address)
+	config.NextProtos = []string{"h2", "http/1.1"}
+	ctx, cancel := context.WithTimeout(ctx, t.http2.TLSHandshakeTimeout)
+	defer cancel()
+	secured := tls.Client(conn, config)
+	err = secured.HandshakeContext(ctx)
+	if err == nil {
+		return secured, nil
+	}
+	conn.Close()
+	// Package tls gives a received alert no type that can be named.
+	var alert *net.OpError
+	if errors.As(err, &alert) && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(internalErrorAlert).Error() {
+		err = errNoHandshake
+	}
+	return nil, &net.OpError{Op: "dial", Net: network, Err: err}
+}
+
+const internalErrorAlert = 80
 
 func (t *transport) roundTrip(r *http.Request) (*http.Response, error) {
 	if t.onlyHTTP1.Load() {
 		return t.http1.RoundTrip(r)
 	}
 	response, err := t.http2.RoundTrip(r)
-	if !errors.Is(err, errOnlyHTTP1) || r.GetBody == nil {
+	// Without TLS the library may hide the cause. A server that ever spoke HTTP/2 may have taken the request.
+	unread := errors.Is(err, errOnlyHTTP1) || (err != nil && t.onlyHTTP1.Load() && r.URL.Scheme == "http" && !t.spokeHTTP2.Load())
+	if !unread || r.GetBody == nil {
 		return response, err
 	}
 	again := r.Clone(r.Context())
@@ -94,6 +152,28 @@ func (t *transport) roundTrip(r *http.Request) (*http.Response, error) {
 func (t *transport) closeIdle() {
 	t.http2.CloseIdleConnections()
 	t.http1.CloseIdleConnections()
+}
+
+// sniffedConn is HTTP/2 without TLS, where only the first reply shows that the
+// server speaks HTTP/1. Such a server has understood no request.
+type sniffedConn struct {
+	net.Conn
+	transport *transport
+	sniffed   bool
+}
+
+func (c *sniffedConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if c.sniffed || n == 0 {
+		return n, err
+	}
+	c.sniffed = true
+	if b[0] == 'H' { // as the length of a first frame, that would be megabytes
+		c.transport.onlyHTTP1.Store(true)
+		return 0, errOnlyHTTP1
+	}
+	c.transport.spokeHTTP2.Store(true)
+	return n, err
 }
 
 // heardConn reports everything that arrives.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 )
 
@@ -75,5 +76,29 @@ func TestCallsBehindAnHTTP1ProxyRunTogetherAndOnlyOnce(t *testing.T) {
 		if w.spendAtOnce("second", 20); calls.Load() != 40 {
 			t.Fatalf("40 spends took %d calls", calls.Load())
 		}
+	})
+}
+
+func TestCallsPassAPlainProxyThatSpeaksOnlyHTTP1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		target, _ := url.Parse(w.Public().Gateways[0])
+		proxy := httputil.NewSingleHostReverseProxy(target)
+		proxy.Transport = &http.Transport{DialContext: w.Dial}
+		listener := gatewaytest.NewListener("127.0.0.1")
+		server := &httptest.Server{Listener: listener, Config: &http.Server{Handler: proxy}}
+		server.Start()
+		t.Cleanup(func() { listener.Break(); server.Close() })
+		w.client, _ = client.New(w.Public(), client.Options{
+			Gateways: []string{server.URL},
+			Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
+				far, err := listener.Dial(ctx, "127.0.0.1")
+				return w.wires[0].connect(t.Context(), far), err
+			},
+		})
+		w.refuse(wire.Overloaded) // which stands only if the first try is known not to have been read
+		w.want(w.spend(w.Spend("first", "bob")), client.Refused, client.Overloaded)
+		w.refuse(0)
+		w.spendAtOnce("rest", 20)
 	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/url"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,7 @@ import (
 
 func init() {
 	register(groupOperate, func() *cobra.Command {
-		return newGroupCommand("gateway", "Add a gateway, or renew one's TLS certificate", newAddGatewayCommand(), newRenewCommand())
+		return newGroupCommand("gateway", "Add a gateway, or change one's certificate or URL", newAddGatewayCommand(), newRenewCommand(), newGatewayURLCommand())
 	})
 }
 
@@ -44,6 +45,33 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 	f.add(cmd)
 	cmd.Flags().StringVar(&host.Name, "host", "", "its `machine` (not on a local network)")
 	cmd.Flags().StringArrayVar(&host.Aliases, "name", nil, "a further `name` for its certificate; clients use the first (may be repeated)")
+	return cmd
+}
+
+func newGatewayURLCommand() *cobra.Command {
+	var f operatorFlags
+	var name string
+	cmd := &cobra.Command{
+		Use:   "url --dir D --node NAME URL",
+		Short: "Set the URL at which clients reach a gateway",
+		Long: `Lists the gateway in D/network.json under this URL, such as that of its proxy. Where
+it listens does not change. Give clients the new file.`,
+		Example: `  keelstone gateway url --dir net --node gateway-0 https://api.example.org`,
+		Args:    cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			public := strings.TrimSuffix(args[0], "/")
+			u, err := url.Parse(public)
+			if err != nil || u.Scheme != "https" || u.Hostname() == "" || u.User != nil || strings.ContainsAny(public, "?#") {
+				return usagef("%q is not a URL such as https://api.example.org", public)
+			}
+			return f.run(cmd, func(_ context.Context, o *operator.Operator) (any, string, error) {
+				return map[string]string{"name": name, "url": public}, name + " is listed at " + public, o.SetGatewayURL(name, public)
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringVar(&name, "node", "", "the gateway's `name`")
+	require(cmd, "node")
 	return cmd
 }
 

@@ -44,6 +44,7 @@ type connection struct {
 	*cork.Conn
 	all      *connections
 	address  netip.Addr
+	proxy    bool // it is a trusted one's, and so speaks for many
 	born     instant
 	deadline *time.Timer // drops it
 	used     atomic.Bool // it has made a call
@@ -75,7 +76,8 @@ type connection struct {
 // clientListener accepts connections into a table of them.
 type clientListener struct {
 	net.Listener
-	all *connections
+	all     *connections
+	proxies proxies
 }
 
 func (l clientListener) Accept() (net.Conn, error) {
@@ -85,7 +87,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	}
 	dropIfVanished(socket)
 	c := &connection{Conn: cork.New(fault.Link(socket)), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
-	c.turnBegan = c.born
+	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // no proxy, if it is not an IP address
+	c.turnBegan, c.proxy = c.born, l.proxies.trust(remote.Addr())
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.drop)
 	l.all.total++
@@ -178,12 +181,6 @@ func (c *connection) settle() int64 {
 	return arrived
 }
 
-// noteHello is TLS's hook for a whole hello, whose bytes are not to be taken for headers.
-func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	hello.Conn.(*connection).settle()
-	return nil, nil //nolint:nilnil // this keeps the server's configuration
-}
-
 // endCall leaves a device's connection to be dropped once it is idle. Phones are
 // many and rarely come back, so theirs would otherwise take all the room.
 func (c *connection) endCall() {
@@ -239,7 +236,8 @@ func (c *connection) overdraw(bytes int64) bool {
 // too, unless that carries another token's calls, as a proxy's does.
 func (c *connection) hangUpOn(offender *access.Caller) {
 	owner := c.owner.Load()
-	if owner == nil || (owner == offender && !c.shared.Load()) {
+	alone := owner == nil || (owner == offender && !c.shared.Load())
+	if alone && !c.proxy {
 		hungUpTotal.Inc()
 		c.drop()
 	}

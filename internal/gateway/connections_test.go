@@ -40,7 +40,7 @@ func callerWith(t testing.TB, token access.Token) *access.Caller {
 func TestABusyConnectionEndsAfterADay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var sockets pipes
-		conn, _ := clientListener{&sockets, newConnections(10)}.Accept()
+		conn, _ := clientListener{Listener: &sockets, all: newConnections(10)}.Accept()
 		conn.(*connection).beginCall(callerWith(t, access.Token{}))
 		start := time.Now()
 		_, _ = io.ReadAll(sockets.client) // until it is closed
@@ -52,7 +52,7 @@ func TestABusyConnectionEndsAfterADay(t *testing.T) {
 
 func TestOneTokenCannotKeepEveryConnection(t *testing.T) {
 	all := newConnections(10)
-	listener := clientListener{new(pipes), all}
+	listener := clientListener{Listener: new(pipes), all: all}
 	connect := func(from *access.Caller) *connection {
 		conn, _ := listener.Accept()
 		t.Cleanup(func() { conn.Close() })

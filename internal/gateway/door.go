@@ -15,7 +15,8 @@ import (
 // finds out who is calling, and charges them for the memory that the request
 // will hold, before any of its body is read.
 type door struct {
-	access *access.Gate
+	access  *access.Gate
+	proxies proxies
 	// plain, by path, is a short cut past routes for the calls that carry the load.
 	plain              map[string]plainHandler
 	routes, overBudget http.Handler
@@ -49,7 +50,7 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refuseHeaders(w)
 		return
 	}
-	from, badToken := d.access.Identify(tokenOf(r), conn.address)
+	from, badToken := d.access.Identify(tokenOf(r), d.proxies.clientOf(r, conn))
 	arrived := conn.beginCall(from)
 	defer conn.endCall()
 	if r.ProtoMajor == 2 {
@@ -120,9 +121,9 @@ func (d *door) turnAway(w http.ResponseWriter, r *http.Request, from *access.Cal
 	if !affordable {
 		v.connection.hangUpOn(from)
 	}
-	// A client with a token sends these two without it, and they cost no more
+	// A client with a token sends the first two without it, and they cost no more
 	// than a refusal. So a flood from its address must not stop them.
-	if r.Method == http.MethodOptions || r.URL.Path == pingPath {
+	if r.Method == http.MethodOptions || r.URL.Path == pingPath || r.URL.Path == healthPath {
 		serve(d.routes, w, r, v)
 		return
 	}

@@ -1,6 +1,10 @@
 package gateway
 
-import "keelstone.example/keelstone/internal/gateway/access"
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/gateway/access"
+)
 
 // Charged returns the bytes that callers are charged for, and the connections that are counted.
 func (g *Gateway) Charged() (bytes int64, connections int) {
@@ -22,4 +26,11 @@ func (g *Gateway) Admitted() float64 {
 	g.intake.mu.Lock()
 	defer g.intake.mu.Unlock()
 	return g.intake.controller.Rate()
+}
+
+// UseUpRate admits all the work that there is room for.
+func (g *Gateway) UseUpRate() {
+	g.intake.mu.Lock()
+	defer g.intake.mu.Unlock()
+	g.intake.controller.Charge(clock(), time.Hour)
 }

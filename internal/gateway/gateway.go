@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -44,6 +45,8 @@ type Config struct {
 	// TokensFile holds the access policy, and is reloaded when it changes.
 	// Without it nobody can spend or audit.
 	TokensFile string
+	// TrustedProxies are believed when they name a client in X-Forwarded-For. With any, the gateway is never open.
+	TrustedProxies []netip.Prefix
 	// Explorer, if not nil, serves every path outside the API.
 	Explorer http.Handler
 }
@@ -155,10 +158,10 @@ func (g *Gateway) Ready() bool {
 func (g *Gateway) Serve(l net.Listener) (err error) {
 	address, _ := l.Addr().(*net.TCPAddr)
 	loopback := address != nil && address.IP.IsLoopback()
-	if !loopback {
+	if !loopback || len(g.config.TrustedProxies) > 0 {
 		g.access.GoPublic()
 	}
-	l = clientListener{l, g.connections}
+	l = clientListener{l, g.connections, g.config.TrustedProxies}
 	switch {
 	case g.keyPair != nil:
 		err = g.server.ServeTLS(l, "", "")

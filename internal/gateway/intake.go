@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/tls"
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"runtime"
@@ -76,4 +78,22 @@ func (in *intake) admit(from *access.Caller, o *dispatch.Order, work admission.W
 		in.passes.Grant(o.ID)
 	}
 	return nil
+}
+
+var errNoRoom = errors.New("no room for a handshake")
+
+// admitHello is TLS's hook for a whole hello, which comes before any costly work. Its
+// refusal reaches the client as the alert internal_error.
+func (g *Gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	conn := hello.Conn.(*connection)
+	conn.settle() // its bytes are not to be taken for headers
+	g.intake.mu.Lock()
+	admitted := g.intake.controller.AdmitHandshake(clock(), rand.Float64())
+	g.intake.mu.Unlock()
+	if !admitted {
+		refusedHandshakesTotal.Inc()
+		return nil, errNoRoom
+	}
+	g.shards.finished.Add(1)
+	return nil, nil //nolint:nilnil // this keeps the server's configuration
 }

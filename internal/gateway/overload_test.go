@@ -3,7 +3,9 @@ package gateway_test
 import (
 	"context"
 	"net"
+	"net/http"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -212,6 +214,41 @@ func TestAClientSparesABusyGatewayAllButItsAcceptedSpends(t *testing.T) {
 			if result, _ := c.Submit(t.Context(), n.Spend(i, "bob")); result.Outcome != client.Accepted {
 				t.Fatalf("3 s after the overload: %v", result.Outcome)
 			}
+		}
+	})
+}
+
+func TestABusyGatewayRefusesBeforeTheHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		config, roots := secured(t)
+		g := n.Start(0, config)
+		c, _ := client.New(n.Public(), client.Options{Gateways: []string{"https://127.0.0.1:7400"}, RootCAs: roots, Dial: n.Dial})
+		g.UseUpRate()
+		result, _ := c.Spend(t.Context(), n.Spend(1, "bob"))
+		if result.Refusal != client.Overloaded || !strings.Contains(result.Reason, "shake hands") {
+			t.Fatalf("got %v: %s", result.Outcome, result.Reason)
+		}
+	})
+}
+
+func TestAGatewayIsHealthyThroughAPauseButNotCutOff(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		health := func() int {
+			time.Sleep(time.Minute)
+			response, err := (&http.Client{Transport: &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}}).Get("http://127.0.0.1:7400/health")
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			return response.StatusCode
+		}
+		paused := health()
+		lose[wire.Status](n)
+		if cutOff := health(); g.Ready() || paused != http.StatusOK || cutOff != http.StatusServiceUnavailable {
+			t.Fatalf("paused: %d, cut off: %d", paused, cutOff)
 		}
 	})
 }

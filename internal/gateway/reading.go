@@ -43,7 +43,7 @@ func (c *connection) noteBusy(now instant) {
 }
 
 func (c *connection) heedless(now instant) bool {
-	return c.born+instant(c.refusedUntil.Load())-now > heedlessAfter*refusalEvery
+	return !c.proxy && c.born+instant(c.refusedUntil.Load())-now > heedlessAfter*refusalEvery
 }
 
 func (c *connection) giveWay(began instant) {

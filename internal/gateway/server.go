@@ -56,9 +56,16 @@ func (g *Gateway) newServer() *http.Server {
 	return server
 }
 
+// tlsConfig suits phones, whose one call costs less than their handshake. A ticket
+// would save only the signature, and link one spend to the next. A post-quantum
+// key exchange would add a fifth; a proxy in front can offer one.
 func (g *Gateway) tlsConfig() *tls.Config {
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate(), nil }
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: noteHello}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: g.admitHello,
+		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}, SessionTicketsDisabled: true,
+		DynamicRecordSizingDisabled: true, // an answer is of no use until it is whole
+	}
 }
 
 func (g *Gateway) newDoor() *door {
@@ -93,19 +100,29 @@ func (g *Gateway) newDoor() *door {
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, g.guard(calls, streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, g.guard(calls, auditing))
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))
-	mux.HandleFunc("GET "+pingPath, ping)
+	mux.HandleFunc("GET "+pingPath, uncached(ping))
+	mux.HandleFunc("GET "+healthPath, uncached(g.serveHealth))
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
-	return &door{access: g.access, plain: plain, routes: allowBrowsers(mux), overBudget: allowBrowsers(http.HandlerFunc(refuseOverBudget))}
+	return &door{access: g.access, proxies: g.config.TrustedProxies, plain: plain, routes: allowBrowsers(mux), overBudget: allowBrowsers(http.HandlerFunc(refuseOverBudget))}
 }
 
 const pingPath = "/ping"
 
 // ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.
 func ping(w http.ResponseWriter, _ *http.Request) {
-	w.Header().Set("Cache-Control", "no-store")
 	w.WriteHeader(http.StatusNoContent)
+}
+
+// uncached keeps an answer from caches, which would serve an old round as the newest.
+func uncached(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodPost {
+			w.Header().Set("Cache-Control", "no-store")
+		}
+		next(w, r)
+	}
 }
 
 // allowBrowsers lets any web page call next.
@@ -142,12 +159,13 @@ var errorWriter = connect.NewErrorWriter()
 
 // guard applies the caller's rights and rates, before the call's body is read.
 func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return uncached(func(w http.ResponseWriter, r *http.Request) {
 		v := visitOf(r.Context())
 		err := v.check(r, kind)
 		if err == nil && (kind == streaming || kind == auditing) {
 			if g.access.OpenStream(v.caller) {
 				defer g.access.CloseStream(v.caller)
+				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
 				err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))
 			} else {
 				err = exhausted("too many open streams; close some, or try again later")

@@ -13,7 +13,10 @@ import (
 func connectionRoom() int {
 	var files unix.Rlimit
 	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &files) // fails only for an unknown resource
-	return int(min(files.Cur-files.Cur/8, access.MaxConnections))
+	// The peers' connections, the strangers at their port, and the admin port's.
+	const othersNeed = 2048
+	kept := max(files.Cur/8, min(files.Cur/2, othersNeed))
+	return int(min(files.Cur-kept, access.MaxConnections))
 }
 
 // dropIfVanished has the kernel end a connection whose client has not

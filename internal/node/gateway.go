@@ -21,6 +21,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	hugeheap.Reserve()
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
+	c.TrustedProxies = f.TrustedProxies
 	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)

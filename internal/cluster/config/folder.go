@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io/fs"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 
@@ -53,6 +54,8 @@ type Config struct {
 	Listen       string `json:"listen,omitzero"`
 	AdminListen  string `json:"admin_listen,omitzero"`
 	ClientListen string `json:"client_listen,omitzero"`
+	// TrustedProxies are the networks, such as 10.0.0.7/32, whose X-Forwarded-For a gateway believes.
+	TrustedProxies []netip.Prefix `json:"trusted_proxies,omitzero"`
 	// AdminOn, in the operator's folder, decides the AdminListen of new nodes.
 	AdminOn AdminOn `json:"admin_on,omitzero"`
 	Settings

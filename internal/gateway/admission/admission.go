@@ -35,8 +35,9 @@ type Work = time.Duration
 
 // What a request costs.
 const (
-	Call     Work = 90 * time.Microsecond
-	Streamed Work = 5 * time.Microsecond
+	Call      Work = 90 * time.Microsecond
+	Streamed  Work = 5 * time.Microsecond
+	Handshake Work = 250 * time.Microsecond
 )
 
 // Verdict is what becomes of a request.
@@ -122,11 +123,16 @@ func (c *Controller) strain() float64 {
 	)
 }
 
+// backlog is how far ahead of the rate work has been admitted, from 0 to 2.
+func (c *Controller) backlog(now time.Duration) float64 {
+	return float64(c.paidUntil-now) / float64(maxBurst)
+}
+
 // fullness is at most 1 while ordinary callers lose nothing, and 2 when there is no room at all.
 func (c *Controller) fullness(now time.Duration) float64 {
 	newest := c.recent[samples-1]
 	fullness := max(
-		float64(c.paidUntil-now)/float64(maxBurst),
+		c.backlog(now),
 		// One caller may hold three quarters. The last twentieth is for those who have [Passes].
 		1+(newest.Memory-0.75)/0.2,
 	)
@@ -146,18 +152,30 @@ func (c *Controller) Full(now time.Duration) bool { return c.fullness(now) > 1 }
 // clients that were all refused at once would leave the gateway idle.
 func (c *Controller) Admit(now time.Duration, work Work, waste, lot float64) Verdict {
 	fullness := c.fullness(now)
-	chance := func(waste float64) float64 {
-		excess := max(fullness*(1+waste)-1, 0)
-		return excess * excess * excess
-	}
 	switch {
-	case lot < chance(0):
+	case lot < chance(fullness):
 		return Busy
-	case lot < chance(waste):
+	case lot < chance(fullness*(1+waste)):
 		return Wasteful
 	}
 	c.Charge(now, work)
 	return Admitted
+}
+
+func chance(fullness float64) float64 {
+	excess := max(fullness-1, 0)
+	return excess * excess * excess
+}
+
+// AdmitHandshake judges a new TLS connection, which counts as a request of its own. Those
+// are refused sooner than calls, so that few calls are whose handshake has been paid for.
+func (c *Controller) AdmitHandshake(now time.Duration, lot float64) bool {
+	const sooner = 1.4
+	if lot < chance(sooner*c.backlog(now)) {
+		return false
+	}
+	c.Charge(now, Handshake)
+	return true
 }
 
 // Charge counts a request that is taken whatever the verdict.

@@ -179,12 +179,9 @@ func (o *Operator) adoptPending() error {
 		return err
 	}
 	if len(network.Gateways) > len(o.Network.Gateways) {
-		for _, dir := range []string{o.root, o.Dir} {
-			if err := config.WriteFile(filepath.Join(dir, config.NetworkFile), network.Encode(), 0o644); err != nil {
-				return err
-			}
+		if err := o.publishNetwork(network); err != nil {
+			return err
 		}
-		o.Network = network
 	}
 	return o.adopt(next, signed)
 }

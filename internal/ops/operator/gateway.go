@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
 )
 
 // AddGateway adds a gateway on host, which is zero on a local network, lists it
@@ -37,13 +39,45 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 	return n, err
 }
 
+func (o *Operator) gatewayNamed(name string) (roster.Node, error) {
+	n, ok := o.Roster.Node(name)
+	if !ok || n.Role != roster.Gateway || n.Index >= len(o.Network.Gateways) {
+		return n, fmt.Errorf("%q is not a gateway of this network; `keelstone roster show` lists them", name)
+	}
+	return n, nil
+}
+
+// SetGatewayURL lists a gateway in the network file under the URL that clients know,
+// such as its proxy's. Where it listens does not change.
+func (o *Operator) SetGatewayURL(name, public string) error {
+	n, err := o.gatewayNamed(name)
+	if err != nil {
+		return err
+	}
+	network := *o.Network
+	network.Gateways = slices.Clone(network.Gateways)
+	network.Gateways[n.Index] = public
+	return o.publishNetwork(&network)
+}
+
+// publishNetwork replaces the public network file, and the operator's copy.
+func (o *Operator) publishNetwork(network *proof.Network) error {
+	for _, dir := range []string{o.root, o.Dir} {
+		if err := config.WriteFile(filepath.Join(dir, config.NetworkFile), network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	o.Network = network
+	return nil
+}
+
 // RenewGateway writes a new TLS certificate and key into a gateway's folder, for
 // its host, its name in the network file, the names of the certificate that it
 // replaces, and any further aliases. It returns those names.
 func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []string, error) {
-	n, ok := o.Roster.Node(name)
-	if !ok || n.Role != roster.Gateway || n.Index >= len(o.Network.Gateways) {
-		return n, nil, fmt.Errorf("%q is not a gateway of this network; `keelstone roster show` lists them", name)
+	n, err := o.gatewayNamed(name)
+	if err != nil {
+		return n, nil, err
 	}
 	if !o.Spread() {
 		return n, nil, fmt.Errorf("%s binds to loopback, and has no certificate", name)

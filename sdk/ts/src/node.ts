@@ -1,6 +1,6 @@
 // The entry point under Node, whose global fetch cannot take a CA and whose version 20 has no WebSocket.
 
-import { Agent, fetch, WebSocket } from "undici";
+import { Agent, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
 import type { Platform, Socket } from "./client/gateway.js";
 import { Phone } from "./datagram/phone.js";
@@ -23,12 +23,20 @@ export class Client extends WebClient {
 /** Datagrams must not go round a proxy, and off loopback a gateway's key can be checked only against the `ca`. */
 function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Phone | undefined {
   const remote = gateways.some((url) => !url.startsWith("http:"));
-  const proxied = remote && calls !== "datagram" && (process.env.HTTPS_PROXY || process.env.https_proxy);
+  const proxied = remote && calls !== "datagram" && proxyIsSet();
   return proxied || (remote && !network.ca) ? undefined : new Phone(network);
 }
 
+function proxyIsSet(): boolean {
+  return Boolean(process.env.HTTPS_PROXY || process.env.https_proxy);
+}
+
 function nodePlatform(ca: string | undefined): Platform {
-  const dispatcher = new Agent({ connect: { ca, timeout: CONNECT_TIMEOUT_MS } });
+  const tls = { ca, timeout: CONNECT_TIMEOUT_MS };
+  // Plain HTTP is for loopback, which no proxy can reach.
+  const dispatcher = proxyIsSet()
+    ? new EnvHttpProxyAgent({ connect: tls, requestTls: tls, httpProxy: "" })
+    : new Agent({ connect: tls });
   // Failures to connect, TLS handshakes among them. No request was written to such a connection.
   const unconnected = new WeakSet<object>();
   dispatcher.on("connectionError", (_origin, _targets, error) => unconnected.add(error));

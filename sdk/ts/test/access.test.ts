@@ -2,8 +2,12 @@
 
 import assert from "node:assert/strict";
 import { generateKeyPairSync, sign } from "node:crypto";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
+import { pipeline } from "node:stream";
 import { test } from "node:test";
 import * as sdk from "../src/node.js";
 import { LocalNetwork, run, until } from "./network.js";
@@ -57,4 +61,18 @@ test("gateways with TLS and tokens", async (t) => {
   assert.equal((await reader.spend(local.fresh())).outcome, "certified");
   assert.deepEqual(await outcomes(network, {}), ["unauthorized", "unauthorized"]);
   assert.deepEqual(await outcomes({ ...network, ca: undefined }, { token, timeoutMs: 500 }), ["unknown", "unknown"]);
+
+  let tunnels = 0;
+  const proxy = createServer().on("connect", (_request, near) => {
+    tunnels++;
+    const far = connect(Number(new URL(gateways[0] as string).port), "127.0.0.1");
+    near.write("HTTP/1.1 200 OK\r\n\r\n");
+    pipeline(near, far, near, () => {});
+  });
+  await once(proxy.listen(0, "127.0.0.1"), "listening");
+  t.after(() => proxy.close());
+  process.env.https_proxy = `http://127.0.0.1:${(proxy.address() as AddressInfo).port}`;
+  process.env.no_proxy = "";
+  assert.deepEqual(await outcomes(network, { token }), ["certified", "certified"]);
+  assert(tunnels >= 2, `${tunnels} tunnels`);
 });

@@ -72,7 +72,7 @@ export class Client {
     this.#platform = platform;
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
-    const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, token ?? "", rotation);
+    const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, rotation);
     this.#courier = new Courier(this.#settings, this.#trust, rotation, carrier);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
   }

@@ -35,12 +35,7 @@ export interface Datagrams {
 const REST_MS = 5 * 60_000;
 
 /** Returns the carrier of a client's single calls. */
-export function carrierOfCalls(
-  choice: CallCarrier,
-  datagrams: Datagrams | undefined,
-  token: string,
-  rotation: Rotation,
-): Carrier {
+export function carrierOfCalls(choice: CallCarrier, datagrams: Datagrams | undefined, rotation: Rotation): Carrier {
   if (choice === "datagram" && !datagrams) throw new TypeError("this platform cannot send datagrams");
   if (choice === "https" || !datagrams) return singleCalls;
   let waiting = 0;
@@ -52,6 +47,7 @@ export function carrierOfCalls(
     }
     const gateways = [gateway, ...rotation.others(gateway)];
     const urls = gateways.map(({ url }) => url);
+    const { token = "" } = gateway;
     const untilAccepted = request instanceof SpendRequest && request.untilAccepted;
     const outcome = await datagrams.ask({ urls, token, asked: request.streamed(), untilAccepted }, signal);
     if (outcome.accepted?.deadline && request instanceof SpendRequest) progress.interim(accepted(outcome.accepted));
