@@ -60,8 +60,8 @@ type connection struct {
 	// overdraft is the bytes held by calls that their callers could not pay for.
 	overdraft atomic.Int64
 
-	// refusedUntil is a time since born, which each call that finds the gateway busy puts off.
-	refusedUntil atomic.Int64
+	// Both count from born: the last slot in which it found the gateway busy, and when its debt for those ends.
+	refusedIn, paidAt atomic.Int64
 
 	// These belong to the goroutine that reads.
 	turnBegan instant

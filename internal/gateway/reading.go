@@ -29,21 +29,28 @@ func (c *connection) takeTurn(bytes int) {
 // all its calls would leave no time to serve any. So its connection is read only
 // while nothing else waits, and the excess stays at its own end.
 const (
-	// A connection is heedless once it has been refused heedlessAfter times more than once in each refusalEvery.
-	refusalEvery  = 250 * time.Millisecond
-	heedlessAfter = 64
+	// Each refusalSlot in which a connection is refused costs it slotCost of credit,
+	// which time pays back. It is heedless when maxDebt behind: after 2 s of steady
+	// refusals, by when an SDK would be sending almost nothing.
+	refusalSlot = 100 * time.Millisecond
+	slotCost    = 250 * time.Millisecond
+	maxDebt     = 3 * time.Second
 	// maxGiveWay bounds the delay of one turn, so that pings still get through.
 	maxGiveWay = time.Second
 )
 
 // noteBusy counts a call that was refused for want of room. Updates that race may be lost.
 func (c *connection) noteBusy(now instant) {
-	until := max(c.born+instant(c.refusedUntil.Load()), now) + refusalEvery
-	c.refusedUntil.Store(int64(min(until, now+(heedlessAfter+8)*refusalEvery) - c.born))
+	age := now - c.born
+	slot := int64(age/refusalSlot) + 1
+	if c.refusedIn.Swap(slot) != slot {
+		paidAt := max(time.Duration(c.paidAt.Load()), age) + slotCost
+		c.paidAt.Store(int64(min(paidAt, age+2*maxDebt)))
+	}
 }
 
 func (c *connection) heedless(now instant) bool {
-	return !c.proxy && c.born+instant(c.refusedUntil.Load())-now > heedlessAfter*refusalEvery
+	return !c.proxy && c.born+time.Duration(c.paidAt.Load())-now > maxDebt
 }
 
 func (c *connection) giveWay(began instant) {

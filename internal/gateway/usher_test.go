@@ -61,10 +61,11 @@ func TestOnlyAConnectionThatIgnoresRefusalsGivesWay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		all := newConnections(10)
 		all.usher.answers = line{{since: clock() - time.Second}}
-		for refusals, want := range map[int]bool{heedlessAfter / 2: false, 2 * heedlessAfter: true} {
+		for refusals, want := range map[int]bool{1000: false, 3000: true} {
 			c := &connection{all: all, born: clock()}
 			for range refusals {
 				c.noteBusy(clock())
+				time.Sleep(time.Millisecond)
 			}
 			began := time.Now()
 			c.takeTurn(turnBytes)

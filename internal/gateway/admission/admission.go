@@ -1,6 +1,6 @@
 // Package admission decides how much of what is offered a gateway takes on.
 //
-// The [Controller] has one rule: admit what was finished in the last round, scaled
+// The [Controller] has one rule: admit what was finished in a recent round, scaled
 // by how far the slowest stage is from its limit. Reacting to queues alone would
 // come too late, as most of a spend's cost falls due a round after it is admitted.
 //
@@ -9,6 +9,7 @@ package admission
 
 import (
 	"math"
+	"slices"
 	"time"
 )
 
@@ -52,7 +53,7 @@ const (
 
 const (
 	// maxRequestWait is short, as probes and refusals wait as long.
-	maxRequestWait = 100 * time.Millisecond
+	maxRequestWait = 250 * time.Millisecond
 	// Work may be admitted maxBurst ahead of the rate, and at twice as far none is.
 	maxBurst = 100 * time.Millisecond
 	// damping is below 1, since a change of rate shows only a round later.
@@ -77,6 +78,8 @@ type Controller struct {
 	meanWork  float64 // of recent requests
 
 	recent [samples]Signs // newest last
+	// finished holds the rate at which work was finished in the round up to each of the last signs.
+	finished [2 * samples]float64
 }
 
 // New returns a controller that starts by admitting what fast cores could serve.
@@ -96,7 +99,10 @@ func (c *Controller) Observe(s Signs) {
 	copy(c.recent[:], c.recent[1:])
 	c.recent[samples-1] = s
 
-	finished := float64(requests) * c.meanWork / float64(c.window)
+	copy(c.finished[:], c.finished[1:])
+	c.finished[len(c.finished)-1] = float64(requests) * c.meanWork / float64(c.window)
+	// The best of them, since a late round leaves a gap that is not the gateway's doing.
+	finished := slices.Max(c.finished[:])
 	strain := c.strain()
 	aim := finished / math.Pow(max(strain, 0.1), damping)
 	if strain < calmStrain {

@@ -111,7 +111,7 @@ func rateAfter(signs func(sample int) admission.Signs) float64 {
 
 func TestEachStageCutsTheRate(t *testing.T) {
 	for name, s := range map[string]admission.Signs{
-		"requests": {Requests: 300 * time.Millisecond}, "link": {Link: time.Second}, "answers": {Answers: 1500 * time.Millisecond},
+		"requests": {Requests: 500 * time.Millisecond}, "link": {Link: time.Second}, "answers": {Answers: 1500 * time.Millisecond},
 	} {
 		if rate := rateAfter(func(int) admission.Signs { return s }); rate >= 0.1 || rate < 0.03 {
 			t.Errorf("behind with its %s, it admits %.2f and finishes 0.1", name, rate)
