@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"net"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/transport"
@@ -26,7 +27,10 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
 	}
-	clients, err := listen(f.ClientListen)
+	// Both would cost each phone system calls, and the gateway has deadlines of its own.
+	options := net.ListenConfig{KeepAlive: -1}
+	options.SetMultipathTCP(false)
+	clients, err := listenWith(options, f.ClientListen)
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}

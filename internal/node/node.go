@@ -189,12 +189,14 @@ func (n *node) stop() {
 	n.transport.Drain(ctx)
 }
 
-func listen(address string) (net.Listener, error) {
+func listen(address string) (net.Listener, error) { return listenWith(net.ListenConfig{}, address) }
+
+func listenWith(options net.ListenConfig, address string) (net.Listener, error) {
 	if address == "" {
 		return nil, fmt.Errorf("%s lacks an address to listen on", config.ConfigFile)
 	}
 	for deadline := time.Now().Add(listenPatience); ; time.Sleep(20 * time.Millisecond) {
-		l, err := net.Listen("tcp", address)
+		l, err := options.Listen(context.Background(), "tcp", address)
 		if !errors.Is(err, syscall.EADDRINUSE) {
 			return l, err
 		}
