@@ -129,7 +129,7 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 }
 
 func encodeFinal(dst []byte, r *dispatch.Reply) []byte {
-	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure}
+	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
 	if r.Evidence != nil {
 		a.AsOfRound, a.Checkpoint = r.Evidence.Round(), r.Evidence.Encoded
 	}
