@@ -2,8 +2,12 @@ package datagram
 
 import (
 	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/ecdh"
+	"crypto/hkdf"
 	"crypto/rand"
+	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -78,6 +82,21 @@ func FuzzPlaintexts(f *testing.F) {
 			t.Fatal("a made-up announcement verifies")
 		}
 	})
+}
+
+func TestAnswersOpenWithTheLibrarysHKDF(t *testing.T) {
+	for range 100 {
+		_, key, _ := sealed(t)
+		m, _ := Parse(key.Seal(nil, Part{0, 1, []byte("answer")}))
+		salt := append(key.Enc[:], m.Cookie[:]...)
+		aesKey, _ := hkdf.Key(sha256.New, key.Secret[:], salt, "key", 16)
+		nonce, _ := hkdf.Key(sha256.New, key.Secret[:], salt, "nonce", 12)
+		block, _ := aes.NewCipher(aesKey)
+		aead, _ := cipher.NewGCM(block)
+		if got, err := aead.Open(nil, nonce, m.Body, nil); err != nil || string(got) != "\x00\x01answer" {
+			t.Fatalf("it opens as %q, %v", got, err)
+		}
+	}
 }
 
 func TestPartsFitAndJoinInAnyOrder(t *testing.T) {

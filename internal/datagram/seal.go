@@ -4,7 +4,6 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
-	"crypto/hkdf"
 	"crypto/hpke"
 	"crypto/rand"
 	"crypto/sha256"
@@ -162,12 +161,25 @@ func (k *AnswerKey) Open(m Message) (Part, error) {
 	return ParsePart(plaintext)
 }
 
-// derive cannot fail, as every length in it is fixed.
+// derive is HKDF's Extract and two Expands of one block each. They are spelt out,
+// as crypto/hkdf's allocations were an eighth of all that a phone cost a gateway.
 func (k *AnswerKey) derive(responseNonce [16]byte) (aead cipher.AEAD, nonce []byte) {
-	prk, _ := hkdf.Extract(sha256.New, k.Secret[:], slices.Concat(k.Enc[:], responseNonce[:]))
-	key, _ := hkdf.Expand(sha256.New, prk, "key", 16)
-	nonce, _ = hkdf.Expand(sha256.New, prk, "nonce", 12)
-	block, _ := aes.NewCipher(key)
+	var salt [len(k.Enc) + len(responseNonce)]byte
+	copy(salt[copy(salt[:], k.Enc[:]):], responseNonce[:])
+	prk := shortHMAC(salt[:], k.Secret[:])
+	key, longNonce := shortHMAC(prk[:], []byte("key\x01")), shortHMAC(prk[:], []byte("nonce\x01"))
+	block, _ := aes.NewCipher(key[:16]) // neither fails with a key of this length
 	aead, _ = cipher.NewGCM(block)
-	return aead, nonce
+	return aead, longNonce[:aead.NonceSize()]
+}
+
+// shortHMAC is HMAC-SHA256 (RFC 2104) for a key of at most 64 bytes and a message of at most 32.
+func shortHMAC(key, message []byte) [sha256.Size]byte {
+	var inner, outer [sha256.BlockSize + sha256.Size]byte
+	copy(inner[:sha256.BlockSize], key)
+	for i, b := range inner[:sha256.BlockSize] {
+		inner[i], outer[i] = b^0x36, b^0x5c
+	}
+	sum := sha256.Sum256(append(inner[:sha256.BlockSize], message...))
+	return sha256.Sum256(append(outer[:sha256.BlockSize], sum[:]...))
 }

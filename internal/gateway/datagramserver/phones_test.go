@@ -49,6 +49,16 @@ func TestAKeptKeyMakesItOneDatagram(t *testing.T) {
 	})
 }
 
+func TestALookupSaysThatASpendIsPending(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{Calls: client.Datagrams})
+		accepted, _ := c.Submit(t.Context(), a.Spend(1, "payload"))
+		if found, err := c.Lookup(t.Context(), accepted.StateID, 0); err != nil || !found.Pending {
+			t.Fatal(found, err)
+		}
+	})
+}
+
 func TestAnyOneLossCostsLittle(t *testing.T) {
 	// A hello, a key, a request, a notice and two parts of the proof.
 	for nth := range 6 {
