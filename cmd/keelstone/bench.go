@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/bench"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
 )
@@ -24,6 +25,7 @@ type benchFlags struct {
 	network                    networkFlags
 	config                     bench.Config
 	start, history, report, ca string
+	makerKey                   string
 	profile                    string
 	grpc                       bool
 }
@@ -49,6 +51,7 @@ answer is wrong. The spends stay in the tree for ever, so use a test network.`,
 	flags.Float64Var(&c.PhoneShare, "phone-share", 0, "the `share` of requests that each come from a new phone, with nothing kept from any before")
 	flags.StringVar(&c.PhoneCarrier, "phone-carrier", "", "what phones use: datagram, https, or auto, which is the SDK's choice for 19 in 20 and https for the rest (default auto)")
 	flags.IntVar(&c.PhoneFlood, "phone-flood", 0, "follow each phone's sealed request with this `many` junk and replayed datagrams")
+	flags.StringVar(&f.makerKey, "phone-maker-key", "", "give each phone a device token, signed with the wallet maker's key in this `file`")
 	flags.BoolVar(&f.grpc, "grpc", false, "carry streams over gRPC instead of WebSocket")
 	flags.StringVar(&f.ca, "ca", "", "check the gateways' certificates against this PEM `file` (default the network file's, or the system's)")
 	flags.StringVar(&f.history, "history", "", "write all that is sent and received to this `file`, as JSON Lines")
@@ -137,6 +140,13 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 	f.network.options.Calls = client.HTTPS // on standing connections; phones choose for themselves
 	if f.grpc {
 		f.network.options.Carrier = client.GRPC
+	}
+	if f.makerKey != "" {
+		key, err := config.ReadKey(f.makerKey)
+		if err != nil {
+			return err
+		}
+		f.config.PhoneMaker = key
 	}
 	if f.ca == "" {
 		return nil

@@ -15,6 +15,7 @@ package bench
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -74,8 +75,9 @@ type Config struct {
 
 	// PhoneShare of the requests each come from a new device. The connections carry the rest.
 	PhoneShare   float64
-	PhoneCarrier string // auto, the default, datagram or https
-	PhoneFlood   int    // hostile datagrams for each sealed request
+	PhoneCarrier string             // auto, the default, datagram or https
+	PhoneFlood   int                // hostile datagrams for each sealed request
+	PhoneMaker   ed25519.PrivateKey // signs a device token for each phone, if set
 
 	History       io.Writer // gets JSON Lines, if set
 	HistoryProofs bool      // puts each proof in the history

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"crypto/ed25519"
+	crand "crypto/rand"
 	"errors"
 	"math/rand/v2"
 	"net"
@@ -11,6 +13,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -71,7 +74,8 @@ type crowd struct {
 	browserShare   float64
 	sockets        *sharedSockets
 	tallies        *PhoneTallies
-	files          atomic.Int64 // that may still be opened
+	maker          ed25519.PrivateKey // nil if they all show bench's own token
+	files          atomic.Int64       // that may still be opened
 	inFlight       atomic.Int64
 }
 
@@ -86,7 +90,7 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies) (*crowd, e
 			return nil, err
 		}
 	}
-	p := &crowd{sockets: sockets, tallies: tallies}
+	p := &crowd{sockets: sockets, tallies: tallies, maker: config.PhoneMaker}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
 	p.files.Store(int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles)
@@ -104,6 +108,14 @@ func (p *crowd) devices() *client.Devices {
 		return p.browsers
 	}
 	return p.apps
+}
+
+// newToken does what a wallet maker's server does for a new device.
+func (p *crowd) newToken() string {
+	if p.maker == nil {
+		return ""
+	}
+	return access.MintDeviceToken(p.maker, crand.Text(), time.Now().Add(10*time.Minute))
 }
 
 func (p *crowd) wrongAnswers() uint64 { return p.apps.WrongAnswers() + p.browsers.WrongAnswers() }
@@ -147,11 +159,11 @@ func (c phoneConn) Close() error {
 type phoneCalls struct{ *crowd }
 
 func (p phoneCalls) SpendSigned(ctx context.Context, spend proof.SignedSpend) (client.Result, error) {
-	return p.devices().SpendSigned(ctx, "", spend)
+	return p.devices().SpendSigned(ctx, p.newToken(), spend)
 }
 
 func (p phoneCalls) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (client.Result, error) {
-	return p.devices().Lookup(ctx, "", id, minRound)
+	return p.devices().Lookup(ctx, p.newToken(), id, minRound)
 }
 
 func (phoneCalls) Close() {}
