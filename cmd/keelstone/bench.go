@@ -59,6 +59,7 @@ answer is wrong. The spends stay in the tree for ever, so use a test network.`,
 	flags.Float64Var(&c.Hostile, "hostile", 0, "add hostile spends until they are this `share` of all, such as 0.1")
 	flags.StringSliceVar(&c.HostileKinds, "hostile-kinds", nil, "some of forged,replayed,clash,full,prefix (default all that the network allows)")
 	flags.IntVar(&c.PrefixBits, "hostile-prefix-bits", 12, "leading `bits` that the kind prefix shares; each one doubles the grinding")
+	flags.Float64Var(&c.P256Share, "p256-share", 0, "the `share` of owners whose keys are P-256")
 	flags.Float64Var(&c.Unruly, "unruly", 0, "the `share` of spends whose clients make trouble worse while they have no proof")
 	flags.StringSliceVar(&c.UnrulyHabits, "unruly-habits", nil, "some of retry,poll,hang-up (default all)")
 	flags.StringVar(&f.start, "start", "", "start sending at this `time`, in RFC 3339 or Unix seconds")

@@ -169,7 +169,7 @@ func (o proofOut) check() error {
 	if info, err := os.Stat(string(o)); err != nil || !info.Mode().IsRegular() {
 		return nil
 	}
-	if _, err := config.ReadKey(string(o)); err == nil {
+	if _, err := config.ReadOwnerKey(string(o)); err == nil {
 		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
 	}
 	if _, err := proof.LoadNetwork(string(o)); err == nil {

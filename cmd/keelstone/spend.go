@@ -19,6 +19,7 @@ type spendFlags struct {
 	network         networkFlags
 	keyFile         string
 	source, payload proof.Hash
+	lastRound       uint64
 	out             proofOut
 }
 
@@ -30,6 +31,10 @@ func newSpendCommand() *cobra.Command {
 		Long: `Binds the state (KEY's owner, source) to the payload, for ever. Running the same
 command again is always safe, and gives the same binding.
 
+With --last-round N, no round after N can certify the spend, and it is taken only
+while N is at least ten rounds away. Run it again once N has passed: if the spend
+was not certified, --out then gets the proof that it is dead for good.
+
 Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it again).`,
 		Example: `  keelstone spend --network net/network.json --key alice.key --out spent.json \
     --source $(openssl rand -hex 32) --payload $(openssl rand -hex 32)`,
@@ -40,6 +45,7 @@ Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it aga
 	cmd.Flags().StringVar(&f.keyFile, "key", "", "the owner's key `file`, from keygen")
 	textFlag(cmd, &f.source, "source", "the `hash` of the state to spend")
 	textFlag(cmd, &f.payload, "payload", "the `hash` to bind it to")
+	cmd.Flags().Uint64Var(&f.lastRound, "last-round", 0, "the last `round` that may certify the spend (default: any)")
 	require(cmd, "key", "source", "payload")
 	return cmd
 }
@@ -50,23 +56,34 @@ func (f *spendFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	key, err := config.ReadKey(f.keyFile)
+	key, err := config.ReadOwnerKey(f.keyFile)
 	if err != nil {
 		return err
 	}
 	if err := f.out.check(); err != nil {
 		return err
 	}
-	spend := proof.SignSpend(network.ID, key, f.source, f.payload)
-	r, err := c.Spend(cmd.Context(), spend)
+	spend, err := proof.Sign(network.ID, key, f.source, f.payload, f.lastRound)
+	if err != nil {
+		return err
+	}
+	if f.lastRound == 0 && cmd.Flags().Changed("last-round") { // which the spend would take for no limit
+		return reportSpend(cmd, client.Result{Outcome: client.Refused, StateID: spend.StateID(), Refusal: client.TooLate, Reason: "round 0 is the genesis"})
+	}
+	r, err := c.SpendSigned(cmd.Context(), spend)
 	if err != nil {
 		return err
 	}
 	if r.Checkpoint != nil {
-		if err := f.out.write(c.Verifier().StateFile(*r.Checkpoint, r.StateID, r.Proof, &spend)); err != nil {
+		if err := f.out.write(c.Verifier().SpendFile(*r.Checkpoint, r.Proof, spend)); err != nil {
 			return fmt.Errorf("the outcome is %v, but its proof was not saved (run the command again to get it): %w", r.Outcome, err)
 		}
 	}
+	return reportSpend(cmd, r)
+}
+
+// reportSpend prints an outcome, and returns its exit code.
+func reportSpend(cmd *cobra.Command, r client.Result) error {
 	result := newStateResult(r)
 	if err := emit(cmd, result, result.String()); err != nil || r.Outcome == client.Certified {
 		return err

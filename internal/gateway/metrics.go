@@ -23,6 +23,7 @@ var (
 	refusedHandshakesTotal = counter("refused_handshakes_total", "New TLS connections turned away for overload.")
 	evictedTotal           = counter("evicted_total", "Connections without a token that were closed to make room.")
 	streamWritesTotal      = counter("stream_writes_total", "Messages written to Exchange streams.")
+	deadSpendsTotal        = counter("dead_spends_total", "Spends that came after their last round. They are not in spends_total.")
 
 	spendsTotal   = counters("spends_total", "Spends, by final outcome.", "outcome", pb.Outcome_name)
 	lookupsTotal  = counters("lookups_total", "Lookups, by outcome.", "outcome", pb.Outcome_name)
@@ -57,9 +58,12 @@ func counters(name, help, label string, enum map[int32]string) []prometheus.Coun
 }
 
 func countFinal(r dispatch.Reply, lookup bool, waited time.Duration) {
-	if lookup {
+	switch {
+	case lookup:
 		lookupsTotal[r.Outcome].Inc()
-	} else {
+	case r.Dead:
+		deadSpendsTotal.Inc()
+	default:
 		spendsTotal[r.Outcome].Inc()
 	}
 	switch r.Outcome {

@@ -244,7 +244,7 @@ func TestALoggedSpendThatLostIsNotArchived(t *testing.T) {
 	bound := n.certify(2, 10)
 	l := n.replica(n.leader(0)).ledger
 	rival, entry := n.sign(0, "another payload"), ledger.NewSpends(n.round+8, 1)
-	entry.Add(rival.StateID(), &rival, true)
+	entry.Add(rival.StateID(), rival[:], true)
 	if rival.StateID() != bound[0].id || !l.Propose(entry, nil) {
 		t.Fatal("the rival was not logged")
 	}

@@ -63,7 +63,23 @@ var bugs = []bug{
 	plant("sequencer-forgets-its-log",
 		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
 	plant("owner-signatures-not-checked",
-		"internal/crypto/sigcheck/sigcheck.go", `ok[i] = ok[i] && spendAt`, `ok[i] = spendAt`),
+		"internal/crypto/sigcheck/sigcheck.go", `ok[slot] = s.valid[i]`, `ok[slot] = i >= 0`),
+	plant("p256-signatures-not-checked",
+		"internal/crypto/sigcheck/sigcheck.go", `p256.Verify(s.p256, s.valid)`, `for i := range s.valid { s.valid[i] = true }`).in(sim.LastRounds),
+	plant("last-round-not-signed",
+		"proof/signed.go", `	return binary.BigEndian.AppendUint64(dst, s.LastRound)
+}
+
+// Append appends`, `	return dst
+}
+
+// Append appends`).in(sim.LastRounds),
+	plant("last-round-inside-the-deadline",
+		"internal/shard/admit/admit.go", `case s.raw.LastRound() < b.Deadline:`, `case false:`).in(sim.LastRounds),
+	plant("spend-joins-an-entry-that-outlives-it",
+		"internal/shard/admit/admit.go", `if s.raw.LastRound() < b.Deadline {`, `if false {`).in(sim.LastRounds),
+	plant("spend-called-dead-a-round-early",
+		"internal/shard/admit/screen.go", `v.Checkpoint.Round >= s.raw.LastRound()`, `v.Checkpoint.Round+1 >= s.raw.LastRound()`).in(sim.LastRounds),
 
 	// Steps. The simulation's leaders forge none, so the verifier's refusals have direct tests.
 	plant("steps-chained-in-the-order-sent",

@@ -9,6 +9,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -30,11 +32,13 @@ type shardLog struct {
 type face map[uint64][]byte
 
 // spendAt returns the spend in a slot of an entry, or nil if there is none.
-func (f face) spendAt(index uint64, slot int) *proof.Spend {
-	if (slot+1)*proof.SpendSize > len(f[index]) {
-		return nil
+func (f face) spendAt(index uint64, slot int) spendbatch.Spend {
+	for i, spend := range spendbatch.Batch(f[index]).All() {
+		if i == slot {
+			return spend
+		}
 	}
-	return (*proof.Spend)(f[index][slot*proof.SpendSize:])
+	return nil
 }
 
 func (r *run) logOf(shard uint16) *shardLog {
@@ -77,8 +81,7 @@ func (l *shardLog) appended(from *machine, a *shardlog.Append) {
 	if l.sums[at] = a.Sum; at.Compare(l.last) > 0 {
 		l.last = at
 	}
-	// If the entry holds spends, they are at its end.
-	l.run.spends.logged(a.Data[len(a.Data)%proof.SpendSize:], func(s *spend) *int { return &s.appended })
+	l.run.spends.logged(ledger.SpendsOf(a.Data), func(s *spend) *int { return &s.appended })
 }
 
 func (l *shardLog) signalled(from *machine, s *shardlog.Signal) {

@@ -37,7 +37,7 @@ func newCall(h *dispatchHost, e *errand) *call {
 	c := &call{host: h, errand: e, hangsUp: never, order: dispatch.Order{Lookup: e.spend == nil, ID: e.id, Born: h.Elapsed()}}
 	c.newest = h.view.Chain.Tip().Newest.Round()
 	if e.spend != nil {
-		c.order.Spend = e.spend.raw.Signed()
+		c.order.Spend = e.spend.SignedSpend
 	} else {
 		c.order.MinRound = oneOf(r.Rand(), 0, r.rounds.number(), r.rounds.number()+1)
 	}
@@ -91,6 +91,7 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 		}
 	case pb.Outcome_OUTCOME_EXPIRED:
 		c.checkExpiry(reply)
+		e.done = e.done || reply.Proof != nil && e.spend.diesBy(reply.Evidence.Round())
 	default:
 		c.checkProof(reply)
 		e.done = true
@@ -154,7 +155,7 @@ func (c *call) checkProof(reply dispatch.Reply) {
 		want = pb.Outcome_OUTCOME_PROOF
 	case !got.Spent:
 		want = pb.Outcome_OUTCOME_EXPIRED
-	case got.Payload == s.raw.Payload():
+	case got.Payload == s.Payload:
 		want = pb.Outcome_OUTCOME_CERTIFIED
 	default:
 		want = pb.Outcome_OUTCOME_CONFLICT

@@ -211,7 +211,10 @@ func (c *rounds) try(p sentPart, other face, subtree int, root proof.Hash) bool 
 		}
 		for i := range len(step.Refs) / wire.RefSize {
 			index, slot := step.Ref(i)
-			raw := cmp.Or(step.face.spendAt(index, slot), other.spendAt(index, slot))
+			raw := step.face.spendAt(index, slot)
+			if raw == nil {
+				raw = other.spendAt(index, slot)
+			}
 			if raw != nil && int(raw.StateID()[0]) == subtree {
 				leaves = append(leaves, proof.Leaf{ID: raw.StateID(), Payload: raw.Payload(), Round: p.Round})
 				inserted = append(inserted, func() { c.run.spends.inserted(raw, entry{p.shard, index}, p.Round) })

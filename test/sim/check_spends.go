@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,7 +20,7 @@ const (
 
 // spend is one signed or forged spend, however often it is sent.
 type spend struct {
-	raw    proof.Spend
+	proof.SignedSpend
 	id     proof.Hash
 	forged bool
 
@@ -51,7 +52,7 @@ type acceptance struct {
 // spends checks every answer against the model, and follows each accepted spend to its end.
 type spends struct {
 	run       *run
-	byBytes   map[proof.Spend]*spend
+	byBytes   map[string]*spend
 	byState   map[proof.Hash][]*spend
 	requests  []request // by tag
 	deadlines map[entry]uint64
@@ -62,15 +63,16 @@ type spends struct {
 
 func newSpends(r *run) *spends {
 	return &spends{
-		run: r, byBytes: map[proof.Spend]*spend{}, byState: map[proof.Hash][]*spend{}, deadlines: map[entry]uint64{},
+		run: r, byBytes: map[string]*spend{}, byState: map[proof.Hash][]*spend{}, deadlines: map[entry]uint64{},
 		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{},
 	}
 }
 
-func (c *spends) add(raw proof.Spend, forged bool) *spend {
+func (c *spends) add(signed proof.SignedSpend, forged bool) *spend {
+	raw := string(signed.Append(nil))
 	if c.byBytes[raw] == nil {
-		c.byBytes[raw] = &spend{raw: raw, id: raw.StateID(), forged: forged}
-		c.byState[raw.StateID()] = append(c.byState[raw.StateID()], c.byBytes[raw])
+		s := &spend{SignedSpend: signed, id: signed.StateID(), forged: forged}
+		c.byBytes[raw], c.byState[s.id] = s, append(c.byState[s.id], s)
 	}
 	return c.byBytes[raw]
 }
@@ -87,9 +89,9 @@ func (c *spends) delivered(m *wire.Submit) {
 }
 
 // logged counts one more log entry for each spend in data.
-func (c *spends) logged(data []byte, count func(*spend) *int) {
-	for raw := range slices.Chunk(data, proof.SpendSize) {
-		if s := c.byBytes[proof.Spend(raw)]; s != nil {
+func (c *spends) logged(data spendbatch.Batch, count func(*spend) *int) {
+	for _, raw := range data.All() {
+		if s := c.byBytes[string(raw)]; s != nil {
 			*count(s)++
 			c.checkLogged(s)
 		}
@@ -106,10 +108,13 @@ func (c *spends) checkLogged(s *spend) {
 }
 
 // inserted checks a spend that a certified round has made a leaf.
-func (c *spends) inserted(raw *proof.Spend, from entry, round uint64) {
+func (c *spends) inserted(raw spendbatch.Spend, from entry, round uint64) {
 	c.run.saw("leaves")
-	if s := c.byBytes[*raw]; s == nil || s.forged {
+	switch s := c.byBytes[string(raw)]; {
+	case s == nil || s.forged:
 		c.run.failf("unsigned-leaf", "round %d binds %v by a spend that its owner never signed", round, raw.StateID())
+	case !s.allows(round):
+		c.run.failf("after-last-round", "round %d binds %v by a spend whose last round is %d", round, s.id, s.LastRound)
 	}
 	if deadline, ok := c.deadlines[from]; ok && round > deadline {
 		c.run.failf("certified-late", "round %d binds %v, which expired at round %d", round, raw.StateID(), deadline)
@@ -146,12 +151,22 @@ func (c *spends) checkAnswer(from *life, a wire.Answer, certified *proof.Certifi
 		if a.Kind == wire.Refused && wire.Reason(a.Body[0]) == wire.Invalid && !s.forged {
 			c.run.failf("wrong-answer", "%s calls a signed spend invalid", from.m)
 		}
+		if a.Kind == wire.Refused && wire.Reason(a.Body[0]) == wire.TooLate {
+			c.checkTooLate(from, s)
+		}
 		s.mayLog--
 		c.checkLogged(s)
 	case wire.Unknown:
 		c.run.saw("unknown")
 	default:
 		c.checkProof(from, a, certified)
+	}
+}
+
+func (c *spends) checkTooLate(from *life, s *spend) {
+	c.run.saw("too-late")
+	if s.allows(c.run.rounds.number() + deadlineRounds) {
+		c.run.failf("wrong-answer", "%s calls last round %d too late in round %d", from.m, s.LastRound, c.run.rounds.number())
 	}
 }
 
@@ -182,10 +197,15 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 		}
 	case !got.Spent:
 		kind = wire.Expired
+		if q.spend.Dead(got) {
+			r.saw("dead")
+		} else if r.secondVersion() && got.AsOf < deadlineRounds {
+			r.failf("expired-early", "%s says expired as of round %d, before any deadline, and the last round %d", from.m, got.AsOf, q.spend.LastRound)
+		}
 		if deadline := c.earliest[a.Tag]; got.AsOf < deadline && r.plan.mode != twoFaced {
 			r.failf("expired-early", "%s says expired as of round %d, before the deadline %d", from.m, got.AsOf, deadline)
 		}
-	case got.Payload == q.spend.raw.Payload():
+	case got.Payload == q.spend.Payload:
 		kind = wire.Bound
 	default:
 		kind = wire.Conflict
@@ -207,6 +227,9 @@ func (c *spends) accept(from *life, a wire.Answer) {
 	if err != nil || s == nil || s.forged || deadline > r.rounds.number()+deadlineRounds {
 		r.failf("wrong-answer", "%s accepts tag %d with deadline %d in round %d: %v", from.m, a.Tag, deadline, r.rounds.number(), err)
 		return
+	}
+	if !s.allows(deadline) {
+		r.failf("after-last-round", "%s accepts tag %d with deadline %d, after its last round %d", from.m, a.Tag, deadline, s.LastRound)
 	}
 	if first, ok := c.earliest[a.Tag]; !ok || deadline < first {
 		c.earliest[a.Tag] = deadline
@@ -236,7 +259,7 @@ func (c *spends) ended(a acceptance) bool {
 		}
 		round := r.rounds.chain[n]
 		if span, _ := round.Cut.Of(a.shard); span.Index >= a.index {
-			if got := r.rounds.model.answer(a.spend.id, n); !got.Spent || got.Payload != a.spend.raw.Payload() || got.Round != n {
+			if got := r.rounds.model.answer(a.spend.id, n); !got.Spent || got.Payload != a.spend.Payload || got.Round != n {
 				r.failf("accepted-spend-lost", "round %d passes entry %d of shard %d, and has %+v", n, a.index, a.shard, got)
 			}
 			return true

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -73,8 +74,8 @@ func (h *dispatchHost) Send(to string, message any) {
 	spends := h.run.spends
 	switch m := message.(type) {
 	case *wire.Submit:
-		for i, realTag := range m.Tags {
-			s := spends.byBytes[proof.Spend(m.Data[i*proof.SpendSize:])]
+		for i, raw := range spendbatch.Batch(m.Data).All() {
+			s, realTag := spends.byBytes[string(raw)], m.Tags[i]
 			m.Tags[i] = spends.tag(request{spend: s, id: s.id})
 			h.realTags[m.Tags[i]] = realTag
 			h.callOf(realTag).sent(m.Tags[i])

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -22,11 +21,11 @@ const (
 // are the product's (dispatcher.go). The replicas' answers are checked where they
 // leave them, and the clients' where they arrive (check_outcomes.go).
 type gateway struct {
-	run   *run
-	node  *simloop.Node
-	host  *dispatchHost
-	owner ed25519.PrivateKey
-	hot   [proof.Subtrees]bool
+	run    *run
+	node   *simloop.Node
+	host   *dispatchHost
+	owners []owner
+	hot    [proof.Subtrees]bool
 
 	// What it has been told, unverified, for choosing states and sending astray.
 	cut     proof.Cut
@@ -56,7 +55,7 @@ type errand struct {
 
 func startGateway(r *run) *gateway {
 	g := &gateway{run: r, cut: r.Genesis.Cut, leaders: map[uint16]leading{}}
-	g.owner = ed25519.NewKeyFromSeed(r.Network.ID[:])
+	g.owners = newOwners(r)
 	for range r.plan.hotSubtrees {
 		g.hot[r.Rand().IntN(proof.Subtrees)] = true
 	}
@@ -104,13 +103,13 @@ func (g *gateway) newClient() {
 		anywhere := r.Chance(0.3)
 		g.spend(g.fresh(func(subtree uint8) bool { return anywhere || g.hot[subtree] }))
 	case n < 12: // a rival
-		g.spend(g.sign(earlier.raw.Source()))
+		g.spend(g.signAgain(earlier))
 	case n < 14: // a retry
 		g.spend(earlier)
 	case n < 15:
-		forged := earlier.raw
-		forged[proof.SpendSize-1-rng.IntN(proof.SpendSize-2-ed25519.PublicKeySize)] ^= 1 << rng.IntN(8)
-		g.errands = append(g.errands, &errand{spend: r.spends.add(forged, true), id: forged.StateID()})
+		if forged := g.forge(earlier); forged != nil {
+			g.errands = append(g.errands, &errand{spend: forged, id: forged.id})
+		}
 	case n < 18:
 		g.errands = append(g.errands, &errand{id: earlier.id})
 	case n < 19 && r.plan.genesis.Leaves > 0:
@@ -131,19 +130,6 @@ func (g *gateway) randomHash() (h proof.Hash) {
 		binary.BigEndian.PutUint64(h[i:], g.run.Rand().Uint64())
 	}
 	return h
-}
-
-// fresh signs a spend of a new state in one of the wanted subtrees.
-func (g *gateway) fresh(wanted func(subtree uint8) bool) *spend {
-	for {
-		if source := g.randomHash(); wanted(proof.StateID(proof.PublicKey(g.owner[32:]), source)[0]) {
-			return g.sign(source)
-		}
-	}
-}
-
-func (g *gateway) sign(source proof.Hash) *spend {
-	return g.run.spends.add(proof.SignSpend(g.run.Network.ID, g.owner, source, g.randomHash()), false)
 }
 
 // flush sends all that is due: most of it through the dispatcher, and the rest astray.

@@ -20,7 +20,7 @@ func (g *gateway) sendAstray(errands []*errand) {
 			submits[to], lookups[to] = new(wire.Submit), &wire.Lookup{MinRound: g.round}
 		}
 		if s, l := submits[to], lookups[to]; e.spend != nil {
-			s.Tags, s.Data = append(s.Tags, tag), append(s.Data, e.spend.raw[:]...)
+			s.Tags, s.Data = append(s.Tags, tag), e.spend.Append(s.Data)
 		} else {
 			l.Tags, l.Data = append(l.Tags, tag), append(l.Data, e.id[:]...)
 		}
@@ -66,6 +66,7 @@ func (g *gateway) takeStrayAnswers(m *wire.Answers) {
 		if e == nil {
 			continue // the dispatcher's
 		}
+		e.done = e.done || a.Kind == wire.Expired && e.spend.diesBy(m.Checkpoint.Round)
 		switch a.Kind {
 		case wire.Accepted:
 		case wire.Bound, wire.Conflict, wire.Proof, wire.Pending:

@@ -10,6 +10,7 @@ const (
 	Calm
 	Replays
 	Growth
+	LastRounds // with P-256 owners too
 
 	themeSeeds = 1_000_000_000
 )
@@ -32,6 +33,7 @@ var themes = map[uint64][]func(*run){
 		(*run).growShard, (*run).growShard, (*run).stopTwoOfShardZero, (*run).loseReplicaDisk, (*run).moveReplica, (*run).splitShard,
 		(*run).isolate, (*run).partition, (*run).stopMidStep, (*run).handOver, (*run).flipBits,
 	},
+	LastRounds:        {(*run).stopShard, (*run).stopShard, (*run).stopOne, (*run).isolate, (*run).handOver, (*run).blackout, (*run).loseReplicaDisk, (*run).splitShard},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
 }
 

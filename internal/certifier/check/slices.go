@@ -208,6 +208,9 @@ func checkPart(round *witness.Round, m *wire.SlicePart, entries []*entry) error 
 		if slot >= len(e.valid) || !e.valid[slot] {
 			return fmt.Errorf("entry %d has no spend %d that its owner signed", index, slot)
 		}
+		if m.Round > e.lastRound {
+			return fmt.Errorf("entry %d has a spend whose last round is %d", index, e.lastRound)
+		}
 		leaves[i] = proof.Leaf{ID: e.bindings[slot].id, Payload: e.bindings[slot].payload, Round: m.Round}
 	}
 	return round.Step(m.PartFirst, m.PartLast, leaves, m.Data, true) // any step may have another after it

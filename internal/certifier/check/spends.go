@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -36,9 +37,13 @@ type binding struct{ id, payload proof.Hash }
 // may read it.
 type entry struct {
 	index    uint64
-	raw      []byte // nil once checked
+	count    int              // of spends
+	raw      spendbatch.Batch // nil once checked
 	bindings []binding
 	valid    []bool
+	// lastRound is the earliest that any of its spends has signed. It can stand for
+	// them all, as an honest leader gives no entry a deadline after it.
+	lastRound uint64
 }
 
 func (e *entry) checked() bool { return e.raw == nil }
@@ -87,7 +92,7 @@ func (b *spendBuffer) discard(unwanted func(index uint64) bool) {
 		if !unwanted(e.index) {
 			return false
 		}
-		b.queued -= len(e.raw) / proof.SpendSize
+		b.queued -= e.count
 		return true
 	})
 	b.flushed = min(b.flushed, b.queued)
@@ -100,14 +105,15 @@ func (b *spendBuffer) spoiled(index uint64) bool {
 }
 
 func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
-	s, count := c.shardOf(from), len(m.Data)/proof.SpendSize
-	if s == nil || count == 0 || count > wire.MaxEntrySpends || len(m.Data)%proof.SpendSize != 0 {
+	s := c.shardOf(from)
+	count, whole := spendbatch.Batch(m.Data).Count()
+	if s == nil || count == 0 || count > wire.MaxEntrySpends || !whole {
 		return
 	}
 	if m.Index <= s.floor || s.entries[m.Index] != nil {
 		return
 	}
-	e := &entry{index: m.Index, raw: m.Data}
+	e := &entry{index: m.Index, count: count, raw: m.Data}
 	if s.spendBytes+e.size() > c.cfg.SpendBytes {
 		turnedAway.WithLabelValues("spends").Inc()
 		s.overflowed = true
@@ -137,7 +143,7 @@ func (c *Checker) startBatch(s *shard) bool {
 	count := 0
 	for count < sigcheck.Batch && len(batch) < len(s.queue) {
 		batch = append(batch, *s.queue[len(batch)])
-		count += len(batch[len(batch)-1].raw) / proof.SpendSize
+		count += batch[len(batch)-1].count
 	}
 	taken := slices.Clone(s.queue[:len(batch)])
 	clear(s.queue[:len(batch)])
@@ -182,10 +188,11 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 	ids := tmp.ids
 	for i := range entries {
 		e := &entries[i]
-		n := len(e.raw) / proof.SpendSize
-		e.bindings = make([]binding, n)
-		for slot := range e.bindings {
-			e.bindings[slot] = binding{ids[slot], (*proof.Spend)(e.raw[slot*proof.SpendSize:]).Payload()}
+		n := e.count
+		e.bindings, e.lastRound = make([]binding, n), spendbatch.Forever
+		for slot, spend := range e.raw.All() {
+			e.bindings[slot] = binding{ids[slot], spend.Payload()}
+			e.lastRound = min(e.lastRound, spend.LastRound())
 		}
 		e.raw, e.valid = nil, valid[:n]
 		ids, valid = ids[n:], valid[n:]

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
@@ -32,8 +33,7 @@ func Entry(network proof.Hash, index uint64, n int, first, last uint8) *wire.Ahe
 // Leaves returns the leaves that the entries' spends make in a round, in log order.
 func Leaves(round uint64, entries ...*wire.Ahead) (leaves []proof.Leaf) {
 	for _, e := range entries {
-		for data := range slices.Chunk(e.Data, proof.SpendSize) {
-			spend := (*proof.Spend)(data)
+		for _, spend := range spendbatch.Batch(e.Data).All() {
 			leaves = append(leaves, proof.Leaf{ID: spend.StateID(), Payload: spend.Payload(), Round: round})
 		}
 	}
@@ -114,7 +114,7 @@ func newCollector(label wire.StepID, entries []*wire.Ahead) *collector {
 	c := &collector{label: wire.SlicePart{StepID: label}}
 	for _, e := range entries {
 		c.label.Base = entries[0].Index
-		for slot := range len(e.Data) / proof.SpendSize {
+		for slot := range spendbatch.Batch(e.Data).All() {
 			c.refs = append(c.refs, wire.AppendRef(nil, uint16(e.Index-c.label.Base), uint16(slot)))
 		}
 	}

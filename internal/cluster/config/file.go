@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"crypto"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding/json"
@@ -125,15 +126,35 @@ func WriteKey(path string, key any) error {
 
 // ReadKey reads an Ed25519 key that WriteKey, or OpenSSL, wrote.
 func ReadKey(path string) (ed25519.PrivateKey, error) {
-	data, err := ReadText(path)
+	parsed, err := readPrivateKey(path)
 	if err != nil {
 		return nil, err
 	}
-	if block, _ := pem.Decode(data); block != nil {
-		parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
-		if key, ok := parsed.(ed25519.PrivateKey); ok {
+	if key, ok := parsed.(ed25519.PrivateKey); ok {
+		return key, nil
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form; `keelstone keygen` makes one", path)
+}
+
+// ReadOwnerKey is ReadKey for an owner, whose key may also be P-256.
+func ReadOwnerKey(path string) (crypto.Signer, error) {
+	parsed, err := readPrivateKey(path)
+	if err != nil {
+		return nil, err
+	}
+	if key, ok := parsed.(crypto.Signer); ok {
+		if _, err := proof.NewOwner(key.Public()); err == nil {
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form; `keelstone keygen` makes one", path)
+	return nil, fmt.Errorf("%s is not an Ed25519 private key, or a P-256 one, in PKCS #8 PEM; `keelstone keygen` makes one", path)
+}
+
+// readPrivateKey returns nil for a file that is not PKCS #8 PEM.
+func readPrivateKey(path string) (key any, err error) {
+	data, err := ReadText(path)
+	if block, _ := pem.Decode(data); block != nil {
+		key, _ = x509.ParsePKCS8PrivateKey(block.Bytes)
+	}
+	return key, err
 }

@@ -1,23 +1,37 @@
 // Package sigcheck checks the owner signatures of many spends at once.
 //
-// Its verdict on every spend is that of (*proof.Spend).Verify: Ed25519 under
-// ZIP-215, with owner keys of small order refused. A verdict never depends on
-// the other spends of the batch, so a leader and a certifier that group the same
-// spends differently still agree.
+// Its verdict on every spend is that of proof.ParseSignedSpend and then Verify. A
+// verdict never depends on the other spends of the batch, so a leader and a
+// certifier that group the same spends differently still agree.
 //
-// Processors with AVX-512 IFMA use package ifma, and all others curve25519-voi.
-// GODEBUG=cpu.avx512f=off, or building with the purego tag, selects the latter.
+// For Ed25519, processors with AVX-512 IFMA use package ifma, and all others
+// curve25519-voi. GODEBUG=cpu.avx512f=off, or building with the purego tag,
+// selects the latter. Package p256 makes the same choice for itself.
 package sigcheck
 
-import "keelstone.example/keelstone/proof"
+import (
+	"crypto/sha256"
+	"sync"
+
+	"keelstone.example/keelstone/internal/crypto/sigcheck/p256"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/proof"
+)
 
 // Batch is the number of spends a call that callers should aim for. Any number
 // is correct; larger batches are only slightly cheaper for each spend.
 const Batch = 1024
 
-// A checker sets ok[i] to whether the signature of spend i, whose state ID is
-// ids[i], is valid.
-type checker func(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool)
+// ed25519Check is one signature to check.
+type ed25519Check struct {
+	key       proof.PublicKey
+	signature proof.Signature
+	message   [proof.MaxSpendMessageSize]byte
+	size      int // of the message
+}
+
+// A checker sets valid[i] to the verdict on checks[i].
+type checker func(checks []ed25519Check, valid []bool)
 
 var check checker = checkWithLibrary
 
@@ -25,24 +39,62 @@ var check checker = checkWithLibrary
 // several times as long.
 var Vectorised bool
 
-// Spends checks the spends packed in spends, each proof.SpendSize bytes. It sets
-// ids[i] to the state ID of spend i and ok[i] to whether it is valid on network.
-// It panics unless spends is a whole number of spends and ids and ok have room
-// for them all. It uses one goroutine and may be called concurrently.
-func Spends(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
-	n := len(spends) / proof.SpendSize
-	if len(spends)%proof.SpendSize != 0 || len(ids) < n || len(ok) < n {
+// sorted is a batch's signatures by scheme, each with its slot in the batch.
+type sorted struct {
+	ed25519                 []ed25519Check
+	p256                    []p256.Check
+	ed25519Slots, p256Slots []int
+	valid                   []bool
+}
+
+var scratches = sync.Pool{New: func() any { return new(sorted) }}
+
+// Spends sets ids[i] to the state ID of the batch's spend i, and ok[i] to whether
+// it is valid on network. What each owner signed is worked out here, from the
+// spend's own fields. It panics unless the batch is whole, and ids and ok have room
+// for it. It uses one goroutine and may be called concurrently.
+func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) {
+	if n, whole := batch.Count(); !whole || len(ids) < n || len(ok) < n {
 		panic("sigcheck: pass whole spends, and one ID and one verdict for each")
 	}
-	for i := range n {
-		ids[i] = spendAt(spends, i).StateID()
+	s := scratches.Get().(*sorted)
+	defer scratches.Put(s)
+	*s = sorted{s.ed25519[:0], s.p256[:0], s.ed25519Slots[:0], s.p256Slots[:0], s.valid[:0]}
+	for slot, raw := range batch.All() {
+		ids[slot], ok[slot] = raw.StateID(), false
+		spend, err := proof.ParseSignedSpend(raw)
+		if err == nil {
+			s.add(network, &spend, ids[slot], slot)
+		}
 	}
-	check(network, spends, ids[:n], ok[:n])
-	for i := range n {
-		ok[i] = ok[i] && spendAt(spends, i).CheckFormat() == nil
+	if len(s.ed25519) > 0 {
+		check(s.ed25519, s.valid)
+		s.report(s.ed25519Slots, ok)
+	}
+	if len(s.p256) > 0 {
+		p256.Verify(s.p256, s.valid)
+		s.report(s.p256Slots, ok)
 	}
 }
 
-func spendAt(spends []byte, i int) *proof.Spend {
-	return (*proof.Spend)(spends[i*proof.SpendSize:])
+// add takes a well-formed spend.
+func (s *sorted) add(network proof.Hash, spend *proof.SignedSpend, id proof.Hash, slot int) {
+	s.valid = append(s.valid, false)
+	if key, isP256 := spend.Owner.P256(); isP256 {
+		message := spend.AppendMessage(make([]byte, 0, proof.MaxSpendMessageSize), network, id)
+		s.p256 = append(s.p256, p256.Check{Key: key, Digest: sha256.Sum256(message), Signature: spend.Signature})
+		s.p256Slots = append(s.p256Slots, slot)
+		return
+	}
+	s.ed25519, s.ed25519Slots = append(s.ed25519, ed25519Check{signature: spend.Signature}), append(s.ed25519Slots, slot)
+	c := &s.ed25519[len(s.ed25519)-1]
+	c.key, _ = spend.Owner.Ed25519()
+	c.size = len(spend.AppendMessage(c.message[:0], network, id))
+}
+
+// report puts one scheme's verdicts in their slots.
+func (s *sorted) report(slots []int, ok []bool) {
+	for i, slot := range slots {
+		ok[slot] = s.valid[i]
+	}
 }

@@ -40,7 +40,7 @@ func expectReference(t testing.TB, spends []proof.Spend) (valid int) {
 	ids, ok := make([]proof.Hash, len(spends)), slices.Repeat([]bool{true}, len(spends))
 	Spends(network, flatten(spends), ids, ok)
 	for i := range spends {
-		if s := &spends[i]; ok[i] != reference(s) || ids[i] != s.StateID() {
+		if s := &spends[i]; ok[i] != reference(s) || s.CheckFormat() == nil && ids[i] != s.StateID() {
 			t.Errorf("spend %d of %d, %x: got %v with ID %v, want %v with ID %v", i, len(spends), s[:], ok[i], ids[i], reference(s), s.StateID())
 			break
 		}

@@ -37,20 +37,17 @@ func returnVerifier(v *ifma.Verifier) {
 }
 
 // checkWithVectors is the checker for processors with AVX-512 IFMA.
-func checkWithVectors(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
+func checkWithVectors(checks []ed25519Check, valid []bool) {
 	v := takeVerifier()
-	var message [proof.SpendMessageSize]byte
 	// Batches are of equal size, because a small last one would cost more a spend.
-	batches := (len(ok) + ifma.MaxBatch - 1) / ifma.MaxBatch
+	batches := (len(checks) + ifma.MaxBatch - 1) / ifma.MaxBatch
 	for b := range batches {
-		first, end := b*len(ok)/batches, (b+1)*len(ok)/batches
+		first, end := b*len(checks)/batches, (b+1)*len(checks)/batches
 		for i := first; i < end; i++ {
-			s := spendAt(spends, i)
-			v.Add((*[32]byte)(s[proof.SpendOwnerOffset:]),
-				proof.AppendSpendMessage(message[:0], network, ids[i], s.Payload()),
-				(*[64]byte)(s[proof.SpendSignatureOffset:]))
+			c := &checks[i]
+			v.Add((*[32]byte)(&c.key), c.message[:c.size], (*[64]byte)(&c.signature))
 		}
-		v.Verify(ok[first:end])
+		v.Verify(valid[first:end])
 	}
 	returnVerifier(v) // not deferred: after a panic it may hold half a batch
 }

@@ -53,6 +53,7 @@ func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evide
 	case !present:
 	case a.Kind == wire.Expired && evidence != nil:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
+		proved.Dead = r.accepted.Deadline == 0 && r.Spend.Dead(proof.Answer{ID: r.ID, AsOf: evidence.Round()})
 		d.finish(r, proved, d.timing.BriefHold)
 	case a.Kind == wire.Refused && len(a.Body) == 1:
 		d.takeRefusal(r, rt, wire.Reason(a.Body[0]))

@@ -42,6 +42,8 @@ type Reply struct {
 	Proof    []byte
 	Pending  bool        // the proof shows a lookup's state unspent, and a spend of it awaits its round
 	Failure  *pb.Failure // shared, and never modified
+	// Dead marks the expiry of a spend that came after its last round, which is no fault of the network's.
+	Dead bool
 }
 
 // Sink is where a request's replies go: a stream, or a single call.

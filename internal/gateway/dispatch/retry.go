@@ -94,14 +94,9 @@ func (d *Dispatcher) leaderless(rt *route) bool {
 // withLeader reports whether the replica that leads now was sent r's present try.
 func (rt *route) withLeader(r *request) bool { return rt.spends.open && r.path == rt.spends.path }
 
-// unsupported keeps a spend that the shards cannot read from spoiling its batch.
-var unsupported = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "this network takes only spends of the first version")
-
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
 	switch {
-	case r.Spend.Version() != 1:
-		d.giveUp(r, unsupported)
 	case d.now > end || d.leaderless(rt):
 		d.giveUp(r, shardDown)
 	case d.turnedAway(r, p):

@@ -4,6 +4,7 @@
 package gatewaytest
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
@@ -32,7 +34,7 @@ const NoLeader = -1
 
 // Entry is one logged spend.
 type Entry struct {
-	Spend    proof.Spend
+	Spend    proof.SignedSpend
 	Position proof.Position
 	Deadline uint64
 }
@@ -40,7 +42,7 @@ type Entry struct {
 type waiter struct {
 	gateway string
 	tag     uint64
-	spend   proof.Spend
+	spend   proof.SignedSpend
 	entry   *Entry
 }
 
@@ -53,8 +55,9 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Submit:
 		var data []byte
-		for i, tag := range m.Tags {
-			data = n.admit(data, to, waiter{gateway: gateway, tag: tag, spend: proof.Spend(m.Data[i*proof.SpendSize:])})
+		for i, raw := range spendbatch.Batch(m.Data).All() {
+			spend, _ := proof.ParseSignedSpend(raw) // one that is malformed fails to verify
+			data = n.admit(data, to, waiter{gateway: gateway, tag: m.Tags[i], spend: spend})
 		}
 		reply(n.answers(data))
 	case *wire.Lookup:
@@ -98,11 +101,14 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 	if w.spend.Verify(n.Chain.Network.ID) != nil {
 		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(wire.Invalid)})
 	}
-	if _, spent := n.bound[id]; spent {
+	lastRound := cmp.Or(w.spend.LastRound, spendbatch.Forever)
+	if _, spent := n.bound[id]; spent || lastRound <= latest.Header.Round {
 		return n.appendOutcome(data, w)
 	}
 	if e := n.undecided(id); e != nil {
 		w.entry = e
+	} else if lastRound < latest.Header.Round+10 {
+		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(wire.TooLate)})
 	} else if s.Refusing != 0 {
 		return wire.AppendAnswer(data, w.tag, wire.Refused, []byte{byte(s.Refusing)})
 	} else {
@@ -128,7 +134,7 @@ func (n *Network) appendOutcome(data []byte, w waiter) []byte {
 	id, kind := w.spend.StateID(), wire.Conflict
 	if payload, spent := n.bound[id]; !spent {
 		kind = wire.Expired
-	} else if payload == w.spend.Payload() {
+	} else if payload == w.spend.Payload {
 		kind = wire.Bound
 	}
 	return wire.AppendAnswer(data, w.tag, kind, n.tree.Prove(id))
@@ -163,8 +169,8 @@ func (n *Network) certify(cut proof.Cut, next *chaintest.Keys) {
 			for _, e := range s.Log[cut[i].Index:] {
 				id := e.Spend.StateID()
 				if _, spent := n.bound[id]; !spent && e.Deadline >= number {
-					n.bound[id] = e.Spend.Payload()
-					n.store.Add(proof.Leaf{ID: id, Payload: e.Spend.Payload(), Round: number})
+					n.bound[id] = e.Spend.Payload
+					n.store.Add(proof.Leaf{ID: id, Payload: e.Spend.Payload, Round: number})
 				}
 				cut[i].Position = e.Position
 			}

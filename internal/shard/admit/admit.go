@@ -30,6 +30,9 @@ func (a *Admitter) admit(spends []spend) {
 			a.join(first, s, out)
 		case s.id[0] > a.last || !born:
 			out.Add(s.Origin, wire.Again, nil)
+		// So every spend in an entry lives as long as the entry, and replay need not look at last rounds.
+		case s.raw.LastRound() < b.Deadline:
+			out.Refuse(s.Origin, wire.TooLate)
 		case refusal != 0:
 			out.Refuse(s.Origin, refusal)
 		default:
@@ -96,6 +99,10 @@ func (a *Admitter) accept(b *batch) {
 // if the first expires.
 func (a *Admitter) join(first slot, s *spend, out *answer.Replies) {
 	b := first.batch
+	if s.raw.LastRound() < b.Deadline { // so it is not the signature that was logged
+		out.Refuse(s.Origin, wire.TooLate)
+		return
+	}
 	duplicate := b.Leaves[first.index].Payload == s.raw.Payload()
 	if duplicate && b.Marked() {
 		out.Add(s.Origin, wire.Accepted, wire.AcceptedBody(b.At, b.Deadline))

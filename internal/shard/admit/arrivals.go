@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -16,7 +17,7 @@ import (
 // spend is a submitted spend on its way to the log.
 type spend struct {
 	answer.Origin
-	raw     *proof.Spend
+	raw     spendbatch.Spend
 	came    time.Duration
 	id      proof.Hash
 	paid    bool           // it was charged at the door
@@ -61,8 +62,9 @@ func (q *arrivals) drop(n int) {
 // here, before they have cost anything.
 func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	q, now := &a.arrivals, a.env.Elapsed()
+	count, whole := spendbatch.Batch(m.Data).Count()
 	switch {
-	case len(m.Tags) > wire.MaxEntrySpends || len(m.Data) != len(m.Tags)*proof.SpendSize:
+	case !whole || count != len(m.Tags) || count > wire.MaxEntrySpends:
 		a.cfg.Outlet.RefuseAll(from, m.Tags, wire.Invalid)
 		return
 	case a.ledger.Standing() == ledger.Unsure:
@@ -78,8 +80,8 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 		allowed = len(m.Tags) // it will log none, and still answers those of spent states
 	}
 	refusals := a.cfg.Outlet.UrgentReplies()
-	for i, tag := range m.Tags {
-		s := spend{Origin: answer.OriginOf(from, tag), came: now, raw: (*proof.Spend)(m.Data[i*proof.SpendSize:]), paid: i < allowed}
+	for i, raw := range spendbatch.Batch(m.Data).All() {
+		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
 		if s.paid || a.isPending(s.raw) {
 			q.spends = append(q.spends, s)
 		} else {
@@ -93,7 +95,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 
 // isPending reports whether a spend's state is in the log already. Such a spend
 // adds no work but its screening, and its sender may have been told that it is accepted.
-func (a *Admitter) isPending(s *proof.Spend) bool {
+func (a *Admitter) isPending(s spendbatch.Spend) bool {
 	_, pending := a.pending[s.StateID()]
 	return pending
 }

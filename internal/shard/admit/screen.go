@@ -14,7 +14,7 @@ import (
 )
 
 // screen checks signatures and looks the states up, in a job. It answers
-// forgeries and spent states there, and hands the rest to admit.
+// forgeries, spent states and dead spends there, and hands the rest to admit.
 func (a *Admitter) screen(spends []spend) {
 	q, n, paid := &a.arrivals, len(spends), paidFor(spends)
 	view, start := a.ledger.View(), a.env.Elapsed()
@@ -43,7 +43,7 @@ func (a *Admitter) screen(spends []spend) {
 }
 
 type signatureScratch struct {
-	spends [flow.MaxBatch * proof.SpendSize]byte
+	spends [flow.MaxBatch * proof.MaxSpendSize]byte
 	ids    [flow.MaxBatch]proof.Hash
 	ok     [flow.MaxBatch]bool
 }
@@ -54,13 +54,12 @@ var signatureScratches = sync.Pool{New: func() any { return new(signatureScratch
 func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []spend {
 	scratch := signatureScratches.Get().(*signatureScratch)
 	defer signatureScratches.Put(scratch)
-	unchecked := scratch.spends[:0]
+	unchecked, count := scratch.spends[:0], 0
 	for i := range spends {
 		if !spends[i].signed {
-			unchecked = append(unchecked, spends[i].raw[:]...)
+			unchecked, count = append(unchecked, spends[i].raw...), count+1
 		}
 	}
-	count := len(unchecked) / proof.SpendSize
 	ids, ok := scratch.ids[:count], scratch.ok[:count]
 	sigcheck.Spends(network, unchecked, ids, ok)
 	good := spends[:0]
@@ -78,7 +77,20 @@ func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []
 	return good
 }
 
-// sift answers the spends whose states are spent. It returns those that memory
+// dead reports whether a view is from the spend's last round or later. If its state
+// is unspent there, no round can certify it, and the proof of that is its answer.
+func (s *spend) dead(v ledger.View) bool { return v.Checkpoint.Round >= s.raw.LastRound() }
+
+// settle answers a spend if its state is spent or it is dead, and reports whether it has.
+func (s *spend) settle(v ledger.View, out *answer.Replies, mayRead bool) (settled bool, err error) {
+	if !s.dead(v) {
+		return out.Prove(v, s.ask(answer.Screened), mayRead)
+	}
+	_, err = out.Prove(v, s.ask(answer.Dead), mayRead)
+	return err == nil, err
+}
+
+// sift answers the spends that settle can. It returns those that memory
 // shows to be unspent, or that the view is too old for, and those that need a read.
 func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []spend) {
 	rest = spends[:0]
@@ -89,13 +101,13 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 		}
 		clash, full := v.Snapshot.Peek(s.id)
 		s.costly = clash || full
-		var spent bool
+		var settled bool
 		var err error
-		if clash && s.unspent != v.Snapshot {
-			spent, err = out.Prove(v, s.ask(answer.Screened), false)
+		if s.dead(v) || clash && s.unspent != v.Snapshot {
+			settled, err = s.settle(v, out, false)
 		}
 		switch {
-		case spent:
+		case settled:
 		case errors.Is(err, tree.ErrNeedsRead):
 			unread = append(unread, s)
 		case err != nil: // admit has it screened again
@@ -110,15 +122,15 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 
 // readBucket settles from the disk whether a state with a clashing tag is spent.
 func (a *Admitter) readBucket(s spend) {
-	var spent bool
+	var settled bool
 	queued := a.cfg.Prover.Read(func(v ledger.View, out *answer.Replies) (err error) {
-		spent, err = out.Prove(v, s.ask(answer.Screened), true)
+		settled, err = s.settle(v, out, true)
 		if err == nil {
 			s.unspent = v.Snapshot
 		}
 		return err
 	}, func(error) {
-		if !spent {
+		if !settled {
 			a.screenAgain(s)
 		}
 	})

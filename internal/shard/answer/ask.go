@@ -31,6 +31,7 @@ type Purpose uint8
 const (
 	Screened Purpose = iota // a spend that is not logged yet: if unspent it goes on, with no answer
 	Logged                  // a spend in a decided entry: if unspent it has expired
+	Dead                    // a spend whose last round has passed: if unspent it has expired for good
 	Rival                   // of such a spend: if unspent it may try again
 	Lookup                  // the proof itself is the answer
 )
@@ -88,7 +89,7 @@ func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err err
 		kind = wire.Bound
 	case spent:
 		kind = wire.Conflict
-	case a.Purpose == Logged:
+	case a.Purpose == Logged || a.Purpose == Dead:
 		kind = wire.Expired
 	case a.Purpose == Rival:
 		p.Add(a.Origin, wire.Again, nil)

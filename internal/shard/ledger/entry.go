@@ -15,9 +15,10 @@ import (
 const (
 	entryVersion = 1
 
-	kindSpends = 1 // deadline round (8 bytes), then whole spends
+	kindSpends = 1 // deadline round (8 bytes), then whole spends of the first version
 	kindRecord = 2 // a record of the sequencer's, in shard 0
 	kindSplit  = 3 // new shard (2 bytes), its first subtree (1 byte)
+	kindMixed  = 4 // as kindSpends, with some of the second version
 
 	spendsStart = 2 + 8
 )
@@ -42,15 +43,18 @@ type Entry struct {
 
 // NewSpends returns an entry with room for so many spends.
 func NewSpends(deadline uint64, capacity int) *Entry {
-	data := make([]byte, 0, spendsStart+capacity*proof.SpendSize)
+	data := make([]byte, 0, spendsStart+capacity*proof.MaxSpendSize)
 	data = binary.BigEndian.AppendUint64(append(data, entryVersion, kindSpends), deadline)
 	return &Entry{Deadline: deadline, Leaves: make([]proof.Leaf, 0, capacity), data: data}
 }
 
 // Add appends a spend of the state id. It is costly if its bucket must be read and shown.
-func (e *Entry) Add(id proof.Hash, spend *proof.Spend, costly bool) {
+func (e *Entry) Add(id proof.Hash, spend spendbatch.Spend, costly bool) {
 	e.Leaves = append(e.Leaves, proof.Leaf{ID: id, Payload: spend.Payload()})
-	e.data = append(e.data, spend[:]...)
+	e.data = append(e.data, spend...)
+	if !spend.FirstVersion() {
+		e.data[1] = kindMixed
+	}
 	if costly {
 		e.costly++
 	}
@@ -74,11 +78,11 @@ func (e *Entry) Weight() int { return len(e.Leaves) + flow.CostlyWeight*e.costly
 func (e *Entry) Marked() bool { return e.data == nil }
 
 // Spends returns the signed spends of a proposal, up to the call that says it is marked.
-func (e *Entry) Spends() []byte { return SpendsOf(e.data) }
+func (e *Entry) Spends() spendbatch.Batch { return SpendsOf(e.data) }
 
 // SpendsOf returns the spends in an entry's stored form, or nil if it is of another kind.
-func SpendsOf(data []byte) []byte {
-	if len(data) <= spendsStart || data[0] != entryVersion || data[1] != kindSpends {
+func SpendsOf(data []byte) spendbatch.Batch {
+	if len(data) <= spendsStart || data[0] != entryVersion || data[1] != kindSpends && data[1] != kindMixed {
 		return nil
 	}
 	return data[spendsStart:]
@@ -95,13 +99,13 @@ func Offered(data []byte, round uint64) spendbatch.Batch {
 
 func parseEntry(at proof.Position, data []byte) (*Entry, error) {
 	e, spends := &Entry{At: at}, SpendsOf(data)
+	count, whole := spends.Count()
 	switch {
 	case len(data) == 0: // the log's own
-	case spends != nil && len(spends)%proof.SpendSize == 0:
+	case spends != nil && whole:
 		e.Deadline = binary.BigEndian.Uint64(data[2:])
-		e.Leaves = make([]proof.Leaf, len(spends)/proof.SpendSize)
-		for i := range e.Leaves {
-			s := (*proof.Spend)(spends[i*proof.SpendSize:])
+		e.Leaves = make([]proof.Leaf, count)
+		for i, s := range spends.All() {
 			e.Leaves[i] = proof.Leaf{ID: s.StateID(), Payload: s.Payload()}
 		}
 	case len(data) > 2 && data[0] == entryVersion && data[1] == kindRecord:

@@ -15,7 +15,7 @@ import (
 func tamperSpends(spends []byte) []byte {
 	if fault.Active("slice.unsigned") {
 		spends = slices.Clone(spends)
-		spends[proof.SpendSize-64-1] ^= 1
+		spends[proof.SpendSignatureOffset-1] ^= 1
 	}
 	return spends
 }

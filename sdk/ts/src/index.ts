@@ -26,7 +26,7 @@ export { InvalidError, NeedsRefreshError, StaleError, UnknownEpochError } from "
 export { type Finding, type ProofFile, toProofFile, verifyProofFile } from "./verify/file.js";
 export type { HistoryStep } from "./verify/history.js";
 export { MAX_FILE_BYTES } from "./verify/json.js";
-export { OwnerKey } from "./verify/keys.js";
+export { OwnerKey, P256OwnerKey, p256Owner, type SignOptions, withP256Signature } from "./verify/keys.js";
 export { type Network, parseNetwork } from "./verify/network.js";
 export {
   encodeSpend,

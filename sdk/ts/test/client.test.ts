@@ -65,6 +65,30 @@ describe("a network with two shards and two gateways", () => {
     await assert.rejects(client.prove([]), sdk.InvalidError);
   });
 
+  test("a P-256 spend is certified before its last round, and provably dead after it", async () => {
+    const path = join(local.scratch, "p256.key");
+    const made = await local.command("keygen", "--scheme", "p256", "--out", path);
+    const key = await sdk.P256OwnerKey.fromPem(await readFile(path, "utf8"));
+    assert.equal(key.publicKey, made.public_key);
+    const { round } = (await client.latest()).header;
+    const sign = (name: string, lastRound?: number) =>
+      key.sign(local.network.id, sdk.hashOf(name), sdk.hashOf("shop"), { lastRound });
+    const late = await sign("late", round + 9);
+    const first = await client.spend(late);
+    assert(first.outcome === "refused" ? first.refusal === "too late" : first.outcome === "expired");
+    assert.equal((await client.spend(await sign("by call", round + 1000))).outcome, "certified");
+    assert.equal((await client.stream().spend(await sign("by stream"))).outcome, "certified");
+
+    await until("its last round has passed", async () => (await client.latest()).header.round >= round + 9);
+    const dead = await client.spend(late);
+    assert(dead.outcome === "expired" && dead.proven && dead.dead);
+    const file = join(local.scratch, "dead.json");
+    await writeFile(file, JSON.stringify(await client.refresh(sdk.toProofFile(dead))));
+    const verified = await local.command("verify", "--network", local.file, file);
+    assert.deepEqual([verified.outcome, verified.dead], ["expired", true]);
+    assert.equal((await client.spend(await sign("late"))).outcome, "certified");
+  });
+
   test("bad spends are refused", async () => {
     const result = await client.spend({ ...local.fresh(), payload: sdk.hashOf("forged") });
     assert(result.outcome === "refused");

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { generateKeyPairSync } from "node:crypto";
+import { generateKeyPairSync, sign } from "node:crypto";
 import { describe, test } from "node:test";
 import { inspect } from "node:util";
 import * as sdk from "../src/index.js";
@@ -31,8 +31,12 @@ function checkSpend(v: Vector): void {
   assert.equal(spend.lastRound, v.last_round);
   assert.equal(toHex(sdk.spendMessage(network.id, spend)), v.message);
   assert.equal(toHex(sdk.encodeSpend(spend)), v.spend);
-  if (!v.private_seed || v.last_round) return;
-  const signed = new sdk.OwnerKey(fromHex(v.private_seed)).sign(network.id, spend.source, spend.payload);
+  if (v.ordinary_signature)
+    assert.deepEqual(sdk.withP256Signature(network.id, spend, fromHex(v.ordinary_signature)), spend);
+  if (!v.private_seed) return;
+  const signed = new sdk.OwnerKey(fromHex(v.private_seed)).sign(network.id, spend.source, spend.payload, {
+    lastRound: v.last_round,
+  });
   assert.deepEqual(signed, spend);
 }
 
@@ -204,4 +208,30 @@ test("keys travel as PKCS #8, and do not leak into logs", () => {
   const other = generateKeyPairSync("x25519").privateKey.export({ type: "pkcs8", format: "pem" }).toString();
   for (const bad of [other, "not a key"]) assert.throws(() => sdk.OwnerKey.fromPem(bad), InvalidError);
   assert.throws(() => new sdk.OwnerKey(new Uint8Array(64)), InvalidError);
+});
+
+test("a P-256 key signs, and cannot be exported", async () => {
+  const pem = generateKeyPairSync("ec", { namedCurve: "P-256" }).privateKey.export({ type: "pkcs8", format: "pem" });
+  for (const key of [await sdk.P256OwnerKey.generate(), await sdk.P256OwnerKey.fromPem(pem.toString())]) {
+    await assert.rejects(crypto.subtle.exportKey("pkcs8", key.keyPair.privateKey));
+    const stored = await sdk.P256OwnerKey.fromKeyPair(structuredClone(key.keyPair));
+    // Half of ordinary signatures have the wrong R.
+    for (let i = 1; i <= 20; i++) {
+      const spend = await stored.sign(network.id, sdk.hashOf("source"), sdk.hashOf("payload"), { lastRound: i });
+      assert(spend.owner === key.publicKey && sdk.verifySpend(network.id, JSON.parse(JSON.stringify(spend))));
+    }
+    for (const lastRound of [0, -1, 1.5, 2 ** 53, Number.NaN]) {
+      await assert.rejects(key.sign(network.id, network.id, network.id, { lastRound }), InvalidError);
+    }
+  }
+  await assert.rejects(sdk.P256OwnerKey.fromPem(sdk.OwnerKey.generate().toPem()), InvalidError);
+});
+
+test("a keystore's signature in DER completes a spend", () => {
+  const { privateKey, publicKey } = generateKeyPairSync("ec", { namedCurve: "P-256" });
+  const owner = sdk.p256Owner(publicKey.export({ type: "spki", format: "der" }).subarray(-65));
+  const unsigned = { owner, source: sdk.hashOf("source"), payload: sdk.hashOf("payload") };
+  const der = sign("sha256", sdk.spendMessage(network.id, unsigned), privateKey);
+  assert(sdk.verifySpend(network.id, sdk.withP256Signature(network.id, unsigned, der)));
+  assert.throws(() => sdk.withP256Signature(network.id, { ...unsigned, lastRound: 9 }, der), InvalidError);
 });

@@ -3,31 +3,34 @@ package sigcheck
 import (
 	"sync"
 
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
 
 var memo struct {
 	sync.Mutex
 	network  proof.Hash
-	verdicts map[proof.Spend]bool
+	verdicts map[string]bool
 }
 
-func Spends(network proof.Hash, spends []byte, ids []proof.Hash, ok []bool) {
+func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []bool) {
 	memo.Lock()
 	defer memo.Unlock()
 	if memo.verdicts == nil || memo.network != network {
-		memo.network, memo.verdicts = network, map[proof.Spend]bool{}
+		memo.network, memo.verdicts = network, map[string]bool{}
 	}
-	n, known := len(spends)/proof.SpendSize, true
-	for i := 0; i < n && known; i++ {
-		ids[i] = spendAt(spends, i).StateID()
-		ok[i], known = memo.verdicts[*spendAt(spends, i)]
+	known := true
+	for i, spend := range batch.All() {
+		ids[i] = spend.StateID()
+		if ok[i], known = memo.verdicts[string(spend)]; !known {
+			break
+		}
 	}
 	if known {
 		return
 	}
-	spendsAfresh(network, spends, ids, ok)
-	for i := range n {
-		memo.verdicts[*spendAt(spends, i)] = ok[i]
+	spendsAfresh(network, batch, ids, ok)
+	for i, spend := range batch.All() {
+		memo.verdicts[string(spend)] = ok[i]
 	}
 }

@@ -309,9 +309,11 @@ test("bad input gets a reason, and text stays text", async () => {
 
 test("the SDK spends from a page of another origin, by a call and by a stream", async () => {
   const contents = `
-    import { Client, parseNetwork } from "@keelstone/sdk";
+    import { Client, P256OwnerKey, parseNetwork } from "@keelstone/sdk";
     const client = new Client(parseNetwork(${await readFile(local.file, "utf8")}));
     const sent = [client.spend(${JSON.stringify(local.fresh())}), client.stream().spend(${JSON.stringify(local.fresh())})];
+    const key = await P256OwnerKey.generate();
+    sent.push(client.spend(await key.sign(client.network.id, "${hashOf("source")}", "${hashOf("payload")}")));
     document.body.textContent = (await Promise.all(sent)).map((result) => result.outcome).join();`;
   const bundle = await build({ stdin: { contents, resolveDir: "." }, bundle: true, format: "esm", write: false });
   const site = createServer((_, response) => response.setHeader("Content-Type", "text/html").end("<body></body>"));
@@ -319,7 +321,7 @@ test("the SDK spends from a page of another origin, by a call and by a stream", 
   const wallet = await browser.newPage();
   await wallet.goto(`http://127.0.0.1:${(site.address() as AddressInfo).port}/`);
   await wallet.addScriptTag({ type: "module", content: bundle.outputFiles[0]?.text });
-  assert.equal(await wallet.locator("body", { hasText: "," }).textContent(), "certified,certified");
+  assert.equal(await wallet.locator("body", { hasText: "," }).textContent(), "certified,certified,certified");
   await wallet.close();
   site.close();
 });
