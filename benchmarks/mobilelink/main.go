@@ -111,7 +111,7 @@ func relayDatagrams() {
 func relayConnection(near net.Conn) {
 	defer near.Close()
 	handshake := *roundTrip
-	for lost() || lost() {
+	for lost() || lost() { //nolint:staticcheck // two draws: the SYN, and its answer
 		handshake += synTimeout
 	}
 	time.Sleep(handshake)

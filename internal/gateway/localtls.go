@@ -98,7 +98,7 @@ func startsHandshake(conn net.Conn) bool {
 	_ = conn.SetReadDeadline(time.Now().Add(readTimeout))
 	err = raw.Read(func(fd uintptr) (done bool) {
 		_, _, err := syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)
-		return err != syscall.EAGAIN //nolint:errorlint // a system call's error is never wrapped
+		return err != syscall.EAGAIN
 	})
 	if err != nil {
 		conn.Close() // as the HTTP server would have by now
