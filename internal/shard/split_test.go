@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -86,6 +87,30 @@ func TestACededRangeSurvivesRebuildingEachOldReplicaInTurn(t *testing.T) {
 		n.proves(node.Name, bound)
 	}
 	n.untilCededIsDropped()
+}
+
+func TestASplitWaitsUntilMostNewReplicasKeepUp(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 60)
+	reporting, stuck := false, map[string]bool{}
+	n.Hook = func(p *simloop.Packet) {
+		_, page := p.Message.(*wire.Leaves)
+		_, progress := p.Message.(*wire.SplitProgress)
+		p.Drop = page && stuck[p.To.Name] || progress && !reporting
+	}
+	children := n.startSplit()
+	for _, node := range children[:2] {
+		n.until(node.Name+" is loaded", func() bool { return n.replica(node.Name).ledger.Loaded() })
+		stuck[node.Name] = true
+	}
+	n.certify(2+rounds.MaxLag, 60)
+	reporting = true
+	n.Run(5 * time.Second)
+	if len(n.cut) != 1 {
+		t.Fatal("the shard was split with one of three new replicas keeping up")
+	}
+	delete(stuck, children[0].Name)
+	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
 }
 
 // No tree is loaded from a ceded range, so nothing else would notice.

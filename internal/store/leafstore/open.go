@@ -58,14 +58,8 @@ func (s *Store) load() error {
 	s.space.blockPages, s.journal = m.blockPages, m.journal
 	s.space.used = make([]bool, size/s.space.blockBytes())
 	s.lastRun.Store(m.lastRun)
-	for i, parts := range m.parts {
-		if err := s.loadRuns(parts); errors.Is(err, disk.ErrCorrupt) {
-			s.damaged = append(s.damaged, blame(uint8(i), err))
-		} else if err != nil {
-			return err
-		} else {
-			s.subtrees[i].parts = parts
-		}
+	if err := s.loadSubtrees(m); err != nil {
+		return err
 	}
 	if err := s.replayJournal(); err != nil {
 		return err
@@ -87,6 +81,26 @@ func (s *Store) readManifest() (*manifest, error) {
 		return &manifest{blockPages: s.options.BlockPages}, nil
 	}
 	return parseManifest(encoded)
+}
+
+// loadSubtrees takes the subtrees whose runs are sound, and notes the others as damaged.
+func (s *Store) loadSubtrees(m *manifest) error {
+	errs := make([]error, len(m.parts))
+	_ = inParallel(s.options.Fillers, len(m.parts), func(i int) error {
+		errs[i] = s.loadRuns(m.parts[i])
+		return nil
+	})
+	for i, err := range errs {
+		switch {
+		case err == nil:
+			s.subtrees[i].parts = m.parts[i]
+		case errors.Is(err, disk.ErrCorrupt):
+			s.damaged = append(s.damaged, blame(uint8(i), err))
+		default:
+			return err
+		}
+	}
+	return nil
 }
 
 // loadRuns claims and indexes all of a subtree's runs, or none.

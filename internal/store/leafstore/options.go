@@ -20,10 +20,10 @@ type Options struct {
 	BlockPages int
 	// LagRounds is how long a leaf may stay only in memory. Round trails Head by
 	// at most a quarter more than this. As rounds grow, and so are slower to replay
-	// after a restart, it shortens to as little as a quarter. Default 32.
+	// after a restart, it shortens to as little as a sixteenth. Default 32.
 	LagRounds int
 	// Workers bounds the partitions that Maintain rewrites at once; FillFrom
-	// uses Fillers. With one of each, the bytes stored depend only on the calls
+	// and Open use Fillers. With one of each, the bytes stored depend only on the calls
 	// made. Defaults 2 and 8.
 	Workers, Fillers int
 }

@@ -110,7 +110,7 @@ func TestWritesAreFlatFromTheFirstMinute(t *testing.T) {
 func TestLeavesComeDueForTheJournalAsFastAsOthersArrive(t *testing.T) {
 	const longest = 32
 	var tr traffic
-	for _, c := range []struct{ size, lag int }{{10, 32}, {12_500, 21}, {30_000, 9}, {42_000, 8}, {150_000, 8}} {
+	for _, c := range []struct{ size, lag int }{{10, 32}, {12_500, 21}, {30_000, 9}, {42_000, 7}, {150_000, 2}} {
 		for range longest {
 			waiting := tr.latest(tr.lag(longest))
 			tr.add(1, c.size, longest)

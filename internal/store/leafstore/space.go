@@ -65,9 +65,13 @@ func (sp *space) grow() error {
 // claim marks blocks that the manifest names as used. It claims none if one is
 // taken or beyond the end of the file.
 func (sp *space) claim(blocks []uint32) error {
+	sp.mu.Lock()
+	defer sp.mu.Unlock()
 	for i, b := range blocks {
 		if int(b) >= len(sp.used) || sp.used[b] {
-			sp.free(blocks[:i])
+			for _, claimed := range blocks[:i] {
+				sp.used[claimed] = false
+			}
 			return fmt.Errorf("block %d is missing from %s: %w", b, dataName, disk.ErrCorrupt)
 		}
 		sp.used[b] = true

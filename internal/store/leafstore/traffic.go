@@ -51,7 +51,7 @@ func (t *traffic) pay(rounds int) float64 {
 // lag returns the age in rounds at which a leaf is journaled. It follows the
 // leaves that have come since, so a change of load brings no backlog due at once.
 func (t *traffic) lag(longest int) int {
-	lag := longest / 4
+	lag := longest / 16
 	for lag < longest && t.latest(lag) < maxLagLeaves {
 		lag++
 	}

@@ -10,6 +10,7 @@ func (t *Tree) Patch(subtree uint8, places []byte) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	defer b.account()
+	b.reserve(2 * len(places)) // or a sweep's records would be moved many times as they grew
 	p := patcher{contents: &b.contents, unread: places}
 	b.root, b.hash = p.place(b.root, proof.TopDepth), proof.Hash{}
 	if p.failed || len(p.unread) > 0 {
