@@ -11,7 +11,9 @@ func TestAP256OwnerSpendsWithALastRoundAndTheLogIsReadAgain(t *testing.T) {
 	n := start(t)
 	key, file := n.Path("phone.key"), n.Path("proof.json")
 	n.ask(exitDone, "keygen", "--scheme", "p256", "--out", key)
-	until := func(round any) []string { return []string{"--key", key, "--out", file, "--last-round", fmt.Sprint(round)} }
+	until := func(round any) []string {
+		return []string{"--key", key, "--out", file, "--last-round", fmt.Sprint(round)}
+	}
 
 	n.spend(exitRefused, "voucher", "bob", until(0)...).is("outcome", "refused")
 	n.spend(exitExpired, "voucher", "bob", until(1)...).is("outcome", "expired", "dead", true)
