@@ -17,7 +17,9 @@ const outOfTouch = 250 * time.Millisecond
 // pulse measures the replica's health, and moves the lead if flow.Lead says so.
 func (r *Replica) pulse() {
 	now, leader := r.env.Elapsed(), r.log.Leader()
-	r.lead.NotePulse(leader, r.rounds.HeardOf(), r.log.SyncTime()+max(r.gauges.Distance(), r.gauges.Unanswered(now)), now)
+	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
+	toReach := max(r.gauges.Distance(), r.gauges.Unanswered(now))
+	r.lead.NotePulse(leader, r.rounds.HeardOf(), toSync+toReach, now)
 	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.Echo{Sent: now})
 	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
 	switch {
@@ -34,7 +36,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		verdict := r.term.admitter.Review()
 		work = flow.Work{
 			Behind: verdict.Late() || r.ledger.Lagging(), Missed: r.term.proposer.Missed(),
-			RoundsUsed: r.ledger.RoundsUsed(), OthersLate: r.term.othersLate,
+			RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed()), OthersLate: r.term.othersLate,
 		}
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
@@ -52,7 +54,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	ready := r.couldLead(now)
 	r.env.Send(leader, r.lead.Health(ready, now))
-	if ready && r.lead.TakeOver(r.ledger.RoundsUsed(), now) {
+	if ready && r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), now) {
 		r.noteMove(flow.TakenOver)
 		r.log.Challenge()
 	}

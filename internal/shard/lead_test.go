@@ -221,3 +221,13 @@ func TestADistantLeaderDelaysOnlyItsOwnSpends(t *testing.T) {
 		})
 	}
 }
+
+// Its log has nothing to sync, and it would give the next spend a deadline from an old round.
+func TestAnIdleLeaderThatIsSlowToStoreRoundsYields(t *testing.T) {
+	n := newNetwork(t, 2)
+	sick := n.leader(1)
+	n.slowJobs[sick].each = 700 * time.Millisecond
+	if !n.RunUntil(2*time.Second, func() bool { return n.leader(1) != sick }) {
+		t.Fatal("it still leads")
+	}
+}

@@ -50,12 +50,13 @@ type Keeper struct {
 	poll     poll
 	tickedAt time.Duration
 
-	unverified []candidate
-	unsaved    []candidate // verified, but after a gap or a full disk; nobody else may have them
-	storing    bool
-	damaged    uint64 // a stored round to fetch again; 0 if none
-	turn       int    // which peer to ask next
-	serving    int    // reads for others that are running
+	unverified   []candidate
+	unsaved      []candidate // verified, but after a gap or a full disk; nobody else may have them
+	storing      bool
+	storingSince time.Duration
+	damaged      uint64 // a stored round to fetch again; 0 if none
+	turn         int    // which peer to ask next
+	serving      int    // reads for others that are running
 }
 
 // Open reads the stored rounds, and asks the committee how many there are.
@@ -89,6 +90,14 @@ func (k *Keeper) HeardOf() uint64 { return k.heardOf }
 
 // Age returns the time since a round was last stored.
 func (k *Keeper) Age() time.Duration { return k.env.Elapsed() - k.learnedAt }
+
+// StoringFor returns how long the rounds that are being stored have taken so far.
+func (k *Keeper) StoringFor() time.Duration {
+	if !k.storing {
+		return 0
+	}
+	return k.env.Elapsed() - k.storingSince
+}
 
 // Get reads a stored round. Call it from a job.
 func (k *Keeper) Get(number uint64) (chain.Round, error) { return k.history.Get(number) }

@@ -60,7 +60,7 @@ func (k *Keeper) store() {
 		return
 	}
 	candidates, unsaved, damaged, before := k.unverified, k.unsaved, k.damaged, k.Number()
-	k.unverified, k.storing = nil, true
+	k.unverified, k.storing, k.storingSince = nil, true, k.env.Elapsed()
 	var err error
 	k.env.Go(func() {
 		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return k.verify(c) != nil })

@@ -48,6 +48,8 @@ type Config struct {
 	Prover Prover
 	Outlet *answer.Outlet
 	Flow   *flow.Controller
+	// Sealed returns the newest sealed round, and the log index of its cut.
+	Sealed func() (round, cut uint64)
 	// Paused reports whether rounds are paused.
 	Paused func() bool
 	// Strained reports whether the process is close to its memory cap just now.

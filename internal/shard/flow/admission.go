@@ -30,7 +30,7 @@ type Load struct {
 	Screening, Log, Proofs time.Duration
 	// Queued is the weight that is logged, and that no step has taken.
 	Queued int
-	// RoundsUsed is how many of its ten the oldest spend has had.
+	// RoundsUsed is how many of its ten have been sealed without the oldest spend.
 	RoundsUsed int
 	// Memory is the share in use of what spends in flight may take.
 	Memory float64

@@ -59,16 +59,18 @@ func (l *Ledger) Decided(e *Entry) bool {
 	return e.At.Index <= l.Span().Index || e.Deadline <= l.Round()
 }
 
-// RoundsUsed returns how many of its rounds the oldest undecided spend has had.
-// With none, it is how many a spend would lose by being logged now.
-func (l *Ledger) RoundsUsed() int {
+// RoundsUsed returns how many of its rounds have been sealed without the oldest
+// spend that waits for one, given the newest sealed round and its cut. With no
+// such spend, it is how many one would lose by being logged now.
+func (l *Ledger) RoundsUsed(sealed, cut uint64) int {
 	logged := l.Round()
+	waits := func(e *Entry) bool { return e.At.Index > cut && !l.Decided(e) }
 	for _, entries := range [][]*Entry{l.proposed, l.tail.entries} {
-		if i := slices.IndexFunc(entries, func(e *Entry) bool { return !l.Decided(e) }); i >= 0 {
+		if i := slices.IndexFunc(entries, waits); i >= 0 {
 			logged = min(logged, entries[i].Deadline-flow.DeadlineRounds)
 		}
 	}
-	return int(max(l.cfg.Rounds.HeardOf(), logged) - logged)
+	return int(max(sealed, l.cfg.Rounds.HeardOf(), logged) - logged)
 }
 
 // Weigh returns the weight of those entries that are not decided.

@@ -40,6 +40,14 @@ func (c *Calendar) Current(now time.Duration) bool {
 // Sequencer names the replica that sent the agenda, or nobody.
 func (c *Calendar) Sequencer() string { return c.sequencer }
 
+// Sealed returns the newest round that is known to be sealed, and the log index of its cut.
+func (c *Calendar) Sealed() (round, cut uint64) {
+	if c.agenda == nil {
+		return 0, 0
+	}
+	return c.agenda.Round() - 1, c.agenda.Cuts[len(c.agenda.Cuts)-1].Index
+}
+
 // slot returns the timetable of the agenda's round, or of a later one.
 func (c *Calendar) slot(round uint64, roundLength, now time.Duration) flow.Slot {
 	a := c.agenda

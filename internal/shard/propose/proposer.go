@@ -128,8 +128,8 @@ func (p *Proposer) Speculate() {
 		p.enterBallot(a.Ballot, len(sealed))
 	}
 	standing := p.standOn(sealed)
-	if newest := max(a.Cuts[len(a.Cuts)-1].Index, l.Span().Index); newest != p.sealedCut {
-		p.sealedCut, p.missed = newest, 0
+	if _, cut := p.cfg.Calendar.Sealed(); max(cut, l.Span().Index) != p.sealedCut {
+		p.sealedCut, p.missed = max(cut, l.Span().Index), 0
 	}
 	if standing {
 		p.work(l.Round() + uint64(len(sealed)) + 1)
