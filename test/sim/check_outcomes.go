@@ -96,6 +96,9 @@ func (c *call) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ tim
 		c.checkProof(reply)
 		e.done = true
 	}
+	if e.spend != nil && !e.spend.forged {
+		r.noteOutcome(e.done)
+	}
 	c.ended, e.due = true, r.Elapsed()+afterRefusal
 }
 

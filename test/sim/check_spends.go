@@ -268,7 +268,7 @@ func (c *spends) ended(a acceptance) bool {
 			chances++
 		}
 	}
-	if r.saw("expired"); chances >= roundsToSpare {
+	if r.saw("expired"); chances >= roundsToSpare || r.plan.mode == sickly {
 		r.failf("needless-expiry", "entry %d of shard %d expired at round %d, though the shard was working for %d of its rounds", a.index, a.shard, a.deadline, chances)
 	}
 	return true

@@ -36,7 +36,7 @@ const (
 func (r *run) castLiars() {
 	choices := []lie{signsAnything, signsAnything, fickle, twin}
 	switch r.plan.mode {
-	case calm, rolling:
+	case calm, sickly, rolling:
 		return
 	case pair:
 		choices = append(choices, honest, honest, honest, honest)

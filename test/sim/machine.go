@@ -42,6 +42,7 @@ type machine struct {
 	slowJobs int
 	full     int
 	badSyncs int
+	syncs    int // ever
 	fuse     *fuse
 
 	backups []*disk.Mem
@@ -156,6 +157,10 @@ func (l *life) Send(to string, message any) {
 
 // Go implements loop.Loop.
 func (l *life) Go(work, done func()) {
+	if s := l.m.run.ails(l.m.Node); s.job+s.sync > 0 {
+		l.goSick(s, work, done)
+		return
+	}
 	if r := l.m.run; l.m.slowJobs > 0 && r.Chance(0.3) {
 		l.After(r.between(0, 600*time.Millisecond), func() { l.Loop.Go(work, done) })
 		return
@@ -170,6 +175,9 @@ func (m *machine) onDisk(op disk.Op, _ string) error {
 	}
 	if !m.Up() { // it died in the middle of this callback
 		return disk.ErrInjected
+	}
+	if op == disk.OpSync {
+		m.syncs++
 	}
 	if m.badSyncs > 0 && (op == disk.OpSync || op == disk.OpSyncDir) && m.run.Chance(0.5) {
 		m.run.injected("failed-sync", m)

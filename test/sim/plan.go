@@ -19,6 +19,8 @@ type mode string
 const (
 	// calm has no faults at all, so nothing excuses a delay.
 	calm mode = "calm"
+	// sickly has no liars, and no faults but slow machines, one at a time.
+	sickly mode = "sick-machines"
 	// pair lets two fixed certifiers lie, lose state or be replaced.
 	pair mode = "faulty-pair"
 	// rolling has no liars, and any certifier may lose state, two at a time.
@@ -101,6 +103,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Replays {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
+	if seed/themeSeeds*themeSeeds == Sick {
+		p.mode, p.replicas, p.maxRate = sickly, max(p.replicas, 3), 0
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)
@@ -118,7 +123,7 @@ func newPlan(seed uint64) plan {
 	case n < 6:
 		p.crowdAt = time.Duration(4+rng.IntN(8)) * time.Second
 	}
-	if p.mode != rolling && p.mode != calm && (rng.IntN(3) == 0 || seed/themeSeeds*themeSeeds == Replays) {
+	if p.mode != rolling && p.mode != calm && p.mode != sickly && (rng.IntN(3) == 0 || seed/themeSeeds*themeSeeds == Replays) {
 		p.replayers.Add(seats[0])
 		p.replayers.Add(seats[rng.IntN(2)])
 	}

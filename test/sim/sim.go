@@ -93,6 +93,7 @@ func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	if r.plan.mode != twoFaced {
 		r.heal()
 	}
+	r.checkServed()
 	return r.result
 }
 

@@ -52,6 +52,10 @@ type storm struct {
 	filters    []*func(*simloop.Packet)
 	widespread int // faults that may keep any shard out of a round
 	committees map[proof.Hash]proof.Committee
+
+	sickness *sickness // nil between them
+	sickened bool      // there has been one
+	stats    sickStats
 }
 
 func (s *storm) filter(p *simloop.Packet) {

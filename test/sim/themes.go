@@ -11,6 +11,7 @@ const (
 	Replays
 	Growth
 	LastRounds // with P-256 owners too
+	Sick
 
 	themeSeeds = 1_000_000_000
 )
@@ -22,6 +23,7 @@ var themes = map[uint64][]func(*run){
 		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
 	},
 	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	Sick:        {(*run).sicken},
 	Calm:        nil, // no faults, whatever mode the seed draws
 	LostSlices:  {(*run).loseLeadersSlices},
 	ThinQuorums: {(*run).isolateCertifier, (*run).duplicateMessages},
