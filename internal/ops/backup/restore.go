@@ -69,11 +69,12 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	if err := dropTokens(p.staging); err != nil {
 		return result, err
 	}
+	readOnly := config.WritableDir(dir) != dir // so nothing in it can outlive the data
 	result.SetAside, err = p.install()
-	if err != nil {
-		return result, err
+	if err == nil && !readOnly {
+		err = vouch.MarkHasRun(disk.OS(dir))
 	}
-	if err := vouch.MarkHasRun(disk.OS(dir)); err != nil {
+	if err != nil {
 		return result, err
 	}
 	f, err := config.Load(dir)
