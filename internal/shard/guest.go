@@ -46,7 +46,13 @@ func (g *GuestLog) Latest() chain.Round { return g.ledger.Applied() }
 func (g *GuestLog) Handovers() []proof.Handover { return g.rounds.Handovers() }
 
 // Round reads a certified round.
-func (g *GuestLog) Round(number uint64) (chain.Round, error) { return g.rounds.Get(number) }
+func (g *GuestLog) Round(number uint64) (chain.Round, error) {
+	round, err := g.rounds.Get(number)
+	if err != nil {
+		return round, err
+	}
+	return round, round.Check() // the guest has no use for a thin one
+}
 
 // Learn hands the replica a round that the guest has had certified.
 func (g *GuestLog) Learn(round chain.Round) { g.rounds.Learn(round) }

@@ -99,7 +99,7 @@ func (k *Keeper) StoringFor() time.Duration {
 	return k.env.Elapsed() - k.storingSince
 }
 
-// Get reads a stored round. Call it from a job.
+// Get reads a stored round, which is thin if it is old. Call it from a job.
 func (k *Keeper) Get(number uint64) (chain.Round, error) { return k.history.Get(number) }
 
 // Handovers returns the last round of each finished epoch.
@@ -137,6 +137,11 @@ func (k *Keeper) Tick() {
 		k.turn++
 		k.fetchNext()
 	}
+	// Nothing can be built on a thin round. If no later one is coming, its roots
+	// were lost to damage, and peers or certifiers have them.
+	if k.latest.Thin() && k.damaged == 0 && k.heardOf == k.Number() {
+		k.damaged = k.Number()
+	}
 	if k.damaged != 0 {
 		k.turn++
 		k.fetch(k.damaged, 1)
@@ -156,7 +161,9 @@ func (k *Keeper) fetch(from uint64, count int) {
 func (k *Keeper) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Certified:
-		k.take(candidate{Round: m.Round, seat: noSeat})
+		if !m.Round.Thin() {
+			k.take(candidate{Round: m.Round, seat: noSeat})
+		}
 	case *wire.Rounds:
 		for _, round := range m.Rounds {
 			k.take(candidate{Round: round, seat: noSeat})

@@ -29,9 +29,23 @@ type candidate struct {
 
 func byRound(a, b candidate) int { return cmp.Compare(a.Header.Round, b.Header.Round) }
 
+// byRoundThenFullest puts a copy that has its subtree roots before a thin one.
+func byRoundThenFullest(a, b candidate) int {
+	thin := func(c candidate) int {
+		if c.Thin() {
+			return 1
+		}
+		return 0
+	}
+	return cmp.Or(byRound(a, b), thin(a)-thin(b))
+}
+
 // takeLatest takes a node's newest round. Once a few are waiting it takes only
 // one from each certifier, so that a liar cannot fill the queue.
 func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
+	if m.Round.Thin() { // only a replica that is catching up has no better
+		return
+	}
 	c := candidate{Round: m.Round, handovers: m.Handovers, seat: noSeat, nonce: m.ID}
 	answersPoll := from.Role == roster.Certifier && m.ID == k.poll.nonce && !k.poll.answered.Has(from.Index)
 	if answersPoll {
@@ -65,7 +79,7 @@ func (k *Keeper) store() {
 	k.env.Go(func() {
 		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return k.verify(c) != nil })
 		candidates = append(candidates, unsaved...)
-		slices.SortStableFunc(candidates, byRound)
+		slices.SortStableFunc(candidates, byRoundThenFullest)
 		err = k.write(candidates, damaged)
 	}, func() {
 		k.storing, k.latest = false, k.history.Latest()
@@ -98,7 +112,7 @@ func (k *Keeper) verify(c candidate) error {
 	if err := k.verifier.Learn(c.handovers...); err != nil {
 		return err
 	}
-	return c.Verify(k.verifier)
+	return c.VerifyThin(k.verifier)
 }
 
 // keep holds on to the oldest of the verified, sorted rounds that were not stored.

@@ -46,6 +46,9 @@ func (t *taker) runningReplica() error {
 	if err == nil {
 		err = t.copyFile(path.Join(config.DataDir, rounds.Dir, history.RoundsFile), size)
 	}
+	if err == nil {
+		err = t.copyFile(path.Join(config.DataDir, rounds.Dir, history.RootsFile), -1)
+	}
 	for s := int(head.First); s <= int(head.Last) && err == nil; s++ {
 		t.Progress("copying leaves", float64(s-int(head.First))/float64(1+int(head.Last-head.First)))
 		t.w.put(kindSubtree, []byte{uint8(s), head.Last})
@@ -69,6 +72,9 @@ func (t *taker) verifyRounds() (*proof.Roots, int64, error) {
 	}
 	if damage == nil && latest.Header.Round != t.Round {
 		damage = fmt.Errorf("it ends at round %d, and the node is at %d", latest.Header.Round, t.Round)
+	}
+	if damage == nil && latest.Thin() {
+		damage = fmt.Errorf("it lacks the subtree roots of round %d", t.Round)
 	}
 	if damage != nil {
 		return nil, 0, fmt.Errorf("this replica's history is damaged, so back up another: %w", damage)

@@ -51,6 +51,10 @@ func (l *Ledger) applyNext() bool {
 		l.readNext(number)
 		return false
 	}
+	if l.next.Thin() && number == l.cfg.Rounds.Number() { // see thin.go
+		l.next = chain.Round{}
+		return false
+	}
 	span := l.SpanIn(l.next)
 	if len(l.overlays) > 0 && l.overlays[0].Cut == span.Position {
 		return l.commit(l.next, span)
@@ -98,6 +102,9 @@ func (l *Ledger) inherit(next chain.Round) {
 // commit makes the oldest overlay the certified tree, and reports whether it did.
 func (l *Ledger) commit(round chain.Round, span Span) bool {
 	o, old, number := l.overlays[0], l.Span(), round.Header.Round
+	if round.Thin() {
+		round.Roots = unchecked(old, o.Root)
+	}
 	for subtree := range old.Subtrees {
 		if o.Root(subtree) != round.Roots[subtree] {
 			// Our memory or our log is wrong, so the round is copied from a peer, past that part of the log.

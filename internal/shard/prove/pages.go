@@ -74,7 +74,7 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 		head, held := p.ledger.Store().Head(subtree)
 		if !owned && head < to {
 			ends, err := p.readRounds(head, to)
-			if err != nil || !held || ends[0].Roots[subtree] != ends[1].Roots[subtree] {
+			if err != nil || !held || knownToDiffer(ends, subtree) {
 				return err
 			}
 			to = head
@@ -86,6 +86,12 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 		}
 		return err
 	})
+}
+
+// knownToDiffer reports whether a subtree changed between two rounds. If either is
+// thin it cannot tell, and leaves that to the peer, who checks what it copies.
+func knownToDiffer(ends [2]chain.Round, subtree uint8) bool {
+	return !ends[0].Thin() && !ends[1].Thin() && ends[0].Roots[subtree] != ends[1].Roots[subtree]
 }
 
 // ServeAudit gives a gateway one page of the witness between two rounds.

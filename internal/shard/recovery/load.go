@@ -156,6 +156,10 @@ func lacking(l *ledger.Ledger, span ledger.Span, round uint64) (wants []*fetch.W
 
 func (r *Loader) load(round chain.Round, origin ledger.Origin) {
 	l, start := r.target.Ledger, r.env.Elapsed()
+	if round.Thin() {
+		r.loadThin(round, origin)
+		return
+	}
 	l.Load(round, origin, func(snapshot *tree.Snapshot) {
 		if !r.canResume(round) {
 			r.Reload("the log moved on while the tree was loading")
@@ -167,5 +171,17 @@ func (r *Loader) load(round chain.Round, origin ledger.Origin) {
 		}
 		l.Begin(snapshot, round)
 		r.cfg.Host.Loaded()
+	})
+}
+
+// loadThin loads a round that has no roots to compare, once a later one is there to check it.
+func (r *Loader) loadThin(round chain.Round, origin ledger.Origin) {
+	l := r.target.Ledger
+	if round.Header.Round == r.cfg.Rounds.Number() {
+		l.After(flow.Tick, r.plan)
+		return
+	}
+	l.TrustStore(round, func(trusted chain.Round, err error) {
+		r.then(func() { r.load(trusted, origin) })(err)
 	})
 }

@@ -97,7 +97,7 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 	fill := w.Take
 	w.Take = func(leaves []proof.Leaf, last bool) error {
 		err := fill(leaves, last)
-		if err != nil || !last {
+		if err != nil || !last || c.roots == nil { // if the split's round is thin, the new shard's own check must do
 			return err
 		}
 		root, err := tree.SubtreeRoot(s.env.Shape, func(visit func([]proof.Leaf) error) error {

@@ -126,7 +126,7 @@ func (s *Splitter) fetchStretch(first uint64, end chain.Round, done func()) {
 	found := make([][]proof.Leaf, proof.Subtrees)
 	var wants []*fetch.Want
 	for subtree := range s.ledger.Span().Subtrees {
-		if end.Roots[subtree] == s.ledger.Applied().Roots[subtree] {
+		if !end.Thin() && end.Roots[subtree] == s.ledger.Applied().Roots[subtree] {
 			continue
 		}
 		take := func(leaves []proof.Leaf, _ bool) error {

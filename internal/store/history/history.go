@@ -6,6 +6,10 @@
 // damaged. Memory holds the latest round, the handovers, and the offsets that
 // do not fill a page yet, so it does not grow with age.
 //
+// Subtree roots would be nine tenths of each record, and only a replica that is
+// catching up needs them. So the file "roots" keeps just the newest, and an older
+// round is read back thin: see chain.Block.Thin.
+//
 // The invariants:
 //
 //   - The stored rounds are consecutive, and each follows its parent.
@@ -50,6 +54,7 @@ type Store struct {
 	genesis chain.Round
 	rounds  disk.File
 	index   disk.File
+	roots   disk.File // see ring
 	view    atomic.Pointer[view]
 
 	writing sync.Mutex
@@ -58,8 +63,7 @@ type Store struct {
 
 // view is what the store holds at one moment. It is immutable once published.
 type view struct {
-	latest    chain.Round
-	links     links   // of latest
+	latest    record
 	pages     uint64  // in the index
 	tail      []int64 // offsets of the rounds after those pages
 	end       int64   // of the last record
@@ -67,23 +71,22 @@ type view struct {
 }
 
 // Latest returns the newest stored round, which at first is the genesis.
-func (s *Store) Latest() chain.Round { return s.view.Load().latest }
+func (s *Store) Latest() chain.Round { return s.view.Load().latest.Round }
 
 // Handovers returns the last round of each finished epoch, oldest first.
 func (s *Store) Handovers() []proof.Handover { return slices.Clip(s.view.Load().handovers) }
 
-// Get returns a stored round. It fails with ErrNotYet or a *DamageError.
-func (s *Store) Get(round uint64) (chain.Round, error) { return s.get(s.view.Load(), round) }
-
-func (s *Store) get(v *view, round uint64) (chain.Round, error) {
-	rec, err := s.read(v, round)
-	if err != nil || rec.Roots != nil {
-		return rec.Round, err
+// Get returns a stored round, which is thin if its roots are not kept. It fails
+// with ErrNotYet or a *DamageError.
+func (s *Store) Get(round uint64) (chain.Round, error) {
+	rec, err := s.read(s.view.Load(), round)
+	if err == nil && rec.Thin() {
+		rec.Roots, err = s.ring().read(rec)
 	}
-	holder, err := s.read(v, rec.roots)
-	rec.Roots = holder.Roots
 	return rec.Round, err
 }
+
+func (s *Store) ring() ring { return ring{s.roots, s.genesis.Roots} }
 
 // Checkpoint is Get for a caller that needs only the header and certificate.
 func (s *Store) Checkpoint(round uint64) (proof.Checkpoint, error) {
@@ -91,21 +94,32 @@ func (s *Store) Checkpoint(round uint64) (proof.Checkpoint, error) {
 	return rec.Checkpoint(), err
 }
 
-// read returns a round's record, which may lack its Roots.
+// read returns a round's record with its whole frontier. It may be thin.
 func (s *Store) read(v *view, round uint64) (record, error) {
 	switch latest := v.latest.Header.Round; {
 	case round > latest:
 		return record{}, fmt.Errorf("round %d is %w: the latest is %d", round, ErrNotYet, latest)
-	case round == 0:
+	case round == latest:
+		return v.latest, nil
+	}
+	return s.readStored(v, round)
+}
+
+// readStored is read from the disk alone.
+func (s *Store) readStored(v *view, round uint64) (record, error) {
+	if round == 0 {
 		return record{Round: s.genesis}, nil
-	case round == latest && v.latest.Roots != nil:
-		return record{v.latest, v.links}, nil
+	}
+	start, err := s.readStored(v, anchor(round))
+	if err != nil {
+		return record{}, err
 	}
 	offset, err := s.offset(v, round)
 	if err != nil {
 		return record{}, asDamage(round, err)
 	}
-	rec, _, err := s.readAt(offset, round)
+	rec, _, err := readAt(s.rounds, offset, round)
+	copy(rec.Frontier, start.Frontier)
 	return rec, asDamage(round, err)
 }
 
@@ -116,9 +130,9 @@ func asDamage(round uint64, err error) error {
 	return err
 }
 
-// Append stores the rounds that follow Latest, and syncs them. Rounds that it
-// already holds are skipped. After a full disk it may be called again; after
-// a failed sync, only Open can tell what was stored.
+// Append stores the rounds that follow Latest, which may be thin, and syncs them.
+// Rounds that it already holds are skipped. After a full disk it may be called
+// again; after a failed sync, only Open can tell what was stored.
 func (s *Store) Append(rounds ...chain.Round) error {
 	s.writing.Lock()
 	defer s.writing.Unlock()
@@ -129,6 +143,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	v := *old
 	v.tail, v.handovers = slices.Clip(v.tail), slices.Clip(v.handovers)
 	var data []byte
+	var withNewRoots []record
 	for _, r := range rounds {
 		if r.Header.Round <= old.latest.Header.Round {
 			if err := s.checkHeld(old, r); err != nil {
@@ -136,15 +151,21 @@ func (s *Store) Append(rounds ...chain.Round) error {
 			}
 			continue
 		}
-		if err := errors.Join(r.Check(), r.CheckChild(v.latest.Block)); err != nil {
+		if err := errors.Join(r.CheckThin(), r.Follows(v.latest.Block)); err != nil {
 			return fmt.Errorf("history: %w", err)
 		}
-		rec := record{v.latest, v.links}.child(r)
+		rec := v.latest.child(r)
+		if !rec.Thin() && (rec.changes != v.latest.changes || v.latest.Thin()) {
+			withNewRoots = append(withNewRoots, rec)
+		}
 		data = rec.append(data)
 		v.advance(rec, old.end+int64(len(data)))
 	}
 	if len(data) == 0 {
 		return nil
+	}
+	if err := s.writeRoots(withNewRoots...); err != nil {
+		return err
 	}
 	if err := s.write(data, old.end); err != nil {
 		return err
@@ -156,7 +177,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 
 // advance adds the record that runs from v.end to end.
 func (v *view) advance(rec record, end int64) {
-	v.latest, v.links = rec.Round, rec.links
+	v.latest = rec
 	v.tail, v.end = append(v.tail, v.end), end
 	if handover, ok := rec.Handover(); ok {
 		v.handovers = append(v.handovers, handover)
@@ -171,15 +192,38 @@ func (s *Store) checkHeld(v *view, r chain.Round) error {
 	return nil
 }
 
+func (s *Store) writeRoots(records ...record) error {
+	if len(records) == 0 {
+		return nil
+	}
+	for _, rec := range records {
+		if err := s.ring().write(rec); err != nil {
+			return fmt.Errorf("history: %w", err)
+		}
+	}
+	return s.sync(s.roots)
+}
+
 func (s *Store) write(data []byte, offset int64) error {
 	if _, err := s.rounds.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("history: %w", err)
 	}
-	if err := s.rounds.Sync(); err != nil {
+	return s.sync(s.rounds)
+}
+
+func (s *Store) sync(f disk.File) error {
+	if err := f.Sync(); err != nil {
 		s.broken = fmt.Errorf("history: a sync failed, so restart this node: %w", err)
 	}
 	return s.broken
 }
 
 // Close releases the files. Everything appended is already durable.
-func (s *Store) Close() error { return errors.Join(s.rounds.Close(), s.index.Close()) }
+func (s *Store) Close() (err error) {
+	for _, f := range []disk.File{s.rounds, s.index, s.roots} {
+		if f != nil {
+			err = errors.Join(err, f.Close())
+		}
+	}
+	return err
+}

@@ -93,14 +93,6 @@ func TestRoundsSurviveReopening(t *testing.T) {
 	}
 }
 
-func TestIdleRoundsStoreNoRoots(t *testing.T) {
-	s := open(t, disk.NewMem())
-	must(t, s.Append(sample().Rounds[:4]...))
-	if size := s.view.Load().end; size > 3<<10 {
-		t.Errorf("three idle rounds take %d bytes", size)
-	}
-}
-
 func TestAppendRefusesGapsAndForks(t *testing.T) {
 	rounds := sample().Rounds
 	s := open(t, disk.NewMem())

@@ -56,5 +56,6 @@ func (s *Store) writePages(v *view) {
 		}
 		v.pages, v.tail = v.pages+1, v.tail[pageRounds:]
 		s.rounds.DropCache()
+		s.roots.DropCache()
 	}
 }

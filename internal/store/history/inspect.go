@@ -10,16 +10,19 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// RoundsFile is the one file that a copy of a history needs. It only grows, so
-// it can be read while a node appends to it.
-const RoundsFile = roundsFile
+// A copy of a history needs two files, which can be read while a node appends.
+// RoundsFile only grows, and RootsFile changes only in its oldest rounds.
+const (
+	RoundsFile = roundsFile
+	RootsFile  = "roots"
+)
 
 // maxSkip bounds the search for the next good record after a bad one.
 const maxSkip = 4 << 20
 
 // Inspect reads every stored round up to limit, and checks its checksum and its
 // link to the one before. It changes nothing, and carries on past damage. visit
-// gets each good round, which lacks its Roots if they were in a damaged one.
+// gets each good round, which may be thin.
 // The result is the size of RoundsFile up to the last of them.
 func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.Round) error, report disk.Report) (int64, error) {
 	file, err := files.Open(roundsFile)
@@ -29,6 +32,15 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 		return 0, err
 	}
 	defer file.Close()
+	kept := ring{genesis: genesis.Roots}
+	roots, err := files.Open(RootsFile)
+	if err == nil {
+		defer roots.Close()
+		kept.file = roots
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	start := record{Round: chain.Round{Block: genesis}} // the last anchor that was read
 	parent, end := record{Round: chain.Round{Block: genesis}}, int64(0)
 	for parent.Header.Round < limit {
 		rec, next, err := nextRecord(file, end, parent.Header.Round, report)
@@ -37,8 +49,25 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 		} else if err != nil {
 			return end, err
 		}
-		if rec.Roots == nil && rec.roots == parent.roots {
+		switch {
+		case !rec.Thin():
+		case rec.Header.Root == parent.Header.Root:
 			rec.Roots = parent.Roots
+		case rec.version != firstVersion:
+			rec.Roots, err = kept.read(rec)
+		}
+		if err != nil {
+			return end, err
+		}
+		switch anchor(rec.Header.Round) {
+		case 0:
+		case start.Header.Round:
+			copy(rec.Frontier, start.Frontier)
+		default: // its anchor is lost, and that has been reported
+			rec.Frontier = nil
+		}
+		if rec.Header.Round%anchorEvery == 0 {
+			start = rec
 		}
 		if err := rec.follows(parent); err != nil {
 			report(roundsFile, fmt.Errorf("round %d: %w", rec.Header.Round, err))
@@ -93,14 +122,14 @@ func lostRounds(first, last uint64, offset int64) error {
 // follows checks as much as damage before rec has left possible.
 func (rec record) follows(parent record) error {
 	switch {
-	case rec.Roots == nil:
+	case rec.Frontier == nil:
 		return nil
-	case parent.Roots == nil || parent.Header.Round+1 != rec.Header.Round:
-		return rec.Check()
-	case rec.links != parent.child(rec.Round).links:
+	case parent.Header.Round+1 != rec.Header.Round || parent.Frontier == nil && parent.Header.Round > 0:
+		return rec.CheckThin()
+	case rec.version != firstVersion && rec.links != parent.child(rec.Round).links:
 		return errLayout
 	}
-	return errors.Join(rec.Check(), rec.CheckChild(parent.Block))
+	return errors.Join(rec.CheckThin(), rec.Follows(parent.Block))
 }
 
 // InspectIndex checks the checksum of each whole page of the index.

@@ -14,33 +14,52 @@ import (
 
 // A record's payload is, big-endian:
 //
-//	version(1) roots(8) handover(8) checkpoint length(2) cut length(2)
+//	version(1) changes(8) handover(8) checkpoint length(2) cut length(2)
 //	checkpoint, padded to MaxCheckpointSize
 //	cut, frontier
 //	the next committee, if the header names one
-//	the subtree roots, if this round changed them
+//
+// The frontier leaves out the hashes that it shares with its anchor's.
 const (
-	recordVersion = 1
+	recordVersion = 2
 	recordHead    = 1 + 8 + 8 + 2 + 2 + proof.MaxCheckpointSize
 	maxRecord     = 32 << 10
+	anchorEvery   = 16
 )
 
-// links lead from a record to the earlier ones that complete it.
+// anchor returns the round whose frontier starts this one's: the last multiple of
+// anchorEvery. A multiple itself has the genesis, whose frontier is empty.
+func anchor(round uint64) uint64 {
+	if round%anchorEvery == 0 {
+		return 0
+	}
+	return round - round%anchorEvery
+}
+
+// shared is how many hashes of a round's frontier are its anchor's.
+func shared(round uint64) int { return bits.OnesCount64(anchor(round)) }
+
+// links lead from a record to what completes it.
 type links struct {
-	roots    uint64 // the round that holds its subtree roots: itself, if it changed them
+	changes  uint64 // how many rounds so far have changed the root: see ring
 	handover uint64 // the previous epoch's last round; 0 in the first epoch
 }
 
+// record is a stored round. As it is parsed it is thin, and the shared hashes of its frontier are zero.
 type record struct {
 	chain.Round
 	links
+	version uint8
 }
 
 // child returns the record of the round after rec.
 func (rec record) child(r chain.Round) record {
-	next := record{r, rec.links}
-	if r.Header.Root != rec.Header.Root {
-		next.roots = r.Header.Round
+	next := record{r, rec.links, recordVersion}
+	switch {
+	case r.Header.Root != rec.Header.Root:
+		next.changes++
+	case r.Thin():
+		next.Roots = rec.Roots
 	}
 	if rec.Next != nil {
 		next.handover = rec.Header.Round
@@ -51,17 +70,14 @@ func (rec record) child(r chain.Round) record {
 // append appends the framed record.
 func (rec record) append(dst []byte) []byte {
 	checkpoint, cut := rec.Checkpoint().Append(nil), rec.Cut.Append(nil)
-	b := binary.BigEndian.AppendUint64([]byte{recordVersion}, rec.roots)
+	b := binary.BigEndian.AppendUint64([]byte{recordVersion}, rec.changes)
 	b = binary.BigEndian.AppendUint64(b, rec.handover)
 	b = binary.BigEndian.AppendUint16(b, uint16(len(checkpoint)))
 	b = binary.BigEndian.AppendUint16(b, uint16(len(cut)))
 	b = append(append(b, checkpoint...), make([]byte, proof.MaxCheckpointSize-len(checkpoint))...)
-	b = appendHashes(append(b, cut...), rec.Frontier)
+	b = appendHashes(append(b, cut...), rec.Frontier[shared(rec.Header.Round):])
 	if rec.Next != nil {
 		b = rec.Next.Append(b)
-	}
-	if rec.roots == rec.Header.Round {
-		b = appendHashes(b, rec.Roots[:])
 	}
 	return disk.AppendRecord(dst, b)
 }
@@ -76,13 +92,13 @@ func appendHashes(dst []byte, hashes []proof.Hash) []byte {
 var errLayout = fmt.Errorf("record has the wrong layout: %w", disk.ErrCorrupt)
 
 func parseRecord(b []byte) (record, error) {
-	if len(b) > 0 && b[0] != recordVersion {
+	if len(b) > 0 && b[0] != recordVersion && b[0] != firstVersion {
 		return record{}, fmt.Errorf("history: a record has format version %d: run the release that wrote it", b[0])
 	}
 	if len(b) < recordHead {
 		return record{}, errLayout
 	}
-	rec := record{links: links{binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}}
+	rec := record{version: b[0], links: links{binary.BigEndian.Uint64(b[1:]), binary.BigEndian.Uint64(b[9:])}}
 	checkpointSize, cutSize := int(binary.BigEndian.Uint16(b[17:])), int(binary.BigEndian.Uint16(b[19:]))
 	if checkpointSize > proof.MaxCheckpointSize || recordHead+cutSize > len(b) {
 		return record{}, errLayout
@@ -92,19 +108,24 @@ func parseRecord(b []byte) (record, error) {
 	if checkpointErr != nil || cutErr != nil {
 		return record{}, errLayout
 	}
-	if rec.roots > checkpoint.Round || rec.handover >= checkpoint.Round {
+	if rec.changes > checkpoint.Round || rec.handover >= checkpoint.Round {
 		return record{}, errLayout
 	}
 	rec.Header, rec.Certificate, rec.Cut = checkpoint.Header, checkpoint.Certificate, cut
 	return rec, rec.parseHashes(b[recordHead+cutSize:])
 }
 
-// parseHashes reads the frontier, the next committee and the subtree roots.
+// parseHashes reads the frontier, the next committee and any subtree roots.
 func (rec *record) parseHashes(b []byte) error {
-	rec.Frontier = make([]proof.Hash, bits.OnesCount64(rec.Header.Round))
+	round := rec.Header.Round
+	rec.Frontier = make([]proof.Hash, bits.OnesCount64(round))
+	stored := rec.Frontier[shared(round):]
+	if rec.version == firstVersion {
+		stored = rec.Frontier
+	}
 	var fields []*proof.Hash
-	for i := range rec.Frontier {
-		fields = append(fields, &rec.Frontier[i])
+	for i := range stored {
+		fields = append(fields, &stored[i])
 	}
 	if !rec.Header.NextCommittee.IsZero() {
 		rec.Next = new(proof.Committee)
@@ -112,7 +133,7 @@ func (rec *record) parseHashes(b []byte) error {
 			fields = append(fields, (*proof.Hash)(&rec.Next[i]))
 		}
 	}
-	if rec.roots == rec.Header.Round {
+	if rec.version == firstVersion && rec.changes == round {
 		rec.Roots = new(proof.Roots)
 		for i := range rec.Roots {
 			fields = append(fields, &rec.Roots[i])
@@ -128,8 +149,8 @@ func (rec *record) parseHashes(b []byte) error {
 }
 
 // readAt returns the record of round, which starts at offset, and its end.
-func (s *Store) readAt(offset int64, round uint64) (record, int64, error) {
-	payload, err := disk.ReadRecordAt(s.rounds, offset, maxRecord)
+func readAt(file disk.File, offset int64, round uint64) (record, int64, error) {
+	payload, err := disk.ReadRecordAt(file, offset, maxRecord)
 	if err != nil {
 		return record{}, 0, err
 	}

@@ -18,23 +18,32 @@ const (
 )
 
 // Open opens or makes the history in the root of files. It reads the index and
-// the last few hundred rounds, and cuts a torn or damaged tail.
+// the last few hundred rounds, and cuts a torn or damaged tail. A history of the
+// first version is rewritten first, which reads all of it.
 func Open(files disk.FS, genesis chain.Block) (*Store, error) {
-	s := &Store{genesis: chain.Round{Block: genesis}}
-	var err error
-	s.rounds, err = openOrCreate(files, roundsFile)
-	if err != nil {
+	if err := migrate(files, genesis); err != nil {
 		return nil, fmt.Errorf("history: %w", err)
 	}
-	s.index, err = openOrCreate(files, indexFile)
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("history: %w", err), s.rounds.Close())
-	}
-	err = files.SyncDir(".")
+	return openNamed(files, roundsFile, genesis)
+}
+
+func openNamed(files disk.FS, rounds string, genesis chain.Block) (*Store, error) {
+	s := &Store{genesis: chain.Round{Block: genesis}}
+	var err error
+	s.rounds, err = openOrCreate(files, rounds)
 	if err == nil {
-		err = s.load(math.MaxUint64)
+		s.index, err = openOrCreate(files, indexFile)
+	}
+	if err == nil {
+		s.roots, err = openOrCreate(files, RootsFile)
+	}
+	if err == nil {
+		err = files.SyncDir(".")
 	}
 	if err != nil {
+		return nil, errors.Join(fmt.Errorf("history: %w", err), s.Close())
+	}
+	if err := s.load(math.MaxUint64); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
@@ -48,8 +57,8 @@ func openOrCreate(files disk.FS, name string) (disk.File, error) {
 	return f, err
 }
 
-// Repair replaces the round that a DamageError named with a peer's copy, whose
-// certificate the caller has verified. If the round before is damaged too, it
+// Repair replaces the round that a DamageError named, or a latest round that is
+// thin, with a peer's copy, whose certificate the caller has verified. If the round before is damaged too, it
 // returns that DamageError. Where the index and a record under it are both
 // damaged, it can only cut the history there: Latest then goes back.
 func (s *Store) Repair(r chain.Round) error {
@@ -69,14 +78,35 @@ func (s *Store) Repair(r chain.Round) error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(r.Check(), r.CheckChild(parent.Block), s.checkHeld(v, r)); err != nil {
+	if err := errors.Join(r.CheckThin(), r.Follows(parent.Block), s.checkHeld(v, r)); err != nil {
 		return fmt.Errorf("history: %w", err)
 	}
-	data := parent.child(r).append(nil)
+	rec := parent.child(r)
+	if round == v.latest.Header.Round && v.latest.Thin() {
+		return s.fillLatest(*v, rec.Roots)
+	}
+	data := rec.append(nil)
 	if int64(len(data)) != end-start {
 		return fmt.Errorf("history: this round %d is not the one that was stored", round)
 	}
 	return s.write(data, start)
+}
+
+// fillLatest gives a thin latest round its roots, unless they are nil.
+func (s *Store) fillLatest(v view, roots *proof.Roots) error {
+	if roots == nil {
+		return nil
+	}
+	v.latest.Roots = roots
+	if err := s.writeRoots(v.latest); err != nil {
+		return err
+	}
+	s.view.Store(&v)
+	return nil
+}
+
+func otherNetwork(h proof.Header) error {
+	return fmt.Errorf("the stored rounds are of network %s: use that network's folder, or an empty one", h.Network)
 }
 
 // load recovers the intact rounds up to limit, and durably cuts the rest. Its
@@ -90,7 +120,7 @@ func (s *Store) load(limit uint64) error {
 		return err
 	}
 	if v.latest.Header.Network != s.genesis.Header.Network {
-		return fmt.Errorf("history: the stored rounds are of network %s: use that network's folder, or an empty one", v.latest.Header.Network)
+		return fmt.Errorf("history: %w", otherNetwork(v.latest.Header))
 	}
 	s.view.Store(v) // first, so that no new reader looks at what is being cut
 	if err := cut(s.index, int64(v.pages)*pageSize); err != nil {
@@ -124,7 +154,7 @@ func (s *Store) scan(limit uint64) (*view, error) {
 		return nil, err
 	}
 	for round := v.pages*pageRounds + 1; round <= limit; round++ {
-		rec, end, err := s.readAt(v.end, round)
+		rec, end, err := readAt(s.rounds, v.end, round)
 		if isDamage(err) {
 			break
 		} else if err != nil {
@@ -132,7 +162,10 @@ func (s *Store) scan(limit uint64) (*view, error) {
 		}
 		v.advance(rec, end)
 	}
-	v.latest, err = s.get(v, v.latest.Header.Round)
+	v.latest, err = s.readStored(v, v.latest.Header.Round)
+	if err == nil {
+		v.latest.Roots, err = s.ring().read(v.latest)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -143,7 +176,7 @@ func (s *Store) scan(limit uint64) (*view, error) {
 // lastGoodPage returns a view that ends just before a page whose first round is
 // readable and within limit, or else the view of an empty store.
 func (s *Store) lastGoodPage(limit uint64) (*view, error) {
-	v := &view{latest: s.genesis}
+	v := &view{latest: record{Round: s.genesis}}
 	for v.pages*pageRounds < limit {
 		if _, err := s.readPage(v.pages); err != nil {
 			break
@@ -154,7 +187,7 @@ func (s *Store) lastGoodPage(limit uint64) (*view, error) {
 		first := (v.pages-1)*pageRounds + 1
 		offset, err := s.offset(v, first)
 		if err == nil {
-			_, _, err = s.readAt(offset, first)
+			_, _, err = readAt(s.rounds, offset, first)
 		}
 		v.pages--
 		if err == nil {
@@ -164,13 +197,13 @@ func (s *Store) lastGoodPage(limit uint64) (*view, error) {
 			return nil, err
 		}
 	}
-	return &view{latest: s.genesis}, nil
+	return &view{latest: record{Round: s.genesis}}, nil
 }
 
 // readHandovers follows the links back from the latest round.
 func (s *Store) readHandovers(v *view) ([]proof.Handover, error) {
 	var handovers []proof.Handover
-	for rec := (record{v.latest, v.links}); rec.Header.Round > 0; {
+	for rec := v.latest; rec.Header.Round > 0; {
 		if handover, ok := rec.Handover(); ok {
 			handovers = append(handovers, handover)
 		}

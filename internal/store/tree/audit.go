@@ -24,7 +24,7 @@ const (
 type Audit struct {
 	Shape    proof.Shape
 	From, To uint64
-	Old, New *proof.Roots // of the two rounds
+	Old, New *proof.Roots // of the two rounds. If either is nil, unchanged subtrees are read too
 
 	// Scan returns up to maxLeaves leaves with rounds from to to, in ID order: all
 	// those from start up to next. They are at least two, unless next is the start
@@ -46,7 +46,7 @@ func (a *Audit) Page(cursor proof.Hash, last uint8) (page []byte, next proof.Has
 	defer p.walker.Release()
 	p.page = append([]byte{insert.Version}, cursor[:]...)
 	for !p.done && p.cursor[0] <= last && len(p.page) < auditPageBytes && p.scanned < auditPageLeaves {
-		if at := insert.Widest(p.cursor); at.Depth == proof.TopDepth && a.Old[at.Start[0]] == a.New[at.Start[0]] {
+		if at := insert.Widest(p.cursor); at.Depth == proof.TopDepth && a.unchanged(at.Start[0]) {
 			p.page = append(insert.AppendPiece(p.page, at.Depth, insert.WitnessPiece, nil), a.Old[at.Start[0]][:]...)
 			p.pass(at)
 		} else if err := p.addScan(); err != nil {
@@ -54,6 +54,10 @@ func (a *Audit) Page(cursor proof.Hash, last uint8) (page []byte, next proof.Has
 		}
 	}
 	return p.page, p.cursor, p.done, nil
+}
+
+func (a *Audit) unchanged(subtree uint8) bool {
+	return a.Old != nil && a.New != nil && a.Old[subtree] == a.New[subtree]
 }
 
 // pager writes one page.

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/proof"
+)
+
+func keepFewRoots(t *testing.T) {
+	usual := history.KeptRoots
+	history.KeptRoots = 4
+	t.Cleanup(func() { history.KeptRoots = usual })
+}
+
+// certifyIn spends new states of one shard, for some rounds.
+func (n *network) certifyIn(shard uint16, rounds int) (bound []*request) {
+	span, _ := n.cut.Of(shard)
+	for range rounds {
+		var spends []proof.Spend
+		for source := 0; len(spends) < 10; source++ {
+			if s := n.sign([]int{len(n.requests), source}, "payload"); ledger.Span(span).Has(s.StateID()[0]) {
+				spends = append(spends, s)
+			}
+		}
+		bound = append(bound, n.expect(wire.Bound, n.submit(spends...))...)
+	}
+	return bound
+}
+
+func TestAWholeShardComesBackThroughThinRounds(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 2)
+	bound := n.certify(10, 40)
+	for _, node := range n.Roster.Replicas(1) {
+		n.Node(node.Name).Kill()
+	}
+	bound = append(bound, n.certifyIn(0, 20)...)
+	if old, err := n.replica(n.leader(0)).rounds.Get(n.round - 10); err != nil || !old.Thin() {
+		t.Fatalf("the round is not thin: %v", err)
+	}
+	for _, node := range n.Roster.Replicas(1) {
+		n.Node(node.Name).Restart()
+	}
+	n.until("every shard takes spends", n.open)
+	bound = append(bound, n.certify(3, 40)...)
+	for _, node := range n.Roster.Replicas(1) {
+		n.proves(node.Name, bound)
+	}
+}
+
+func TestAReplicaIsRebuiltFromThinRounds(t *testing.T) {
+	keepFewRoots(t)
+	n := newNetwork(t, 1)
+	bound, follower := n.certify(20, 20), n.follower(0)
+	n.rebuild(follower)
+	n.proves(follower, bound)
+}
+
+func TestEveryReplicaLosesItsRoots(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound := n.certify(10, 20)
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Kill()
+		n.must(n.Node(node.Name).Disk.Remove(rounds.Dir + "/" + history.RootsFile))
+	}
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Restart()
+	}
+	n.until("every shard takes spends", n.open)
+	n.proves(n.follower(0), append(bound, n.certify(2, 20)...))
+}

@@ -1,0 +1,71 @@
+package history
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// KeptRoots is how many sets of subtree roots are kept: a gigabyte, and a day and
+// a half of busy one-second rounds. Tests make it small.
+var KeptRoots uint64 = 1 << 17
+
+// A slot is a number of changes (8 bytes), then the subtree roots after so many.
+const slotSize = 8 + proof.Subtrees*proof.HashSize
+
+// ring holds the subtree roots of the newest rounds that changed them, each set
+// in the slot that its number of changes gives.
+//
+// It needs no checksum and no recovery, because a header says what its roots
+// must hash to. A slot that was overwritten, never written, torn or damaged
+// all come to the same thing: that round is thin.
+type ring struct {
+	file interface {
+		io.ReaderAt
+		io.WriterAt
+	}
+	genesis *proof.Roots
+}
+
+func slotAt(changes uint64) int64 { return int64((changes-1)%KeptRoots) * slotSize }
+
+// write stores a record's roots, without syncing.
+func (r ring) write(rec record) error {
+	if rec.changes == 0 {
+		return nil
+	}
+	slot := binary.BigEndian.AppendUint64(make([]byte, 0, slotSize), rec.changes)
+	_, err := r.file.WriteAt(appendHashes(slot, rec.Roots[:]), slotAt(rec.changes))
+	return err
+}
+
+// read returns a record's roots, or nil if they are not kept.
+func (r ring) read(rec record) (*proof.Roots, error) {
+	if rec.changes == 0 {
+		return r.genesis, nil
+	}
+	if r.file == nil {
+		return nil, nil
+	}
+	var number [8]byte
+	_, err := r.file.ReadAt(number[:], slotAt(rec.changes))
+	if err != nil || binary.BigEndian.Uint64(number[:]) != rec.changes {
+		return nil, unlessEOF(err)
+	}
+	data := make([]byte, slotSize-len(number))
+	_, err = r.file.ReadAt(data, slotAt(rec.changes)+int64(len(number)))
+	roots := new(proof.Roots)
+	if err != nil || roots.UnmarshalBinary(data) != nil || roots.Root() != rec.Header.Root {
+		return nil, unlessEOF(err)
+	}
+	return roots, nil
+}
+
+func unlessEOF(err error) error {
+	if errors.Is(err, io.EOF) {
+		return nil
+	}
+	return err
+}
