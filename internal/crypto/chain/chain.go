@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -64,6 +65,15 @@ func (b Block) Check() error {
 // Thin reports whether the block lacks its Roots. Only recent rounds are stored
 // with them, since they are most of a round's size.
 func (b Block) Thin() bool { return b.Roots == nil }
+
+// AddsNothing reports whether b is known to add no leaf to the subtrees first to
+// last of parent. If either is thin, that is known only of the whole tree.
+func (b Block) AddsNothing(parent Block, first, last uint8) bool {
+	if b.Thin() || parent.Thin() {
+		return b.Header.Root == parent.Header.Root
+	}
+	return slices.Equal(b.Roots[first:int(last)+1], parent.Roots[first:int(last)+1])
+}
 
 // checkParts is Check for a block that may be thin.
 func (b Block) checkParts() error {

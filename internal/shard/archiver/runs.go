@@ -110,10 +110,7 @@ func (w *runWriter) skipIdle(v view) error {
 
 // idle reports whether a round is known to have added nothing to a span.
 func idle(parent, round chain.Round, span ledger.Span) bool {
-	if parent.Thin() || round.Thin() {
-		return parent.Header.Root == round.Header.Root
-	}
-	return slices.Equal(parent.Roots[span.First:int(span.Last)+1], round.Roots[span.First:int(span.Last)+1])
+	return round.AddsNothing(parent.Block, span.First, span.Last)
 }
 
 // write writes the next run, if there is anything to put in it.

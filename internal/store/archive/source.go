@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -19,8 +20,8 @@ const maxListers = 16
 
 // Want describes the leaves that a Source gives.
 type Want struct {
-	// Round is certified, and the caller has verified it. It must not be thin.
-	// It need not be archived itself, if its leaves are.
+	// Round is certified, and the caller has verified it. It need not be archived
+	// itself, if its leaves are. It may be thin only if every subtree is wanted.
 	Round       chain.Block
 	First, Last uint8 // subtrees
 	Shape       proof.Shape
@@ -42,7 +43,7 @@ type Source struct {
 
 // Source reads the runs that a range needs beside its bases. ctx also covers the Scans.
 func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
-	if want.Round.Thin() {
+	if want.Round.Thin() && (want.First > 0 || want.Last < proof.Subtrees-1) {
 		return nil, fmt.Errorf("round %d has no subtree roots to check leaves against: choose a later one", want.Round.Header.Round)
 	}
 	s := &Source{archive: a, ctx: ctx, want: want, spill: spill{files: want.Scratch}}
@@ -59,7 +60,34 @@ func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
 			return nil, err
 		}
 	}
-	return s, s.spill.flush()
+	if err := s.spill.flush(); err != nil {
+		return nil, err
+	}
+	if want.Round.Thin() {
+		return s, s.findRoots()
+	}
+	return s, nil
+}
+
+// findRoots reads every leaf once, to give a thin round its roots.
+func (s *Source) findRoots() error {
+	roots := new(proof.Roots)
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxListers))
+	for subtree := range roots {
+		group.Go(func() (err error) {
+			roots[subtree], err = s.scan(uint8(subtree), func([]proof.Leaf) error { return nil })
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if h := s.want.Round.Header; roots.Root() != h.Root {
+		return s.explain(fmt.Errorf("the newest objects in bases/, and the runs after them, do not reach the certified root of round %d", h.Round))
+	}
+	s.want.Round.Roots = roots
+	return nil
 }
 
 func (s *Source) findBases() error {
@@ -97,7 +125,7 @@ func (s *Source) readRuns(shard proof.ShardCut) error {
 			return err
 		}
 		if run.Gap {
-			s.ends = append(s.ends, &ObjectError{run.Name(), fmt.Errorf("it marks a gap, so rounds %d to %d need a later base", run.First, run.Last)})
+			s.ends = append(s.ends, &ObjectError{run.Name(), fmt.Errorf("it marks a gap, so rounds %d to %d need a later base, and %w", run.First, run.Last, ErrNotYet)})
 		}
 		for _, leaf := range run.Leaves {
 			subtree := leaf.ID[0]
@@ -173,18 +201,26 @@ func (s *Source) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 	if subtree < s.want.First || subtree > s.want.Last {
 		return tree.ErrOutOfRange
 	}
+	root, err := s.scan(subtree, visit)
+	if err == nil && root != s.want.Round.Roots[subtree] {
+		return s.mismatch(subtree)
+	}
+	return err
+}
+
+func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash, error) {
 	recent, err := s.spill.sorted(subtree)
 	if err != nil {
-		return err
+		return proof.Hash{}, err
 	}
 	round := s.want.Round.Header.Round
-	root, err := tree.SubtreeRoot(s.want.Shape, func(hash func([]proof.Leaf) error) error {
+	return tree.SubtreeRoot(s.want.Shape, func(hash func([]proof.Leaf) error) error {
 		give := func(leaves []proof.Leaf) error {
 			if len(leaves) == 0 {
 				return nil
 			}
-			if err := hash(leaves); err != nil {
-				return err
+			if err := hash(leaves); err != nil { // a state is listed twice
+				return errors.Join(err, s.mismatch(subtree))
 			}
 			return visit(leaves)
 		}
@@ -198,11 +234,6 @@ func (s *Source) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 		}
 		return give(recent)
 	})
-	_, outOfOrder := errors.AsType[*tree.DamageError](err)
-	if outOfOrder || err == nil && root != s.want.Round.Roots[subtree] {
-		return s.mismatch(subtree)
-	}
-	return err
 }
 
 // merge returns all of old with those of recent that sort among them, and the rest of recent.
@@ -222,6 +253,8 @@ func merge(old, recent []proof.Leaf) (merged, rest []proof.Leaf) {
 
 func (s *Source) mismatch(subtree uint8) error {
 	const what = "subtree %d does not reach its certified root in round %d from %s and the runs after it"
-	err := fmt.Errorf(what, subtree, s.want.Round.Header.Round, basesOf(subtree).name(s.bases[subtree]))
-	return errors.Join(append([]error{err}, s.ends...)...)
+	return s.explain(fmt.Errorf(what, subtree, s.want.Round.Header.Round, basesOf(subtree).name(s.bases[subtree])))
 }
+
+// explain adds to a wrong root what the archive is known to lack.
+func (s *Source) explain(err error) error { return errors.Join(append([]error{err}, s.ends...)...) }

@@ -1,0 +1,203 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"net"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/release"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	announceEvery = 250 * time.Millisecond
+	maxQuestions  = 4096 // that wait for a worker
+	// openTokensFile admits everyone to a mirror on loopback that has no tokens of its own.
+	openTokensFile = "loopback-tokens.json"
+)
+
+// Front serves a mirror to clients. It is an ordinary gateway, with its API, its
+// tokens and its limits, for which the mirror plays one replica of every shard.
+// Those replicas take no spends.
+type Front struct {
+	mirror    *Mirror
+	gateway   *gateway.Gateway
+	questions chan question
+	stop      context.CancelFunc
+	workers   sync.WaitGroup
+}
+
+type question struct {
+	to roster.Node
+	m  any
+}
+
+// Serve starts to answer clients. Call it before Run, and close the result
+// before the mirror. Off loopback, the folder needs a gateway's TLS files.
+func (m *Mirror) Serve(l net.Listener) (*Front, error) {
+	f := &Front{mirror: m, questions: make(chan question, maxQuestions)}
+	c, err := f.gatewayConfig(l)
+	if err == nil {
+		f.gateway, err = gateway.New(c, f)
+	}
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	f.stop, m.front = stop, f
+	for range 2 * runtime.GOMAXPROCS(0) { // they also wait for the disk
+		f.workers.Go(func() { f.work(ctx) })
+	}
+	f.announce()
+	f.workers.Go(func() {
+		for ctx.Err() == nil {
+			time.Sleep(announceEvery)
+			f.announce()
+		}
+	})
+	go func() {
+		if err := f.gateway.Serve(l); err != nil {
+			m.Log.Error("cannot serve", "error", err)
+		}
+	}()
+	return f, nil
+}
+
+func (f *Front) gatewayConfig(l net.Listener) (gateway.Config, error) {
+	m := f.mirror
+	path := func(name string) string { return filepath.Join(m.Dir, name) }
+	c := gateway.Config{Name: "mirror", Network: m.Network, Roster: f.roster, Log: m.Log, TokensFile: path(config.TokensFile)}
+	address, _ := l.Addr().(*net.TCPAddr)
+	loopback := address != nil && address.IP.IsLoopback()
+	switch {
+	case config.Exists(path(config.TLSCertFile)):
+		c.CertFile, c.KeyFile = path(config.TLSCertFile), path(config.TLSKeyFile)
+	case !loopback:
+		return c, errors.New("off loopback, clients need TLS: put " + config.TLSCertFile + " and " + config.TLSKeyFile + " in " + m.Dir)
+	}
+	if !loopback || config.Exists(c.TokensFile) {
+		return c, nil
+	}
+	c.TokensFile = path(openTokensFile)
+	if config.Exists(c.TokensFile) {
+		return c, nil
+	}
+	return c, access.OpenToAll(c.TokensFile)
+}
+
+// Close hangs up on the clients.
+func (f *Front) Close() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	_ = f.gateway.Shutdown(ctx) // it fails only by cutting a client off
+	f.stop()
+	f.workers.Wait()
+}
+
+func (f *Front) roster() *roster.Roster {
+	r := new(roster.Roster)
+	for _, span := range f.mirror.view.Load().Cut {
+		r.Nodes = append(r.Nodes, roster.NewNode(roster.Aggregator, span.Shard, 0))
+	}
+	return r
+}
+
+// announce tells the gateway the newest round, and that every replica has it.
+func (f *Front) announce() {
+	v, replicas := f.mirror.view.Load(), f.roster().Nodes
+	status := &wire.Status{Ready: true, Round: v.Header.Round, Release: release.Version(), Leader: true, Term: 1, Refusing: wire.NoQuorum}
+	for _, n := range replicas {
+		f.gateway.Handle(n, status)
+	}
+	f.gateway.Handle(replicas[0], &wire.Latest{Round: v.Round, Handovers: f.mirror.history.Handovers()})
+}
+
+// Send implements gateway.Sender. A question that finds no room is lost, and the gateway asks again.
+func (f *Front) Send(to string, m any) {
+	node, _ := roster.ParseName(to)
+	select {
+	case f.questions <- question{node, m}:
+	default:
+	}
+}
+
+func (f *Front) work(ctx context.Context) {
+	for {
+		select {
+		case q := <-f.questions:
+			if reply := f.answer(q.m); reply != nil {
+				f.gateway.Handle(q.to, reply)
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (f *Front) answer(m any) any {
+	stored := f.mirror.history
+	switch m := m.(type) {
+	case *wire.Submit:
+		reply := new(wire.Answers)
+		for _, tag := range m.Tags {
+			reply.Data = wire.AppendAnswer(reply.Data, tag, wire.Refused, []byte{byte(wire.NoQuorum)})
+		}
+		return reply
+	case *wire.Lookup:
+		return f.lookUp(m)
+	case *wire.RoundsRequest:
+		reply := &wire.Rounds{ID: m.ID, Latest: f.mirror.Latest().Round}
+		for n := m.From; n <= reply.Latest && len(reply.Rounds) < min(m.Count, wire.MaxRounds); n++ {
+			round, err := stored.Get(n)
+			if err != nil {
+				break
+			}
+			reply.Rounds = append(reply.Rounds, round)
+		}
+		return reply
+	case *wire.ConsistencyRequest:
+		c, err := stored.Consistency(m.From, m.To)
+		return &wire.Consistency{ID: m.ID, Proof: c, Error: wire.ErrorText(err)}
+	case *wire.AuditRequest:
+		return f.audit(m)
+	}
+	return nil
+}
+
+func (f *Front) lookUp(m *wire.Lookup) *wire.Answers {
+	v := f.mirror.view.Load()
+	reply := &wire.Answers{Checkpoint: new(v.Checkpoint())}
+	for i, tag := range m.Tags {
+		stateProof, _, _, err := v.snapshot.Prove(nil, proof.Hash(m.Data[i*proof.HashSize:]), true)
+		kind := wire.Proof
+		if err != nil || v.Header.Round < m.MinRound {
+			kind, stateProof = wire.Again, nil
+		}
+		reply.Data = wire.AppendAnswer(reply.Data, tag, kind, stateProof)
+	}
+	return reply
+}
+
+// audit answers with one subtree at most, which is what a gateway asks for.
+func (f *Front) audit(m *wire.AuditRequest) *wire.AuditPage {
+	reply := &wire.AuditPage{ID: m.ID}
+	from, fromErr := f.mirror.history.Get(m.From)
+	to, toErr := f.mirror.history.Get(m.To)
+	err := errors.Join(fromErr, toErr)
+	if err == nil {
+		audit := tree.Audit{Shape: proof.Standard, From: m.From, To: m.To, Old: from.Roots, New: to.Roots, Scan: f.mirror.store.ScanFrom}
+		reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, m.Start[0])
+	}
+	reply.Error = wire.ErrorText(err)
+	return reply
+}
