@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -16,6 +19,7 @@ import (
 
 const (
 	maxUnverified = 4 * wire.MaxRounds
+	maxVerifiers  = 8
 	noSeat        = -1
 )
 
@@ -77,7 +81,7 @@ func (k *Keeper) store() {
 	k.unverified, k.storing, k.storingSince = nil, true, k.env.Elapsed()
 	var err error
 	k.env.Go(func() {
-		candidates = slices.DeleteFunc(candidates, func(c candidate) bool { return k.verify(c) != nil })
+		candidates = k.verified(candidates)
 		candidates = append(candidates, unsaved...)
 		slices.SortStableFunc(candidates, byRoundThenFullest)
 		err = k.write(candidates, damaged)
@@ -105,6 +109,36 @@ func (k *Keeper) store() {
 		k.cfg.Changed()
 		k.store()
 	})
+}
+
+// verified runs in a job. It returns the candidates that are certified. A replica
+// that is rebuilt checks millions, so they share the cores, once those that
+// bring a new committee have been checked in order.
+func (k *Keeper) verified(candidates []candidate) (good []candidate) {
+	bringsCommittee := func(c candidate) bool { return c.Next != nil || len(c.handovers) > 0 }
+	errs := make([]error, len(candidates))
+	for i, c := range candidates {
+		if bringsCommittee(c) {
+			errs[i] = k.verify(c)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiers))
+	for i, c := range candidates {
+		if !bringsCommittee(c) {
+			group.Go(func() error {
+				errs[i] = k.verify(c)
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // the errors are in errs
+	for i, c := range candidates {
+		if errs[i] == nil {
+			good = append(good, c)
+		}
+	}
+	return good
 }
 
 // verify runs in a job.

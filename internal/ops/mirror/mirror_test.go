@@ -198,6 +198,16 @@ func TestAMirrorCatchesALyingCommittee(t *testing.T) {
 		w.archiveRun(archive.Run{Leaves: leaves}, []spendbatch.Spend{w.sign("another", "honest")})
 		w.fails(1, ErrUnsigned, leaves[0].ID.String())
 	})
+	t.Run("a spend past its last round", func(t *testing.T) {
+		w, _ := start(t)
+		until := func(source string, last uint64) spendbatch.Spend {
+			spend := chaintest.Sign(w.Network.ID, chaintest.P256Key("phone"), chaintest.Hash(source), chaintest.Hash("payload"), last)
+			return spend.Append(nil)
+		}
+		w.certify(append(w.fresh(5), until("in time", 2))...)
+		w.certify(append(w.fresh(5), until("late", 2))...)
+		w.fails(2, ErrUnsigned, "only until round 2")
+	})
 	t.Run("a rewritten leaf", func(t *testing.T) {
 		w, second := start(t)
 		w.certify(append(w.fresh(5), second)...)

@@ -101,6 +101,9 @@ func (o *Operator) commit(d *draft) (err error) {
 		return err
 	}
 	scratch := o.Path(pendingDir + disk.TempSuffix)
+	if err := os.MkdirAll(filepath.Join(scratch, foldersDir), 0o700); err != nil {
+		return err
+	}
 	for _, n := range d.Joining {
 		if err := d.site.Write(filepath.Join(scratch, foldersDir), n, d.clientNames); err != nil {
 			return err
