@@ -111,8 +111,10 @@ func relayDatagrams() {
 func relayConnection(near net.Conn) {
 	defer near.Close()
 	handshake := *roundTrip
-	for lost() || lost() { //nolint:staticcheck // two draws: the SYN, and its answer
-		handshake += synTimeout
+	for range 2 { // the SYN, and its answer
+		for lost() {
+			handshake += synTimeout
+		}
 	}
 	time.Sleep(handshake)
 	far, err := net.Dial("tcp", loopback(*gatewayPort))
