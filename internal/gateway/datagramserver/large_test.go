@@ -42,9 +42,13 @@ func newRig() rig {
 
 // send returns the replies to a datagram, and their size.
 func (r rig) send(b []byte) (replies []datagram.Message, size int) {
+	return r.sendFrom("192.0.2.1:9", b)
+}
+
+func (r rig) sendFrom(address string, b []byte) (replies []datagram.Message, size int) {
 	r.out = r.newBatch()
 	before := r.table.count.Load()
-	r.take([]udp.Datagram{{Path: udp.Path{Remote: netip.MustParseAddrPort("192.0.2.1:9")}, Data: b}}, false)
+	r.take([]udp.Datagram{{Path: udp.Path{Remote: netip.MustParseAddrPort(address)}, Data: b}}, false)
 	if r.table.count.Load() > before {
 		<-r.outbox.ready
 		r.outbox.take(nil)[0].tell(r.out, time.Now())
@@ -95,6 +99,21 @@ func TestLargeRepliesWaitForACookie(t *testing.T) {
 	}
 	if total > maxFinals*datagram.MaxParts*datagram.MaxSize {
 		t.Fatalf("repeats drew %d bytes", total)
+	}
+}
+
+func TestNobodyCanProveAnothersAddress(t *testing.T) {
+	const victim, flooder = "198.51.100.7:53", "192.0.2.1:9"
+	r := newRig()
+	request, _ := r.seal(r.keys.ring.Load().keys[0])
+	r.sendFrom(victim, request)
+	own, _ := r.sendFrom(flooder, datagram.NewHello(datagram.ID{}))
+	datagram.SetCookie(request, own[0].Cookie)
+	if _, size := r.sendFrom(flooder, request); size != 0 {
+		t.Errorf("a copy from another address drew %d bytes", size)
+	}
+	if _, size := r.sendFrom(victim, request); size > 3*len(request) {
+		t.Errorf("another address's cookie drew %d bytes", size)
 	}
 }
 
