@@ -29,7 +29,7 @@ func callerWith(t testing.TB, token access.Token) *access.Caller {
 	path := filepath.Join(t.TempDir(), "tokens.json")
 	token.Name = "caller"
 	secret, addErr := access.AddToken(path, token)
-	gate, err := access.New(path, 10*time.Second, slog.Default())
+	gate, err := access.New(path, 10*time.Second, 0, slog.Default())
 	if addErr != nil || err != nil {
 		t.Fatal(addErr, err)
 	}

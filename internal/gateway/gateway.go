@@ -45,6 +45,8 @@ type Config struct {
 	// TokensFile holds the access policy, and is reloaded when it changes.
 	// Without it nobody can spend or audit.
 	TokensFile string
+	// Memory is how many bytes the process may use, or 0 if that is not known.
+	Memory int64
 	// TrustedProxies are believed when they name a client in X-Forwarded-For. With any, the gateway is never open.
 	TrustedProxies []netip.Prefix
 	// Explorer, if not nil, serves every path outside the API.
@@ -98,7 +100,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	if g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log); err != nil {
 		return nil, err
 	}
-	if g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Log); err != nil {
+	if g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Memory, config.Log); err != nil {
 		return nil, err
 	}
 	if !g.access.HasFile() {

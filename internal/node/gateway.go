@@ -2,13 +2,17 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
+	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
@@ -22,7 +26,10 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	hugeheap.Reserve()
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
-	c.TrustedProxies = f.TrustedProxies
+	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()
+	if c.Memory > 0 {
+		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room
+	}
 	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
@@ -45,6 +52,17 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	}()
 	n.serveDatagrams(g, clients.Addr().String())
 	return gatewayService{g, n.log}, transport.Receiver{Deliver: g.Handle}, nil
+}
+
+// usableMemory returns the bytes of the machine or its container, or 0 where it cannot tell.
+func usableMemory() int64 {
+	var kibibytes int64
+	text, _ := os.ReadFile("/proc/meminfo")
+	_, _ = fmt.Sscanf(string(text), "MemTotal: %d kB", &kibibytes) // if not, it stays 0
+	if limit, limited := cgroup.Limit(); limited && (kibibytes == 0 || limit < kibibytes<<10) {
+		return limit
+	}
+	return kibibytes << 10
 }
 
 // leastReadBuffer holds the datagrams that come to a busy gateway in a few dozen milliseconds.

@@ -15,15 +15,15 @@ const (
 
 // The budgets that no setting changes, in bytes.
 const (
-	MaxMemory          = 8 << 30   // all callers together
+	MaxMemory          = 8 << 30   // all callers together, on a machine that has twice as much
 	minAnonymousMemory = 256 << 20 // all callers without a token
 	minCallerMemory    = 1 << 20
 )
 
 // budgetFor returns the bytes for one caller that may have this much open.
-func budgetFor(calls, streams int) int64 {
+func (g *Gate) budgetFor(calls, streams int) int64 {
 	bytes := minCallerMemory + int64(calls)*CallCost + int64(streams)*(CallCost+MessageCost+FairBacklog)
-	return min(bytes, MaxMemory*3/4)
+	return min(bytes, g.Memory.limit.Load()*3/4)
 }
 
 // Budget counts the bytes that are held for a caller, or for a group of them.

@@ -58,7 +58,7 @@ func (g *Gate) applyMakers() {
 			t.revoked[id] = true
 		}
 		m.terms.Store(t)
-		m.memory.limit.Store(budgetFor(g.callsFor(listed.Rate, listed.Burst), 0))
+		m.memory.limit.Store(g.budgetFor(g.callsFor(listed.Rate, listed.Burst), 0))
 		makers[listed.Name] = m
 		for _, key := range listed.Keys {
 			keys[KeyID(key)] = makerKey{key, m}

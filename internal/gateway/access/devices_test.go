@@ -31,7 +31,7 @@ func gateWith(t testing.TB, m Maker) *Gate {
 	path := filepath.Join(t.TempDir(), "tokens.json")
 	m.Name, m.Keys = "acme", []proof.PublicKey{publicOf(makersKey)}
 	addErr := AddMaker(path, m)
-	g, err := New(path, 10*time.Second, slog.New(slog.DiscardHandler))
+	g, err := New(path, 10*time.Second, 0, slog.New(slog.DiscardHandler))
 	if addErr != nil || err != nil {
 		t.Fatal(addErr, err)
 	}
@@ -204,6 +204,14 @@ func TestAnOpenStreamLosesItsDeviceWithItsToken(t *testing.T) {
 				t.Errorf("got %v and %v, want %v", open, anew, want)
 			}
 		})
+	}
+}
+
+func TestAMakerCannotFillASmallMachine(t *testing.T) {
+	g, err := New(gateWith(t, Maker{Rate: 1e6, DeviceRate: 1e6}).file.path, 10*time.Second, 1<<30, slog.Default())
+	c, _ := g.Identify(mint("phone"), netip.Addr{})
+	if err != nil || !c.Memory.Take(384<<20) || c.Memory.Take(1) || g.Memory.Used() != 0.75 {
+		t.Fatalf("%v of the budget is used: %v", g.Memory.Used(), err)
 	}
 }
 

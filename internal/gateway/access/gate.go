@@ -62,15 +62,20 @@ type Gate struct {
 }
 
 // New reads a tokens file, which may be missing. A call may wait for up to callLife.
-func New(path string, callLife time.Duration, log *slog.Logger) (*Gate, error) {
+// memory is the process's in bytes, or 0 if that is not known.
+func New(path string, callLife time.Duration, memory int64, log *slog.Logger) (*Gate, error) {
 	g := &Gate{
 		log: log, seed: maphash.MakeSeed(), callLife: callLife, file: watchedFile{path: path}, devices: newDeviceTable(),
 		addresses: map[uint64]*Caller{}, policy: closedPolicy(), unauthorized: noTokens,
 	}
-	g.Memory.limit.Store(MaxMemory)
+	budget := int64(MaxMemory)
+	if memory > 0 {
+		budget = min(budget, memory/2) // the rest is for connections and garbage
+	}
+	g.Memory.limit.Store(budget)
 	g.anonymousMemory.parent = &g.Memory
 	g.everyone.Memory.parent = &g.Memory
-	g.everyone.Memory.limit.Store(MaxMemory)
+	g.everyone.Memory.limit.Store(budget)
 	g.apply()
 	return g, g.Reload()
 }
@@ -139,7 +144,7 @@ func (g *Gate) apply() {
 	n := g.policy.Anonymous
 	burst := int(2 * n.TotalRate)
 	g.anonymous = g.anonymous.retuned(n.TotalRate, burst, n.Quota)
-	g.anonymousMemory.limit.Store(min(max(minAnonymousMemory, int64(burst)*CallCost), MaxMemory/2))
+	g.anonymousMemory.limit.Store(min(max(minAnonymousMemory, int64(burst)*CallCost), g.Memory.limit.Load()/2))
 	for _, c := range g.addresses {
 		g.limitAddress(c)
 	}
@@ -182,7 +187,7 @@ func (g *Gate) resize(c *Caller, perSecond float64, burst, quota, streams int) *
 		refusals: refusalsFor(old.refusals, perSecond),
 		streams:  min(streams, maxStreams),
 	}
-	c.Memory.limit.Store(budgetFor(g.callsFor(perSecond, burst), l.streams))
+	c.Memory.limit.Store(g.budgetFor(g.callsFor(perSecond, burst), l.streams))
 	return l
 }
 
