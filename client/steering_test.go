@@ -66,5 +66,12 @@ func TestSlowRoundsCauseFewExtraTries(t *testing.T) {
 		if extra := submitted.Load() - 800; extra > 800/16 {
 			t.Fatalf("%d extra tries for 800 spends", extra)
 		}
+		submitted.Store(0)
+		for i := range 20 { // few requests earn few tries, however long each waits
+			w.want(w.spend(w.Spend(i, "bob")), client.Certified, 0)
+		}
+		if extra := submitted.Load() - 20; extra > 10 {
+			t.Fatalf("%d extra tries for 20 spends", extra)
+		}
 	})
 }

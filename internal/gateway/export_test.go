@@ -1,7 +1,12 @@
 package gateway
 
 import (
+	"math"
 	"time"
+
+	dto "github.com/prometheus/client_model/go"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 
 	"keelstone.example/keelstone/internal/gateway/access"
 )
@@ -33,4 +38,19 @@ func (g *Gateway) UseUpRate() {
 	g.intake.mu.Lock()
 	defer g.intake.mu.Unlock()
 	g.intake.controller.Charge(clock(), time.Hour)
+}
+
+// Congest makes it look as if an answer were waiting for a core, for ever.
+func (g *Gateway) Congest() {
+	u := g.connections.usher
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.answers, u.running, u.group = line{{since: clock()}}, true, math.MaxInt
+}
+
+// Refusals counts the requests that this process has refused as overloaded.
+func Refusals() int {
+	var m dto.Metric
+	_ = refusalsTotal[pb.Refusal_REFUSAL_OVERLOADED].Write(&m)
+	return int(m.Counter.GetValue())
 }

@@ -252,3 +252,60 @@ func TestAGatewayIsHealthyThroughAPauseButNotCutOff(t *testing.T) {
 		}
 	})
 }
+
+func TestAProgramThatIgnoresRefusalsIsReadLast(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		makeBusy(g)
+		g.Congest()
+		transport := &http.Transport{DialContext: n.Dial}
+		defer transport.CloseIdleConnections()
+		calls := 0
+		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); calls++ {
+			post(t, transport, base+"Spend", "", spendJSON(n.Spend(calls, "bob"), ""))
+			time.Sleep(10 * time.Millisecond)
+		}
+		if calls < 150 || calls > 350 {
+			t.Fatalf("%d of 500 calls were answered", calls)
+		}
+	})
+}
+
+func TestAStreamSparesABusyGatewayButNotForOneBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		makeBusy(n.Start(0, gateway.Config{}))
+		c, _ := countingClient(t, n)
+		var refused atomic.Int32
+		stream, err := c.OpenStream(t.Context(), client.StreamOptions{OnResult: func(r *client.Result) {
+			if r.Refusal == client.Overloaded {
+				refused.Add(1)
+			}
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stream.Close()
+		// burst returns how many of 200 reach the gateway.
+		burst := func() int {
+			before, reached := refused.Load(), gateway.Refusals()
+			for i := range 200 {
+				_ = stream.Spend(0, new(n.Spend(i, "bob"))) // a failure shows in the count
+			}
+			time.Sleep(150 * time.Millisecond)
+			if all := refused.Load() - before; all != 200 {
+				t.Fatalf("%d of 200 were refused", all)
+			}
+			return gateway.Refusals() - reached
+		}
+		burst()
+		second := burst()
+		for range 10 {
+			burst()
+		}
+		if last := burst(); second < 80 || last > 40 {
+			t.Fatalf("%d of the second burst were sent, and %d of the last", second, last)
+		}
+	})
+}

@@ -191,3 +191,44 @@ func TestPassesOutlastTenRoundsAndRunOut(t *testing.T) {
 		t.Fatalf("kept %d of the oldest 1,000, and the newest had %d passes", kept, uses)
 	}
 }
+
+type observer struct {
+	*admission.Controller
+	finished float64
+}
+
+// observe shows the same signs for a time, while this share of a core's calls is being finished.
+func (o *observer) observe(s admission.Signs, share float64, lasting time.Duration) float64 {
+	for range lasting / o.Interval() {
+		o.finished += share * float64(o.Interval()) / float64(admission.Call)
+		s.Finished = int64(o.finished)
+		o.Observe(s)
+	}
+	return o.Rate()
+}
+
+func TestTheRateMovesGentlyAndWithinBounds(t *testing.T) {
+	behind, calm := admission.Signs{Answers: 2 * time.Second}, admission.Signs{}
+	o := observer{Controller: admission.New(1, time.Second)}
+	between := func(what string, rate, least, most float64) {
+		t.Helper()
+		if rate < least || rate > most {
+			t.Errorf("%s: %.3f, want %v to %v", what, rate, least, most)
+		}
+	}
+	between("calm, and far from full", o.observe(calm, 0.5, 10*time.Second), 1, 1)
+	between("just fallen behind", o.observe(behind, 0.5, 200*time.Millisecond), 0.8, 0.9)
+	between("a round behind", o.observe(behind, 0.5, 5*time.Second), 0.3, 0.4)
+	between("through a late round", o.observe(behind, 0, 1500*time.Millisecond), 0.3, 0.4)
+	between("finishing nothing", o.observe(behind, 0, time.Minute), 0.01, 0.02)
+	between("just calm again", o.observe(calm, 0.01, 2*time.Second), 0.01, 0.03)
+	between("long calm", o.observe(calm, 0.01, 20*time.Second), 1, 1)
+}
+
+func TestRefusalsStartGentlyAndWithHandshakes(t *testing.T) {
+	c := admission.New(1, time.Second)
+	c.Charge(0, 130*time.Millisecond)
+	if c.AdmitHandshake(0, 0.3) || c.Admit(0, admission.Call, 0, 0.01) != admission.Busy || c.Admit(0, admission.Call, 0, 0.05) != admission.Admitted {
+		t.Fatal("a little over the rate, want a few calls refused, and many handshakes")
+	}
+}
