@@ -192,7 +192,8 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	}
 	f := r.table.add(x)
 	if f == taken {
-		go r.backend.Submit(opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, x)
+		token, asked := opened.Token, opened.Asked
+		r.helpers.start(func() { r.backend.Submit(token, lobby.HostOf(x.path.Remote.Addr()), asked, x) })
 	}
 	return f
 }

@@ -53,6 +53,7 @@ type Server struct {
 	table   table
 	turn    turn
 	outbox  outbox
+	helpers helpers
 }
 
 // maxWorkers bounds the readers, and the writers. One of each serves about 30,000 phones a second.
@@ -64,6 +65,7 @@ func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logge
 		conn: conn, backend: backend, round: network.RoundLength, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
 		turn: turn{taken: make(chan struct{}, 1)}, outbox: outbox{ready: make(chan struct{}, 1)},
+		helpers: helpers{tasks: make(chan func())},
 	}
 }
 
@@ -86,6 +88,7 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 	s.conn.Close()
 	workers.Wait()
+	close(s.helpers.tasks)
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) && !errors.Is(err, net.ErrClosed) {
 		return err
 	}
