@@ -24,3 +24,18 @@ One-second rounds make 31.5 million a year, and any two must have a consistency 
 | Stored, a busy round | 9,191 bytes |
 
 The 256 subtree roots are 8,192 of those bytes, and an idle round leaves them out. A network that is never idle stores 290 GB of history a year on each replica. That is under eight hours of the leaves at peak, so we left it. Roots of old rounds serve only a replica that is catching up, and could be thinned.
+
+## Thinning it
+
+That estimate looked only at peak. A quiet network's history soon outweighs its leaves, in every replica and every backup.
+
+| Option | Why not, or why |
+|---|---|
+| Rewrite old segments without their roots, in the background | A second format, a compactor and its crash states |
+| Drop only the roots from each record | 1,364 B a round with 12 shards, or 43 GB a year |
+| Store one frontier hash a round, and rebuild the rest as in a Fenwick tree | A dozen reads for each round, and one bad record spoils every later one |
+| **Records without roots, a whole frontier every 16th round, and the newest roots in a ring** | Two reads a round. A header says what its roots hash to, so the ring needs no checksum or recovery: a bad slot is just a thin round |
+
+The first plan sent a replica that meets a thin round to copy a later tree from a peer. That fails for a whole shard that was down for longer than the ring lasts, since no peer is ahead. Keeping roots until every shard has passed them does not work either: an idle shard's cut stands still just as a dead one's does. So a replica goes through thin rounds on its own roots, and the first full round checks them all. It never stands on a thin round that is its newest, and so never leads or proves from one.
+
+The simulation passed 200 seeds with a ring of 12.

@@ -232,6 +232,34 @@ groups:
         annotations:
           summary: "{{ $labels.node }}'s TLS certificate expires in {{ $value | humanizeDuration }}."
           runbook: docs/runbook.md#keelstonecertificateexpiring
+      - alert: KeelstoneArchiveMissing
+        expr: max by (network) (keelstone_aggregator_archive_missing) == 1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The network has no archive."
+          runbook: docs/runbook.md#keelstonearchivemissing
+      - alert: KeelstoneArchiveLagging
+        expr: min by (network, shard) (keelstone_aggregator_archive_lag_seconds and keelstone_node_ready == 1) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The archive is {{ $value | humanizeDuration }} behind shard {{ $labels.shard }}."
+          runbook: docs/runbook.md#keelstonearchivelagging
+      - alert: KeelstoneArchiveErrors
+        expr: increase(keelstone_aggregator_archive_errors_total[5m]) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} keeps failing to use the archive."
+          runbook: docs/runbook.md#keelstonearchiveerrors
+      - alert: KeelstoneArchiveWithoutBase
+        expr: max by (network, shard) (max_over_time(keelstone_aggregator_archive_baseless_subtrees[5m])) > 0
+        for: 2h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive has no whole base of shard {{ $labels.shard }}."
+          runbook: docs/runbook.md#keelstonearchivewithoutbase
       - alert: KeelstoneBackupOld
         expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
         for: 1h

@@ -93,6 +93,32 @@ tests:
           - {labels: '{alertname="KeelstoneCallerLimited",holder="acme",limit="rate"}', value: 1}
           - {labels: '{alertname="KeelstoneCallerLimited",holder="other",limit="device_rate"}', value: 1}
 
+  - name: an archive lags only if every ready replica says so
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x130}
+      - {series: 'keelstone_aggregator_archive_missing{network="bare"}', values: 1x130}
+      - {series: 'keelstone_aggregator_archive_lag_seconds{shard="0",node="cut-off"}', values: 0+60x130}
+      - {series: 'keelstone_aggregator_archive_errors_total{shard="0",node="cut-off"}', values: 0+15x130}
+      - {series: 'keelstone_aggregator_archive_errors_total{shard="1",node="leader"}', values: 0x120 3x10}
+      - {series: 'keelstone_node_ready{shard="0",node="cut-off"}', values: 1x130}
+      - {series: 'keelstone_aggregator_archive_lag_seconds{shard="0",node="writer"}', values: 1x130}
+      - {series: 'keelstone_node_ready{shard="0",node="writer"}', values: 1x130}
+      - {series: 'keelstone_aggregator_archive_lag_seconds{shard="1",node="leader"}', values: 0+60x130}
+      - {series: 'keelstone_node_ready{shard="1",node="leader"}', values: 1x130}
+      - {series: 'keelstone_aggregator_archive_lag_seconds{shard="1",node="loading"}', values: 0x130}
+      - {series: 'keelstone_node_ready{shard="1",node="loading"}', values: 0x130}
+      - {series: 'keelstone_aggregator_archive_baseless_subtrees{shard="0"}', values: 100x10 0x120}
+      - {series: 'keelstone_aggregator_archive_baseless_subtrees{shard="2"}', values: 100x130}
+    promql_expr_test:
+      - expr: count by (alertname, network, shard) (ALERTS{alertstate="firing",alertname=~"KeelstoneArchive.*"})
+        eval_time: 125m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneArchiveMissing",network="bare"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveErrors",shard="0"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveLagging",shard="1"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveWithoutBase",shard="2"}', value: 1}
+
   - name: strangers at the peer port set off nothing, and another release and a slow peer do
     interval: 1m
     input_series:

@@ -171,7 +171,8 @@ func checkBatch(network proof.Hash, leaves []proof.Leaf, spends spendbatch.Batch
 	ids, valid := make([]proof.Hash, len(leaves)), make([]bool, len(leaves))
 	sigcheck.Spends(network, spends, ids, valid)
 	for i, spend := range spends.All() {
-		leaf, why := leaves[i], ""
+		leaf := leaves[i]
+		var why string
 		switch {
 		case ids[i] != leaf.ID || spend.Payload() != leaf.Payload:
 			why = "the spend is of another state or payload"
