@@ -20,6 +20,8 @@ import (
 // startArchive gives the running network an archive.
 func (n *network) startArchive() *buckettest.Memory {
 	b := new(buckettest.Memory)
+	_, err := archive.Claim(n.t.Context(), b, n.Network.ID)
+	n.must(err)
 	n.buckets = func(string) bucket.Bucket { return b }
 	n.Roster = n.Roster.Next()
 	n.Roster.Archive = "memory"

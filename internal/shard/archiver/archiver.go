@@ -61,7 +61,7 @@ type Archiver struct {
 // session is the writing of one place.
 type session struct {
 	place   string
-	archive atomic.Pointer[archive.Archive] // once it has been claimed
+	archive atomic.Pointer[archive.Archive] // once it has been opened
 	counts  counts
 
 	runs, rounds, bases lane
@@ -163,11 +163,11 @@ func (a *Archiver) followRoster() {
 
 func (a *Archiver) advance() {
 	s := a.session
-	if s == nil || !a.ledger.Loaded() || !a.ledger.Placement().In(a.settled) {
+	if s == nil {
 		return
 	}
 	a.start(s, &s.runs)
-	if s.archive.Load() == nil { // one lane is enough to claim it, and to say why it cannot
+	if s.archive.Load() == nil { // one lane is enough to open it, and to say why it cannot
 		return
 	}
 	if a.cfg.Shard == 0 {
@@ -180,7 +180,8 @@ func (a *Archiver) advance() {
 
 // start runs a lane's next step, unless it is running or resting.
 func (a *Archiver) start(s *session, l *lane) {
-	if l.running || a.env.Elapsed() < l.readyAt {
+	hasRound := a.ledger.Loaded() && a.ledger.Placement().In(a.settled)
+	if !hasRound || l.running || a.env.Elapsed() < l.readyAt {
 		return
 	}
 	v := view{
@@ -192,7 +193,7 @@ func (a *Archiver) start(s *session, l *lane) {
 	var err error
 	a.env.Go(func() {
 		ctx := context.Background() // the bucket bounds each call
-		v.archive, err = s.claim(ctx, v)
+		v.archive, err = s.open(ctx, v)
 		if err == nil {
 			p, err = l.worker.step(ctx, v)
 		}
@@ -211,24 +212,25 @@ func (a *Archiver) start(s *session, l *lane) {
 		l.progress, l.rest, l.readyAt = p, 0, a.env.Elapsed()+p.pause
 		a.cfg.Log.Hold(s.runs.logIndex)
 		newRound := a.settled.Header.Round > v.round.Header.Round
-		if (p.more || newRound) && a.ledger.Loaded() && a.ledger.Placement().In(a.settled) {
+		if p.more || newRound {
 			a.start(s, l)
 		}
 	})
 }
 
-// claim runs in a job.
-func (s *session) claim(ctx context.Context, v view) (*archive.Archive, error) {
-	if claimed := s.archive.Load(); claimed != nil {
-		return claimed, nil
+// open runs in a job. Only the operator starts an archive, so a replica that sees
+// another folder at the same path fails, and does not keep an archive of its own.
+func (s *session) open(ctx context.Context, v view) (*archive.Archive, error) {
+	if opened := s.archive.Load(); opened != nil {
+		return opened, nil
 	}
 	b, err := v.Open(s.place)
 	if err != nil {
 		return nil, err
 	}
-	claimed, err := archive.Claim(ctx, b, v.env.Network.ID)
-	s.archive.Store(claimed)
-	return claimed, err
+	opened, err := archive.Open(ctx, b, v.env.Network.ID)
+	s.archive.Store(opened)
+	return opened, err
 }
 
 func (a *Archiver) failed(l *lane, err error) {

@@ -18,14 +18,14 @@ const (
 	// baseRate is the bytes a second at which bases are written, on average.
 	baseRate = 48 << 20
 	// recheckEvery is how long the leader believes what it has seen of the bases.
-	recheckEvery = time.Hour
+	recheckEvery = 10 * time.Minute
 )
 
 // baseWriter keeps a recent base of each subtree. Each subtree's is of its own
 // round, so a new leader, or a shard that a split has made, carries on from
 // whatever the archive has. Only the leader does this.
 type baseWriter struct {
-	newest    map[uint8]base // of the subtrees that have been looked up
+	newest    map[uint8]base // nil until this term has looked
 	checkedAt time.Duration
 }
 
@@ -50,14 +50,13 @@ func (w *baseWriter) step(ctx context.Context, v view) (progress, error) {
 		return progress{}, nil
 	}
 	if w.newest == nil || v.now-w.checkedAt > recheckEvery {
-		w.newest, w.checkedAt = map[uint8]base{}, v.now
+		if err := w.lookUp(ctx, v); err != nil {
+			return progress{}, err
+		}
 	}
 	var baseless, stale []uint8
 	for subtree := range v.span(v.round).Subtrees {
-		b, err := w.lookUp(ctx, v, subtree)
-		switch {
-		case err != nil:
-			return progress{}, err
+		switch b := w.newest[subtree]; {
 		case !b.restores(v):
 			baseless = append(baseless, subtree)
 		case b.stale(v.round.Header):
@@ -84,20 +83,21 @@ func (w *baseWriter) step(ctx context.Context, v view) (progress, error) {
 	return p, nil
 }
 
-func (w *baseWriter) lookUp(ctx context.Context, v view, subtree uint8) (b base, err error) {
-	b, known := w.newest[subtree]
-	if known {
-		return b, nil
-	}
-	b.round, b.exists, err = v.archive.NewestBase(ctx, subtree)
+func (w *baseWriter) lookUp(ctx context.Context, v view) error {
+	span := v.span(v.round)
+	rounds, err := v.archive.NewestBases(ctx, span.First, span.Last)
 	if err != nil {
-		return b, err
+		return err
 	}
-	then, err := v.Rounds.Get(min(b.round, v.round.Header.Round))
-	if err != nil {
-		return b, err
+	newest := map[uint8]base{}
+	for subtree := range span.Subtrees {
+		round, exists := rounds[subtree]
+		then, err := v.Rounds.Get(min(round, v.round.Header.Round))
+		if err != nil {
+			return err
+		}
+		newest[subtree] = base{exists, round, then.Header.Leaves}
 	}
-	b.leaves = then.Header.Leaves
-	w.newest[subtree] = b
-	return b, nil
+	w.newest, w.checkedAt = newest, v.now
+	return nil
 }

@@ -28,7 +28,7 @@ type label struct {
 	Network proof.Hash `json:"network"`
 }
 
-// Open opens a network's archive for reading.
+// Open opens an archive that has been claimed for this network.
 func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
 	a := &Archive{b, network}
 	data, err := a.read(ctx, labelName, maxLabel)
@@ -53,8 +53,8 @@ func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, e
 	return a, nil
 }
 
-// Claim opens a network's archive for writing, and starts it if the bucket has
-// none. It refuses a bucket that lets a name be created twice, as some servers
+// Claim is Open, but starts an archive if the bucket has none.
+// It refuses a bucket that lets a name be created twice, as some servers
 // do, since racing writers would then replace each other's runs.
 func Claim(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
 	a, err := Open(ctx, b, network)

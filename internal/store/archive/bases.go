@@ -3,6 +3,9 @@ package archive
 import (
 	"context"
 	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
@@ -39,9 +42,24 @@ func (a *Archive) PutBase(ctx context.Context, subtree uint8, round uint64, scan
 	return size + len(object), a.putFixed(ctx, basesOf(subtree).name(round), h, object)
 }
 
-// NewestBase returns the round of a subtree's newest base.
-func (a *Archive) NewestBase(ctx context.Context, subtree uint8) (round uint64, found bool, err error) {
-	return a.floor(ctx, basesOf(subtree), Newest)
+// NewestBases returns the round of the newest base of each subtree from first to last that has one.
+func (a *Archive) NewestBases(ctx context.Context, first, last uint8) (map[uint8]uint64, error) {
+	rounds := map[uint8]uint64{}
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxWorkers)
+	for subtree := int(first); subtree <= int(last); subtree++ {
+		group.Go(func() error {
+			round, found, err := a.floor(ctx, basesOf(uint8(subtree)), Newest)
+			if found {
+				mu.Lock()
+				defer mu.Unlock()
+				rounds[uint8(subtree)] = round
+			}
+			return err
+		})
+	}
+	return rounds, group.Wait()
 }
 
 // scanBase visits a base's leaves in ID order. visit may change them.

@@ -15,8 +15,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// maxListers bounds the subtrees whose bases are looked for at once.
-const maxListers = 16
+// maxWorkers bounds the subtrees that are listed or read at once.
+const maxWorkers = 16
 
 // Want describes the leaves that a Source gives.
 type Want struct {
@@ -73,7 +73,7 @@ func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
 func (s *Source) findRoots() error {
 	roots := new(proof.Roots)
 	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxListers))
+	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkers))
 	for subtree := range roots {
 		group.Go(func() (err error) {
 			roots[subtree], err = s.scan(uint8(subtree), func([]proof.Leaf) error { return nil })
@@ -91,19 +91,18 @@ func (s *Source) findRoots() error {
 }
 
 func (s *Source) findBases() error {
-	var group errgroup.Group
-	group.SetLimit(maxListers)
-	for subtree := int(s.want.First); subtree <= int(s.want.Last); subtree++ {
-		group.Go(func() error {
-			round, found, err := s.archive.NewestBase(s.ctx, uint8(subtree))
-			if err == nil && !found {
-				return &ObjectError{string(basesOf(uint8(subtree))) + "/*", ErrNotYet}
-			}
-			s.bases[subtree] = round
-			return err
-		})
+	newest, err := s.archive.NewestBases(s.ctx, s.want.First, s.want.Last)
+	if err != nil {
+		return err
 	}
-	return group.Wait()
+	for subtree := int(s.want.First); subtree <= int(s.want.Last); subtree++ {
+		round, found := newest[uint8(subtree)]
+		if !found {
+			return &ObjectError{string(basesOf(uint8(subtree))) + "/*", ErrNotYet}
+		}
+		s.bases[subtree] = round
+	}
+	return nil
 }
 
 // readRuns spills what a shard has added to the wanted subtrees since their bases.

@@ -17,6 +17,7 @@ import (
 // Bucket is a place for objects. Names are slash-separated. It is safe for concurrent use.
 type Bucket interface {
 	// Create stores an object. If the name is taken, the error matches fs.ErrExist.
+	// A bucket's first object must not be in a folder.
 	Create(ctx context.Context, name string, data []byte) error
 	// Read returns an object, or its first limit bytes. If there is none, the
 	// error matches fs.ErrNotExist.

@@ -45,6 +45,9 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 		t.Errorf("listing a missing folder: %v, %v", entries, err)
 	}
 
+	if err := b.Create(ctx, "empty", nil); err != nil {
+		t.Fatal(err)
+	}
 	for race := range 10 {
 		name := fmt.Sprint("race/deep/", race)
 		var group errgroup.Group
@@ -73,9 +76,6 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 	}
 	if entries, err := b.List(ctx, "race"); err != nil || len(entries) != 1 || entries[0].Name != "deep" {
 		t.Errorf("a folder is listed as %v, %v", entries, err)
-	}
-	if err := b.Create(ctx, "empty", nil); err != nil {
-		t.Fatal(err)
 	}
 	if data, err := b.Read(ctx, "empty", 10); err != nil || len(data) > 0 {
 		t.Errorf("an empty object reads as %q, %v", data, err)
@@ -149,6 +149,9 @@ func TestAMissingFolderIsAnOutage(t *testing.T) {
 	}
 	if _, err := os.Stat(root); err == nil {
 		t.Error("the folder was made")
+	}
+	if open(t, t.TempDir()).Create(t.Context(), "a/b", nil) == nil {
+		t.Error("wrote under an empty mount point")
 	}
 }
 

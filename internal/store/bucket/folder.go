@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,9 @@ import (
 
 // folder is a bucket whose objects are the files under a root.
 //
-// It never makes the root. A missing one is most likely a network share that is
-// not mounted, and objects written there would be lost with the machine.
+// A root that is missing or empty is most likely a network share that is not
+// mounted, and objects written there would be lost with the machine. So it never
+// makes the root, nor a folder in an empty one.
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
@@ -52,6 +54,12 @@ func (f folder) makeFolder(name string) error {
 	}
 	if err := f.makeFolder(path.Dir(name)); err != nil {
 		return err
+	}
+	if path.Dir(name) == "." {
+		entries, err := os.ReadDir(string(f))
+		if err != nil || len(entries) == 0 {
+			return cmp.Or(err, fmt.Errorf("the folder %s is empty on this machine: mount it", string(f)))
+		}
 	}
 	err = os.Mkdir(f.path(name), 0o750)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
