@@ -37,6 +37,10 @@ It moves after 625 ms of lateness, and admission passes the usual traffic for 1.
   They now try in order of rank, and it is the deposed leader that rests.
 - **That the tests' gateway could stay as it was.** Seven tests failed only because it did not follow a change of leader.
 
+- **That a follower knows when it lags.** The simulation's sick machines failed 5 seeds of 2,250 at first. In three, a follower whose disk was too slow to store rounds took its own old tail for spends
+  that the leader had left out, and took over. In one, a quiet leader's slow disk showed in no sync of its log. In the last, a sequencer sickened while both followers rested. It made no rounds, so no spend became urgent, and it led for 13 s.
+- **That a spend's used rounds could be counted from the certified one.** With certification at 3 s a healthy spend has used four, so one more moved the lead. Spends that are sealed no longer count, and the limits are five and seven.
+
 ## What is left
 
 - On one queue that carries both the log and the steps, admission at nearly twice the usual rate starves the steps, and the two oscillate with a period of about 7 s. Nothing expired.

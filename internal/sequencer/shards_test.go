@@ -232,3 +232,11 @@ func TestASplitGivesTheTopOfARangeToANewShard(t *testing.T) {
 	}
 	n.wantAllIn(2 * time.Second)
 }
+
+func TestASoleShardsLastStepIsWaitedForLonger(t *testing.T) {
+	n := newNet(t, 38, 1, Config{})
+	n.wantRounds(2, 2*time.Second)
+	if patience := untilSent[wire.Agenda](n).Patience; patience != maxPatience {
+		t.Fatalf("it is told %v", patience)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -31,13 +32,10 @@ func (r *Replica) pulse() {
 }
 
 func (r *Replica) pulseAsLeader(now time.Duration) {
-	work := flow.Work{Behind: true} // it has been elected, and is still reading its log
+	work := flow.Work{Unready: r.term == nil || r.ledger.Lagging(), RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed())}
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
-		work = flow.Work{
-			Behind: verdict.Late() || r.ledger.Lagging(), Missed: r.term.proposer.Missed(),
-			RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed()), OthersLate: r.term.othersLate,
-		}
+		work.Behind, work.Missed, work.OthersLate = verdict.Bottleneck, r.term.proposer.Missed(), r.term.othersLate
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
@@ -46,7 +44,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	}
 	why, candidates := r.lead.Review(work, r.log.Preferred(), now)
 	if why != flow.Stay {
-		r.noteMove(why)
+		r.noteMove(why, work)
 		r.log.Yield(candidates...)
 	}
 }
@@ -54,8 +52,9 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	ready := r.couldLead(now)
 	r.env.Send(leader, r.lead.Health(ready, now))
-	if ready && r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), now) {
-		r.noteMove(flow.TakenOver)
+	used := r.ledger.RoundsUsed(r.calendar.Sealed())
+	if ready && r.lead.TakeOver(used, now) {
+		r.noteMove(flow.TakenOver, flow.Work{RoundsUsed: used})
 		r.log.Challenge()
 	}
 }
@@ -64,14 +63,15 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 // leader of shard 0 is its own sequencer, and need not hear from another.
 func (r *Replica) couldLead(now time.Duration) bool {
 	l := r.ledger
-	caughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging() && r.log.CaughtUp()
+	caughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && l.Round()+rounds.MaxLag >= r.calendar.Certified() && !l.Lagging() && r.log.CaughtUp()
 	inTouch := r.gauges.Unanswered(now) < r.gauges.Distance()+outOfTouch && (r.shard == 0 || r.calendar.Current(now))
 	return caughtUp && inTouch && r.eligible()
 }
 
-func (r *Replica) noteMove(why flow.Reason) {
+func (r *Replica) noteMove(why flow.Reason, w flow.Work) {
 	meters.LeadMoves.WithLabelValues(string(why)).Inc()
-	r.env.Log.Info("moving the lead", "why", why, "round", r.ledger.Round())
+	r.env.Log.Info("moving the lead", "why", why, "round", r.ledger.Round(),
+		"behind", w.Behind, "missed", w.Missed, "rounds_used", w.RoundsUsed)
 }
 
 // takeHealth takes a message about health, and reports whether it was one.

@@ -173,12 +173,8 @@ func TestAReplicaWhoseTreeLagsLeadsOnlyIfItMustAndNotForLong(t *testing.T) {
 		leader, laggard, other := n.leader(1), roster.AggregatorName(1, 2), roster.AggregatorName(1, 0) // in order of rank
 		missed, term, cut := n.round+1, n.replica(leader).elected, false
 		n.Hook = func(p *simloop.Packet) {
-			switch m := p.Message.(type) {
-			case *wire.Certified:
-				p.Drop = p.To.Name == laggard && m.Round.Header.Round == missed
-			case *wire.Rounds, *wire.Latest:
-				p.Drop = p.To.Name == laggard
-			case *shardlog.Append:
+			lagging(laggard, missed)(p)
+			if _, ok := p.Message.(*shardlog.Append); ok {
 				p.Drop = cut && p.From.Name == leader && p.To.Name == other
 			}
 		}
@@ -229,5 +225,57 @@ func TestAnIdleLeaderThatIsSlowToStoreRoundsYields(t *testing.T) {
 	n.slowJobs[sick].each = 700 * time.Millisecond
 	if !n.RunUntil(2*time.Second, func() bool { return n.leader(1) != sick }) {
 		t.Fatal("it still leads")
+	}
+}
+
+func TestAnOutageThatAllShareMovesNoLead(t *testing.T) {
+	for name, outage := range map[string]func(*network){
+		"three certifiers":     func(n *network) { n.Isolate("certifier-0", "certifier-1", "certifier-2") },
+		"the sequencer's word": func(n *network) { n.Hook = leaveOutShard1 },
+	} {
+		n := newNetwork(t, 2)
+		leader := n.replica(n.leader(1))
+		outage(n)
+		n.offer(n.freshIn(1, 600)...)
+		if n.Run(7 * time.Second); leader.term == nil || leader.lead.Resting(n.Elapsed()) {
+			t.Errorf("without %s, it gave up the lead or tried to", name)
+		}
+	}
+}
+
+func TestAReplicaThatRestsLeavesTheElectionToAnother(t *testing.T) {
+	n := newNetwork(t, 2)
+	rests := n.leader(1)
+	sicknesses["200 ms away"](n, rests)
+	n.until("another leads", func() bool { return n.leader(1) != rests && n.leader(1) != "" })
+	n.Hook = nil
+	n.Run(2 * time.Second)
+	n.Node(n.leader(1)).Kill()
+	if n.until("a third leads", func() bool { return n.leader(1) != "" }); n.leader(1) == rests {
+		t.Fatal("it leads again at once")
+	}
+}
+
+func TestALeaderYieldsToNoFollowerThatLags(t *testing.T) {
+	n := newNetwork(t, 2)
+	leader, laggard := n.leader(1), n.follower(1)
+	missed := n.round + 1
+	n.Hook = lagging(laggard, missed)
+	n.until("it lags", n.replica(laggard).ledger.Lagging)
+	n.Run(300 * time.Millisecond)
+	if successors := n.replica(leader).lead.Successors(n.Elapsed()); len(successors) != 1 {
+		t.Fatalf("it could yield to %v", successors)
+	}
+}
+
+// lagging is a hook by which a replica never gets one round, but hears of later ones.
+func lagging(name string, missed uint64) func(*simloop.Packet) {
+	return func(p *simloop.Packet) {
+		switch m := p.Message.(type) {
+		case *wire.Certified:
+			p.Drop = p.To.Name == name && m.Round.Header.Round == missed
+		case *wire.Rounds, *wire.Latest:
+			p.Drop = p.To.Name == name
+		}
 	}
 }

@@ -44,6 +44,7 @@ type network struct {
 	buckets    func(replica string) bucket.Bucket // once the roster names an archive
 	minOutline int64                              // the same
 	again      []uint64                           // tags to send again
+	memoryCap  int64                              // the same
 	slowJobs   map[string]*slowLoop               // of each replica
 }
 
@@ -92,7 +93,7 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		n.slowJobs[name] = &slowLoop{Loop: env.Loop}
 		env.Loop = n.slowJobs[name]
 		r, err := Start(env, Config{
-			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits,
+			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits, MemoryCap: n.memoryCap,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
 			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10, HoldBytes: n.holdBytes},
 			OpenBucket: func(string) (bucket.Bucket, error) { return n.buckets(name), nil },

@@ -27,7 +27,7 @@ func (a *Admitter) Review() flow.Verdict {
 		Screening:  a.arrivals.oldest(now),
 		Proofs:     a.cfg.Prover.ProofWait(),
 		Queued:     l.Weigh(l.Proposed()) + l.Weigh(l.Between(l.Top().Index, l.End())),
-		RoundsUsed: l.RoundsUsed(a.cfg.Sealed()),
+		RoundsUsed: max(l.RoundsUsed(a.cfg.Sealed()), l.Lag()), // a spend logged now would lose the lag
 		Memory:     max(float64(a.backlog)/float64(max(l.Room(), 1)), float64(a.waiters)/flow.MaxWaiters),
 	}
 	if unmarked := l.Proposed(); len(unmarked) > 0 {

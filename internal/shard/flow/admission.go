@@ -42,9 +42,6 @@ type Verdict struct {
 	Bottleneck Bottleneck // the stage that is furthest behind, if any is
 }
 
-// Late reports whether work is behind in a way that another leader's might not be.
-func (v Verdict) Late() bool { return v.Bottleneck != NoBottleneck && v.Bottleneck != MemoryShort }
-
 // stallLimit is how long the log or a step may stand still before nothing more is admitted.
 const stallLimit = 2500 * time.Millisecond
 
@@ -70,7 +67,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		{LogBehind, load.Log.Seconds(), inTime, stalled},
 		{SlicesBehind, c.window.age(now).Seconds(), inTime, stalled},
 		{SlicesBehind, float64(load.Queued) / max(c.Capacity(), usual), 0.75 * round, 2.5 * round},
-		{RoundsBehind, float64(load.RoundsUsed), 4, 6},
+		{RoundsBehind, float64(load.RoundsUsed), 5, 7},
 		{ProofsBehind, load.Proofs.Seconds(), 0.5 * round, 1.5 * round},
 		{MemoryShort, load.Memory, 0.9, 1},
 	}

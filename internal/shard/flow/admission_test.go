@@ -17,6 +17,8 @@ func busy() *Controller {
 	return NewController(Limits{}, time.Second, gauges)
 }
 
+func (v Verdict) behind() bool { return v.Bottleneck != NoBottleneck }
+
 func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 	for _, c := range []struct {
 		name                Bottleneck
@@ -25,7 +27,7 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 		{ScreeningBehind, Load{Screening: 200 * ms}, Load{Screening: 500 * ms}, Load{Screening: 800 * ms}},
 		{LogBehind, Load{Log: 200 * ms}, Load{Log: 1450 * ms}, Load{Log: 2700 * ms}},
 		{SlicesBehind, Load{Queued: 60_000}, Load{Queued: 130_000}, Load{Queued: 200_000}},
-		{RoundsBehind, Load{RoundsUsed: 4}, Load{RoundsUsed: 5}, Load{RoundsUsed: 6}},
+		{RoundsBehind, Load{RoundsUsed: 5}, Load{RoundsUsed: 6}, Load{RoundsUsed: 7}},
 		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 1000 * ms}, Load{Proofs: 1500 * ms}},
 		{MemoryShort, Load{Memory: 0.9}, Load{Memory: 0.95}, Load{Memory: 1}},
 	} {
@@ -33,7 +35,7 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 			t.Errorf("%s, in time: %+v", c.name, v)
 		}
 		v := busy().Review(c.half, start)
-		if v.Bottleneck != c.name || v.Rate < 9_900 || v.Rate > 10_100 || v.Late() == (c.name == MemoryShort) {
+		if v.Bottleneck != c.name || v.Rate < 9_900 || v.Rate > 10_100 {
 			t.Errorf("%s, halfway to its limit: %+v", c.name, v)
 		}
 		if v := busy().Review(c.limit, start); v != (Verdict{Bottleneck: c.name}) {
@@ -67,7 +69,7 @@ func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	if n, why := c.Allowance(); n != 2*defaultMaxRate || why != RateSpent {
 		t.Fatalf("%d, %q", n, why)
 	}
-	c.Review(Load{RoundsUsed: 5}, start)
+	c.Review(Load{RoundsUsed: 6}, start)
 	if n, why := c.Allowance(); n != 2500 || why != RoundsBehind {
 		t.Fatalf("%d, %q", n, why)
 	}
@@ -76,7 +78,7 @@ func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 func TestWhatHasJustBeenAttestedCountsAsUsual(t *testing.T) {
 	c := NewController(Limits{}, time.Second, new(Gauges))
 	c.Land(c.Launch(8000, start), start)
-	if v := c.Review(Load{RoundsUsed: 5}, start); v.Rate != 8000 {
+	if v := c.Review(Load{RoundsUsed: 6}, start); v.Rate != 8000 {
 		t.Fatalf("%+v", v)
 	}
 }
@@ -88,7 +90,49 @@ func TestDistanceIsNotLateness(t *testing.T) {
 			c.gauges.NoteEcho(seat, sent, sent+time.Duration(seat)*100*ms) // the fifth takes 400 ms
 		}
 	}
-	if c.Review(Load{Log: 600 * ms}, start).Late() || !c.Review(Load{Log: 601 * ms}, start).Late() {
+	if c.Review(Load{Log: 600 * ms}, start).behind() || !c.Review(Load{Log: 601 * ms}, start).behind() {
 		t.Fatalf("at a distance of %v", c.gauges.Distance())
+	}
+}
+
+func TestAQueueIsJudgedByTheUsualRateIfTheWindowHasCollapsed(t *testing.T) {
+	for queued, c := range map[int]*Controller{7000: busy(), 300: NewController(Limits{}, time.Second, new(Gauges))} {
+		c.Land(c.Launch(1, start-time.Second), start)
+		if v := c.Review(Load{Queued: queued}, start); v.behind() {
+			t.Errorf("with %d queued: %+v", queued, v)
+		}
+	}
+}
+
+func TestJitterIsNotLatenessHoweverShortTheRounds(t *testing.T) {
+	if v := NewController(Limits{}, 20*ms, new(Gauges)).Review(Load{Proofs: 50 * ms}, start); v.behind() {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestStepsThatKeepGettingThroughAreNotLate(t *testing.T) {
+	c, now := busy(), start
+	previous := c.Launch(10, now)
+	for range 20 {
+		now += 90 * ms
+		next := c.Launch(10, now)
+		c.Land(previous, now)
+		previous = next
+	}
+	if v := c.Review(Load{}, now); v.behind() {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestOneSlowAnswerAReplayedOneAndOneFromTheFutureShowNoDistance(t *testing.T) {
+	var g Gauges
+	for seat := range 7 {
+		g.NoteEcho(seat, start, start+ms)
+		g.NoteEcho(seat, start+ms, start+time.Second)
+		g.NoteEcho(seat, start+ms, start+time.Second)
+		g.NoteEcho(seat, time.Hour, start+time.Second)
+	}
+	if distance, unanswered := g.Distance(), g.Unanswered(start+time.Second); distance != ms || unanswered < 800*ms {
+		t.Fatalf("distance %v, unanswered for %v", distance, unanswered)
 	}
 }

@@ -19,6 +19,9 @@ const (
 	// A leader gives way to a follower whose cost has been this much lower for costPulses.
 	costMargin = 100 * time.Millisecond
 	costPulses = 3
+	// One that has kept up with every follower for soundPulses was not made slow by
+	// the lead itself, so it gives way even to a follower that rests.
+	soundPulses = 8
 	// costDecay is what a pulse leaves of a follower's worst cost, so that one that flaps is not trusted.
 	costDecay = 0.9
 	// healthMemory is how long a follower's word counts.
@@ -31,7 +34,7 @@ const (
 	homeAfter = 20 * time.Second
 
 	// Once a spend has used so many of its rounds, a leader yields even to a follower
-	// that rests. A round later, a follower takes the lead without being asked.
+	// that rests. Two rounds later, a follower takes the lead without being asked.
 	// Either gives the leader some rounds first, since it may have inherited the spend.
 	// Those must be certified ones, or changes of sequencer could keep any from being made.
 	urgentRounds, graceRounds = 5, 2
@@ -49,6 +52,7 @@ type Lead struct {
 	sinceRound, round uint64        // the newest certified then, and now
 	followers         [roster.MaxReplicas]follower
 	late              int           // pulses
+	sound             int           // pulses at which no follower was better
 	wellSince         time.Duration // the preferred replica could have led, and no work was late
 }
 
@@ -67,7 +71,7 @@ func (l *Lead) NotePulse(leader string, round uint64, cost, now time.Duration) {
 			l.startRest(now)
 		}
 		l.leader, l.since, l.sinceRound = leader, now, round
-		l.late, l.wellSince = 0, now
+		l.late, l.sound, l.wellSince = 0, 0, now
 	}
 }
 
@@ -98,15 +102,19 @@ const (
 
 // Work is how a leader's work stands.
 type Work struct {
-	Behind     bool // at some stage
-	Missed     int  // slices in a row that no round took any of
-	RoundsUsed int  // by the oldest spend
+	Unready    bool       // its tree lags, or it is still reading its log
+	Behind     Bottleneck // the stage that is, if any
+	Missed     int        // slices in a row that no round took any of
+	RoundsUsed int        // by the oldest spend
 	// OthersLate says that most other shards are late too. Lateness is then no fault of the leader's.
 	OthersLate bool
 }
 
-// Late reports whether the work is late. Anyone may miss one round.
-func (w Work) Late() bool { return w.Behind || w.Missed > 1 }
+// Late reports whether the work is late in a way that another leader's might not be.
+// Anyone may miss one round, and memory runs short because certification is slow.
+func (w Work) Late() bool {
+	return w.Unready || w.Missed > 1 || w.Behind != NoBottleneck && w.Behind != MemoryShort
+}
 
 // Review is called by the leader at each pulse. Unless it says Stay, the leader yields to one of the candidates.
 func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, candidates []int) {
@@ -117,7 +125,10 @@ func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, can
 		l.late = max(l.late-1, 0)
 	}
 	cost := slices.Min(l.costs[:])
-	asGood, better := l.ready(cost+costMargin, false, now), l.ready(cost-costMargin, false, now)
+	asGood, better := l.ready(cost+costMargin, false, now), l.ready(cost-costMargin, l.sound >= soundPulses, now)
+	if len(l.ready(cost-costMargin, true, now)) == 0 {
+		l.sound++
+	}
 	if w.Late() || !slices.Contains(asGood, preferred) {
 		l.wellSince = now
 	}
@@ -141,7 +152,7 @@ func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, can
 // TakeOver is called by a ready follower at each pulse. It reports whether the
 // certified rounds show a leader that is too sick even to yield.
 func (l *Lead) TakeOver(roundsUsed int, now time.Duration) bool {
-	if l.Resting(now) || !l.overdue(roundsUsed, 1, now) {
+	if l.Resting(now) || !l.overdue(roundsUsed, 2, now) {
 		return false
 	}
 	l.sinceRound = l.round // if this fails, the leader has its grace again

@@ -44,20 +44,23 @@ func TestWhenALeaderYields(t *testing.T) {
 		to    []int
 		after time.Duration
 	}{
-		"all is well":           {nil, Work{}, Stay, nil, never},
-		"a stage is behind":     {nil, Work{Behind: true}, WorkLate, []int{2, 1}, 625 * ms},
-		"it missed one round":   {nil, Work{Missed: 1}, Stay, nil, never},
-		"it missed two":         {nil, Work{Missed: 2}, WorkLate, []int{2, 1}, 625 * ms},
-		"the others are late":   {nil, Work{Behind: true, OthersLate: true}, Stay, nil, never},
-		"it is 90 ms slower":    {func(l *leading) { l.cost = 90 * ms }, Work{}, Stay, nil, never},
-		"it is 110 ms slower":   {func(l *leading) { l.cost = 110 * ms }, Work{}, Slower, []int{2, 1}, 375 * ms},
-		"a follower lags":       {func(l *leading) { l.followers[1].Ready = false }, Work{Behind: true}, WorkLate, []int{1}, 625 * ms},
-		"a follower is slower":  {func(l *leading) { l.followers[1].Cost = time.Second }, Work{Behind: true}, WorkLate, []int{1}, 625 * ms},
-		"both have had a try":   {resting, Work{Behind: true, RoundsUsed: 4}, Stay, nil, never},
-		"but a spend is urgent": {resting, Work{Behind: true, RoundsUsed: 5}, WorkLate, []int{2, 1}, 2 * time.Second},
-		"another is preferred":  {func(l *leading) { l.preferred = 1 }, Work{}, GoingHome, []int{1}, homeAfter + PulseEvery},
-		"but work is late":      {func(l *leading) { l.preferred = 1 }, Work{Behind: true, OthersLate: true}, Stay, nil, never},
-		"but it rests":          {func(l *leading) { l.preferred = 1; resting(l) }, Work{}, Stay, nil, never},
+		"all is well":       {nil, Work{}, Stay, nil, never},
+		"a stage is behind": {nil, Work{Behind: LogBehind}, WorkLate, []int{2, 1}, 625 * ms},
+		"its tree lags":     {nil, Work{Unready: true}, WorkLate, []int{2, 1}, 625 * ms},
+		"memory is short":   {nil, Work{Behind: MemoryShort}, Stay, nil, never},
+		"it was slower from the start, and both rest": {func(l *leading) { l.cost = time.Second; resting(l) }, Work{}, Stay, nil, never},
+		"it missed one round":                         {nil, Work{Missed: 1}, Stay, nil, never},
+		"it missed two":                               {nil, Work{Missed: 2}, WorkLate, []int{2, 1}, 625 * ms},
+		"the others are late":                         {nil, Work{Behind: LogBehind, OthersLate: true}, Stay, nil, never},
+		"it is 90 ms slower":                          {func(l *leading) { l.cost = 90 * ms }, Work{}, Stay, nil, never},
+		"it is 110 ms slower":                         {func(l *leading) { l.cost = 110 * ms }, Work{}, Slower, []int{2, 1}, 375 * ms},
+		"a follower lags":                             {func(l *leading) { l.followers[1].Ready = false }, Work{Behind: LogBehind}, WorkLate, []int{1}, 625 * ms},
+		"a follower is slower":                        {func(l *leading) { l.followers[1].Cost = time.Second }, Work{Behind: LogBehind}, WorkLate, []int{1}, 625 * ms},
+		"both have had a try":                         {resting, Work{Behind: LogBehind, RoundsUsed: 4}, Stay, nil, never},
+		"but a spend is urgent":                       {resting, Work{Behind: LogBehind, RoundsUsed: 5}, WorkLate, []int{2, 1}, 2 * time.Second},
+		"another is preferred":                        {func(l *leading) { l.preferred = 1 }, Work{}, GoingHome, []int{1}, homeAfter + PulseEvery},
+		"but work is late":                            {func(l *leading) { l.preferred = 1 }, Work{Behind: LogBehind, OthersLate: true}, Stay, nil, never},
+		"but it rests":                                {func(l *leading) { l.preferred = 1; resting(l) }, Work{}, Stay, nil, never},
 	} {
 		l := newLeading()
 		if c.set != nil {
@@ -78,7 +81,7 @@ func TestLatenessThatComesAndGoesAddsUpOnlyIfItIsMostOfTheTime(t *testing.T) {
 		l, why := newLeading(), Stay
 		for i := 0; i < 20 && why == Stay; i++ {
 			l.run(Work{}, wellFor)
-			why, _, _ = l.run(Work{Behind: true}, 375*ms)
+			why, _, _ = l.run(Work{Behind: LogBehind}, 375*ms)
 		}
 		if why != want {
 			t.Errorf("well for %v at a time: %q", wellFor, why)
@@ -108,15 +111,15 @@ func TestAFollowerThatFlapsReportsItsWorst(t *testing.T) {
 func TestRestsDoubleUpToACapAndAreForgiven(t *testing.T) {
 	l := newLeading()
 	for _, want := range []time.Duration{firstRest, 2 * firstRest, 4 * firstRest, longestRest, longestRest} {
-		l.run(Work{Behind: true}, time.Second)
-		l.run(Work{Behind: true}, time.Second) // its first try came to nothing
+		l.run(Work{Behind: LogBehind}, time.Second)
+		l.run(Work{Behind: LogBehind}, time.Second) // its first try came to nothing
 		if rest := l.restUntil - l.now; rest != want {
 			t.Fatalf("it rests for %v, want %v", rest, want)
 		}
 		l.now = l.restUntil
 	}
 	l.now += longestRest
-	if l.run(Work{Behind: true}, time.Second); l.restUntil-l.now != firstRest {
+	if l.run(Work{Behind: LogBehind}, time.Second); l.restUntil-l.now != firstRest {
 		t.Fatalf("long after, it rests for %v", l.restUntil-l.now)
 	}
 }
@@ -124,7 +127,7 @@ func TestRestsDoubleUpToACapAndAreForgiven(t *testing.T) {
 func TestALeaderThatIsDeposedWhileFailingRests(t *testing.T) {
 	l := newLeading()
 	l.followers = [2]wire.Health{}
-	l.run(Work{Behind: true}, time.Second)
+	l.run(Work{Behind: LogBehind}, time.Second)
 	if l.NotePulse("", 0, 0, l.now); !l.Resting(l.now) {
 		t.Fatal("it would stand again at once")
 	}
@@ -138,15 +141,29 @@ func TestAFollowerTakesOverOnlyAfterRoundsWereMadeWithoutASpend(t *testing.T) {
 		return l.TakeOver(used, start+since)
 	}
 	switch {
-	case takes(10, 9, 0), takes(12, 9, time.Hour):
-		t.Fatal("the leader had no three rounds")
-	case takes(13, 9, time.Second):
+	case takes(10, 9, 0), takes(13, 9, time.Hour):
+		t.Fatal("the leader had no four rounds")
+	case takes(14, 9, time.Second):
 		t.Fatal("the rounds were too short for it to have yielded")
-	case takes(13, 5, time.Hour):
-		t.Fatal("the spend has five rounds left")
-	case !takes(13, 6, time.Hour):
+	case takes(14, 6, time.Hour):
+		t.Fatal("the spend has four rounds left")
+	case !takes(14, 7, time.Hour):
 		t.Fatal("it did not")
-	case takes(14, 7, time.Hour):
+	case takes(15, 8, time.Hour):
 		t.Fatal("it tried again at once")
+	}
+	l.startRest(start + time.Hour)
+	if takes(20, 9, time.Hour) {
+		t.Fatal("it is resting")
+	}
+}
+
+func TestALeaderThatSickensAfterAFloodYieldsThoughAllRest(t *testing.T) {
+	l := newLeading()
+	l.followers[0].Resting, l.followers[1].Resting = true, true
+	l.run(Work{Behind: SlicesBehind}, time.Second)
+	l.cost = time.Second
+	if why, _, _ := l.run(Work{}, time.Second); why != Slower {
+		t.Fatalf("%q", why)
 	}
 }

@@ -103,3 +103,46 @@ func loseTwice(c *Controller) {
 		c.Lose([]*Flight{c.Launch(10, start-200*ms)}, start)
 	}
 }
+
+func TestALinkThatKeepsNarrowingIsNotTakenForOverhead(t *testing.T) {
+	c, now := busy(), start
+	for range 2 * overheadSteps {
+		f := c.Launch(c.window.size(), now)
+		now += 250 * ms
+		c.Land(f, now)
+	}
+	if c.allowed() != flightTime {
+		t.Fatalf("a step may take %v", c.allowed())
+	}
+}
+
+func TestANewLeaderStepsAtOnceAndAnyEntryFitsAnEmptyWindow(t *testing.T) {
+	for _, weight := range []int{1, 20_000} {
+		slot := Slot{Close: start + 900*ms, Patience: 100 * ms}
+		if move, _ := busy().Next(slot, Waiting{Weight: weight}, start); move != Step {
+			t.Errorf("with %d waiting: move %d", weight, move)
+		}
+	}
+}
+
+func TestALastStepTakesWhatTheWindowHasRoomFor(t *testing.T) {
+	c := busy()
+	for _, want := range []int{6000, minWindow} {
+		c.Launch(10_000, start)
+		if got := c.LastStepLimit(); got != want {
+			t.Fatalf("%d, want %d", got, want)
+		}
+	}
+}
+
+func TestADistantLeaderIsWokenForItsLastStep(t *testing.T) {
+	c := busy()
+	for seat := range 7 {
+		c.gauges.NoteEcho(seat, ms, 301*ms)
+		c.gauges.NoteEcho(seat, 2*ms, 302*ms)
+	}
+	move, at := c.Next(Slot{Close: start + time.Second, Patience: 100 * ms}, Waiting{}, start)
+	if move != Wait || at != start+750*ms {
+		t.Fatalf("move %d, until %v", move, at-start)
+	}
+}

@@ -37,9 +37,11 @@ func (l *Ledger) Standing() Standing {
 	return Behind
 }
 
-// Lagging reports whether too many rounds have been certified and not applied,
-// as can happen to a ledger that once caught up.
-func (l *Ledger) Lagging() bool { return l.Round()+rounds.MaxLag < l.cfg.Rounds.HeardOf() }
+// Lag returns how many rounds are known to be certified, and are not applied.
+func (l *Ledger) Lag() int { return int(max(l.cfg.Rounds.HeardOf(), l.Round()) - l.Round()) }
+
+// Lagging reports whether that is too many, as it can be for a ledger that once caught up.
+func (l *Ledger) Lagging() bool { return l.Lag() > rounds.MaxLag }
 
 // atNewestRound reports whether the committee has been polled, and nothing later than the applied round is known.
 func (l *Ledger) atNewestRound() bool {

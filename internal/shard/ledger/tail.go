@@ -60,17 +60,16 @@ func (l *Ledger) Decided(e *Entry) bool {
 }
 
 // RoundsUsed returns how many of its rounds have been sealed without the oldest
-// spend that waits for one, given the newest sealed round and its cut. With no
-// such spend, it is how many one would lose by being logged now.
+// spend that waits for one, given the newest sealed round and its cut.
 func (l *Ledger) RoundsUsed(sealed, cut uint64) int {
-	logged := l.Round()
 	waits := func(e *Entry) bool { return e.At.Index > cut && !l.Decided(e) }
-	for _, entries := range [][]*Entry{l.proposed, l.tail.entries} {
+	for _, entries := range [][]*Entry{l.tail.entries, l.proposed} {
 		if i := slices.IndexFunc(entries, waits); i >= 0 {
-			logged = min(logged, entries[i].Deadline-flow.DeadlineRounds)
+			logged := entries[i].Deadline - flow.DeadlineRounds
+			return int(max(sealed, l.cfg.Rounds.HeardOf(), logged) - logged)
 		}
 	}
-	return int(max(sealed, l.cfg.Rounds.HeardOf(), logged) - logged)
+	return 0
 }
 
 // Weigh returns the weight of those entries that are not decided.

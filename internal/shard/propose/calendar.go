@@ -40,6 +40,14 @@ func (c *Calendar) Current(now time.Duration) bool {
 // Sequencer names the replica that sent the agenda, or nobody.
 func (c *Calendar) Sequencer() string { return c.sequencer }
 
+// Certified returns the newest round that the sequencer says is certified.
+func (c *Calendar) Certified() uint64 {
+	if c.agenda == nil {
+		return 0
+	}
+	return c.agenda.Certified
+}
+
 // Sealed returns the newest round that is known to be sealed, and the log index of its cut.
 func (c *Calendar) Sealed() (round, cut uint64) {
 	if c.agenda == nil {

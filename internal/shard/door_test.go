@@ -1,0 +1,71 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestARetryOfAPendingSpendPassesAClosedDoor(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	spends := n.fresh(5)
+	n.await("they are accepted", n.submit(spends...), accepted)
+	n.replica(n.leader(0)).cfg.Strained = func() bool { return true }
+	n.expectRefusal(wire.Overloaded)
+	retries := n.submit(spends...)
+	n.Run(100 * time.Millisecond)
+	n.Hook = nil
+	n.expect(wire.Bound, retries)
+}
+
+func TestForgeriesAndReplaysUseUpNoneOfTheRate(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.limitRate(100)
+	replayed := n.certify(1, 1)[0].spend
+	n.Run(2 * time.Second)
+	forged := replayed
+	forged[proof.SpendSize-1] ^= 1
+	for range 10 {
+		n.expect(wire.Bound, n.submit(slices.Repeat([]proof.Spend{replayed}, 40)...))
+		for _, q := range n.expect(wire.Refused, n.submit(slices.Repeat([]proof.Spend{forged}, 40)...)) {
+			if q.reason != wire.Invalid {
+				t.Fatalf("refused for reason %d", q.reason)
+			}
+		}
+	}
+	n.certify(1, 40)
+}
+
+func TestSpendsThatWaitToBeScreenedAreBoundedInNumber(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.Run(2 * time.Second) // so that the rate has been saved up
+	n.slowJobs[n.leader(0)].each = time.Minute
+	flood := n.submit(slices.Repeat(n.fresh(1), flow.MaxArrivals+2*wire.MaxEntrySpends)...)
+	n.Run(50 * time.Millisecond)
+	if waiting := len(flood) - count(flood, wire.Refused); waiting < flow.MaxArrivals || waiting > flow.MaxArrivals+wire.MaxEntrySpends {
+		t.Fatalf("%d wait", waiting)
+	}
+}
+
+func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.memoryCap = 60 << 20
+	n.Node(n.leader(0)).Restart()
+	n.until("it takes spends", n.open)
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	l := n.replica(n.leader(0)).ledger
+	for range 40 {
+		n.submit(n.fresh(1500)...)
+		n.Run(20 * time.Millisecond)
+	}
+	if backlog := l.Weigh(l.Tail()); backlog < l.Room()*8/10 || backlog > l.Room()+1500 {
+		t.Fatalf("it holds %d, with room for %d", backlog, l.Room())
+	}
+}

@@ -1,0 +1,92 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// afterRound runs until a round has just been certified, and returns it.
+func (n *network) afterRound() uint64 {
+	round := n.round
+	n.until("the next round", func() bool { return n.round > round })
+	return n.round
+}
+
+func TestLostAttestationsAndOffersAreAskedForAgain(t *testing.T) {
+	for name, lost := range map[string]func(any) bool{
+		"attestations": func(m any) bool { _, ok := m.(*wire.Attestation); return ok },
+		"offers":       func(m any) bool { _, ok := m.(*wire.Offer); return ok },
+	} {
+		n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+		next := n.afterRound() + 1
+		spends := n.submit(n.fresh(5)...)
+		n.Hook = func(p *simloop.Packet) { p.Drop = lost(p.Message) }
+		n.Run(1100 * time.Millisecond)
+		n.Hook = nil
+		if n.Run(400 * time.Millisecond); spends[0].answer.Round != next {
+			t.Errorf("with the %s lost, the spends are in round %d, want %d", name, spends[0].answer.Round, next)
+		}
+	}
+}
+
+func TestASlowSeatIsSparedWhatARoundNoLongerNeeds(t *testing.T) {
+	n := newNetwork(t, 1)
+	var sent []any
+	n.Hook = func(p *simloop.Packet) {
+		if p.To.Name == roster.CertifierName(0) && wire.LaneOf(p.Message) != wire.Control {
+			sent = append(sent, p.Message)
+			if stale := wire.StaleOf(p.Message); stale == nil || stale() {
+				t.Errorf("a %T is stale at once, or never", p.Message)
+			}
+		}
+	}
+	n.certify(1, 20)
+	for _, m := range sent {
+		if !wire.StaleOf(m)() {
+			t.Errorf("a %T is still worth sending", m)
+		}
+	}
+	if len(sent) < 2 {
+		t.Fatalf("only %d were sent", len(sent))
+	}
+}
+
+// Its steps take longer than a round, and a round that it skipped would be made without them.
+func TestASoleShardIsWaitedForHoweverSlow(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.Hook = func(p *simloop.Packet) {
+		if _, ok := p.Message.(*wire.Attestation); ok {
+			p.Delay = 1500 * time.Millisecond
+		}
+	}
+	for i := range 5 {
+		before := n.round
+		if q := n.certify(1, 5)[0]; q.answer.Round > before+3 {
+			t.Fatalf("spend %d was sent after round %d, and is in round %d", i, before, q.answer.Round)
+		}
+	}
+}
+
+func TestASliceThatOutlivesItsSequencerTakesTheSpendsSince(t *testing.T) {
+	n := newNetwork(t, 2)
+	next := n.afterRound() + 1
+	n.submit(n.freshIn(1, 5)...)
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.Offer, *wire.Relay:
+			p.Drop = true
+		}
+	}
+	n.Run(1050 * time.Millisecond) // the slice is finished, and no round is sealed
+	later := n.submit(n.freshIn(1, 5)...)
+	n.Node(n.leader(0)).Kill()
+	n.Run(10 * time.Millisecond)
+	n.Hook = nil
+	if q := n.expect(wire.Bound, later)[0]; q.answer.Round != next {
+		t.Fatalf("they are in round %d, want %d", q.answer.Round, next)
+	}
+}
