@@ -10,7 +10,7 @@ moved. A window on each path to a replica keeps retries from feeding an overload
 
 - **A tag names a try, not a request.** A binding or an acceptance is true whichever try it answers. A refusal counts
   only for the present try, and is passed on only if the shard said of every earlier one that it logged nothing.
-- **Once a round has decided an accepted spend, ask with a lookup.** Sending the spend again after its deadline would
+- **Once a round has decided an accepted spend, [ask with a lookup](asking-again.md).** Sending the spend again after its deadline would
   have it admitted afresh, and break the promise of ten rounds. A lookup also works on a follower, so an expiry is
   proved while the shard has no majority. It is unproven only when no replica answers.
 - **Spends go to the leader even when it reports no quorum or full,** because a certified one must still get its proof.
