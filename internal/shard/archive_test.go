@@ -202,9 +202,11 @@ func TestTheArchiveFollowsASplit(t *testing.T) {
 		n.until("every shard takes spends", n.open)
 		bound = append(bound, n.expect(wire.Bound, n.submit(during...))...)
 		bound = append(bound, n.certify(3, 60)...)
-		n.untilCededIsDropped()
+		n.Run(10 * time.Second)
+		n.restartReplicas()
 		b.SetDown(false)
 		n.checkWholeArchive(b, bound)
+		n.untilCededIsDropped()
 	}
 }
 

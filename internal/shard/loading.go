@@ -33,7 +33,7 @@ func (h loadHost) NewTarget() recovery.Target {
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
-		SkipTo: r.loader.SkipTo,
+		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks,
 	})
 	return recovery.Target{Ledger: r.ledger, Source: r.fetcher, Ceded: r.splitter.WantCeded}
 }

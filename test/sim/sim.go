@@ -58,6 +58,7 @@ type run struct {
 
 	machines []*machine
 	gateway  *gateway
+	archive  *archived // nil outside its theme
 	storm    storm
 	drain    drain
 	offers   offers
@@ -92,6 +93,7 @@ func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r.wait(r.plan.stormTime, func() bool { return false })
 	if r.plan.mode != twoFaced {
 		r.heal()
+		r.checkArchive()
 	}
 	r.checkServed()
 	return r.result
@@ -107,6 +109,7 @@ func (r *run) build() {
 	r.Latency, r.JobTime, r.Hook = p.latency, p.jobTime, r.storm.filter
 	r.notef("plan: %+v", *p)
 	p.count(r.result.Counts)
+	r.startArchive()
 	r.rounds, r.spends = newRounds(r, model), newSpends(r)
 	for _, n := range append(r.Roster.Certifiers(), r.Roster.Aggregators()...) {
 		r.addMachine(n).leaves = p.genesis

@@ -12,6 +12,7 @@ const (
 	Growth
 	LastRounds // with P-256 owners too
 	Sick
+	Archives
 
 	themeSeeds = 1_000_000_000
 )
@@ -21,6 +22,10 @@ var themes = map[uint64][]func(*run){
 	Splits: {
 		(*run).splitShard, (*run).splitShard, (*run).stopChildren, (*run).loseReplicaDisk, (*run).loseReplicaDisk,
 		(*run).loseAllButOneDisk, (*run).loseAllButOneDisk, (*run).moveReplica, (*run).flipBits, (*run).isolate, (*run).blackout,
+	},
+	Archives: {
+		(*run).stopArchive, (*run).stopArchive, (*run).loseArchivesAnswers, (*run).splitShard, (*run).loseReplicaDisk, (*run).flipBits,
+		(*run).stopOne, (*run).stopShard, (*run).isolate, (*run).blackout, (*run).replaceCertifier,
 	},
 	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
 	Sick:        {(*run).sicken},

@@ -243,13 +243,17 @@ func (a *Archiver) failed(l *lane, err error) {
 	l.readyAt = a.env.Elapsed() + l.rest
 }
 
+// Lacks reports whether there is an archive that may yet need the shard's leaves of a round.
+func (a *Archiver) Lacks(round uint64) bool { return a.session != nil && a.session.runs.round < round }
+
 // Status says how far this replica knows its shard to be archived.
 func (a *Archiver) Status() wire.Archived {
 	s := a.session
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Round: s.runs.round, Based: s.bases.known && s.bases.baseless == 0}
+	basesCounted := s.bases.known && s.bases.needsBase == s.runs.needsBase // since the last gap
+	status := wire.Archived{Round: s.runs.round, Based: basesCounted && s.bases.baseless == 0}
 	if a.cfg.Shard == 0 {
 		status.Round = min(status.Round, s.rounds.round)
 	}

@@ -63,7 +63,7 @@ func (w *baseWriter) step(ctx context.Context, v view) (progress, error) {
 			stale = append(stale, subtree)
 		}
 	}
-	p, due := progress{known: true, baseless: len(baseless)}, append(baseless, stale...)
+	p, due := progress{known: true, needsBase: v.needsBase, baseless: len(baseless)}, append(baseless, stale...)
 	if len(due) == 0 || v.round.Header.Round < v.needsBase {
 		return p, nil
 	}

@@ -121,7 +121,8 @@ func (s *Splitter) KeepCeded() {
 		s.fetchCeded()
 	default:
 		for _, c := range s.ceded.list {
-			if s.cfg.Children.isReleased(c.Shard) && s.ledger.Durable().Header.Round >= c.round {
+			needless := s.cfg.Children.isReleased(c.Shard) && !s.cfg.Unarchived(c.round)
+			if needless && s.ledger.Durable().Header.Round >= c.round {
 				s.ledger.DropRange(c.Span)
 			}
 		}

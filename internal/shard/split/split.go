@@ -34,6 +34,8 @@ type Config struct {
 	// SkipTo replaces the ledger with a copy at a later round, if that is
 	// quicker than applying the rounds between, and reports whether it does.
 	SkipTo func(round uint64) bool
+	// Unarchived reports whether the archive still needs the leaves of a round.
+	Unarchived func(round uint64) bool
 }
 
 // Splitter does one ledger's part in splits, as the old shard or the new.

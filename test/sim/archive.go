@@ -1,0 +1,163 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// archiveLimit is how long a healed network may take to complete its archive, gaps and bases included.
+const archiveLimit = 90 * time.Second
+
+// archived is the archive of a run that has one.
+type archived struct {
+	buckettest.Memory
+	reader      *archive.Archive
+	outages     int
+	losesAnswer bool // a write takes effect, and its writer is told that it failed
+}
+
+func (a *archived) Create(ctx context.Context, name string, data []byte) error {
+	err := a.Memory.Create(ctx, name, data)
+	if err == nil && a.losesAnswer {
+		return buckettest.ErrDown
+	}
+	return err
+}
+
+func (r *run) startArchive() {
+	if r.result.Seed/themeSeeds*themeSeeds != Archives {
+		return
+	}
+	r.archive, r.Roster.Archive = new(archived), "memory"
+	r.archive.reader, _ = archive.Claim(context.Background(), r.archive, r.Network.ID) // an empty bucket refuses nothing
+}
+
+func (r *run) openBucket(string) (bucket.Bucket, error) { return r.archive, nil }
+
+func (r *run) stopArchive() {
+	d := 4 * r.spell()
+	r.injected("archive-down", d)
+	r.archive.outages++
+	r.archive.SetDown(true)
+	r.lasting(d, func() {
+		r.archive.outages--
+		r.archive.SetDown(r.archive.outages > 0)
+	})
+}
+
+func (r *run) loseArchivesAnswers() {
+	d := r.spell()
+	r.injected("archive-answers-lost", d)
+	r.archive.losesAnswer = true
+	r.lasting(d, func() { r.archive.losesAnswer = false })
+}
+
+// checkArchive waits until the archive gives back the newest round's tree. Then
+// its runs must hold the model's leaves and no others, but for the gaps that it marks.
+func (r *run) checkArchive() {
+	if r.archive == nil || r.failed() {
+		return
+	}
+	number := r.rounds.issued
+	var certified []chain.Block
+	r.require("archive-incomplete", archiveLimit, func() string {
+		var err error
+		certified, err = r.readArchive(number)
+		if err == nil {
+			err = r.checkRuns(certified)
+		}
+		if err != nil && !errors.Is(err, archive.ErrNotYet) {
+			r.failf("archive-wrong", "%v", err)
+		}
+		if err != nil {
+			r.wait(2*time.Second, func() bool { return false })
+			return err.Error()
+		}
+		return ""
+	})
+}
+
+// readArchive returns the rounds up to number, once it has read every leaf as of the last.
+func (r *run) readArchive(number uint64) ([]chain.Block, error) {
+	ctx, a := context.Background(), r.archive.reader
+	certified, rounds := []chain.Block{r.Genesis}, a.RoundsAfter(r.Genesis, proof.NewShapedVerifier(r.Network, r.Shape))
+	for range number {
+		round, err := rounds.Next(ctx)
+		if err != nil {
+			return nil, err
+		}
+		certified = append(certified, round.Block)
+	}
+	last := certified[number]
+	for _, span := range last.Cut {
+		source, err := a.Source(ctx, archive.Want{Round: last, First: span.First, Last: span.Last, Shape: r.Shape, Scratch: disk.NewMem()})
+		for subtree := int(span.First); subtree <= int(span.Last) && err == nil; subtree++ {
+			err = source.Scan(uint8(subtree), func([]proof.Leaf) error { return nil })
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return certified, nil
+}
+
+func (r *run) checkRuns(certified []chain.Block) error {
+	type place struct {
+		shard uint16
+		round uint64
+	}
+	owed := map[place]int{}
+	for _, leaf := range r.rounds.model.leaves {
+		if 0 < leaf.Round && leaf.Round < uint64(len(certified)) {
+			owed[place{certified[leaf.Round-1].Cut.Owner(leaf.ID[0]).Shard, leaf.Round}]++
+		}
+	}
+	ctx, a, gaps := context.Background(), r.archive.reader, 0
+	feeds, runs := map[uint16]archive.Runs{}, map[uint16]archive.Run{}
+	for round := uint64(1); round < uint64(len(certified)); round++ {
+		for _, span := range certified[round-1].Cut {
+			shard := span.Shard
+			if _, started := feeds[shard]; !started {
+				feeds[shard] = a.RunsFrom(shard, round)
+			}
+			for owed[place{shard, round}] > 0 && runs[shard].Last < round {
+				run, err := feeds[shard].Next(ctx)
+				if err != nil {
+					return err
+				}
+				if err := r.checkRun(run, func(round uint64) { owed[place{shard, round}]-- }); err != nil {
+					return err
+				}
+				runs[shard] = run
+				gaps += either(run.Gap, 1, 0)
+			}
+			if lacking := owed[place{shard, round}]; lacking != 0 && !runs[shard].Gap {
+				return fmt.Errorf("shard %d's runs lack %d leaves of round %d", shard, lacking, round)
+			}
+		}
+	}
+	r.result.Counts["seen/archive-gaps"] += gaps
+	r.saw("archives-checked")
+	return nil
+}
+
+func (r *run) checkRun(run archive.Run, found func(round uint64)) error {
+	spends, err := r.archive.reader.Spends(context.Background(), run)
+	for i, spend := range spends.All() {
+		leaf := run.Leaves[i]
+		if r.rounds.model.leaves[leaf.ID] != leaf || spend.StateID() != leaf.ID || spend.Payload() != leaf.Payload {
+			return fmt.Errorf("%s has %+v, which was not certified or is not what its spend signs", run.Name(), leaf)
+		}
+		found(leaf.Round)
+	}
+	return err
+}
