@@ -40,7 +40,7 @@ Shard 1 is offered 2,000 a second for 20 s, in `internal/shard`'s tests. None ex
   Checkers also worked through the abandoned builds first. The oldest slice is now kept, and a checker drops what its leader has given up.
 - **That a kept slice is harmless.** Seed 1540 then stalled: one flipped bit on the way had all seven attest another fact, and the slice was kept through every ballot.
   One that three seats doubt is built again.
-- **That a sole shard should skip a round that it cannot reach.** Its empty offer let the round be made, and burned deadlines that waiting would have kept.
+- **That a sole shard must never skip a round.** I added that while chasing the stall above. Removing it failed no test and changed no figure, so it went.
 - **That a newer build is any that arrives later.** Parts travel on several connections, so a round's first can be overtaken by the next round's. Builds are numbered.
 
 ## What is left

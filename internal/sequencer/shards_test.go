@@ -240,3 +240,17 @@ func TestASoleShardsLastStepIsWaitedForLonger(t *testing.T) {
 		t.Fatalf("it is told %v", patience)
 	}
 }
+
+func TestARoundWhoseOffersCameEarlyIsSealedAsItCloses(t *testing.T) {
+	n := newNet(t, 39, 1, Config{})
+	s := n.shards[0]
+	s.loaded = false
+	n.wantRounds(2, 2*time.Second)
+	early := *s.offers[0]
+	early.Round, early.Parent = 3, early.Cut
+	s.buildTime = func(int) time.Duration { return time.Hour }
+	s.env.Send(s.sequencer, &early)
+	if n.wantRounds(1, 2*time.Second); n.wait(3) > 30*ms {
+		t.Fatalf("it took %v", n.wait(3))
+	}
+}

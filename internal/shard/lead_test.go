@@ -279,3 +279,54 @@ func lagging(name string, missed uint64) func(*simloop.Packet) {
 		}
 	}
 }
+
+// health returns what a follower next tells its leader.
+func (n *network) health(name string) (health *wire.Health) {
+	previous := n.Hook
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Health); ok && p.From.Name == name {
+			health = m
+		}
+	}
+	n.until("it reports", func() bool { return health != nil })
+	n.Hook = previous
+	return health
+}
+
+func TestAFollowerReportsSlowSyncsOfItsLogAndALostCommittee(t *testing.T) {
+	n := newNetwork(t, 2)
+	follower := n.follower(1)
+	n.afterRound()
+	n.Run(50 * time.Millisecond)
+	n.slowJobs[follower].next = 500 * time.Millisecond
+	n.submit(n.freshIn(1, 1)...)
+	n.Run(400 * time.Millisecond)
+	if h := n.health(follower); !h.Ready || h.Cost < 300*time.Millisecond {
+		t.Fatalf("with a slow sync: %+v", h)
+	}
+	sicknesses["cut off from three certifiers"](n, follower)
+	n.Run(500 * time.Millisecond)
+	if h := n.health(follower); h.Ready {
+		t.Fatalf("cut off: %+v", h)
+	}
+}
+
+func TestAReplicaThatIsElectedAndCannotReadItsLogYields(t *testing.T) {
+	n := newNetwork(t, 2)
+	leader, stuck, other := n.leader(1), roster.AggregatorName(1, 2), roster.AggregatorName(1, 0) // in order of rank
+	n.afterRound()
+	n.Run(50 * time.Millisecond)
+	marked, held := n.replica(leader).log.Marked().Index, false
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*shardlog.Append); ok && p.To.Name == stuck && m.Mark > marked && !held {
+			n.slowJobs[stuck].next, held = time.Minute, true // the job that reads the entry
+		}
+	}
+	n.await("it is accepted", n.submit(n.freshIn(1, 1)...), accepted)
+	n.Run(10 * time.Millisecond)
+	n.Node(leader).Kill()
+	n.until("it is elected", n.replica(stuck).Leader)
+	if !n.RunUntil(time.Second, func() bool { return n.leader(1) == other }) {
+		t.Fatalf("%q leads", n.leader(1))
+	}
+}

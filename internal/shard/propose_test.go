@@ -55,7 +55,6 @@ func TestASlowSeatIsSparedWhatARoundNoLongerNeeds(t *testing.T) {
 	}
 }
 
-// Its steps take longer than a round, and a round that it skipped would be made without them.
 func TestASoleShardIsWaitedForHoweverSlow(t *testing.T) {
 	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
 	n.Hook = func(p *simloop.Packet) {
@@ -89,4 +88,36 @@ func TestASliceThatOutlivesItsSequencerTakesTheSpendsSince(t *testing.T) {
 	if q := n.expect(wire.Bound, later)[0]; q.answer.Round != next {
 		t.Fatalf("they are in round %d, want %d", q.answer.Round, next)
 	}
+}
+
+func TestABacklogGoesInSlicesOfBoundedSize(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.limits.MaxSlice = 25
+	n.Node(n.leader(0)).Restart()
+	n.until("it takes spends", n.open)
+	var all []*request
+	for range 6 {
+		all = append(all, n.submit(n.fresh(10)...)...)
+		n.Run(20 * time.Millisecond)
+	}
+	leaves := map[uint64]int{}
+	for _, q := range n.expect(wire.Bound, all) {
+		if leaves[q.answer.Round]++; leaves[q.answer.Round] > n.limits.MaxSlice {
+			t.Fatalf("leaves by round: %v", leaves)
+		}
+	}
+}
+
+func TestNoRoundIsSkippedThatIsASpendsLastChance(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
+	n.Hook = leaveOutShard1
+	spends := n.submit(n.freshIn(1, 5)...)
+	n.await("they are accepted", spends, accepted)
+	n.until("two rounds are left", func() bool { return n.round == spends[0].deadline-2 })
+	for range 2 { // so it believes that it can reach no round
+		n.replica(n.leader(1)).term.flow.NoteLastStep(time.Minute)
+	}
+	n.Hook = nil
+	n.Node(n.leader(0)).Restart() // a new ballot, so that it builds afresh
+	n.expect(wire.Bound, spends)
 }

@@ -22,6 +22,7 @@ type Controller struct {
 func NewController(limits Limits, roundLength time.Duration, gauges *Gauges) *Controller {
 	limits.MaxRate = cmp.Or(limits.MaxRate, defaultMaxRate)
 	limits.MinStep = cmp.Or(limits.MinStep, defaultMinStep)
+	limits.MaxSlice = cmp.Or(limits.MaxSlice, defaultMaxSlice)
 	return &Controller{
 		limits: limits, round: roundLength, gauges: gauges,
 		window:   window{rate: max(firstRate, 2*gauges.certified)},

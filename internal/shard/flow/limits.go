@@ -16,13 +16,15 @@ import "time"
 
 // Limits are the settings of the rules. Zero values are the defaults.
 type Limits struct {
-	MaxRate int // the most that is ever admitted a second, in ordinary spends
-	MinStep int // the least that is built and sent before its round closes, likewise
+	MaxRate  int // the most that is ever admitted a second, in ordinary spends
+	MinStep  int // the least that is built and sent before its round closes, likewise
+	MaxSlice int // the most in one slice, likewise; a certifier has memory for no more
 }
 
 const (
-	defaultMaxRate = 400_000
-	defaultMinStep = 512
+	defaultMaxRate  = 400_000
+	defaultMinStep  = 512
+	defaultMaxSlice = 450_000
 
 	// Tick is how often a replica retries whatever it is waiting for.
 	Tick = 250 * time.Millisecond

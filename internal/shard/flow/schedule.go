@@ -44,6 +44,9 @@ const (
 	Skip          // finish the slice empty, since no step would reach its round
 )
 
+// SliceLimit is the most that all of a slice's steps may weigh.
+func (c *Controller) SliceLimit() int { return c.limits.MaxSlice }
+
 // StepLimit is half the window, so that the link is not idle while a step is built or checked.
 func (c *Controller) StepLimit() int { return c.window.size() / 2 }
 

@@ -9,9 +9,6 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// maxSliceWeight keeps a slice within the memory that a certifier has for it.
-const maxSliceWeight = 450_000
-
 // stretch is a part of the log for a step to take.
 type stretch struct {
 	cut      proof.Position
@@ -33,8 +30,7 @@ func (p *Proposer) work(unsealed uint64) {
 		}
 	}
 	next := p.nextStretch(s, round, p.flow.StepLimit())
-	alone := len(l.Applied().Cut) == 1 // then no round is made without its first step
-	maySkip := s == nil && !alone && round < unsealed+wire.MaxAhead && round < next.deadline
+	maySkip := s == nil && round < unsealed+wire.MaxAhead && round < next.deadline
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
 	move, lastBy := p.flow.Next(p.cfg.Calendar.slot(round, p.env.Network.RoundLength, now), waiting, now)
 	onlyLastLeft := s != nil && len(s.steps) == math.MaxUint8
@@ -88,9 +84,9 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	if p.topSplits() {
 		return next
 	}
-	parent, room := next.cut, maxSliceWeight
+	parent, room := next.cut, p.flow.SliceLimit()
 	if s != nil {
-		parent, room = s.parent, maxSliceWeight-s.weight
+		parent, room = s.parent, p.flow.SliceLimit()-s.weight
 	}
 	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
