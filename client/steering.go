@@ -71,7 +71,7 @@ const (
 	halvingsPerRefusal = 0.5
 	maxHalvings        = 6
 	// Refusals within sameNews count once: they were sent before the share was cut.
-	sameNews = 100 * time.Millisecond
+	sameNews = 200 * time.Millisecond
 	// throttleFor is how long after the last refusal everything is sent again.
 	throttleFor = 2500 * time.Millisecond
 )

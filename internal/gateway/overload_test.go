@@ -293,7 +293,7 @@ func TestAStreamSparesABusyGatewayButNotForOneBurst(t *testing.T) {
 			for i := range 200 {
 				_ = stream.Spend(0, new(n.Spend(i, "bob"))) // a failure shows in the count
 			}
-			time.Sleep(150 * time.Millisecond)
+			time.Sleep(250 * time.Millisecond)
 			if all := refused.Load() - before; all != 200 {
 				t.Fatalf("%d of 200 were refused", all)
 			}
