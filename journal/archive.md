@@ -37,4 +37,5 @@ The library's source shows that it retries 500, 503, 429 and `SlowDown` with bac
 - The first test of a split expected every certified spend to be answered as bound. Those that the split's own round certifies in the ceded range are told to ask again, so the archive held "extra" leaves. The archive was right.
 - A split, an outage and a restart together looked too rare to handle: the old shard had dropped the leaves that it needed to count. The simulation's new theme showed 18 gaps in 112 runs, most of them that. The range is now kept until its round is archived.
 - A replica first started the archive itself if it found none. An unmounted share leaves an empty folder, so each replica would have kept its own and called it current.
+- A server that hangs, unlike one that refuses, left two minutes between a replica's looks, and those counted as the chain standing still. A follower stood in at once, and a rebuilt leader could have marked a gap before its followers had their turn. Only a real ten-minute outage showed it.
 - `archive set` was the first roster change that adds no node, and the operator's staging folder was only ever made by writing one.

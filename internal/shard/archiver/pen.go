@@ -60,8 +60,10 @@ func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking boo
 		return nil
 	}
 	head, err := chain.Find(ctx, v.round.Header.Round+1)
-	if err != nil || head != p.head || p.lookedAt == 0 {
-		p.movedAt = v.now // time in which the archive was down does not count against the leader
+	// Time in which the archive was down, or hung, does not count against the other replicas.
+	watchedThroughout := err == nil && p.lookedAt > 0 && v.now-p.lookedAt <= 3*watchEvery
+	if !watchedThroughout || head != p.head {
+		p.movedAt = v.now
 	}
 	p.sure = err == nil
 	if err != nil {
