@@ -16,7 +16,7 @@ device token for each phone.
 | A gateway's CPU for a request, all of it | Spends a second | µs |
 |---|---|---|
 | The second release, HTTPS | 1,500 | 961, 1,113, 1,259 |
-| HTTPS with a token, before it was made cheaper | 1,500 | 1,079, 1,203, 1,405 |
+| This release, HTTPS with a token | 1,500 | 1,079, 1,203, 1,405 |
 | Datagram with a token | 20,000 | 116, 123, 133 |
 | Datagram with no token, before two savings below | 10,000 | 103, 104 |
 
@@ -30,6 +30,7 @@ Behind `benchmarks/mobilelink`, at 60 ms and 1% loss each way, with three gatewa
 | HTTPS | 1,623, 1,864, 1,751 ms | 2,489 ms | 197 to 223 ms | 1,198 to 1,219 ms |
 | Datagram | 1,157, 1,175, 1,172 ms | 1,354 ms | 132 to 135 ms | 257 to 261 ms |
 
+HTTPS is the Go SDK's: HTTP/2 with its default key exchange. Cheaper settings would still take three round trips.
 TCP's losses are modelled there and not real. Its tail is the second that a lost SYN or SYN-ACK costs 2% of phones.
 
 | On the same link | Spends a second | Phones' p99 |

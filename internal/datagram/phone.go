@@ -75,7 +75,11 @@ type errand struct {
 	hellos int
 	// nextLegAt is zero while some gateway is answering.
 	nextLegAt time.Time
-	sealed    int
+	// sealed counts the requests that have left, less those that were refused.
+	sealed int
+	// refusal is held back while another request of the spend may yet be answered.
+	refusal   *pb.StreamAnswer
+	refusedBy int
 	outcome   Outcome
 }
 
@@ -112,6 +116,8 @@ func (p *Phone) Ask(ctx context.Context, gateways []Gateway, asked *pb.StreamReq
 	}
 	if e.outcome.Answer != nil {
 		e.outcome.Err = nil
+	}
+	if e.outcome.Answer != nil && e.outcome.Answer != e.refusal {
 		e.sealed--
 	}
 	e.outcome.Unanswered = e.sealed > 0
@@ -145,6 +151,8 @@ func (e *errand) actOnTime(ctx context.Context, now time.Time) {
 	}
 	switch {
 	case e.nextLegAt.IsZero() || now.Before(e.nextLegAt):
+	case e.refusal != nil:
+		e.outcome.Answer, e.outcome.From = e.refusal, e.refusedBy
 	case e.hellos == maxHellos || len(e.legs) == maxLegs:
 		e.outcome.Err = ErrSilence
 	default:
@@ -295,9 +303,29 @@ func (e *errand) takeAnswer(l *leg, m Message, now time.Time) {
 		return
 	}
 	answer := new(pb.StreamAnswer)
-	if e.outcome.Err = answer.UnmarshalVTUnsafe(whole); e.outcome.Err == nil {
+	e.outcome.Err = answer.UnmarshalVTUnsafe(whole)
+	switch {
+	case e.outcome.Err != nil:
+	case answer.Outcome == pb.Outcome_OUTCOME_REFUSED:
+		e.takeRefusal(l, answer, now)
+	default:
 		e.outcome.Answer = answer
 	}
+}
+
+// takeRefusal asks once more each gateway that has a request and has not answered.
+// One that was only slow then refuses too, and the spend need not be unknown.
+func (e *errand) takeRefusal(l *leg, refusal *pb.StreamAnswer, now time.Time) {
+	l.end()
+	e.sealed--
+	e.refusal, e.refusedBy = refusal, l.gateway
+	for _, other := range e.legs {
+		if other.stage == listening {
+			e.relyOn(other)
+			other.send(now)
+		}
+	}
+	e.replace(now)
 }
 
 func (e *errand) takeNotice(l *leg, piece []byte, now time.Time) {

@@ -179,6 +179,24 @@ func TestARefusalSpeaksOnlyForItsOwnRequest(t *testing.T) {
 	})
 }
 
+func TestASpendIsRefusedOnceBothItsRequestsAre(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.Do(func() { a.Shards[0].Refusing = wire.Full })
+		// The first gateway is mute until the second has answered.
+		mute, over := "", false
+		a.setLoss(func(f flight) bool {
+			if f.Kind == datagram.Answer && mute == "" {
+				mute = f.gateway
+			}
+			over = over || f.Kind == datagram.Answer && f.gateway != mute
+			return f.Kind == datagram.Answer && !over
+		})
+		_, took := a.spend(a.client(client.Options{}), 1, client.Refused)
+		a.within("the refusal", took, time.Second)
+		a.wantSubmits(2)
+	})
+}
+
 func TestCallsAtOnceShareAConnection(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
 		c := a.client(client.Options{})

@@ -1,11 +1,12 @@
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { connect, createServer } from "node:net";
+import { connect, createServer, type Server } from "node:net";
 import { after, before, type TestContext, test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
 import { contents, Kind, openAnswer, parseMessage, parsePart, sealRequest, suite } from "../src/datagram/format.js";
+import { Phone } from "../src/datagram/phone.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import { Client, type ClientOptions, fromHex, toHex } from "../src/node.js";
 import { LocalNetwork } from "./network.js";
@@ -55,6 +56,22 @@ before(async () => {
 });
 after(() => local.stop());
 
+/** Takes a port that is free for both TCP and UDP. */
+async function listenTwice(tcp: Server) {
+  for (;;) {
+    await once(tcp.listen(0, "127.0.0.1"), "listening");
+    const own = (tcp.address() as { port: number }).port;
+    const front = createSocket("udp4");
+    try {
+      await once(front.bind(own, "127.0.0.1"), "listening");
+      return { front, own };
+    } catch {
+      front.close();
+      await once(tcp.close(), "close");
+    }
+  }
+}
+
 /** Stands in front of a gateway. It passes on every connection, and each datagram that `passes`. */
 async function relay(t: TestContext, gateway: number, passes: (kind: number, size: number) => boolean = () => true) {
   const port = Number(new URL(local.network.gateways[gateway] as string).port);
@@ -68,10 +85,8 @@ async function relay(t: TestContext, gateway: number, passes: (kind: number, siz
     const far = connect(port, "127.0.0.1");
     for (const socket of [near, far]) socket.on("error", () => {});
     near.pipe(far).pipe(near);
-  }).listen(0, "127.0.0.1");
-  await once(tcp, "listening");
-  const own = (tcp.address() as { port: number }).port;
-  const front = createSocket("udp4").bind(own, "127.0.0.1");
+  });
+  const { front, own } = await listenTwice(tcp);
   const back = createSocket("udp4");
   const phones = new Map<string, number>();
   front.on("message", (datagram, from) => {
@@ -126,6 +141,18 @@ test("another gateway answers for one that falls silent", async (t) => {
   const client = clientOf(t, relays, { calls: "datagram" });
   assert.equal((await client.spend(local.fresh())).outcome, "certified");
   assert(relays.every(({ kinds, connections }) => kinds.includes(Kind.answer) && connections === 0));
+});
+
+test("a spend is refused once both its requests are", async (t) => {
+  // The first gateway is mute until the second has answered.
+  const answering = new Set<number>();
+  const passes = (gateway: number) => (kind: number) => kind !== Kind.answer || answering.add(gateway).size === 2;
+  const urls = [await relay(t, 0, passes(0)), await relay(t, 1, passes(1))].map(({ url }) => url);
+  const malformed = { urls, token: "", asked: { spend: Uint8Array.of(0) }, untilAccepted: false };
+  const outcome = await new Phone(local.network).ask(malformed, AbortSignal.timeout(60_000));
+  assert("reply" in outcome && outcome.reply.outcome === pb.Outcome.REFUSED);
+  assert.equal(outcome.unanswered, false);
+  assert.equal(answering.size, 2);
 });
 
 test("blocked datagrams fall back to HTTPS, and are not tried again at once", async (t) => {

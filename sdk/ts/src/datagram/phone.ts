@@ -65,7 +65,10 @@ class Errand {
   /** Sent since a gateway was last heard. */
   #hellos = 0;
   #nextLeg: NodeJS.Timeout | undefined;
+  /** The requests that have left, less those that have had their final answer. */
   #sealed = 0;
+  /** Held back while another request of the spend may yet be answered. */
+  #refusal: { reply: pb.StreamAnswer; from: string } | undefined;
   #accepted: pb.Acceptance | undefined;
   #over = false;
 
@@ -89,7 +92,7 @@ class Errand {
     this.#signal.removeEventListener("abort", this.#abort);
     clearTimeout(this.#nextLeg);
     for (const leg of this.#legs) leg.end();
-    this.#resolve({ ...end, accepted: this.#accepted, unanswered: this.#sealed > ("reply" in end ? 1 : 0) });
+    this.#resolve({ ...end, accepted: this.#accepted, unanswered: this.#sealed > 0 });
   }
 
   #startLegAfter(ms: number): void {
@@ -98,6 +101,10 @@ class Errand {
   }
 
   #startLeg(): void {
+    if (this.#refusal) {
+      this.#finish(this.#refusal);
+      return;
+    }
     if (this.#hellos === MAX_HELLOS || this.#legs.length === MAX_LEGS) {
       this.#finish({ error: new Error("no gateway answers datagrams") });
       return;
@@ -200,6 +207,7 @@ class Errand {
       this.#drop(leg);
       return;
     }
+    if (this.#refusal) return;
     const kept = { ...announced, heardAt, roundTripMs: heardAt - leg.sentAt };
     this.#phone.kept.set(leg.url, kept);
     void this.#ask(leg, kept, message.cookie);
@@ -215,11 +223,27 @@ class Errand {
     const whole = leg.pieces.add(part);
     if (whole) {
       // A copy, as a Buffer's slices share memory.
-      this.#finish({ reply: fromBinary(pb.StreamAnswerSchema, Uint8Array.from(whole)), from: leg.url });
+      this.#takeFinal(leg, fromBinary(pb.StreamAnswerSchema, Uint8Array.from(whole)));
       return;
     }
     this.#relyOn(leg);
     this.#repeatAfter(leg, PART_GAP_MS);
+  }
+
+  /** After a refusal, each silent gateway is asked once more. One that was only slow then refuses too. */
+  #takeFinal(leg: Leg, reply: pb.StreamAnswer): void {
+    this.#sealed--;
+    if (reply.outcome !== pb.Outcome.REFUSED) {
+      this.#finish({ reply, from: leg.url });
+      return;
+    }
+    leg.end();
+    this.#refusal = { reply, from: leg.url };
+    for (const other of this.#legs.filter(({ stage }) => stage === "listening")) {
+      this.#relyOn(other);
+      this.#repeat(other);
+    }
+    this.#replace();
   }
 
   #takeNotice(leg: Leg, piece: Buffer): void {
@@ -227,7 +251,7 @@ class Errand {
     if (piece.length > 2) this.#accepted ??= fromBinary(pb.AcceptanceSchema, piece.subarray(2));
     if (this.#accepted && this.#request.untilAccepted) {
       const reply = create(pb.StreamAnswerSchema, { outcome: pb.Outcome.ACCEPTED, acceptance: this.#accepted });
-      this.#finish({ reply, from: leg.url });
+      this.#takeFinal(leg, reply);
       return;
     }
     if (leg.pieces.started) return; // it has been overtaken by the answer
