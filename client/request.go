@@ -24,6 +24,7 @@ const maxReasonBytes = 300
 // request is one spend or lookup, across all its tries. Single calls and
 // streams share it, and so judge answers by the same rules.
 type request struct {
+	streamed bool
 	lookup   bool
 	spend    proof.SignedSpend
 	id       proof.Hash

@@ -70,8 +70,9 @@ type throttle struct {
 const (
 	halvingsPerRefusal = 0.5
 	maxHalvings        = 6
-	// Refusals within sameNews count once: they were sent before the share was cut.
-	sameNews = 200 * time.Millisecond
+	// Refusals this close count once: they were sent before the share was cut. A stream's
+	// take longer to arrive, and cost the gateway less meanwhile.
+	sameNews, sameNewsOnStream = 100 * time.Millisecond, 200 * time.Millisecond
 	// throttleFor is how long after the last refusal everything is sent again.
 	throttleFor = 2500 * time.Millisecond
 )
@@ -86,7 +87,8 @@ func (t *throttle) noteBusy(r *request) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	now := time.Now()
-	if now.Sub(t.refusedAt) < sameNews {
+	since := now.Sub(t.refusedAt)
+	if since < sameNews || (r.streamed && since < sameNewsOnStream) {
 		return
 	}
 	t.halvings, t.refusedAt = min(t.halvingsAt(now)+halvingsPerRefusal, maxHalvings), now

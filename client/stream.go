@@ -104,7 +104,7 @@ func (s *Stream) Lookup(tag uint64, id proof.Hash, minRound uint64) error {
 }
 
 func (s *Stream) add(tag uint64, r *request) error {
-	r.giveUp = time.Now().Add(s.client.options.Timeout)
+	r.streamed, r.giveUp = true, time.Now().Add(s.client.options.Timeout)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {

@@ -35,7 +35,7 @@ export class Allowance {
 const HALVINGS_PER_REFUSAL = 0.5;
 const MAX_HALVINGS = 6;
 /** Refusals this close count once: they were sent before the share was cut. */
-const SAME_NEWS_MS = 200;
+const SAME_NEWS_MS = 100;
 /** How long after the last refusal everything is sent again. */
 const THROTTLE_MS = 2500;
 
