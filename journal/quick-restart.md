@@ -36,8 +36,9 @@ The machine was shared, and never quiet. In every run, old or new, the network w
 | Outline | 200M | 170 to 490 | 2.2 to 2.8 s | 8.2 s | 22.5 s | 973, 1.74 |
 | Outline | 200M | 80 to 105 | 2.1 to 2.7 s | 8.8 s | 19.3 s | 1,033, 1.06 |
 | And a lag of two rounds | 200M | 125 to 150 | 2.4 to 2.8 s | 13.2 s; rounds resumed at 6.0 s | 11.0 s | 1,031, 1.23 |
+| The same | 200M | 50 to 190 | 2.8 to 4.2 s | 9.6 s; rounds resumed by 6.3 s | 14.5 s | 1,082, 1.23 |
 | The same | 140M | 130 to 225 | 1.6 to 2.2 s | 5.6 s | 6.5 s | 871, 1.35 |
 
-We expected the load to be the whole of it. With the outline, replay was the larger part: ten rounds at 0.3 s each, and a lone replica must also overtake the rounds that come meanwhile. So at peak the store now journals a leaf after two rounds, not eight. That cost no writes that we could measure.
+We expected the load to be the whole of it. With the outline, replay was the larger part: ten rounds at 0.3 s each, and a lone replica must also overtake the rounds that come meanwhile. So at peak the store now journals a leaf after two rounds, not eight.
 
-What is left at 200M is about 1.3 s to open the log and the store, 2.5 s to load, 1.3 s to replay and a round. Loading takes 7 core-seconds: 3.8 to apply patches, mostly cache misses, 2.0 to hash and 0.9 to compact. We did not find why one run's spend took 7 s after rounds had resumed; the network was overloaded by the spends that had waited.
+What is left at 200M is about 1.3 s to open the log and the store, 2.5 s to load, 1.3 s to replay and a round. Loading takes 7 core-seconds: 3.8 to apply patches, mostly cache misses, 2.0 to hash and 0.9 to compact. A new spend then took 3 to 7 s, on a network that was overloaded by those that had waited. Both aims are missed at 200M on this machine, and no run was made on a quiet one.
