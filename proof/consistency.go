@@ -74,7 +74,8 @@ func ParseConsistency(b []byte) (Consistency, error) {
 	r := reader{rest: b}
 	c := Consistency{From: r.header()}
 	var err error
-	if c.To, err = r.checkpoint(); err != nil {
+	c.To, err = r.checkpoint()
+	if err != nil {
 		return Consistency{}, err
 	}
 	count := r.byte()

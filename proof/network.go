@@ -49,7 +49,8 @@ func (n *Network) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf(`"version" is %d, and this program reads version %d`, file.Version, Version)
 	}
 	var err error
-	if n.RoundLength, err = time.ParseDuration(file.RoundLength); err != nil || n.RoundLength <= 0 {
+	n.RoundLength, err = time.ParseDuration(file.RoundLength)
+	if err != nil || n.RoundLength <= 0 {
 		return fmt.Errorf(`"round_length" is %q, want a duration such as "1s"`, file.RoundLength)
 	}
 	return nil

@@ -39,7 +39,8 @@ func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 func lost() bool { return rand.Float64() < *loss }
 
 func main() {
-	if flag.Parse(); *listenPort == 0 || *gatewayPort == 0 {
+	flag.Parse()
+	if *listenPort == 0 || *gatewayPort == 0 {
 		log.Fatal("give -listen and -gateway")
 	}
 	listener, err := net.Listen("tcp", loopback(*listenPort))
@@ -88,7 +89,8 @@ func carry(from *udp.Socket, deliver func(udp.Datagram)) {
 			log.Fatal(err)
 		}
 		for _, d := range batch[:n] {
-			if d.Data = bytes.Clone(d.Data); !lost() {
+			d.Data = bytes.Clone(d.Data)
+			if !lost() {
 				line <- delayed{time.Now().Add(*roundTrip / 2), func() { deliver(d) }}
 			}
 		}

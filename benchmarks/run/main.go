@@ -85,7 +85,8 @@ func run(o options, names []string) (err error) {
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
 	n := &network{options: o}
-	if n.scratch, err = os.MkdirTemp(o.parent, "keelstone-run"); err != nil {
+	n.scratch, err = os.MkdirTemp(o.parent, "keelstone-run")
+	if err != nil {
 		return err
 	}
 	defer func() {

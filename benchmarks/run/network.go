@@ -105,10 +105,12 @@ func (n *network) start(ctx context.Context, flags ...string) error {
 	if err := up.await(ctx, func() bool { return strings.Contains("\n"+up.text(), "\nready") }); err != nil {
 		return err
 	}
-	if n.public, err = proof.LoadNetwork(n.file()); err != nil {
+	n.public, err = proof.LoadNetwork(n.file())
+	if err != nil {
 		return err
 	}
-	if n.client, err = client.New(n.public, client.Options{Calls: client.HTTPS}); err != nil {
+	n.client, err = client.New(n.public, client.Options{Calls: client.HTTPS})
+	if err != nil {
 		return err
 	}
 	return up.await(ctx, func() bool {

@@ -69,7 +69,8 @@ func (n *network) wipe(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if err = node.await(ctx, func() bool { return n.ready(name) }); err == nil {
+	err = node.await(ctx, func() bool { return n.ready(name) })
+	if err == nil {
 		fmt.Printf("wiped replica: ready in %s, peak %.0f MiB\n", since(start), peakMiB(n.pid(name)))
 	}
 	return err

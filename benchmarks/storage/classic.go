@@ -89,7 +89,8 @@ func (w *walk) insertTop(p position, leaves []proof.Leaf) (err error) {
 		*hash, err = w.insertBelow(p, *hash, leaves)
 	default:
 		w.bucket = append(w.bucket[:0], leaves...)
-		if err = eachLeaf(w.leaves, p.path, p.depth, func(leaf proof.Leaf) { w.bucket = append(w.bucket, leaf) }); err == nil {
+		err = eachLeaf(w.leaves, p.path, p.depth, func(leaf proof.Leaf) { w.bucket = append(w.bucket, leaf) })
+		if err == nil {
 			slices.SortFunc(w.bucket, byID)
 			*hash, err = w.insertBelow(p, proof.Hash{}, w.bucket)
 			w.nodes = w.nodes[:0]
@@ -127,7 +128,8 @@ func (w *walk) insertBelow(p position, hash proof.Hash, leaves []proof.Leaf) (pr
 	}
 	for side, half := range p.divide(leaves) {
 		var err error
-		if children[side], err = w.insertBelow(p.child(uint64(side)), children[side], half); err != nil {
+		children[side], err = w.insertBelow(p.child(uint64(side)), children[side], half)
+		if err != nil {
 			return hash, err
 		}
 		w.nodes[at].size += copy(w.nodes[at].value[32*side:], children[side][:])

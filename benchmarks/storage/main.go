@@ -107,7 +107,8 @@ func run(c config) (err error) {
 		// The rest is for the tree's base or Pebble's caches, which are off the heap.
 		debug.SetMemoryLimit(c.capMiB << 20 * 2 / 5)
 	}
-	if c.dir, err = os.MkdirTemp(c.dir, "storage-"); err != nil {
+	c.dir, err = os.MkdirTemp(c.dir, "storage-")
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(c.dir)) }()

@@ -96,7 +96,8 @@ func measure(c config, e engine) error {
 func play(c config, e engine) (samples []sample, err error) {
 	var log *spendLog
 	if c.log {
-		if log, err = openLog(c.dir); err != nil {
+		log, err = openLog(c.dir)
+		if err != nil {
 			return nil, err
 		}
 		defer func() { err = errors.Join(err, log.Close()) }()

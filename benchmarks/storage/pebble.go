@@ -164,7 +164,8 @@ func (e pebbleLeaves) scan(subtree uint8, _ uint64, visit func([]proof.Leaf) err
 	var batch []proof.Leaf
 	for second := 0; second < 256 && err == nil; second++ {
 		batch = batch[:0]
-		if err = eachLeaf(it, uint64(subtree)<<56|uint64(second)<<48, 16, func(leaf proof.Leaf) { batch = append(batch, leaf) }); err == nil {
+		err = eachLeaf(it, uint64(subtree)<<56|uint64(second)<<48, 16, func(leaf proof.Leaf) { batch = append(batch, leaf) })
+		if err == nil {
 			err = visit(batch)
 		}
 	}

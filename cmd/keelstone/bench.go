@@ -91,7 +91,8 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 	}
 	var reportFile *os.File
 	if f.report != "" {
-		if reportFile, err = bench.CreateOutput(f.report); err != nil {
+		reportFile, err = bench.CreateOutput(f.report)
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, reportFile.Close()) }()
@@ -135,8 +136,11 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 	}
 	if seconds, err := strconv.ParseInt(f.start, 10, 64); err == nil {
 		f.config.Start = time.Unix(seconds, 0)
-	} else if f.config.Start, err = time.Parse(time.RFC3339, f.start); err != nil && f.start != "" {
-		return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
+	} else if f.start != "" {
+		f.config.Start, err = time.Parse(time.RFC3339, f.start)
+		if err != nil {
+			return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
+		}
 	}
 	f.network.options.Calls = client.HTTPS // on standing connections; phones choose for themselves
 	if f.grpc {

@@ -51,7 +51,8 @@ func mergeReports(paths []string) (*bench.Report, error) {
 		if err != nil {
 			return nil, err
 		}
-		if reports[i], err = bench.ParseReport(data); err != nil {
+		reports[i], err = bench.ParseReport(data)
+		if err != nil {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}

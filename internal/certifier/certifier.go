@@ -65,7 +65,8 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		return nil, err
 	}
 	var err error
-	if c.registry, err = fence.OpenRegistry(env); err != nil {
+	c.registry, err = fence.OpenRegistry(env)
+	if err != nil {
 		return nil, errors.Join(err, c.store.close())
 	}
 	c.squarePromise()
@@ -82,7 +83,11 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 
 // Handle implements loop.Handler.
 func (c *Certifier) Handle(from roster.Node, m any) {
-	if c.store.closed || c.registry.Handle(from, m) || c.lie(from, m) {
+	if c.store.closed {
+		return
+	}
+	taken := c.registry.Handle(from, m) || c.lie(from, m)
+	if taken {
 		return
 	}
 	switch m := m.(type) {

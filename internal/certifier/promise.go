@@ -9,9 +9,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// heeds reports whether a message is of the promised ballot and from its owner.
-// If it proves a higher ballot, that becomes the promise.
-func (c *Certifier) heeds(from roster.Node, open *ballot.Open) bool {
+// heed takes up the ballot of a message, if it is higher than the promise. It then
+// reports whether the message is of the promised ballot, and from its owner.
+func (c *Certifier) heed(from roster.Node, open *ballot.Open) bool {
 	if open.Epoch > c.voter.Epoch.Number {
 		c.askPeers()
 	}

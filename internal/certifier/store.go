@@ -133,7 +133,8 @@ func (s *store) synced(err error, took time.Duration) {
 
 func (s *store) close() error {
 	wasClosed := s.closed
-	if s.closed = true; wasClosed || s.syncing {
+	s.closed = true
+	if wasClosed || s.syncing {
 		return nil
 	}
 	return s.cell.Close()

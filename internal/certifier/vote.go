@@ -54,7 +54,8 @@ func (c *Certifier) refuse(round uint64, err error) {
 }
 
 func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
-	if !c.heeds(from, m) {
+	heeded := c.heed(from, m)
+	if !heeded {
 		return
 	}
 	out, err := c.voter.Open(m.Ballot)
@@ -70,7 +71,8 @@ func (c *Certifier) onOpen(from roster.Node, m *ballot.Open) {
 func heldRound(m *ballot.Prepare) uint64 { return m.Proposal.Block.Header.Round }
 
 func (c *Certifier) onPrepare(from roster.Node, m *ballot.Prepare) {
-	if !c.heeds(from, &m.Open) {
+	heeded := c.heed(from, &m.Open)
+	if !heeded {
 		return
 	}
 	c.settle(m.Proposal.Base.Block)
@@ -134,7 +136,8 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
-	if !c.heeds(from, &m.Open) {
+	heeded := c.heed(from, &m.Open)
+	if !heeded {
 		return
 	}
 	round := m.Prepared.Block.Header.Round

@@ -37,7 +37,8 @@ type rosters struct {
 
 func newRosters(n *node) (*rosters, error) {
 	r := &rosters{node: n, complain: rate.Sometimes{Interval: time.Minute}}
-	if !r.use(n.folder.Roster, n.folder.SignedRoster) {
+	used := r.use(n.folder.Roster, n.folder.SignedRoster)
+	if !used {
 		return nil, ErrRetired
 	}
 	return r, nil
@@ -81,7 +82,8 @@ func (r *rosters) adopt(signed []byte) error {
 		return err
 	}
 	n.log.Info("adopted a new roster", "version", next.Version)
-	if !r.use(next, signed) {
+	used := r.use(next, signed)
+	if !used {
 		time.AfterFunc(retireAfter, n.retire)
 	}
 	return nil

@@ -86,18 +86,19 @@ func (s *Sequencer) open() {
 	fault.Point("sequencer.kill.opened")
 }
 
-// heard notes what every reply carries, and reports whether the reply is to
-// the present ballot.
-func (s *Sequencer) heard(from roster.Node, r ballot.Reply) bool {
+// onReply notes what every reply carries, and calls handle for the rest. It
+// ignores a reply that is not to the present ballot.
+func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	a := s.attempt
-	if a == nil || from.Role != roster.Certifier || r.Epoch != s.epoch.Number || r.Ballot != a.open.Ballot {
-		return false
+	present := a != nil && r.Epoch == s.epoch.Number && r.Ballot == a.open.Ballot
+	if !present || from.Role != roster.Certifier {
+		return
 	}
 	const farFuture = 1 << 60 // so that no lie can overflow
 	a.heard.Add(from.Index)
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index] = r.Approves
-	return true
+	handle()
 }
 
 // successor returns the roster's committee if it is time to hand over to it:
@@ -148,7 +149,8 @@ func (s *Sequencer) onRefusal(from roster.Node, m *ballot.Refusal) {
 			s.env.Log.Warn("a certifier refused to vote", "certifier", from.Name, "round", m.Round,
 				"reason", m.Reason[:min(len(m.Reason), ballot.MaxReason)])
 		}
-		if a.refused.Add(from.Index); a.refused.Blocking() {
+		a.refused.Add(from.Index)
+		if a.refused.Blocking() {
 			s.fail("refused")
 		}
 		return

@@ -190,7 +190,8 @@ func (s *Sequencer) certify(round chain.Round) {
 			return
 		}
 		s.env.Log.Info("the committee has handed over", "round", round.Header.Round, "epoch", s.epoch.Number)
-		if s.announce(round); !s.stopped {
+		s.announce(round)
+		if !s.stopped {
 			s.open()
 		}
 	})

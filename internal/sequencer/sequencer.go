@@ -126,21 +126,13 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	s.lies.overhear(s, from, m)
 	switch m := m.(type) {
 	case *ballot.Promised:
-		if s.heard(from, m.Reply) {
-			s.onPromised(from, m)
-		}
+		s.onReply(from, m.Reply, func() { s.onPromised(from, m) })
 	case *ballot.PrepareVote:
-		if s.heard(from, m.Reply) {
-			s.onPrepareVote(from, m)
-		}
+		s.onReply(from, m.Reply, func() { s.onPrepareVote(from, m) })
 	case *ballot.CommitVote:
-		if s.heard(from, m.Reply) {
-			s.onCommitVote(from, m)
-		}
+		s.onReply(from, m.Reply, func() { s.onCommitVote(from, m) })
 	case *ballot.Refusal:
-		if s.heard(from, m.Reply) {
-			s.onRefusal(from, m)
-		}
+		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
 	case *wire.Offer:
 		s.onOffer(from, m)
 	case *wire.Pulse:

@@ -53,7 +53,11 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	ready := r.couldLead(now)
 	r.env.Send(leader, r.lead.Health(ready, now))
 	used := r.ledger.RoundsUsed(r.calendar.Sealed())
-	if ready && r.lead.TakeOver(used, now) {
+	if !ready {
+		return
+	}
+	challenge := r.lead.TakeOver(used, now)
+	if challenge {
 		r.noteMove(flow.TakenOver, flow.Work{RoundsUsed: used})
 		r.log.Challenge()
 	}

@@ -129,7 +129,8 @@ func (a *Auditor) addPiece(walker *insert.Walker, b []byte) (rest []byte, err er
 		}
 		s.before.hash, s.after.hash, rest, err = walk(walker, at, a.from.Round, a.to.Round, nil, leaves, rest)
 	case insert.PlainPiece:
-		if err = insert.CheckLeaves(at, leaves, 0, a.to.Round); err == nil {
+		err = insert.CheckLeaves(at, leaves, 0, a.to.Round)
+		if err == nil {
 			old, added := insert.ByAge(nil, nil, leaves, a.from.Round)
 			s, leaves = span{a.fromLeaves(walker, at, old), a.fromLeaves(walker, at, leaves)}, added
 		}

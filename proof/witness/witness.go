@@ -74,7 +74,8 @@ func (r *Round) Step(first, last uint8, leaves []proof.Leaf, w []byte, more bool
 	for s := int(first); s <= int(last); s++ {
 		at := insert.Position{Start: proof.Hash{uint8(s)}, Depth: proof.TopDepth}
 		n := at.Count(leaves)
-		if w, err = r.stepSubtree(walker, at, leaves[:n], w, more); err != nil {
+		w, err = r.stepSubtree(walker, at, leaves[:n], w, more)
+		if err != nil {
 			return invalid("witness: subtree %d: %v", s, err)
 		}
 		leaves = leaves[n:]

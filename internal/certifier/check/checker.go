@@ -157,7 +157,9 @@ func (c *Checker) tick() {
 func (c *Checker) pump() {
 	for idle := 0; idle < len(c.shards) && c.running < c.cfg.Workers; {
 		c.turn = (c.turn + 1) % len(c.shards)
-		if s := c.shards[c.turn]; c.startPart(s) || c.startBatch(s) {
+		s := c.shards[c.turn]
+		started := c.startPart(s) || c.startBatch(s)
+		if started {
 			idle = 0
 		} else {
 			idle++

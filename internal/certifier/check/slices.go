@@ -100,30 +100,31 @@ func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 		return
 	}
 	p := newPart(m)
-	if !s.makeRoom(b, p, c.cfg.WitnessBytes) {
+	s.makeRoom(b, p, c.cfg.WitnessBytes)
+	if !s.fits(p, c.cfg.WitnessBytes) {
 		turnedAway.WithLabelValues("witness").Inc()
 		return
 	}
 	b.add(p, now)
 	s.witnessBytes += p.size()
-	if !s.hasChecked(p) {
+	s.tickOff(p)
+	if len(p.waits) > 0 {
 		s.flush()
 		c.askForEntries(s)
 	}
 	c.pump()
 }
 
-// makeRoom reports whether a part of b fits, once older builds and then b's later
-// steps have given way. Those steps cannot be checked before it, and would
+// makeRoom has older builds, and then b's later steps, give way to a part of b
+// that does not fit. Those steps cannot be checked before it, and would
 // otherwise keep out for good one that was lost.
-func (s *shard) makeRoom(b *build, p *part, limit int) bool {
+func (s *shard) makeRoom(b *build, p *part, limit int) {
 	for !s.fits(p, limit) && s.builds[0] != b {
 		s.drop(s.builds[0])
 	}
 	if !s.fits(p, limit) {
 		s.witnessBytes -= b.forgetAfter(p.Step)
 	}
-	return s.fits(p, limit)
 }
 
 func (s *shard) fits(p *part, limit int) bool {
@@ -134,19 +135,19 @@ func (s *shard) fits(p *part, limit int) bool {
 	return waiting < maxWaitingParts && s.witnessBytes+p.size() <= limit
 }
 
-// hasChecked reports whether every entry that p refers to has been checked.
-func (s *shard) hasChecked(p *part) bool {
+// tickOff shortens p.waits to begin at the first entry that is not checked yet.
+func (s *shard) tickOff(p *part) {
 	for ; len(p.waits) > 0; p.waits = p.waits[1:] {
 		if e := s.entries[p.index(p.waits[0])]; e == nil || !e.checked() {
-			return false
+			return
 		}
 	}
-	return true
 }
 
 // entriesOf returns p's entries by offset, if they are all checked and still here.
 func (s *shard) entriesOf(p *part) ([]*entry, bool) {
-	if !s.hasChecked(p) {
+	s.tickOff(p)
+	if len(p.waits) > 0 {
 		return nil, false
 	}
 	if len(p.uses) == 0 {

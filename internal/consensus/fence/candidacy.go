@@ -84,7 +84,8 @@ func (c *Candidacy) Mandate(last proof.Position) *Mandate {
 		if g == nil || g.Mark.Compare(last) > 0 {
 			continue
 		}
-		if t.Grants = append(t.Grants, *g); len(t.Grants) == proof.Quorum {
+		t.Grants = append(t.Grants, *g)
+		if len(t.Grants) == proof.Quorum {
 			return t
 		}
 	}

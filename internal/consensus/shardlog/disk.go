@@ -146,7 +146,8 @@ func (l *Log) tickDisk() {
 	var free int64
 	var err error
 	l.env.Go(func() { free, err = l.env.FS.Free() }, func() {
-		if d.checking = false; err == nil && !l.closed {
+		d.checking = false
+		if err == nil && !l.closed {
 			d.short, d.scarce = free < shortBytes, free < leastBytes
 			l.trim()
 		}

@@ -117,7 +117,8 @@ func (l *Log) maybeCampaign() {
 
 func (l *Log) tickFollower() {
 	e := &l.election
-	if e.silence++; l.leader != nobody && e.silence > silenceTicks {
+	e.silence++
+	if l.leader != nobody && e.silence > silenceTicks {
 		l.loseLeader("silent")
 	}
 	switch c := e.campaign; {
@@ -171,7 +172,8 @@ func (l *Log) giveUp(c *campaign) {
 // support counts a peer or a seat for the first stage, and claims a term once there are enough.
 func (l *Log) support(who, enough int) {
 	c := l.election.campaign
-	if c.answered |= 1 << who; bits.OnesCount8(c.answered) < enough || c.candidacy != nil {
+	c.answered |= 1 << who
+	if bits.OnesCount8(c.answered) < enough || c.candidacy != nil {
 		return
 	}
 	term := l.takenTerm() + 1

@@ -22,7 +22,8 @@ func (l *Log) peers() []int {
 // a connection broke it proves nothing: it may have been on its way down another.
 func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 	e, term := &l.election, m.GetTerm()
-	if l.deliver(m); term < l.wal.Term() || l.leading != nil {
+	l.deliver(m)
+	if term < l.wal.Term() || l.leading != nil {
 		return
 	}
 	if term == e.doubtTerm && l.env.Elapsed() < e.doubtUntil {

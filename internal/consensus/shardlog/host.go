@@ -105,7 +105,8 @@ func (l *Log) SetEligible(eligible bool) {
 	if eligible == l.election.eligible || l.closed {
 		return
 	}
-	if l.election.eligible = eligible; eligible {
+	l.election.eligible = eligible
+	if eligible {
 		l.election.leaderless = l.env.Elapsed()
 		l.campaignAfter(l.firstWait())
 	}

@@ -77,11 +77,13 @@ func (l *Log) establishedTerm() uint64 {
 func (l *Log) tickLeader() {
 	s := l.leading
 	l.node.Tick()
-	if l.drain(); l.leading != s {
+	l.drain()
+	if l.leading != s {
 		return
 	}
 	s.marker.Tick()
-	if s.ticks++; s.ticks%heartbeatTicks == 0 {
+	s.ticks++
+	if s.ticks%heartbeatTicks == 0 {
 		l.announceMark()
 	}
 	l.heedRumour()

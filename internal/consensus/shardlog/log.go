@@ -249,7 +249,11 @@ func (l *Log) settle() {
 	if !l.closed {
 		l.startJobs()
 	}
-	for !l.closed && l.tellHost() {
+	for !l.closed {
+		told := l.tellHost()
+		if !told {
+			return
+		}
 	}
 }
 

@@ -37,7 +37,8 @@ func (l *Log) queueAppend(m *pb.Message) {
 func (l *Log) announceMark() {
 	for _, peer := range l.peers() {
 		if p := l.progress(peer); p.State == tracker.StateReplicate && len(l.leading.followers[peer].runs) == 0 {
-			if l.sendAppend(peer, p.Next-1, wal.Entry{}); p.Next <= l.wal.Base().Index {
+			l.sendAppend(peer, p.Next-1, wal.Entry{})
+			if p.Next <= l.wal.Base().Index {
 				l.node.ReportUnreachable(raftID(peer)) // probing leads to a snapshot
 			}
 		}

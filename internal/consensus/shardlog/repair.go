@@ -75,7 +75,8 @@ func (l *Log) tickRepair() {
 func (l *Log) doWithout(p proof.Position, nowhere bool) {
 	switch {
 	case p.Index <= l.hostCut.Index: // the tree has it
-		if l.wal.Rebase(p); p.Index > l.commit {
+		l.wal.Rebase(p)
+		if p.Index > l.commit {
 			l.rebuild()
 		}
 	case l.repair.beyond.Index >= p.Index: // a peer's tree has it
@@ -93,7 +94,8 @@ func (l *Log) setLost(lost bool) {
 	if lost && !l.repair.lost {
 		l.env.Log.Error(ErrLost.Error(), "position", l.repair.fetch.Position)
 	}
-	if l.repair.lost = lost; lost && l.leading != nil {
+	l.repair.lost = lost
+	if lost && l.leading != nil {
 		l.stepDown("an entry is lost")
 	}
 }
@@ -111,10 +113,12 @@ func (l *Log) onFetch(peer int, f *Fetch) {
 		l.repair.serving |= bit
 		var entries []wal.Entry
 		l.env.Go(func() { entries, _ = l.wal.Read(f.Position.Index-1, f.Position.Index, 0) }, func() {
-			if l.repair.serving &^= bit; l.closed {
+			l.repair.serving &^= bit
+			if l.closed {
 				return
 			}
-			if answer.Base = l.wal.Base(); len(entries) == 1 && entries[0].Position == f.Position {
+			answer.Base = l.wal.Base()
+			if len(entries) == 1 && entries[0].Position == f.Position {
 				answer.Held, answer.Data = true, entries[0].Data
 			}
 			l.env.Send(l.names[peer], answer)
@@ -127,7 +131,8 @@ func (l *Log) onFetched(peer int, f *Fetched) {
 	switch {
 	case f.Position != r.fetch.Position:
 	case !f.Held:
-		if r.lacking |= 1 << peer; f.Base.Index >= f.Position.Index {
+		r.lacking |= 1 << peer
+		if f.Base.Index >= f.Position.Index {
 			r.beyond = f.Base
 		}
 	case r.fetch.Peek:

@@ -153,7 +153,8 @@ func (w *Walker) walkBucket(depth, count int, leaves []proof.Leaf) (before, afte
 	}
 	if len(earlier) > 0 {
 		var distinct bool
-		if w.added, distinct = Merge(w.added[:0], earlier, leaves); !distinct {
+		w.added, distinct = Merge(w.added[:0], earlier, leaves)
+		if !distinct {
 			return w.fail("an earlier step inserted the same state ID")
 		}
 		added = w.added

@@ -15,7 +15,8 @@ import pb "keelstone.example/keelstone/api/keelstone/v1"
 func (d *Dispatcher) begin(r *request) {
 	r.wantedAt = d.now
 	slot, taken := d.first[r.ID]
-	if taken && d.join(r, d.table.at(slot)) {
+	joined := taken && d.join(r, d.table.at(slot))
+	if joined {
 		return
 	}
 	if !taken && !r.Lookup {

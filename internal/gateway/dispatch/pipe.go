@@ -92,7 +92,8 @@ func (d *Dispatcher) release(p *pipe) {
 	}
 	for len(p.waiting) > 0 && p.open && p.hasRoom() {
 		r, _ := d.table.find(p.waiting[0].tag)
-		if p.waiting = p.waiting[1:]; r != nil && r.waitingOn == p.path {
+		p.waiting = p.waiting[1:]
+		if r != nil && r.waitingOn == p.path {
 			r.waitingOn, p.releasing = 0, true
 			d.attend(r)
 			p.releasing = false

@@ -95,7 +95,8 @@ func (h *Histogram) count() (total uint64) {
 func (h *Histogram) percentile(percent, all uint64) *float64 {
 	rank, seen := (all*percent+99)/100, uint64(0)
 	for cell, count := range h.cells() {
-		if seen += count; seen >= rank {
+		seen += count
+		if seen >= rank {
 			wait := min(upperEdge(cell), time.Duration(h.longest.Load()))
 			return new(float64((wait+10*time.Microsecond-1)/(10*time.Microsecond)) / 100)
 		}

@@ -47,7 +47,9 @@ func startLane(ctx context.Context, plan planner, rng *rand.Rand) *lane {
 
 func fill(batch []request, plan planner) (_ []request, more bool) {
 	for n := 0; n == 0 || n < batchRequests && batch[n-1].at-batch[0].at < batchSpan; n++ {
-		if batch = append(batch, request{}); !plan(&batch[n]) {
+		batch = append(batch, request{})
+		planned := plan(&batch[n])
+		if !planned {
 			return batch[:n], false
 		}
 	}

@@ -232,7 +232,8 @@ func (r *run) receive(conn *connection, result *client.Result) {
 	}
 	fault := e.fault(result, r.before.Round)
 	if c := result.Checkpoint; c != nil && c != conn.seen.Load() {
-		if r.headers.note(c, r.history.checkpoint) {
+		forked := r.headers.note(c, r.history.checkpoint)
+		if forked {
 			fault = "one round has two certified headers"
 		} else {
 			conn.seen.Store(c)

@@ -47,7 +47,8 @@ func nextExchange(gatewayKey [32]byte) (enc, shared []byte, err error) {
 	defer sealingWalks.Put(walks)
 	w := walks[gatewayKey]
 	if w == nil {
-		if w, err = newSealingWalk(gatewayKey); err != nil {
+		w, err = newSealingWalk(gatewayKey)
+		if err != nil {
 			return nil, nil, err
 		}
 		walks[gatewayKey] = w

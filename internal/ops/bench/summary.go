@@ -137,7 +137,8 @@ func (r *Report) Summary() *Summary {
 		}
 	}
 	for from := range seconds {
-		if s.Seconds = append(s.Seconds, r.Period(from, from+1)); from%60 == 0 {
+		s.Seconds = append(s.Seconds, r.Period(from, from+1))
+		if from%60 == 0 {
 			s.Minutes = append(s.Minutes, r.Period(from, min(from+60, seconds)))
 		}
 	}

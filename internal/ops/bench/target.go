@@ -44,7 +44,8 @@ func (t *liveTarget) WrongAnswers() uint64 {
 }
 
 func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result)) (senders []sender, err error) {
-	if t.crowd, err = newCrowd(t.Client, c, tallies); err != nil {
+	t.crowd, err = newCrowd(t.Client, c, tallies)
+	if err != nil {
 		return nil, err
 	}
 	for _, onResult := range onResults {

@@ -76,7 +76,8 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	}
 	a.Review()
 	allowed, bottleneck := a.flow.Allowance()
-	if a.ReviewHealth() != 0 {
+	refusal := a.ReviewHealth()
+	if refusal != 0 {
 		allowed = len(m.Tags) // it will log none, and still answers those of spent states
 	}
 	refusals := a.cfg.Outlet.UrgentReplies()

@@ -6,6 +6,7 @@ import (
 )
 
 // ReviewHealth returns why the leader logs no spends at all, or zero if it does.
+// Each call also times a shortage of memory, which counts as full once it has lasted.
 func (a *Admitter) ReviewHealth() wire.Reason {
 	if !a.cfg.Log.Witnessed() || a.cfg.Paused() {
 		return wire.NoQuorum

@@ -36,7 +36,8 @@ func (p *Prover) Lookup(from roster.Node, m *wire.Lookup) {
 		p.cfg.Outlet.AgainAll(from, m.Tags)
 		return
 	}
-	if !p.takeLookups(n, m.Owed) {
+	taken := p.takeLookups(n, m.Owed)
+	if !taken {
 		p.cfg.Outlet.RefuseAll(from, m.Tags, wire.Overloaded)
 		return
 	}

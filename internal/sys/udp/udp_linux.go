@@ -44,14 +44,16 @@ type call struct {
 var calls = sync.Pool{New: func() any { return new(call) }}
 
 func (s *Socket) prepare() (err error) {
-	if s.raw, err = s.conn.SyscallConn(); err != nil {
+	s.raw, err = s.conn.SyscallConn()
+	if err != nil {
 		return err
 	}
 	var optionErr error
 	err = s.raw.Control(func(descriptor uintptr) {
 		fd := int(descriptor)
 		family, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_DOMAIN)
-		if s.ipv6 = family == unix.AF_INET6; s.ipv6 {
+		s.ipv6 = family == unix.AF_INET6
+		if s.ipv6 {
 			optionErr = unix.SetsockoptInt(fd, unix.SOL_IPV6, unix.IPV6_RECVPKTINFO, 1)
 		} else {
 			optionErr = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1)

@@ -26,7 +26,8 @@ func Open(fs disk.FS, options Options) (*Log, error) {
 		return nil, err
 	}
 	l.state = state
-	if l.term, l.base, err = parseState(value); err == nil {
+	l.term, l.base, err = parseState(value)
+	if err == nil {
 		l.savedBase = l.base.Index
 		err = l.recover()
 	}
@@ -87,7 +88,8 @@ func (l *Log) openSegments() error {
 		}
 		s := &segment{name: name, salt: salt, file: file}
 		l.segments, l.sequence = append(l.segments, s), sequence
-		if s.size, err = file.Size(); err != nil {
+		s.size, err = file.Size()
+		if err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,8 @@ func (l *Log) Read(after, upTo uint64, maxBytes int64) ([]Entry, error) {
 	for len(copies) > 0 && err == nil {
 		n := 1
 		if copies[0].onlyOnDisk() {
-			if n, err = load(copies[:adjacent(copies)]); err != nil {
+			n, err = load(copies[:adjacent(copies)])
+			if err != nil {
 				err = l.blame(&copies[n], err)
 			}
 		}
@@ -62,7 +63,8 @@ func (l *Log) Span(after, upTo uint64, maxBytes int64) int {
 		if r == nil {
 			break
 		}
-		if maxBytes -= r.stored(); maxBytes < 0 && n > 0 {
+		maxBytes -= r.stored()
+		if maxBytes < 0 && n > 0 {
 			break
 		}
 		n++

@@ -92,7 +92,8 @@ func (l *Log) Tidy() *Job {
 	return &Job{
 		Run: func() { err = l.tidy(dead, next) },
 		Done: func() error {
-			if l.tidying = false; err == nil && next != nil {
+			l.tidying = false
+			if err == nil && next != nil {
 				l.spare = next
 			}
 			return err
@@ -132,7 +133,8 @@ func (l *Log) prepare(s, old *segment) (err error) {
 	var reserved int64
 	if old != nil {
 		s.file, reserved = old.file, old.size/disk.Align*disk.Align
-		if err = l.fs.Rename(old.name, s.name); err != nil {
+		err = l.fs.Rename(old.name, s.name)
+		if err != nil {
 			err = errors.Join(err, old.file.Close(), l.fs.Remove(old.name))
 		}
 	} else {
@@ -141,7 +143,8 @@ func (l *Log) prepare(s, old *segment) (err error) {
 	if err != nil {
 		return fmt.Errorf("make a log segment: %w", err)
 	}
-	if s.size, err = l.reserve(s.file, reserved, s.size); err == nil {
+	s.size, err = l.reserve(s.file, reserved, s.size)
+	if err == nil {
 		err = l.fs.SyncDir(".")
 	}
 	if err != nil {

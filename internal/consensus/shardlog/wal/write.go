@@ -35,7 +35,8 @@ type pendingRecord struct {
 }
 
 func (w *writer) queueState() {
-	if w.changes++; w.stateChange == 0 {
+	w.changes++
+	if w.stateChange == 0 {
 		w.stateChange = w.changes
 	}
 }
@@ -168,7 +169,8 @@ func (w *writer) scratch(n int64) []byte {
 
 func (s *segment) store(buf []byte, offset int64) error {
 	n, err := s.file.WriteAt(buf, offset)
-	if bytesWritten.Add(float64(n)); err != nil {
+	bytesWritten.Add(float64(n))
+	if err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	return fatal("sync the log", s.file.Sync())
