@@ -91,7 +91,8 @@ func run(c config) (err error) {
 	if !ok {
 		return fmt.Errorf("there is no engine %q; see -help", c.engine)
 	}
-	if c.subtrees < 1 || c.subtrees > 256 || c.subtrees < 256 && c.engine != "store" {
+	unsupported := c.subtrees < 256 && c.engine != "store"
+	if c.subtrees < 1 || c.subtrees > 256 || unsupported {
 		return errors.New("-subtrees is from 1 to 256, and only the store engine takes fewer than 256")
 	}
 	if c.capMiB > 0 {

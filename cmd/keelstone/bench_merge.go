@@ -22,7 +22,9 @@ machine had sent it all. --from and --to add those of a window of the run.`,
   keelstone bench merge a.json --from 55s --to 70s`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, paths []string) error {
-			if from < 0 || from%time.Second != 0 || to%time.Second != 0 || cmd.Flags().Changed("to") && to <= from {
+			whole := from >= 0 && from%time.Second == 0 && to%time.Second == 0
+			backwards := cmd.Flags().Changed("to") && to <= from
+			if !whole || backwards {
 				return usagef("--from and --to must be whole seconds, with --from first")
 			}
 			report, err := mergeReports(paths)

@@ -61,7 +61,8 @@ it listens does not change. Give clients the new file.`,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			public := strings.TrimSuffix(args[0], "/")
 			u, err := url.Parse(public)
-			if err != nil || u.Scheme != "https" || u.Hostname() == "" || u.User != nil || strings.ContainsAny(public, "?#") {
+			https := err == nil && u.Scheme == "https" && u.Hostname() != ""
+			if !https || u.User != nil || strings.ContainsAny(public, "?#") {
 				return usagef("%q is not a URL such as https://api.example.org", public)
 			}
 			return f.run(cmd, func(_ context.Context, o *operator.Operator) (any, string, error) {

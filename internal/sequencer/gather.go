@@ -38,7 +38,11 @@ func (s *Sequencer) top() chain.Block {
 // closeIfDue closes a round, if one is due and there is room in the pipeline.
 func (s *Sequencer) closeIfDue() {
 	a := s.attempt
-	if !s.due || a == nil || a.base == nil || a.gather != nil || len(a.flights) > ballot.MaxAncestors {
+	if !s.due || a == nil || a.base == nil {
+		return
+	}
+	pipelineFull := a.gather != nil || len(a.flights) > ballot.MaxAncestors
+	if pipelineFull {
 		return
 	}
 	if slices.ContainsFunc(a.flights, func(f *flight) bool { return f.next != nil }) {
@@ -135,7 +139,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	var evidence []attest.Evidence
 	for _, span := range parent.Cut {
 		o := a.offers.on(parent, span)
-		if o == nil || o.Split != nil && (named(parent.Cut, o.Split.Shard) || named(cut, o.Split.Shard)) {
+		if o == nil || splitsInto(o, parent.Cut) || splitsInto(o, cut) {
 			leftOut.WithLabelValues(strconv.Itoa(int(span.Shard))).Inc()
 			cut = append(cut, span)
 			continue
@@ -165,7 +169,11 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	}
 }
 
-func named(cut proof.Cut, shard uint16) bool {
-	_, ok := cut.Of(shard)
-	return ok
+// splitsInto reports whether an offer would make a shard that a cut has already.
+func splitsInto(o *wire.Offer, cut proof.Cut) bool {
+	if o.Split == nil {
+		return false
+	}
+	_, taken := cut.Of(o.Split.Shard)
+	return taken
 }

@@ -51,7 +51,10 @@ func (all offers) improves(shard uint16, o *wire.Offer) bool {
 		return true
 	}
 	kept := all[shard][i]
-	return o.Cut.Index > kept.Cut.Index || o.Cut == kept.Cut && o.Final && !kept.Final
+	if o.Cut == kept.Cut {
+		return o.Final && !kept.Final
+	}
+	return o.Cut.Index > kept.Cut.Index
 }
 
 func (all offers) keep(shard uint16, o *wire.Offer) {

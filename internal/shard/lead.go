@@ -8,7 +8,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
@@ -67,9 +66,12 @@ func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 // leader of shard 0 is its own sequencer, and need not hear from another.
 func (r *Replica) couldLead(now time.Duration) bool {
 	l := r.ledger
-	caughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && l.Round()+rounds.MaxLag >= r.calendar.Certified() && !l.Lagging() && r.log.CaughtUp()
-	inTouch := r.gauges.Unanswered(now) < r.gauges.Distance()+outOfTouch && (r.shard == 0 || r.calendar.Current(now))
-	return caughtUp && inTouch && r.eligible()
+	if !r.caughtUp() || l.Round()+rounds.MaxLag < r.calendar.Certified() {
+		return false
+	}
+	hearsSeats := r.gauges.Unanswered(now) < r.gauges.Distance()+outOfTouch
+	hearsSequencer := r.shard == 0 || r.calendar.Current(now)
+	return hearsSeats && hearsSequencer && r.eligible()
 }
 
 func (r *Replica) noteMove(why flow.Reason, w flow.Work) {

@@ -34,7 +34,8 @@ func (l *relay) Send(to string, m any) {
 
 // passOn sends the leader what a follower has heard from the sequencer.
 func (l *relay) passOn(from roster.Node, m any, leader string) {
-	if l.shard != 0 && relayed(m) && leader != "" && leader != l.Name {
+	following := leader != "" && leader != l.Name
+	if following && l.shard != 0 && relayed(m) {
 		l.Env.Send(leader, wire.NewRelay(from.Name, leader, m))
 	}
 }
@@ -48,8 +49,11 @@ func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
 		return
 	}
 	from, known := r.env.Roster().Node(wrapped.From)
+	if !known || from.Role != roster.Aggregator {
+		return
+	}
 	m, err := wrapped.Open()
-	if !known || from.Role != roster.Aggregator || err != nil || !relayed(m) {
+	if err != nil || !relayed(m) {
 		return
 	}
 	r.route(from, m)

@@ -114,7 +114,10 @@ func (r *Replica) Handle(from roster.Node, m any) {
 }
 
 func (r *Replica) route(from roster.Node, m any) {
-	taken := r.log.Handle(from, m) || r.takeHealth(from, m) || r.term != nil && r.term.handle(from, m)
+	taken := r.log.Handle(from, m) || r.takeHealth(from, m)
+	if !taken && r.term != nil {
+		taken = r.term.handle(from, m)
+	}
 	if taken {
 		return
 	}

@@ -10,11 +10,18 @@ import (
 // Ready reports whether the replica has caught up while rounds are being
 // certified, and so would keep its shard's data if the others lost their disks.
 func (r *Replica) Ready() bool {
-	l := r.ledger
-	if !l.Loaded() || l.Born() && !r.splitter.Settled() {
+	if !r.caughtUp() || r.rounds.Paused() {
 		return false
 	}
-	return l.Standing() == ledger.CaughtUp && !l.Lagging() && r.log.CaughtUp() && !r.rounds.Paused()
+	return !r.ledger.Born() || r.splitter.Settled()
+}
+
+// caughtUp reports whether the tree is at the committee's newest round, or close
+// behind it, and the log at the leader's.
+func (r *Replica) caughtUp() bool {
+	l := r.ledger
+	treeCaughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging()
+	return treeCaughtUp && r.log.CaughtUp()
 }
 
 // Status is what the replica tells the gateways.

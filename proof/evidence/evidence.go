@@ -59,7 +59,10 @@ func Conflict(a, b proof.Header) bool {
 	if a.Round > b.Round {
 		a, b = b, a
 	}
-	return a.Round == b.Round && a != b || a.Round+1 == b.Round && b.Previous != a.Hash()
+	if a.Round == b.Round {
+		return a != b
+	}
+	return a.Round+1 == b.Round && b.Previous != a.Hash()
 }
 
 // Parse reads an evidence file, and verifies nothing. ok is false for any other file.

@@ -142,6 +142,7 @@ func newPart(m *wire.SlicePart) *part {
 }
 
 func wellFormed(m *wire.SlicePart) bool {
-	return m.First <= m.PartFirst && m.PartFirst <= m.PartLast && m.PartLast <= m.Last &&
-		len(m.Refs)%wire.RefSize == 0 && m.Base+wire.MaxSliceEntries > m.Base
+	inRange := m.First <= m.PartFirst && m.PartFirst <= m.PartLast && m.PartLast <= m.Last
+	overflows := m.Base+wire.MaxSliceEntries < m.Base
+	return inRange && !overflows && len(m.Refs)%wire.RefSize == 0
 }

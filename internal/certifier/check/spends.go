@@ -215,7 +215,9 @@ func (c *Checker) askForEntries(s *shard) {
 	for p := range s.waitingParts() {
 		for _, offset := range p.waits {
 			index := p.Base + uint64(offset)
-			if len(lost) < maxAsk && s.entries[index] == nil && !s.asked[index] && index > s.floor && (quiet || index < s.highest) {
+			missing := s.entries[index] == nil && index > s.floor
+			seemsLost := missing && (quiet || index < s.highest)
+			if seemsLost && !s.asked[index] && len(lost) < maxAsk {
 				lost, s.asked[index] = append(lost, index), true
 			}
 		}

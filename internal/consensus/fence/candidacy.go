@@ -36,7 +36,8 @@ func (c *Candidacy) Ask() {
 
 // Add counts a certifier's answer, if it and the mark in it are genuine.
 func (c *Candidacy) Add(from roster.Node, m *Granted) {
-	if m.Claim != c.claim || from.Index != int(m.Grant.Seat) || c.grants[from.Index] != nil || m.Grant.Mark != m.Mark.Position() {
+	awaited := m.Claim == c.claim && from.Index == int(m.Grant.Seat) && c.grants[from.Index] == nil
+	if !awaited || m.Grant.Mark != m.Mark.Position() {
 		return
 	}
 	network, nodes := c.env.Network.ID, c.env.Roster()

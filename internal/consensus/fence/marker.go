@@ -67,7 +67,8 @@ func (m *Marker) Commit(index uint64) {
 // Tick sends the last mark again if it is unanswered or old. Call it every 100 ms or less.
 func (m *Marker) Tick() {
 	age := m.env.Elapsed() - m.sent
-	if m.mark.Index > 0 && (age >= renewAfter || age >= retryAfter && m.Marked() < m.mark.Index) {
+	unanswered := age >= retryAfter && m.Marked() < m.mark.Index
+	if m.mark.Index > 0 && (unanswered || age >= renewAfter) {
 		m.send()
 	}
 }

@@ -120,7 +120,8 @@ func (r *Registry) serving() bool { return r.active && !r.closed && len(r.waitin
 
 // answers reports whether a request under claim c deserves an answer.
 func (r *Registry) answers(from roster.Node, c Claim) bool {
-	if !r.serving() || c.Term == 0 || from.Role != roster.Aggregator || from.Shard != c.Shard || from.Index != int(c.Replica) {
+	fromClaimant := from.Role == roster.Aggregator && from.Shard == c.Shard && from.Index == int(c.Replica)
+	if !r.serving() || c.Term == 0 || !fromClaimant {
 		return false
 	}
 	return c == r.record(c.Shard).Claim || r.Admits(c)

@@ -78,8 +78,8 @@ func (l *Log) releaseSynced() {
 }
 
 func covers(later, m *pb.Message) bool {
-	return m.GetType() == pb.MsgAppResp && later.GetType() == pb.MsgAppResp &&
-		later.GetTo() == m.GetTo() && later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
+	acknowledgements := m.GetType() == pb.MsgAppResp && later.GetType() == pb.MsgAppResp
+	return acknowledgements && later.GetTo() == m.GetTo() && later.GetTerm() == m.GetTerm() && later.GetIndex() >= m.GetIndex()
 }
 
 func (l *Log) startJobs() {

@@ -108,7 +108,8 @@ func (l *Log) campaignAfter(wait time.Duration) {
 func (l *Log) maybeCampaign() {
 	e, now := &l.election, l.env.Elapsed()
 	holdsBack := e.reluctant && now < e.leaderless+reluctance
-	if e.campaign == nil && l.leader == nobody && now >= e.notBefore && !holdsBack && l.fit() {
+	due := e.campaign == nil && l.leader == nobody && now >= e.notBefore
+	if due && !holdsBack && l.fit() {
 		e.campaign = &campaign{deadline: now + pollTime}
 		l.canvass()
 		l.support(l.self, len(l.names)/2+1)

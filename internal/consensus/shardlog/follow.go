@@ -69,8 +69,12 @@ func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
 		l.loseLeader("campaigning")
 	}
 	// A replica that is claiming is ahead of its rival, and of two equal rivals the preferred one carries on.
-	if c := l.election.campaign; c != nil && (c.candidacy != nil || s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)) {
-		return
+	if c := l.election.campaign; c != nil {
+		claiming := c.candidacy != nil
+		winsTie := s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)
+		if claiming || winsTie {
+			return
+		}
 	}
 	l.deliver(m)
 }
@@ -89,10 +93,12 @@ func (l *Log) standAside() {
 
 // onPreVoteAnswer keeps grants from Raft, which would enter the next term unclaimed.
 func (l *Log) onPreVoteAnswer(peer int, s *Signal, m *pb.Message) {
-	switch c := l.election.campaign; {
+	c := l.election.campaign
+	askingPeers := c != nil && c.ping == 0
+	switch {
 	case s.Reject && s.Term > l.wal.Term():
 		l.deliver(m)
-	case !s.Reject && c != nil && c.ping == 0 && s.Term == l.wal.Term()+1:
+	case !s.Reject && askingPeers && s.Term == l.wal.Term()+1:
 		l.support(peer, len(l.names)/2+1)
 	}
 }

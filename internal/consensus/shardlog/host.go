@@ -15,9 +15,12 @@ import (
 // nothing and returns false outside a Leading, while it yields, when too much
 // is unmarked or unsynced, or if data is empty or over MaxEntry.
 func (l *Log) Propose(data []byte) (proof.Position, bool) {
-	if l.told.term == 0 || l.told.term != l.establishedTerm() || l.yielding() || l.disk.full ||
-		len(data) == 0 || len(data) > MaxEntry ||
-		l.wal.BytesAfter(l.Marked().Index) >= maxUnmarked || l.wal.Backlog() >= maxBacklog {
+	leads := l.told.term != 0 && l.told.term == l.establishedTerm() && !l.yielding()
+	if !leads || len(data) == 0 || len(data) > MaxEntry {
+		return proof.Position{}, false
+	}
+	backedUp := l.wal.BytesAfter(l.Marked().Index) >= maxUnmarked || l.wal.Backlog() >= maxBacklog
+	if backedUp || l.disk.full {
 		return proof.Position{}, false
 	}
 	p := proof.Position{Term: l.told.term, Index: l.wal.Last().Index + 1}

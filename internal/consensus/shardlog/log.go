@@ -179,7 +179,8 @@ func (l *Log) openFiles() error {
 // also be given each *wire.Disconnected.
 func (l *Log) Handle(from roster.Node, m any) bool {
 	l.admitNewcomers()
-	peer := from.Role == roster.Aggregator && from.Shard == l.config.Shard && from.Index != l.self && from.Index < len(l.names)
+	ownShard := from.Role == roster.Aggregator && from.Shard == l.config.Shard
+	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
 	switch m.(type) {
 	case *Signal, *Append, *Fetch, *Fetched:
 		if peer && !l.closed {

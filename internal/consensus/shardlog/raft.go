@@ -192,7 +192,9 @@ func (l *Log) onSignal(peer int, s *Signal) {
 }
 
 func (l *Log) onAppend(peer int, a *Append) {
-	if a.Term == 0 || a.Term > l.ceiling() || a.AfterTerm > a.Term || a.After == math.MaxUint64 || a.AfterTerm == 0 && a.After != 0 {
+	possibleTerms := a.Term != 0 && a.Term <= l.ceiling() && a.AfterTerm <= a.Term
+	possibleIndex := a.After != math.MaxUint64 && (a.AfterTerm != 0 || a.After == 0) // only an empty log has no term
+	if !possibleTerms || !possibleIndex {
 		return
 	}
 	if a.EntryTerm != 0 {

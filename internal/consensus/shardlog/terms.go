@@ -58,7 +58,8 @@ func (l *Log) ownClaim() fence.Claim {
 // onRefused hears from a seat of a rival claim.
 func (l *Log) onRefused(seat int, by fence.Claim) {
 	own, r := l.ownClaim(), &l.election.rivals
-	if own.Term == 0 || by == own || by.Shard != own.Shard || by.Term < own.Term {
+	rival := by != own && by.Shard == own.Shard && by.Term >= own.Term
+	if own.Term == 0 || !rival {
 		return
 	}
 	r.bySeat[seat] = max(r.bySeat[seat], by.Term)

@@ -88,7 +88,8 @@ func decodePart(text string, into any) bool {
 
 // understood takes the algorithm's name from RFC 8037, and its newer one.
 func (h *tokenHeader) understood() bool {
-	return (h.Algorithm == "EdDSA" || h.Algorithm == "Ed25519") && h.KeyID != "" && h.Critical == nil
+	edwards := h.Algorithm == "EdDSA" || h.Algorithm == "Ed25519"
+	return edwards && h.KeyID != "" && h.Critical == nil
 }
 
 func (c *tokenClaims) understood() bool {

@@ -59,7 +59,8 @@ func (d *Dispatcher) attend(r *request) {
 
 // turnedAway reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) turnedAway(r *request, p *pipe) bool {
-	return r.try == probeTry && r.waitingOn == 0 && !p.releasing && p.clogged(d.now)
+	justArrived := r.try == probeTry && r.waitingOn == 0 && !p.releasing
+	return justArrived && p.clogged(d.now)
 }
 
 func (d *Dispatcher) attendLookup(r *request, rt *route) {
@@ -142,11 +143,12 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	if decided && r.decidedAt == 0 {
 		r.decidedAt = d.now
 	}
+	waitsForProof := rt.owed.open && d.now-r.decidedAt < expiryWait
 	switch {
 	case (decided || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, covered && !passed)
 		d.remove(r)
-	case passed && !covered && (!rt.owed.open || d.now-r.decidedAt >= expiryWait):
+	case passed && !covered && !waitsForProof:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
 	case d.outlived(r):

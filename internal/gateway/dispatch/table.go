@@ -38,7 +38,8 @@ func (t *table) add(o *Order, to Sink) *request {
 // find returns the pending request that a tag names, or nil, and which of its tries.
 func (t *table) find(tag uint64) (r *request, try uint8) {
 	slot := uint32(tag) % (1 << slotBits)
-	if tableOf(tag) != t.number || int(slot) >= len(t.sinks) || t.sinks[slot] == nil || t.at(slot).serial != uint32(tag>>32) {
+	inUse := tableOf(tag) == t.number && int(slot) < len(t.sinks) && t.sinks[slot] != nil
+	if !inUse || t.at(slot).serial != uint32(tag>>32) {
 		return nil, 0
 	}
 	return t.at(slot), uint8(tag >> tryShift)

@@ -199,7 +199,9 @@ func (s sender) Send(to string, m any) {
 	n := s.network
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if node, ok := n.roster.Node(to); ok && n.gateways[s.name] != nil && (n.Lose == nil || !n.Lose(s.name, to, m)) {
+	node, known := n.roster.Node(to)
+	connected := known && n.gateways[s.name] != nil
+	if connected && (n.Lose == nil || !n.Lose(s.name, to, m)) {
 		n.serve(s.name, node, m)
 	}
 }

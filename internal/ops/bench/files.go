@@ -12,7 +12,9 @@ import (
 // CreateOutput creates a history or report file. It replaces an earlier one,
 // but nothing else, so that a slip cannot destroy a key or a network file.
 func CreateOutput(path string) (*os.File, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().IsRegular() && info.Size() > 0 && !isOutput(path) {
+	info, err := os.Stat(path)
+	hasContents := err == nil && info.Mode().IsRegular() && info.Size() > 0
+	if hasContents && !isOutput(path) {
 		return nil, fmt.Errorf("%s exists and bench did not write it: remove it, or choose another file", path)
 	}
 	return os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)

@@ -52,7 +52,9 @@ func (r *run) planHostile(ctx context.Context, newRand func() *rand.Rand) ([]pla
 
 func (r *run) hostileKinds() (chosen []kind) {
 	for k := firstHostile; k < firstUnruly && r.Hostile > 0; k++ {
-		if slices.Contains(r.HostileKinds, k.String()) || len(r.HostileKinds) == 0 && (k != clash || r.Network.Generated.Leaves > 0) {
+		possible := k != clash || r.Network.Generated.Leaves > 0
+		byDefault := len(r.HostileKinds) == 0 && possible
+		if byDefault || slices.Contains(r.HostileKinds, k.String()) {
 			chosen = append(chosen, k)
 		}
 	}

@@ -75,7 +75,8 @@ func (r *frozenReader) page(ctx context.Context, start proof.Hash) (leaves []pro
 		if err == nil {
 			leaves, next, err = r.store.ScanFrom(start, r.from+1, r.to, exportPage)
 		}
-		if err == nil || fresh && !running || time.Since(since) > exportPatience {
+		hopeless := fresh && !running // no flush can have got in its way
+		if err == nil || hopeless || time.Since(since) > exportPatience {
 			return leaves, next, err
 		}
 		r.close()

@@ -171,7 +171,8 @@ func (a *Admitter) Tick() {
 func (a *Admitter) Split(split wire.Split) {
 	span := a.ledger.Span()
 	underWay := a.last != span.Last
-	if underWay || split.First <= span.First || split.First > span.Last || !a.ledger.Born() {
+	inside := span.First < split.First && split.First <= span.Last
+	if underWay || !inside || !a.ledger.Born() {
 		return
 	}
 	logged := a.ledger.Propose(ledger.NewSplit(split), nil)

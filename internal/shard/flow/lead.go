@@ -113,7 +113,8 @@ type Work struct {
 // Late reports whether the work is late in a way that another leader's might not be.
 // Anyone may miss one round, and memory runs short because certification is slow.
 func (w Work) Late() bool {
-	return w.Unready || w.Missed > 1 || w.Behind != NoBottleneck && w.Behind != MemoryShort
+	stageBehind := w.Behind != NoBottleneck && w.Behind != MemoryShort
+	return w.Unready || w.Missed > 1 || stageBehind
 }
 
 // Review is called by the leader at each pulse. Unless it says Stay, the leader yields to one of the candidates.
@@ -171,7 +172,9 @@ func (l *Lead) overdue(roundsUsed, more int, now time.Duration) bool {
 // ready lists the followers that could lead at no more than a cost, the cheapest first.
 func (l *Lead) ready(cost time.Duration, evenResting bool, now time.Duration) (replicas []int) {
 	for replica, f := range l.followers {
-		if now < f.until && f.Ready && f.Cost <= cost && (evenResting || !f.Resting) {
+		able := now < f.until && f.Ready && f.Cost <= cost
+		willing := evenResting || !f.Resting
+		if able && willing {
 			replicas = append(replicas, replica)
 		}
 	}

@@ -79,12 +79,13 @@ func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.D
 	toLast := max(min(lastBy, slot.Close)-now, slot.Overdue)
 	gap := min(max(toLast, c.round/shortestGap), c.round/longestGap)
 	due := w.Weight >= c.limits.MinStep && now-c.schedule.stepped >= gap
+	wanted := due || w.Full || c.schedule.hurry
 	switch {
 	case w.MaySkip && now+reach > slot.Close+slot.Patience:
 		return Skip, 0
 	case now >= lastBy, slot.Closed && !w.Full:
 		return LastStep, 0
-	case w.Weight > 0 && (due || w.Full || c.schedule.hurry) && c.window.fits(w.Weight):
+	case w.Weight > 0 && wanted && c.window.fits(w.Weight):
 		return Step, 0
 	case slot.Closed || lastBy < slot.Close:
 		return Wait, lastBy

@@ -82,7 +82,10 @@ func (e *Entry) Spends() spendbatch.Batch { return SpendsOf(e.data) }
 
 // SpendsOf returns the spends in an entry's stored form, or nil if it is of another kind.
 func SpendsOf(data []byte) spendbatch.Batch {
-	if len(data) <= spendsStart || data[0] != entryVersion || data[1] != kindSpends && data[1] != kindMixed {
+	if len(data) <= spendsStart || data[0] != entryVersion {
+		return nil
+	}
+	if kind := data[1]; kind != kindSpends && kind != kindMixed {
 		return nil
 	}
 	return data[spendsStart:]

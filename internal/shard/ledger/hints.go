@@ -33,7 +33,8 @@ func (l *Ledger) shareHint(o *Overlay) {
 
 // TakeHint takes a peer's buckets for the next round. The tree checks them.
 func (l *Ledger) TakeHint(from roster.Node, m *wire.Buckets) {
-	if from.Shard != l.cfg.Shard || !l.Loaded() || m.Round != l.Round()+1 || l.hints.checking {
+	usable := from.Shard == l.cfg.Shard && l.Loaded() && m.Round == l.Round()+1
+	if !usable || l.hints.checking {
 		return
 	}
 	l.hints.checking = true
@@ -50,7 +51,9 @@ func (l *Ledger) TakeHint(from roster.Node, m *wire.Buckets) {
 func (l *Ledger) awaitsHint() bool {
 	number, span := l.next.Header.Round, l.SpanIn(l.next)
 	newest := number >= l.cfg.Rounds.Number()
-	if l.cfg.Host.Urgency() != Relaxed || !newest || span.Index > l.End() || l.hints.round >= number {
+	canWait := newest && l.cfg.Host.Urgency() == Relaxed
+	hasCome := l.hints.round >= number
+	if !canWait || hasCome || span.Index > l.End() {
 		return false
 	}
 	spends := 0

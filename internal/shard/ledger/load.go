@@ -171,7 +171,8 @@ func (l *Ledger) DropStale(span Span, p Placement) error {
 // does nothing while a job that began before the split may yet read it.
 func (l *Ledger) DropRange(span Span) {
 	gone := len(l.Missing(span)) > int(span.Last-span.First)
-	if gone || l.upkeep.flushing || l.building || l.jobs.beforeSplit > 0 {
+	inUse := l.upkeep.flushing || l.building || l.jobs.beforeSplit > 0
+	if gone || inUse {
 		return
 	}
 	l.upkeep.flushing = true

@@ -102,7 +102,8 @@ func (f *memFile) do(op Op, run func() error) error {
 }
 
 func (f *memFile) accepts(p []byte, offset int64) bool {
-	aligned := offset%Align == 0 && len(p)%Align == 0 && (len(p) == 0 || misalignment(p) == 0)
+	alignedInMemory := len(p) == 0 || misalignment(p) == 0
+	aligned := alignedInMemory && offset%Align == 0 && len(p)%Align == 0
 	return offset >= 0 && (aligned || !f.direct)
 }
 

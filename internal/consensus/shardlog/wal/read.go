@@ -124,7 +124,9 @@ func (l *Log) blame(failed *record, cause error) error {
 	if failed.Index <= l.base.Index {
 		return ErrCompacted
 	}
-	if r := l.record(failed.Index); r != nil && r.Position == failed.Position && r.data == nil && !slices.Contains(l.damaged, r) {
+	r := l.record(failed.Index)
+	onlyOnDisk := r != nil && r.Position == failed.Position && r.data == nil
+	if onlyOnDisk && !slices.Contains(l.damaged, r) {
 		l.damaged = append(l.damaged, r)
 	}
 	if !errors.Is(cause, disk.ErrCorrupt) {
@@ -150,8 +152,9 @@ func (l *Log) Mend(p proof.Position, data []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	r := l.record(p.Index)
-	if r == nil || r.Position != p || r.data != nil || !slices.Contains(l.damaged, r) ||
-		len(data) != int(r.size) || disk.Checksum(0, data) != r.sum {
+	onlyOnDisk := r != nil && r.Position == p && r.data == nil
+	wanted := onlyOnDisk && slices.Contains(l.damaged, r)
+	if !wanted || len(data) != int(r.size) || disk.Checksum(0, data) != r.sum {
 		return false
 	}
 	r.data = data

@@ -45,7 +45,8 @@ func (s *shelf) files() []*segment {
 // makeRoom moves on to the spare if n bytes do not fit the tail, and reports
 // whether there is a tail. With no spare the tail just grows, which is slower.
 func (s *shelf) makeRoom(n int64) bool {
-	if s.spare != nil && (s.tail == nil || s.tail.used > 0 && s.tail.used+n > s.tail.size) {
+	overflows := s.tail != nil && s.tail.used > 0 && s.tail.used+n > s.tail.size
+	if s.spare != nil && (s.tail == nil || overflows) {
 		s.tail, s.spare = s.spare, nil
 		s.segments = append(s.segments, s.tail)
 	}
@@ -59,7 +60,10 @@ func (l *Log) Trim(upTo uint64, keepBytes int64, keepEntries uint64) {
 	var index uint64
 	for _, s := range l.segments {
 		next := max(index, s.highest)
-		if s == l.tail || next > upTo || l.BytesAfter(next) < keepBytes && l.Last().Index-next < keepEntries {
+		if s == l.tail || next > upTo {
+			break
+		}
+		if l.BytesAfter(next) < keepBytes && l.Last().Index-next < keepEntries { // too little would remain
 			break
 		}
 		index = next
