@@ -55,7 +55,7 @@ token ends the openness of a local network.`,
 	cmd.Flags().IntVar(&token.Burst, "burst", 0, "requests that it may save up (default: two seconds' worth)")
 	cmd.Flags().IntVar(&token.Quota, "quota", 0, "spends a day (default: a tenth of a day at its rate)")
 	cmd.Flags().IntVar(&token.Streams, "streams", 0, "streams that it may have open (default: a tenth of its rate, and at least 16)")
-	cmd.Flags().BoolVar(&token.Audit, "audit", false, "let it audit, and so download every leaf of the ledger")
+	cmd.Flags().BoolVar(&token.Audit, "audit", false, "let it audit, and so download every leaf of the tree")
 	return withTokens(cmd, func(t *operator.Tokens, args []string) (any, string, error) {
 		if !(token.Rate > 0) {
 			return nil, "", usagef("--rate must be above 0")

@@ -40,7 +40,7 @@ func (c *Certifier) promise(open *ballot.Open) {
 		c.env.Log.Debug("ignored a ballot", "owner", open.Owner(), "error", err)
 		return
 	}
-	if !c.registry.Confirms(open.Claim) && !c.registry.Admits(open.Claim) {
+	if !c.registry.Confirms(open.Claim) && !c.registry.Credible(open.Claim) {
 		c.env.Log.Debug("ignored a ballot whose term is over the ceiling", "owner", open.Owner(), "term", open.Ballot.Term)
 		return
 	}

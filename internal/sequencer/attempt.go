@@ -26,7 +26,7 @@ type attempt struct {
 
 	base      *ballot.Prepared // the highest prepared, first from a lower ballot and then from this one
 	statuses  []ballot.Status  // justify a base from a lower ballot
-	flights   []*flight        // the uncertified rounds, oldest first
+	sealed    []*sealedRound   // the uncertified rounds, oldest first
 	gather    *gather          // the round after them, if it has closed
 	sealedAny bool
 	offers    offers // for that round and those after it
@@ -198,16 +198,16 @@ func (s *Sequencer) timeout() time.Duration {
 func (s *Sequencer) fail(reason string) {
 	a := s.attempt
 	s.env.Log.Warn("the attempt failed", "reason", reason, "term", s.ballot.Term, "attempt", s.ballot.Attempt,
-		"certified", s.latest.Header.Round, "uncertified", len(a.flights))
+		"certified", s.latest.Header.Round, "uncertified", len(a.sealed))
 	failures.WithLabelValues(reason).Inc()
-	for _, f := range a.flights {
-		if f.prepared != nil {
+	for _, r := range a.sealed {
+		if r.prepared != nil {
 			continue
 		}
-		if f.next != nil {
+		if r.next != nil {
 			s.handoverAfter = s.env.Elapsed() + handoverBackoff
 		}
-		s.blameDate(f)
+		s.blameDate(r)
 	}
 	pause := min(time.Duration(s.failures)*resendEvery/2, maxBackoff)
 	if reason == "no_quorum" {

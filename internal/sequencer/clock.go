@@ -59,22 +59,22 @@ func (s *Sequencer) date() int64 {
 // blameDate holds the dates back if a failed header's date kept it from being
 // prepared. Five clocks may have allowed it, but liars can show a right clock
 // and then not vote, so the slow ones are needed after all.
-func (s *Sequencer) blameDate(f *flight) {
+func (s *Sequencer) blameDate(r *sealedRound) {
 	a := s.attempt
-	if f.prepareVotes == nil {
+	if r.prepareVotes == nil {
 		return
 	}
 	var slow ballot.Seats
 	for seat := range proof.CommitteeSize {
 		// The clock is taken as it was when the header was sent.
-		then := a.clocks[seat] + f.since.Milliseconds()
-		if a.refused.Has(seat) && then+usableLead.Milliseconds() < f.block.Header.Time {
+		then := a.clocks[seat] + r.since.Milliseconds()
+		if a.refused.Has(seat) && then+usableLead.Milliseconds() < r.block.Header.Time {
 			slow.Add(seat)
 		}
 	}
 	// Three refusals end an attempt before the votes are in. After a timeout the
 	// votes show whether the slow ones mattered, so a liar's clock alone does little.
-	mattered := a.refused.Blocking() || (f.prepareVotes.Voted | slow).Quorum()
+	mattered := a.refused.Blocking() || (r.prepareVotes.Voted | slow).Quorum()
 	if slow.Len() == 0 || !mattered {
 		return
 	}

@@ -29,8 +29,8 @@ type gather struct {
 
 // top returns the newest block, certified or not.
 func (s *Sequencer) top() chain.Block {
-	if flights := s.attempt.flights; len(flights) > 0 {
-		return flights[len(flights)-1].block
+	if sealed := s.attempt.sealed; len(sealed) > 0 {
+		return sealed[len(sealed)-1].block
 	}
 	return s.latest.Block
 }
@@ -41,11 +41,11 @@ func (s *Sequencer) closeIfDue() {
 	if !s.due || a == nil || a.base == nil {
 		return
 	}
-	pipelineFull := a.gather != nil || len(a.flights) > ballot.MaxAncestors
+	pipelineFull := a.gather != nil || len(a.sealed) > ballot.MaxAncestors
 	if pipelineFull {
 		return
 	}
-	if slices.ContainsFunc(a.flights, func(f *flight) bool { return f.next != nil }) {
+	if slices.ContainsFunc(a.sealed, func(r *sealedRound) bool { return r.next != nil }) {
 		return // nothing stands on a handover until it is certified
 	}
 	g := &gather{closed: s.env.Elapsed()}
@@ -86,9 +86,9 @@ func (s *Sequencer) sendAgendas() {
 			Ballot: a.open.Ballot, Certified: s.latest.Header.Round, Cuts: []proof.Position{certified.Position},
 			Closed: a.gather != nil, Patience: s.patience(), ClosesIn: closesAt - s.env.Elapsed(),
 		}
-		for _, f := range a.flights {
-			sealed, _ := f.block.Cut.Of(span.Shard)
-			m.Cuts = append(m.Cuts, sealed.Position)
+		for _, r := range a.sealed {
+			then, _ := r.block.Cut.Of(span.Shard)
+			m.Cuts = append(m.Cuts, then.Position)
 		}
 		loop.Broadcast(s.env, s.env.Roster().Replicas(span.Shard), m)
 	}
@@ -159,7 +159,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	next := s.successor()
 	a.gather, a.sealedAny = nil, true
 	a.offers.forget(parent.Header.Round + 1)
-	s.launch(&flight{
+	s.launch(&sealedRound{
 		parent: parent, block: parent.Child(s.date(), cut, &roots, leaves, next), next: next,
 		evidence: evidence, closed: g.closed, release: g.closed + s.cfg.CertifyDelay,
 	})

@@ -22,23 +22,23 @@ type lies struct {
 
 // proposing shows the even seats a valid rival first, and the odd seats second.
 // The rival inserts nothing, so it needs no attestations.
-func (l *lies) proposing(s *Sequencer, f *flight) {
-	if len(f.evidence) == 0 || !fault.Active("sequencer.two-roots") {
+func (l *lies) proposing(s *Sequencer, r *sealedRound) {
+	if len(r.evidence) == 0 || !fault.Active("sequencer.two-roots") {
 		return
 	}
-	a, parent := s.attempt, f.parent
+	a, parent := s.attempt, r.parent
 	*l = lies{attempt: a, rival: ballot.Prepared{
-		Ballot: a.open.Ballot, Block: parent.Child(f.block.Header.Time, parent.Cut, parent.Roots, parent.Header.Leaves, nil),
+		Ballot: a.open.Ballot, Block: parent.Child(r.block.Header.Time, parent.Cut, parent.Roots, parent.Header.Leaves, nil),
 	}}
-	for _, ancestor := range a.flights {
-		if ancestor.round() < f.round() {
+	for _, ancestor := range a.sealed {
+		if ancestor.round() < r.round() {
 			l.rival.Ancestors = append(l.rival.Ancestors, ancestor.block)
 		}
 	}
 	l.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, l.rival.Block.Header))
 	const evenSeats = 0b1010101
-	s.sendExcept(evenSeats, s.prepareMessage(f))
-	s.sendExcept(0, s.prepareMessage(&flight{parent: parent, block: l.rival.Block}))
+	s.sendExcept(evenSeats, s.prepareMessage(r))
+	s.sendExcept(0, s.prepareMessage(&sealedRound{parent: parent, block: l.rival.Block}))
 }
 
 func (l *lies) overhear(s *Sequencer, from roster.Node, m any) {

@@ -42,7 +42,7 @@ func (s *Sequencer) observe(phase string, since time.Duration) {
 	phaseSeconds.WithLabelValues(phase).Observe((s.env.Elapsed() - since).Seconds())
 }
 
-func (s *Sequencer) endPhase(f *flight, phase string) {
-	s.observe(phase, f.since)
-	f.since = s.env.Elapsed()
+func (s *Sequencer) endPhase(r *sealedRound, phase string) {
+	s.observe(phase, r.since)
+	r.since = s.env.Elapsed()
 }

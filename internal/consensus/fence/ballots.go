@@ -5,7 +5,7 @@ package fence
 // are what moves the log on to a term whose sequencer can outbid the promise.
 
 // Learn records a claim that came with a ballot, if its term is the highest yet.
-// The caller has heard it from the claimant, and has checked it with Admits.
+// The caller has heard it from the claimant, and has checked it with Credible.
 func (r *Registry) Learn(c Claim) {
 	r.put(r.record(c.Shard).raisedTo(Record{Claim: c}))
 	r.flush()

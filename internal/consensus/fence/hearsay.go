@@ -66,7 +66,7 @@ func (rec Record) raisedTo(other Record) Record {
 
 // believe takes, on one peer's word, the parts of its report that present keys signed.
 func (r *Registry) believe(shard uint16, report Record) {
-	if !Plausible(report.Claim.Term, r.Confirmed(shard)) || !r.Admits(report.Claim) {
+	if !Plausible(report.Claim.Term, r.Confirmed(shard)) || !r.Credible(report.Claim) {
 		report.Claim = Claim{}
 	}
 	if !report.Mark.current(r.env.Network.ID, r.env.Roster(), shard) {

@@ -75,9 +75,9 @@ func (r *Registry) Confirmed(shard uint16) uint64 { return r.record(shard).Claim
 // Export returns a copy of the records, for a starting peer to Merge.
 func (r *Registry) Export() Export { return slices.Clone(r.records) }
 
-// Admits reports whether a claim counts on one node's word: a present key
+// Credible reports whether a claim counts on one node's word: a present key
 // signed it, and its term is not over the ceiling.
-func (r *Registry) Admits(c Claim) bool {
+func (r *Registry) Credible(c Claim) bool {
 	return c.Term <= Ceiling(r.env.Now(), r.record(c.Shard).Mark.Term) && c.Current(r.env.Network.ID, r.env.Roster())
 }
 
@@ -124,7 +124,7 @@ func (r *Registry) answers(from roster.Node, c Claim) bool {
 	if !r.serving() || c.Term == 0 || !fromClaimant {
 		return false
 	}
-	return c == r.record(c.Shard).Claim || r.Admits(c)
+	return c == r.record(c.Shard).Claim || r.Credible(c)
 }
 
 func (r *Registry) grant(c Claim) any {

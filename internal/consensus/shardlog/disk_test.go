@@ -209,11 +209,11 @@ func TestACertifiedCutIsReadableWithNoLeader(t *testing.T) {
 	cut := a.log.Marked()
 	s.Isolate(a.Name)
 	a.Restart()
-	a.log.Certified(proof.Position{Term: cut.Term + 1, Index: cut.Index})
+	a.log.NoteCertified(proof.Position{Term: cut.Term + 1, Index: cut.Index})
 	if a.log.Marked() == cut {
 		t.Fatal("a cut that the log does not hold marked it")
 	}
-	a.log.Certified(cut)
+	a.log.NoteCertified(cut)
 	s.await("a replay", time.Second, func() bool { return a.applied == cut })
 }
 

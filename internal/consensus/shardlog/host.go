@@ -58,9 +58,9 @@ func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
 	return entries, err
 }
 
-// Certified says that a certified round has this cut. Cuts are marked, so if
+// NoteCertified says that a certified round has this cut. Cuts are marked, so if
 // the log holds it, it is readable without hearing from a leader.
-func (l *Log) Certified(cut proof.Position) {
+func (l *Log) NoteCertified(cut proof.Position) {
 	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
 	if cut.Index > l.Marked().Index && l.wal.Contains(cut) {
 		l.mark(cut.Index)
@@ -74,7 +74,7 @@ func (l *Log) Compact(cut proof.Position) {
 	if l.closed || cut.Index <= l.hostCut.Index || !l.wal.Contains(cut) {
 		return
 	}
-	l.Certified(cut)
+	l.NoteCertified(cut)
 	l.hostCut = cut
 	l.trim()
 	l.startJobs()

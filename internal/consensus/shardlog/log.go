@@ -178,7 +178,7 @@ func (l *Log) openFiles() error {
 // Handle takes a message, and reports whether it was the log's alone. It must
 // also be given each *wire.Disconnected.
 func (l *Log) Handle(from roster.Node, m any) bool {
-	l.admitNewcomers()
+	l.countNewcomers()
 	ownShard := from.Role == roster.Aggregator && from.Shard == l.config.Shard
 	peer := ownShard && from.Index != l.self && from.Index < len(l.names)
 	switch m.(type) {
@@ -234,7 +234,7 @@ func (l *Log) tick() {
 		return
 	}
 	l.env.After(tick, l.tick)
-	l.admitNewcomers()
+	l.countNewcomers()
 	if l.leading != nil {
 		l.tickLeader()
 	} else {

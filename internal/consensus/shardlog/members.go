@@ -2,7 +2,7 @@ package shardlog
 
 import pb "go.etcd.io/raft/v3/raftpb"
 
-// admitNewcomers counts the replicas that a newer roster has added to the shard.
+// countNewcomers counts the replicas that a newer roster has added to the shard.
 //
 // Raft changes its members through the log, so that any two majorities meet.
 // This log does not rely on that: the certifiers give each term one leader, and
@@ -10,7 +10,7 @@ import pb "go.etcd.io/raft/v3/raftpb"
 // roster that it has, and a newcomer is no different from a replica that has
 // lost its disk. The size of a majority decides only how many copies of an
 // entry there are before it is marked.
-func (l *Log) admitNewcomers() {
+func (l *Log) countNewcomers() {
 	newest := l.env.Roster()
 	if l.closed || newest == l.roster {
 		return

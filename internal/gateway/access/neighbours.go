@@ -12,14 +12,14 @@ import (
 
 // A state's proof lists the tags of its bucket, and shows in full each leaf that
 // has the state's own tag: a neighbour. So whoever makes up state IDs with the
-// listed tags could read the ledger by lookups, a leaf at a time.
+// listed tags could read the tree by lookups, a leaf at a time.
 //
 // A made-up ID is unspent, so the proof of a spent state is never withheld. But
 // nothing tells a made-up ID from a real unspent one, which has a neighbour by
 // chance, at most once in 800. So:
 //
 //   - A caller who has no token and may not spend gets no such proof. Any ration
-//     would let strangers list the ledger, only more slowly.
+//     would let strangers list the tree, only more slowly.
 //   - Any other gets them at about three times their chance share of its rate. It
 //     could see as much in the proofs of its own spends.
 const (

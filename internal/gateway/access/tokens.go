@@ -32,7 +32,7 @@ type Token struct {
 	Quota int `json:"quota"`
 	// Streams is how many it may have open.
 	Streams int `json:"streams"`
-	// Audit is the right to that call, which gives away every leaf of the ledger.
+	// Audit is the right to that call, which gives away every leaf of the tree.
 	Audit bool `json:"audit"`
 }
 

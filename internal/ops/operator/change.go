@@ -29,8 +29,8 @@ const (
 
 const (
 	pollEvery = 250 * time.Millisecond
-	// handoverTime lets a leaving node hand over while its peers still trust its key.
-	handoverTime = 500 * time.Millisecond
+	// yieldTime lets a leaving node yield the lead while its peers still trust its key.
+	yieldTime = 500 * time.Millisecond
 	// exitPatience is how long a leaving node on this machine may take to stop.
 	exitPatience = 15 * time.Second
 )
@@ -149,7 +149,7 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	}
 	if c.Leaving != nil {
 		if _, err := gossip.Call(ctx, o.transport, *c.Leaving, o.SignedRoster); err == nil {
-			time.Sleep(handoverTime)
+			time.Sleep(yieldTime)
 		}
 	}
 	crashPoint("adopted")

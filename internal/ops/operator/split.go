@@ -47,8 +47,8 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 		result.Round = s.Latest.Header.Round
 		result.Parent, _ = s.Latest.Cut.Of(parent)
 		result.Shard, born = s.Latest.Cut.Of(shard)
-		heirs := o.Roster.Replicas(shard)
-		return born && 2*s.countReady(heirs, "") > len(heirs)
+		newReplicas := o.Roster.Replicas(shard)
+		return born && 2*s.countReady(newReplicas, "") > len(newReplicas)
 	})
 	return result, err
 }

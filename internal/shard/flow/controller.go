@@ -25,14 +25,14 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges) *Co
 	limits.MaxSlice = cmp.Or(limits.MaxSlice, defaultMaxSlice)
 	return &Controller{
 		limits: limits, round: roundLength, gauges: gauges,
-		window:   window{rate: max(firstRate, 2*gauges.certified)},
+		window:   window{rate: max(firstRate, 2*gauges.throughput)},
 		schedule: schedule{hurry: true},
 	}
 }
 
 // usual is the weight a second that the shard has lately been seen to get through.
 func (c *Controller) usual(now time.Duration) float64 {
-	return max(c.gauges.certified, c.window.attested.at(now), minWindow)
+	return max(c.gauges.throughput, c.window.attested.at(now), minWindow)
 }
 
 // recent is an amount of which each second leaves a share of 1/e. A steady flow

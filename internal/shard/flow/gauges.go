@@ -10,16 +10,16 @@ import (
 const (
 	// PulseEvery is how often a replica measures its health.
 	PulseEvery = 125 * time.Millisecond
-	// certifiedDecay is what a round leaves of the rate that earlier ones showed.
-	certifiedDecay = 0.9
+	// throughputDecay is what a round leaves of the rate that earlier ones showed.
+	throughputDecay = 0.9
 )
 
 // Gauges are what every replica keeps measuring, so that a new leader starts
 // with them, and a follower can say how it would do.
 type Gauges struct {
-	certified float64 // about the most weight a second that a recent round held
-	seats     [proof.CommitteeSize]roundTrip
-	sequencer roundTrip
+	throughput float64 // about the most weight a second that a recent round held
+	seats      [proof.CommitteeSize]roundTrip
+	sequencer  roundTrip
 }
 
 // roundTrip is the time to one node and back.
@@ -39,7 +39,7 @@ func (r roundTrip) time() time.Duration { return min(r.latest, r.previous) }
 
 // NoteRound takes the weight of each round that is applied.
 func (g *Gauges) NoteRound(weight int, roundLength time.Duration) {
-	g.certified = max(float64(weight)/roundLength.Seconds(), certifiedDecay*g.certified)
+	g.throughput = max(float64(weight)/roundLength.Seconds(), throughputDecay*g.throughput)
 }
 
 // NoteEcho takes a certifier's answer to a probe.

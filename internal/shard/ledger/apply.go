@@ -60,7 +60,7 @@ func (l *Ledger) applyNext() bool {
 		return l.commit(l.next, span)
 	}
 	l.KeepOverlays(0)
-	l.cfg.Log.Certified(span.Position)
+	l.cfg.Log.NoteCertified(span.Position)
 	mayWait := l.cfg.Host.Urgency() != Critical
 	switch {
 	case mayWait && (l.upkeep.behind() || l.awaitsHint()):

@@ -75,7 +75,7 @@ func New(slots, turnsPerSecond int) *Lobby {
 	}
 }
 
-// Enter admits conn at once. If the lobby is full, it closes another connection.
+// Enter lets conn in at once. If the lobby is full, it closes another connection.
 func (l *Lobby) Enter(conn net.Conn) *Guest {
 	g := &Guest{lobby: l, conn: conn, key: partyKey{host: Host(conn.RemoteAddr())}, left: make(chan struct{})}
 	var displaced *Guest

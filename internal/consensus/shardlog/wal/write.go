@@ -121,7 +121,11 @@ func (l *Log) plan() batch {
 	if len(l.mended) > 0 {
 		b.patch = l.mended[0]
 	}
-	if len(l.pending) == 0 || !l.makeRoom(l.pending[0].stored()) {
+	if len(l.pending) == 0 {
+		return b
+	}
+	hasTail := l.makeRoom(l.pending[0].stored())
+	if !hasTail {
 		return b
 	}
 	b.segment, b.offset = l.tail, l.tail.used

@@ -124,8 +124,8 @@ func (t *accumulator) at(i int) VecVirtual {
 	return t.limb[i]
 }
 
-// admit accounts for the product of a and b, which is about to be added.
-func (t *accumulator) admit(a, b residue) {
+// tally accounts for the product of a and b, which is about to be added.
+func (t *accumulator) tally(a, b residue) {
 	require(a.carried && b.carried, "a factor may pass 52 bits; carry first")
 	t.high += a.high * b.high
 }
@@ -167,7 +167,7 @@ type factors struct{ a, b residue }
 func sumOfProducts(products ...factors) residue {
 	var t accumulator
 	for i, f := range products {
-		t.admit(f.a, f.b)
+		t.tally(f.a, f.b)
 		products[i].a = f.a.loaded()
 	}
 	for j := range limbs {
@@ -189,7 +189,7 @@ func (a residue) times(b residue) residue { return sumOfProducts(factors{a, b}) 
 // squared returns a*a before its carry.
 func (a residue) squared() residue {
 	var t accumulator
-	t.admit(a, a)
+	t.tally(a, a)
 	a = a.loaded()
 	for i := range limbs {
 		for j := i + 1; j < limbs; j++ {

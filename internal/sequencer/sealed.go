@@ -12,9 +12,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// flight is a round that has a header and no certificate yet. A descendant's
+// sealedRound is a round that has a header and no certificate yet. A descendant's
 // votes serve it too, so it may be certified with none of its own.
-type flight struct {
+type sealedRound struct {
 	parent   chain.Block
 	block    chain.Block
 	next     *proof.Committee
@@ -28,12 +28,12 @@ type flight struct {
 	commitVotes  *ballot.Tally
 }
 
-func (f *flight) round() uint64 { return f.block.Header.Round }
+func (r *sealedRound) round() uint64 { return r.block.Header.Round }
 
-func (s *Sequencer) flight(round uint64) *flight {
-	for _, f := range s.attempt.flights {
-		if f.round() == round {
-			return f
+func (s *Sequencer) findSealed(round uint64) *sealedRound {
+	for _, r := range s.attempt.sealed {
+		if r.round() == round {
+			return r
 		}
 	}
 	return nil
@@ -47,122 +47,122 @@ func (s *Sequencer) resume(base *ballot.Prepared) {
 	}
 	a, now := s.attempt, s.env.Elapsed()
 	for _, ancestor := range blocks[:len(blocks)-1] {
-		a.flights = append(a.flights, &flight{block: ancestor, closed: now})
+		a.sealed = append(a.sealed, &sealedRound{block: ancestor, closed: now})
 	}
 	// The header was dated after its round closed, so this errs on the late side.
 	age := time.Duration(min(max(s.medianTime()-base.Block.Header.Time, 0), s.cfg.CertifyDelay.Milliseconds())) * time.Millisecond
-	s.launch(&flight{block: base.Block, next: base.Next, closed: now, release: now + s.cfg.CertifyDelay - age})
+	s.launch(&sealedRound{block: base.Block, next: base.Next, closed: now, release: now + s.cfg.CertifyDelay - age})
 }
 
 // launch has a header prepared, and fails the attempt if it is not certified in time.
-func (s *Sequencer) launch(f *flight) {
+func (s *Sequencer) launch(r *sealedRound) {
 	a := s.attempt
-	a.flights = append(a.flights, f)
-	s.after(f.closed+s.timeout()-s.env.Elapsed(), func() {
-		if s.flight(f.round()) == f {
+	a.sealed = append(a.sealed, r)
+	s.after(r.closed+s.timeout()-s.env.Elapsed(), func() {
+		if s.findSealed(r.round()) == r {
 			s.fail("timeout")
 		}
 	})
 	fault.Point("sequencer.kill.sealed")
 	if slow := fault.Delay("sequencer.slow"); slow > 0 {
-		s.after(f.closed+slow-s.env.Elapsed(), func() { s.propose(f) })
+		s.after(r.closed+slow-s.env.Elapsed(), func() { s.propose(r) })
 		return
 	}
-	s.propose(f)
+	s.propose(r)
 }
 
-func (s *Sequencer) propose(f *flight) {
+func (s *Sequencer) propose(r *sealedRound) {
 	a := s.attempt
 	if fault.Active("sequencer.fail") {
 		s.fail("fault")
 		return
 	}
-	f.since = s.env.Elapsed()
-	f.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, f.block.Header))
-	s.lies.proposing(s, f)
-	s.persist(func() bool { return a.base.Rank().Compare(ballot.Rank{Ballot: a.open.Ballot, Round: f.round()}) < 0 }, func() {
-		s.sendExcept(f.prepareVotes.Voted, s.prepareMessage(f))
+	r.since = s.env.Elapsed()
+	r.prepareVotes = ballot.NewTally(s.epoch, s.epoch.PrepareStatement(a.open.Ballot, r.block.Header))
+	s.lies.proposing(s, r)
+	s.persist(func() bool { return a.base.Rank().Compare(ballot.Rank{Ballot: a.open.Ballot, Round: r.round()}) < 0 }, func() {
+		s.sendExcept(r.prepareVotes.Voted, s.prepareMessage(r))
 	})
 	fault.Point("sequencer.kill.proposed")
 }
 
-func (s *Sequencer) prepareMessage(f *flight) *ballot.Prepare {
+func (s *Sequencer) prepareMessage(r *sealedRound) *ballot.Prepare {
 	a := s.attempt
-	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: f.block, Evidence: f.evidence, Next: f.next}
+	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: r.block, Evidence: r.evidence, Next: r.next}
 	p.Base.Ancestors, p.Base.Endorsement = nil, nil // they matter only to a lock
-	if f.round() > a.base.Block.Header.Round+1 {
-		p.Parent = &f.parent
+	if r.round() > a.base.Block.Header.Round+1 {
+		p.Parent = &r.parent
 	}
 	return &ballot.Prepare{Open: a.open, Proposal: p}
 }
 
 func (s *Sequencer) onPrepareVote(from roster.Node, m *ballot.PrepareVote) {
-	a, f := s.attempt, s.flight(m.Round)
-	if f == nil || f.prepareVotes == nil || f.prepared != nil {
+	a, r := s.attempt, s.findSealed(m.Round)
+	if r == nil || r.prepareVotes == nil || r.prepared != nil {
 		return
 	}
-	if err := f.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
+	if err := r.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
 		s.badReply(from, err)
 	}
-	if !f.prepareVotes.Voted.Quorum() {
+	if !r.prepareVotes.Voted.Quorum() {
 		return
 	}
-	s.endPhase(f, "prepare")
-	f.prepared = &ballot.Prepared{Ballot: a.open.Ballot, Votes: f.prepareVotes.Votes(0), Block: f.block, Next: f.next}
-	for _, ancestor := range a.flights[:slices.Index(a.flights, f)] {
-		f.prepared.Ancestors = append(f.prepared.Ancestors, ancestor.block)
+	s.endPhase(r, "prepare")
+	r.prepared = &ballot.Prepared{Ballot: a.open.Ballot, Votes: r.prepareVotes.Votes(0), Block: r.block, Next: r.next}
+	for _, ancestor := range a.sealed[:slices.Index(a.sealed, r)] {
+		r.prepared.Ancestors = append(r.prepared.Ancestors, ancestor.block)
 	}
-	s.remember(f.prepared)
+	s.remember(r.prepared)
 	a.base, a.statuses = s.best, nil
 	fault.Point("sequencer.kill.prepared")
-	s.log.Append(record{Prepared: f.prepared}.encode(), func() {
+	s.log.Append(record{Prepared: r.prepared}.encode(), func() {
 		if s.attempt == a {
-			s.onMarked(f)
+			s.onMarked(r)
 		}
 	})
 }
 
-func (s *Sequencer) onMarked(f *flight) {
-	s.endPhase(f, "mark")
+func (s *Sequencer) onMarked(r *sealedRound) {
+	s.endPhase(r, "mark")
 	fault.Point("sequencer.kill.marked")
-	if wait := f.release - s.env.Elapsed(); wait > 0 {
-		s.after(wait, func() { s.commit(f) })
+	if wait := r.release - s.env.Elapsed(); wait > 0 {
+		s.after(wait, func() { s.commit(r) })
 		return
 	}
-	s.commit(f)
+	s.commit(r)
 }
 
-func (s *Sequencer) commit(f *flight) {
+func (s *Sequencer) commit(r *sealedRound) {
 	a := s.attempt
-	f.since = s.env.Elapsed()
-	f.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, f.prepared)...)
-	m := ballot.SignCommit(s.epoch, a.open, *f.prepared, s.env.Key)
-	s.persist(func() bool { return s.flight(f.round()) == f }, func() { s.sendExcept(f.commitVotes.Voted, m) })
+	r.since = s.env.Elapsed()
+	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
+	m := ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
+	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendExcept(r.commitVotes.Voted, m) })
 	fault.Point("sequencer.kill.committing")
 }
 
 func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
-	a, f := s.attempt, s.flight(m.Round)
-	if f == nil || f.commitVotes == nil {
+	a, r := s.attempt, s.findSealed(m.Round)
+	if r == nil || r.commitVotes == nil {
 		return
 	}
-	if err := f.commitVotes.Add(from.Index, m.Signatures); err != nil {
+	if err := r.commitVotes.Add(from.Index, m.Signatures); err != nil {
 		s.badReply(from, err)
 	}
-	if !f.commitVotes.Voted.Quorum() {
+	if !r.commitVotes.Voted.Quorum() {
 		return
 	}
-	s.endPhase(f, "commit")
+	s.endPhase(r, "commit")
 	fault.Point("sequencer.kill.certified")
 	if fault.Active("sequencer.lose") {
 		s.fail("fault")
 		return
 	}
 	s.failures, a.refused = 0, 0
-	for s.attempt == a && s.latest.Header.Round < f.round() {
-		oldest := a.flights[0]
-		a.flights = a.flights[1:]
-		votes := f.commitVotes.Votes(len(f.prepared.Ancestors) - int(f.round()-oldest.round()))
+	for s.attempt == a && s.latest.Header.Round < r.round() {
+		oldest := a.sealed[0]
+		a.sealed = a.sealed[1:]
+		votes := r.commitVotes.Votes(len(r.prepared.Ancestors) - int(r.round()-oldest.round()))
 		s.observe("total", oldest.closed)
 		s.certify(chain.Round{Block: oldest.block, Next: oldest.next, Certificate: proof.Certificate{Ballot: a.open.Ballot, Votes: votes}})
 	}
