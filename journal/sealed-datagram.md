@@ -8,7 +8,7 @@ rest of the spend, and one lost SYN cost the phone a second.
 
 ## The comparison
 
-All figures are from one 32-core AMD EPYC virtual machine that other work kept at a load average of 65 to 130, which makes
+All figures are from one 32-core AMD EPYC virtual machine that other work kept at a load average of 50 to 130, which makes
 everything costlier: the second release's HTTPS had taken 500 to 640 µs on a quiet one. Every phone was
 new, so a datagram took two round trips. Runs alternated. Each has a real certificate chain, and the new build checks a
 device token for each phone.
@@ -37,7 +37,8 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
 |---|---|---|
 | Four in five from phones, a twentieth of them on HTTPS | 6,000 | 1,229 ms |
 | One gateway of three frozen | 2,000 | 1,761 ms over 10 s; 1,853 in the worst second |
-| A flood of ten datagrams a request | 3,000 | 1,257 ms |
+| The same, with that mix of phones | 4,000 | 1,751 ms; 1,766 in the worst second |
+| A flood of ten datagrams a request | 3,000; 4,000; 4,000 | 1,257; 1,172; 1,155 ms |
 | The same, while bench itself sent 177 ms late | 4,000 | 1,592 ms |
 | One device, at the same address, offering ten times the load | 1,000 | 1,226 ms |
 
@@ -62,6 +63,8 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
   and the token 20%. `crypto/hkdf`'s allocations for the answers were 14% until they were spelt out.
 - A stamp too far ahead is called stale, but is not remembered, so a replay is taken once its time comes. A test found
   that. It needs a phone whose count of time runs over 10 s fast in a day, so the manual asks for a clock that nobody can set.
+- The first refusal was taken as the answer. A gateway that stalled for 200 ms had by then caused a second request, so the
+  spend was unknown, and retried. The phone now asks the other gateway once more.
 - Bench's phones first cost 370 µs each, a third of it their two multiplications on the curve. Stepping the one-time keys,
   as bench does for owners, brought that to about 200 µs on the busy machine, with a token's signature.
 
