@@ -23,14 +23,22 @@ type Record struct {
 // Export is a registry's records, in order of shard.
 type Export []Record
 
+// state is where a registry is in its life.
+type state int
+
+const (
+	starting state = iota // it may lack what its peers know, so it answers nobody
+	active
+	closed
+)
+
 // Registry is a certifier's record of claims and marks. It lives on the loop.
 type Registry struct {
 	env     loop.Env
 	cell    *disk.Cell
 	records Export
 	hearsay hearsay
-	active  bool
-	closed  bool
+	state   state
 
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
@@ -60,7 +68,11 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 }
 
 // Activate starts answering replicas. A certifier calls it once it has merged its peers' records.
-func (r *Registry) Activate() { r.active = true }
+func (r *Registry) Activate() {
+	if r.state == starting {
+		r.state = active
+	}
+}
 
 // Claimed returns the highest claimed term of a shard and who claimed it, or zeros.
 func (r *Registry) Claimed(shard uint16) (term uint64, replica int) {
@@ -109,14 +121,14 @@ func (r *Registry) Handle(from roster.Node, m any) bool {
 
 // Close stops answering, and releases the file once no sync is using it.
 func (r *Registry) Close() error {
-	r.closed = true
+	r.state = closed
 	if r.syncing {
 		return nil
 	}
 	return r.cell.Close()
 }
 
-func (r *Registry) serving() bool { return r.active && !r.closed && len(r.waiting) < maxWaiting }
+func (r *Registry) serving() bool { return r.state == active && len(r.waiting) < maxWaiting }
 
 // answers reports whether a request under claim c deserves an answer.
 func (r *Registry) answers(from roster.Node, c Claim) bool {
@@ -182,7 +194,7 @@ func (r *Registry) put(rec Record) {
 // flush sends the waiting answers once the records are synced. One sync serves
 // every request that arrived during the last.
 func (r *Registry) flush() {
-	if r.syncing || r.closed {
+	if r.syncing || r.state == closed {
 		return
 	}
 	answers := r.waiting
@@ -197,7 +209,7 @@ func (r *Registry) flush() {
 	r.env.Go(func() { err = r.cell.Store(encodeRecords(records)) }, func() {
 		r.syncing = false
 		switch {
-		case r.closed:
+		case r.state == closed:
 			_ = r.cell.Close() // nothing that was answered depends on it
 		case err != nil:
 			r.env.Fail(fmt.Errorf("sync claims and marks: %w; check the disk, then restart", err))

@@ -24,6 +24,25 @@ const (
 	copyingTime     = 2 * time.Second
 )
 
+// space is how much of the disk was free when it was last measured.
+type space int
+
+const (
+	ample  space = iota
+	short        // under shortBytes
+	scarce       // under leastBytes
+)
+
+func spaceOf(free int64) space {
+	switch {
+	case free < leastBytes:
+		return scarce
+	case free < shortBytes:
+		return short
+	}
+	return ample
+}
+
 // diskState is the log's dealings with its files.
 type diskState struct {
 	held                 []heldAnswer
@@ -34,8 +53,7 @@ type diskState struct {
 	checkAt              time.Duration
 	checking             bool
 	full                 bool // a write failed for lack of space, and none has worked since
-	short                bool
-	scarce               bool
+	space                space
 	lastSyncs            uint64
 }
 
@@ -126,7 +144,7 @@ func (l *Log) noRoom(err error, blocking bool) {
 		l.env.Log.Error("the disk is full; the log waits for room", "error", err)
 		d.full = true
 	}
-	d.short = true
+	d.space = max(d.space, short)
 	l.trim()
 }
 
@@ -148,7 +166,7 @@ func (l *Log) tickDisk() {
 	l.env.Go(func() { free, err = l.env.FS.Free() }, func() {
 		d.checking = false
 		if err == nil && !l.closed {
-			d.short, d.scarce = free < shortBytes, free < leastBytes
+			d.space = spaceOf(free)
 			l.trim()
 		}
 	})
@@ -160,11 +178,11 @@ func (l *Log) trim() {
 	if l.leading != nil && l.env.Elapsed() < l.leading.copyingUntil {
 		keep += copyingSegments * l.config.SegmentBytes
 	}
-	if l.disk.short {
+	if l.disk.space != ample {
 		keep = 0
 	}
 	needless := min(l.hostCut.Index, l.commit)
-	if l.hold < needless && !l.disk.short {
+	if l.hold < needless && l.disk.space == ample {
 		l.wal.Trim(needless, max(keep, l.config.HoldBytes), maxOnHold)
 		needless = l.hold
 	}

@@ -166,7 +166,7 @@ func (l *Log) Trouble() error {
 	switch {
 	case l.repair.lost:
 		return ErrLost
-	case l.disk.full || l.disk.scarce:
+	case l.disk.full || l.disk.space == scarce:
 		return ErrDiskShort
 	}
 	return nil

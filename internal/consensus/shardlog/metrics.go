@@ -41,5 +41,5 @@ func (l *Log) exportMetrics() {
 	markedGauge.Set(float64(l.Marked().Index))
 	bytesGauge.Set(float64(l.wal.BytesAfter(0)))
 	lostGauge.Set(flag[l.repair.lost])
-	shortGauge.Set(flag[l.disk.full || l.disk.scarce])
+	shortGauge.Set(flag[l.disk.full || l.disk.space == scarce])
 }

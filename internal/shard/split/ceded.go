@@ -22,13 +22,21 @@ type cededRange struct {
 	roots       *proof.Roots
 }
 
+// listState says how far the search for them has got.
+type listState int
+
+const (
+	unlisted listState = iota
+	listing            // a job is searching the rounds
+	listed
+)
+
 // cededRanges is what one ledger knows of them.
 type cededRanges struct {
-	list    []cededRange
-	listed  bool
-	above   uint8 // list has those above this subtree
-	listing bool
-	whole   bool // since the tree was loaded, the store has had all that are not released
+	list  []cededRange
+	state listState
+	above uint8 // list has those above this subtree
+	whole bool  // since the tree was loaded, the store has had all that are not released
 }
 
 // findCeded lists the ranges that were ceded up to a round, in a job.
@@ -114,8 +122,8 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 // KeepCeded keeps the store to the ceded ranges that are not released, no more and no less.
 func (s *Splitter) KeepCeded() {
 	switch {
-	case !s.ledger.Loaded() || s.cfg.Fetcher.Progress() != nil || s.ceded.listing:
-	case !s.ceded.listed || s.ceded.above != s.ledger.Span().Last:
+	case !s.ledger.Loaded() || s.cfg.Fetcher.Progress() != nil || s.ceded.state == listing:
+	case s.ceded.state == unlisted || s.ceded.above != s.ledger.Span().Last:
 		s.listCeded()
 	case !s.ceded.whole:
 		s.fetchCeded()
@@ -131,12 +139,12 @@ func (s *Splitter) KeepCeded() {
 
 func (s *Splitter) listCeded() {
 	above := s.ledger.Span().Last
-	s.ceded.listing = true
+	s.ceded.state = listing
 	s.findCeded(s.ledger.Applied(), func(list []cededRange, err error) {
-		s.ceded.listing = false
+		s.ceded.state = unlisted
 		switch {
 		case err == nil:
-			s.ceded.list, s.ceded.listed, s.ceded.above = list, true, above
+			s.ceded.list, s.ceded.state, s.ceded.above = list, listed, above
 			s.KeepCeded()
 		case !errors.Is(err, history.ErrNotYet): // the next tick tries again
 			s.ledger.Fail(err)
