@@ -85,7 +85,7 @@ var bugs = []bug{
 	plant("steps-chained-in-the-order-sent",
 		"internal/crypto/insert/insert.go", `added = w.added`, `added = append(slices.Clone(earlier), leaves...)`),
 	plant("later-steps-never-attested",
-		"internal/certifier/check/slices.go", `if c.brief.Attesting {`, `if c.brief.Attesting && step.Step == 0 {`).in(sim.Calm),
+		"internal/certifier/check/attest.go", `if c.brief.Attesting {`, `if c.brief.Attesting && step.Step == 0 {`).in(sim.Calm),
 	plant("later-steps-refused",
 		"internal/certifier/check/slices.go", `leaves, m.Data, true)`, `leaves, m.Data, false)`).in(sim.Calm),
 	plant("only-the-first-step-counted",

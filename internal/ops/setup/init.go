@@ -28,100 +28,12 @@ const (
 	MaxLeaves   = 1 << 36
 )
 
-// Options describe a new network.
-type Options struct {
-	Dir string
-	// BasePort is the first port. Zero is a free run of ports on a local
-	// network, and DefaultBasePort on many machines.
-	BasePort int
-	Shards   int
-	// Replicas is the size of each shard, and SequencerReplicas that of shard 0
-	// if it is larger. Zeros here and in Gateways are chosen to suit Hosts.
-	Replicas, SequencerReplicas int
-	Gateways                    int
-	Round                       time.Duration
-	// The genesis holds Generated leaves, or the list in the file Import.
-	Generated proof.Generated
-	Import    string
-	// Hosts spreads the nodes over machines. Without it they bind to loopback.
-	Hosts []Host
-	// Committee, if set, holds keys that the certifiers' operators made themselves.
-	Committee *proof.Committee
-	// Settings go into each aggregator's configuration.
-	Settings config.Settings
-	// AdminOn holds for the nodes that are added later too.
-	AdminOn config.AdminOn
-	// Archive, if set, is where the replicas archive. See bucket.Clean.
-	Archive string
-	// Progress, if set, is told how far each long step has come, from 0 to 1.
-	Progress func(step string, done float64)
-}
-
 // Sizes that outlast the loss of one machine, and of two.
 const (
 	defaultReplicas = 3
 	sturdyReplicas  = 5
 	sturdyGateways  = 3
 )
-
-// withDefaults chooses the sizes that were left open. Every round needs shard 0
-// and every spend a gateway, so where there are machines enough, each gets as
-// many as outlast the loss of any two.
-func (o Options) withDefaults() Options {
-	sturdyShard := roster.NewReplicas(0, 0, sturdyReplicas)
-	if o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
-		o.SequencerReplicas = sturdyReplicas
-	}
-	var gateways []roster.Node
-	for i := range sturdyGateways {
-		gateways = append(gateways, roster.NewNode(roster.Gateway, 0, i))
-	}
-	if o.Gateways == 0 && fitApart(gateways, o.Hosts) {
-		o.Gateways = sturdyGateways
-	}
-	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, 1)
-	o.SequencerReplicas = cmp.Or(o.SequencerReplicas, o.Replicas)
-	return o
-}
-
-// CheckReplicas reports a flag's value that no shard can have as its size.
-func CheckReplicas(flag string, n int) error {
-	if n < 1 || n > roster.MaxReplicas || n%2 == 0 {
-		return fmt.Errorf("%s must be odd, from 1 to %d; 3 survive one loss, and 5 two", flag, roster.MaxReplicas)
-	}
-	return nil
-}
-
-// Check reports an option that is out of range.
-func (o Options) Check() error {
-	o = o.withDefaults()
-	if err := cmp.Or(CheckReplicas("--replicas", o.Replicas), CheckReplicas("--sequencer-replicas", o.SequencerReplicas)); err != nil {
-		return err
-	}
-	switch {
-	case o.Shards < 1 || o.Shards > roster.MaxShards:
-		return fmt.Errorf("--shards must be from 1 to %d", roster.MaxShards)
-	case o.SequencerReplicas < o.Replicas:
-		return fmt.Errorf("--sequencer-replicas must be at least --replicas, which is %d", o.Replicas)
-	case o.Gateways < 1 || o.Gateways > MaxGateways:
-		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
-	case o.Round < MinRound || o.Round > MaxRound:
-		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
-	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():
-		return fmt.Errorf("--base-port must be from 1 to %d, since this network needs %d ports", maxPort+1-o.ports(), o.ports())
-	case o.Generated.Leaves > MaxLeaves:
-		return fmt.Errorf("--leaves must be at most %d", uint64(MaxLeaves))
-	case o.Generated.Leaves > 0 && o.Import != "":
-		return errors.New("give --leaves or --import, not both")
-	}
-	return nil
-}
-
-// ports counts one port for each gateway's clients, and two for every node.
-func (o Options) ports() int {
-	replicas := o.SequencerReplicas + (o.Shards-1)*o.Replicas
-	return o.Gateways + 2*(roster.Seats+replicas+o.Gateways)
-}
 
 // builder holds a network while Init makes it.
 type builder struct {

@@ -8,7 +8,6 @@ import (
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/flow"
-	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/fault"
@@ -151,23 +150,4 @@ func (l *Ledger) ReadDurable(span Span, p Placement) (chain.Round, error) {
 func (l *Ledger) ownedAt(round uint64, subtree uint8, p Placement) (bool, error) {
 	then, err := l.cfg.Rounds.Get(round)
 	return err == nil && p.Span(then.Cut).Has(subtree), err
-}
-
-// Room returns the weight of uncertified spends that memory and disk allowed
-// when they were last measured. It is zero if the replica is full.
-func (l *Ledger) Room() int { return l.room }
-
-// MeasureRoom brings Room up to date.
-func (l *Ledger) MeasureRoom() {
-	l.room = 0
-	if !l.Loaded() {
-		return
-	}
-	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
-	free, err := l.env.FS.Free()
-	meters.MemoryBytes.Set(float64(memory))
-	meters.FreeBytes.Set(float64(free))
-	if err == nil && !l.upkeep.diskFull {
-		l.room = flow.Room(l.cfg.MemoryCap, memory, free)
-	}
 }

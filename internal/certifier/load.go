@@ -1,0 +1,71 @@
+package certifier
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// load restores what the disk holds. What is damaged beyond correction is left
+// out, as if the disk were new.
+func (c *Certifier) load() error {
+	if err := c.loadHandovers(); err != nil {
+		return fmt.Errorf("%s: %w", handoversFile, err)
+	}
+	c.enterEpoch()
+
+	cell, data, err := disk.OpenCellOrReset(c.env.FS, ballotFile, ballotCapacity, c.lost)
+	if err != nil {
+		return err
+	}
+	var state saved
+	if err := state.decode(data); err != nil {
+		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
+	}
+	c.store = &store{env: c.env, cell: cell, snapshot: func() saved {
+		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal()}
+	}}
+	if state.Epoch == c.voter.Epoch.Number {
+		c.voter.State, c.open = state.State, state.Open
+		c.checkSeal(state.Seal)
+	}
+	if err := c.learnRound(state.Latest); err != nil {
+		c.lost(err)
+	}
+	return nil
+}
+
+func (c *Certifier) loadHandovers() error {
+	data, err := disk.MendFile(c.env.FS, handoversFile)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, disk.ErrCorrupt):
+		c.lost(err)
+		return nil
+	case err != nil:
+		return err
+	}
+	return learnHandovers(data, c.verifier)
+}
+
+func learnHandovers(data []byte, verifier *proof.Verifier) error {
+	if len(data) == 0 {
+		return nil
+	}
+	var handovers []proof.Handover
+	if err := wire.Unpack(handoversVersion, data, &handovers); err != nil {
+		return err
+	}
+	return verifier.Learn(handovers...)
+}
+
+func (c *Certifier) lost(err error) {
+	lostState.Inc()
+	c.env.Log.Error("stored state is damaged and will be taken from peers; a certifier that "+
+		"has lost state counts as one of the two faults", "error", err)
+}

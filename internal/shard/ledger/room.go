@@ -1,0 +1,25 @@
+package ledger
+
+import (
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/meters"
+)
+
+// Room returns the weight of uncertified spends that memory and disk allowed
+// when they were last measured. It is zero if the replica is full.
+func (l *Ledger) Room() int { return l.room }
+
+// MeasureRoom brings Room up to date.
+func (l *Ledger) MeasureRoom() {
+	l.room = 0
+	if !l.Loaded() {
+		return
+	}
+	memory := l.tree.MemoryBytes() + l.store.MemoryBytes()
+	free, err := l.env.FS.Free()
+	meters.MemoryBytes.Set(float64(memory))
+	meters.FreeBytes.Set(float64(free))
+	if err == nil && !l.upkeep.diskFull {
+		l.room = flow.Room(l.cfg.MemoryCap, memory, free)
+	}
+}
