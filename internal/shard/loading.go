@@ -19,7 +19,8 @@ type loading struct {
 	splitter *split.Splitter
 }
 
-// loadHost is the replica as its ledger and its loader see it.
+// loadHost is the replica as its ledger and its loader see it. They hold it as a
+// ledger.Host and a recovery.Host, and so can reach no other part.
 type loadHost struct{ r *Replica }
 
 func (h loadHost) NewTarget() recovery.Target {

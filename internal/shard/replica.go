@@ -71,6 +71,7 @@ type Replica struct {
 
 	loading
 
+	// A replica follows, or is elected and still reading its log, or has a term.
 	elected uint64 // the term in which the log says that we lead; 0 if we do not
 	term    *term  // set once an elected replica has read the whole log
 	leaving bool   // the process is shutting down, and must not lead again
@@ -113,6 +114,8 @@ func (r *Replica) Handle(from roster.Node, m any) {
 	r.route(from, m)
 }
 
+// route gives a message to the part that it is for. One that only a leader takes
+// is dropped by a follower, except that spends are sent back.
 func (r *Replica) route(from roster.Node, m any) {
 	taken := r.log.Handle(from, m) || r.takeHealth(from, m)
 	if !taken && r.term != nil {

@@ -67,7 +67,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		{LogBehind, load.Log.Seconds(), inTime, stalled},
 		{SlicesBehind, c.window.age(now).Seconds(), inTime, stalled},
 		{SlicesBehind, float64(load.Queued) / max(c.Capacity(), usual), 0.75 * round, 2.5 * round},
-		{RoundsBehind, float64(load.RoundsUsed), 5, 7},
+		{RoundsBehind, float64(load.RoundsUsed), 5, 7}, // of DeadlineRounds, so that what is logged still has time
 		{ProofsBehind, load.Proofs.Seconds(), 0.5 * round, 1.5 * round},
 		{MemoryShort, load.Memory, 0.9, 1},
 	}

@@ -17,8 +17,8 @@ const (
 
 	minWindow     = 512    // weight
 	firstRate     = 80_000 // weight a second, until steps show otherwise
-	overheadSteps = 3
-	maxGrowth     = 4 // at each step that is attested
+	overheadSteps = 3      // in a row that are smallest and late, before their time counts as overhead
+	maxGrowth     = 4      // at each step that is attested
 )
 
 // window is how much weight may be on its way through the leader's cores, its
