@@ -41,3 +41,38 @@ last round. `dead` is reported only from that round on.
 The simulation's theme at 9,000,000,000 mixes both schemes with last rounds that are past, inside the deadline and just
 beyond it, and signs payments again. Its five planted bugs were each caught within two seeds. Its first run failed every
 seed, through my own mistake: its clients kept sending a spend that had been proved dead.
+
+## Cost
+
+    go test -run '^$' -bench 'P256Share|Size/^1024$' ./internal/crypto/sigcheck
+
+One core of a 32-core EPYC with IFMA, at a load average of about 50. Figures are the best, median and worst of 15 short
+runs, from the spend's bytes to its verdict, with its state ID and digest.
+
+| µs a spend; P-256 share | Batches of 1,024 | Batches of 128 |
+|---|---|---|
+| 0 | 2.2, 2.4, 3.4 | 3.2, 3.4, 4.1 |
+| Half | 2.8, 2.9, 3.1 | 4.6, 4.6, 4.9 |
+| All | 3.5, 4.0, 4.3 | 5.2, 6.0, 6.2 |
+
+At a load average over 200, all P-256 took 4.4 to 5.1 µs and 6.5 to 7.6. For first-version spends, three alternating
+medians were 3.1, 2.4 and 2.4 µs before the change, and 2.5, 3.1 and 2.3 after: no difference shows through the noise.
+
+**The one-machine peak with half the owners on P-256 is not established.** Other work kept the load average at 90 to 190.
+These are 15 s runs at 150,000/s on 10 million leaves, in the order run. No answer was wrong, but no run of either kind
+came near the usual wait.
+
+| P-256 share | Certified, of 2.25 million | p99 | CPU a spend: one certifier | Three replicas |
+|---|---|---|---|---|
+| 0 | 2.18 | Endless | 5.4 µs | 49 µs |
+| Half | 2.21 | Endless | 6.6 | 54 |
+| 0 | 2.19 | Endless | 5.7 | 57 |
+| Half | 2.25 | 3.5 s | 6.6 | 48 |
+| 0 | 2.25 | 5.2 s | 5.4 | 50 |
+| Half | 2.24 | 9.6 s | 6.6 | 52 |
+| 0, on a later build | 1.46 | Endless | 7.9 | 92 |
+| Half | 2.24 | 18 s | 7.3 | 61 |
+| 0 | 1.53 | Endless | 6.7 | 82 |
+| Half | 1.90 | Endless | 6.9 | 60 |
+
+In the first six, half P-256 costs each certifier about 1.1 µs a spend. With the leader's check, that is about 1.3 cores at peak.
