@@ -158,7 +158,8 @@ func partition(e *episode) {
 	side := e.pick(1+e.rng.IntN(len(all)-1), all)
 	rest, oneWay := all[len(side):], e.coin()
 	e.logf("%s; one way: %v", names(side), oneWay)
-	if separate(side, rest); !oneWay {
+	separate(side, rest)
+	if !oneWay {
 		separate(rest, side)
 	}
 	time.Sleep(2 * time.Second)
@@ -186,7 +187,8 @@ func (e *episode) cutApart(a, b []*node) {
 func addKillPoints() {
 	// The victim comes back at once, or only after the others have moved on.
 	afterDeath := func(e *episode, victim *node) {
-		if e.logf("%s died", victim.Name); e.coin() {
+		e.logf("%s died", victim.Name)
+		if e.coin() {
 			e.progress()
 		}
 	}

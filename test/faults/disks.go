@@ -65,7 +65,8 @@ func init() {
 func (e *episode) backUp(old bool, nodes ...*node) (rollBack func()) {
 	backup := func(n *node) string { return e.Path(n.Name + ".backup") }
 	for _, n := range nodes {
-		if e.must(os.Mkdir(backup(n), 0o700)); old {
+		e.must(os.Mkdir(backup(n), 0o700))
+		if old {
 			n.Pause()
 			time.Sleep(freezeTime)
 			e.must(os.CopyFS(backup(n), os.DirFS(n.Data())))

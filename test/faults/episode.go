@@ -96,7 +96,8 @@ func (e *episode) start(dir string) {
 	log, err := os.Create(filepath.Join(dir, "steps.log"))
 	e.must(err)
 	e.Cleanup(func() { log.Close() })
-	if e.log = log; e.chatty {
+	e.log = log
+	if e.chatty {
 		e.log = io.MultiWriter(log, os.Stdout)
 	}
 	e.rng = rand.New(rand.NewPCG(e.seed, uint64(1+e.number)))

@@ -87,18 +87,21 @@ func run(s settings) error {
 		fmt.Println(strings.Join(slices.Sorted(maps.Keys(s.deck())), "\n"))
 		return nil
 	}
-	if s.dir, err = os.MkdirTemp(s.dir, "keelstone-faults-"); err != nil {
+	s.dir, err = os.MkdirTemp(s.dir, "keelstone-faults-")
+	if err != nil {
 		return err
 	}
 	if s.binary == "" {
-		if s.binary, err = testnet.Build(s.dir); err != nil {
+		s.binary, err = testnet.Build(s.dir)
+		if err != nil {
 			return err
 		}
 	} else if s.binary, err = filepath.Abs(s.binary); err != nil {
 		return err
 	}
 	if s.oldBinary != "" {
-		if s.oldBinary, err = filepath.Abs(s.oldBinary); err != nil {
+		s.oldBinary, err = filepath.Abs(s.oldBinary)
+		if err != nil {
 			return err
 		}
 	}
@@ -164,7 +167,8 @@ func play(ctx context.Context, s settings, hands [][]string) totals {
 		if s.episode >= 0 && number != s.episode {
 			continue
 		}
-		if slots <- struct{}{}; ctx.Err() != nil {
+		slots <- struct{}{}
+		if ctx.Err() != nil {
 			break
 		}
 		wg.Go(func() {

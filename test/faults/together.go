@@ -18,7 +18,8 @@ func twoAtOnce(e *episode) {
 	for _, n := range faulty {
 		hows := append(slices.Sorted(maps.Keys(stoppages)), "sign-anything", "garbage")
 		how := hows[e.rng.IntN(len(hows))]
-		if e.logf("%s %s", how, n.Name); stoppages[how] != nil {
+		e.logf("%s %s", how, n.Name)
+		if stoppages[how] != nil {
 			stoppages[how]([]*node{n})
 		} else {
 			n.Set("certifier."+how, fault{})

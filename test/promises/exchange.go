@@ -127,7 +127,8 @@ func parseMessage(b []byte) (fields []field, _ error) {
 			return nil, errBadMessage
 		}
 		f := field{number: key >> 3, value: value}
-		if b = b[n+m:]; key&7 == bytesType && value <= uint64(len(b)) {
+		b = b[n+m:]
+		if key&7 == bytesType && value <= uint64(len(b)) {
 			f.bytes, b = b[:value], b[value:]
 		} else if key&7 != varintType {
 			return nil, errBadMessage

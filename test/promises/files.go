@@ -26,7 +26,8 @@ func (c *Checker) readFile(path string) error {
 	defer file.Close()
 	var history io.Reader = file
 	if strings.HasSuffix(path, ".gz") {
-		if history, err = gzip.NewReader(file); err != nil {
+		history, err = gzip.NewReader(file)
+		if err != nil {
 			return err
 		}
 	}

@@ -77,7 +77,8 @@ func (c *Checker) Read(history io.Reader) error {
 	for number, more := 1, true; more; number += batchLines {
 		var batch []string
 		for more && len(batch) < batchLines {
-			if more = lines.Scan() && !cutShort; more {
+			more = lines.Scan() && !cutShort
+			if more {
 				batch = append(batch, lines.Text())
 			}
 		}
@@ -155,7 +156,8 @@ func (r *run) takeAnswer(l *line) error {
 		q.accepted = l
 	}
 	if l.Event == "result" {
-		if q.result = l; l.AsOf != nil {
+		q.result = l
+		if l.AsOf != nil {
 			q.evidence = r.known[*l.AsOf]
 		}
 		delete(r.open, l.ID)

@@ -157,7 +157,8 @@ func (c *Checker) readConsistency(ctx context.Context, source Source, last uint6
 		if err == nil && (from != c.headers[pair[0]] || to.header != c.headers[pair[1]]) {
 			err = errors.New("it joins other headers")
 		}
-		if c.report.ConsistencyProofs++; err != nil {
+		c.report.ConsistencyProofs++
+		if err != nil {
 			c.broke(Consistency, "rounds %d and %d: %v", pair[0], pair[1], err)
 		}
 	}

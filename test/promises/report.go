@@ -87,7 +87,8 @@ func (r *Report) String() string {
 func (c *Checker) broke(rule Rule, format string, args ...any) {
 	c.reportMu.Lock()
 	defer c.reportMu.Unlock()
-	if c.report.Broken[rule]++; c.report.Broken[rule] <= maxExamples {
+	c.report.Broken[rule]++
+	if c.report.Broken[rule] <= maxExamples {
 		c.report.Examples = append(c.report.Examples, string(rule)+": "+fmt.Sprintf(format, args...))
 	}
 }

@@ -54,7 +54,8 @@ func (c *Checker) noteSpend(id Hash, o offer, mayBind, certified bool) {
 	defer p.mu.Unlock()
 	s := p.states[id]
 	s.tried, s.vouched = true, s.vouched || mayBind && certified
-	if p.states[id] = s; mayBind && !s.vouched && !slices.Contains(p.offers[id], o) {
+	p.states[id] = s
+	if mayBind && !s.vouched && !slices.Contains(p.offers[id], o) {
 		p.offers[id] = append(p.offers[id], o)
 	}
 }
@@ -108,7 +109,8 @@ func (c *Checker) checkLeaves(last uint64) {
 			c.broke(Leaves, "round %d adds %d leaves, and the record explains %d", round, grew, added[round])
 		}
 	}
-	if c.report.RootRebuilt = rebuild; rebuild && topHash(roots) != c.headers[last].Root {
+	c.report.RootRebuilt = rebuild
+	if rebuild && topHash(roots) != c.headers[last].Root {
 		c.broke(Leaves, "the root of round %d is not that of the record's leaves", last)
 	}
 }

@@ -20,7 +20,8 @@ func (r *run) checkConduct(m *machine, to string, message any) {
 	c := &m.conduct
 	switch message := message.(type) {
 	case *ballot.Promised:
-		if r.checkPromise(m, message.Reply); message.Lock.Rank().Compare(c.lock) < 0 {
+		r.checkPromise(m, message.Reply)
+		if message.Lock.Rank().Compare(c.lock) < 0 {
 			r.failf("lock-forgotten", "%s shows lock %v after committing to %v", m, message.Lock.Rank(), c.lock)
 		}
 	case *ballot.PrepareVote:

@@ -31,7 +31,8 @@ func (w damageWatch) Handle(ctx context.Context, record slog.Record) error {
 		return true
 	})
 	if r := w.m.run; slices.ContainsFunc(signsOfDamage, func(sign string) bool { return strings.Contains(text, sign) }) {
-		if r.saw("damage-reports"); w.m.Up() && !w.m.rotten && r.plan.mode != twoFaced {
+		r.saw("damage-reports")
+		if w.m.Up() && !w.m.rotten && r.plan.mode != twoFaced {
 			r.failf("damage-from-nowhere", "%s, on which no bit was flipped: %s", w.m, text)
 		}
 	}

@@ -68,7 +68,8 @@ func (l *shardLog) leads(m *machine, term uint64) {
 }
 
 func (l *shardLog) appended(from *machine, a *shardlog.Append) {
-	if l.leads(from, a.Term); a.EntryTerm == 0 {
+	l.leads(from, a.Term)
+	if a.EntryTerm == 0 {
 		return
 	}
 	at := proof.Position{Term: a.EntryTerm, Index: a.After + 1}
@@ -78,7 +79,8 @@ func (l *shardLog) appended(from *machine, a *shardlog.Append) {
 		}
 		return
 	}
-	if l.sums[at] = a.Sum; at.Compare(l.last) > 0 {
+	l.sums[at] = a.Sum
+	if at.Compare(l.last) > 0 {
 		l.last = at
 	}
 	l.run.spends.logged(ledger.SpendsOf(a.Data), func(s *spend) *int { return &s.appended })

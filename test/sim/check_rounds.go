@@ -141,7 +141,8 @@ func (c *rounds) voted(from *machine, m *ballot.CommitVote) {
 		v := vote{m.Ballot, block.Header.Hash()}
 		seats := c.votes[v] | c.run.plan.suspects
 		seats.Add(from.id.Index)
-		if c.votes[v] = seats; bits.OnesCount8(uint8(seats)) >= quorum {
+		c.votes[v] = seats
+		if bits.OnesCount8(uint8(seats)) >= quorum {
 			c.certify(block)
 		}
 	}
@@ -162,7 +163,8 @@ func (c *rounds) certify(b chain.Block) {
 			c.run.failf("fork", "round %d does not descend from the certified round %d", h.Round, c.number())
 			return
 		}
-		if c.certify(parent.Block); c.run.failed() {
+		c.certify(parent.Block)
+		if c.run.failed() {
 			return
 		}
 	}

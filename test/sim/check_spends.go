@@ -235,7 +235,8 @@ func (c *spends) accept(from *life, a wire.Answer) {
 		c.earliest[a.Tag] = deadline
 	}
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
-	if from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed()); c.accepted[word] != 0 || r.plan.mode == twoFaced {
+	from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed())
+	if c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
 	}
 	r.saw("accepted")
@@ -268,7 +269,8 @@ func (c *spends) ended(a acceptance) bool {
 			chances++
 		}
 	}
-	if r.saw("expired"); chances >= roundsToSpare || r.plan.mode == sickly {
+	r.saw("expired")
+	if chances >= roundsToSpare || r.plan.mode == sickly {
 		r.failf("needless-expiry", "entry %d of shard %d expired at round %d, though the shard was working for %d of its rounds", a.index, a.shard, a.deadline, chances)
 	}
 	return true

@@ -38,7 +38,8 @@ type dispatchHost struct {
 func startDispatcher(r *run, env loop.Env) *dispatchHost {
 	h := &dispatchHost{run: r, env: env, timing: dispatch.TimingFor(r.plan.roundLength), realTags: map[uint64]uint64{}}
 	var err error
-	if h.view, err = dispatch.NewView(r.Network, r.Shape, h, env.Log); err != nil {
+	h.view, err = dispatch.NewView(r.Network, r.Shape, h, env.Log)
+	if err != nil {
 		panic(err)
 	}
 	h.logic = dispatch.New(dispatch.Config{View: h.view, Meter: h, Timing: h.timing})

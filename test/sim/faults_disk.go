@@ -32,7 +32,8 @@ func (r *run) takeBackups() {
 	}
 	for _, m := range r.machines {
 		if r.mayLose(m) && r.Chance(0.25) {
-			if m.backups = append(m.backups, m.Disk.Clone()); len(m.backups) > maxBackups {
+			m.backups = append(m.backups, m.Disk.Clone())
+			if len(m.backups) > maxBackups {
 				m.backups = slices.Delete(m.backups, 1, 2)
 			}
 		}
@@ -62,7 +63,8 @@ func (r *run) mayLose(m *machine) bool {
 
 // anyThatMayLose returns nil if none of the group may.
 func (r *run) anyThatMayLose(group []*machine) *machine {
-	if group = slices.DeleteFunc(slices.Clone(group), func(m *machine) bool { return !r.mayLose(m) }); len(group) > 0 {
+	group = slices.DeleteFunc(slices.Clone(group), func(m *machine) bool { return !r.mayLose(m) })
+	if len(group) > 0 {
 		return oneOf(r.Rand(), group...)
 	}
 	return nil
@@ -221,7 +223,8 @@ func (r *run) flipBits() {
 		}
 	}
 	r.injected("flipped-bits", m, names)
-	if m.rotten = true; r.Chance(0.5) {
+	m.rotten = true
+	if r.Chance(0.5) {
 		r.stop(m, r.Chance(0.5), r.spell())
 	}
 }
@@ -233,7 +236,8 @@ func (r *run) flipCertifierBits() {
 	m := oneOf(r.Rand(), r.certifiers()...)
 	r.injected("flipped-bits-in-every-copy", m)
 	r.stop(m, r.Chance(0.5), r.spell())
-	if m.flips++; m.flips > maxFlips {
+	m.flips++
+	if m.flips > maxFlips {
 		return
 	}
 	for _, name := range m.Disk.Files() {

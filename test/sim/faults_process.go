@@ -89,7 +89,8 @@ func (f *fuse) burn(counts bool) {
 	if !counts {
 		return
 	}
-	if f.left--; f.left == 0 {
+	f.left--
+	if f.left == 0 {
 		f.blow()
 	}
 }
@@ -108,7 +109,8 @@ func (r *run) arm(m *machine) {
 			r.blackoutOf(r.machines)
 			return
 		}
-		if r.stop(m, r.Chance(0.7), r.spell()); r.Chance(0.3) {
+		r.stop(m, r.Chance(0.7), r.spell())
+		if r.Chance(0.3) {
 			r.arm(m) // during its recovery
 		}
 	}

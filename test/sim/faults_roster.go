@@ -109,7 +109,8 @@ func (r *run) rekey(m *machine) {
 	r.loot.retired = append(r.loot.retired, retiredKey{m.id, m.Key})
 	r.swapDisk(m, disk.NewMem(), r.spell())
 	m.Key, m.backups = r.Rekey(m.Name), nil
-	if r.spread(old, m); r.Chance(0.5) {
+	r.spread(old, m)
+	if r.Chance(0.5) {
 		r.arm(m)
 	}
 }
@@ -117,7 +118,8 @@ func (r *run) rekey(m *machine) {
 func (r *run) moveReplica() {
 	if m := r.anyThatMayLose(r.replicas(r.anyShard())); m != nil && r.plan.mode != twoFaced {
 		r.injected("replica-moved", m)
-		if r.rekey(m); r.Chance(0.5) {
+		r.rekey(m)
+		if r.Chance(0.5) {
 			m.leaves = nil // as with an imported genesis
 		}
 	}

@@ -102,7 +102,8 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout})
 			},
 		})
-		if l.node = replica; err == nil {
+		l.node = replica
+		if err == nil {
 			m.opened = append(m.opened, replica)
 		}
 	}

@@ -66,7 +66,8 @@ func (r *run) onStatus(from *life, status wire.Status) {
 	if !status.Leader || status.Term != from.status.Term {
 		clear(from.owed) // gateways send again to a new leader
 	}
-	if from.status = status; status.Ready && status.Round < from.floor {
+	from.status = status
+	if status.Ready && status.Round < from.floor {
 		r.failf("ready-too-soon", "%s is ready at round %d; every honest certifier knew round %d when it started", from.m, status.Round, from.floor)
 	}
 }

@@ -76,7 +76,8 @@ func (d *readers) takePage(g *gateway, from roster.Node, m *wire.AuditPage) {
 		_, err = d.auditor.Finish()
 		g.run.saw("audits")
 	}
-	if d.auditor = nil; err != nil {
+	d.auditor = nil
+	if err != nil {
 		g.run.failf("bad-proof", "%s gives an audit from round %d to %d: %v", from.Name, d.audit.From, d.audit.To, err)
 	}
 }

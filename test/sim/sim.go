@@ -123,7 +123,8 @@ func (r *run) build() {
 // wait advances the world until done, and reports whether that came in time.
 func (r *run) wait(limit time.Duration, done func() bool) bool {
 	return r.RunUntil(limit, func() bool {
-		if r.events++; r.events > maxEvents {
+		r.events++
+		if r.events > maxEvents {
 			r.failf("spin", "over %d events", maxEvents)
 		}
 		return r.failed() || done()

@@ -48,7 +48,8 @@ func (n *Node) Start() {
 	defer stderr.Close()
 	cmd, exited := n.network.Command(context.Background(), "node", n.Dir, "--supervised"), make(chan struct{})
 	cmd.Stderr = stderr
-	if n.stdin, err = cmd.StdinPipe(); err == nil {
+	n.stdin, err = cmd.StdinPipe()
+	if err == nil {
 		err = cmd.Start()
 	}
 	if err != nil {

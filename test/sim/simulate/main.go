@@ -40,7 +40,8 @@ func main() {
 	case *replay != 0:
 		out := bufio.NewWriter(os.Stdout)
 		result := sim.Run(*replay, out, *messages)
-		if passed, err = result.Check == "", json.NewEncoder(out).Encode(result); err == nil {
+		passed, err = result.Check == "", json.NewEncoder(out).Encode(result)
+		if err == nil {
 			err = out.Flush()
 		}
 	default:

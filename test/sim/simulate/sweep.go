@@ -66,7 +66,8 @@ func (s *sweep) serve(seed uint64) {
 	child.Stderr = &stderr
 	in, inErr := child.StdinPipe()
 	out, outErr := child.StdoutPipe()
-	if err = errors.Join(err, inErr, outErr); err == nil {
+	err = errors.Join(err, inErr, outErr)
+	if err == nil {
 		err = child.Start()
 	}
 	if err != nil {
@@ -93,7 +94,8 @@ func (s *sweep) feed(seed uint64, in io.Writer, out io.Reader, child *os.Process
 		if err == nil {
 			err = results.Decode(&result)
 		}
-		if watchdog.Stop(); err != nil {
+		watchdog.Stop()
+		if err != nil {
 			return seed, err
 		}
 		s.add(result)
@@ -104,7 +106,8 @@ func (s *sweep) feed(seed uint64, in io.Writer, out io.Reader, child *os.Process
 func (s *sweep) add(result sim.Result) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.summary.Add(result); result.Check != "" {
+	s.summary.Add(result)
+	if result.Check != "" {
 		fmt.Fprintf(os.Stderr, "seed %d: %s: %.300s\n", result.Seed, result.Check, result.Detail)
 	}
 }

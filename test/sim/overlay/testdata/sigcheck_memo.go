@@ -22,7 +22,8 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 	known := true
 	for i, spend := range batch.All() {
 		ids[i] = spend.StateID()
-		if ok[i], known = memo.verdicts[string(spend)]; !known {
+		ok[i], known = memo.verdicts[string(spend)]
+		if !known {
 			break
 		}
 	}
