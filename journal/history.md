@@ -39,3 +39,5 @@ That estimate looked only at peak. A quiet network's history soon outweighs its 
 The first plan sent a replica that meets a thin round to copy a later tree from a peer. That fails for a whole shard that was down for longer than the ring lasts, since no peer is ahead. Keeping roots until every shard has passed them does not work either: an idle shard's cut stands still just as a dead one's does. So a replica goes through thin rounds on its own roots, and the first full round checks them all. It never stands on a thin round that is its newest, and so never leads or proves from one.
 
 The simulation passed 200 seeds with a ring of 12.
+
+A generated year with 12 shards took 34.4 GB. What is left is time: a rebuild, a restore and every backup verify 31 million certificates, 1.9 core-hours. A rebuild now spreads that over eight cores. A backup still uses one, to spare the running replica, and could instead trust the hash chain.
