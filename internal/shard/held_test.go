@@ -46,10 +46,10 @@ func TestOneSlowStepDoesNotLowerTheRateForGood(t *testing.T) {
 			p.Delay = 3800 * time.Millisecond
 		}
 	}
-	slow := n.submit(n.freshIn(1, 520)...)
+	slow := n.offer(n.freshIn(1, 520)...)
 	n.Run(4 * time.Second)
 	n.Hook = nil
-	n.await("they are answered", slow, answered)
+	n.expect(wire.Bound, slow)
 	n.Run(10 * time.Second)
 	n.wantRecovery()
 }

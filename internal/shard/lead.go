@@ -18,23 +18,26 @@ const outOfTouch = 250 * time.Millisecond
 func (r *Replica) pulse() {
 	now, leader := r.env.Elapsed(), r.log.Leader()
 	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
-	toReach := max(r.gauges.Distance(), r.gauges.Unanswered(now))
+	toReach, doubt := r.gauges.Reach(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), toSync+toReach, now)
 	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.Echo{Sent: now})
 	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
 	switch {
 	case r.elected != 0:
-		r.pulseAsLeader(now)
+		r.pulseAsLeader(doubt, now)
 	case leader != "" && leader != r.env.Name:
 		r.pulseAsFollower(leader, now)
 	}
 }
 
-func (r *Replica) pulseAsLeader(now time.Duration) {
-	work := flow.Work{Unready: r.term == nil || r.ledger.Lagging(), RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed())}
+func (r *Replica) pulseAsLeader(doubt, now time.Duration) {
+	work := flow.Work{Unready: r.term == nil || r.ledger.Lagging(), RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed()), Doubt: doubt}
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
 		work.Behind, work.Missed, work.OthersLate = verdict.Bottleneck, r.term.proposer.Missed(), r.term.othersLate
+		if r.term.proposer.AwaitsSplit() { // as any other leader would
+			work.Behind = flow.NoBottleneck
+		}
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {

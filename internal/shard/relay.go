@@ -56,5 +56,8 @@ func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
 	if err != nil || !relayed(m) {
 		return
 	}
-	r.route(from, m)
+	// Only a replica of one end's shard carries it. Any other could certify a cut in that shard's name.
+	if via.Shard == from.Shard || via.Shard == r.shard {
+		r.route(from, m)
+	}
 }

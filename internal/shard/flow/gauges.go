@@ -12,6 +12,8 @@ const (
 	PulseEvery = 125 * time.Millisecond
 	// throughputDecay is what a round leaves of the rate that earlier ones showed.
 	throughputDecay = 0.9
+	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
+	maxDoubt = time.Second
 )
 
 // Gauges are what every replica keeps measuring, so that a new leader starts
@@ -49,19 +51,33 @@ func (g *Gauges) NoteEcho(seat int, sent, now time.Duration) { g.seats[seat].not
 func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now) }
 
 // Distance is the time to five seats and back.
-func (g *Gauges) Distance() time.Duration { return g.fifth(roundTrip.time) }
+func (g *Gauges) Distance() time.Duration { return g.nth(proof.Quorum, roundTrip.time) }
 
 // Unanswered is how long the oldest probe that five seats have not answered has waited.
 func (g *Gauges) Unanswered(now time.Duration) time.Duration {
-	return g.fifth(func(r roundTrip) time.Duration { return max(now-r.answered-PulseEvery, 0) })
+	return g.unanswered(proof.Quorum, now)
 }
 
-// fifth is the fifth lowest of the seats' times, which two liars cannot take outside the honest ones'.
-func (g *Gauges) fifth(of func(roundTrip) time.Duration) time.Duration {
+func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
+	return g.nth(seats, func(r roundTrip) time.Duration { return max(now-r.answered-PulseEvery, 0) })
+}
+
+// Reach is the time to five seats and back, counting probes that are overdue. Two liars
+// can make it that to the third or to the fifth honest seat, as they choose for each replica.
+// doubt is how much of it may be their doing.
+func (g *Gauges) Reach(now time.Duration) (reach, doubt time.Duration) {
+	const honestOfFive = 2*proof.Quorum - proof.CommitteeSize
+	to := func(seats int) time.Duration { return max(g.nth(seats, roundTrip.time), g.unanswered(seats, now)) }
+	reach = to(proof.Quorum)
+	return reach, min(reach-to(honestOfFive), maxDoubt)
+}
+
+// nth is the nth lowest of the seats' times. Two liars cannot take the third to fifth outside the honest ones'.
+func (g *Gauges) nth(n int, of func(roundTrip) time.Duration) time.Duration {
 	var times [proof.CommitteeSize]time.Duration
 	for seat, r := range g.seats {
 		times[seat] = of(r)
 	}
 	slices.Sort(times[:])
-	return times[proof.Quorum-1]
+	return times[n-1]
 }

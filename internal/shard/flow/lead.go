@@ -108,6 +108,8 @@ type Work struct {
 	RoundsUsed int        // by the oldest spend
 	// OthersLate says that most other shards are late too. Lateness is then no fault of the leader's.
 	OthersLate bool
+	// Doubt is how much of the leader's cost two lying seats may have added.
+	Doubt time.Duration
 }
 
 // Late reports whether the work is late in a way that another leader's might not be.
@@ -126,7 +128,10 @@ func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, can
 		l.late = max(l.late-1, 0)
 	}
 	cost := slices.Min(l.costs[:])
-	asGood, better := l.ready(cost+costMargin, false, now), l.ready(cost-costMargin, l.sound >= soundPulses, now)
+	asGood, better := l.ready(cost+costMargin, false, now), l.ready(cost-costMargin, false, now)
+	if len(better) == 0 && l.sound >= soundPulses { // no rest bounds these moves, so liars must have no say in them
+		better = l.ready(cost-w.Doubt-costMargin, true, now)
+	}
 	if len(l.ready(cost-costMargin, true, now)) == 0 {
 		l.sound++
 	}

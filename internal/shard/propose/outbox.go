@@ -46,15 +46,11 @@ func (o *outbox) add(part *wire.SlicePart) {
 	}
 }
 
-// resend sends one certifier again the parts of a step and of all later ones.
-func (o *outbox) resend(to string, from uint8) {
+// sentFrom returns the parts that have been sent of a step and of all later ones.
+func (o *outbox) sentFrom(step uint8) []*wire.SlicePart {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	for _, part := range o.parts[:o.sent] {
-		if part.Step >= from {
-			o.env.Send(to, part)
-		}
-	}
+	return slices.DeleteFunc(slices.Clone(o.parts[:o.sent]), func(part *wire.SlicePart) bool { return part.Step < step })
 }
 
 func (o *outbox) close() {

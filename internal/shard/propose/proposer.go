@@ -24,6 +24,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// maxDoublings bounds the ballots that a slice is kept through, at eight.
+const maxDoublings = 3
+
 // Config is what a Proposer stands on.
 type Config struct {
 	Ledger   *ledger.Ledger
@@ -50,6 +53,7 @@ type Proposer struct {
 
 	sealedCut uint64 // the log index of the newest sealed round
 	missed    int    // slices lost since that last rose
+	rebuilt   int    // slices that new ballots have given up on since then
 
 	resent       [proof.CommitteeSize]resent
 	certifiedCut atomic.Uint64 // the log index of the applied round, for the transport to read
@@ -129,7 +133,7 @@ func (p *Proposer) Speculate() {
 	}
 	standing := p.standOn(sealed)
 	if _, cut := p.cfg.Calendar.Sealed(); max(cut, l.Span().Index) != p.sealedCut {
-		p.sealedCut, p.missed = max(cut, l.Span().Index), 0
+		p.sealedCut, p.missed, p.rebuilt = max(cut, l.Span().Index), 0, 0
 	}
 	if standing {
 		p.work(l.Round() + uint64(len(sealed)) + 1)
@@ -141,14 +145,13 @@ func (p *Proposer) Missed() int { return p.missed }
 
 // enterBallot drops the rounds that the new ballot has not sealed, so that its
 // first takes all their spends at once. A slice of that very round still holds,
-// unless another committee must now attest it, or three seats doubt it. It is kept,
-// or a committee that needs longer than a ballot lasts would never get to the end of one.
+// unless another committee must now attest it.
 func (p *Proposer) enterBallot(b proof.Ballot, sealed int) {
 	l := p.ledger
 	epoch := ballot.CurrentEpoch(p.env.Network, p.cfg.Rounds.Handovers())
 	keep := min(sealed, len(l.Overlays()))
 	if keep < len(l.Overlays()) && epoch.Number == p.epoch.Number {
-		if s := p.sliceOf(l.Overlays()[keep]); s != nil && s.weight > 0 && !s.doubted.Blocking() {
+		if s := p.sliceOf(l.Overlays()[keep]); s != nil && s.weight > 0 && p.keepThroughBallot(s) {
 			keep++
 			if keep == len(l.Overlays()) { // nothing was built on it
 				s.state = open
@@ -157,6 +160,25 @@ func (p *Proposer) enterBallot(b proof.Ballot, sealed int) {
 	}
 	l.KeepOverlays(keep)
 	p.ballot, p.epoch, p.missed = b, epoch, 0
+}
+
+// keepThroughBallot decides whether a slice that no round has taken gets another ballot. A
+// slow committee needs it kept, and one that some seat got wrong must be built again.
+// Liars can make either look like the other, so no seat is asked: each build gets
+// twice as many ballots as the one before.
+func (p *Proposer) keepThroughBallot(s *slice) bool {
+	if s.keptBy >= 1<<min(p.rebuilt, maxDoublings) {
+		p.rebuilt++
+		return false
+	}
+	s.keptBy++
+	return true
+}
+
+// AwaitsSplit reports whether a split is sealed, so that nothing can be built until it is certified.
+func (p *Proposer) AwaitsSplit() bool {
+	overlays := p.ledger.Overlays()
+	return p.topSplits() && p.sliceOf(overlays[len(overlays)-1]) == nil
 }
 
 // standOn reports whether there is an overlay for each sealed round, and no other

@@ -16,12 +16,33 @@ const (
 	resendEntriesEvery = 50 * time.Millisecond
 	resendPartsEvery   = 250 * time.Millisecond
 	maxResent          = 1024 // entries at a time
+	// resendSameEvery is for one entry or part. A liar then costs about as much as two honest seats.
+	resendSameEvery = time.Second
 )
 
 // resent paces the answers to one certifier.
 type resent struct {
 	nextEntries, nextParts time.Duration
 	reading                bool // a job is sending entries
+
+	sent  map[any]bool // the log indexes and the partIDs that it has had again
+	until time.Duration
+}
+
+// partID names a part of a step.
+type partID struct {
+	step  wire.StepID
+	first uint8
+}
+
+// take reports whether an entry or a part may be sent again, and notes that it is.
+func (r *resent) take(id any, now time.Duration) bool {
+	if now >= r.until {
+		r.sent, r.until = map[any]bool{}, now+resendSameEvery
+	}
+	first := !r.sent[id]
+	r.sent[id] = true
+	return first
 }
 
 // resend gives a certifier the entries and parts that it lacks.
@@ -30,12 +51,16 @@ func (p *Proposer) resend(to roster.Node, m *wire.SliceNeed) {
 	if len(m.Entries) > 0 && now >= pace.nextEntries && !pace.reading {
 		pace.nextEntries, pace.reading = now+resendEntriesEvery, true
 		indexes := p.uncertified(m.Entries[:min(len(m.Entries), maxResent)])
+		indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return !pace.take(index, now) })
 		p.env.Go(func() { p.sendEntries(to, indexes) }, func() { pace.reading = false })
 	}
 	if s := p.find(m.From); s != nil && now >= pace.nextParts {
 		pace.nextParts = now + resendPartsEvery
-		s.doubted.Add(to.Index)
-		s.outbox.resend(to.Name, m.From.Step)
+		for _, part := range s.outbox.sentFrom(m.From.Step) {
+			if pace.take(partID{part.StepID, part.PartFirst}, now) {
+				p.env.Send(to.Name, part)
+			}
+		}
 	}
 }
 

@@ -35,8 +35,7 @@ type slice struct {
 	steps  []*step
 	best   *step // the latest that may be offered
 	outbox outbox
-	// These seats have signed some other fact, or asked for parts again. It may be the slice that is bad.
-	doubted ballot.Seats
+	keptBy int // how many new ballots have kept it
 }
 
 // step is a slice as far as one of its steps.
@@ -131,7 +130,6 @@ func (s *slice) count(number, seat int, signature proof.Signature) {
 		return
 	}
 	if err := st.votes.Add(seat, []proof.Signature{signature}); err != nil {
-		s.doubted.Add(seat)
 		s.p.env.Log.Debug("ignored an attestation", "seat", seat, "round", s.id.Round, "error", err)
 	}
 	if st.votes.Voted.Quorum() {

@@ -33,7 +33,7 @@ func (p *Proposer) work(unsealed uint64) {
 	maySkip := s == nil && round < unsealed+wire.MaxAhead && round < next.deadline
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
 	move, lastBy := p.flow.Next(p.cfg.Calendar.slot(round, p.env.Network.RoundLength, now), waiting, now)
-	onlyLastLeft := s != nil && len(s.steps) == math.MaxUint8
+	onlyLastLeft := s != nil && len(s.steps) >= math.MaxUint8
 	switch {
 	case move == flow.Skip:
 		p.takeStep(p.newSlice(round), stretch{cut: l.Top()}, finished)
