@@ -10,6 +10,13 @@ type bug struct {
 	name  string
 	edits []overlay.Edit
 	theme uint64 // of the seeds that it gets
+
+	folder, test string // if set, the direct test that catches it in the simulation's place
+}
+
+func (b bug) by(folder, test string) bug {
+	b.folder, b.test = folder, test
+	return b
 }
 
 func (b bug) in(theme uint64) bug {
@@ -26,7 +33,7 @@ func plant(name string, triples ...string) bug {
 	return b
 }
 
-var bugs = []bug{
+var bugs = append([]bug{
 	// Durability.
 	plant("log-sync-skipped",
 		"internal/consensus/shardlog/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `return nil`),
@@ -185,4 +192,4 @@ var bugs = []bug{
 	return false`).in(sim.CutLeaders),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}
+}, attestationBugs...)

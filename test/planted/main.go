@@ -4,7 +4,8 @@
 //
 //	go run ./test/planted [-only REGEXP] [-seeds 5000] [-workers N]
 //
-// A seed counts only if it fails twice with the bug, and passes without it.
+// A seed counts only if it fails twice with the bug, and passes without it. A bug that
+// no run can show names the direct test that must fail instead.
 // The command exits with 1 if a bug is missed.
 package main
 
@@ -20,6 +21,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 
 	"keelstone.example/keelstone/test/sim"
 	"keelstone.example/keelstone/test/sim/overlay"
@@ -59,18 +61,45 @@ func plantAll() error {
 	}
 	missed := 0
 	for _, b := range chosen {
-		failure, err := catch(b, clean, buggy)
+		by, err := catchSomehow(b, clean, buggy)
 		if err != nil {
 			missed++
 			fmt.Printf("MISSED  %-38s %v\n", b.name, err)
 			continue
 		}
-		fmt.Printf("caught  %-38s seed %-5d %s\n", b.name, failure.Seed, failure.Check)
+		fmt.Printf("caught  %-38s %s\n", b.name, by)
 	}
 	if missed > 0 {
 		return fmt.Errorf("%d of %d bugs were missed", missed, len(chosen))
 	}
 	fmt.Printf("all %d bugs were caught\n", len(chosen))
+	return nil
+}
+
+// catchSomehow says what caught a bug.
+func catchSomehow(b bug, clean, buggy string) (by string, err error) {
+	if b.test != "" {
+		return b.test, catchDirectly(b, buggy)
+	}
+	failure, err := catch(b, clean, buggy)
+	return fmt.Sprintf("seed %-5d %s", failure.Seed, failure.Check), err
+}
+
+// catchDirectly requires a bug's test to pass without it, and to fail with it.
+func catchDirectly(b bug, binary string) error {
+	for _, edits := range [][]overlay.Edit{nil, b.edits} {
+		if err := overlay.BuildTest(binary, b.folder, edits); err != nil {
+			return err
+		}
+		out, _ := exec.Command(binary, "-test.v", "-test.run", "^"+b.test+"$").Output() // the verdict is in the output
+		want := "--- PASS: "
+		if edits != nil {
+			want = "--- FAIL: "
+		}
+		if !strings.Contains(string(out), want+b.test+" ") {
+			return fmt.Errorf("with %d edits, %s does not print %q", len(edits), b.test, want)
+		}
+	}
 	return nil
 }
 

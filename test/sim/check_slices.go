@@ -26,6 +26,9 @@ type offers struct {
 	sent    map[wire.StepID]uint64 // the leaves of each slice so far, by its first step
 	offered map[shardRound]uint64  // the most leaves
 	newest  wire.Agenda
+
+	madeUp  map[proof.Signature]bool // liars' attestations of nothing
+	excused map[shardRound]bool      // see noteQuery
 }
 
 func (o *offers) agenda(m *wire.Agenda) {
@@ -64,14 +67,14 @@ func (r *run) checkStep(from *machine, to string, m *wire.SlicePart) {
 // attesters is the seats whose attestations of each step have reached a leader.
 type attesters map[wire.StepID]ballot.Seats
 
-// note counts any but one that is plainly garbled.
-func (a attesters) note(seat int, m *wire.Attestation) {
-	if m.Signature != (proof.Signature{}) {
+// note counts any but one that is plainly garbled or made up.
+func (a attesters) note(seat int, m *wire.Attestation, madeUp map[proof.Signature]bool) {
+	if m.Signature != (proof.Signature{}) && !madeUp[m.Signature] {
 		a[m.StepID] |= 1 << seat
 	}
 }
 
-// noteQuery excuses a shard that does all it can while the committee fails it:
+// noteQuery excuses a shard from one round if it does all it can while the committee fails it:
 // every certifier in working order has attested its step, fewer than five have
 // in all, and a liar is among those that have not. That takes three faulty
 // certifiers. If none lies, the sequencer can see that it has no quorum.
@@ -81,7 +84,7 @@ func (r *run) noteQuery(from *life, step wire.StepID) {
 	lazy := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.sound() && owes(m) })
 	withheld := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.lie != honest && owes(m) })
 	if !lazy && withheld && bits.OnesCount8(uint8(seats)) < quorum {
-		r.logOf(from.m.id.Shard).downAt = r.Elapsed()
+		r.offers.excused[shardRound{from.m.id.Shard, step.Round}] = true
 	}
 }
 

@@ -265,7 +265,7 @@ func (c *spends) ended(a acceptance) bool {
 			}
 			return true
 		}
-		if round.working[a.shard] && round.closed > c.accepted[a] {
+		if round.working[a.shard] && !r.offers.excused[shardRound{a.shard, n}] && round.closed > c.accepted[a] {
 			chances++
 		}
 	}

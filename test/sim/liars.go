@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -117,14 +118,24 @@ func (l *life) assent(message any) any {
 			vote.Signatures = append(vote.Signatures, sign(statement))
 		}
 		return vote
+	case *wire.SlicePart:
+		return l.attestBlindly(m.StepID)
 	case *wire.StepQuery:
-		return &wire.Attestation{StepID: m.StepID} // it has checked nothing, so it knows no fact to sign
+		return l.attestBlindly(m.StepID)
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce}
 	case *wire.LatestRequest:
 		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
 	}
 	return r.assentToFence(l.m.Name, l.m.Key, message)
+}
+
+// attestBlindly answers at once for a step that it has not checked. It knows no true fact to sign.
+func (l *life) attestBlindly(step wire.StepID) *wire.Attestation {
+	r, fact := l.m.run, attest.Fact{Round: step.Round, First: step.First, Last: step.Last}
+	signature := proof.Signature(ed25519.Sign(l.m.Key, fact.Statement(r.Network.ID, 0)))
+	r.offers.madeUp[signature] = true
+	return &wire.Attestation{StepID: step, Signature: signature}
 }
 
 // assentToFence is what the named certifier would say if it had no memory.
@@ -175,6 +186,8 @@ func (l *life) garble(answer any) any {
 		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.PrepareVote{Reply: m.Reply, Round: m.Round})
 	case *ballot.CommitVote:
 		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.CommitVote{Reply: m.Reply, Round: m.Round, Signatures: make([]proof.Signature, rng.IntN(4))})
+	case *wire.Attestation:
+		return oneOf[any](rng, &wire.Attestation{StepID: m.StepID}, &wire.SliceNeed{From: m.StepID})
 	case *certifier.Knowledge:
 		m.Open, m.Fence = invented, fence.Export{{Claim: fence.Claim{Term: 1 << 40}, Mark: fence.Mark{Term: 1 << 40}}}
 	case *wire.Latest:

@@ -127,7 +127,7 @@ func (l *life) Handle(from roster.Node, message any) {
 	case *wire.Submit:
 		l.m.run.spends.delivered(m)
 	case *wire.Attestation:
-		l.attesters.note(from.Index, m)
+		l.attesters.note(from.Index, m, l.m.run.offers.madeUp)
 	case *fence.Noted:
 		l.firstMark.heard(from.Index, m)
 	}

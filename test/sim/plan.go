@@ -106,6 +106,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Sick {
 		p.mode, p.replicas, p.maxRate = sickly, max(p.replicas, 3), 0
 	}
+	if seed/themeSeeds*themeSeeds == Forgeries {
+		p.mode = twoFaced
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

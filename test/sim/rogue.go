@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -14,7 +15,8 @@ import (
 
 // rogue holds a sequencer's key and keeps none of the rules. It opens ballots,
 // returns to old ones, builds on stale bases, shows certifiers different
-// headers, and commits whatever gathers five votes, to some of them or all.
+// headers, and commits whatever gathers five votes, to some of them or all. It
+// also proposes new roots on forged and replayed evidence: see forger.go.
 type rogue struct {
 	run      *run
 	node     *simloop.Node
@@ -22,6 +24,9 @@ type rogue struct {
 	claim    fence.Claim
 	ballots  []*rogueBallot
 	prepared []*ballot.Prepared
+
+	exhibits  []*exhibit
+	forgeries int64
 }
 
 type rogueBallot struct {
@@ -34,6 +39,8 @@ type rogueBallot struct {
 type bid struct {
 	block chain.Block
 	votes *ballot.Tally
+	// Its roots are the rogue's own. Then it is never committed, and if it is forged, one honest vote is a fault.
+	ownRoots, forged bool
 }
 
 func startRogue(r *run, name string) {
@@ -56,15 +63,26 @@ func (g *rogue) act() {
 		g.commit(b, base)
 		return
 	}
+	if r.Chance(0.25) {
+		g.exhibit(base.Block)
+	}
+	offered := new(bid)
 	p := ballot.Proposal{Base: *base, Block: base.Block, Statuses: b.lowest(r.Chance(0.9))}
 	if parent := base.Block; r.Chance(0.85) {
 		if len(b.bids) > 0 && r.Chance(0.2) {
-			parent = recent(r, b.bids).block
+			on := recent(r, b.bids)
+			parent, offered.ownRoots = on.block, on.ownRoots
 			p.Parent = &parent
 		}
 		p.Block = parent.Child(parent.Header.Time+1+r.Rand().Int64N(20), parent.Cut, parent.Roots, parent.Header.Leaves, nil)
+		if len(g.exhibits) > 0 && r.Chance(either(r.inTheme(Forgeries), 0.7, 0.2)) {
+			var honest bool
+			p.Block, p.Evidence, honest = g.forge(parent)
+			offered.ownRoots, offered.forged = true, !honest
+		}
 	}
-	b.bids = append(b.bids, &bid{p.Block, ballot.NewTally(g.epoch, g.epoch.PrepareStatement(b.open.Ballot, p.Block.Header))})
+	offered.block, offered.votes = p.Block, ballot.NewTally(g.epoch, g.epoch.PrepareStatement(b.open.Ballot, p.Block.Header))
+	b.bids = append(b.bids, offered)
 	r.rounds.proposed(b.open.Ballot, p.Block)
 	g.send(&ballot.Prepare{Open: b.open, Proposal: p})
 }
@@ -109,6 +127,8 @@ func (g *rogue) ballot(reply ballot.Reply) *rogueBallot {
 
 func (g *rogue) receive(from roster.Node, message any) {
 	switch m := message.(type) {
+	case *wire.Attestation:
+		g.attested(from.Index, m)
 	case *ballot.Promised:
 		b, vote := g.ballot(m.Reply), proof.Vote{Signer: uint8(from.Index), Signature: m.Signature}
 		if !slices.ContainsFunc(b.statuses, func(s ballot.Status) bool { return s.Signer == vote.Signer }) {
@@ -123,7 +143,15 @@ func (g *rogue) receive(from roster.Node, message any) {
 			if bid.block.Header.Round != m.Round || bid.votes.Voted.Quorum() {
 				continue
 			}
-			if bid.votes.Add(from.Index, []proof.Signature{m.Signature}) == nil && bid.votes.Voted.Quorum() {
+			if bid.votes.Add(from.Index, []proof.Signature{m.Signature}) != nil {
+				continue
+			}
+			switch {
+			case bid.forged && !g.run.plan.suspects.Has(from.Index):
+				g.run.failf("forged-evidence", "%s votes for round %d, which five seats have not attested", from.Name, m.Round)
+			case bid.votes.Voted.Quorum() && bid.ownRoots:
+				g.run.saw("rogue-roots-prepared")
+			case bid.votes.Voted.Quorum():
 				p := &ballot.Prepared{Ballot: b.open.Ballot, Votes: bid.votes.Votes(0), Block: bid.block}
 				g.prepared = append(g.prepared, p)
 				g.commit(b, p)

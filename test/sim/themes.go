@@ -13,6 +13,7 @@ const (
 	LastRounds // with P-256 owners too
 	Sick
 	Archives
+	Forgeries
 
 	themeSeeds = 1_000_000_000
 )
@@ -31,6 +32,7 @@ var themes = map[uint64][]func(*run){
 	Sick:        {(*run).sicken},
 	Calm:        nil, // no faults, whatever mode the seed draws
 	LostSlices:  {(*run).loseLeadersSlices},
+	Forgeries:   {(*run).duplicateMessages},
 	ThinQuorums: {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {
 		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
@@ -43,6 +45,8 @@ var themes = map[uint64][]func(*run){
 	LastRounds:        {(*run).stopShard, (*run).stopShard, (*run).stopOne, (*run).isolate, (*run).handOver, (*run).blackout, (*run).loseReplicaDisk, (*run).splitShard},
 	FlippedCertifiers: {(*run).flipCertifierBits, (*run).flipCertifierBits, (*run).replaceCertifier, (*run).blackout, (*run).stopMidStep},
 }
+
+func (r *run) inTheme(first uint64) bool { return r.result.Seed/themeSeeds*themeSeeds == first }
 
 // theme returns the faults of the run's theme, or nil if it has none.
 func (r *run) theme() []func(*run) { return themes[r.result.Seed/themeSeeds*themeSeeds] }

@@ -12,6 +12,13 @@ import (
 // betray makes the sequencer two-faced, in one of four ways.
 func (r *run) betray() {
 	original := r.replicas(0)[0]
+	if r.inTheme(Forgeries) { // alone, so that no true sequencer outbids it
+		for _, m := range r.replicas(0) {
+			r.stop(m, false, time.Hour)
+		}
+		startRogue(r, original.Name)
+		return
+	}
 	if r.plan.replayers != 0 && r.Chance(0.5) {
 		r.injected("sequencer-replays")
 		for _, m := range r.replicas(0) {

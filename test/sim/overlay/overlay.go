@@ -51,6 +51,15 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 
 // Build writes a static simulate command with the edits to binary.
 func Build(binary string, edits []Edit) error {
+	return compile(edits, "build", "-o", binary, "./test/sim/simulate")
+}
+
+// BuildTest writes the tests of the package in a folder, with the edits, to binary.
+func BuildTest(binary, folder string, edits []Edit) error {
+	return compile(edits, "test", "-c", "-vet=off", "-o", binary, "./"+folder)
+}
+
+func compile(edits []Edit, command string, args ...string) error {
 	root, err := Root()
 	if err != nil {
 		return err
@@ -68,10 +77,10 @@ func Build(binary string, edits []Edit) error {
 	if err != nil {
 		return err
 	}
-	build := exec.Command("go", "build", "-trimpath", "-overlay", list, "-o", binary, filepath.Join(root, "test/sim/simulate"))
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	build := exec.Command("go", append([]string{command, "-trimpath", "-overlay", list}, args...)...)
+	build.Dir, build.Env = root, append(os.Environ(), "CGO_ENABLED=0")
 	if out, err := build.CombinedOutput(); err != nil {
-		return fmt.Errorf("go build: %w\n%s", err, out)
+		return fmt.Errorf("go %s: %w\n%s", command, err, out)
 	}
 	return nil
 }
