@@ -42,7 +42,8 @@ func (o *offers) offer(shard uint16, m *wire.Offer) {
 	o.offered[key] = max(o.offered[key], m.Added)
 }
 
-// checkStep requires a step to be offered, unless its round or its ballot ends first.
+// checkStep requires a step to be offered, unless its ballot ends first. On
+// a slow network its round may be sealed first too.
 func (r *run) checkStep(from *machine, to string, m *wire.SlicePart) {
 	o, slice := &r.offers, m.StepID
 	if r.plan.mode != calm || to != r.certifiers()[0].Name {
@@ -54,11 +55,12 @@ func (r *run) checkStep(from *machine, to string, m *wire.SlicePart) {
 		return
 	}
 	leaves, in := o.sent[slice], o.newest.Ballot
+	quick := r.plan.latency.Max <= 5*time.Millisecond && r.plan.jobTime.Max <= 4*time.Millisecond
 	r.After(offerLimit, func() {
 		switch {
 		case o.offered[shardRound{from.id.Shard, m.Round}] >= leaves:
 			r.saw("calm-steps-offered")
-		case o.newest.Ballot == in && o.newest.Round() <= m.Round && r.leader(from.id.Shard) == from:
+		case o.newest.Ballot == in && (quick || o.newest.Round() <= m.Round) && r.leader(from.id.Shard) == from:
 			r.failf("step-not-offered", "with no fault, %s has not offered step %d of round %d", from, m.Step, m.Round)
 		}
 	})
