@@ -35,8 +35,10 @@ func FuzzExchange(f *testing.F) {
 	rounds := chaintest.New("fuzz", proof.EmptyRoots(), 0)
 	spend := proof.SignSpend(rounds.Network.ID, chaintest.Key(1), proof.Hash{}, proof.Hash{})
 	var answers []byte
-	for kind := wire.Unknown; kind >= wire.Accepted; kind-- {
-		answers = wire.AppendAnswer(answers, 1<<32, kind, wire.AcceptedBody(proof.Position{Index: 1}, 10))
+	for _, tag := range []uint64{1 << 32, 1<<32 | 1<<24, 2<<32 | 1<<24 | 1} { // a probe, the spend's first try, and the lookup's
+		for kind := wire.Unknown; kind >= wire.Accepted; kind-- {
+			answers = wire.AppendAnswer(answers, tag, kind, wire.AcceptedBody(proof.Position{Index: 1}, 10))
+		}
 	}
 	f.Add([]byte(pb.Batch{}.Append(&pb.StreamRequest{Tag: 1, Spend: spend[:]}).Append(&pb.StreamRequest{StateId: spend[:32]})), answers)
 	known, err := dispatch.NewView(rounds.Network, proof.Standard, host{}, nil)
