@@ -34,7 +34,7 @@ func (c *oneMessage) abort()              {}
 func FuzzExchange(f *testing.F) {
 	rounds := chaintest.New("fuzz", proof.EmptyRoots(), 0)
 	spend := proof.SignSpend(rounds.Network.ID, chaintest.Key(1), proof.Hash{}, proof.Hash{})
-	var answers []byte
+	answers := wire.AppendAnswer(nil, 1<<32|1<<24, wire.Accepted, wire.AcceptedBody(proof.Position{Index: 1}, 10))
 	for _, tag := range []uint64{1 << 32, 1<<32 | 1<<24, 2<<32 | 1<<24 | 1} { // a probe, the spend's first try, and the lookup's
 		for kind := wire.Unknown; kind >= wire.Accepted; kind-- {
 			answers = wire.AppendAnswer(answers, tag, kind, wire.AcceptedBody(proof.Position{Index: 1}, 10))
