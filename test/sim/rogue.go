@@ -143,7 +143,8 @@ func (g *rogue) receive(from roster.Node, message any) {
 			if bid.block.Header.Round != m.Round || bid.votes.Voted.Quorum() {
 				continue
 			}
-			if bid.votes.Add(from.Index, []proof.Signature{m.Signature}) != nil {
+			err := bid.votes.Add(from.Index, []proof.Signature{m.Signature})
+			if err != nil {
 				continue
 			}
 			switch {

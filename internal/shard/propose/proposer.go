@@ -151,7 +151,9 @@ func (p *Proposer) enterBallot(b proof.Ballot, sealed int) {
 	epoch := ballot.CurrentEpoch(p.env.Network, p.cfg.Rounds.Handovers())
 	keep := min(sealed, len(l.Overlays()))
 	if keep < len(l.Overlays()) && epoch.Number == p.epoch.Number {
-		if s := p.sliceOf(l.Overlays()[keep]); s != nil && s.weight > 0 && p.keepThroughBallot(s) {
+		s := p.sliceOf(l.Overlays()[keep])
+		kept := s != nil && s.weight > 0 && p.keepThroughBallot(s)
+		if kept {
 			keep++
 			if keep == len(l.Overlays()) { // nothing was built on it
 				s.state = open

@@ -57,7 +57,8 @@ func (p *Proposer) resend(to roster.Node, m *wire.SliceNeed) {
 	if s := p.find(m.From); s != nil && now >= pace.nextParts {
 		pace.nextParts = now + resendPartsEvery
 		for _, part := range s.outbox.sentFrom(m.From.Step) {
-			if pace.take(partID{part.StepID, part.PartFirst}, now) {
+			due := pace.take(partID{part.StepID, part.PartFirst}, now)
+			if due {
 				p.env.Send(to.Name, part)
 			}
 		}
