@@ -58,7 +58,7 @@ func (g *Gateway) newServer() *http.Server {
 
 // tlsConfig suits phones, whose one call costs less than their handshake. A ticket
 // would save only the signature, and link one spend to the next. A post-quantum
-// key exchange would add a fifth; a proxy in front can offer one.
+// key exchange would cost more still; a proxy in front can offer one.
 func (g *Gateway) tlsConfig() *tls.Config {
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate(), nil }
 	return &tls.Config{
