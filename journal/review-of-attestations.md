@@ -16,6 +16,9 @@ Each test is in `internal/shard/liars_test.go`, and failed before its fix.
 | One honest seat is slower than a ballot, and the liars cast doubt | Built again in every ballot, so rounds stopped | See below | Certified |
 | A split takes 3 s to certify | The lead moved twice | That wait is not the leader's lateness | It stays |
 
+The harsher simulation found one more, at seed 891. A leader skipped two rounds that its first spend could spare, and the spends behind its split then expired while that was certified.
+A leader now leaves four rounds for a split that waits in its log.
+
 **Keeping a slice.** The rule was "keep it unless three seats doubt it". With two liars, no threshold works: at three they can add or withhold the two that decide, and at one
 they decide alone. So no seat is asked. A build gets one new ballot, the next two, and so on up to eight. A slice that all seats got wrong now costs one ballot more than it did.
 

@@ -19,6 +19,7 @@ var regressions = map[uint64]string{
 	37:      "the log was trimmed past a follower that was copying a tree",
 	443:     "a copy waited for ever for a range that had been split off",
 	708:     "the only copy of a round met a full disk",
+	891:     "a leader skipped rounds that the spends behind its split could not spare",
 	1540:    "a slice that was spoiled on its way was kept through every ballot",
 	1639:    "the rounds behind one that met a full disk were dropped",
 	1675:    "a leader cut off from the sequencer handed over too late",

@@ -2,9 +2,12 @@ package propose
 
 import (
 	"math"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
@@ -30,7 +33,7 @@ func (p *Proposer) work(unsealed uint64) {
 		}
 	}
 	next := p.nextStretch(s, round, p.flow.StepLimit())
-	maySkip := s == nil && round < unsealed+wire.MaxAhead && round < next.deadline
+	maySkip := s == nil && round < unsealed+wire.MaxAhead && round+p.splitWait() < next.deadline
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
 	move, lastBy := p.flow.Next(p.cfg.Calendar.slot(round, p.env.Network.RoundLength, now), waiting, now)
 	onlyLastLeft := s != nil && len(s.steps) >= math.MaxUint8
@@ -46,6 +49,16 @@ func (p *Proposer) work(unsealed uint64) {
 	default:
 		p.wake(lastBy)
 	}
+}
+
+// splitWait is how many rounds the spends behind a split that waits in the log may
+// lose to it, or zero. Nothing is built on a split until it is certified.
+func (p *Proposer) splitWait() uint64 {
+	l := p.ledger
+	if slices.ContainsFunc(l.Between(l.Top().Index, l.End()), func(e *ledger.Entry) bool { return e.Split != nil }) {
+		return ballot.MaxAncestors + 2
+	}
+	return 0
 }
 
 // finish takes a slice's last step. s is nil if that is also its first.
