@@ -90,7 +90,7 @@ type progress struct {
 	needsBase uint64        // see archive.Link
 	baseless  int           // subtrees that cannot be restored for want of a base
 	more      bool          // another step would have work
-	pause     time.Duration // to wait before that
+	pause     time.Duration // or will, after so long
 }
 
 // view is what a step knows of its replica.
@@ -212,7 +212,10 @@ func (a *Archiver) start(s *session, l *lane) {
 		l.progress, l.rest, l.readyAt = p, 0, a.env.Elapsed()+p.pause
 		a.cfg.Log.Hold(s.runs.logIndex)
 		newRound := a.settled.Header.Round > v.round.Header.Round
-		if p.more || newRound {
+		switch {
+		case p.pause > 0:
+			a.env.After(p.pause, a.advance)
+		case p.more || newRound:
 			a.start(s, l)
 		}
 	})

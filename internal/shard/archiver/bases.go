@@ -76,10 +76,7 @@ func (w *baseWriter) step(ctx context.Context, v view) (progress, error) {
 	}
 	meters.ArchiveBytes.Add(float64(size))
 	w.newest[subtree] = base{true, now.Round, now.Leaves}
-	p.more = true
-	if size > baseRate/100 { // a shorter pause would last until the next tick anyway
-		p.pause = time.Duration(size) * time.Second / baseRate
-	}
+	p.pause = time.Duration(size) * time.Second / baseRate
 	return p, nil
 }
 
