@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/udp"
 	"keelstone.example/keelstone/proof"
 )
@@ -21,7 +22,7 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 	if !conn.Address().Addr().IsLoopback() {
 		g.access.GoPublic()
 	}
-	return datagramserver.New(conn, datagramBackend{g}, g.config.Network, g.config.Log).Serve(g.closing)
+	return datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.config.Network, g.config.Log).Serve(g.closing)
 }
 
 type datagramBackend struct{ *Gateway }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/udp"
 )
 
 // Enabled reports whether this binary has fault controls.
@@ -25,6 +27,9 @@ func Delay(string) time.Duration { return 0 }
 
 // Link makes a connection obey the controls link.slow and link.narrow.
 func Link(conn net.Conn) net.Conn { return conn }
+
+// Datagrams is Link for a UDP socket.
+func Datagrams(conn udp.Conn) udp.Conn { return conn }
 
 // Handler serves the controls.
 func Handler() http.Handler { return http.NotFoundHandler() }
