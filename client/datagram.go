@@ -74,7 +74,7 @@ func (c *Client) startsByDatagram(waiting int32) bool {
 // oneTry makes one try, by datagram for as long as those serve, and otherwise over HTTPS.
 func (c *Client) oneTry(ctx context.Context, call *singleCall, turn uint32, result *Result) verdict {
 	if call.byDatagram {
-		v, served := c.tryDatagrams(ctx, call, turn, result)
+		v, served := c.hedgedDatagrams(ctx, call, turn, result)
 		if served || c.options.Calls == Datagrams {
 			return v
 		}
@@ -85,9 +85,29 @@ func (c *Client) oneTry(ctx context.Context, call *singleCall, turn uint32, resu
 	return c.hedgedTry(ctx, &call.request, turn, call.send, result)
 }
 
-// tryDatagrams starts at the gateway whose turn it is, and goes on to others if that is silent.
-func (c *Client) tryDatagrams(ctx context.Context, call *singleCall, turn uint32, result *Result) (_ verdict, served bool) {
+// hedgedDatagrams is hedgedTry by datagram. The phone deals with silence by itself,
+// which leaves a gateway that still answers but is overdue.
+func (c *Client) hedgedDatagrams(ctx context.Context, call *singleCall, turn uint32, result *Result) (_ verdict, served bool) {
 	r := &call.request
+	ctx, cancel := context.WithTimeout(ctx, c.patience(r))
+	defer cancel()
+	if len(c.gateways) == 1 {
+		return c.tryDatagrams(ctx, r, call.returnAccepted, turn, result)
+	}
+	h := c.newHedge(ctx, cancel, r, turn, func(a *attempt) verdict {
+		v, _ := c.tryDatagrams(ctx, &a.request, call.returnAccepted, a.turn, &a.result)
+		return v
+	})
+	roundTrip := c.phone.RoundTrip(c.datagramGateways[c.order[int(turn)%len(c.order)]])
+	overdue := time.AfterFunc(c.overdueAfter(r, roundTrip), h.onOverdue)
+	v, served := c.tryDatagrams(ctx, r, call.returnAccepted, turn, result)
+	overdue.Stop()
+	v = h.settle(r, v, result)
+	return v, served || v != retry
+}
+
+// tryDatagrams starts at the gateway whose turn it is, and goes on to others if that is silent.
+func (c *Client) tryDatagrams(ctx context.Context, r *request, returnAccepted bool, turn uint32, result *Result) (_ verdict, served bool) {
 	asked := &pb.StreamRequest{StateId: r.id[:], MinRound: r.minRound}
 	if !r.lookup {
 		asked = &pb.StreamRequest{Spend: r.spend.Append(nil)}
@@ -96,9 +116,7 @@ func (c *Client) tryDatagrams(ctx context.Context, call *singleCall, turn uint32
 	for i := range gateways {
 		gateways[i] = c.datagramGateways[c.order[(int(turn)+i)%len(c.order)]]
 	}
-	ctx, cancel := context.WithTimeout(ctx, c.patience(r))
-	defer cancel()
-	outcome := c.phone.Ask(ctx, gateways, asked, call.returnAccepted)
+	outcome := c.phone.Ask(ctx, gateways, asked, returnAccepted)
 
 	r.noteAcceptance(outcome.Accepted)
 	switch {

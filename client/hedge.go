@@ -27,30 +27,39 @@ func (c *Client) hedgedTry(ctx context.Context, r *request, turn uint32, send se
 	}
 	pulse := g.transport.pulse
 	pulse.begin()
-	h := &hedge{client: c, send: send, ctx: ctx, cancel: cancel, second: attempt{request: *r, turn: turn}, ended: make(chan struct{})}
+	h := c.newHedge(ctx, cancel, r, turn, func(a *attempt) verdict { return c.try(ctx, &a.request, c.gateway(a.turn), send, &a.result) })
 	overdue := time.AfterFunc(c.overdueAfter(r, pulse.shortestRoundTrip()), h.onOverdue)
 	disarm := context.AfterFunc(pulse.silent(), h.onSilence)
 	v := c.try(ctx, r, g, send, result)
 	pulse.end()
 	overdue.Stop()
 	disarm()
-	if h.claim() || answered(v, result) {
-		return v
-	}
-	<-h.ended
-	return c.join(r, &h.second, result)
+	return h.settle(r, v, result)
 }
 
 // hedge is the attempt that may be made beside a try.
 type hedge struct {
 	client *Client
-	send   sendFunc
+	try    func(*attempt) verdict
 	ctx    context.Context //nolint:containedctx // it lasts for one try
 	cancel func()          // ends the first try
 	// claimed is set by whichever comes first: silence, an overdue answer, or the end of the first try.
 	claimed atomic.Bool
 	second  attempt
 	ended   chan struct{} // closed once second is
+}
+
+func (c *Client) newHedge(ctx context.Context, cancel func(), r *request, turn uint32, try func(*attempt) verdict) *hedge {
+	return &hedge{client: c, try: try, ctx: ctx, cancel: cancel, second: attempt{request: *r, turn: turn}, ended: make(chan struct{})}
+}
+
+// settle takes the first try's verdict. If that is no answer, it waits for the second, if one was made.
+func (h *hedge) settle(r *request, first verdict, result *Result) verdict {
+	if h.claim() || answered(first, result) {
+		return first
+	}
+	<-h.ended
+	return h.client.join(r, &h.second, result)
 }
 
 func (h *hedge) claim() bool { return h.claimed.CompareAndSwap(false, true) }
@@ -93,7 +102,7 @@ func (h *hedge) tryOthers() bool {
 	for left := len(c.gateways) - 1; left > 0 && a.verdict == retry && h.ctx.Err() == nil; left-- {
 		a.turn++
 		if g := c.gateway(a.turn); c.heldBack(&a.request, g) == nil {
-			a.verdict = c.try(h.ctx, &a.request, g, h.send, &a.result)
+			a.verdict = h.try(a)
 		}
 	}
 	if !answered(a.verdict, &a.result) {

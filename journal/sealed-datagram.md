@@ -61,8 +61,8 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
 
 - X25519 was expected to be the largest cost. In lanes it is 8%. Sending is a quarter to a third, HPKE's key schedule 14%,
   and the token 20%. `crypto/hkdf`'s allocations for the answers were 14% until they were spelt out.
-- A stamp too far ahead is called stale, but is not remembered, so a replay is taken once its time comes. A test found
-  that. It needs a phone whose count of time runs over 10 s fast in a day, so the manual asks for a clock that nobody can set.
+- A stamp too far ahead was called stale, but was not remembered, so a replay was taken once its time came. A test found
+  that, and [the review](review-of-the-datagram.md) had it remembered.
 - The first refusal was taken as the answer. A gateway that stalled for 200 ms had by then caused a second request, so the
   spend was unknown, and retried. The phone now asks the other gateway once more.
 - Bench's phones first cost 370 µs each, a third of it their two multiplications on the curve. Stepping the one-time keys,
@@ -71,5 +71,4 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
 ## Not done
 
 - Segmentation offload would send a proof's two parts in one pass through the kernel.
-- A phone does not try a second gateway beside one that answers its repeats but is slow.
 - No Swift or Kotlin client has been written. The TypeScript one uses another HPKE library, and gives the vectors' bytes.

@@ -19,6 +19,12 @@ import (
 // KeyLife is how long after its announcement a key may be used.
 const KeyLife = 24 * time.Hour
 
+// inDate also bounds how far ahead an announcement may be dated. Otherwise whoever once
+// had a gateway's TLS key could sign one that a phone keeps after the certificate has expired.
+func inDate(announced int64, now time.Time) bool {
+	return now.Sub(time.UnixMilli(announced)).Abs() < KeyLife
+}
+
 // keyDomain starts as TLS 1.3 starts what it signs, so that no signature made for
 // a TLS handshake of any version can pass as an announcement's, nor the reverse.
 var keyDomain = strings.Repeat(" ", 64) + "keelstone/datagram1 key\x00"
@@ -109,7 +115,7 @@ func (t *Trust) Verify(encoded []byte, name string, now time.Time) (Announcement
 		}
 		t.remember(announced{name, string(encoded)}, a)
 	}
-	if now.Sub(time.UnixMilli(a.Time)) >= KeyLife {
+	if !inDate(a.Time, now) {
 		return a, errors.New("the gateway's key has expired, or this clock is wrong")
 	}
 	return a, nil

@@ -16,6 +16,8 @@ const (
 	helloGap      = 125 * time.Millisecond
 	lastHelloWait = 225 * time.Millisecond
 	maxHellos     = 4
+	// Nor do they if maxUnheard sealed requests in a row draw no answer, whatever the Hellos draw.
+	maxUnheard = 3
 	// maxLegs bounds the sockets that one request opens.
 	maxLegs = 16
 )
@@ -52,6 +54,15 @@ type keptKey struct {
 	roundTrip time.Duration
 }
 
+// RoundTrip returns how long the gateway took to give its key, or zero if none is kept.
+func (p *Phone) RoundTrip(g Gateway) time.Duration {
+	kept, _ := p.kept.Load(g)
+	if key, ok := kept.(*keptKey); ok {
+		return key.roundTrip
+	}
+	return 0
+}
+
 // Outcome is what came of Ask.
 type Outcome struct {
 	// Answer is final, unless Ask was to return at the acceptance. It is nil if Err is set.
@@ -73,6 +84,8 @@ type errand struct {
 	legs     []*leg
 	// hellos counts those sent since a gateway was last heard.
 	hellos int
+	// unheard counts the requests sealed since an answer last opened.
+	unheard int
 	// nextLegAt is zero while some gateway is answering.
 	nextLegAt time.Time
 	// sealed counts the requests that have left, less those that were refused.
@@ -153,7 +166,7 @@ func (e *errand) actOnTime(ctx context.Context, now time.Time) {
 	case e.nextLegAt.IsZero() || now.Before(e.nextLegAt):
 	case e.refusal != nil:
 		e.outcome.Answer, e.outcome.From = e.refusal, e.refusedBy
-	case e.hellos == maxHellos || len(e.legs) == maxLegs:
+	case e.hellos == maxHellos || e.unheard >= maxUnheard || len(e.legs) == maxLegs:
 		e.outcome.Err = ErrSilence
 	default:
 		e.startLeg(ctx, now)
@@ -193,7 +206,7 @@ func (e *errand) startLeg(ctx context.Context, now time.Time) {
 	// Only the first leg is sealed unasked. A phone that has met silence makes sure
 	// of a gateway before it sends a second copy of its request.
 	kept, _ := e.kept.Load(e.gateways[l.gateway])
-	if key, ok := kept.(*keptKey); ok && len(e.legs) == 1 && now.Sub(time.UnixMilli(key.time)) < KeyLife {
+	if key, ok := kept.(*keptKey); ok && len(e.legs) == 1 && inDate(key.time, now) {
 		e.ask(l, key, Cookie{}, now)
 		return
 	}
@@ -232,6 +245,7 @@ func (e *errand) ask(l *leg, key *keptKey, cookie Cookie, now time.Time) {
 	SetCookie(sealed, cookie)
 	l.datagram, l.key, l.roundTrip, l.pieces = sealed, answerKey, key.roundTrip, nil
 	e.sealed++
+	e.unheard++
 	e.relyOn(l)
 	l.send(now)
 }
@@ -292,7 +306,7 @@ func (e *errand) takeAnswer(l *leg, m Message, now time.Time) {
 		return
 	}
 	e.relyOn(l)
-	e.outcome.From = l.gateway
+	e.outcome.From, e.unheard = l.gateway, 0
 	if part.Count == 0 {
 		e.takeNotice(l, part.Piece, now)
 		return

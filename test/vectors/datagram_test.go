@@ -108,6 +108,7 @@ func (f *datagramFile) buildAnnouncements(network proof.Hash, key [32]byte) {
 	add("RSA", true, gatewayHost, 0, signedBy(certify(must(rsa.GenerateKey(rand.Reader, 2048)), authority, year, server)))
 	add("almost a day old", true, gatewayHost, datagram.KeyLife-time.Millisecond, good)
 	add("a day old", false, gatewayHost, datagram.KeyLife, good)
+	add("dated a day ahead", false, gatewayHost, 0, must(datagram.Announce(network, key, announcedAt.Add(datagram.KeyLife).UnixMilli(), own)).Encode())
 	add("for another host", false, "other.example", 0, good)
 	add("for another network", false, gatewayHost, 0, announce(proof.Hash{1}, own).Encode())
 	add("changed key", false, gatewayHost, 0, changed(good, 0))

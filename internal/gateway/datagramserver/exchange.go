@@ -45,10 +45,14 @@ func (x *Exchange) Deliver(r dispatch.Reply) {
 	}
 	proven := x.proven
 	x.mu.Unlock()
-	if why := r.Failure.GetRefusal(); why == pb.Refusal_REFUSAL_UNAUTHORIZED || why == pb.Refusal_REFUSAL_RATE_LIMITED {
+	if sendersFault(r.Failure.GetRefusal()) {
 		x.server.guard.waste(x.path.Remote, proven)
 	}
 	x.server.outbox.add(x, final && r.Accepted.Deadline != 0)
+}
+
+func sendersFault(why pb.Refusal) bool {
+	return why == pb.Refusal_REFUSAL_INVALID || why == pb.Refusal_REFUSAL_UNAUTHORIZED || why == pb.Refusal_REFUSAL_RATE_LIMITED
 }
 
 // over reports whether the exchange has nothing more to say, and then lets go of its proof.

@@ -8,7 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 )
 
-// An opening is wasted if the request is junk, too old, or refused for its token.
+// An opening is wasted if the request is junk, stale, invalid, or refused for its token.
 // These are the wasted openings in one second after which:
 const (
 	// every sender must show a cookie, and so pays for its own waste;

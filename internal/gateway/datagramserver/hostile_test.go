@@ -233,3 +233,35 @@ func TestAnUnprovenAddressGetsThreeTimesWhatItSent(t *testing.T) {
 		}
 	})
 }
+
+func TestARequestThatCameTooEarlyIsNotTakenLater(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		key, _ := a.greet(stranger, datagram.ID{})
+		for _, ahead := range []time.Duration{12 * time.Second, time.Minute} {
+			a.send(stranger, gateway0, a.seal(key, ahead, "any", ahead))
+		}
+		a.replay(70 * time.Second)
+		a.wantSubmits(0)
+	})
+}
+
+// No caller's limit counts a malformed request, and each holds a place in the table.
+func TestAFloodOfMalformedSpendsPaysForItself(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		key, cookie := a.greet(stranger, datagram.ID{})
+		before := metric(t, "datagrams_total", "taken")
+		for range 20 {
+			for range 100 {
+				contents := datagram.Contents{Stamp: key.Time, Asked: &pb.StreamRequest{Spend: []byte{0}}}
+				sealed, _, _ := datagram.SealRequest(datagram.Seal, a.Public().ID, key.Key, datagram.ID{}, contents)
+				datagram.SetCookie(sealed, cookie)
+				a.send(stranger, gateway0, sealed)
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		time.Sleep(roundTrip)
+		if taken := metric(t, "datagrams_total", "taken") - before; taken > 1000+100 {
+			t.Errorf("%v of 2000 malformed spends from one port were taken", taken)
+		}
+	})
+}

@@ -15,7 +15,8 @@ import (
 // key is a sealing key. It is never stored, so a restart or two days put past requests out of reach.
 type key struct {
 	*datagram.Opener
-	born time.Time
+	born  time.Time
+	early earlyRequests
 }
 
 // clock is in Unix milliseconds. Unlike the wall clock it never steps back, which would make old stamps good again.
@@ -44,7 +45,7 @@ func (k *keys) refresh(now time.Time, certificate *tls.Certificate) error {
 	}
 	if old == nil || now.Sub(old.keys[0].born) >= datagram.KeyLife {
 		private, _ := ecdh.X25519().GenerateKey(rand.Reader) // never fails
-		newest := &key{datagram.NewOpener(k.network, private), now}
+		newest := &key{Opener: datagram.NewOpener(k.network, private), born: now}
 		ring.keys = append([]*key{newest}, ring.keys[:min(len(ring.keys), 1)]...)
 	}
 	var err error

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/netip"
 	"strings"
 	"sync"
 	"testing"
@@ -241,6 +242,40 @@ func TestNothingInTheClearLinksTwoSpends(t *testing.T) {
 			if run := sent[0].raw[at : at+7]; bytes.Contains(sent[1].raw[2:], run) && !bytes.Contains(run, sent[0].Body[:4]) {
 				t.Fatalf("both spends have %x", run)
 			}
+		}
+	})
+}
+
+// A gateway that shuns the phone's address looks like this, and so does a path that drops the larger datagram.
+func TestALinkThatPassesOnlyHellosFallsBack(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.Every(time.Second, a.Certify)
+		a.setLoss(func(f flight) bool { return f.Kind == datagram.Request })
+		_, took := a.spend(a.client(client.Options{}), 1, client.Certified)
+		a.within("the spend", took, 2*time.Second+slack)
+	})
+}
+
+func TestASecondGatewayIsTriedBesideASlowOne(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		for range 40 { // which earns one extra try
+			_, _ = c.Lookup(t.Context(), a.Public().ID, 0)
+		}
+		// The gateway in use goes on answering the phone, but no longer hears from the shard.
+		slow := fmt.Sprint("gateway-", netip.MustParseAddrPort(a.seen(datagram.Request)[0].gateway).Port()-7400)
+		a.Do(func() {
+			a.Lose = func(_, to string, m any) bool {
+				_, isAnswer := m.(*wire.Answers)
+				return isAnswer && to == slow
+			}
+		})
+		_, took := a.spend(c, 1, client.Certified, time.Second)
+		a.within("the spend", took, 1250*time.Millisecond+3*roundTrip+slack) // overdue, then a Hello and a Request
+		_, took = a.spend(c, 1, client.Certified)
+		a.within("the next call", took, roundTrip+slack)
+		if a.https != 0 {
+			t.Error("it fell back to HTTPS")
 		}
 	})
 }

@@ -178,7 +178,11 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 		return malformed
 	}
 	clock := k.clock(r.now)
-	if opened.Stamp < clock-maxAge.Milliseconds() || opened.Stamp > clock+maxLead.Milliseconds() {
+	if opened.Stamp > clock+maxLead.Milliseconds() {
+		k.early.add(a.Enc())
+		return r.turnAway(a)
+	}
+	if opened.Stamp < clock-maxAge.Milliseconds() || k.early.has(a.Enc()) {
 		return r.turnAway(a)
 	}
 	if opened.Token == "" && !a.proven {

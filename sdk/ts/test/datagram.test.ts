@@ -164,3 +164,9 @@ test("blocked datagrams fall back to HTTPS, and are not tried again at once", as
   assert.equal((await client.spend(local.fresh())).outcome, "certified");
   assert.deepEqual(seen.kinds, []);
 });
+
+test("a link that passes only hellos falls back after three requests", async (t) => {
+  const seen = await relay(t, 0, (kind) => kind !== Kind.request);
+  assert.equal((await clientOf(t, [seen]).spend(local.fresh())).outcome, "certified");
+  assert(seen.kinds.filter((kind) => kind === Kind.request).length <= 3 * 3);
+});

@@ -5,7 +5,10 @@ import { check } from "../verify/errors.js";
 import { text } from "./format.js";
 
 /** How long after its announcement a key may be used. */
-export const KEY_LIFE_MS = 24 * 3_600_000;
+const KEY_LIFE_MS = 24 * 3_600_000;
+
+/** A date far ahead is refused too, or a stolen TLS key could sign one that is kept after its certificate has expired. */
+export const keyInDate = (timeMs: number, nowMs: number) => Math.abs(nowMs - timeMs) < KEY_LIFE_MS;
 
 const KEY_DOMAIN = text(`${" ".repeat(64)}keelstone/datagram1 key\0`);
 const FACTS_BYTES = 32 + 8;
@@ -41,7 +44,7 @@ export function verifyAnnouncement(
   const message = join(KEY_DOMAIN, network, bytes.subarray(0, FACTS_BYTES));
   check(verify("sha256", message, certificate.publicKey, signature), "the gateway did not sign this key");
   const timeMs = Number(bytes.readBigInt64BE(32));
-  check(nowMs - timeMs < KEY_LIFE_MS, "the gateway's key has expired, or this clock is wrong");
+  check(keyInDate(timeMs, nowMs), "the gateway's key has expired, or this clock is wrong");
   return { key: Uint8Array.from(bytes.subarray(0, 32)), timeMs };
 }
 

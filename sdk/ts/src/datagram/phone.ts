@@ -3,7 +3,7 @@ import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DatagramOutcome, DatagramRequest, Datagrams } from "../client/datagrams.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import type { Network } from "../verify/network.js";
-import { type Announcement, KEY_LIFE_MS, parseAuthorities, verifyAnnouncement } from "./announcement.js";
+import { type Announcement, keyInDate, parseAuthorities, verifyAnnouncement } from "./announcement.js";
 import {
   contents,
   hello,
@@ -21,6 +21,8 @@ import { Leg, placeOf } from "./leg.js";
 const HELLO_GAP_MS = 125;
 const LAST_HELLO_WAIT_MS = 225;
 const MAX_HELLOS = 4;
+/** Nor do they if this many sealed requests in a row draw no answer, whatever the hellos draw. */
+const MAX_UNHEARD = 3;
 /** Bounds the sockets that one request opens. */
 const MAX_LEGS = 16;
 /** This many sends in a row that draw nothing show that a gateway is silent. */
@@ -64,6 +66,8 @@ class Errand {
   readonly #legs: Leg[] = [];
   /** Sent since a gateway was last heard. */
   #hellos = 0;
+  /** The requests sealed since an answer last opened. */
+  #unheard = 0;
   #nextLeg: NodeJS.Timeout | undefined;
   /** The requests that have left, less those that have had their final answer. */
   #sealed = 0;
@@ -105,7 +109,7 @@ class Errand {
       this.#finish(this.#refusal);
       return;
     }
-    if (this.#hellos === MAX_HELLOS || this.#legs.length === MAX_LEGS) {
+    if (this.#hellos === MAX_HELLOS || this.#unheard >= MAX_UNHEARD || this.#legs.length === MAX_LEGS) {
       this.#finish({ error: new Error("no gateway answers datagrams") });
       return;
     }
@@ -120,7 +124,7 @@ class Errand {
       .connect((message) => this.#take(leg, message), drop)
       .then(() => {
         if (leg.stage === "ended") return;
-        if (kept && Date.now() - kept.timeMs < KEY_LIFE_MS) return this.#ask(leg, kept, new Uint8Array());
+        if (kept && keyInDate(kept.timeMs, Date.now())) return this.#ask(leg, kept, new Uint8Array());
         leg.datagram = hello(leg.id);
         return leg.send();
       }, drop);
@@ -164,6 +168,7 @@ class Errand {
       leg.datagram = datagram;
       leg.key = key;
       this.#sealed++;
+      this.#unheard++;
       this.#repeat(leg);
     } catch (error) {
       this.#finish({ error });
@@ -216,6 +221,7 @@ class Errand {
   #takeAnswer(leg: Leg, message: Message): void {
     if (!leg.key) return;
     const part = parsePart(openAnswer(leg.key, message));
+    this.#unheard = 0;
     if (part.count === 0) {
       this.#takeNotice(leg, part.piece);
       return;
