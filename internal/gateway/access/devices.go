@@ -146,7 +146,7 @@ func (g *Gate) identifyDevice(text string) (*Caller, *pb.Failure) {
 		if why := g.checker.check(key.public, token.signed, token.signature); why != nil {
 			return nil, why
 		}
-		if c == nil {
+		if c == nil || c.device.lapsed(now) != nil {
 			c = g.devices.add(g.newDevice(name, shown, t), now)
 		}
 		c.device.grant.Store(shown)

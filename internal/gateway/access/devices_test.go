@@ -267,3 +267,21 @@ func processorTime() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+func TestANewTokenRevivesNoStreamAndRefillsNoLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gateWith(t, Maker{DeviceQuota: 2})
+		thief, _ := g.Identify(mint("phone"), netip.Addr{})
+		changeKey := func(m *Maker) { m.Keys = []proof.PublicKey{publicOf(strangersKey)} }
+		if thief.Admit(true) != nil || EditMaker(g.file.path, "acme", changeKey) != nil || g.Reload() != nil {
+			t.Fatal("it was not admitted, or the change failed")
+		}
+		renewed := MintDeviceToken(strangersKey, "phone", time.Now().Add(time.Hour))
+		if second, third := g.spend(renewed), g.spend(renewed); second != nil || third != overQuota {
+			t.Errorf("with a quota of two, the second and third spends got %v and %v", second, third)
+		}
+		if why := thief.Admit(false); why != unknownMaker {
+			t.Errorf("the stream of the old key's token got %v", why)
+		}
+	})
+}

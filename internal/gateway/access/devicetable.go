@@ -2,6 +2,7 @@ package access
 
 import (
 	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,12 +52,19 @@ func (r *deviceRow) find(name deviceName) *Caller {
 }
 
 // add returns the newcomer, or the same device if another request has just added it.
+// One whose token has lapsed hands its limits to the newcomer, so that its open streams stay lapsed.
 func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
 	row := t.row(newcomer.device.deviceName)
 	row.mu.Lock()
 	defer row.mu.Unlock()
 	if known := row.find(newcomer.device.deviceName); known != nil {
-		return known
+		if known.device.lapsed(now) == nil {
+			return known
+		}
+		newcomer.limits.Store(known.limits.Load())
+		newcomer.device.limitedBy.Store(known.device.limitedBy.Load())
+		row.devices[slices.Index(row.devices[:], known)] = newcomer
+		return newcomer
 	}
 	place, least := 0, row.devices[0].used(now)
 	for i := 1; i < devicesInRow; i++ {
