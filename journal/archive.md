@@ -39,3 +39,18 @@ The library's source shows that it retries 500, 503, 429 and `SlowDown` with bac
 - A replica first started the archive itself if it found none. An unmounted share leaves an empty folder, so each replica would have kept its own and called it current.
 - A server that hangs, unlike one that refuses, left two minutes between a replica's looks, and those counted as the chain standing still. A follower stood in at once, and a rebuilt leader could have marked a gap before its followers had their turn. Only a real ten-minute outage showed it.
 - `archive set` was the first roster change that adds no node, and the operator's staging folder was only ever made by writing one.
+
+## Runs
+
+The aim was at most 20 ms more at p99, at 150,000/s. That is neither shown nor refuted: the machine's load average was 40 to 450 throughout. Runs of 15 to 20 s on 5M leaves alternated, most of the later ones at a raised priority.
+
+| Archive | Runs | Refused spends | p99 of the others, ms |
+|---|---|---|---|
+| None | 11 | 7 | 1,091, 1,126, 1,393, 1,690 |
+| A folder | 10 | 5 | 1,080, 1,167, 1,275, 1,347, 2,048 |
+
+A profile at 40,000/s put the archiver at 0.79 of the leader's 20.95 core-seconds, for 519,000 spends. It should be measured again on a quiet machine.
+
+A mirror pinned to four cores was at most 2, 2 and 3 rounds behind the gateway, sampled several times a second, in runs that certified 150,000, 118,000 and 131,000 a second.
+
+In the ten-minute outage 2.8% of spends were refused, at load averages of 80 to 200 and with no run to compare. On the simulated clock, the same outage refuses none.

@@ -25,8 +25,8 @@ func TestTimeInWhichTheArchiveHungDoesNotCountAsStandingStill(t *testing.T) {
 		}
 		return p.role
 	}
-	for _, second := range []time.Duration{1, 3, 100, 102, 104} {
-		if look(second*time.Second) != watching {
+	for _, second := range []int{1, 3, 100, 102, 104} {
+		if look(time.Duration(second)*time.Second) != watching {
 			t.Fatalf("a follower stood in at second %d", second)
 		}
 	}
