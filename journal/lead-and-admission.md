@@ -41,6 +41,27 @@ It moves after 625 ms of lateness, and admission passes the usual traffic for 1.
   that the leader had left out, and took over. In one, a quiet leader's slow disk showed in no sync of its log. In the last, a sequencer sickened while both followers rested. It made no rounds, so no spend became urgent, and it led for 13 s.
 - **That a spend's used rounds could be counted from the certified one.** With certification at 3 s a healthy spend has used four, so one more moved the lead. Spends that are sealed no longer count, and the limits are five and seven.
 
+## Floods on a starved shard
+
+The first form of the table was no better than the old rules when a shard's own processor was the limit. With one core for each replica, on the benchmark machine:
+
+| Share of capacity certified | Streams ×2 | ×4 | Calls ×2 | ×4 |
+|---|---|---|---|---|
+| c481835 | 41% | 23% | 60% | 28% |
+| The table alone | 58% | 16% | 44% | 31% |
+
+A trace of the verdict at each pulse showed five causes.
+
+| Cause | Change |
+|---|---|
+| Any moment with no stage behind opened the door to 400,000 a second, with two seconds saved up. Whole seconds were then refused | The rate climbs back from twice the usual, doubling every 250 ms |
+| Each new leader opened the door wide again, and the lead moved six or seven times | The leader tells its followers that it is refusing. A saturated leader does not overrule rests |
+| A late round holds two rounds' spends, so the "usual rate" was up to twice the truth | It is the mean of three rounds, by the clock |
+| Lookups of old states, which read the disk, took most of the core | They get one reader while spends are refused |
+| A sole shard's last step missed its 500 ms, and the slices stacked on it were lost with it | A sole shard is waited for 2 s, but is given only 250 ms of that to catch up |
+
+Not built: a throttle in the gateway that learns each shard's share of refusals. It would make refusals instant, where now they wait for a starved leader's loop.
+
 ## What is left
 
 - On one queue that carries both the log and the steps, admission at nearly twice the usual rate starves the steps, and the two oscillate with a period of about 7 s. Nothing expired.

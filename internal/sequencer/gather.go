@@ -56,7 +56,7 @@ func (s *Sequencer) closeIfDue() {
 			s.fail("no_slices")
 		}
 	})
-	s.after(wire.MinPatience, s.sealIfDone)
+	s.after(s.patience(), s.sealIfDone)
 	s.after(maxPatience, s.sealIfDone)
 	s.after(0, s.sealIfDone) // every shard may have made its final offer early
 	fault.Point("sequencer.kill.closed")
@@ -66,7 +66,10 @@ func (s *Sequencer) closeIfDue() {
 // A sole shard holds up nobody. A ballot's first round has the spends of all
 // that were dropped to take, and comes with no warning.
 func (s *Sequencer) patience() time.Duration {
-	if len(s.top().Cut) == 1 || !s.attempt.sealedAny {
+	switch {
+	case len(s.top().Cut) == 1:
+		return max(s.cfg.Timeout/2, maxPatience)
+	case !s.attempt.sealedAny:
 		return maxPatience
 	}
 	return wire.MinPatience
@@ -124,9 +127,9 @@ func (s *Sequencer) sealIfDone() {
 	}
 	wait := maxPatience
 	if g.halfIn != 0 {
-		wait = min(max(2*(g.halfIn-g.closed), s.patience()), maxPatience)
+		wait = min(2*(g.halfIn-g.closed), maxPatience)
 	}
-	if final == len(parent.Cut) || now-g.closed >= wait {
+	if final == len(parent.Cut) || now-g.closed >= max(wait, s.patience()) {
 		s.seal(parent, g)
 	}
 }

@@ -236,7 +236,7 @@ func TestASplitGivesTheTopOfARangeToANewShard(t *testing.T) {
 func TestASoleShardsLastStepIsWaitedForLonger(t *testing.T) {
 	n := newNet(t, 38, 1, Config{})
 	n.wantRounds(2, 2*time.Second)
-	if patience := untilSent[wire.Agenda](n).Patience; patience != maxPatience {
+	if patience := untilSent[wire.Agenda](n).Patience; patience != DefaultTimeout/2 {
 		t.Fatalf("it is told %v", patience)
 	}
 }

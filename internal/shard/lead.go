@@ -38,6 +38,11 @@ func (r *Replica) pulseAsLeader(doubt, now time.Duration) {
 		if r.term.proposer.AwaitsSplit() { // as any other leader would
 			work.Behind = flow.NoBottleneck
 		}
+		work.Saturated = r.term.flow.Saturated(now)
+		refused := r.term.flow.TakeRefused()
+		if refused {
+			loop.Broadcast(r.env, roster.Except(r.env.Roster().Replicas(r.shard), r.env.Name), &wire.Flooded{})
+		}
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
@@ -96,6 +101,10 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		if r.term != nil {
 			r.term.othersLate = m.OthersLate
 		}
+	case *wire.Flooded:
+		if from.Shard == r.shard {
+			r.gauges.NoteFlood(now)
+		}
 	case *wire.Health:
 		if from.Shard == r.shard {
 			r.lead.NoteFollower(from.Index, *m, now)
@@ -105,6 +114,8 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 	}
 	return true
 }
+
+func (r *Replica) flooded() bool { return r.gauges.Flooded(r.env.Elapsed()) }
 
 // eligible reports whether a replica whose tree is loaded may stand for election.
 func (r *Replica) eligible() bool { return !r.leaving && !r.rounds.OutOfRoom() }

@@ -36,7 +36,7 @@ func (t *term) tick() {
 }
 
 func (r *Replica) beginTerm() {
-	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges)}
+	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
 	t.proposer = propose.Start(r.env, propose.Config{
 		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Wake: r.advance,
 	})

@@ -54,6 +54,7 @@ var messages = []listing{
 	{104, "wire.Pulse", Control, from{aggregator}},
 	{105, "wire.PulseAnswer", Control, from{aggregator}},
 	{106, "wire.Health", Control, from{aggregator}},
+	{107, "wire.Flooded", Control, from{aggregator}},
 
 	// Certifying a round.
 	{40, "ballot.Open", Control, from{aggregator}},

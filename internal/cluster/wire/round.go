@@ -14,6 +14,7 @@ func init() {
 	Register[PulseAnswer]()
 	Register[Echo]()
 	Register[Health]()
+	Register[Flooded]()
 }
 
 const (
@@ -103,3 +104,6 @@ type Health struct {
 	Resting bool          // it failed as leader not long ago
 	Cost    time.Duration // to sync and to reach five seats, at its recent worst
 }
+
+// Flooded tells the followers that their leader is refusing spends, so that the next one starts with its door half shut.
+type Flooded struct{}

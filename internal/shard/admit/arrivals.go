@@ -75,22 +75,18 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 		return
 	}
 	a.Review()
-	allowed, bottleneck := a.flow.Allowance()
-	refusal := a.ReviewHealth()
-	if refusal != 0 {
-		allowed = len(m.Tags) // it will log none, and still answers those of spent states
-	}
+	allowed, bottleneck := a.flow.Admit(len(m.Tags), now)
+	logsNone := a.ReviewHealth() != 0 // and still answers those of spent states
 	refusals := a.cfg.Outlet.UrgentReplies()
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
-		if s.paid || a.isPending(s.raw) {
+		if s.paid || logsNone || a.isPending(s.raw) {
 			q.spends = append(q.spends, s)
 		} else {
 			refusals.Shed(s.Origin, bottleneck)
 		}
 	}
 	refusals.Send()
-	a.flow.Charge(min(allowed, len(m.Tags)))
 	a.gather(flow.GatherSpends)
 }
 

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -57,16 +58,21 @@ type stage struct {
 //
 // So the usual traffic rides out a short stall, and a flood is cut off at the first
 // sign. In a lasting overload the slowest stage settles halfway to its limit,
-// where it always has work and the rate is what it gets through.
+// where it always has work and the rate is what it gets through. If it catches up
+// for a moment the rate only climbs, or each such moment would let the flood in.
 func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	usual := c.usual(now)
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	inTime, stalled := c.allowed().Seconds(), (c.allowed() + stallLimit).Seconds()
+	capacity := max(c.Capacity(), usual)
+	if c.gauges.Flooded(now) { // the window's rate is the best of many steps, and no more than a hope
+		capacity = usual
+	}
 	stages := []stage{
 		{ScreeningBehind, load.Screening.Seconds(), flightTime.Seconds(), ScreeningLimit.Seconds()},
 		{LogBehind, load.Log.Seconds(), inTime, stalled},
 		{SlicesBehind, c.window.age(now).Seconds(), inTime, stalled},
-		{SlicesBehind, float64(load.Queued) / max(c.Capacity(), usual), 0.75 * round, 2.5 * round},
+		{SlicesBehind, float64(load.Queued) / capacity, 0.75 * round, 2.5 * round},
 		{RoundsBehind, float64(load.RoundsUsed), 5, 7}, // of DeadlineRounds, so that what is logged still has time
 		{ProofsBehind, load.Proofs.Seconds(), 0.5 * round, 1.5 * round},
 		{MemoryShort, load.Memory, 0.9, 1},
@@ -79,7 +85,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	most := float64(c.limits.MaxRate)
 	if worst == NoBottleneck {
-		return Verdict{Rate: most}
+		return Verdict{Rate: min(2*usual*c.door.recovery(now), most)}
 	}
 	return Verdict{Rate: min(2*usual*max(slack, 0), most), Bottleneck: worst}
 }
@@ -89,6 +95,8 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 const (
 	calmBurst   = 2 * time.Second
 	behindBurst = 250 * time.Millisecond
+	// doubleEvery is how fast the rate climbs once no stage is behind.
+	doubleEvery = 250 * time.Millisecond
 	// strainPatience is how long memory may stay short with nothing in flight
 	// before that counts as full, and no longer as a passing overload.
 	strainPatience = 10 * time.Second
@@ -97,28 +105,57 @@ const (
 // door deals out the rate, as a token bucket. Spends pay as they arrive, before any costly work.
 type door struct {
 	verdict       Verdict
-	credit        float64 // weight
+	refused       bool          // since TakeRefused
+	behindAt      time.Duration // a stage last was; 0 if none has been
+	credit        float64       // weight
 	asOf          time.Duration
 	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
+}
+
+// recovery is how many times over the rate has climbed since a stage was last behind.
+func (d *door) recovery(now time.Duration) float64 {
+	if d.behindAt == 0 {
+		return math.Inf(1)
+	}
+	return math.Exp2(float64(now-d.behindAt) / float64(doubleEvery))
 }
 
 // Review takes the load just now, and sets the rate.
 func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.window.review(c.distance(), now)
 	d, burst := &c.door, calmBurst
+	wasShut := d.verdict.Rate == 0
 	d.verdict = c.judge(load, now)
 	if d.verdict.Bottleneck != NoBottleneck {
-		burst = behindBurst
+		d.behindAt = now
+	} else if wasShut { // light traffic need not wait for the rate to climb
+		d.credit += minWindow
 	}
 	rate := d.verdict.Rate
+	if d.verdict.Bottleneck != NoBottleneck || rate < float64(c.limits.MaxRate) {
+		burst = behindBurst
+	}
 	earned := d.credit + rate*(now-d.asOf).Seconds()
 	d.credit, d.asOf = min(earned, rate*burst.Seconds()), now
 	return d.verdict
 }
 
-// Allowance returns how many spends may come in just now, and why no more may.
-func (c *Controller) Allowance() (int, Bottleneck) {
-	return max(int(c.door.credit), 0), cmp.Or(c.door.verdict.Bottleneck, RateSpent)
+// Admit returns how many of n spends may come in just now, and why no more may. It charges for them.
+func (c *Controller) Admit(n int, now time.Duration) (int, Bottleneck) {
+	allowed := min(max(int(c.door.credit), 0), n)
+	if allowed < n {
+		c.gauges.NoteFlood(now)
+		c.door.refused = true
+	}
+	c.Charge(allowed)
+	return allowed, cmp.Or(c.door.verdict.Bottleneck, RateSpent)
+}
+
+// TakeRefused reports whether any spends have been refused since it was last called.
+func (c *Controller) TakeRefused() bool {
+	refused := c.door.refused
+	c.door.refused = false
+	return refused
 }
 
 // Charge takes weight from the allowance. A negative weight gives back what was

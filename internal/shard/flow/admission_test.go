@@ -12,9 +12,16 @@ const start = time.Minute
 
 // busy returns the controller of a shard that certifies 10,000 a second.
 func busy() *Controller {
-	gauges := new(Gauges)
-	gauges.NoteRound(10_000, time.Second)
-	return NewController(Limits{}, time.Second, gauges)
+	return NewController(Limits{}, time.Second, afterRounds(10_000, 10_000, 10_000), start)
+}
+
+// afterRounds returns the gauges of a replica that has applied rounds of these weights, a second apart.
+func afterRounds(weights ...int) *Gauges {
+	g := new(Gauges)
+	for i, weight := range weights {
+		g.NoteRound(weight, time.Second, time.Duration(i+1)*time.Second)
+	}
+	return g
 }
 
 func (v Verdict) behind() bool { return v.Bottleneck != NoBottleneck }
@@ -66,17 +73,18 @@ func TestStepsThatAreLostOneAfterAnotherStopAdmission(t *testing.T) {
 func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	if n, why := c.Allowance(); n != 2*defaultMaxRate || why != RateSpent {
+	if n, why := c.Admit(1<<30, start); n != 2*defaultMaxRate || why != RateSpent {
 		t.Fatalf("%d, %q", n, why)
 	}
+	c.Charge(-2 * defaultMaxRate)
 	c.Review(Load{RoundsUsed: 6}, start)
-	if n, why := c.Allowance(); n != 2500 || why != RoundsBehind {
+	if n, why := c.Admit(1<<30, start); n != 2500 || why != RoundsBehind {
 		t.Fatalf("%d, %q", n, why)
 	}
 }
 
 func TestWhatHasJustBeenAttestedCountsAsUsual(t *testing.T) {
-	c := NewController(Limits{}, time.Second, new(Gauges))
+	c := NewController(Limits{}, time.Second, new(Gauges), start)
 	c.Land(c.Launch(8000, start), start)
 	if v := c.Review(Load{RoundsUsed: 6}, start); v.Rate != 8000 {
 		t.Fatalf("%+v", v)
@@ -96,7 +104,7 @@ func TestDistanceIsNotLateness(t *testing.T) {
 }
 
 func TestAQueueIsJudgedByTheUsualRateIfTheWindowHasCollapsed(t *testing.T) {
-	for queued, c := range map[int]*Controller{7000: busy(), 300: NewController(Limits{}, time.Second, new(Gauges))} {
+	for queued, c := range map[int]*Controller{7000: busy(), 300: NewController(Limits{}, time.Second, new(Gauges), start)} {
 		c.Land(c.Launch(1, start-time.Second), start)
 		if v := c.Review(Load{Queued: queued}, start); v.behind() {
 			t.Errorf("with %d queued: %+v", queued, v)
@@ -105,7 +113,7 @@ func TestAQueueIsJudgedByTheUsualRateIfTheWindowHasCollapsed(t *testing.T) {
 }
 
 func TestJitterIsNotLatenessHoweverShortTheRounds(t *testing.T) {
-	if v := NewController(Limits{}, 20*ms, new(Gauges)).Review(Load{Proofs: 50 * ms}, start); v.behind() {
+	if v := NewController(Limits{}, 20*ms, new(Gauges), start).Review(Load{Proofs: 50 * ms}, start); v.behind() {
 		t.Fatalf("%+v", v)
 	}
 }

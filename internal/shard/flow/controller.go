@@ -19,20 +19,30 @@ type Controller struct {
 }
 
 // NewController returns the controller of a term that has just begun.
-func NewController(limits Limits, roundLength time.Duration, gauges *Gauges) *Controller {
+func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now time.Duration) *Controller {
 	limits.MaxRate = cmp.Or(limits.MaxRate, defaultMaxRate)
 	limits.MinStep = cmp.Or(limits.MinStep, defaultMinStep)
 	limits.MaxSlice = cmp.Or(limits.MaxSlice, defaultMaxSlice)
-	return &Controller{
+	c := &Controller{
 		limits: limits, round: roundLength, gauges: gauges,
 		window:   window{rate: max(firstRate, 2*gauges.throughput)},
 		schedule: schedule{hurry: true},
 	}
+	if gauges.Flooded(now) { // what the shard got through is then no guess, but its limit
+		c.window.rate, c.window.lastLate, c.door.behindAt = c.usual(now), now, now
+	}
+	return c
 }
 
 // usual is the weight a second that the shard has lately been seen to get through.
 func (c *Controller) usual(now time.Duration) float64 {
 	return max(c.gauges.throughput, c.window.attested.at(now), minWindow)
+}
+
+// Saturated reports whether the leader is refusing spends, but gets through at
+// least half of what the shard usually does. Another would then do no better.
+func (c *Controller) Saturated(now time.Duration) bool {
+	return c.gauges.Flooded(now) && 2*c.window.attested.at(now) >= c.usual(now)
 }
 
 // recent is an amount of which each second leaves a share of 1/e. A steady flow

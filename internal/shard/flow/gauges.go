@@ -10,6 +10,8 @@ import (
 const (
 	// PulseEvery is how often a replica measures its health.
 	PulseEvery = 125 * time.Millisecond
+	// floodMemory outlasts a change of leader.
+	floodMemory = 1500 * time.Millisecond
 	// throughputDecay is what a round leaves of the rate that earlier ones showed.
 	throughputDecay = 0.9
 	// maxDoubt is how far an honest seat may be. Beyond that, a replica is cut off from three.
@@ -19,9 +21,16 @@ const (
 // Gauges are what every replica keeps measuring, so that a new leader starts
 // with them, and a follower can say how it would do.
 type Gauges struct {
-	throughput float64 // about the most weight a second that a recent round held
+	throughput float64         // about the most weight a second that recent rounds held
+	applied    [3]appliedRound // the newest first
+	floodedAt  time.Duration   // the shard's leader last refused spends; 0 if it has not
 	seats      [proof.CommitteeSize]roundTrip
 	sequencer  roundTrip
+}
+
+type appliedRound struct {
+	weight int
+	at     time.Duration
 }
 
 // roundTrip is the time to one node and back.
@@ -39,9 +48,21 @@ func (r *roundTrip) note(sent, now time.Duration) {
 // time ignores one slow answer.
 func (r roundTrip) time() time.Duration { return min(r.latest, r.previous) }
 
-// NoteRound takes the weight of each round that is applied.
-func (g *Gauges) NoteRound(weight int, roundLength time.Duration) {
-	g.throughput = max(float64(weight)/roundLength.Seconds(), throughputDecay*g.throughput)
+// NoteRound takes the weight of each round that is applied. It averages three,
+// since one that follows a late or a missed round holds the spends of both.
+func (g *Gauges) NoteRound(weight int, roundLength, now time.Duration) {
+	sum := weight + g.applied[0].weight + g.applied[1].weight
+	took := max(now-g.applied[2].at, 3*roundLength)
+	g.throughput = max(float64(sum)/took.Seconds(), throughputDecay*g.throughput)
+	g.applied = [3]appliedRound{{weight, now}, g.applied[0], g.applied[1]}
+}
+
+// NoteFlood takes the word of the shard's leader, or its own, that it is refusing spends.
+func (g *Gauges) NoteFlood(now time.Duration) { g.floodedAt = now }
+
+// Flooded reports whether the shard's leader has just refused spends.
+func (g *Gauges) Flooded(now time.Duration) bool {
+	return g.floodedAt != 0 && now-g.floodedAt <= floodMemory
 }
 
 // NoteEcho takes a certifier's answer to a probe.

@@ -106,6 +106,7 @@ type Work struct {
 	Behind     Bottleneck // the stage that is, if any
 	Missed     int        // slices in a row that no round took any of
 	RoundsUsed int        // by the oldest spend
+	Saturated  bool       // see Controller.Saturated; rests are then never overruled
 	// OthersLate says that most other shards are late too. Lateness is then no fault of the leader's.
 	OthersLate bool
 	// Doubt is how much of the leader's cost two lying seats may have added.
@@ -129,7 +130,7 @@ func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, can
 	}
 	cost := slices.Min(l.costs[:])
 	asGood, better := l.ready(cost+costMargin, false, now), l.ready(cost-costMargin, false, now)
-	if len(better) == 0 && l.sound >= soundPulses { // no rest bounds these moves, so liars must have no say in them
+	if len(better) == 0 && l.sound >= soundPulses && !w.Saturated { // no rest bounds these moves, so liars must have no say in them
 		better = l.ready(cost-w.Doubt-costMargin, true, now)
 	}
 	if len(l.ready(cost-costMargin, true, now)) == 0 {
@@ -138,7 +139,7 @@ func (l *Lead) Review(w Work, preferred int, now time.Duration) (why Reason, can
 	if w.Late() || !slices.Contains(asGood, preferred) {
 		l.wellSince = now
 	}
-	if len(asGood) == 0 && l.overdue(w.RoundsUsed, 0, now) {
+	if len(asGood) == 0 && !w.Saturated && l.overdue(w.RoundsUsed, 0, now) {
 		asGood = l.ready(cost+costMargin, true, now)
 	}
 	switch {

@@ -58,6 +58,7 @@ func TestWhenALeaderYields(t *testing.T) {
 		"a follower is slower":                        {func(l *leading) { l.followers[1].Cost = time.Second }, Work{Behind: LogBehind}, WorkLate, []int{1}, 625 * ms},
 		"both have had a try":                         {resting, Work{Behind: LogBehind, RoundsUsed: 4}, Stay, nil, never},
 		"but a spend is urgent":                       {resting, Work{Behind: LogBehind, RoundsUsed: 5}, WorkLate, []int{2, 1}, 2 * time.Second},
+		"but none would do better":                    {resting, Work{Behind: LogBehind, RoundsUsed: 5, Saturated: true}, Stay, nil, never},
 		"another is preferred":                        {func(l *leading) { l.preferred = 1 }, Work{}, GoingHome, []int{1}, homeAfter + PulseEvery},
 		"but work is late":                            {func(l *leading) { l.preferred = 1 }, Work{Behind: LogBehind, OthersLate: true}, Stay, nil, never},
 		"but it rests":                                {func(l *leading) { l.preferred = 1; resting(l) }, Work{}, Stay, nil, never},
@@ -163,6 +164,9 @@ func TestALeaderThatSickensAfterAFloodYieldsThoughAllRest(t *testing.T) {
 	l.followers[0].Resting, l.followers[1].Resting = true, true
 	l.run(Work{Behind: SlicesBehind}, time.Second)
 	l.cost = time.Second
+	if why, _, _ := l.run(Work{Saturated: true}, time.Second); why != Stay {
+		t.Fatalf("while the flood itself slows it: %q", why)
+	}
 	if why, _, _ := l.run(Work{}, time.Second); why != Slower {
 		t.Fatalf("%q", why)
 	}

@@ -30,10 +30,8 @@ func TestTheWindowIsWhatGetsThroughInTime(t *testing.T) {
 }
 
 func TestANewLeaderStartsFromWhatItsShardCertifies(t *testing.T) {
-	gauges := new(Gauges)
-	gauges.NoteRound(150_000, time.Second)
-	gauges.NoteRound(0, time.Second) // the round that the old leader missed
-	if capacity := NewController(Limits{}, time.Second, gauges).Capacity(); capacity < 250_000 {
+	gauges := afterRounds(150_000, 150_000, 150_000, 0) // the old leader missed the last
+	if capacity := NewController(Limits{}, time.Second, gauges, start).Capacity(); capacity < 250_000 {
 		t.Fatalf("%.0f", capacity)
 	}
 }
@@ -78,6 +76,7 @@ func TestTheSchedule(t *testing.T) {
 		"while the close is held up":     {nil, Slot{Close: start, Overdue: time.Second, Patience: 100 * ms}, some, Wait},
 		"at the close":                   {nil, closed, some, LastStep},
 		"with time to catch up":          {nil, closed, Waiting{Weight: 600, Full: true}, Step},
+		"for long, in a patient round":   {nil, Slot{Closed: true, Close: start - 250*ms, Patience: 2 * time.Second}, Waiting{Weight: 600, Full: true}, LastStep},
 		"with none":                      {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
 		"with much in flight":            {inFlight(16_000), open(140 * ms), some, LastStep},
 		"after one slow last step":       {func(c *Controller) { c.NoteLastStep(400 * ms) }, open(440 * ms), some, Wait},

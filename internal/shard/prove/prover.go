@@ -40,6 +40,8 @@ type Config struct {
 	Outlet *answer.Outlet
 	// Round reads a certified round, in a job.
 	Round func(number uint64) (chain.Round, error)
+	// Flooded reports whether the shard is refusing spends as overloaded.
+	Flooded func() bool
 	// Announce tells the gateways which round is applied.
 	Announce func()
 }

@@ -17,13 +17,19 @@ const (
 	priorities
 )
 
-const (
-	maxQueuedReads = 16384 // of each priority
-	readsPerJob    = 8
-)
+const readsPerJob = 8
 
-// maxReaders bounds the jobs that wait on the disk at once.
-var maxReaders = [priorities]int{forSpends: 24, forLookups: 16}
+// readLimits bounds the reads that are queued, and the jobs that wait on the disk at once.
+// A read costs as much as several spends, so while spends are refused lookups get few.
+func (p *Prover) readLimits(priority priority) (queued, readers int) {
+	switch {
+	case priority == forSpends:
+		return 16384, 24
+	case p.cfg.Flooded():
+		return 256, 1
+	}
+	return 16384, 16
+}
 
 // read is work that needs a bucket from the disk.
 type read struct {
@@ -44,7 +50,7 @@ func (p *Prover) Read(work func(ledger.View, *answer.Replies) error, done func(e
 
 func (p *Prover) read(priority priority, work func(ledger.View, *answer.Replies) error, done func(error)) bool {
 	q := &p.reads[priority]
-	if len(q.waiting) >= maxQueuedReads {
+	if most, _ := p.readLimits(priority); len(q.waiting) >= most {
 		return false
 	}
 	if len(q.waiting) == 0 { // later on the loop, so that a batch's reads share jobs
@@ -56,7 +62,8 @@ func (p *Prover) read(priority priority, work func(ledger.View, *answer.Replies)
 
 func (p *Prover) startReaders(priority priority) {
 	q := &p.reads[priority]
-	for len(q.waiting) > 0 && q.readers < maxReaders[priority] && p.ledger.Loaded() {
+	_, most := p.readLimits(priority)
+	for len(q.waiting) > 0 && q.readers < most && p.ledger.Loaded() {
 		n := min(len(q.waiting), readsPerJob)
 		batch, errs, view := q.waiting[:n:n], make([]error, n), p.ledger.View()
 		q.waiting = q.waiting[n:]
