@@ -69,3 +69,23 @@ func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
 		t.Fatalf("it holds %d, with room for %d", backlog, l.Room())
 	}
 }
+
+func TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.limitRate(20)
+	want := func(flooded bool) {
+		t.Helper()
+		for _, node := range n.Roster.Replicas(0) {
+			if n.replica(node.Name).flooded() != flooded {
+				t.Fatalf("%s: flooded is not %v", node.Name, flooded)
+			}
+		}
+	}
+	n.Run(2 * time.Second)
+	want(false)
+	n.submit(n.fresh(1000)...)
+	n.Run(2 * flow.PulseEvery)
+	want(true)
+	n.Run(2 * time.Second)
+	want(false)
+}
