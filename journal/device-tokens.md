@@ -35,7 +35,8 @@ A gateway on one core of a machine with a load average near 100, with 660 new co
 
 That is 8% less. The second release took 500 to 640 µs on quiet machines, so the aim of 400 is probably missed there too.
 
-- No hybrid key exchange, no tickets, no keep-alive options and no Multipath TCP.
+- No tickets, no keep-alive options and no Multipath TCP.
+- **The hybrid key exchange stays.** "Now" was measured without it. It was put back, since a saving of under 8% does not pay for a weaker default.
 - **HTTP/2 stays.** It is about a quarter of the profile, but browsers choose it, and without its pings a phone would wait 13 s for a silent gateway.
 - What remains is Go's TLS (half: X25519 14%, the signature 12%) and system calls (a fifth).
 - A busy gateway refuses at the hello, as refusing the call after it would save under a fifth.

@@ -57,13 +57,12 @@ func (g *Gateway) newServer() *http.Server {
 }
 
 // tlsConfig suits phones, whose one call costs less than their handshake. A ticket
-// would save only the signature, and link one spend to the next. A post-quantum
-// key exchange would cost more still; a proxy in front can offer one.
+// would save only the signature, and link one spend to the next.
 func (g *Gateway) tlsConfig() *tls.Config {
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate(), nil }
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: g.admitHello,
-		CurvePreferences: []tls.CurveID{tls.X25519, tls.CurveP256}, SessionTicketsDisabled: true,
+		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // an answer is of no use until it is whole
 	}
 }
