@@ -60,6 +60,9 @@ A trace of the verdict at each pulse showed five causes.
 | Lookups of old states, which read the disk, took most of the core | They get one reader while spends are refused |
 | A sole shard's last step missed its 500 ms, and the slices stacked on it were lost with it | A sole shard is waited for 2 s, but is given only 250 ms of that to catch up |
 
+These changes moved a test in which every job takes 300 ms, so that a step takes 7 s whatever its size, and 512 spends expired. The collapsed window had cut the spends of a last round into two steps,
+and the round took only the first. It had passed by luck. Spends in their last round now ignore the window.
+
 Not built: a throttle in the gateway that learns each shard's share of refusals. It would make refusals instant, where now they wait for a starved leader's loop.
 
 ## What is left

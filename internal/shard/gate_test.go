@@ -92,6 +92,6 @@ func TestSpendsThatCannotBeScreenedInTimeAreRefused(t *testing.T) {
 	}
 	n.await("all are answered", flood, answered)
 	if bound, refused := count(flood, wire.Bound), count(flood, wire.Refused); bound == 0 || bound+refused != len(flood) {
-		t.Errorf("%d certified and %d refused, of %d", bound, refused, len(flood))
+		t.Errorf("%d certified, %d refused and %d expired, of %d", bound, refused, count(flood, wire.Expired), len(flood))
 	}
 }

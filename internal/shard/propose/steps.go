@@ -90,7 +90,8 @@ func (p *Proposer) topSplits() bool {
 }
 
 // nextStretch takes all that is marked, up to a limit of weight, a split or the
-// most that a slice may hold. s is nil for a slice's first step.
+// most that a slice may hold. Spends in their last round ignore the limit, since
+// a later step might miss it. s is nil for a slice's first step.
 func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	l := p.ledger
 	next := stretch{cut: l.Top()}
@@ -107,7 +108,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 			if weight > room {
 				break
 			}
-			if weight > limit && !first {
+			if weight > limit && !first && e.Deadline > round {
 				next.full = true
 				break
 			}
