@@ -7,7 +7,9 @@
 package rounds
 
 import (
+	"cmp"
 	"errors"
+	"sort"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -101,6 +103,23 @@ func (k *Keeper) StoringFor() time.Duration {
 
 // Get reads a stored round, which is thin if it is old. Call it from a job.
 func (k *Keeper) Get(number uint64) (chain.Round, error) { return k.history.Get(number) }
+
+// First returns the first round from low to high of which reached is true, or else
+// high. Once true, reached must stay so for later rounds. Call it from a job.
+func (k *Keeper) First(low uint64, high chain.Round, reached func(chain.Round) bool) (chain.Round, error) {
+	found := high
+	var failed error
+	sort.Search(int(high.Header.Round-low), func(i int) bool {
+		round, err := k.Get(low + uint64(i))
+		failed = cmp.Or(failed, err)
+		if err != nil || !reached(round) {
+			return false
+		}
+		found = round
+		return true
+	})
+	return found, failed
+}
 
 // Handovers returns the last round of each finished epoch.
 func (k *Keeper) Handovers() []proof.Handover { return k.history.Handovers() }

@@ -1,11 +1,9 @@
 package archiver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -67,7 +65,7 @@ func (w *runWriter) end() archive.Link {
 // locate brings done up to date with the archive, and past any idle rounds.
 func (w *runWriter) locate(ctx context.Context, v view) error {
 	if w.birth == nil {
-		birth, err := v.firstRound(0, func(r chain.Round) bool { return v.span(r).Has(v.span(v.round).First) })
+		birth, err := v.Rounds.First(0, v.round, func(r chain.Round) bool { return v.span(r).Has(v.span(v.round).First) })
 		if err != nil {
 			return err
 		}
@@ -160,7 +158,7 @@ func (w *runWriter) giveUp(ctx context.Context, v view) error {
 		w.sure = w.sure && v.now-w.lookedAt < watchEvery
 		return nil
 	}
-	last, err := v.firstRound(w.done.Header.Round+1, v.reaches)
+	last, err := v.Rounds.First(w.done.Header.Round+1, v.round, v.reaches)
 	if err != nil {
 		return err
 	}
@@ -181,21 +179,4 @@ func (v view) span(round chain.Round) ledger.Span {
 		return ledger.Span{First: 1, Last: 0}
 	}
 	return ledger.Span(span)
-}
-
-// firstRound returns the first round from low on of which reached is true, or
-// else the view's own. Once true, reached must stay so.
-func (v view) firstRound(low uint64, reached func(chain.Round) bool) (chain.Round, error) {
-	found := v.round
-	var failed error
-	sort.Search(int(v.round.Header.Round-low), func(i int) bool {
-		round, err := v.Rounds.Get(low + uint64(i))
-		failed = cmp.Or(failed, err)
-		if err != nil || !reached(round) {
-			return false
-		}
-		found = round
-		return true
-	})
-	return found, failed
 }

@@ -6,6 +6,9 @@
 //	schedule   when a slice takes a step, and its last
 //	lead       which replica should lead
 //
+// Beside them, screening sizes the batches of signatures, and memory says how many
+// spends a replica has room for.
+//
 // None asks why something is slow. Each looks at how long work waits, which
 // shows a slow disk, link or processor and a flood alike.
 //

@@ -3,8 +3,6 @@ package flow
 import (
 	"slices"
 	"time"
-
-	"keelstone.example/keelstone/internal/shard/meters"
 )
 
 const (
@@ -150,7 +148,6 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 	if len(w.flights) > 0 {
 		w.waitingSince = w.flights[0].start
 	}
-	meters.StepSeconds.Observe((now - f.start).Seconds())
 }
 
 // Lose takes the steps, oldest first, that a round went on without. Their spends

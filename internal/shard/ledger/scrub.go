@@ -32,7 +32,7 @@ func (l *Ledger) scrub(subtrees []uint8, round chain.Round) {
 			if !span.Has(subtrees[0]) { // a split has taken it
 				continue
 			}
-			leaves, err := l.checkLeaves(subtrees[0], round)
+			leaves, err := l.CheckLeaves(subtrees[0], round.Header.Round, round.Roots[subtrees[0]])
 			if err != nil {
 				return err
 			}
@@ -51,16 +51,23 @@ func (l *Ledger) scrub(subtrees []uint8, round chain.Round) {
 	})
 }
 
-// checkLeaves runs in a job.
-func (l *Ledger) checkLeaves(subtree uint8, round chain.Round) (leaves int, err error) {
-	root, err := tree.SubtreeRoot(l.env.Shape, func(visit func([]proof.Leaf) error) error {
-		return l.store.Scan(subtree, 0, round.Header.Round, func(batch []proof.Leaf) error {
+// CheckLeaves runs in a job. It reads a subtree's stored leaves up to a round, and
+// returns how many there are. It is damage if they do not reach root.
+func (l *Ledger) CheckLeaves(subtree uint8, round uint64, root proof.Hash) (leaves int, err error) {
+	stored, leaves, err := l.storedRoot(subtree, round)
+	if err == nil && stored != root {
+		err = &tree.DamageError{Subtree: subtree}
+	}
+	return leaves, err
+}
+
+// storedRoot runs in a job. It hashes a subtree's stored leaves up to a round.
+func (l *Ledger) storedRoot(subtree uint8, round uint64) (root proof.Hash, leaves int, err error) {
+	root, err = tree.SubtreeRoot(l.env.Shape, func(visit func([]proof.Leaf) error) error {
+		return l.store.Scan(subtree, 0, round, func(batch []proof.Leaf) error {
 			leaves += len(batch)
 			return visit(batch)
 		})
 	})
-	if err == nil && root != round.Roots[subtree] {
-		err = &tree.DamageError{Subtree: subtree}
-	}
-	return leaves, err
+	return root, leaves, err
 }

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -30,9 +29,7 @@ func (l *Ledger) TrustStore(round chain.Round, done func(chain.Round, error)) {
 	l.Run(func() (err error) {
 		round.Roots = unchecked(span, func(subtree uint8) (root proof.Hash) {
 			if err == nil {
-				root, err = tree.SubtreeRoot(l.env.Shape, func(visit func([]proof.Leaf) error) error {
-					return l.store.Scan(subtree, 0, round.Header.Round, visit)
-				})
+				root, _, err = l.storedRoot(subtree, round.Header.Round)
 			}
 			return root
 		})

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
@@ -148,6 +149,7 @@ func (s *slice) land(number int) {
 		if earlier.flight != nil {
 			s.p.flow.Land(earlier.flight, now)
 			earlier.flight = nil
+			meters.StepSeconds.Observe((now - earlier.start).Seconds())
 		}
 	}
 	s.best = st

@@ -9,7 +9,6 @@ import (
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/history"
-	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -108,12 +107,7 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 		if err != nil || !last || c.roots == nil { // if the split's round is thin, the new shard's own check must do
 			return err
 		}
-		root, err := tree.SubtreeRoot(s.env.Shape, func(visit func([]proof.Leaf) error) error {
-			return store.Scan(subtree, 0, c.round, visit)
-		})
-		if err == nil && root != c.roots[subtree] {
-			return &tree.DamageError{Subtree: subtree}
-		}
+		_, err = s.ledger.CheckLeaves(subtree, c.round, c.roots[subtree])
 		return err
 	}
 	return w

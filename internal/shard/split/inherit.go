@@ -1,9 +1,6 @@
 package split
 
 import (
-	"cmp"
-	"sort"
-
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
@@ -69,7 +66,7 @@ func (s *Splitter) Inherit(next chain.Round, done func(leaves [][]proof.Leaf)) {
 	placement, applied, latest := s.ledger.Placement(), s.ledger.Applied(), s.cfg.Rounds.Latest()
 	var goal, end chain.Round
 	s.ledger.Run(func() (err error) {
-		goal, err = s.firstRound(next, latest, placement.In)
+		goal, err = s.cfg.Rounds.First(next.Header.Round, latest, placement.In)
 		if err != nil {
 			return err
 		}
@@ -97,28 +94,11 @@ func (s *Splitter) historyIsArriving() bool {
 // stretchEnd runs in a job. A stretch ends at the goal, or sooner once it is
 // full, or where an earlier split narrows the range that is fetched.
 func (s *Splitter) stretchEnd(applied, next, goal chain.Round, p ledger.Placement) (chain.Round, error) {
-	return s.firstRound(next, goal, func(round chain.Round) bool {
+	return s.cfg.Rounds.First(next.Header.Round, goal, func(round chain.Round) bool {
 		full := round.Header.Leaves-applied.Header.Leaves >= maxStretchLeaves
 		narrowed := p.Span(round.Cut).Last != p.Span(applied.Cut).Last
 		return full || narrowed
 	})
-}
-
-// firstRound runs in a job. It returns the first round from low to high of which
-// reached is true, or else high. Once true, reached must stay so for later rounds.
-func (s *Splitter) firstRound(low, high chain.Round, reached func(chain.Round) bool) (chain.Round, error) {
-	found := high
-	var failed error
-	sort.Search(int(high.Header.Round-low.Header.Round), func(i int) bool {
-		round, err := s.cfg.Rounds.Get(low.Header.Round + uint64(i))
-		failed = cmp.Or(failed, err)
-		if err != nil || !reached(round) {
-			return false
-		}
-		found = round
-		return true
-	})
-	return found, failed
 }
 
 // fetchStretch fetches the leaves of the rounds from first to end.
