@@ -165,7 +165,8 @@ func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc,
 	var evidence *round
 	switch {
 	case err == nil && len(a.Checkpoint) > 0:
-		if evidence, err = c.verifyRound(ctx, g, a.Checkpoint); err != nil {
+		evidence, err = c.verifyRound(ctx, g, a.Checkpoint)
+		if err != nil {
 			r.lost(err)
 			return retry
 		}

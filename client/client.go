@@ -122,7 +122,8 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	o.Gateways = slices.Clone(o.Gateways)
 	for i, address := range o.Gateways {
 		var err error
-		if o.Gateways[i], err = checkURL(address); err != nil {
+		o.Gateways[i], err = checkURL(address)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -44,8 +44,11 @@ func datagramGateway(address string) datagram.Gateway {
 
 // settleCalls fills in how single calls travel. Datagrams must not go round a tunnel or a proxy.
 func (o *Options) settleCalls() {
-	if o.Calls == Auto && o.DialDatagram == nil && (o.Dial != nil || behindProxy(o.Gateways)) {
-		o.Calls = HTTPS
+	if o.Calls == Auto && o.DialDatagram == nil {
+		tunnelled := o.Dial != nil || behindProxy(o.Gateways)
+		if tunnelled {
+			o.Calls = HTTPS
+		}
 	}
 	if o.DialDatagram == nil {
 		o.DialDatagram = datagram.DialUDP
@@ -137,7 +140,8 @@ func (c *Client) tryDatagrams(ctx context.Context, r *request, returnAccepted bo
 	var evidence *round
 	if len(outcome.Answer.Checkpoint) > 0 {
 		var err error
-		if evidence, err = c.verifyRound(ctx, c.gateway(from), outcome.Answer.Checkpoint); err != nil {
+		evidence, err = c.verifyRound(ctx, c.gateway(from), outcome.Answer.Checkpoint)
+		if err != nil {
 			r.lost(err)
 			return retry, true
 		}

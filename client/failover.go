@@ -127,7 +127,8 @@ func (s *Stream) attach(ctx context.Context, l *link) {
 	s.link, s.former, s.failure = l, s.link, nil
 	hedge := s.former != nil && (s.former.slow || s.former.pulse.silent().Err() != nil)
 	for _, p := range s.slots {
-		if p.inUse && !p.held && (hedge || !p.inFlight()) {
+		needsTry := hedge || !p.inFlight()
+		if p.inUse && !p.held && needsTry {
 			s.send(p)
 		}
 	}

@@ -34,7 +34,8 @@ type gateway struct {
 
 func checkURL(address string) (string, error) {
 	u, err := url.Parse(address)
-	if err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+	web := err == nil && (u.Scheme == "http" || u.Scheme == "https")
+	if !web || u.Host == "" {
 		return "", fmt.Errorf("gateway %q is not a URL such as https://gateway.example:7400", address)
 	}
 	ip, _ := netip.ParseAddr(u.Hostname())

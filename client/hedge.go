@@ -66,10 +66,12 @@ func (h *hedge) claim() bool { return h.claimed.CompareAndSwap(false, true) }
 
 func (h *hedge) onSilence() {
 	c, first := h.client, h.second.turn
-	if c.gateway(first).transport.onlyHTTP1.Load() || !h.claim() {
+	claimed := !c.gateway(first).transport.onlyHTTP1.Load() && h.claim()
+	if !claimed {
 		return
 	}
-	if h.tryOthers() {
+	gotAnswer := h.tryOthers()
+	if gotAnswer {
 		c.move(first, h.second.turn)
 	}
 	close(h.ended)
@@ -78,11 +80,14 @@ func (h *hedge) onSilence() {
 // onOverdue moves the client only if another gateway is prompt. Otherwise the shard or the committee may be what is slow.
 func (h *hedge) onOverdue() {
 	c := h.client
-	if h.claimed.Load() || !c.allowance.take() || !h.claim() {
+	allowed := !h.claimed.Load() && c.allowance.take()
+	claimed := allowed && h.claim()
+	if !claimed {
 		return
 	}
 	first, began := h.second.turn, time.Now()
-	if h.tryOthers() && c.prompt(c.gateway(h.second.turn), &h.second.result, began) {
+	gotAnswer := h.tryOthers()
+	if gotAnswer && c.prompt(c.gateway(h.second.turn), &h.second.result, began) {
 		c.allowance.reward()
 		c.move(first, h.second.turn)
 	}

@@ -42,7 +42,9 @@ func (c *Client) move(from, to uint32) {
 func (c *Client) firstTurn() uint32 {
 	turn, count := c.current.Load(), uint32(len(c.gateways))
 	at := c.askHomeAt.Load()
-	if turn%count != 0 && at != nil && time.Now().After(*at) && c.askHomeAt.CompareAndSwap(at, new(time.Now().Add(homeWait()))) {
+	due := turn%count != 0 && at != nil && time.Now().After(*at)
+	claimed := due && c.askHomeAt.CompareAndSwap(at, new(time.Now().Add(homeWait()))) // by this call alone
+	if claimed {
 		go func() {
 			if c.fit(context.Background(), c.gateway(0)) {
 				c.current.CompareAndSwap(turn, turn+count-turn%count)

@@ -51,7 +51,8 @@ func (s *Stream) dialLink(ctx context.Context, turn uint32) (*link, error) {
 	}
 	l.pulse = newPulse(l.probe, &s.caution)
 	var err error
-	if l.carrier, err = s.client.dial(ctx, g, l.hear); err != nil {
+	l.carrier, err = s.client.dial(ctx, g, l.hear)
+	if err != nil {
 		return nil, err
 	}
 	l.pulse.greeted(began.Add(time.Since(began) / 2)) // opening takes at least two round trips

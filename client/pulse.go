@@ -48,7 +48,8 @@ func newPulse(probe func(), c *caution) *pulse {
 func (p *pulse) begin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.owed++; p.owed == 1 {
+	p.owed++
+	if p.owed == 1 {
 		p.restart(time.Now())
 		p.checkAt(p.quietFrom.Add(probeAfter))
 	}
@@ -118,7 +119,8 @@ func (p *pulse) restart(now time.Time) {
 }
 
 func (p *pulse) checkAt(due time.Time) {
-	if p.due = due; p.timer == nil {
+	p.due = due
+	if p.timer == nil {
 		p.timer = time.AfterFunc(time.Until(due), p.check)
 	} else {
 		p.timer.Reset(time.Until(due))

@@ -81,7 +81,8 @@ func sameAnswer(was, now proof.Answer) error {
 	if was.Spent && !now.Spent {
 		return fmt.Errorf("%w: the state is unspent as of round %d", ErrAnswerDiffers, now.AsOf)
 	}
-	if now.Spent && (!was.Spent || now.Payload != was.Payload || now.Round != was.Round) {
+	sameBinding := was.Spent && now.Payload == was.Payload && now.Round == was.Round
+	if now.Spent && !sameBinding {
 		return fmt.Errorf("%w: the state was bound to %v in round %d", ErrAnswerDiffers, now.Payload, now.Round)
 	}
 	if !was.Spent && now.AsOf < was.AsOf {

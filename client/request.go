@@ -177,11 +177,13 @@ func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict
 
 // afterRefusal says whether the latest refusal ends the request.
 func (s *shared) afterRefusal(r *request, result *Result) verdict {
-	if r.refusal == Invalid && !r.lookup && r.maybeLogged && r.spend.Verify(s.network.ID) != nil {
-		r.maybeLogged = false // no shard logs a forged spend
+	inDoubt := r.maybeLogged && !r.lookup
+	if inDoubt && r.refusal == Invalid && r.spend.Verify(s.network.ID) != nil {
+		r.maybeLogged, inDoubt = false, false // no shard logs a forged spend
 	}
 	busy := r.refusal == Overloaded || r.refusal == RateLimited
-	if r.refusal == NoQuorum || (busy && s.options.RetryOverloaded) || (r.maybeLogged && !r.lookup) {
+	waitsOut := r.refusal == NoQuorum || (busy && s.options.RetryOverloaded)
+	if waitsOut || inDoubt {
 		return retry
 	}
 	*result = r.standing()
@@ -239,7 +241,8 @@ func (r *request) standing() Result {
 		result.Outcome, result.Refusal = Refused, r.refusal
 		return result
 	}
-	if result.Err = r.wrong; r.refusal != 0 {
+	result.Err = r.wrong
+	if r.refusal != 0 {
 		result.Reason = "an earlier try may have got through, and the last was refused: " + r.reason
 	}
 	return result

@@ -80,7 +80,8 @@ func (s *Stream) divert(p *slot, l *link) bool {
 // promptly, and well ahead of l, the stream moves there. The caller holds judging and mu.
 func (s *Stream) sendScout(ctx context.Context, p *slot, l *link) {
 	turn, found := s.alternative(l)
-	if !found || !s.allowance.take() {
+	allowed := found && s.allowance.take()
+	if !allowed {
 		return
 	}
 	c, g, wireTag := s.client, s.client.gatewayIn(s.order, turn), p.wireTag

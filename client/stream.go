@@ -170,7 +170,8 @@ func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
 // postpone ends a try, and schedules the next if there is time for one.
 func (s *Stream) postpone(p *slot, l *link) {
 	var ok bool
-	if p.retryAt, ok = s.client.nextTry(&p.request, time.Now()); ok {
+	p.retryAt, ok = s.client.nextTry(&p.request, time.Now())
+	if ok {
 		s.endTry(p, l)
 	} else {
 		s.abandon(p)

@@ -138,12 +138,15 @@ func (t *transport) roundTrip(r *http.Request) (*http.Response, error) {
 	}
 	response, err := t.http2.RoundTrip(r)
 	// Without TLS the library may hide the cause. A server that ever spoke HTTP/2 may have taken the request.
-	unread := errors.Is(err, errOnlyHTTP1) || (err != nil && t.onlyHTTP1.Load() && r.URL.Scheme == "http" && !t.spokeHTTP2.Load())
+	neverHTTP2 := t.onlyHTTP1.Load() && !t.spokeHTTP2.Load()
+	causeHidden := err != nil && r.URL.Scheme == "http" && neverHTTP2
+	unread := errors.Is(err, errOnlyHTTP1) || causeHidden
 	if !unread || r.GetBody == nil {
 		return response, err
 	}
 	again := r.Clone(r.Context())
-	if again.Body, err = r.GetBody(); err != nil {
+	again.Body, err = r.GetBody()
+	if err != nil {
 		return nil, err
 	}
 	return t.http1.RoundTrip(again)

@@ -110,7 +110,8 @@ func (t *Trust) Verify(encoded []byte, name string, now time.Time) (Announcement
 	t.mu.RUnlock()
 	if !known {
 		var err error
-		if a, err = t.check(encoded, name, now); err != nil {
+		a, err = t.check(encoded, name, now)
+		if err != nil {
 			return a, err
 		}
 		t.remember(announced{name, string(encoded)}, a)
@@ -140,7 +141,8 @@ func (t *Trust) check(encoded []byte, name string, now time.Time) (Announcement,
 	options := x509.VerifyOptions{DNSName: name, Roots: t.Roots, Intermediates: x509.NewCertPool(), CurrentTime: now}
 	chain := make([]*x509.Certificate, len(a.Chain))
 	for i, der := range a.Chain {
-		if chain[i], err = x509.ParseCertificate(der); err != nil {
+		chain[i], err = x509.ParseCertificate(der)
+		if err != nil {
 			return a, fmt.Errorf("the gateway's certificate: %w", err)
 		}
 		options.Intermediates.AddCert(chain[i])

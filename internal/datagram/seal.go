@@ -131,7 +131,8 @@ func (o *Opener) open(m Message, exchange exchanged) (c Contents, k AnswerKey, e
 	if err != nil {
 		return c, k, err
 	}
-	if c, err = ParseContents(plaintext); err != nil {
+	c, err = ParseContents(plaintext)
+	if err != nil {
 		return c, k, err
 	}
 	secret, err := recipient.Export(responseDomain, secretSize)

@@ -77,10 +77,12 @@ func (s service) startLane(ctx context.Context, r *pb.AuditRequest, cursor proof
 		defer close(lane.pages)
 		for subtree := cursor[0]; cursor[0] == subtree; {
 			var page *wire.AuditPage
-			if page, lane.err = s.auditPage(ctx, r, cursor); lane.err != nil {
+			page, lane.err = s.auditPage(ctx, r, cursor)
+			if lane.err != nil {
 				return
 			}
-			if lane.err = lane.hold(ctx, page.Data); lane.err != nil || page.Done {
+			lane.err = lane.hold(ctx, page.Data)
+			if lane.err != nil || page.Done {
 				return
 			}
 			cursor = page.Next
@@ -132,7 +134,8 @@ func (s service) askForPage(ctx context.Context, r *pb.AuditRequest, cursor proo
 		return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor, OneSubtree: true}
 	}
 	err = fetch(ctx, s.Gateway, r.To, owns, auditPageTimeout, request, func(reply *wire.AuditPage) error {
-		if page = reply; page.Error != "" {
+		page = reply
+		if page.Error != "" {
 			busy = busy || page.Busy
 			return errors.New(page.Error)
 		}

@@ -31,7 +31,8 @@ func (s service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespon
 	}
 	v.understood = true
 	cost := int64(len(ids) * proof.MaxStateProofSize)
-	if !v.caller.Memory.Take(cost) {
+	affordable := v.caller.Memory.Take(cost)
+	if !affordable {
 		return nil, errOverBudget
 	}
 	defer v.caller.Memory.Refund(cost)

@@ -205,7 +205,8 @@ func (c *connection) extendDeadline() {
 func (c *connection) passTo(token *access.Caller) {
 	c.all.mu.Lock()
 	defer c.all.mu.Unlock()
-	if c.place == nil || !token.TakeConnection() {
+	taken := c.place != nil && token.TakeConnection()
+	if !taken {
 		return
 	}
 	c.all.strangers.remove(c)

@@ -61,7 +61,8 @@ func (d *door) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 
 	cost := costOf(r)
-	if !from.Memory.Take(cost) {
+	affordable := from.Memory.Take(cost)
+	if !affordable {
 		d.turnAway(w, r, from)
 		return
 	}

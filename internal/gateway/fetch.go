@@ -96,9 +96,13 @@ func askEach[Reply any](ctx context.Context, g *Gateway, replicas []dispatch.Rep
 		if ctx.Err() != nil {
 			return ctx.Err()
 		}
-		if reply, ok := m.(*Reply); !ok {
+		reply, ok := m.(*Reply)
+		if !ok {
 			failure = fmt.Errorf("%s is silent", replica.Node.Name)
-		} else if failure = check(reply); failure == nil {
+			continue
+		}
+		failure = check(reply)
+		if failure == nil {
 			return nil
 		}
 	}

@@ -97,17 +97,20 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		audits:      make(chan struct{}, access.MaxAudits),
 	}
 	var err error
-	if g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log); err != nil {
+	g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log)
+	if err != nil {
 		return nil, err
 	}
-	if g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Memory, config.Log); err != nil {
+	g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Memory, config.Log)
+	if err != nil {
 		return nil, err
 	}
 	if !g.access.HasFile() {
 		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToAdmit)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
-		if g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile); err != nil {
+		g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -64,7 +64,9 @@ func (g *Gateway) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 func (in *intake) admit(from *access.Caller, o *dispatch.Order, work admission.Work) *pb.Failure {
 	in.mu.Lock()
 	verdict := in.controller.Admit(o.Born, work, from.Waste(), rand.Float64())
-	if verdict != admission.Admitted && !in.outOfMemory.Load() && in.passes.Use(o.ID) {
+	mayPass := verdict != admission.Admitted && !in.outOfMemory.Load()
+	passed := mayPass && in.passes.Use(o.ID)
+	if passed {
 		verdict = admission.Admitted
 		in.controller.Charge(o.Born, work)
 	}

@@ -36,7 +36,8 @@ func (jsonCodec) Unmarshal(data []byte, m any) (err error) {
 	switch m := m.(type) {
 	case *pb.Batch:
 		var request pb.ExchangeRequest
-		if err = protojson.Unmarshal(data, &request); err == nil {
+		err = protojson.Unmarshal(data, &request)
+		if err == nil {
 			*m, err = request.MarshalVT()
 		}
 		return err

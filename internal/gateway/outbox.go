@@ -126,7 +126,8 @@ func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 	defer o.mu.Unlock()
 	chunks, o.chunks = o.chunks, empty
 	wait := heartbeatEvery
-	if settled = o.owed.Load() == 0; settled {
+	settled = o.owed.Load() == 0
+	if settled {
 		wait = idleHeartbeatEvery
 	}
 	if !o.closed.Load() {

@@ -26,9 +26,10 @@ var (
 // isPlain reports whether r is a Connect call in protobuf that uses none of the protocol's options.
 func isPlain(r *http.Request) bool {
 	h := r.Header
-	return r.Method == http.MethodPost && r.ContentLength > 0 && r.ContentLength <= maxPlainBytes &&
-		h.Get("Content-Type") == protoType && h["Content-Encoding"] == nil && h["Connect-Timeout-Ms"] == nil &&
-		(h["Connect-Protocol-Version"] == nil || h.Get("Connect-Protocol-Version") == "1")
+	smallPost := r.Method == http.MethodPost && r.ContentLength > 0 && r.ContentLength <= maxPlainBytes
+	noOptions := h["Content-Encoding"] == nil && h["Connect-Timeout-Ms"] == nil
+	firstVersion := h["Connect-Protocol-Version"] == nil || h.Get("Connect-Protocol-Version") == "1"
+	return smallPost && h.Get("Content-Type") == protoType && noOptions && firstVersion
 }
 
 // plainHandler serves a call for which isPlain holds.
@@ -88,7 +89,8 @@ func readPlain(r *http.Request, into any) error {
 func writePlain(w http.ResponseWriter, a *pb.Answer) (err error) {
 	buffer := bodyPool.Get().(*[]byte)
 	defer bodyPool.Put(buffer)
-	if *buffer, err = (pb.Codec{}).MarshalAppend((*buffer)[:0], a); err != nil {
+	*buffer, err = (pb.Codec{}).MarshalAppend((*buffer)[:0], a)
+	if err != nil {
 		return err
 	}
 	w.Header()["Content-Type"] = protoHeader

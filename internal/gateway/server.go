@@ -162,7 +162,8 @@ func (g *Gateway) guard(next http.Handler, kind callKind) http.Handler {
 		v := visitOf(r.Context())
 		err := v.check(r, kind)
 		if err == nil && (kind == streaming || kind == auditing) {
-			if g.access.OpenStream(v.caller) {
+			opened := g.access.OpenStream(v.caller)
+			if opened {
 				defer g.access.CloseStream(v.caller)
 				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
 				err = errors.Join(v.control.SetReadDeadline(time.Time{}), v.control.SetWriteDeadline(time.Time{}))

@@ -53,7 +53,8 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 func (g *Gateway) exchange(c carrier, from *access.Caller) error {
 	s := g.newSession(c, from)
 	defer s.retire()
-	if !g.sessions.add(s) {
+	added := g.sessions.add(s)
+	if !added {
 		return errCutOff
 	}
 	defer g.sessions.remove(s)

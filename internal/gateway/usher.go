@@ -78,7 +78,8 @@ func (u *usher) run() {
 		// The bound is for work that does not come through here, and never ends.
 		for range 64 {
 			runtime.Gosched()
-			if metrics.Read(ready); ready[0].Value.Uint64() < uint64(u.group) {
+			metrics.Read(ready)
+			if ready[0].Value.Uint64() < uint64(u.group) {
 				break
 			}
 		}

@@ -83,16 +83,21 @@ func (x *Exchange) tell(out *batch, now time.Time) {
 	for _, p := range parts {
 		size += p.AnswerSize()
 	}
-	if x.spend(size) {
+	paid := x.pay(size)
+	if paid {
 		for _, p := range parts {
 			out.answer(x.path, &x.key, p)
 		}
-	} else if x.spend(datagram.HeaderSize) {
+		return
+	}
+	paid = x.pay(datagram.HeaderSize)
+	if paid {
 		out.retry(x.path, x.key.ID, now)
 	}
 }
 
-func (x *Exchange) spend(size int) bool {
+// pay takes bytes from what the address may be sent, and reports whether it had them.
+func (x *Exchange) pay(size int) bool {
 	if !x.proven && size > x.credit {
 		return false
 	}

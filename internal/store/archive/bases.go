@@ -86,7 +86,8 @@ func (a *Archive) scanBase(ctx context.Context, subtree uint8, round uint64, vis
 		}
 		for i := range leaves {
 			leaf := &leaves[i]
-			if leaf.ID[0] != subtree || leaf.Round > round || previous != nil && previous.Compare(leaf.ID) >= 0 {
+			inOrder := previous == nil || previous.Compare(leaf.ID) < 0
+			if !inOrder || leaf.ID[0] != subtree || leaf.Round > round {
 				return o.blame(fmt.Errorf("%w: the leaf of state %s is out of place", ErrDamaged, leaf.ID))
 			}
 			previous = &leaf.ID
