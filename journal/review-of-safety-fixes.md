@@ -78,7 +78,7 @@ Forty connections of unfinished bodies took a gateway to 293 MiB, and every hone
 | 6. Imports | `TestEveryRowIsImportedOrNamed`, `TestFaultsNameTheirLine` |
 | 7. Restoring every node | `TestRestoringEveryNodeCertifiesNoRoundTwice` |
 | 8. Keys, eight seats, expiries, audits | `TestAKeyThatNobodyCanSignForGetsNoSeat`, `TestNetworks`, `TestAnUnprovenExpiryIsRecentAndOfTheStatesShard`, `outcomes.test.ts`, `TestOneLyingGatewayNeitherAlarmsNorStallsAnAudit` |
-| 9. Downloading the ledger | `TestAuditIsARightThatATokenIsGiven`, `TestNobodyHoldsEveryAuditSlot`, `TestLookupsDoNotListTheLedger` |
+| 9. Downloading the ledger | `TestAuditIsARightThatATokenIsGiven`, `TestNobodyHoldsEveryAuditSlot`, `TestLookupsDoNotListTheTree` |
 | 10. No tokens file | `TestAGatewayThatStartsWithoutItsTokensFileIsClosed`, `TestAnOpenGatewayClosesWhileItsTokensFileIsLost` |
 | 11. Memory before limits | `TestUnfinishedCallsUseUpOnlyTheirCallersBudget`, `TestAPeerHasOneExchangeAtATime`, `TestADrippingReplyEndsAnExchange`, `TestIdleSocketsDoNotKeepAPeerOut`, `TestAVanishedClientFreesItsStream` |
 

@@ -114,7 +114,7 @@ func warnOfClosedGateways(cmd *cobra.Command, dir string) {
 	for _, folder := range folders {
 		n, _ := roster.ParseName(filepath.Base(folder))
 		if n.Role == roster.Gateway && !config.Exists(filepath.Join(folder, config.TokensFile)) {
-			warn(cmd, "%s has no %s, so it takes no spends; %s", filepath.Base(folder), config.TokensFile, access.HowToAdmit)
+			warn(cmd, "%s has no %s, so it takes no spends; %s", filepath.Base(folder), config.TokensFile, access.HowToOpen)
 		}
 	}
 }

@@ -106,7 +106,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		return nil, err
 	}
 	if !g.access.HasFile() {
-		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToAdmit)
+		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToOpen)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
 		g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile)

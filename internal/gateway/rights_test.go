@@ -114,7 +114,7 @@ func TestRevokingATokenEndsItsAudit(t *testing.T) {
 	})
 }
 
-func TestLookupsDoNotListTheLedger(t *testing.T) {
+func TestLookupsDoNotListTheTree(t *testing.T) {
 	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
 		shop := addToken(t, path, access.Token{Name: "shop"})
 		auditor := addToken(t, path, access.Token{Name: "auditor", Audit: true})

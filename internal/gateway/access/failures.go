@@ -12,7 +12,7 @@ import (
 var (
 	needsToken   = unauthorized("this needs a valid access token; ask the gateway's operator for one")
 	unknownToken = unauthorized("unknown access token; ask the gateway's operator for one")
-	noTokens     = unauthorized("this gateway has no usable tokens.json, so it is closed; " + HowToAdmit)
+	noTokens     = unauthorized("this gateway has no usable tokens.json, so it is closed; " + HowToOpen)
 
 	malformedDeviceToken = unauthorized("a device token must be a JWT of at most 900 bytes, with alg EdDSA, a kid, a sub of 1 to 64 bytes and an exp")
 	unknownMaker         = unauthorized("the device token's kid is not that of any maker's key")
@@ -36,8 +36,8 @@ func unauthorized(why string) *pb.Failure {
 	return dispatch.Refusal(pb.Refusal_REFUSAL_UNAUTHORIZED, 0, why)
 }
 
-// HowToAdmit is what the operator of a gateway that has no tokens file must do.
-const HowToAdmit = "its operator must put the file back, or run `keelstone token add`, " +
+// HowToOpen is what the operator of a gateway that has no tokens file must do.
+const HowToOpen = "its operator must put the file back, or run `keelstone token add`, " +
 	"or for a local development network `keelstone token open --dir D`"
 
 // Only names from the tokens file become labels, so callers cannot add series.

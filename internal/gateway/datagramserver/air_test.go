@@ -30,23 +30,23 @@ type air struct {
 	mu       sync.Mutex
 	gateways map[string]*port
 	phones   map[netip.AddrPort]func([]byte)
-	lose     func(flight) bool
-	flights  []flight // all that were sent, lost or not
+	lose     func(packet) bool
+	packets  []packet // all that were sent, lost or not
 	submits  int      // spends that gateways sent to a shard
 	https    int      // connections
 }
 
-type flight struct {
+type packet struct {
 	datagram.Message
 	raw     []byte
 	phone   netip.AddrPort
 	gateway string
 }
 
-func (f flight) fromPhone() bool { return f.Kind == datagram.Hello || f.Kind == datagram.Request }
+func (f packet) fromPhone() bool { return f.Kind == datagram.Hello || f.Kind == datagram.Request }
 
 // isProof tells a part of a proof from a notice or a refusal, which are short.
-func (f flight) isProof() bool { return f.Kind == datagram.Answer && len(f.raw) > 300 }
+func (f packet) isProof() bool { return f.Kind == datagram.Answer && len(f.raw) > 300 }
 
 func scenario(t *testing.T, gateways int, test func(*testing.T, *air)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -85,11 +85,11 @@ func (a *air) start(index int, config gateway.Config) {
 	synctest.Wait()
 }
 
-func (a *air) setLoss(lose func(flight) bool) { a.with(func() { a.lose = lose }) }
+func (a *air) setLoss(lose func(packet) bool) { a.with(func() { a.lose = lose }) }
 
 // loseNth loses one datagram: the n-th from now, counted from 0, of those that match.
-func (a *air) loseNth(n int, match func(flight) bool) {
-	a.setLoss(func(f flight) bool {
+func (a *air) loseNth(n int, match func(packet) bool) {
+	a.setLoss(func(f packet) bool {
 		if match(f) {
 			n--
 			return n == -1
@@ -99,11 +99,11 @@ func (a *air) loseNth(n int, match func(flight) bool) {
 }
 
 func (a *air) carry(phone netip.AddrPort, gateway string, raw []byte, arrive func(raw []byte)) {
-	f := flight{raw: bytes.Clone(raw), phone: phone, gateway: gateway}
+	f := packet{raw: bytes.Clone(raw), phone: phone, gateway: gateway}
 	f.Message, _ = datagram.Parse(f.raw)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.flights = append(a.flights, f)
+	a.packets = append(a.packets, f)
 	if a.lose == nil || !a.lose(f) {
 		time.AfterFunc(oneWay, func() { arrive(bytes.Clone(f.raw)) })
 	}
@@ -117,9 +117,9 @@ func (a *air) send(from netip.AddrPort, to string, raw []byte) {
 }
 
 // seen returns the datagrams of a kind that have been sent.
-func (a *air) seen(kind datagram.Kind) (found []flight) {
+func (a *air) seen(kind datagram.Kind) (found []packet) {
 	a.with(func() {
-		found = slices.DeleteFunc(slices.Clone(a.flights), func(f flight) bool { return f.Kind != kind })
+		found = slices.DeleteFunc(slices.Clone(a.packets), func(f packet) bool { return f.Kind != kind })
 	})
 	return found
 }
@@ -127,7 +127,7 @@ func (a *air) seen(kind datagram.Kind) (found []flight) {
 // bytesOf returns what an address has sent, and what it has been sent.
 func (a *air) bytesOf(phone netip.AddrPort) (sent, got int) {
 	a.with(func() {
-		for _, f := range a.flights {
+		for _, f := range a.packets {
 			if f.phone == phone && f.fromPhone() {
 				sent += len(f.raw)
 			} else if f.phone == phone {

@@ -135,7 +135,7 @@ func TestARequestIsTakenOnlyNearItsStamp(t *testing.T) {
 		if got := len(a.seen(datagram.Stale)); got != 4 {
 			t.Fatalf("%d were called stale, want 4", got)
 		}
-		a.with(func() { a.flights = nil })
+		a.with(func() { a.packets = nil })
 		// One from a fast clock is remembered until that clock's time has passed too.
 		a.send(stranger, gateway0, a.seal(key, 9*time.Second, "any", "early"))
 		time.AfterFunc(time.Second, a.Certify)
@@ -174,11 +174,11 @@ func TestJunkDrawsNothing(t *testing.T) {
 		for _, b := range append(junk, smallOrder) {
 			a.send(stranger, gateway0, b)
 		}
-		before := len(a.flights)
+		before := len(a.packets)
 		time.Sleep(time.Second)
 		a.wantSubmits(0)
-		if len(a.flights) != before {
-			t.Fatalf("junk drew %+v", a.flights[before:])
+		if len(a.packets) != before {
+			t.Fatalf("junk drew %+v", a.packets[before:])
 		}
 		// Its spoilt copies have not used the request up.
 		a.send(stranger, gateway0, request)

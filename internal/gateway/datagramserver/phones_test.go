@@ -64,7 +64,7 @@ func TestAnyOneLossCostsLittle(t *testing.T) {
 	// A hello, a key, a request, a notice and two parts of the proof.
 	for nth := range 6 {
 		scenario(t, 1, func(t *testing.T, a *air) {
-			a.loseNth(nth, func(flight) bool { return true })
+			a.loseNth(nth, func(packet) bool { return true })
 			// The round closes as soon as a spend that met a loss can be in it.
 			closes := 3*oneWay + 125*time.Millisecond + slack
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
@@ -77,7 +77,7 @@ func TestAnyOneLossCostsLittle(t *testing.T) {
 func TestAProofThatIsWhollyLostIsAskedForWhenDue(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
 		lost := 0
-		a.setLoss(func(f flight) bool {
+		a.setLoss(func(f packet) bool {
 			if f.isProof() {
 				lost++
 			}
@@ -93,7 +93,7 @@ func TestHeavyLossLosesNoSpend(t *testing.T) {
 	scenario(t, 3, func(t *testing.T, a *air) {
 		a.Every(time.Second, a.Certify)
 		rng := rand.New(rand.NewPCG(1, 2))
-		a.setLoss(func(flight) bool { return rng.Float64() < 0.2 })
+		a.setLoss(func(packet) bool { return rng.Float64() < 0.2 })
 		var phones sync.WaitGroup
 		for i := range 100 {
 			c := a.client(client.Options{Calls: client.Datagrams})
@@ -111,7 +111,7 @@ func TestAnotherGatewayAnswersForOneThatDies(t *testing.T) {
 	for _, diesAt := range []time.Duration{0, 2 * oneWay, 500 * time.Millisecond} {
 		scenario(t, 2, func(t *testing.T, a *air) {
 			began, first := time.Now(), ""
-			a.setLoss(func(f flight) bool {
+			a.setLoss(func(f packet) bool {
 				if first == "" {
 					first = f.gateway
 				}
@@ -146,7 +146,7 @@ func TestARestartedGatewayGivesItsNewKey(t *testing.T) {
 
 func TestBlockedDatagramsFallBackOnce(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
-		a.setLoss(func(flight) bool { return true })
+		a.setLoss(func(packet) bool { return true })
 		c := a.client(client.Options{})
 		a.spend(c, 1, client.Certified, 650*time.Millisecond)
 		hellos := len(a.seen(datagram.Hello))
@@ -175,7 +175,7 @@ func TestARefusalSpeaksOnlyForItsOwnRequest(t *testing.T) {
 		a.spend(c, 1, client.Refused)
 
 		silent := a.seen(datagram.Request)[0].gateway
-		a.setLoss(func(f flight) bool { return f.gateway == silent && !f.fromPhone() })
+		a.setLoss(func(f packet) bool { return f.gateway == silent && !f.fromPhone() })
 		a.spend(c, 2, client.Unknown)
 	})
 }
@@ -185,7 +185,7 @@ func TestASpendIsRefusedOnceBothItsRequestsAre(t *testing.T) {
 		a.Do(func() { a.Shards[0].Refusing = wire.Full })
 		// The first gateway is mute until the second has answered.
 		mute, over := "", false
-		a.setLoss(func(f flight) bool {
+		a.setLoss(func(f packet) bool {
 			if f.Kind == datagram.Answer && mute == "" {
 				mute = f.gateway
 			}
@@ -250,7 +250,7 @@ func TestNothingInTheClearLinksTwoSpends(t *testing.T) {
 func TestALinkThatPassesOnlyHellosFallsBack(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
 		a.Every(time.Second, a.Certify)
-		a.setLoss(func(f flight) bool { return f.Kind == datagram.Request })
+		a.setLoss(func(f packet) bool { return f.Kind == datagram.Request })
 		_, took := a.spend(a.client(client.Options{}), 1, client.Certified)
 		a.within("the spend", took, 2*time.Second+slack)
 	})

@@ -79,21 +79,21 @@ type lane struct {
 
 // worker does a bounded piece of a lane's work, in a job.
 type worker interface {
-	step(ctx context.Context, v view) (progress, error)
+	work(ctx context.Context, v view) (progress, error)
 }
 
-// progress is what a step has learned.
+// progress is what a job has learned.
 type progress struct {
 	known     bool          // the archive has answered
 	round     uint64        // the archive needs nothing more of this lane up to here
 	logIndex  uint64        // nor the log's entries up to here
 	needsBase uint64        // see archive.Link
 	baseless  int           // subtrees that cannot be restored for want of a base
-	more      bool          // another step would have work
+	more      bool          // another job would have work
 	pause     time.Duration // or will, after so long
 }
 
-// view is what a step knows of its replica.
+// view is what a job knows of its replica.
 type view struct {
 	Config
 	env     loop.Env
@@ -103,7 +103,7 @@ type view struct {
 	leading bool
 	round   chain.Round // applied, and of a shard that is born
 	// store is read outside the ledger's jobs, since a reload must not wait for an
-	// upload. Once a reload has closed it, reads fail and the step is tried again.
+	// upload. Once a reload has closed it, reads fail and the job is tried again.
 	store     *leafstore.Store
 	needsBase uint64
 }
@@ -178,7 +178,7 @@ func (a *Archiver) advance() {
 	}
 }
 
-// start runs a lane's next step, unless it is running or resting.
+// start runs a lane's next job, unless it is running or resting.
 func (a *Archiver) start(s *session, l *lane) {
 	hasRound := a.ledger.Loaded() && a.ledger.Placement().In(a.settled)
 	if !hasRound || l.running || a.env.Elapsed() < l.readyAt {
@@ -195,7 +195,7 @@ func (a *Archiver) start(s *session, l *lane) {
 		ctx := context.Background() // the bucket bounds each call
 		v.archive, err = s.open(ctx, v)
 		if err == nil {
-			p, err = l.worker.step(ctx, v)
+			p, err = l.worker.work(ctx, v)
 		}
 	}, func() {
 		l.running = false

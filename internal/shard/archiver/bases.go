@@ -44,7 +44,7 @@ func (b base) stale(now proof.Header) bool {
 	return added > max(b.leaves/baseGrowth, minBaseGrowth) || added > 0 && now.Round-b.round > baseEvery
 }
 
-func (w *baseWriter) step(ctx context.Context, v view) (progress, error) {
+func (w *baseWriter) work(ctx context.Context, v view) (progress, error) {
 	if !v.leading {
 		w.newest = nil
 		return progress{}, nil

@@ -13,7 +13,7 @@ const maxRunRounds = 1000
 // roundWriter archives the certified rounds, from the first: a replica has them all.
 type roundWriter struct{ pen }
 
-func (w *roundWriter) step(ctx context.Context, v view) (progress, error) {
+func (w *roundWriter) work(ctx context.Context, v view) (progress, error) {
 	newest := v.round.Header.Round
 	err := w.look(ctx, v, v.archive.RoundsChain(), w.head.Last < newest)
 	if err == nil && w.role != watching && w.head.Last < newest {

@@ -33,7 +33,7 @@ type runWriter struct {
 	done chain.Round
 }
 
-func (w *runWriter) step(ctx context.Context, v view) (progress, error) {
+func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
 	newest := v.round.Header.Round
 	err := w.locate(ctx, v)
 	if err == nil && w.role != watching {
