@@ -131,7 +131,7 @@ func (s service) askForPage(ctx context.Context, r *pb.AuditRequest, cursor proo
 	cut := s.view.Chain.Tip().Cut
 	owns := func(n roster.Node) bool { return cut != nil && n.Shard == cut.Owner(cursor[0]).Shard }
 	request := func(id uint64) any {
-		return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor, OneSubtree: true}
+		return &wire.AuditRequest{ID: id, From: r.From, To: r.To, Start: cursor}
 	}
 	err = fetch(ctx, s.Gateway, r.To, owns, auditPageTimeout, request, func(reply *wire.AuditPage) error {
 		page = reply

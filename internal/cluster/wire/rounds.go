@@ -65,14 +65,12 @@ type Consistency struct {
 }
 
 // AuditRequest asks a replica for one page of the witness from round From to
-// round To, starting at the ID Start, which its shard must own.
+// round To, starting at the ID Start, which its shard must own. The page stays
+// within that subtree, so that the next can be asked for without waiting.
 type AuditRequest struct {
 	ID       uint64
 	From, To uint64
 	Start    proof.Hash
-	// OneSubtree ends the page no later than Start's subtree, so that the next
-	// subtree can be asked for without waiting.
-	OneSubtree bool
 }
 
 // AuditPage answers an AuditRequest. The audit goes on at Next, unless it is

@@ -243,10 +243,7 @@ func (n *Network) auditPage(shard uint16, m *wire.AuditRequest) *wire.AuditPage 
 		return &wire.AuditPage{ID: m.ID, Error: "not this shard's range"}
 	}
 	audit := tree.Audit{Shape: proof.Standard, From: m.From, To: m.To, Old: rounds[m.From].Roots, New: rounds[m.To].Roots, Scan: n.store.Pager(16)}
-	if m.OneSubtree {
-		span.Last = m.Start[0]
-	}
-	page, next, done, err := audit.Page(m.Start, span.Last)
+	page, next, done, err := audit.Page(m.Start, m.Start[0])
 	if err != nil {
 		return &wire.AuditPage{ID: m.ID, Error: err.Error()}
 	}

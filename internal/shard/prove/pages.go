@@ -100,16 +100,12 @@ func (p *Prover) ServeAudit(from roster.Node, m *wire.AuditRequest) {
 		p.env.Send(from.Name, &wire.AuditPage{ID: m.ID, Error: notHeld})
 		return
 	}
-	last := p.ledger.View().Span.Last
-	if m.OneSubtree {
-		last = m.Start[0]
-	}
 	reply := &wire.AuditPage{ID: m.ID, Error: wire.Busy, Busy: p.scans >= maxOtherScans}
 	p.scanAndSend(maxOtherScans, m.To, from, reply, func(read pageReader) error {
 		ends, err := p.readRounds(m.From, m.To)
 		if err == nil {
 			audit := tree.Audit{Shape: p.env.Shape, From: m.From, To: m.To, Old: ends[0].Roots, New: ends[1].Roots, Scan: read}
-			reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, last)
+			reply.Data, reply.Next, reply.Done, err = audit.Page(m.Start, m.Start[0])
 		}
 		reply.Error = wire.ErrorText(err)
 		return err
