@@ -19,7 +19,7 @@ Counted in Go files that are not tests, test tools or generated.
 | Conditions of four or more terms that mix `&&` and `\|\|` | 41 | 33 | 2 |
 | Conditions of four or more terms with one operator | 50 | 47 | 22 |
 
-The 24 that remain are plain lists of checks, such as a range or a hex prefix. The count cannot see an effect inside the condition itself. About 30 of those were found by
+The 24 that remain are plain lists of checks, such as a range or a hex prefix. The count cannot see an effect inside the condition itself. About 35 of those were found by
 name and moved out. Atomics, rate limiters and `TryLock` stay in their headers, as Go programmers expect.
 
 ## Findings that are fixed

@@ -40,7 +40,8 @@ func (r *run) sicken() {
 	if r.storm.sickness != nil || r.rounds.number() < 2 {
 		return
 	}
-	s, role := &sickness{active: true, busyUntil: map[*simloop.Node]time.Duration{}}, ""
+	s := &sickness{active: true, busyUntil: map[*simloop.Node]time.Duration{}}
+	var role string
 	switch leader := r.leader(oneOf(r.Rand(), 0, r.anyShard())); {
 	case r.Chance(0.5) && leader != nil:
 		s.nodes, role = []*simloop.Node{leader.Node}, either(leader.id.Shard == 0, "sequencer", "leader")
