@@ -55,7 +55,8 @@ func (c *Client) newHedge(ctx context.Context, cancel func(), r *request, turn u
 
 // settle takes the first try's verdict. If that is no answer, it waits for the second, if one was made.
 func (h *hedge) settle(r *request, first verdict, result *Result) verdict {
-	if h.claim() || answered(first, result) {
+	alone := h.claim() // no second attempt has begun, and now none will
+	if alone || answered(first, result) {
 		return first
 	}
 	<-h.ended
