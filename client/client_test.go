@@ -32,7 +32,8 @@ func newWorld(t *testing.T, o client.Options) *world {
 	w.Start(1, gateway.Config{})
 	o.Dial = w.dial
 	var err error
-	if w.client, err = client.New(w.Public(), o); err != nil {
+	w.client, err = client.New(w.Public(), o)
+	if err != nil {
 		t.Fatal(err)
 	}
 	w.spend = func(s proof.Spend) client.Result {
@@ -253,7 +254,8 @@ func TestRoundsConsistencyAndAudit(t *testing.T) {
 		w, ctx := newWorld(t, client.Options{}), t.Context()
 		for i := range 60 {
 			r, _ := w.client.Submit(ctx, w.Spend(i, "bob"))
-			if w.want(r, client.Accepted, 0); i%20 == 19 {
+			w.want(r, client.Accepted, 0)
+			if i%20 == 19 {
 				w.Certify()
 			}
 		}
@@ -283,7 +285,8 @@ func TestRoundsConsistencyAndAudit(t *testing.T) {
 		w.Do(func() { w.Lose = func(_, to string, _ any) bool { return strings.HasPrefix(to, "aggregator-1") } })
 		var shares []float64
 		audit, err := w.client.Audit(ctx, 2, 6, func(done float64) {
-			if shares = append(shares, done); done == 0.5 {
+			shares = append(shares, done)
+			if done == 0.5 {
 				w.Stop(0)
 				w.Stop(1)
 				w.Do(func() { w.Lose = nil })
@@ -307,7 +310,8 @@ func TestWatchRoundsRidesOutPausesAndCrashes(t *testing.T) {
 		var seen []uint64
 		var stoppedAt time.Time
 		err := w.client.WatchRounds(t.Context(), 0, func(c proof.Checkpoint) error {
-			if seen = append(seen, c.Round); c.Round == 3 {
+			seen = append(seen, c.Round)
+			if c.Round == 3 {
 				stoppedAt = time.Now()
 				return context.Canceled
 			}
@@ -346,7 +350,8 @@ func TestAnAuditWaitsForBusyReplicasAndScansNothingTwice(t *testing.T) {
 		w.Do(func() {
 			w.Lose = func(_, _ string, m any) bool {
 				if page, ok := m.(*wire.AuditPage); ok {
-					if replies++; replies%40 < 20 {
+					replies++
+					if replies%40 < 20 {
 						*page = wire.AuditPage{ID: page.ID, Error: "busy", Busy: true}
 					} else {
 						served[page.Next]++

@@ -28,7 +28,8 @@ type bottleneck struct {
 func (b *bottleneck) enqueue(size int) (wait time.Duration, ok bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if wait = max(time.Until(b.busyUntil), 0); wait > b.queue || rand.N(100) < 3 {
+	wait = max(time.Until(b.busyUntil), 0)
+	if wait > b.queue || rand.N(100) < 3 {
 		return wait, false
 	}
 	wait += time.Duration(size) * b.perByte
@@ -40,7 +41,8 @@ func (b *bottleneck) enqueue(size int) (wait time.Duration, ok bool) {
 func (b *bottleneck) cross(ctx context.Context, size int) {
 	for timeout, arrived := 200*time.Millisecond, false; !arrived && ctx.Err() == nil; timeout *= 2 {
 		var wait time.Duration
-		if wait, arrived = b.enqueue(size); !arrived {
+		wait, arrived = b.enqueue(size)
+		if !arrived {
 			wait = wait/2 + timeout + rand.N(timeout/4)
 		}
 		select {
@@ -139,7 +141,8 @@ func TestSecondTriesDoNotSwampGatewaysWhoseLinksAreFull(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				w := newWorld(t, client.Options{})
 				certified, submitted := w.offer(client.Options{Dial: w.dialNarrow(c.perByte, c.queue)})
-				if t.Logf("%d%% certified, %d%% submitted", certified, submitted); certified < c.want {
+				t.Logf("%d%% certified, %d%% submitted", certified, submitted)
+				if certified < c.want {
 					t.Errorf("want at least %d%% certified", c.want)
 				}
 			})

@@ -54,7 +54,8 @@ func TestStreamGivesOneFinalResultARequestUnderFaults(t *testing.T) {
 				if before, seen := last[r.Tag]; seen && (before != client.Accepted || r.Outcome == client.Accepted) {
 					t.Fatalf("seed %d: tag %d got %v after %v", seed, r.Tag, r.Outcome, before)
 				}
-				if last[r.Tag] = r.Outcome; r.Outcome == client.Accepted {
+				last[r.Tag] = r.Outcome
+				if r.Outcome == client.Accepted {
 					continue
 				}
 				if r.Outcome == client.Certified {
@@ -130,7 +131,8 @@ func TestSilentGatewayIsLeftButASlowRoundIsWaitedFor(t *testing.T) {
 			if err := stream.Spend(0, new(w.Spend(name, "bob"))); err != nil {
 				t.Fatal(err)
 			}
-			if w.want(<-results, client.Certified, 0); dials.Load() != wantDials {
+			w.want(<-results, client.Certified, 0)
+			if dials.Load() != wantDials {
 				t.Fatalf("%s: %d connections, want %d", name, dials.Load(), wantDials)
 			}
 		}

@@ -62,7 +62,8 @@ func TestCallsShareOneHandshake(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		w.wires[0].delay.Store(int64(10 * time.Millisecond))
 		dials, _ := w.behindProxy(true)
-		if w.spendAtOnce("burst", 50); dials.Load() != 1 {
+		w.spendAtOnce("burst", 50)
+		if dials.Load() != 1 {
 			t.Fatalf("%d connections", dials.Load())
 		}
 	})
@@ -73,7 +74,8 @@ func TestCallsBehindAnHTTP1ProxyRunTogetherAndOnlyOnce(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		_, calls := w.behindProxy(false)
 		w.spendAtOnce("first", 20)
-		if w.spendAtOnce("second", 20); calls.Load() != 40 {
+		w.spendAtOnce("second", 20)
+		if calls.Load() != 40 {
 			t.Fatalf("40 spends took %d calls", calls.Load())
 		}
 	})

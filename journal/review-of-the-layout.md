@@ -21,6 +21,7 @@ Counted in Go files that are not tests, test tools or generated.
 
 The 24 that remain are plain lists of checks, such as a range or a hex prefix. The count cannot see an effect inside the condition itself. About 35 of those were found by
 name and moved out. Atomics, rate limiters and `TryLock` stay in their headers, as Go programmers expect.
+The tests and their tools had about 155 such headers more, which were unpacked too.
 
 ## Findings that are fixed
 
@@ -55,7 +56,6 @@ name and moved out. Atomics, rate limiters and `TryLock` stay in their headers, 
 | *Patience* also ends the names of many timeouts; *door*, *lane* and *slot* each name private types in several packages | No package has two meanings of one, and renaming would touch public options |
 | `keelstone maker` says *admitted* | It is a command's output |
 | Files of the TypeScript client import each other's types, in two circles | Within one folder, and not read in this review |
-| `_test.go` files keep their dense headers | Left for lack of time |
 
 ## What was checked, and held
 
@@ -67,5 +67,5 @@ name and moved out. Atomics, rate limiters and `TryLock` stay in their headers, 
 
 ## No change in behaviour
 
-Seeds 1 to 200 gave one digest before and after each batch of edits. Removing `OneSubtree` is a commit of its own, and does change the traces. An audit now takes a page for each subtree,
+Seeds 1 to 200, or to 300 for the last, gave one digest before and after each batch of edits. Removing `OneSubtree` is a commit of its own, and does change the traces. An audit now takes a page for each subtree,
 as a gateway's does, so those seeds finish 123 audits where they finished 349. All 200 pass. The two planted bugs whose text moved are still caught, each at its first seed.

@@ -59,7 +59,8 @@ func (c container) start(name, before, flags string) (stop func()) {
 		c.check(os.Chmod(dir, 0o700))
 	}
 	c.Cleanup(func() {
-		if stop(); c.Failed() {
+		stop()
+		if c.Failed() {
 			c.Log(said.String())
 		}
 	})
@@ -181,7 +182,8 @@ func TestInitSetsTheAdminAddressOfPresentAndLaterNodes(t *testing.T) {
 		u.check(setup.NewSite(operator).Write(u.path(choice+"-later"), later, nil))
 		for _, dir := range []string{choice + "/127.0.0.2/gateway-0", choice + "-later/127.0.0.2/certifier-1"} {
 			f, err := config.Load(u.path(dir))
-			if u.check(err); !strings.HasPrefix(f.AdminListen, host) {
+			u.check(err)
+			if !strings.HasPrefix(f.AdminListen, host) {
 				t.Errorf("%s listens on %s", dir, f.AdminListen)
 			}
 		}

@@ -66,7 +66,8 @@ func TestMonitoringNamesRealMetricsAndLeaksNoSecret(t *testing.T) {
 		secrets = append(secrets, string(key.Seed()), hex.EncodeToString(key.Seed()), base64.StdEncoding.EncodeToString(key.Seed())[:40], pem)
 		for _, path := range []string{"/metrics", "/livez", "/readyz", "/debug/pprof/cmdline", "/debug/pprof/goroutine?debug=2", "/debug/pprof/heap?debug=1"} {
 			_, body := u.admin(address, path)
-			if shown.WriteString(body); path == "/metrics" {
+			shown.WriteString(body)
+			if path == "/metrics" {
 				metrics.WriteString(body)
 				if strings.Contains(body, "keelstone_aggregator_") != strings.HasPrefix(name, "aggregator") {
 					t.Errorf("%s must export a replica's metrics exactly if it is one", name)

@@ -51,7 +51,8 @@ func TestFloodingTokenDoesNotStarveAnother(t *testing.T) {
 		flood, term, want := openTerminal(t, n, flooder), openTerminal(t, n, shop), outcomes{}
 		for tag := range uint64(200) {
 			flood.send(spendRequest(tag, n.Spend(tag, "bob")))
-			if want[tag] = refused; tag < 10 { // opening the stream took one
+			want[tag] = refused
+			if tag < 10 { // opening the stream took one
 				want[tag] = accepted
 			}
 		}

@@ -141,7 +141,8 @@ func BenchmarkStreams(b *testing.B) {
 			var w waits
 			for i := range streams {
 				var err error
-				if streams[i], err = c.OpenStream(b.Context(), client.StreamOptions{OnResult: w.note}); err != nil {
+				streams[i], err = c.OpenStream(b.Context(), client.StreamOptions{OnResult: w.note})
+				if err != nil {
 					b.Fatal(err)
 				}
 				defer streams[i].Close()

@@ -21,7 +21,8 @@ import (
 type oneMessage struct{ message pb.Batch }
 
 func (c *oneMessage) receive() (message pb.Batch, err error) {
-	if message, c.message = c.message, nil; message == nil {
+	message, c.message = c.message, nil
+	if message == nil {
 		err = io.EOF
 	}
 	return message, err

@@ -141,7 +141,8 @@ func TestRefusals(t *testing.T) {
 			n.Do(func() { n.Shards[0].Refusing = reason })
 			term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")), spendRequest(2, n.SpendIn(128, 255, "elsewhere")))
 			a := term.after(moment, outcomes{1: refused, 2: accepted})[1]
-			if wantRefusal(t, a, want); a.Failure.RetryAfterMs == 0 {
+			wantRefusal(t, a, want)
+			if a.Failure.RetryAfterMs == 0 {
 				t.Fatalf("%v does not say when to retry", a.Failure)
 			}
 		})
@@ -292,7 +293,8 @@ func TestSlowShardGetsNoMoreThanItAnswers(t *testing.T) {
 		term.send(lookupRequest(offered, proof.Hash{}), lookupRequest(offered+1, proof.Hash{255}))
 		wantRefusal(t, term.after(moment, outcomes{offered: refused})[offered], pb.Refusal_REFUSAL_OVERLOADED)
 		n.Do(func() {
-			if silent = false; sent != window+1 {
+			silent = false
+			if sent != window+1 {
 				t.Errorf("sent %d lookups unanswered, want a window to one shard and one to the other", sent)
 			}
 		})

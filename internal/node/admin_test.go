@@ -17,7 +17,8 @@ func TestProfilesAreServedOnlyToThisMachine(t *testing.T) {
 	} {
 		request, response := httptest.NewRequestWithContext(ctx, http.MethodGet, "/debug/pprof/", nil), httptest.NewRecorder()
 		request.RemoteAddr = from
-		if handler(response, request); response.Code != want {
+		handler(response, request)
+		if response.Code != want {
 			t.Errorf("from %q: %d, want %d", from, response.Code, want)
 		}
 	}

@@ -114,7 +114,8 @@ func (n *net) elect() {
 	n.term++
 	replica := uint8(n.term % 3)
 	name := roster.AggregatorName(0, int(replica))
-	if n.leader = n.Node(name); n.leader == nil {
+	n.leader = n.Node(name)
+	if n.leader == nil {
 		n.leader = n.AddStopped(name, n.bootLeader)
 	}
 	n.leader.Restart()
@@ -174,7 +175,8 @@ func (n *net) wantRounds(count uint64, within time.Duration) {
 func (n *net) wantPause(d time.Duration) {
 	n.t.Helper()
 	before := n.round()
-	if n.Run(d); n.round() != before {
+	n.Run(d)
+	if n.round() != before {
 		n.t.Fatalf("rounds went on from %d to %d", before, n.round())
 	}
 }

@@ -62,7 +62,8 @@ func (s *shard) grow() {
 	}
 	// Only the first subtrees, so that a split moves no entry.
 	entry := slicetest.Entry(s.n.Network.ID, uint64(len(s.log)+1), entrySpends, span.First, span.First+15)
-	if s.log = append(s.log, entry); s.node == nil && s.n.leader.Up() || s.node != nil && s.node.Up() {
+	s.log = append(s.log, entry)
+	if s.node == nil && s.n.leader.Up() || s.node != nil && s.node.Up() {
 		s.toCertifiers(entry)
 	}
 }

@@ -181,7 +181,8 @@ func TestALeaderHearsWhetherMostOthersAreLate(t *testing.T) {
 	if pulse(1) || pulse(2) || !pulse(3) {
 		t.Fatal("want it said only once two of the three others are late")
 	}
-	if n.Run(pulseMemory); pulse(3) {
+	n.Run(pulseMemory)
+	if pulse(3) {
 		t.Fatal("it is still said when they are no longer late")
 	}
 }
@@ -250,7 +251,8 @@ func TestARoundWhoseOffersCameEarlyIsSealedAsItCloses(t *testing.T) {
 	early.Round, early.Parent = 3, early.Cut
 	s.buildTime = func(int) time.Duration { return time.Hour }
 	s.env.Send(s.sequencer, &early)
-	if n.wantRounds(1, 2*time.Second); n.wait(3) > 30*ms {
+	n.wantRounds(1, 2*time.Second)
+	if n.wait(3) > 30*ms {
 		t.Fatalf("it took %v", n.wait(3))
 	}
 }

@@ -36,7 +36,8 @@ func TestAdmissionStopsBeforeABacklogCanExpire(t *testing.T) {
 		if batch[0].reason == wire.Overloaded {
 			break
 		}
-		if backlog = append(backlog, batch...); round >= backlog[0].deadline {
+		backlog = append(backlog, batch...)
+		if round >= backlog[0].deadline {
 			t.Fatalf("spends are still taken in round %d, when the oldest is due in %d", round, backlog[0].deadline)
 		}
 		n.until("the next round", func() bool { return n.round > round })

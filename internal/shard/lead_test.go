@@ -131,7 +131,8 @@ func TestAnOverloadIsBlamedOnceEveryReplicaHasTried(t *testing.T) {
 	n.flood(1500, 10)
 	settled := n.terms()
 	n.flood(1500, 10)
-	if delete(led, ""); len(led) != 3 || n.terms() != settled {
+	delete(led, "")
+	if len(led) != 3 || n.terms() != settled {
 		t.Errorf("%d replicas led at first, and then there were %d new terms", len(led), n.terms()-settled)
 	}
 }
@@ -237,7 +238,8 @@ func TestAnOutageThatAllShareMovesNoLead(t *testing.T) {
 		leader := n.replica(n.leader(1))
 		outage(n)
 		n.offer(n.freshIn(1, 600)...)
-		if n.Run(7 * time.Second); leader.term == nil || leader.lead.Resting(n.Elapsed()) {
+		n.Run(7 * time.Second)
+		if leader.term == nil || leader.lead.Resting(n.Elapsed()) {
 			t.Errorf("without %s, it gave up the lead or tried to", name)
 		}
 	}
@@ -251,7 +253,8 @@ func TestAReplicaThatRestsLeavesTheElectionToAnother(t *testing.T) {
 	n.Hook = nil
 	n.Run(2 * time.Second)
 	n.Node(n.leader(1)).Kill()
-	if n.until("a third leads", func() bool { return n.leader(1) != "" }); n.leader(1) == rests {
+	n.until("a third leads", func() bool { return n.leader(1) != "" })
+	if n.leader(1) == rests {
 		t.Fatal("it leads again at once")
 	}
 }

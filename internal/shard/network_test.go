@@ -173,7 +173,8 @@ func (n *network) receive(_ roster.Node, m any) {
 		}
 		for data := m.Data; len(data) > 0 && err == nil; {
 			var a wire.Answer
-			if a, data, err = wire.NextAnswer(data); err == nil {
+			a, data, err = wire.NextAnswer(data)
+			if err == nil {
 				err = n.take(a, certified)
 			}
 		}

@@ -51,7 +51,8 @@ func (n *network) flood(rate, seconds int) (flooded []*request, worst time.Durat
 		flooded = append(flooded, n.offer(n.freshIn(1, rate/int(time.Second/every))...)...)
 		waiting[n.offer(n.freshIn(0, 1)...)[0]] = n.Elapsed()
 		for q, sent := range waiting {
-			if worst = max(worst, n.Elapsed()-sent); q.kind == wire.Bound {
+			worst = max(worst, n.Elapsed()-sent)
+			if q.kind == wire.Bound {
 				delete(waiting, q)
 			}
 		}
@@ -109,7 +110,8 @@ func TestMostOfASliceIsSentBeforeItsRoundCloses(t *testing.T) {
 		}
 	}
 	flooded, _ := n.flood(2000, 4)
-	if n.expect(wire.Bound, flooded); late > early/6 {
+	n.expect(wire.Bound, flooded)
+	if late > early/6 {
 		t.Errorf("%d bytes of references went before the close, and %d after", early, late)
 	}
 }

@@ -27,7 +27,8 @@ func TestLostAttestationsAndOffersAreAskedForAgain(t *testing.T) {
 		n.Hook = func(p *simloop.Packet) { p.Drop = lost(p.Message) }
 		n.Run(1100 * time.Millisecond)
 		n.Hook = nil
-		if n.Run(400 * time.Millisecond); spends[0].answer.Round != next {
+		n.Run(400 * time.Millisecond)
+		if spends[0].answer.Round != next {
 			t.Errorf("with the %s lost, the spends are in round %d, want %d", name, spends[0].answer.Round, next)
 		}
 	}
@@ -102,7 +103,8 @@ func TestABacklogGoesInSlicesOfBoundedSize(t *testing.T) {
 	}
 	leaves := map[uint64]int{}
 	for _, q := range n.expect(wire.Bound, all) {
-		if leaves[q.answer.Round]++; leaves[q.answer.Round] > n.limits.MaxSlice {
+		leaves[q.answer.Round]++
+		if leaves[q.answer.Round] > n.limits.MaxSlice {
 			t.Fatalf("leaves by round: %v", leaves)
 		}
 	}

@@ -47,7 +47,8 @@ func TestForgeryIsRefusedAloneAndNeverLogged(t *testing.T) {
 	entries, err := n.replica(n.leader(0)).log.Read(0, n.cut[0].Index)
 	logged := 0
 	for _, e := range entries {
-		if logged += len(ledger.SpendsOf(e.Data)) / proof.SpendSize; bytes.Contains(e.Data, spends[0][:]) {
+		logged += len(ledger.SpendsOf(e.Data)) / proof.SpendSize
+		if bytes.Contains(e.Data, spends[0][:]) {
 			t.Fatal("the forgery was logged")
 		}
 	}

@@ -50,7 +50,8 @@ func TestTwoSlowCertifiersHoldUpNoShard(t *testing.T) {
 	n := newNetwork(t, 2)
 	n.narrowPairs(100_000, map[uint16][]int{0: {0, 1}, 1: {0, 1}})
 	flooded, worst := n.flood(2500, 10)
-	if n.expect(wire.Bound, flooded); worst > 1100*time.Millisecond {
+	n.expect(wire.Bound, flooded)
+	if worst > 1100*time.Millisecond {
 		t.Errorf("a spend waited %v", worst)
 	}
 }
@@ -67,7 +68,8 @@ func TestTwoCertifiersThatDieInAnOverloadAreNotWaitedFor(t *testing.T) {
 	})
 	flooded := n.floodBoth(2000, seconds)
 	bound, refused := count(flooded, wire.Bound), count(flooded, wire.Refused)
-	if t.Log(bound, "certified"); bound+refused != len(flooded) || bound < seconds*2*1000*3/4 {
+	t.Log(bound, "certified")
+	if bound+refused != len(flooded) || bound < seconds*2*1000*3/4 {
 		t.Errorf("want the links' worth certified, and all the rest refused; %d expired", count(flooded, wire.Expired))
 	}
 }

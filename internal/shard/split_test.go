@@ -156,7 +156,8 @@ func TestAReplicaThatLacksOnlyACededRangeWorksButIsNotReady(t *testing.T) {
 		t.Fatalf("ready: %v, at round %d of %d", r.Ready(), r.ledger.Round(), n.round)
 	}
 	n.Hook = nil
-	if n.until("it is ready", r.Ready); !n.holdsCeded(node.Name) {
+	n.until("it is ready", r.Ready)
+	if !n.holdsCeded(node.Name) {
 		t.Fatal("it is ready without the range")
 	}
 }
@@ -210,7 +211,8 @@ func TestACededRangeOutlastsTheJobsThatBeganBeforeItsSplit(t *testing.T) {
 	l := r.ledger
 	round, read := l.Round(), errors.New("it has not run")
 	l.Run(func() error { return l.Store().Scan(200, 0, round, func([]proof.Leaf) error { return nil }) }, func(err error) { read = err })
-	if n.untilCededIsDropped(); read != nil {
+	n.untilCededIsDropped()
+	if read != nil {
 		t.Fatalf("the range is dropped, and the read: %v", read)
 	}
 }

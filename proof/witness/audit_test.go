@@ -32,10 +32,12 @@ func newAudit(t testing.TB, e example, from uint64) audit {
 		Old: treetest.Roots(e.shape, store.All(from)), New: treetest.Roots(e.shape, store.All(3)),
 	}
 	var err error
-	if a.first, _, _, err = prover.Page(proof.Hash{}, 0); err != nil {
+	a.first, _, _, err = prover.Page(proof.Hash{}, 0)
+	if err != nil {
 		t.Fatal(err)
 	}
-	if a.rest, _, _, err = prover.Page(proof.Hash{1}, 255); err != nil {
+	a.rest, _, _, err = prover.Page(proof.Hash{1}, 255)
+	if err != nil {
 		t.Fatal(err)
 	}
 	return a
@@ -97,7 +99,8 @@ func TestAuditIsBoundToItsHeaders(t *testing.T) {
 		"the very last": func(a *audit) { a.from.Round, a.to.Round = math.MaxUint64, math.MaxUint64 },
 	} {
 		a := newAudit(t, newExample(proof.Standard, 5), 1)
-		if alter(&a); a.run(a.first, a.rest) == nil {
+		alter(&a)
+		if a.run(a.first, a.rest) == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

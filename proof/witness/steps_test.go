@@ -207,7 +207,8 @@ func TestSubtreesTakeTheirStepsAtOnce(t *testing.T) {
 			}
 		})
 	}
-	if wg.Wait(); r.Before != *proof.EmptyRoots() || r.After != *treetest.Roots(shape, all) {
+	wg.Wait()
+	if r.Before != *proof.EmptyRoots() || r.After != *treetest.Roots(shape, all) {
 		t.Error("the roots are not the model's")
 	}
 }

@@ -69,7 +69,8 @@ func TestAPlanIsSeededAndDealsEveryScenario(t *testing.T) {
 	if !slices.Equal(first, plan(1)) || slices.Equal(first, plan(2)) {
 		t.Error("the seed does not decide the plan")
 	}
-	if slices.Sort(first); len(slices.Compact(first)) != len(scenarios) {
+	slices.Sort(first)
+	if len(slices.Compact(first)) != len(scenarios) {
 		t.Errorf("it deals %d of %d scenarios", len(slices.Compact(first)), len(scenarios))
 	}
 }

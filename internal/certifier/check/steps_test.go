@@ -237,7 +237,8 @@ func TestOnlyBuildsThatTheirLeaderGaveUpAreDropped(t *testing.T) {
 	for _, a := range take[wire.Attestation](r) {
 		builds = append(builds, a.Build)
 	}
-	if slices.Sort(builds); !slices.Equal(builds, []uint64{again.Parts[0].Build, next.Parts[0].Build}) {
+	slices.Sort(builds)
+	if !slices.Equal(builds, []uint64{again.Parts[0].Build, next.Parts[0].Build}) {
 		t.Fatalf("it attested builds %v", builds)
 	}
 }

@@ -105,7 +105,8 @@ func TestMalformedRostersAreRefused(t *testing.T) {
 		"a split to nobody":  func(r *roster.Roster) { r.Splits[0].Shard = 9 },
 	} {
 		r := c.Roster.Next()
-		if spoil(r); r.Check() == nil {
+		spoil(r)
+		if r.Check() == nil {
 			t.Errorf("%s: passed", name)
 		}
 	}
@@ -125,7 +126,8 @@ func TestSuccessorKeepsQuorumsAndHistory(t *testing.T) {
 		"a forgotten key":  func(r *roster.Roster) { r.Nodes[0].Key = make([]byte, 32) },
 	} {
 		next := c.Roster.Next()
-		if spoil(next); c.Roster.CheckSuccessor(next) == nil {
+		spoil(next)
+		if c.Roster.CheckSuccessor(next) == nil {
 			t.Errorf("%s: passed", name)
 		}
 	}

@@ -102,7 +102,8 @@ func (x *explorer) keyOf(w *world) key {
 	for i, l := range w.locals {
 		id, ok := x.locals[l]
 		if !ok {
-			if id = uint16(len(x.locals)); int(id) != len(x.locals) {
+			id = uint16(len(x.locals))
+			if int(id) != len(x.locals) {
 				panic("too many local states for a key")
 			}
 			x.locals[l] = id

@@ -207,7 +207,8 @@ func (s *stage) wantCertified(want ...string) {
 			}
 		}
 	}
-	if slices.Sort(got); fmt.Sprint(got) != fmt.Sprint(want) {
+	slices.Sort(got)
+	if fmt.Sprint(got) != fmt.Sprint(want) {
 		s.t.Fatalf("certified %q, want %q", got, want)
 	}
 }

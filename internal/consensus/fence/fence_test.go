@@ -29,7 +29,8 @@ func newCommittee(t *testing.T, shards int) *committee {
 	for seat, n := range c.Roster.Certifiers() {
 		c.Add(n.Name, func(env loop.Env) (loop.Handler, error) {
 			r, err := OpenRegistry(env)
-			if c.registries[seat] = r; err == nil && !c.inactive {
+			c.registries[seat] = r
+			if err == nil && !c.inactive {
 				r.Activate()
 			}
 			return simloop.HandlerFunc(func(from roster.Node, m any) { r.Handle(from, m) }), err
@@ -130,7 +131,8 @@ func TestWhatIsNotAnswered(t *testing.T) {
 	}
 	c.registries[0].Activate()
 	c.seat(0).Disk.FailSyncs(true)
-	if c.want(claim, &Ask{claim}, nil); c.seat(0).Err == nil {
+	c.want(claim, &Ask{claim}, nil)
+	if c.seat(0).Err == nil {
 		t.Fatal("the certifier carries on after a failed sync")
 	}
 }
@@ -187,7 +189,8 @@ func TestCandidacyNeedsFiveGrantsThatTheLogCovers(t *testing.T) {
 		"no such seat":  func(t *Mandate) { t.Grants[4].Seat = 200 },
 	} {
 		altered := &Mandate{mandate.Claim, slices.Clone(mandate.Grants)}
-		if alter(altered); altered.Verify(c.Network.ID, c.Roster, enough) == nil {
+		alter(altered)
+		if altered.Verify(c.Network.ID, c.Roster, enough) == nil {
 			t.Errorf("%s verified", name)
 		}
 	}
@@ -199,7 +202,8 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	marker := NewMarker(c.Node(claim.Owner()).Env, claim)
 	notes := 0
 	c.hear = func(from roster.Node, m any) {
-		if marker.Add(from, m.(*Noted)); from.Index == 6 {
+		marker.Add(from, m.(*Noted))
+		if from.Index == 6 {
 			notes++
 		}
 	}

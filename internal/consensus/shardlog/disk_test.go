@@ -176,7 +176,8 @@ func TestAMarkedEntryIsOnAFollowersDisk(t *testing.T) {
 		a.Crash()
 		b.Crash()
 		for _, r := range []*replica{a, b} {
-			if r.Restart(); !r.log.wal.Contains(e.Position) {
+			r.Restart()
+			if !r.log.wal.Contains(e.Position) {
 				t.Fatalf("seed %d: %s acknowledged an entry that it had not synced", seed, r.Name)
 			}
 		}

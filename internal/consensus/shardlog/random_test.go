@@ -176,7 +176,8 @@ func (s *storm) heal() {
 	}
 	s.paused = nil
 	for _, n := range s.Nodes() {
-		if n.Disk.SetFull(false); !n.Up() {
+		n.Disk.SetFull(false)
+		if !n.Up() {
 			n.Restart()
 		}
 	}

@@ -126,7 +126,8 @@ func (r *replica) boot(env loop.Env) (_ loop.Handler, err error) {
 	if b, err := disk.ReadFile(env.FS, treeFile); err == nil {
 		r.applied = proof.Position{Term: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:])}
 	}
-	if r.log, err = Open(env, r.shard.config, r); err != nil {
+	r.log, err = Open(env, r.shard.config, r)
+	if err != nil {
 		return nil, err
 	}
 	r.log.Restore(r.applied)

@@ -47,7 +47,8 @@ func TestCheckChild(t *testing.T) {
 		"term going back":  func(b *chain.Block) { b.Cut[1].Term--; b.Cut[1].Index++; setCut(b, b.Cut...) },
 	} {
 		b := child()
-		if spoil(&b); b.CheckChild(parent) == nil {
+		spoil(&b)
+		if b.CheckChild(parent) == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

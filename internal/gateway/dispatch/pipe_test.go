@@ -17,7 +17,8 @@ func TestStallIsRiddenOutButAnOverloadKeepsTheQueueShort(t *testing.T) {
 		{13 * time.Second, 50 * time.Millisecond, false},
 		{14 * time.Second, time.Second, false},
 	} {
-		if p.waiting = []waiter{{since: step.now - step.waited}}; p.clogged(step.now) != step.want {
+		p.waiting = []waiter{{since: step.now - step.waited}}
+		if p.clogged(step.now) != step.want {
 			t.Errorf("at %v, after a wait of %v: clogged is not %v", step.now, step.waited, step.want)
 		}
 	}

@@ -37,7 +37,8 @@ func (r *running) Head(context.Context) (feed.Head, error) {
 }
 
 func (r *running) Leaves(_ context.Context, _ uint64, start proof.Hash) (page []proof.Leaf, next proof.Hash, err error) {
-	if r.asked++; r.asked < 3 {
+	r.asked++
+	if r.asked < 3 {
 		return nil, start, feed.ErrBusy
 	}
 	err = r.Source.Scan(start[0], func(batch []proof.Leaf) error {
@@ -46,7 +47,8 @@ func (r *running) Leaves(_ context.Context, _ uint64, start proof.Hash) (page []
 	})
 	page = slices.DeleteFunc(page, func(leaf proof.Leaf) bool { return leaf.ID.Compare(start) < 0 })
 	const most = 5
-	if next = (proof.Hash{start[0] + 1}); len(page) > most {
+	next = (proof.Hash{start[0] + 1})
+	if len(page) > most {
 		page, next = page[:most], page[most].ID
 	}
 	return r.alter(page), next, err
@@ -138,7 +140,8 @@ func TestARefusedRestoreChangesNothing(t *testing.T) {
 		t.Helper()
 		before := inspecttest.Digest(t, net)
 		_, err := restore(t, b, filepath.Join(net, dir), replace)
-		if wantError(t, err, want); inspecttest.Digest(t, net) != before {
+		wantError(t, err, want)
+		if inspecttest.Digest(t, net) != before {
 			t.Fatalf("%v, but the folder changed", err)
 		}
 	}
@@ -199,7 +202,8 @@ func TestReplacingKeepsTheOldDataAndTheFoldersOwnFiles(t *testing.T) {
 	sibling := filepath.Join(filepath.Dir(r.Dir), "aggregator-0-2")
 	check(t, os.Remove(filepath.Join(sibling, config.KeyFile)))
 	got, err = restore(t, b, sibling, false)
-	if check(t, err); got.Leaves != inspecttest.Leaves || len(got.MissingKeys) != 1 {
+	check(t, err)
+	if got.Leaves != inspecttest.Leaves || len(got.MissingKeys) != 1 {
 		t.Fatalf("another replica must get the leaves, and not the key: %+v", got)
 	}
 }

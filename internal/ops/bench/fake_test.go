@@ -59,7 +59,8 @@ func (f *fake) run(t *testing.T, c Config, limit int64, stopAfter time.Duration)
 		}
 		var err error
 		c.Network = f.network
-		if report, err = runOn(ctx, f, c, limit); err != nil {
+		report, err = runOn(ctx, f, c, limit)
+		if err != nil {
 			t.Fatal(err)
 		}
 	})

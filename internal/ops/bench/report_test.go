@@ -74,7 +74,8 @@ func TestMergedFilesEqualOneRun(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if parts[i], err = ParseReport(file.Bytes()); err != nil {
+		parts[i], err = ParseReport(file.Bytes())
+		if err != nil {
 			t.Fatal(err)
 		}
 	}

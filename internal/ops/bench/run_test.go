@@ -50,12 +50,14 @@ func TestDefaultMix(t *testing.T) {
 	var loads []int
 	all, calls := 0, 0
 	for _, c := range f.connections {
-		if loads, all = append(loads, c.requests), all+c.requests; c.calls {
+		loads, all = append(loads, c.requests), all+c.requests
+		if c.calls {
 			calls += c.requests
 		}
 	}
 	near(t, "calls", calls, 0.25*float64(all), 0.03)
-	if slices.Sort(loads); loads[len(loads)-1] < 10*loads[len(loads)/2] {
+	slices.Sort(loads)
+	if loads[len(loads)-1] < 10*loads[len(loads)/2] {
 		t.Errorf("the busiest connection has %d requests, and the median %d", loads[len(loads)-1], loads[len(loads)/2])
 	}
 }
@@ -91,7 +93,8 @@ func TestUnansweredSpendsAreEndlessWaits(t *testing.T) {
 	for _, outcome := range []client.Outcome{client.Refused, client.Expired, client.Unknown} {
 		f, n := newFake(), 0
 		f.tamper = func(r *client.Result) {
-			if n++; n%30 == 0 {
+			n++
+			if n%30 == 0 {
 				*r = client.Result{Tag: r.Tag, Outcome: outcome, Refusal: client.Overloaded}
 			}
 		}
@@ -210,7 +213,8 @@ func TestHistoryHasEveryRequestAndAnswer(t *testing.T) {
 		case "checkpoint":
 			rounds[l.Round] = true
 		case "send":
-			if open[l.ID] = true; l.Spend != nil && l.Spend.StateID() != l.StateID {
+			open[l.ID] = true
+			if l.Spend != nil && l.Spend.StateID() != l.StateID {
 				t.Fatalf("another state ID in %s", text)
 			}
 		case "result":
@@ -237,7 +241,8 @@ func TestCheckNamesTheFlag(t *testing.T) {
 		"--hostile-kinds ": func(c *Config) { c.Hostile, c.HostileKinds = 0.1, []string{"fresh"} },
 	} {
 		c := Config{Rate: 1, Duration: time.Second}
-		if spoil(&c); c.Check() == nil || !strings.Contains(c.Check().Error(), flag) {
+		spoil(&c)
+		if c.Check() == nil || !strings.Contains(c.Check().Error(), flag) {
 			t.Errorf("got %v, want %q", c.Check(), flag)
 		}
 	}

@@ -59,7 +59,8 @@ func TestGroundIDsClashInTheRealTree(t *testing.T) {
 	for ; found < 200; tries++ {
 		if id := chaintest.Hash(tries); known.clashes(id) {
 			_, bucket := tree.Path(id)
-			if found++; proof.FindTag(chaintest.Tags(proof.Standard, bucket), proof.Standard.Tag(id)) < len(bucket) {
+			found++
+			if proof.FindTag(chaintest.Tags(proof.Standard, bucket), proof.Standard.Tag(id)) < len(bucket) {
 				clashed++
 			}
 		}

@@ -32,7 +32,8 @@ func made(t *testing.T, o Options) (*config.Folder, map[string]*config.Folder) {
 	}
 	folders := map[string]*config.Folder{}
 	for _, n := range operator.Roster.Servers() {
-		if folders[n.Name], err = config.Load(filepath.Join(o.Dir, NewSite(operator).Path(n))); err != nil {
+		folders[n.Name], err = config.Load(filepath.Join(o.Dir, NewSite(operator).Path(n)))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -132,7 +133,8 @@ func TestCertifiersCanKeepTheirOwnKeys(t *testing.T) {
 	}
 	o := options(t)
 	var err error
-	if o.Committee, err = ParseCommittee(text); err != nil {
+	o.Committee, err = ParseCommittee(text)
+	if err != nil {
 		t.Fatal(err)
 	}
 	operator, folders := made(t, o)

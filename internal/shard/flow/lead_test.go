@@ -120,7 +120,8 @@ func TestRestsDoubleUpToACapAndAreForgiven(t *testing.T) {
 		l.now = l.restUntil
 	}
 	l.now += longestRest
-	if l.run(Work{Behind: LogBehind}, time.Second); l.restUntil-l.now != firstRest {
+	l.run(Work{Behind: LogBehind}, time.Second)
+	if l.restUntil-l.now != firstRest {
 		t.Fatalf("long after, it rests for %v", l.restUntil-l.now)
 	}
 }
@@ -129,7 +130,8 @@ func TestALeaderThatIsDeposedWhileFailingRests(t *testing.T) {
 	l := newLeading()
 	l.followers = [2]wire.Health{}
 	l.run(Work{Behind: LogBehind}, time.Second)
-	if l.NotePulse("", 0, 0, l.now); !l.Resting(l.now) {
+	l.NotePulse("", 0, 0, l.now)
+	if !l.Resting(l.now) {
 		t.Fatal("it would stand again at once")
 	}
 }

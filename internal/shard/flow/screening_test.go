@@ -18,7 +18,8 @@ func TestBatchesFollowTheTimeThatJobsTake(t *testing.T) {
 		{512, 100 * jobTime, minBatch},
 		{minBatch, 0, 2 * minBatch},
 	} {
-		if s.NoteJob(job.spends, job.took); s.Batch() != job.want {
+		s.NoteJob(job.spends, job.took)
+		if s.Batch() != job.want {
 			t.Errorf("after %+v, a batch is %d", job, s.Batch())
 		}
 	}

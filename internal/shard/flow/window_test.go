@@ -49,7 +49,8 @@ func TestTimeThatNoWindowCuresIsAllowedForUntilItEnds(t *testing.T) {
 	if c.window.size() <= minWindow || c.Overdue(now, now+700*ms) {
 		t.Fatalf("the window is %d, and a step may take %v", c.window.size(), c.allowed())
 	}
-	if step(10 * ms); !c.Overdue(now, now+300*ms) {
+	step(10 * ms)
+	if !c.Overdue(now, now+300*ms) {
 		t.Fatalf("a step may still take %v", c.allowed())
 	}
 }

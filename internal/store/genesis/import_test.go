@@ -30,7 +30,8 @@ func importText(t *testing.T, list string, options ImportOptions) ([]proof.Leaf,
 	must(t, os.WriteFile(in, []byte(list), 0o600))
 	n, importErr := Import(in, filepath.Join(dir, "share"), options)
 	left, err := os.ReadDir(dir)
-	if must(t, err); len(left) > 1 || (len(left) == 1) != (importErr == nil) {
+	must(t, err)
+	if len(left) > 1 || (len(left) == 1) != (importErr == nil) {
 		t.Fatalf("left %v after the error %v", left, importErr)
 	}
 	if importErr != nil {
@@ -50,7 +51,8 @@ func TestACancelledImportLeavesNothing(t *testing.T) {
 	for _, name := range []string{"header", "JSON Lines"} {
 		ctx, cancel := context.WithCancel(t.Context())
 		_, err := importText(t, expand(goodLists[name]), ImportOptions{Context: ctx, Progress: func(int64, int64) { cancel() }})
-		if cancel(); !errors.Is(err, context.Canceled) {
+		cancel()
+		if !errors.Is(err, context.Canceled) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}
@@ -60,7 +62,8 @@ func TestAListLargerThanMemory(t *testing.T) {
 	// Most leaves are in one subtree, and many under one prefix, to span blocks.
 	want := collect(t, Generated{Leaves: 20_000}, 0, 255)
 	for i := range 15_000 {
-		if want[i].ID[0] = 9; i%2 == 0 {
+		want[i].ID[0] = 9
+		if i%2 == 0 {
 			want[i].ID[1] = 9
 		}
 	}

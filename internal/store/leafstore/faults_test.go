@@ -116,7 +116,8 @@ func atEveryWriteOf(t *testing.T, m model, options Options, fault func(*disk.Mem
 		l, fs, seen := newLife(m, options), disk.NewMem(), 0
 		fs.SetHook(func(op disk.Op, _ string) error {
 			if op.Mutates() {
-				if seen++; seen == n {
+				seen++
+				if seen == n {
 					return fault(fs, n)
 				}
 			}
@@ -128,7 +129,8 @@ func atEveryWriteOf(t *testing.T, m model, options Options, fault func(*disk.Mem
 		}
 		fs.SetHook(nil)
 		if seen < n {
-			if must(t, err); n < 200 {
+			must(t, err)
+			if n < 200 {
 				t.Fatalf("the life has only %d writes", n)
 			}
 			return
@@ -262,7 +264,8 @@ func flipEveryPage(t *testing.T, m model, options Options) {
 			s := open(t, fs, options)
 			for i := firstSubtree; i <= lastSubtree; i++ {
 				outcome := repair(t, m, s, uint8(i))
-				if outcomes[outcome]++; name == manifestName && outcome != "intact" {
+				outcomes[outcome]++
+				if name == manifestName && outcome != "intact" {
 					t.Fatalf("one bit in the manifest left a subtree %s", outcome)
 				}
 			}
@@ -332,7 +335,8 @@ func TestRoundsMadeDurableDuringAMergeStaySoAfterIt(t *testing.T) {
 	m, fs, s, round := midMerge(t)
 	merge, flushed := s.merging, round+5
 	m.play(t, s, round, flushed)
-	if must(t, s.Flush()); s.merging != merge {
+	must(t, s.Flush())
+	if s.merging != merge {
 		t.Fatal("the merge was too short")
 	}
 	for round = flushed + 1; s.merging == merge; round++ {

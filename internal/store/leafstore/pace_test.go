@@ -136,7 +136,8 @@ func TestIDsGroundToAPartitionThatIsBeingMergedDoNotFillMemory(t *testing.T) {
 	}
 	s := m.filled(t, disk.NewMem(), Options{MaxMemtable: budget, BlockPages: 4})
 	for round := uint64(1); round <= m.last(); round++ {
-		if m.play(t, s, round, round); inMemory(s) > budget {
+		m.play(t, s, round, round)
+		if inMemory(s) > budget {
 			t.Fatalf("round %d leaves %d in memory", round, inMemory(s))
 		}
 	}

@@ -76,7 +76,8 @@ func (s *synthetic) scan(subtree int) Scan {
 	return func(visit func([]proof.Leaf) error) error {
 		var batch []proof.Leaf
 		for cell := uint32(subtree) << 16; cell < uint32(subtree+1)<<16; cell++ {
-			if batch = s.appendCell(batch, cell); cell%256 == 255 {
+			batch = s.appendCell(batch, cell)
+			if cell%256 == 255 {
 				if err := visit(batch); err != nil {
 					return err
 				}
@@ -125,7 +126,8 @@ func newBenchSteps(b *testing.B) (steps []benchStep) {
 	total, from := 0.0, 0
 	for field := range strings.SplitSeq(*benchSteps, ",") {
 		share, err := strconv.ParseFloat(field, 64)
-		if total += share; err != nil || share <= 0 || total > 1+1e-9 {
+		total += share
+		if err != nil || share <= 0 || total > 1+1e-9 {
 			b.Fatalf("-steps %s: want positive shares that add up to 1", *benchSteps)
 		}
 		to := int(total * float64(*benchInserts))
@@ -212,12 +214,14 @@ func BenchmarkRound(b *testing.B) {
 		}
 		store.rounds = append(store.rounds, o.Leaves())
 		prove.run(b, func() (err error) {
-			if s, err = t.Certify(o, &o.roots); err != nil {
+			s, err = t.Certify(o, &o.roots)
+			if err != nil {
 				return err
 			}
 			var out []byte
 			for _, leaf := range Proving(s, candidates, idOf) {
-				if out, _, _, err = s.Prove(out[:0], leaf.ID, false); err != nil {
+				out, _, _, err = s.Prove(out[:0], leaf.ID, false)
+				if err != nil {
 					return err
 				}
 				proofBytes += len(out)

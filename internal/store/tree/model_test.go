@@ -99,7 +99,8 @@ func TestLargeSubtree(t *testing.T) {
 		t.Errorf("compacted %v, mapped %v, %.2f bytes a leaf", compacted, w.tree.bases[7].mapped, perLeaf)
 	}
 	mapped := MappedBytes() - w.tree.MemoryBytes()
-	if w.tree.Close(); MappedBytes() != mapped {
+	w.tree.Close()
+	if MappedBytes() != mapped {
 		t.Errorf("%d bytes are mapped after Close, want %d", MappedBytes(), mapped)
 	}
 	w.restart()
@@ -147,7 +148,8 @@ func TestConcurrentUse(t *testing.T) {
 					}
 					tolerate(v.snapshot.Warm(candidates[0].ID))
 					rival, err := w.tree.Fork(v.overlay, v.round+1, candidates, nil)
-					if tolerate(err); err == nil {
+					tolerate(err)
+					if err == nil {
 						w.tree.Offer(rival.Opened())
 					}
 				}

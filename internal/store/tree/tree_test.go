@@ -150,7 +150,8 @@ func TestBuildingAndReplayingAgree(t *testing.T) {
 			}
 			reads := w.store.Reads.Load()
 			follower, err := w.tree.Fork(nil, leader.Round(), candidates, nil)
-			if w.must(err); follower.roots != leader.roots || !slices.Equal(follower.Leaves(), leader.Leaves()) {
+			w.must(err)
+			if follower.roots != leader.roots || !slices.Equal(follower.Leaves(), leader.Leaves()) {
 				w.Fatal("replay gives another round")
 			}
 			if round%2 == 0 && w.store.Reads.Load() != reads {

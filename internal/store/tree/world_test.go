@@ -80,11 +80,13 @@ func (w *world) fork(parent *version, candidates []proof.Leaf) *version {
 	checked := witness.NewRound(w.shape, v.round)
 	for rest, more := candidates, true; more; {
 		step := rest
-		if more = w.rng.IntN(2) == 0 || v.overlay != nil && w.rng.IntN(2) == 0; more {
+		more = w.rng.IntN(2) == 0 || v.overlay != nil && w.rng.IntN(2) == 0
+		if more {
 			step = rest[:w.rng.IntN(len(rest)+1)]
 		}
 		var parts []Part
-		if rest = rest[len(step):]; v.overlay == nil {
+		rest = rest[len(step):]
+		if v.overlay == nil {
 			v.overlay, parts = w.forkParts(parent.overlay, v.round, step)
 		} else {
 			v.overlay, parts = w.parts(func(emit func(Part)) (*Overlay, error) { return w.tree.Extend(v.overlay, step, emit) })

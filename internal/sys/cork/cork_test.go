@@ -81,7 +81,8 @@ func TestCloseDoesNotWaitForAPeerThatStoppedReading(t *testing.T) {
 		c, began := New(near), time.Now()
 		c.Cork()
 		_, _ = c.Write([]byte("unread"))
-		if c.Close(); time.Since(began) != closeWait {
+		c.Close()
+		if time.Since(began) != closeWait {
 			t.Fatalf("closing took %v", time.Since(began))
 		}
 	})

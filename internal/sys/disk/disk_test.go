@@ -103,7 +103,8 @@ func TestACrashKeepsWhatWasSyncedAndMayLoseTheRest(t *testing.T) {
 		f, err = fs.Open("kept")
 		must(t, err)
 		got, err := ReadAll(f)
-		if must(t, err); got[0] != 1 {
+		must(t, err)
+		if got[0] != 1 {
 			t.Fatal("a synced sector was lost")
 		}
 		outcomes[fmt.Sprint(got[sectorSize], got[2*sectorSize], fs.Files())] = true
@@ -161,7 +162,8 @@ func TestDirectFiles(t *testing.T) {
 		copy(out[Align:], "direct")
 		_, wrote := f.WriteAt(out, Align)
 		_, read := f.ReadAt(in, Align)
-		if must(t, errors.Join(wrote, read, f.Sync(), f.Close())); !bytes.Equal(in, out) {
+		must(t, errors.Join(wrote, read, f.Sync(), f.Close()))
+		if !bytes.Equal(in, out) {
 			t.Fatal("read back other bytes")
 		}
 	}
@@ -175,7 +177,8 @@ func crashAtEveryWrite(t *testing.T, store func(FS, []byte) error, load func(FS)
 		for seed := range 20 {
 			fs, seen := NewMem(), 0
 			fs.SetHook(func(op Op, _ string) error {
-				if seen++; seen > n {
+				seen++
+				if seen > n {
 					return ErrInjected
 				}
 				return nil

@@ -73,7 +73,8 @@ func TestCorrectedDamageIsReportedUntilItIsWrittenOver(t *testing.T) {
 	}
 	fs.SetFull(false)
 	_, err := MendFile(fs, "f")
-	if must(t, errors.Join(err, storeCell(fs, []byte("next")))); problems(fs) != 0 {
+	must(t, errors.Join(err, storeCell(fs, []byte("next"))))
+	if problems(fs) != 0 {
 		t.Fatalf("%d problems are left", problems(fs))
 	}
 }
@@ -98,13 +99,15 @@ func TestVersionOneIsReadAndThenReplaced(t *testing.T) {
 		}
 		c, got, err := OpenCell(fs, "cell", len(value))
 		whole, fileErr := MendFile(fs, "f")
-		if must(t, errors.Join(err, fileErr)); !bytes.Equal(got, value) || !bytes.Equal(whole, value) {
+		must(t, errors.Join(err, fileErr))
+		if !bytes.Equal(got, value) || !bytes.Equal(whole, value) {
 			t.Fatalf("read %d and %d bytes of %d", len(got), len(whole), len(value))
 		}
 		next := bytes.ToUpper(value)
 		must(t, errors.Join(c.Store(next), fs.FlipBit("f", 99)))
 		got, err = loadCell(fs)
-		if whole, fileErr = ReadFile(fs, "f"); !bytes.Equal(got, next) || !bytes.Equal(whole, value) {
+		whole, fileErr = ReadFile(fs, "f")
+		if !bytes.Equal(got, next) || !bytes.Equal(whole, value) {
 			t.Fatalf("afterwards: %v, %v", err, fileErr)
 		}
 	}

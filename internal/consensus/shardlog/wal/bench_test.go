@@ -16,7 +16,8 @@ func BenchmarkRestart(b *testing.B) {
 	must(b, err)
 	data := make([]byte, size)
 	for i := range uint64(entries) {
-		if l.Append(Entry{proof.Position{Term: 1, Index: i + 1}, data, disk.Checksum(0, data)}); i%16 == 15 {
+		l.Append(Entry{proof.Position{Term: 1, Index: i + 1}, data, disk.Checksum(0, data)})
+		if i%16 == 15 {
 			must(b, settle(l))
 		}
 	}

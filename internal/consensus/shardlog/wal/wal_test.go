@@ -170,7 +170,8 @@ func crashAt(t *testing.T, seed uint64, nth int, failure error, powerLoss bool) 
 		}
 		fs.SetHook(func(op disk.Op, _ string) error {
 			if op.Mutates() {
-				if left--; left == -1 {
+				left--
+				if left == -1 {
 					return failure
 				}
 			}
@@ -179,7 +180,8 @@ func crashAt(t *testing.T, seed uint64, nth int, failure error, powerLoss bool) 
 		if h.live(l, 25) == nil {
 			return false
 		}
-		if fs.SetHook(nil); powerLoss {
+		fs.SetHook(nil)
+		if powerLoss {
 			fs.Crash(rng)
 		} else {
 			fs.Kill()
@@ -198,7 +200,8 @@ func TestAFullDiskAtEveryWrite(t *testing.T) {
 		fs, h, left := disk.NewMem(), newHistory(1), nth
 		l := open(t, fs, 0)
 		fs.SetHook(func(op disk.Op, _ string) error {
-			if left--; left == -1 {
+			left--
+			if left == -1 {
 				fs.SetFull(true)
 			}
 			return nil
@@ -274,7 +277,8 @@ func TestALostBlockLeavesAnOldLogNeverAMixedOne(t *testing.T) {
 	r := l.record(7)
 	_, err := r.segment.file.WriteAt(disk.AlignedBuffer(disk.Align), r.offset)
 	must(t, err)
-	if l = open(t, fs, 1); l.Last() != (proof.Position{Term: 1, Index: 15}) {
+	l = open(t, fs, 1)
+	if l.Last() != (proof.Position{Term: 1, Index: 15}) {
 		t.Fatalf("the log ends at %v", l.Last())
 	}
 	appendEntries(l, 3, 3)
@@ -331,7 +335,8 @@ func TestAGrowingLogWritesNothingButItsRecords(t *testing.T) {
 		must(t, settle(l))
 	}
 	size, err := l.spare.file.Size()
-	if must(t, err); writes != entries || len(l.segments) < 10 || size != l.options.SegmentBytes {
+	must(t, err)
+	if writes != entries || len(l.segments) < 10 || size != l.options.SegmentBytes {
 		t.Fatalf("%d entries took %d writes to %d segments, and the next has %d bytes", entries, writes, len(l.segments), size)
 	}
 }

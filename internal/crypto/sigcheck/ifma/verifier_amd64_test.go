@@ -44,7 +44,8 @@ func TestSumsFailExactlyWhereTheForgeryIs(t *testing.T) {
 		batch, valid := signedBatch(rng, n), make([]bool, n)
 		v := NewVerifier(testMessageSize).addAll(batch)
 		p := part{v.prepare(), &v.sums[0]}
-		if v.sum(p.sum, p.signatures); len(p.signatures) != n || !p.accept(valid) {
+		v.sum(p.sum, p.signatures)
+		if len(p.signatures) != n || !p.accept(valid) {
 			t.Fatalf("the sum of %d valid signatures is not zero", n)
 		}
 
