@@ -21,7 +21,7 @@ Counted in Go files that are not tests, test tools or generated.
 
 The 24 that remain are plain lists of checks, such as a range or a hex prefix. The count cannot see an effect inside the condition itself. About 35 of those were found by
 name and moved out. Atomics, rate limiters and `TryLock` stay in their headers, as Go programmers expect.
-The tests and their tools had about 155 such headers more, which were unpacked too.
+The tests and their tools had about 155 such headers more, and all but four were unpacked too.
 
 ## Findings that are fixed
 
