@@ -57,5 +57,5 @@ var attestationBugs = []bug{
 	plant("slow-disk-and-distance-unmeasured",
 		"internal/shard/lead.go", `toSync+toReach, now)`, `0*(toSync+toReach), now)`).by("internal/shard", "TestASickLeaderCostsNobodyTheirSpend"),
 	plant("rests-keep-a-sick-leader",
-		"internal/shard/flow/lead.go", `l.sound >= soundPulses {`, `false {`).by("internal/shard/flow", "TestALeaderThatSickensAfterAFloodYieldsThoughAllRest"),
+		"internal/shard/flow/lead.go", `l.sound >= soundPulses`, `false`).by("internal/shard/flow", "TestALeaderThatSickensAfterAFloodYieldsThoughAllRest"),
 }
