@@ -182,7 +182,7 @@ func (o *Operator) adoptPending() error {
 		return err
 	}
 	if len(network.Gateways) > len(o.Network.Gateways) {
-		if err := o.publishNetwork(network); err != nil {
+		if err := o.publishNetwork(network, next); err != nil {
 			return err
 		}
 	}

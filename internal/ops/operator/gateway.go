@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"net/url"
 	"os"
-	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/proof"
 )
 
 // AddGateway adds a gateway on host, which is zero on a local network, lists it
@@ -25,6 +23,14 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 		if len(d.network.Gateways) != number {
 			return fmt.Errorf("%s lists %d gateways and the roster %d: copy the newest gateway's %s over it",
 				o.Path(config.NetworkFile), len(d.network.Gateways), number, config.NetworkFile)
+		}
+		public, err := o.loadPublic()
+		if err != nil {
+			return err
+		}
+		if public.CA != o.Network.CA {
+			o.Say(fmt.Sprintf("the ca in %s was edited, and stays so: give the new gateway a %s and %s that clients trust",
+				o.publicPath(), config.TLSCertFile, config.TLSKeyFile))
 		}
 		d.Joining, d.clientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
 		d.site.SkipBusyPorts(3)
@@ -57,18 +63,7 @@ func (o *Operator) SetGatewayURL(name, public string) error {
 	network := *o.Network
 	network.Gateways = slices.Clone(network.Gateways)
 	network.Gateways[n.Index] = public
-	return o.publishNetwork(&network)
-}
-
-// publishNetwork replaces the public network file, and the operator's copy.
-func (o *Operator) publishNetwork(network *proof.Network) error {
-	for _, dir := range []string{o.root, o.Dir} {
-		if err := config.WriteFile(filepath.Join(dir, config.NetworkFile), network.Encode(), 0o644); err != nil {
-			return err
-		}
-	}
-	o.Network = network
-	return nil
+	return o.publishNetwork(&network, o.Roster)
 }
 
 // RenewGateway writes a new TLS certificate and key into a gateway's folder, for
