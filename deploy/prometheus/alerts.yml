@@ -219,6 +219,19 @@ groups:
         annotations:
           summary: "{{ $labels.node }}'s clock is {{ $value | humanizeDuration }} from Prometheus's."
           runbook: docs/runbook.md#keelstoneclockskew
+      # Each version is an alert of its own, so that silencing one hides no other.
+      # The second half finds a change that fell in a gap between scrapes.
+      - alert: KeelstoneRosterChanged
+        expr: |
+          count_values by (network) ("version",
+            max by (network) (keelstone_roster_version) and on (network) changes(keelstone_roster_version[1h]) > 0
+            or
+            max by (network) (keelstone_roster_version) > max by (network) (max_over_time(keelstone_roster_version[1d] offset 1h))
+          )
+        labels: {severity: page}
+        annotations:
+          summary: "The roster changed to version {{ $labels.version }}."
+          runbook: docs/runbook.md#keelstonerosterchanged
       - alert: KeelstoneRosterBehind
         expr: keelstone_roster_version < on (network) group_left max by (network) (keelstone_roster_version)
         for: 5m

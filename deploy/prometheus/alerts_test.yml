@@ -147,3 +147,27 @@ tests:
         eval_time: 15m
         exp_samples:
           - {labels: '{alertname="KeelstoneNodeDown",node="a"}', value: 1}
+
+  - name: each new roster fires for an hour, also after a gap, and a restart does not
+    interval: 1m
+    input_series:
+      - {series: 'up{job="keelstone"}', values: 1x300}
+      - {series: 'keelstone_roster_version{network="n",node="a"}', values: 1x9 2x9 3x69 _x90 4x99}
+      - {series: 'keelstone_roster_version{network="quiet",node="a"}', values: 7x9 _x10 7x280}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 9m
+      - expr: count by (alertname, network, version) (ALERTS{alertstate="firing"})
+        eval_time: 11m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneRosterChanged",network="n",version="2"}', value: 1}
+      - expr: count by (alertname, network, version) (ALERTS{alertstate="firing"})
+        eval_time: 21m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneRosterChanged",network="n",version="3"}', value: 1}
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 85m
+      - expr: count by (alertname, network, version) (ALERTS{alertstate="firing"})
+        eval_time: 185m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneRosterChanged",network="n",version="4"}', value: 1}
