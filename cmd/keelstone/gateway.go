@@ -15,7 +15,8 @@ import (
 
 func init() {
 	register(groupOperate, func() *cobra.Command {
-		return newGroupCommand("gateway", "Add a gateway, or change one's certificate or URL", newAddGatewayCommand(), newRenewCommand(), newGatewayURLCommand())
+		return newGroupCommand("gateway", "Add or remove a gateway, or change its certificate or URL",
+			newAddGatewayCommand(), newRemoveGatewayCommand(), newRenewCommand(), newGatewayURLCommand())
 	})
 }
 
@@ -45,6 +46,28 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 	f.add(cmd)
 	cmd.Flags().StringVar(&host.Name, "host", "", "its `machine` (not on a local network)")
 	cmd.Flags().StringArrayVar(&host.Aliases, "name", nil, "a further `name` for its certificate; clients use the first (may be repeated)")
+	return cmd
+}
+
+func newRemoveGatewayCommand() *cobra.Command {
+	var f operatorFlags
+	var name string
+	cmd := &cobra.Command{
+		Use:   "remove --dir D --node NAME",
+		Short: "Remove a gateway, while the network runs",
+		Long: `Shuts the gateway's key out for good, which stops it, and takes its URL out of
+D/network.json. Another gateway must be running, and clients' copies of that file
+should already list it. Its TLS certificate stays valid until it expires.` + rerunHelp,
+		Example: `  keelstone gateway remove --dir net --node gateway-1`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
+				return map[string]string{"removed": name}, name + " is removed", o.RemoveGateway(ctx, name)
+			})
+		},
+	}
+	f.add(cmd)
+	cmd.Flags().StringVar(&name, "node", "", "the gateway's `name`")
+	require(cmd, "node")
 	return cmd
 }
 

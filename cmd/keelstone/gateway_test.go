@@ -3,6 +3,8 @@ package main
 import (
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"keelstone.example/keelstone/proof"
@@ -50,4 +52,47 @@ func TestGatewayCommandsKeepEditsToTheNetworkFile(t *testing.T) {
 	u.wantListed("https://proxy.test", "https://mine.test")
 	u.run(0, "gateway url --dir net --node gateway-0 https://other.test")
 	u.wantListed("https://proxy.test", "https://mine.test", "https://other.test")
+}
+
+func TestARemovedGatewayIsShutOutAndTheOthersServe(t *testing.T) {
+	u := newUser(t)
+	up := u.up("--replicas 1 --gateways 3")
+	urls := u.publicFile().Gateways
+	u.spend(0, 1, 1, "--gateway "+urls[0])
+	u.run(exitError, "gateway remove --dir net --node certifier-0")
+
+	// One that is running stops, and to remove it again changes nothing.
+	for range 2 {
+		u.want(u.run(0, "gateway remove --dir net --node gateway-0"), "removed", "gateway-0")
+	}
+	u.want(u.run(0, "roster show --dir net"), "version", 2)
+	u.wantListed(urls[1], urls[2])
+	up.await("gateway-0 was moved, replaced or removed")
+	u.spend(0, 2, 1, "--gateway "+urls[2])
+	if u.node("gateway-0") != nil || u.targets()["gateway-0"] != "" {
+		t.Error("status or the targets still list gateway-0")
+	}
+
+	// One that was down does not get back in from a copy of its folder.
+	u.halt("gateway-1", syscall.SIGTERM)
+	u.check(os.CopyFS(u.path("copy"), os.DirFS(u.path("net/gateway-1"))))
+	u.check(os.Chmod(u.path("copy/node.key"), 0o600))
+	u.run(exitError, "gateway remove --dir net --node gateway-2") // the only one running
+	u.run(0, "gateway remove --dir net --node gateway-1")
+	u.start("node copy")
+	u.eventually("the copy to be refused", func() bool {
+		log, _ := os.ReadFile(u.path("copy/log")) // it may not exist yet
+		return strings.Contains(string(log), "peer is unreachable")
+	})
+	u.run(exitError, "lookup NET --state-id %s --timeout 2s --gateway %s", hash(3), urls[1])
+
+	added := u.run(0, "gateway add --dir net")
+	u.want(added, "name", "gateway-3")
+	u.wantListed(urls[2], added["url"].(string))
+	u.spend(0, 4, 1, "--gateway "+added["url"].(string))
+
+	up.interrupt()
+	u.start("up --dir net").await("ready")
+	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
+	u.spend(0, 5, 1, "")
 }

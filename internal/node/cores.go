@@ -20,7 +20,7 @@ func shareCores(self roster.Node, r *roster.Roster) {
 		return
 	}
 	cores := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(min(cores, max(minGatewayThreads, cores/(2*len(r.Gateways())+2))))
+	runtime.GOMAXPROCS(min(cores, max(minGatewayThreads, cores/(2*len(r.ServingGateways())+2))))
 }
 
 func onOneHost(r *roster.Roster) bool {

@@ -32,7 +32,7 @@ const (
 )
 
 // ErrRetired means that the roster has given the node's name to another key.
-var ErrRetired = errors.New("this node was moved or replaced, and its folder is retired")
+var ErrRetired = errors.New("this node was moved, replaced or removed, and its folder is retired")
 
 // Options say how to run a node.
 type Options struct {

@@ -30,7 +30,7 @@ func (r *Roster) Check() error {
 			return fmt.Errorf("roster lists %s twice", n.Name)
 		}
 		names[n.Name] = true
-		for _, key := range append([]ed25519.PublicKey{n.Key}, n.FormerKeys...) {
+		for _, key := range n.keys() {
 			if other, used := keys[string(key)]; used {
 				return fmt.Errorf("%s has a key that %s has already used: give each node a new key of its own", n.Name, other)
 			}
@@ -49,15 +49,17 @@ func (n Node) check() error {
 		return errors.New("unknown role")
 	case n.Index < 0, n.Role != Aggregator && n.Shard != 0, n.Name != NewNode(n.Role, n.Shard, n.Index).Name:
 		return errors.New("the name does not match the role and numbers")
+	case n.Removed() && n.Address != "":
+		return errors.New("it has an address and no key")
 	case len(n.FormerKeys) > MaxFormerKeys:
 		return fmt.Errorf("more than %d former keys", MaxFormerKeys)
 	}
-	for _, key := range append([]ed25519.PublicKey{n.Key}, n.FormerKeys...) {
+	for _, key := range n.keys() {
 		if len(key) != ed25519.PublicKeySize {
 			return errors.New("a key is not 32 bytes long")
 		}
 	}
-	if n.Role == Operator {
+	if n.Role == Operator || n.Removed() {
 		return nil
 	}
 	_, _, err := net.SplitHostPort(n.Address)
@@ -121,7 +123,7 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
 		n, _ := next.Node(old.Name)
-		for _, key := range append([]ed25519.PublicKey{old.Key}, old.FormerKeys...) {
+		for _, key := range old.keys() {
 			same := func(k ed25519.PublicKey) bool { return k.Equal(key) }
 			if !same(n.Key) && !slices.ContainsFunc(n.FormerKeys, same) {
 				return fmt.Errorf("a new roster must keep the former keys of %s", old.Name)

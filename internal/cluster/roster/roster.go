@@ -77,6 +77,18 @@ type Node struct {
 	FormerKeys []ed25519.PublicKey
 }
 
+// Removed reports whether n is a gateway that was taken out of the network. Its entry
+// stays, with no address and only former keys, so that the others keep their numbers.
+func (n Node) Removed() bool { return n.Role == Gateway && len(n.Key) == 0 && len(n.FormerKeys) > 0 }
+
+// keys lists the node's present key, if it has one, and its former ones.
+func (n Node) keys() []ed25519.PublicKey {
+	if n.Removed() {
+		return n.FormerKeys
+	}
+	return append([]ed25519.PublicKey{n.Key}, n.FormerKeys...)
+}
+
 // NewNode returns the node with the name that its role and numbers imply.
 func NewNode(role Role, shard uint16, index int) Node {
 	n := Node{Name: OperatorName, Role: role, Shard: shard, Index: index}
@@ -171,7 +183,7 @@ func (r *Roster) Node(name string) (Node, bool) {
 // ByKey finds the node whose present key this is.
 func (r *Roster) ByKey(key ed25519.PublicKey) (Node, bool) {
 	for i := range r.Nodes {
-		if r.Nodes[i].Key.Equal(key) {
+		if r.Nodes[i].Key.Equal(key) && !r.Nodes[i].Removed() {
 			return r.Nodes[i], true
 		}
 	}
@@ -193,14 +205,19 @@ func (r *Roster) Aggregators() []Node {
 	return r.filter(func(n *Node) bool { return n.Role == Aggregator })
 }
 
-// Gateways lists the gateways by number.
+// Gateways lists the gateways by number, removed ones included. What is sent to those is dropped.
 func (r *Roster) Gateways() []Node {
 	return r.filter(func(n *Node) bool { return n.Role == Gateway })
 }
 
-// Servers lists every node that runs as a process: all but the operator.
+// ServingGateways lists the gateways that have not been removed.
+func (r *Roster) ServingGateways() []Node {
+	return slices.DeleteFunc(r.Gateways(), Node.Removed)
+}
+
+// Servers lists every node that runs as a process: all but the operator and removed gateways.
 func (r *Roster) Servers() []Node {
-	return r.filter(func(n *Node) bool { return n.Role != Operator })
+	return r.filter(func(n *Node) bool { return n.Role != Operator && !n.Removed() })
 }
 
 // Shards lists the shards that have replicas, in order.
@@ -230,6 +247,12 @@ func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
 	n.FormerKeys, n.Key = append(n.FormerKeys, n.Key), key
 	return n
+}
+
+// RemoveGateway shuts the named gateway out. It is for a roster that is not yet shared.
+func (r *Roster) RemoveGateway(name string) {
+	n := r.Rekey(name, nil)
+	n.Address, n.Admin = "", ""
 }
 
 // Next returns a copy with the next version, for the caller to change.

@@ -100,9 +100,14 @@ func TestMalformedRostersAreRefused(t *testing.T) {
 		"a short key":        func(r *roster.Roster) { r.Nodes[0].Key = r.Nodes[0].Key[:31] },
 		"a false name":       func(r *roster.Roster) { r.Nodes[0].Name = "../certifier-0" },
 		"no address":         func(r *roster.Roster) { r.Nodes[0].Address = "" },
-		"nine replicas":      adding(roster.NewReplicas(0, 3, 9)),
-		"too many nodes":     adding(gateways(1, roster.MaxNodes)),
-		"a split to nobody":  func(r *roster.Roster) { r.Splits[0].Shard = 9 },
+		"a keyless gateway":  func(r *roster.Roster) { r.Rekey("gateway-0", nil) },
+		"a removed key again": func(r *roster.Roster) {
+			r.Nodes[0].Key = r.Gateways()[0].Key
+			r.RemoveGateway("gateway-0")
+		},
+		"nine replicas":     adding(roster.NewReplicas(0, 3, 9)),
+		"too many nodes":    adding(gateways(1, roster.MaxNodes)),
+		"a split to nobody": func(r *roster.Roster) { r.Splits[0].Shard = 9 },
 	} {
 		r := c.Roster.Next()
 		spoil(r)

@@ -40,6 +40,10 @@ func (l *link) run() {
 	wait, down := minRedial, false
 	for l.t.ctx.Err() == nil {
 		peer, _ := l.t.config.Roster().Node(l.peer)
+		if peer.Removed() {
+			l.end()
+			return
+		}
 		c, err := l.t.dial(l.t.ctx, peer, l.lane)
 		l.report(&down, err)
 		if err == nil {
@@ -55,6 +59,14 @@ func (l *link) run() {
 		case <-l.t.ctx.Done():
 		}
 	}
+}
+
+// end gives up the link to a peer that will not come back.
+func (l *link) end() {
+	l.t.mu.Lock()
+	delete(l.t.links, l.linkKey)
+	l.t.mu.Unlock()
+	l.queue.drain(func(frame, bool) {})
 }
 
 // report logs when a peer goes or comes, once for all its lanes.

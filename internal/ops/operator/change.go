@@ -40,7 +40,7 @@ type Change struct {
 	Version int `json:"version"`
 	// Request tells a command that is run again from a different one.
 	Request string `json:"request"`
-	// Joining are the nodes that get new folders, and Leaving the one that is replaced.
+	// Joining are the nodes that get new folders, and Leaving the one that is replaced or removed.
 	Joining []roster.Node `json:"joining"`
 	Leaving *roster.Node  `json:"leaving,omitzero"`
 }
@@ -159,6 +159,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	}
 	o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
 	crashPoint("published")
+	if c.Leaving != nil && len(c.Joining) == 0 {
+		return c, o.retire(ctx, *c.Leaving)
+	}
 	for _, n := range c.Joining {
 		if err := o.install(ctx, n, c.Leaving); err != nil {
 			return nil, err
@@ -181,7 +184,10 @@ func (o *Operator) adoptPending() error {
 	if err != nil {
 		return err
 	}
-	if len(network.Gateways) > len(o.Network.Gateways) {
+	if len(network.Gateways) <= len(o.Network.Gateways) {
+		network = o.Network // `gateway url` may have changed it since
+	}
+	if len(next.ServingGateways()) != len(o.Roster.ServingGateways()) {
 		if err := o.publishNetwork(network, next); err != nil {
 			return err
 		}

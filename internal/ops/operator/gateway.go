@@ -2,6 +2,7 @@ package operator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/url"
 	"os"
@@ -45,9 +46,37 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 	return n, err
 }
 
+// RemoveGateway shuts a gateway's key out, and takes its URL out of the network
+// file. The gateway need not be running. Its name is never used again.
+func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
+	_, err := o.begin(ctx, "remove "+name, func(d *draft, s *Survey) error {
+		if n, _ := d.roster.Node(name); n.Removed() {
+			return errDone
+		}
+		old, err := o.gatewayNamed(name)
+		if err != nil {
+			return err
+		}
+		others := roster.Except(d.roster.ServingGateways(), name)
+		if !slices.ContainsFunc(others, func(n roster.Node) bool { return s.Current[n.Name] }) {
+			return errors.New("no other gateway is running: start or add one first")
+		}
+		if _, err := o.loadPublic(); err != nil {
+			return err
+		}
+		d.roster.RemoveGateway(name)
+		d.Leaving = &old
+		return nil
+	})
+	if err != nil && !errors.Is(err, errDone) {
+		return err
+	}
+	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
+}
+
 func (o *Operator) gatewayNamed(name string) (roster.Node, error) {
 	n, ok := o.Roster.Node(name)
-	if !ok || n.Role != roster.Gateway || n.Index >= len(o.Network.Gateways) {
+	if !ok || n.Role != roster.Gateway || n.Removed() || n.Index >= len(o.Network.Gateways) {
 		return n, fmt.Errorf("%q is not a gateway of this network; `keelstone roster show` lists them", name)
 	}
 	return n, nil

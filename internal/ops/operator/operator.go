@@ -1,5 +1,5 @@
 // Package operator changes a running network: it splits and grows shards, moves replicas,
-// replaces certifiers and adds gateways, each by publishing a newer roster.
+// replaces certifiers and adds and removes gateways, each by publishing a newer roster.
 //
 // A change is first written whole into the operator's folder, with its signed
 // roster and its new node folders, and one rename commits it. Every later step

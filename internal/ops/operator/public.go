@@ -37,7 +37,7 @@ func (o *Operator) loadPublic() (*proof.Network, error) {
 // urlsInUse returns the URLs that the operator's copy has for a roster's gateways.
 func urlsInUse(own *proof.Network, r *roster.Roster) []string {
 	var urls []string
-	for _, n := range r.Gateways() {
+	for _, n := range r.ServingGateways() {
 		if n.Index < len(own.Gateways) {
 			urls = append(urls, own.Gateways[n.Index])
 		}

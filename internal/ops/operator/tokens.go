@@ -38,7 +38,7 @@ func FindTokens(dir string) (*Tokens, error) {
 	case roster.Gateway:
 	case roster.Operator:
 		t.Remote = site.Spread()
-		for _, n := range f.Roster.Gateways() {
+		for _, n := range f.Roster.ServingGateways() {
 			if folder := filepath.Join(filepath.Dir(f.Dir), site.Path(n)); config.Exists(folder) {
 				t.Copies = append(t.Copies, filepath.Join(folder, config.TokensFile))
 			}

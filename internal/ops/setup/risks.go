@@ -26,7 +26,7 @@ func Risks(r *roster.Roster) []string {
 		}
 	}
 	check(r.Certifiers(), proof.Quorum, 2, "the committee")
-	check(r.Gateways(), 1, 2, "every gateway")
+	check(r.ServingGateways(), 1, 2, "every gateway")
 	for _, shard := range r.Shards() {
 		replicas := r.Replicas(shard)
 		majority := len(replicas)/2 + 1

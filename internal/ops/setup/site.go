@@ -12,7 +12,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// RetiredDir holds the folders of nodes that were moved or replaced.
+// RetiredDir holds the folders of nodes that were moved, replaced or removed.
 const RetiredDir = "retired"
 
 // Site gives addresses and folders to nodes that join a network, at its start

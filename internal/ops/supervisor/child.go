@@ -115,7 +115,7 @@ func (s *Supervisor) watch(c *child) {
 	switch {
 	case !sleep(s.stopping, reportDelay):
 	case c.folder.Retired():
-		s.Report(c.name + " was moved or replaced, and its old process has stopped")
+		s.Report(c.name + " was moved, replaced or removed, and its old process has stopped")
 	case c.cmd.ProcessState.Success():
 		s.Report(fmt.Sprintf("%s stopped; `keelstone node %s` starts it again", c.name, c.folder.Dir))
 	default:

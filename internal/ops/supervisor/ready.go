@@ -67,7 +67,7 @@ func takesSpends(r *roster.Roster, absent map[string]bool) bool {
 			return false
 		}
 	}
-	return present(r.Certifiers()) >= proof.Quorum && present(r.Gateways()) > 0
+	return present(r.Certifiers()) >= proof.Quorum && present(r.ServingGateways()) > 0
 }
 
 func ready(ctx context.Context, probes *http.Client, f *config.Folder) bool {
