@@ -4,7 +4,7 @@
 lost its links to healthy replicas. Its only bounds were two million pending requests and 8 GiB. A gateway with a narrow link kept its clients.
 
 **Decision.** A pure controller gives a rate (`admission`). Clients' work reaches the cores in turns (`usher.go`). The SDKs hold back from a
-gateway that says it is busy, and leave one that is slower than another. [The manual](../docs/api.md#a-busy-gateway) has the rules.
+gateway that says it is busy, and leave one that is slower than another. [The manual](../docs/api.md#busy-slow-and-silent-gateways) has the rules.
 
 ## What was tried
 
