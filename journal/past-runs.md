@@ -1,0 +1,240 @@
+# Past runs
+
+The full tables behind figures that the manual gives in short. All are of the first or second release.
+
+## On many machines
+
+Figures are from 08e3658 unless they name another commit. [The manual](../docs/scaling.md#measurements) describes the machines.
+
+### Two billion leaves
+
+#### Peak load, mostly single calls
+
+Four fifths of the requests were single calls, on 4,000 TLS connections; the rest used 1,000 streams. This run, at fdce556, had smaller machines:
+**62, with 330 cores and 1,320 GiB**. Certifiers and first leaders had 6 cores, followers 3, gateways 8, and eight `bench` machines 7. Two shards were led by a 3-core machine.
+
+    keelstone bench --network network.json --rate 18750 --duration 20m --call-share 0.8 --connections 625 --start T --report r.json
+
+All 180,000,000 spends were certified, at p50 641 ms and p99 **1,083 ms**. The longest wait was 1.95 s. A round's certificate came 25 ms after its close, on average.
+
+| Minutes | p99 in each, ms |
+|---|---|
+| 1 to 10 | 1,155 1,108 1,093 1,080 1,088 1,073 1,083 1,073 1,078 1,078 |
+| 11 to 20 | 1,085 1,078 1,070 1,073 1,070 1,075 1,080 1,070 1,088 1,085 |
+
+The only other such run with slices built in steps was at 990754c, on the 64 machines. It had p99 1,080 ms and 1,298 ms in its worst minute, and
+[refused 13,031 spends](overload.md#a-stall-is-not-a-flood).
+
+Writes were flat. These are from `keelstone_leafstore_written_bytes_total` and `keelstone_log_written_bytes_total`, read each second on all 36 replicas. In the
+other run they agreed with the kernel's count within 0.7%.
+
+| A replica's writes | Leaf store | With the log |
+|---|---|---|
+| Bytes an insert | 754 in the first minute, 758 in the second, then 750 to 751 | |
+| The same, least and most of any replica in any minute | 746 to 759 | |
+| A round, on average | 9.4 MB | 11.9 MB |
+| The largest second over the median, by replica | 1.22 to 1.23 | 1.17 to 1.18 |
+| The largest round over the median, in the other run | 1.22 to 1.32 | 1.17 to 1.44 |
+
+#### The highest rate
+
+All on 4,000 streams, with 2.0 to 2.1 billion leaves: `bench --rate R/10 --connections 400`. The last column is an earlier set of machines of the same kind, at 990754c or just before.
+
+| Offered a second | Length | p99 | Refused | Expired or unknown | Earlier |
+|---|---|---|---|---|---|
+| 400,000 | 45 s | **1,080 ms** | 0 | 0 | 1,080 ms |
+| **600,000** | 20 s | **1,444 ms** | 0 | 0 | |
+| 700,000 | 20 s | | 3.2% | 0 | 1,521 and 1,669 ms, with none refused |
+| 900,000 | 15 s | | 19% | 0 | 11% refused, and 17,494 unknown |
+| 150,000, 4 s after that | 10 s | 1,034 ms | 0 | 0 | |
+
+Past the limit the network certifies 630,000 to 680,000 a second and refuses the rest. Those refusals had a p99 of 0.4 s at 700,000, and 2.2 s at 900,000.
+
+#### Losing a machine
+
+At the peak load above, on the 64 machines, each fault once. Each figure is for the 15 s around the fault. Nothing was refused, expired or unanswered.
+
+| Fault | p99, ms | Longest wait, ms |
+|---|---|---|
+| The sequencer's machine goes silent | **1,367** | 2,085 |
+| It loses power | **1,439** | 1,797 |
+| Another leader's goes silent | 1,149 | 2,020 |
+| It loses power | 1,060 | 1,407 |
+| A gateway's goes silent | 1,052 | 1,345 |
+| It loses power | 1,052 | 1,684 |
+| Two certifiers go silent | 1,080 | 1,399 |
+| Two certifiers are 500 ms late, at 100 Mbit/s | 1,070 | 1,457 |
+
+Between faults, a second's p99 was mostly 1,040 to 1,120 ms.
+
+With the certifiers in three sites 30 ms apart (three, two and two; everything else beside the three), p99 was **1,198 ms** over
+45 s, and 1,418 ms in the worst second.
+
+### Rate against shards
+
+With 100M leaves a shard and the same certifiers, gateways and `bench` machines (224 cores), plus three machines a shard
+(16 cores, 64 GiB). Each run was 15 s on 4,000 streams, and was made once, so the table is rough. None expired or left a spend unknown.
+
+    keelstone init --dir net --hosts hosts.txt --shards N --gateways 11 --leaves N00000000 --seed 27
+
+| Shards | Highest rate with p99 ≤ 2 s | Every run: thousands/s, and p99 in s or the share refused | What binds |
+|---|---|---|---|
+| 1 | **150,000** | 150: 1.32; 180: 10%; 210: 21% | The leader's link: it sends everything seven times |
+| 2 | **240,000** | 240: 1.44; 280: 6%; 320: 10% | The slower leader's link and tunnel |
+| 4 | **340,000** | 340: 1.21; 420: 4%; 480: 7%; 540: 15% | The slowest leader\* |
+| 8 | **600,000** | 520: 1.24; 600: 1.51; 660: 2.72; 720: 4% | The slowest leader\*, then the certifiers' links |
+| 12, from above | **600,000** | | The certifiers' links: each takes in every spend, about 430 MB/s |
+
+\* By the end, one of the four shards and three of the eight were led from a follower's 4-core machine.
+
+The last column is inferred from the bytes that each link had to carry. On the earlier machines, at e018ed9, one shard held 190,000/s at 1.52 s, and two held 240,000/s at 1.45 s.
+
+### Power loss and partitions
+
+A smaller network had 13 machines, 32 cores and 128 GiB. Seven held the certifiers and three shards of three replicas, two a gateway each,
+one ran `bench`, and three took new replicas. A power loss dropped all unsynced writes.
+
+    keelstone init --dir net --hosts hosts.txt --shards 3 --gateways 2 --leaves 3000000 --seed 31
+    keelstone bench --network network.json --rate 7000 --duration 230s --call-share 0.3 --history history.jsonl
+    check --network network.json --complete --paused FROM,TO --paused FROM,TO history.jsonl
+
+In order, under that load:
+
+1. Power lost on the sequencer's machine, on another with a certifier and a replica, and on a gateway's.
+2. Two machines cut off for 8 s: both ways, then only outwards, then only inwards.
+3. The machines split three against four for 12 s, so that rounds had to pause.
+4. Power lost on all seven at once.
+5. Power lost on each machine of shard 1, whose replicas then stayed down for 18 s.
+6. `split --shard 1`, with power lost on a new replica as it started. Then `move --node aggregator-2-2`.
+
+Of 1,625,691 spends, 1,588,226 were certified, 15,441 lost to a rival, 1,124 expired, 19,841 were refused for want of a quorum and 1,059 stayed
+unknown. The [checker](../docs/testing.md) found no broken promise, with all 1,610,000 states and every round's leaf count read back.
+
+## The leaf store
+
+
+### Writes in each round
+
+These leave out the outline. They are the kernel's counts (`write_bytes`), on 6 cores of an AMD EPYC virtual machine with ext4. Each run is a fresh genesis, 40 empty rounds, and then the load, back to back. A minute is 60 rounds.
+
+    cd benchmarks/storage
+    go run . -dir /var/tmp -log -idle 40 -window 60 -rounds 1200 -leaves 2000000000 -subtrees 21 -batch 150000
+
+`-subtrees 21` is one of twelve shards, and takes that share of `-leaves` and `-batch`. `-uneven` draws each round from half to one and a half times the load, and makes one in 50 three times it.
+
+| Leaves at the start | Inserts a round | Minutes | Store, B an insert: least and most in a minute | With the log | Largest round over the median: store | With the log |
+|---|---|---|---|---|---|---|
+| 164M, 21 subtrees | 12,300 | 20 | 747 to 760 | 947 to 960 | 1.25 | 1.19 |
+| | 12,300, in spans of 5 minutes | 100 | 753 to 760 | 952 to 960 | 1.44 | 1.34 |
+| | 12,300, uneven | 20 | 740 to 777 | 933 to 975 | 1.49 | 1.63 |
+| | 42,000 | 20 | 744 to 757 | 919 to 932 | 1.20 | 1.16 |
+| | 42,000, uneven | 20 | 739 to 773 | 911 to 945 | 1.49 | 1.61 |
+| 200M, all subtrees | 150,000 | 20 | 727 to 751 | 891 to 915 | 1.20 | 1.17 |
+| | 150,000, uneven | 10 | 726 to 745 | 890 to 910 | 1.42 | 1.62 |
+| 20M, all subtrees | 150,000, in spans of 30 rounds, no empty ones | 3 | 690 to 694 | | 1.05 | |
+
+The log must write a round of three times the spends when it comes, which is what takes the uneven runs past 1.5. A bucket took 1.87 to 1.91 reads at the end of each run. At 10 inserts a round on 100M leaves, a round writes 43 KB, mostly for the manifest. Writing a genesis of 164M leaves took 4.4 s.
+
+### On a running replica
+
+Read its metrics ten times a second, and keep each sample in which `keelstone_leafstore_rounds_total` has risen. The difference between two such samples is one round's, if that counter rose by one.
+
+| Counter | Gives |
+|---|---|
+| `keelstone_leafstore_written_bytes_total` | The store's bytes |
+| `keelstone_log_written_bytes_total` | The log's bytes |
+| `keelstone_leafstore_inserted_total` | The inserts |
+| `write_bytes` in `/proc/PID/io` | All that the process wrote, as a check |
+
+With `keelstone up --leaves 165000000 --replicas 1` and `bench --rate 12500`, the store wrote 743, 758 and 751 B an insert in the first three minutes. With the log that was 936, 952 and 944 B, and by the kernel's count 940, 955 and 947 B. The largest round was 1.20 times its minute's median, or 1.16 with the log.
+
+### The comparisons below
+
+They are from a virtual machine with 32 Intel Emerald Rapids cores at 2.3 GHz and a disk that gives 72,000 random reads a second. Other work kept it busy, with load averages of 10 to 80, so rates are rough; counts of bytes and reads do not depend on load. They were taken with the journal at 32 rounds, where it stays empty, and count the bytes passed to `write`. Rounds have 150,000 inserts and run back to back, under a 2 GiB cap that counts page cache:
+
+    cd benchmarks/storage
+    GOMAXPROCS=8 go run . -dir /var/tmp -cap 2048 -engine store -leaves 200000000 -rounds 600 -window 100
+
+### Beside Pebble
+
+From 200M leaves to 290M, over the last 300 rounds. Pebble 2.1.7 has no write-ahead log and no compression, and runs with `-engine pebble -pace 300ms` so that its compactions keep up.
+
+| | Leaf store | Pebble |
+|---|---|---|
+| Bytes written an insert | 710 | 1,170 to 1,250 |
+| CPU an insert | 1.0 µs | 10.5 µs |
+| Reads a bucket | 1.90 | 3.43, once compactions have finished |
+| CPU a bucket | 69 µs | 138 µs |
+| Scan of all 290M | 11.5 s, 15 core-seconds | 13.4 s, 80 core-seconds |
+| Disk at the end | 19.3 GB | 23.0 GB |
+
+### The tree beside a classic one
+
+`-engine tree` does all of a leader's work on the tree: bucket reads, hashing, the witness and the store's upkeep. The classic trees end a path at one leaf, keep their top 22 or 23 levels in memory, insert sorted batches from 64 goroutines, and make no witness. `classic` stores its lower nodes in Pebble. `classic-leaves` stores only leaves, and hashes the lower nodes again.
+
+| Engine | Starting leaves | Rounds run | Inserts/s | CPU an insert | Reads an insert |
+|---|---|---|---|---|---|
+| `tree` | 200M | 300 | 443,000 | 7.6 µs | 0.05 |
+| `classic-leaves` | 200M | 36 | 35,300 | 89 µs | 1.65 |
+| `tree` | 100M | 150 | 502,000 | 6.7 µs | 0.05 |
+| `classic` | 100M | 10 | 18,800 | 212 µs | 2.52 |
+
+That is 12 times the faster classic tree, and 27 times the usual one. `classic` needs `MALLOC_ARENA_MAX=2` to stay under the cap, and was not run at 200M leaves, where it would take about 39 GB.
+
+## Witnesses in steps
+
+
+A later step walks the upper paths again, and chains a shared bucket's earlier leaves again. These figures are for 200M leaves and rounds of 150,000, on six cores of a shared and busy AMD EPYC (Zen 5). Times are the mean of two runs, which differed by up to 17%.
+
+    GOMAXPROCS=6 go test ./internal/store/tree -run '^$' -bench Round -benchtime 20x -leaves 200000000 -steps 0.5,0.25,0.125,0.085,0.04
+
+| | One step | Five steps, in all | The last of them (6,000 inserts) |
+|---|---|---|---|
+| Witness, bytes an insert | 352 | 414 | 507 |
+| Building, processor time an insert | 1.7 µs | 2.4 µs | 4.6 µs |
+| Checking, processor time an insert | 0.7 µs | 1.0 µs | 1.5 µs |
+| Garbage from building, bytes an insert | 489 | 930 | 3,741 |
+| Witness, MB a round | 52.8 | 62.1 | 3.0 |
+| Building, elapsed time a round | 47 ms | 69 ms | 5.9 ms |
+| Checking, elapsed time a round | 18 ms | 26 ms | 1.7 ms |
+
+Only the last step follows the round's close.
+
+## The log
+
+
+Time from the fault until a new leader's first mark, in simulated time, over 40 seeds (`go test ./internal/consensus/shardlog -run Failover -v`):
+
+| Leader | Links under 1 ms each way | 30 ms round trip |
+|---|---|---|
+| Killed | median 50 ms, worst 52 | 215 ms, worst 217 |
+| Silent | 682 ms, worst 696 | 824 ms, worst 862 |
+
+On real files, on a 32-core Intel Emerald Rapids machine with one virtual disk, using 6 cores while other work kept the load average between 14 and 78. Each figure is the range of two runs.
+
+| Thing | Figure | Command |
+|---|---|---|
+| Proposal to mark, 200 entries of 256 KiB a second, three replicas and seven certifiers on the one disk, no sockets | p50 2.4 to 3.0 ms; p99 25 to 40 ms | `go test ./internal/consensus/shardlog -run '^$' -bench . -benchtime 2000x` |
+| Opening a log of 8,192 entries, 1 GiB | 235 to 260 ms | `go test ./internal/consensus/shardlog/wal -run '^$' -bench . -benchtime 3x` |
+| Reading it back | 760 to 1,010 MB/s | The same |
+
+To run more storms: `go test ./internal/consensus/shardlog -run RandomFaults -first-seed 1000 -seeds 5000`. `KEELSTONE_SIM_LOG=1` prints the nodes' logs.
+
+## The search of the ballot rules
+
+`TestExplore` runs the real voting code, with real signatures, against two liars and a sequencer that sends anything it
+has the signatures for. Every block has two rival children. The test's comments list the symmetries that it uses; bounds
+that end in `i` do without the one that orders Prepares before Commits.
+
+    go test ./internal/consensus/ballot -v -run Explore                       # quick bounds, then with each rule removed
+    go test ./internal/consensus/ballot -v -run 'TestExplore$' -bounds 3x2    # about 5 minutes of one core
+
+| Ballots x rounds | `1x3` | `2x1i` | `1x2i` | `4x1` | `2x2` | `2x2i` (by flag) | `3x2` (by flag) |
+|---|---|---|---|---|---|---|---|
+| States, none with a fork | 11,244 | 6,670 | 55,167 | 53,872 | 208,972 | 7,360,066 | 24,987,114 |
+
+With any one of eleven rules cut from the source, it prints an execution that forks.
+
+## A gateway's single calls
+
+Before gateways admitted by rate, one core took about 12,000 single HTTP/JSON spends a second on kept connections, and about 2,000 with a new TLS connection for each. That was on a busy Emerald Rapids, in front of a mock shard: `GOMAXPROCS=4 go test ./internal/gateway -run '^$' -bench 'Calls|JSON' -benchtime 1x`.
