@@ -156,3 +156,15 @@ We also put back the leader that keeps the lead on a full disk, and 1,200 seeds 
 - Most damage is found by chance, as nothing scrubs. A replica with flipped bits therefore counts as lost for the rest of its run.
 - An expiry is excused while messages are being lost, delayed or partitioned across the network, and for 3 s afterwards.
 - With a two-faced sequencer only safety is checked.
+
+## Checks that attestations made wrong
+
+The first 10,450 seeds of the sweep on attestations failed five times. Each was read message by message, and each was the check's fault.
+
+| Seeds | What happened | The check now |
+|---|---|---|
+| 5020000126, 20003111, 20003835 | Two liars voted for headers but attested nothing, and a third certifier was away, so no step could get five attestations. The round of such a step was excused, but not those that the leader had skipped to give it time | Excuses those too, at most three |
+| 8020000164 | The same, after a split that took 3 s to certify had used three of the spend's rounds | Discounts a split's rounds only for a spend that also met three faulty certifiers |
+| 20000712 | A step of over 30 parts, with jobs of up to 10 ms and one worker, was not attested within 250 ms | On a slow plan, allows for each further part's job |
+
+They show two real costs, which stand. Rounds go on when liars vote and do not attest, so with three faulty certifiers spends expire where a full stop would have kept them. And nothing is built on a split until it is certified.

@@ -87,6 +87,13 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	c.blocks[hash] = p
 }
 
+// awaitsSplit reports whether round n splits a shard, or could be sealed before the one that does was certified.
+func (c *rounds) awaitsSplit(shard uint16, n uint64) bool {
+	now, _ := c.chain[n].Cut.Of(shard)
+	before, born := c.chain[n-min(n, ballot.MaxAncestors+1)].Cut.Of(shard)
+	return born && before.Last != now.Last
+}
+
 func (c *rounds) notePart(from *machine, part *wire.SlicePart) {
 	parts := c.parts[part.Round]
 	if len(part.Refs) > 0 && !slices.ContainsFunc(parts, func(p sentPart) bool { return p.SlicePart == part }) {

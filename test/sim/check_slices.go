@@ -10,7 +10,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// offerLimit is how long a calm run may take from a step's last part to its offer.
+// offerLimit is how long a calm run may take from a step's last part to its offer,
+// beyond the jobs in which a certifier checks the slice's other parts.
 const offerLimit = 250 * time.Millisecond
 
 // shardRound names a shard's slices for one round.
@@ -24,11 +25,20 @@ type shardRound struct {
 // would miss it.
 type offers struct {
 	sent    map[wire.StepID]uint64 // the leaves of each slice so far, by its first step
+	parts   map[wire.StepID]int    // likewise
 	offered map[shardRound]uint64  // the most leaves
+	skipped map[shardRound]bool    // its newest offer was final, and took nothing from the log
 	newest  wire.Agenda
 
 	madeUp  map[proof.Signature]bool // liars' attestations of nothing
 	excused map[shardRound]bool      // see noteQuery
+}
+
+func newOffers() offers {
+	return offers{
+		sent: map[wire.StepID]uint64{}, parts: map[wire.StepID]int{}, offered: map[shardRound]uint64{},
+		skipped: map[shardRound]bool{}, madeUp: map[proof.Signature]bool{}, excused: map[shardRound]bool{},
+	}
 }
 
 func (o *offers) agenda(m *wire.Agenda) {
@@ -40,6 +50,7 @@ func (o *offers) agenda(m *wire.Agenda) {
 func (o *offers) offer(shard uint16, m *wire.Offer) {
 	key := shardRound{shard, m.Round}
 	o.offered[key] = max(o.offered[key], m.Added)
+	o.skipped[key] = m.Final && m.Cut == m.Parent
 }
 
 // checkStep requires a step to be offered, unless its ballot ends first. On
@@ -51,12 +62,17 @@ func (r *run) checkStep(from *machine, to string, m *wire.SlicePart) {
 	}
 	slice.Step = 0
 	o.sent[slice] += uint64(len(m.Refs) / wire.RefSize)
+	o.parts[slice]++
 	if m.PartLast != m.Last {
 		return
 	}
 	leaves, in := o.sent[slice], o.newest.Ballot
 	quick := r.plan.latency.Max <= 5*time.Millisecond && r.plan.jobTime.Max <= 4*time.Millisecond
-	r.After(offerLimit, func() {
+	limit := offerLimit
+	if !quick { // each job is drawn twice: for its work, and for its return to the loop
+		limit += time.Duration(o.parts[slice]-1) * 2 * r.plan.jobTime.Max
+	}
+	r.After(limit, func() {
 		switch {
 		case o.offered[shardRound{from.id.Shard, m.Round}] >= leaves:
 			r.saw("calm-steps-offered")
@@ -76,17 +92,25 @@ func (a attesters) note(seat int, m *wire.Attestation, madeUp map[proof.Signatur
 	}
 }
 
-// noteQuery excuses a shard from one round if it does all it can while the committee fails it:
+// noteQuery excuses a shard from a step's round if it does all it can while the committee fails it:
 // every certifier in working order has attested its step, fewer than five have
 // in all, and a liar is among those that have not. That takes three faulty
 // certifiers. If none lies, the sequencer can see that it has no quorum.
+// The rounds that the leader skipped to give that step time share its fate.
 func (r *run) noteQuery(from *life, step wire.StepID) {
 	seats := from.attesters[step]
 	owes := func(m *machine) bool { return !seats.Has(m.id.Index) }
 	lazy := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.sound() && owes(m) })
 	withheld := slices.ContainsFunc(r.certifiers(), func(m *machine) bool { return m.lie != honest && owes(m) })
-	if !lazy && withheld && bits.OnesCount8(uint8(seats)) < quorum {
-		r.offers.excused[shardRound{from.m.id.Shard, step.Round}] = true
+	if lazy || !withheld || bits.OnesCount8(uint8(seats)) >= quorum {
+		return
+	}
+	for back := range uint64(wire.MaxAhead + 1) {
+		key := shardRound{from.m.id.Shard, step.Round - back}
+		if back > 0 && !r.offers.skipped[key] {
+			return
+		}
+		r.offers.excused[key] = true
 	}
 }
 

@@ -253,7 +253,7 @@ func (c *spends) settle() { c.open = slices.DeleteFunc(c.open, c.ended) }
 // ended reports whether an accepted spend's fate is known, and checks it: the
 // first round whose cut reaches its entry binds it, unless the deadline came first.
 func (c *spends) ended(a acceptance) bool {
-	r, chances := c.run, 0
+	r, chances, lostToSplit, threeFaulty := c.run, 0, 0, false
 	for n := max(a.deadline, deadlineRounds) - deadlineRounds + 1; n <= a.deadline; n++ {
 		if n > r.rounds.number() {
 			return false
@@ -265,9 +265,17 @@ func (c *spends) ended(a acceptance) bool {
 			}
 			return true
 		}
-		if round.working[a.shard] && !r.offers.excused[shardRound{a.shard, n}] && round.closed > c.accepted[a] {
+		excused := r.offers.excused[shardRound{a.shard, n}]
+		threeFaulty = threeFaulty || excused
+		if round.working[a.shard] && !excused && round.closed > c.accepted[a] {
 			chances++
+			if r.rounds.awaitsSplit(a.shard, n) {
+				lostToSplit++
+			}
 		}
+	}
+	if threeFaulty { // the rounds that a split takes must be spared only within the fault budget
+		chances -= lostToSplit
 	}
 	r.saw("expired")
 	if chances >= roundsToSpare || r.plan.mode == sickly {

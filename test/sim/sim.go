@@ -26,8 +26,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
-	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/proof"
 )
 
 // maxEvents stops a run whose nodes spin without letting time pass.
@@ -73,7 +71,7 @@ type run struct {
 // fault, and with messages set, every message sent too.
 func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r := &run{plan: newPlan(seed), log: log, logs: map[uint16]*shardLog{}}
-	r.offers = offers{sent: map[wire.StepID]uint64{}, offered: map[shardRound]uint64{}, madeUp: map[proof.Signature]bool{}, excused: map[shardRound]bool{}}
+	r.offers = newOffers()
 	r.loot = loot{seen: hearsay{}, forged: hearsay{}}
 	r.plan.messages = messages && log != nil
 	r.result = Result{Seed: seed, Counts: map[string]int{}}
