@@ -166,5 +166,6 @@ The first 10,450 seeds of the sweep on attestations failed five times. Each was 
 | 5020000126, 20003111, 20003835 | Two liars voted for headers but attested nothing, and a third certifier was away, so no step could get five attestations. The round of such a step was excused, but not those that the leader had skipped to give it time | Excuses those too, at most three |
 | 8020000164 | The same, after a split that took 3 s to certify had used three of the spend's rounds | Discounts a split's rounds only for a spend that also met three faulty certifiers |
 | 20000712 | A step of over 30 parts, with jobs of up to 10 ms and one worker, was not attested within 250 ms | On a slow plan, allows for each further part's job |
+| 20020515, later in the sweep | An honest certifier attested an "unsigned" spend. Another fault, which flips one bit of an entry on its way, had flipped the forger's very bit back: byte 292, for that certifier alone | The forger spoils a different bit |
 
 They show two real costs, which stand. Rounds go on when liars vote and do not attest, so with three faulty certifiers spends expire where a full stop would have kept them. And nothing is built on a split until it is certified.

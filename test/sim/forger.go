@@ -45,7 +45,7 @@ func (g *rogue) exhibit(parent chain.Block) {
 	entry := slicetest.Entry(r.Network.ID, forgedIndex+label.Build, 2, label.First, label.Last)
 	slice := slicetest.Build(r.Shape, label, old, entry)
 	if x.unsigned {
-		entry.Data[len(entry.Data)-proof.HashSize] ^= 1 // in the signature
+		entry.Data[len(entry.Data)-proof.HashSize] ^= 2 // in the signature, and a bit that tamperWithSlices cannot flip back
 	}
 	x.fact, x.roots = slice.Facts[0], slice.Roots
 	statement := x.fact.Statement(r.Network.ID, g.epoch.Number)
