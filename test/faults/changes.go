@@ -18,6 +18,8 @@ func init() {
 		"split-and-kill":    func(e *episode) { e.split(e.killDuringChange) },
 		"move":              func(e *episode) { e.move(func([]*node) {}) },
 		"move-and-kill":     func(e *episode) { e.move(e.killDuringChange) },
+		"grow":              func(e *episode) { e.grow(func([]*node) {}) },
+		"grow-and-kill":     func(e *episode) { e.grow(e.killDuringChange) },
 		"replace-certifier": replaceCertifier,
 	})
 }
@@ -47,7 +49,17 @@ func (e *episode) split(meanwhile func([]*node)) {
 		e.move(meanwhile)
 		return
 	}
-	e.change(e.replicas, meanwhile, "split", "--shard", strconv.Itoa(e.rng.IntN(e.Shards())))
+	e.change(e.replicas, meanwhile, "split", "--shard", strconv.Itoa(e.rng.IntN(e.Shards())), "--replicas", strconv.Itoa(e.replicas))
+}
+
+// grow adds two replicas to a shard that has not grown yet.
+func (e *episode) grow(meanwhile func([]*node)) {
+	shard := e.anyShard()
+	if len(e.Replicas(shard)) > e.replicas {
+		e.move(meanwhile)
+		return
+	}
+	e.change(2, meanwhile, "grow", "--shard", strconv.Itoa(shard), "--replicas", strconv.Itoa(e.replicas+2))
 }
 
 func (e *episode) move(meanwhile func([]*node)) {

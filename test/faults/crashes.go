@@ -88,7 +88,7 @@ func killAllAndReturnAQuorum(e *episode) {
 	killAll(e)
 	quorum := slices.Concat(e.pick(5, e.Nodes("certifier")), e.pick(1, e.Nodes("gateway")))
 	for shard := range e.Shards() {
-		quorum = append(quorum, e.pick(e.replicas/2+1, e.Replicas(shard))...)
+		quorum = append(quorum, e.pick(e.minority(shard)+1, e.Replicas(shard))...)
 	}
 	e.restart(quorum...)
 	e.progress()
@@ -98,7 +98,7 @@ func killAllAndReturnAQuorum(e *episode) {
 func killAllThatMayFail(e *episode) {
 	victims := slices.Concat(targets["certifiers"](e), targets["gateway"](e))
 	for shard := range e.Shards() {
-		victims = append(append(victims, e.Leader(shard)), e.pick(e.replicas/2-1, e.followers(shard))...)
+		victims = append(append(victims, e.Leader(shard)), e.pick(e.minority(shard)-1, e.followers(shard))...)
 	}
 	e.logf("%s", names(victims))
 	testnet.Kill(victims...)
@@ -118,7 +118,8 @@ func killLeadersInARow(e *episode) {
 
 func killMajority(e *episode) {
 	e.mayExpire(false)
-	victims := e.pick(e.replicas/2+1+e.rng.IntN(2), e.Replicas(e.anyShard()))
+	extra, shard := e.rng.IntN(2), e.anyShard()
+	victims := e.pick(e.minority(shard)+1+extra, e.Replicas(shard))
 	e.logf("%s", names(victims))
 	testnet.Kill(victims...)
 	e.linger(5 * time.Second)
@@ -134,7 +135,7 @@ func shardDownPastDeadline(e *episode) {
 	shard := 1 + e.rng.IntN(e.Shards()-1)
 	e.logf("shard %d", shard)
 	e.mayExpire(true)
-	testnet.Kill(e.pick(e.replicas/2, e.followers(shard))...)
+	testnet.Kill(e.pick(e.minority(shard), e.followers(shard))...)
 	e.progress()
 	e.KillLeaderAt(shard, "kill.before-slice", nil)
 	testnet.Kill(e.Replicas(shard)...)

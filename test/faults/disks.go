@@ -88,7 +88,7 @@ func (e *episode) backUp(old bool, nodes ...*node) (rollBack func()) {
 func (e *episode) rollBackWhileOtherHolderIsAway(old bool) {
 	e.mayExpire(false)
 	shard := e.anyShard()
-	behind := e.pick(e.replicas/2, e.followers(shard))
+	behind := e.pick(e.minority(shard), e.followers(shard))
 	holders := without(e.Replicas(shard), behind...)
 	e.logf("%s fall behind %s", names(behind), names(holders))
 	stoppages["cut"](behind)

@@ -111,6 +111,9 @@ func (e *episode) start(dir string) {
 	if e.memoryCap != "" {
 		config.Init = append(config.Init, "--memory-cap", e.memoryCap)
 	}
+	if e.archive {
+		config.Init = append(config.Init, "--archive", filepath.Join(dir, "archive"))
+	}
 	if e.rate <= smallRate {
 		config.Env = []string{"GOMAXPROCS=2"}
 	}
@@ -130,7 +133,10 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	if e.sick {
 		args = append(args, "--unruly", "0.1")
 	}
-	bench := e.Go(args...)
+	if e.wallets > 0 {
+		args = append(args, "--phone-share", fmt.Sprint(min(0.2, 400/e.rate)), "--p256-share", "0.2")
+	}
+	bench, wallets := e.Go(args...), startWallets(e)
 	e.Await("the load to start", func() bool {
 		return e.Leader(0).Metric("keelstone_aggregator_leaves") > float64(e.leaves) || bench.Done()
 	})
@@ -155,10 +161,14 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	early := bench.Done()
 	load := bench.Interrupt()
 	e.logf("bench:\n%s", load.Stdout)
-	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, TrustFresh: e.light}, history, e.probes.history.Name())
+	e.must(wallets.stop())
+	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, TrustFresh: e.light}, history, e.probes.history.Name(), wallets.file.Name())
 	e.logf("%v", e.report)
 	if early || load.Code != 0 {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
+	}
+	if e.archive {
+		e.checkArchive()
 	}
 	e.checkSpells(benchReport)
 	e.checkExpiries()

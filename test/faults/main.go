@@ -29,7 +29,7 @@ import (
 type settings struct {
 	seed                      uint64
 	faults, hand, episode     int
-	parallel                  int
+	parallel, wallets         int
 	only                      string
 	rate                      float64
 	leaves, shards, replicas  int
@@ -37,7 +37,7 @@ type settings struct {
 	patience, dwell           time.Duration
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
-	sick                      bool
+	sick, archive             bool
 }
 
 // deck returns the scenarios of the run's theme.
@@ -57,6 +57,8 @@ func main() {
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
+	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
+	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")
 	flag.Float64Var(&s.rate, "rate", 300, "spends a second on each network")
 	flag.IntVar(&s.leaves, "leaves", -1, "generated leaves in each genesis (default none or 200,000, by turns)")
 	flag.IntVar(&s.shards, "shards", 0, "shards in each network (default 1, 2 or 3, by turns)")
@@ -134,8 +136,8 @@ func deal(s settings) ([][]string, error) {
 		return nil, errors.New("--only matches no scenario; --list shows them")
 	case s.hand < 1 || s.parallel < 1 || s.faults < 0 || s.replicas < 3 || flag.NArg() > 0:
 		return nil, errors.New("a flag is out of range, or an argument is not a flag; see --help")
-	case s.sick && s.oldBinary != "":
-		return nil, errors.New("--sick needs this release's bench, and --upgrade-from runs the older one")
+	case (s.sick || s.archive || s.wallets > 0) && s.oldBinary != "":
+		return nil, errors.New("--sick, --archive and --wallets need this release, and --upgrade-from starts on the older one")
 	case s.faults == 0:
 		s.faults = len(deck)
 	}
@@ -185,7 +187,8 @@ func play(ctx context.Context, s settings, hands [][]string) totals {
 			for _, name := range e.passed {
 				total.kinds[name] = true
 			}
-			fmt.Printf("ok   episode %d: %d spends, %d rounds: %s\n", number, e.report.Spends, e.report.Rounds, strings.Join(e.passed, " "))
+			fmt.Printf("ok   episode %d: %d spends (%d with a last round), %d lookups, %d rounds: %s\n",
+				number, e.report.Spends, e.report.Limited, e.report.Lookups, e.report.Rounds, strings.Join(e.passed, " "))
 		})
 	}
 	wg.Wait()

@@ -42,6 +42,9 @@ func forEach(name string, targetNames []string, run func(*episode, []*node)) {
 // anyShard favours shard 0, whose leader is the sequencer.
 func (e *episode) anyShard() int { return max(0, e.rng.IntN(e.Shards()+1)-1) }
 
+// minority is how many replicas a shard can do without.
+func (e *episode) minority(shard int) int { return len(e.Replicas(shard)) / 2 }
+
 func (e *episode) followers(shard int) []*node { return without(e.Replicas(shard), e.Leader(shard)) }
 
 func (e *episode) pick(n int, nodes []*node) []*node {

@@ -32,6 +32,7 @@ type entry struct {
 type acceptedLog struct {
 	entries    map[position]*entry
 	promisedAt map[uint64]int64 // when each deadline was first named
+	tooLateAt  map[uint64]int64 // when each last round was first refused
 	doubts     []doubt
 }
 
@@ -79,6 +80,18 @@ func (l *acceptedLog) lastDeadline() (last uint64) {
 		last = max(last, d.deadline)
 	}
 	return last
+}
+
+// checkTooLate requires that a last round was refused only when it was under ten rounds away.
+func (c *Checker) checkTooLate() {
+	for last, at := range c.log.tooLateAt {
+		if last < deadlineRounds {
+			continue
+		}
+		if h, ok := c.headers[last-deadlineRounds+1]; ok && h.Time*1000 > at+c.options.ClockSkew.Microseconds() {
+			c.broke(Verdict, "the last round %d was refused as too late %d ms before round %d closed", last, h.Time-at/1000, h.Round)
+		}
+	}
 }
 
 // checkAccepted runs once the read-back has added what it can.

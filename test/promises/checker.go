@@ -58,7 +58,7 @@ func New(network *Network, options Options) *Checker {
 	c := &Checker{
 		network: network, options: options,
 		headers: map[uint64]header{}, checkpoints: map[string]checkpoint{}, seenAt: map[uint64]int64{},
-		log:    acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}},
+		log:    acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}, tooLateAt: map[uint64]int64{}},
 		report: Report{Broken: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
 	}
 	for i := range c.parts {

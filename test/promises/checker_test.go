@@ -136,6 +136,7 @@ var doctorings = []struct {
 	{"a dead spend is in the tree", LastRound, func(s *story) { s.bind("dead", 7) }},
 	{"a deadline is after the last round", LastRound, func(s *story) { s.requests["mate"].spend = signSpend(2, 1).until(10) }},
 	{"a spend with no last round is too late", Verdict, says("refused", object{"refusal": "too late"})},
+	{"a last round that is ten rounds away is too late", Verdict, func(s *story) { s.requests["too late"].spend = signSpend(1, 1).until(11) }},
 	{"a forged spend is in the tree", Unsigned, func(s *story) { s.bind("forged", 7) }},
 	{"a forged spend is accepted", Unsigned, func(s *story) {
 		x := s.requests["forged"]

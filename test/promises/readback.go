@@ -45,6 +45,7 @@ func (c *Checker) Finish(ctx context.Context, source Source) (*Report, error) {
 	c.checkPauses()
 	c.checkStates()
 	c.checkAccepted()
+	c.checkTooLate()
 	return &c.report, err
 }
 

@@ -47,6 +47,7 @@ type Report struct {
 	Examples []string     `json:"examples"`
 
 	Spends   int            `json:"spends"`
+	Limited  int            `json:"limited"` // spends with a last round
 	Lookups  int            `json:"lookups"`
 	Accepted int            `json:"accepted"`
 	Outcomes map[string]int `json:"outcomes"` // of the spends

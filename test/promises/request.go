@@ -120,6 +120,12 @@ func (c *Checker) tally(requests []*request) {
 		}
 		c.report.Spends++
 		c.report.Outcomes[q.result.Outcome]++
+		if last := q.spend().lastRound(); last != noLastRound {
+			c.report.Limited++
+			if q.result.Refusal == "too late" {
+				keepEarliest(c.log.tooLateAt, last, q.result.At)
+			}
+		}
 		if q.accepted != nil {
 			c.report.Accepted++
 			c.noteAcceptance(q)
