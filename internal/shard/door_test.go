@@ -89,3 +89,19 @@ func TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused(t *testing.T) {
 	n.Run(2 * time.Second)
 	want(false)
 }
+
+// A flood takes readers from lookups, which are all that a paused network can still serve.
+func TestAPauseIsNoFlood(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(3, 40)
+	n.submit(n.fresh(40)...)
+	n.Isolate("certifier-0", "certifier-1", "certifier-2")
+	n.Run(4 * time.Second)
+	n.expect(wire.Refused, n.submit(n.fresh(1)...))
+	n.Run(2 * flow.PulseEvery)
+	for _, node := range n.Roster.Replicas(0) {
+		if n.replica(node.Name).flooded() {
+			t.Errorf("%s counts the shard as flooded", node.Name)
+		}
+	}
+}

@@ -75,8 +75,12 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 		return
 	}
 	a.Review()
-	allowed, bottleneck := a.flow.Admit(len(m.Tags), now)
 	logsNone := a.ReviewHealth() != 0 // and still answers those of spent states
+	asked := len(m.Tags)
+	if logsNone { // so that a pause or a full disk does not count as a flood
+		asked = 0
+	}
+	allowed, bottleneck := a.flow.Admit(asked, now)
 	refusals := a.cfg.Outlet.UrgentReplies()
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
