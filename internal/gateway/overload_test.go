@@ -205,7 +205,7 @@ func TestAClientSparesABusyGatewayAllButItsAcceptedSpends(t *testing.T) {
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
-		if result, _ := c.Spend(t.Context(), taken); result.Outcome != client.Certified || writes.Load() > 250 {
+		if result, _ := c.Spend(t.Context(), taken); result.Outcome != client.Certified || writes.Load() > 150 {
 			t.Fatalf("the accepted spend is %v, after %d writes for 500 refusals", result.Outcome, writes.Load())
 		}
 		g.Fill(-0.96)

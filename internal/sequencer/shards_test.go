@@ -240,6 +240,16 @@ func TestASoleShardsLastStepIsWaitedForLonger(t *testing.T) {
 	if patience := untilSent[wire.Agenda](n).Patience; patience != DefaultTimeout/2 {
 		t.Fatalf("it is told %v", patience)
 	}
+	round := n.round() + 2
+	n.hook = func(p *simloop.Packet) {
+		if o, ok := p.Message.(*wire.Offer); ok {
+			p.Drop = o.Final && o.Round == round
+		}
+	}
+	n.wantRounds(3, 7*time.Second)
+	if wait := n.wait(round); wait < DefaultTimeout/2 || wait > DefaultTimeout/2+100*ms || !n.includes(round, 0) {
+		t.Fatalf("without its last step the round took %v, with cut %v", wait, n.rounds[round].Cut)
+	}
 }
 
 func TestARoundWhoseOffersCameEarlyIsSealedAsItCloses(t *testing.T) {

@@ -26,6 +26,15 @@ func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
 	}
 }
 
+func TestLightTrafficGetsInAsSoonAsAShutDoorOpens(t *testing.T) {
+	c := busy()
+	c.Review(Load{RoundsUsed: 7}, start)
+	c.Review(Load{}, start)
+	if n, _ := c.Admit(100, start); n != 100 {
+		t.Fatalf("%d of 100 came in", n)
+	}
+}
+
 func TestOnlyARefusalIsAFloodAndItIsToldOnce(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
