@@ -86,3 +86,29 @@ func TestTheReadsThatWaitAreBounded(t *testing.T) {
 		t.Fatalf("after %d reads, no more are taken", queued)
 	}
 }
+
+// Such a shard may be following the range at a round before the split, and must know to copy a later one.
+func TestAShardThatIsNotBornYetIsToldThatAnEarlierSplitsRangeIsGone(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(2, 60)
+	n.startSplit()
+	n.until("the range is dropped", func() bool {
+		_, held := n.replica(n.leader(0)).ledger.Store().Round(255)
+		return !held
+	})
+	asker, _ := n.Roster.Node(n.follower(0))
+	for shard, want := range []bool{true, false, true} { // a peer, the range's owner, and one to come
+		var answer *wire.Leaves
+		n.Hook = func(p *simloop.Packet) {
+			if m, ok := p.Message.(*wire.Leaves); ok && p.To.Name == asker.Name {
+				answer = m
+			}
+		}
+		asker.Shard = uint16(shard)
+		n.replica(n.leader(0)).Handle(asker, &wire.LeavesRequest{ID: 2, Start: proof.Hash{255}, From: 1, To: 2})
+		n.until("it is answered", func() bool { return answer != nil })
+		if answer.Gone != want {
+			t.Errorf("shard %d is told %+v", shard, answer)
+		}
+	}
+}

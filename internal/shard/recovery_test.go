@@ -1,11 +1,13 @@
 package shard
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 )
 
 func TestOneStallRefusesNothing(t *testing.T) {
@@ -51,4 +53,18 @@ func TestALeaderThatRoundsKeepLeavingOutYields(t *testing.T) {
 	if n.round > sent+3+1 {
 		t.Fatalf("it led from round %d to round %d", sent, n.round)
 	}
+}
+
+func TestCertifiersThatKnowOfNoRoundStillAnswerAPoll(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, follower := n.certify(2, 5), n.follower(0)
+	n.Hook = func(p *simloop.Packet) {
+		m, ok := p.Message.(*wire.Latest)
+		if ok && slices.Contains([]string{"certifier-0", "certifier-1", "certifier-2"}, p.From.Name) {
+			p.Message = &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: n.Genesis.Header}}}
+		}
+	}
+	n.Node(follower).Kill()
+	n.Node(follower).Restart()
+	n.proves(follower, bound)
 }

@@ -47,7 +47,9 @@ func byRoundThenFullest(a, b candidate) int {
 // takeLatest takes a node's newest round. Once a few are waiting it takes only
 // one from each certifier, so that a liar cannot fill the queue.
 func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
-	if m.Round.Thin() { // only a replica that is catching up has no better
+	// Only a replica that is catching up has no better. But a certifier that knows
+	// of no round gives round 0 without its roots, and that answers a poll.
+	if m.Round.Thin() && m.Round.Header.Round != 0 {
 		return
 	}
 	c := candidate{Round: m.Round, handovers: m.Handovers, seat: noSeat, nonce: m.ID}

@@ -63,9 +63,15 @@ func (p *Prover) owns(subtree uint8) bool {
 func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released []uint16) {
 	subtree, span := m.Start[0], p.ledger.View().Span
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true, Released: released}, p.owns(subtree)
-	if p.ledger.Loaded() && from.Shard == span.Shard {
+	if p.ledger.Loaded() {
 		_, held := p.ledger.Store().Round(subtree)
-		reply.Gone, reply.Lacks = subtree > span.Last && !held, p.ledger.Round()+1
+		_, born := p.ledger.Applied().Cut.Of(from.Shard)
+		peer := from.Shard == span.Shard
+		// A shard that is not born yet follows this one's range, as a peer does.
+		reply.Gone = (peer || !born) && subtree > span.Last && !held
+		if peer {
+			reply.Lacks = p.ledger.Round() + 1
+		}
 	}
 	p.scanAndSend(maxCopyScans, m.To, from, reply, func(read pageReader) error {
 		to := m.To

@@ -24,6 +24,7 @@ type Ledger interface {
 	Busy() bool
 	Round() uint64
 	View() ledger.View
+	Applied() chain.Round
 	Tail() []*ledger.Entry // only to say that a state is pending
 	Store() *leafstore.Store
 	Subscribe(func(ledger.Applied))
