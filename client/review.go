@@ -61,6 +61,8 @@ func (s *Stream) overdue(ctx context.Context, now time.Time) (late []*slot) {
 			if by := now.Sub(p.sentAt) - s.client.overdueAfter(&p.request, distance); by > latestBy {
 				latest, latestBy = p, by
 			}
+		case now.Sub(p.sentAt) > s.client.options.Timeout/3: // the gateway that was left speaks, but may never get to it
+			s.send(p)
 		}
 	}
 	if latest != nil {

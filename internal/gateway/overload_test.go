@@ -309,3 +309,44 @@ func TestAStreamSparesABusyGatewayButNotForOneBurst(t *testing.T) {
 		}
 	})
 }
+
+// The busy gateway goes on sending heartbeats, as it does behind a full link, but no proof.
+func TestAStreamThatLeavesABusyGatewayLeavesNoSpendThereForGood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		gateways := map[string]*gatewaytest.Gateway{"gateway-0": n.Start(0, gateway.Config{}), "gateway-1": n.Start(1, gateway.Config{})}
+		var home string
+		n.Do(func() {
+			n.Lose = func(from, _ string, m any) bool {
+				if _, submit := m.(*wire.Submit); submit {
+					home = from
+				}
+				return false
+			}
+		})
+		c, _ := countingClient(t, n)
+		var outcomes [20]client.Outcome
+		stream, err := c.OpenStream(t.Context(), client.StreamOptions{OnResult: func(r *client.Result) { outcomes[r.Tag] = r.Outcome }})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer stream.Close()
+		_ = stream.Spend(0, new(n.Spend(0, "bob"))) // a failure shows in the outcome
+		time.Sleep(100 * time.Millisecond)
+		n.Do(func() {
+			n.Lose = func(_, to string, m any) bool {
+				_, answers := m.(*wire.Answers)
+				return answers && to == home
+			}
+		})
+		makeBusy(gateways[home])
+		for i := 1; i < len(outcomes); i++ {
+			_ = stream.Spend(uint64(i), new(n.Spend(i, "bob"))) // as above
+		}
+		n.Every(time.Second, n.Certify)
+		err = stream.Drain(t.Context())
+		if err != nil || outcomes[0] != client.Certified {
+			t.Fatalf("the first spend is %v: %v", outcomes[0], err)
+		}
+	})
+}
