@@ -159,13 +159,21 @@ We also put back the leader that keeps the lead on a full disk, and 1,200 seeds 
 
 ## Checks that attestations made wrong
 
-The first 10,450 seeds of the sweep on attestations failed five times. Each was read message by message, and each was the check's fault.
+The first sweep of 50,000 seeds on attestations failed twelve times. Each was read message by message. Three were the system's fault:
+
+| Seeds | What happened | Fix |
+|---|---|---|
+| 20025285, 20030090 | Since old rounds lost their roots, an answer without roots was ignored. A certifier that has heard of no round gives just that, so a poll never ended, and the shard stood still | Round 0 counts |
+| 20031353 | A shard was split twice at once. The second's replicas waited for leaves of the range that the first had taken and the parent had dropped | The parent tells an unborn shard that the range is gone, as it tells its peers |
+
+The other nine were the checks':
 
 | Seeds | What happened | The check now |
 |---|---|---|
 | 5020000126, 20003111, 20003835 | Two liars voted for headers but attested nothing, and a third certifier was away, so no step could get five attestations. The round of such a step was excused, but not those that the leader had skipped to give it time | Excuses those too, at most three |
 | 8020000164 | The same, after a split that took 3 s to certify had used three of the spend's rounds | Discounts a split's rounds only for a spend that also met three faulty certifiers |
 | 20000712 | A step of over 30 parts, with jobs of up to 10 ms and one worker, was not attested within 250 ms | On a slow plan, allows for each further part's job |
-| 20020515, later in the sweep | An honest certifier attested an "unsigned" spend. Another fault, which flips one bit of an entry on its way, had flipped the forger's very bit back: byte 292, for that certifier alone | The forger spoils a different bit |
+| 20039548, 20039934, 20044678 | The same, but the rounds were sealed before any leader asked, or a certifier that was still catching up counted as sound | Excuses a round that closes while there are liars and under five sound certifiers |
+| 20020515 | An honest certifier attested an "unsigned" spend. Another fault, which flips one bit of an entry on its way, had flipped the forger's very bit back: byte 292, for that certifier alone | The forger spoils a different bit |
 
 They show two real costs, which stand. Rounds go on when liars vote and do not attest, so with three faulty certifiers spends expire where a full stop would have kept them. And nothing is built on a split until it is certified.

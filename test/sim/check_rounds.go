@@ -71,6 +71,7 @@ func (c *rounds) latest() chain.Block { return c.chain[c.number()].Block }
 func (c *rounds) closing(m *wire.Agenda) {
 	if key := (ballot.Rank{Ballot: m.Ballot, Round: m.Round()}); m.Closed && c.closed[key] == 0 {
 		c.closed[key] = c.run.Elapsed()
+		c.run.noteClose(m.Round())
 	}
 }
 

@@ -114,5 +114,22 @@ func (r *run) noteQuery(from *life, step wire.StepID) {
 	}
 }
 
-// sound reports whether a certifier is honest, running, and under no fault.
-func (m *machine) sound() bool { return m.lie == honest && m.Up() && m.troubles == 0 }
+// noteClose excuses every shard from a round that closes while only liars could make up a
+// quorum. They may vote for it and attest nothing, and it may be sealed before a leader asks them.
+func (r *run) noteClose(round uint64) {
+	sound, liars := 0, false
+	for _, m := range r.certifiers() {
+		liars = liars || m.lie != honest
+		if m.sound() {
+			sound++
+		}
+	}
+	if liars && sound < quorum {
+		for _, shard := range r.Roster.Shards() {
+			r.offers.excused[shardRound{shard, round}] = true
+		}
+	}
+}
+
+// sound reports whether a certifier is honest, has caught up, and is under no fault.
+func (m *machine) sound() bool { return m.lie == honest && m.ready() && m.troubles == 0 }
