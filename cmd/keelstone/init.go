@@ -156,7 +156,7 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 			warn(cmd, "%s", risk)
 		}
 		if f.Archive == "" {
-			warn(cmd, "with no --archive, a shard that loses all its disks is lost for good; `keelstone archive set` adds one")
+			warn(cmd, "with no --archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
 		}
 	} else {
 		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)

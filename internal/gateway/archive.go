@@ -18,7 +18,7 @@ func (g *Gateway) archiveStatus(t *dispatch.Tip) *pb.Archive {
 	if g.config.Roster().Archive == "" {
 		status := &pb.Archive{State: "none"}
 		if g.config.Network.CA != "" { // only a network on many machines has its own authority
-			status.Detail = "a shard that loses all its disks is lost for good; see `keelstone archive set`"
+			status.Detail = "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"
 		}
 		return status
 	}
