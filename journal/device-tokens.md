@@ -33,7 +33,9 @@ A gateway on one core of a machine with a load average near 100, with 660 new co
 | The second release | 883 | 873 |
 | Now | 819 | 799 |
 
-That is 8% less. The second release took 500 to 640 µs on quiet machines, so the aim of 400 is probably missed there too.
+That is 8% less, but the gain did not last. On a quiet 32-core EPYC without IFMA, with four cores for the gateway and 1,500 spends a second,
+the second release took 1,190, 1,095 and 1,006 µs a request. This one, with a token and the hybrid key exchange, took 1,178, 1,178 and 1,134.
+So the aim of 400 is missed, and HTTPS is no cheaper than it was.
 
 - No tickets, no keep-alive options and no Multipath TCP.
 - **The hybrid key exchange stays.** "Now" was measured without it. It was put back, since a saving of under 8% does not pay for a weaker default.

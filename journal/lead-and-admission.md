@@ -43,7 +43,7 @@ It moves after 625 ms of lateness, and admission passes the usual traffic for 1.
 
 ## Floods on a starved shard
 
-The first form of the table was no better than the old rules when a shard's own processor was the limit. With one core for each replica, on the benchmark machine:
+The first form of the table was no better than the old rules when a shard's own processor was the limit. With three replicas sharing one core, on a quiet machine:
 
 | Share of capacity certified | Streams ×2 | ×4 | Calls ×2 | ×4 |
 |---|---|---|---|---|
@@ -62,6 +62,50 @@ A trace of the verdict at each pulse showed five causes.
 
 These changes moved a test in which every job takes 300 ms, so that a step takes 7 s whatever its size, and 512 spends expired. The collapsed window had cut the spends of a last round into two steps,
 and the round took only the first. It had passed by luck. Spends in their last round now ignore the window.
+
+**The changes did not reach the aim** of 90% of capacity and refusals within 0.5 s. These are three alternating runs a side on a quiet 32-core AMD EPYC
+without IFMA. Capacity is the highest rate of a ramp, in steps of 14%, with a p99 within 2 s. The host disturbed each first run of c481835.
+
+| | c481835 | With the changes |
+|---|---|---|
+| Streams: capacity | 11,856; 17,576; 15,413 | 13,520; 11,856; 13,520 |
+| ×2: share certified | 81%, 38%, 48% | 38%, 65%, 62% |
+| ×2: refusals' p99, s | 0.87, 1.66, 1.85 | 1.17, 1.01, 1.32 |
+| ×4: share certified | 42%, 21%, 13% | 25%, 26%, 31% |
+| ×4: refusals' p99, s | 1.27, 2.89, 1.88 | 0.59, 1.25, 1.48 |
+| Calls: capacity | 11,856; 13,520; 15,413 | 11,856 each time |
+| ×2: share certified | 40%, 45%, 55% | 48%, 55%, 68% |
+| ×2: refusals' p99, s | 1.39, 2.84, 1.78 | 0.96, 1.61, 1.08 |
+| ×4: share certified | 37%, 21%, 20% | 30%, 29%, 37% |
+| ×4: refusals' p99, s | 2.09, 2.82, 5.98 | 1.29, 1.17, 1.25 |
+| Floods of calls that left spends unknown | 3 of 6 | None |
+| Floods of calls still refusing 3 s after | 5 of 6 | None |
+
+Nothing expired, no answer was wrong, and no replica passed 510 MiB. The shares' ranges overlap, so the clear gain is in the last two rows.
+The lead still moved four or five times a run, ramp included, and most refusals were for late slices and not for the rate.
+
+The same machine, without a flood of the shard:
+
+| | c481835 | This release |
+|---|---|---|
+| Healthy, 50,000/s: p99, ms | 1,180; 1,068; 1,055 | 1,062; 1,068; 1,062 |
+| All nodes' processor time a spend, µs | 366, 358, 343 | 352, 364, 361 |
+| The gateway's part of that | 33, 41, 40 | 45, 46, 47 |
+| 50 ms rounds, 20,000/s: p99, ms | 140, 95, 100 | 100, 96, 96 |
+| A tenth hostile, 200M leaves, 50,000/s; one run, on a disturbed host | Not run | No ordinary spend refused; p99 1,428 ms, where the aim is 1,300 |
+
+**A gateway on one core there holds at twice its capacity in calls, and collapses at four times.** Its ramp gave 5,187, 6,743 and 5,915 a second.
+The ×4 runs began on a fresh gateway and took 5,915. Three tries straight after ×2 gave no figure, as bench could not get ready in time.
+
+| | ×2 | ×4 |
+|---|---|---|
+| Certified a second | 6,093; 7,396; 6,749 | 549; 1,923; 1,551 |
+| Unknown | None | 70%, 23%, 46% |
+| Refusals' p99, s | 0.71, 1.12, 0.28 | 1.93, 1.87, 2.84 |
+| Peak MiB | 1,015; 1,346; 1,109 | 1,890; 1,906; 2,576 |
+| Normal 3 s after | Each time | Never |
+
+Even at ×2 it admitted too much for three seconds, and some of those spends waited over 10 s. c481835 gave no figure: it failed 3,500 a second once, and twice stopped answering.
 
 Not built: a throttle in the gateway that learns each shard's share of refusals. It would make refusals instant, where now they wait for a starved leader's loop.
 

@@ -20,8 +20,22 @@ device token for each phone.
 | Datagram with a token | 20,000 | 116, 123, 133 |
 | Datagram with no token, before two savings below | 10,000 | 103, 104 |
 
-So the target of 100 µs was missed as measured. Scaled as the old HTTPS was, it would be 60 to 80 µs on a quiet machine.
+So the target of 100 µs was missed.
 After each 390,000 new devices of those three runs, the gateway held 937, 989 and 915 MiB.
+
+Scaling by the old HTTPS had suggested 60 to 80 µs on a quiet machine. A quiet 32-core EPYC without IFMA did not bear that out,
+and no quiet one with IFMA was measured:
+
+| On the quiet machine | Cores that a node may use | Spends a second | µs |
+|---|---|---|---|
+| The second release, HTTPS | 4 | 1,500 | 1,190, 1,095, 1,006 |
+| This release, HTTPS with a token | 4 | 1,500 | 1,178, 1,178, 1,134 |
+| Datagram with a token | 4 | 20,000 | 185, 188, 176 |
+| The same | 32 | 20,000 | 240, 208, 199 |
+| The same | 32 | 10,000 | 251, 230, 217 |
+
+Four cores were too few for 20,000: every spend was certified and none refused, but p99 was 4.0 to 5.0 s. With 32 it was 1.04 to 1.07 s,
+apart from 4.6 s in the run that cost 240 µs, which the host disturbed.
 
 Behind `benchmarks/mobilelink`, at 60 ms and 1% loss each way, with three gateways and 500 spends a second:
 
