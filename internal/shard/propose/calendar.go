@@ -60,8 +60,9 @@ func (c *Calendar) Sealed() (round, cut uint64) {
 	return c.agenda.Round() - 1, c.agenda.Cuts[len(c.agenda.Cuts)-1].Index
 }
 
-// slot returns the timetable of the agenda's round, or of a later one.
-func (c *Calendar) slot(round uint64, roundLength, now time.Duration) flow.Slot {
+// slot returns the timetable of the agenda's round, or of a later one. A later
+// one may have less patience, unless this shard is the only one.
+func (c *Calendar) slot(round uint64, sole bool, roundLength, now time.Duration) flow.Slot {
 	a := c.agenda
 	later := round - a.Round()
 	if a.Closed && later == 0 {
@@ -74,5 +75,9 @@ func (c *Calendar) slot(round uint64, roundLength, now time.Duration) flow.Slot 
 	if a.Closed {
 		later--
 	}
-	return flow.Slot{Close: max(expected, now) + time.Duration(later)*roundLength, Patience: min(a.Patience, wire.MinPatience)}
+	patience := a.Patience
+	if !sole {
+		patience = min(patience, wire.MinPatience)
+	}
+	return flow.Slot{Close: max(expected, now) + time.Duration(later)*roundLength, Patience: patience}
 }

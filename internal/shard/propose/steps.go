@@ -35,7 +35,8 @@ func (p *Proposer) work(unsealed uint64) {
 	next := p.nextStretch(s, round, p.flow.StepLimit())
 	maySkip := s == nil && round < unsealed+wire.MaxAhead && round+p.splitWait() < next.deadline
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
-	move, lastBy := p.flow.Next(p.cfg.Calendar.slot(round, p.env.Network.RoundLength, now), waiting, now)
+	slot := p.cfg.Calendar.slot(round, len(l.Applied().Cut) == 1, p.env.Network.RoundLength, now)
+	move, lastBy := p.flow.Next(slot, waiting, now)
 	onlyLastLeft := s != nil && len(s.steps) >= math.MaxUint8
 	switch {
 	case move == flow.Skip:
