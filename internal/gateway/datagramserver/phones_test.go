@@ -279,3 +279,18 @@ func TestASecondGatewayIsTriedBesideASlowOne(t *testing.T) {
 		}
 	})
 }
+
+func TestAPhoneThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		time.AfterFunc(500*time.Millisecond, func() {
+			a.Do(func() { a.Shards[0].Stalled, a.Shards[0].Down = true, [3]bool{true, true, true} })
+			a.Stop(int(netip.MustParseAddrPort(a.seen(datagram.Request)[0].gateway).Port() - 7400))
+		})
+		time.AfterFunc(time.Second, func() { a.Every(500*time.Millisecond, a.Certify) })
+		r, _ := c.Spend(t.Context(), a.Spend(1, "bob"))
+		if r.Outcome != client.Expired || !r.Unproven || r.AsOfRound < r.Deadline {
+			t.Fatalf("%v: %s", r.Outcome, r.Reason)
+		}
+	})
+}
