@@ -53,7 +53,7 @@ One run each of 10 s, on the same busy machine, with the gateway on one core. Th
 A second after the 40,000, all of 4,000 a second were certified, with a p99 of 1,029 ms. At four times capacity in calls it misses both
 90% of capacity and 0.5 s, and the rate swings between 30% and 100%. Earlier runs of that case, with slightly other constants, gave from
 2,000 to 5,200 a second, and up to 28,000 unknown. The first and the last two rows ran with real-time priority, which may have cost the gateway some of
-its core. Nothing was measured on a quiet machine.
+its core. Figures from a quiet machine are in [One controller](lead-and-admission.md).
 
 ## Left
 
