@@ -2,7 +2,90 @@
 
 The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the others on 32.
 
-**Result, at 3addbc9.** No checked record broke one of the five promises, and both fault runs passed. **The failure with forgeries in an overload did not recur:** five runs left no spend *unknown*, down from 1% to 7%. A sixth, with paused leaders, left one. The fix certifies about 11% fewer in that case. The p99 of refusals fell from about 10 s to under 2 s with two gateways, but the slowest still take 5 to 8 s. The harness still has no bound on unknowns, so it would not see the failure return.
+**Result, at f4fcec2 and 3d43e45.** No record held a wrong proof, a second binding, a fork or a lost spend. **One phone was told *unknown* and not *expired*,** which breaks the first promise's rule `unanswered`; the Go SDK now finds such an expiry itself. **No `--sick` run passed whole.** Most failures came with a starved machine, but one did not: a starved sequencer refuses up to 1.2% of a spell's spends, against a limit of 0.1%. That is not fixed. No run had a quiet machine.
+
+## The promises, and what checks each
+
+A name in `code` is a rule of the promise checker, and one in *italics* a scenario. "New" marks what no recorded run covered before the fifth check.
+
+| Promise | Checked here by |
+|---|---|
+| Accepted spends survive, and end within ten rounds | `deadline`, `lost`, `unanswered`, `false-expiry` |
+| One payload a state; a rival gets the proof; a retry gets the same; *refused* logged nothing | `rebound`, `unsigned`, `verdict`, `leaves` |
+| One root a round, chained and consistent | `fork`, `chain`, `consistency` |
+| Proofs verify and are never speculative, from a follower too, and are as recent as was asked | `certificate`, `proof`, `client` |
+| Three certifiers down pause rounds and refuse spends | `paused`, and a probe by datagram |
+| All five hold by datagram, where a refusal speaks only for its own request | New: `--wallets`, whose links lose and repeat 5% each way, and bench's phones |
+| All five hold for P-256 owners; no round after a last round binds a spend | `last-round`. New: `--wallets`. Bench signs no last round, so that rule had never met a real process |
+| *Too late* means under ten rounds away | New, in `verdict` |
+| Attested slices bind nothing unsigned, rewritten or deleted, beside two liars | *lie-slice-…*, with `unsigned`, `rebound` and `leaves` |
+| Dropped speculative rounds lose and duplicate nothing; a crash after signing lands on that root | *requeue*, *die-sequencer-certified* and the other kill points |
+| Any quorum resumes; old, empty, damaged and full disks; splits and moves; ready means caught up; bad clients | The scenarios |
+| Growing a shard loses nothing | New: *grow*, *grow-and-kill* |
+| No expiry unless a shard is down or lies | The harness, in every scenario |
+| A slow disk, link or processor loses the lead, and costs nobody their spend | `--sick`: at most 0.1% refused or unknown |
+| The archive holds every round, leaf and signed spend | New: `--archive`. The product's own mirror must reach the last root that the checker read, with no gap |
+| A restart from an outline gives the certified root | New: seed 81006, whose logs show 11 such starts. The usual trees are too small to keep one |
+| A lookup's `pending`; how soon a refusal comes; overload; latency; disk writes a round; 200M leaves under a cap | Not checked here |
+| Tokens, TLS, the datagram's secrecy, audits, backups, S3 and archive outages, upgrades, the TypeScript SDK | Not checked here |
+
+The checker sees an acceptance by datagram or single call only with its result, so `paused` and `deadline` are looser for those than for streams.
+
+## The fifth check
+
+Each is `go run ./test/faults` with these flags, and was run once. Counts are of the clean episodes. W stands for `--archive --wallets N`, with N after it.
+
+| Commit | Flags | Machine's load | Faults passed | Spends | With a last round | Lookups | Failed episodes |
+|---|---|---|---|---|---|---|---|
+| ec02980 | `--sick --seed 81001 --rate 2000 --light --hand 4 --faults 16` | 50 to 150 | 0 | | | | **4 of 4** |
+| ec02980 | `--seed 81002 --rate 2000 --hand 4` W100, with `--only` | 80 to 150 | 14 | 401,712 | 13,114 | 113,076 | **1 of 5** |
+| ec02980 | `--seed 81003 --rate 1000 --hand 4` W100, with `--only` | 40 to 90 | 32 | 238,917 | 35,001 | 64,285 | 0 of 8 |
+| 2e0852a | `--sick --seed 81004 --rate 1000 --light --hand 3` W50 | About 80 | 32 | 855,630 | 76,035 | 253,915 | **2 of 13** |
+| f4fcec2 | `--seed 81005 --rate 1500 --hand 7` W50: every scenario, with every proof | 100 to 160 | 108 | 1,515,501 | 61,759 | 424,536 | **1 of 17** |
+| f4fcec2 | `--seed 81006 --rate 3000 --light --shards 1 --leaves 6000000 --hand 4 --wallets 50`, with `--only` | Over 100 | 8 | 122,308 | 3,740 | 34,355 | 0 of 2 |
+| f4fcec2 | `--sick --seed 81007 --rate 1000 --light --hand 7` W50 | 170 to 240 | 0 | | | | **6 of 6** |
+| 3d43e45 | `--sick --seed 81008 --rate 1000 --light --hand 6 --faults 24` W50 | About 125 | 6 | 153,696 | 13,365 | 44,819 | **3 of 4** |
+| 3d43e45 | `--seed 81009 --rate 1500 --shards 2 --hand 2 --faults 4 --only shard-down` W50 | About 125 | 4 | 125,031 | 3,012 | 35,122 | 0 of 2 |
+
+The last five were held to 12 of the 32 cores, which other tests shared. The failed `--sick` episodes stop before the check for expiries, but the promise checker had passed their records. 3d43e45 also changes how long a sole shard is waited for, and only the last two runs cover that.
+
+### What failed
+
+| Where | What | Cause |
+|---|---|---|
+| 81001, all four | Up to 63% refused, and in *sick-narrow-link-leader* 46% unknown. The records were clean | Other work starved the machine. In the episode that was traced, refusals began in the second in which bench itself began to send up to 3.8 s late |
+| 81002, *shard-down-past-deadline* | A probe's lookup was refused as *gateway busy*. The record was not checked | The same: bench sent up to 16 s late |
+| 81004, *sick-narrow-link-gateway* | 35 of 20,984 accepted spends ended *unknown* | **A bug in the Go SDK, fixed.** A stream that left a busy gateway never sent again what it had left there, and heartbeats kept that connection alive. It now does after 5 s |
+| 81004 and 81008, *flapping-processor-sequencer*; 81008, *sick-processor-sequencer* | 243 of 21,712, 30 of 25,208 and 256 of 21,052 refused, with bench on time. In 81008 all came in the sickness's first 2 s, before the lead had moved | **The system's, and not fixed.** Inferred from the code: a stage that is behind saves up only 250 ms of twice the usual rate, and a paused leader gets its spends in a bunch. The first guess, that only a new network does this, was wrong |
+| 81005, *shard-down-past-deadline* | `unanswered`: one accepted phone ended *unknown*, where 399 spends were told *expired* | **A gap in the SDK, fixed for Go's single calls.** Only the gateway that took a spend tells of its expiry, and only once. This phone missed that, and its retries got *no quorum*; why it missed it was not traced. It now reads the expiry from the newest cut. A test reproduces the outcome; one in 399 is too rare for 81009 to confirm the fix. Streams and the TypeScript SDK are unchanged |
+| 81007, all six | Up to 96% refused or unknown in a scenario. The records, of 1,264,352 spends, were clean | Bench sent 16 to 28 s late. The tester ran its own unit tests on the same cores, by mistake |
+| 81008, *flapping-far-link-follower* | 112 of 22,925 refused as *gateway busy* | Probably the machine: the benches of all three failed episodes stalled for 0.5 to 0.9 s in that second |
+
+### Attacks on the rules for floods
+
+- **A pause counted as a flood. Fixed.** One spend sent while rounds were paused, or the disk full, made every replica cut its readers of lookups from 16 to one. `TestAPauseIsNoFlood`.
+- **A leader that sickens while both followers rest costs spends. Not fixed.** In the rig, after a flood, a leader whose link narrowed kept the lead for 5 to 10 s, and 2,502 to 4,442 of 25,000 were refused. None expired. Before those rules it was 5 to 9 s, and 1,741 to 3,240. The guarantee now asks for a follower that is not resting.
+- `wire.Flooded` is taken from any replica of the shard, and not only its leader. The most that it does is slow lookups and a new leader's start, for 1.5 s.
+
+### Tests that their authors had changed
+
+| Test | Finding |
+|---|---|
+| `TestASoleShardsLastStepIsWaitedForLonger` | **It checked only the number in the agenda.** With the wait or its timer removed, the whole package passed. It now times a round, and catches both |
+| `internal/shard/flow` | As strict. Of five mutations, one survived: the credit for a door that reopens. It has a test now |
+| The SDK's back-off | **Its bound had gone from 150 writes to 250**, for 46 to 56 measured. It is 150 again. The stream's longer wait follows its rule |
+| `TestACopyLeavesASourceWhosePagesGoNowhere` | Stricter: it fails without its guard |
+| The leaf store's pacing | As strict: still exact, on a shorter lag |
+| `TestHostsAreSpread…` | It looks only for the word "alone", but another test pins that wording |
+| The harness's ports | The same blocks, and the same wait |
+| The simulation's clients stop at a dead proof | Sound: the proof is checked first, and no later round may bind that spend |
+| `sigcheck_test` | Every verdict is still compared. A malformed spend is invalid, so its ID is never bound |
+| `TestOldRoundsAreThin…` | Stricter: 850 bytes for any round, against 1,024 for an idle one |
+| The slow gateway's 1.44 s | Right: it is the documented 1.25 s, three round trips, and 10 ms |
+| The simulation's excuses for three faulty certifiers | Each needs a liar and under five sound certifiers, so they hold within the budget. Two slacks: an excuse outlives its ballot, and *sound* now rests on the certifier's own word that it is ready |
+| Its limit on a calm step | **Looser on slow plans,** by up to two jobs for each further part of the slice. Quick plans keep 250 ms |
+| Its audits, a subtree a page | Each is still verified, and 40 seeds finished 17. Nothing requires that any finishes |
+| Those in the [review of attestations](review-of-attestations.md) | The changes to the simulation's excuses, the slow step and the fuzzer's seed each only tighten. They were read, and not mutated |
 
 ## The fourth check, at 3addbc9
 
@@ -131,7 +214,7 @@ Seed 50114 meets the same thing, as the harness sends 1% forgeries. It certified
 
 ### Gaps
 
-The table of promises below omits these.
+The first check's list omitted these.
 
 | Promise | Checked by |
 |---|---|
@@ -161,21 +244,6 @@ The harness found the first: with `--seed 50114 --rate 50000 --light --shards 3 
 2. **Accepted spends expire though no shard is down.** No leader changed. In the first of the three runs no attempt had failed by round 22, and shard 1 had finished 10 steps, against 101 and 63 for the others. The cause was not found. Clients were told *expired*, so the first promise holds.
 
 Both remained at 5f8b498, which changed the window. With forgeries, 158,493 were certified and 542,701 unknown. With two certifiers killed, three runs expired 7,649, 0 and 5,104. The plain runs recorded no history.
-
-## The promises, and what checks each
-
-| Promise | Checked here by |
-|---|---|
-| Accepted spends survive, and end within ten rounds | Rules `deadline`, `lost`, `unanswered`, `false-expiry` |
-| One payload a state; a rival gets the proof; a retry gets the same; *refused* logged nothing | `rebound`, `unsigned`, `verdict`, `leaves` |
-| One root a round, chained and consistent | `fork`, `chain`, `consistency` |
-| Proofs verify and are never speculative | `certificate`, `proof`, `client` |
-| Three certifiers down pause rounds and refuse spends | `paused` |
-| Any quorum resumes; old, empty, damaged and full disks; splits and moves; ready means caught up; bad clients | The scenarios |
-| No expiry unless a shard is down | The harness, but its faults healed before anything could expire. New: `--dwell`, and five lasting faults in `test/faults/slow.go` |
-| A rolling upgrade, and old data opens whole | Nothing did. New: `--upgrade-from`, which runs `keelstone check` on each old folder and allows no repair |
-| Overload is refused quickly | The runs above. With a history, bench saturates first unless the nodes have few cores |
-| Latency targets, audits, backup and restore, tokens and TLS, the TypeScript SDK, memory at 200M leaves | Not checked here |
 
 ## What passed in the first check
 
