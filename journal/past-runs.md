@@ -238,3 +238,61 @@ With any one of eleven rules cut from the source, it prints an execution that fo
 ## A gateway's single calls
 
 Before gateways admitted by rate, one core took about 12,000 single HTTP/JSON spends a second on kept connections, and about 2,000 with a new TLS connection for each. That was on a busy Emerald Rapids, in front of a mock shard: `GOMAXPROCS=4 go test ./internal/gateway -run '^$' -bench 'Calls|JSON' -benchtime 1x`.
+
+## On one machine, at 3addbc9
+
+### 150,000 spends a second
+
+Two runs on one network, built with the [fault controls](../docs/testing.md#fault-controls), certified every spend.
+
+| Leaves | Length | p50 | p99 | Longest | p99 in each minute, ms |
+|---|---|---|---|---|---|
+| 200M to 245M | 300 s | 717 ms | **1,032 ms** | 1,075 ms | 1,032 1,032 1,032 1,029 1,029 |
+| 248M to 288M | 270 s | 719 ms | 1,032 ms | 1,094 ms | 1,029 1,032 1,032 1,034 1,034 |
+
+| Process | Cores, in the first | Memory |
+|---|---|---|
+| Leader | 4.1 | At most 1,956 MiB, with page cache |
+| Each follower | 0.74 | The same |
+| Each certifier | 0.68 | 440 MiB |
+| Each gateway | 1.6 | 400 MiB |
+| `bench` | 5.5 | |
+
+A round's certificate came 19 ms after its close, on average. Lookups had p50 3 ms and p99 23 ms. [Storage](../docs/storage.md#writes-in-each-round) has the writes in each round.
+
+Between those runs, 20 s with `--hostile 0.1` left ordinary spends at p99 1,068 ms, and refused none.
+
+### Faults and overload
+
+The first release (fc66d87) and this one ran alternately, from 200M leaves. Each figure is one run.
+
+| Load | First release | Now |
+|---|---|---|
+| 150,000/s for 20 s: p99, ms | 1,116; 1,116; 1,132 | 1,029; 1,032; 1,037 |
+| Then 600,000/s for 12 s: certified a second, in thousands. The rest are refused | 263; 265; 207 | 234; 247; 250 |
+| Those refusals' p99, s, of which `bench` sent 0.9 to 2.2 s late | 1.3; 2.4; 2.4 | 3.3; 1.7; 3.1 |
+| Then 150,000/s, and `kill -9` of the leader: p99 over the 15 s around it, ms | 1,300; 1,285; 1,398 | 1,037; 1,029; 1,101 |
+| Two certifiers killed, at 288M leaves: the same | | 1,034 |
+| `--certify-delay 1.5s`: p99, ms | 2,514 | 2,565 |
+| With that, four certifications take 3 s (`sequencer.slow`): the longest wait | 4.1 s | 4.1 s |
+| With that, an attempt fails and 300,000 spends are re-queued (`sequencer.fail`): the longest wait | 3.6 s | 3.6 s |
+
+Only the overload refused any spend. Cores bind it. Waits were normal within 3 s of the end of a slow or failed certification.
+
+The cap limits the backlog. At 291M leaves, with `--certify-delay 1.5s`, eight slow certifications or one failed one led to refusals that had not stopped when the 22 s runs ended: 29% and 26% of the spends. Every accepted spend was certified.
+
+### The same machine, on 2027-01-05
+
+Its cores had become slower: the second release's leader took 6.2 where it had taken 4.1. At 150,000 a second:
+
+| Build | Leaves | Length | p99 | Cores: leader, follower, certifier, gateway |
+|---|---|---|---|---|
+| c481835 | 10M | 10 s | 1,093 ms | 5.9, 0.9, 0.95, 1.7 |
+| 366fa75 | 10M | 10 s | 1,108 ms | 5.2, 1.3, 0.96, 1.9 |
+| c481835 | 200M | 35 s | **1,093 ms** | 6.2, 1.2, 0.99, 1.6 |
+| 366fa75 | 200M | 35 s | **2,125 ms**; the lead moved once, for late proofs | 6.0, 1.7, 1.02, 1.8 |
+| 366fa75 | 200M | 60 s | 3.3% refused; `bench` sent 1.35 s late | The lead moved |
+
+So the new build takes 3 to 7% more in all, and on a machine that was already 88% busy it lost the headline that the old one kept. No one cause shows in a follower's profile: the outline is 0.1 core
+a replica, and lookups 0.2 a follower. The leader was not profiled at 200M, where it saves nothing though followers now answer lookups. Look there first, and at the change of leader, which helps nobody when all replicas share a saturated machine.
+A third run, at 120,000 a second, filled the disk after 7 s and says nothing.
