@@ -176,4 +176,6 @@ The other nine were the checks':
 | 20039548, 20039934, 20044678 | The same, but the rounds were sealed before any leader asked, or a certifier that was still catching up counted as sound | Excuses a round that closes while there are liars and under five sound certifiers |
 | 20020515 | An honest certifier attested an "unsigned" spend. Another fault, which flips one bit of an entry on its way, had flipped the forger's very bit back: byte 292, for that certifier alone | The forger spoils a different bit |
 
+A second sweep, on other seeds, failed once, at 30039652. A leader that was catching up answered a waiting spend from a thin round, with a proof that reached no root. A comment said that such a ledger never proves, and nothing enforced it. Now the one function that makes proofs does.
+
 They show two real costs, which stand. Rounds go on when liars vote and do not attest, so with three faulty certifiers spends expire where a full stop would have kept them. And nothing is built on a split until it is certified.

@@ -68,6 +68,9 @@ func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err err
 		p.GiveUp(a)
 		return false, nil
 	}
+	if v.Unchecked { // a later round will do
+		return false, tree.ErrStale
+	}
 	if p.scratch == nil {
 		p.scratch = make([]byte, 0, usualProof)
 	}

@@ -97,6 +97,8 @@ type View struct {
 	Snapshot   *tree.Snapshot // nil if the ledger is not loaded
 	Checkpoint *proof.Checkpoint
 	Span       Span // the shard's range and log position in that round
+	// Unchecked says that the round is thin, so that no proof would reach its root.
+	Unchecked bool
 }
 
 // New returns a ledger with no tree yet. See Open, Load and Begin.
@@ -124,7 +126,7 @@ func (l *Ledger) Span() Span { return l.view.Span }
 func (l *Ledger) Store() *leafstore.Store { return l.store }
 
 func (l *Ledger) setApplied(snapshot *tree.Snapshot, round chain.Round, span Span) {
-	l.view = View{Snapshot: snapshot, Checkpoint: new(round.Checkpoint()), Span: span}
+	l.view = View{Snapshot: snapshot, Checkpoint: new(round.Checkpoint()), Span: span, Unchecked: round.Roots.Root() != round.Header.Root}
 	l.applied = round
 }
 

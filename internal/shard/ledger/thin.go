@@ -11,8 +11,8 @@ import (
 //
 // It then takes its own roots on trust, until the first round that has them
 // checks every subtree. A thin round is never loaded or applied while it is the
-// newest stored. So a ledger that stands on one is always behind, and neither
-// leads nor proves.
+// newest stored. So a ledger that stands on one is always behind, and its
+// View makes no proof.
 
 // unchecked returns roots that stand in for a thin round's. Only the span's mean anything.
 func unchecked(span Span, root func(subtree uint8) proof.Hash) *proof.Roots {
