@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -21,7 +22,7 @@ func (w *world) bind(spend proof.Spend) proof.Hash {
 }
 
 func TestProveGivesOneRoundThoughARoundPassesBetweenTheShards(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		low, high := w.SpendIn(0, 127, "low"), w.SpendIn(128, 255, "high")
 		ids := []proof.Hash{w.bind(high), w.bind(low), {7}}
@@ -60,7 +61,7 @@ func TestProveGivesOneRoundThoughARoundPassesBetweenTheShards(t *testing.T) {
 }
 
 func TestABundleIsRefreshedOnlyToTheSameAnswers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		later := w.Spend("later", 1)
 		old, _, err := w.client.Prove(t.Context(), []proof.Hash{w.bind(w.Spend("first", 1)), later.StateID()}, 0)
@@ -88,7 +89,7 @@ func TestABundleIsRefreshedOnlyToTheSameAnswers(t *testing.T) {
 }
 
 func TestProveOfARoundToComeFails(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		bundle, _, err := w.client.Prove(context.Background(), []proof.Hash{{1}}, 1000)
 		if err == nil || bundle != nil || errors.Is(err, client.ErrBadAnswer) {

@@ -6,8 +6,9 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -46,11 +47,11 @@ func newWorld(t *testing.T, o client.Options) *world {
 // everyWay runs a test with single calls, and over each kind of stream.
 func everyWay(t *testing.T, test func(*testing.T, *world)) {
 	t.Run("calls", func(t *testing.T) {
-		synctest.Test(t, func(t *testing.T) { test(t, newWorld(t, client.Options{})) })
+		bubble.Test(t, func(t *testing.T) { test(t, newWorld(t, client.Options{})) })
 	})
 	for name, carrier := range map[string]client.Carrier{"websocket": client.WebSocket, "grpc": client.GRPC} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, client.Options{Carrier: carrier})
 				stream, results := w.openStream(client.StreamOptions{})
 				w.spend = func(s proof.Spend) client.Result {
@@ -167,7 +168,7 @@ func TestOverloadedIsRetriedOnlyIfAsked(t *testing.T) {
 		return w.spend(w.Spend("voucher", "bob"))
 	}
 	everyWay(t, func(_ *testing.T, w *world) { w.want(overload(w), client.Refused, client.Overloaded) })
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{RetryOverloaded: true})
 		w.want(overload(w), client.Certified, 0)
 	})
@@ -234,7 +235,7 @@ func TestNewCommitteeIsLearnt(t *testing.T) {
 }
 
 func TestUnspentMustBeFresh(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		spend := w.Spend("voucher", "bob")
 		r, _ := w.client.Submit(t.Context(), spend)
@@ -250,7 +251,7 @@ func TestUnspentMustBeFresh(t *testing.T) {
 }
 
 func TestRoundsConsistencyAndAudit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, ctx := newWorld(t, client.Options{}), t.Context()
 		for i := range 60 {
 			r, _ := w.client.Submit(ctx, w.Spend(i, "bob"))
@@ -300,7 +301,7 @@ func TestRoundsConsistencyAndAudit(t *testing.T) {
 }
 
 func TestWatchRoundsRidesOutPausesAndCrashes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		time.AfterFunc(time.Minute, func() {
 			w.Certify()
@@ -337,7 +338,7 @@ func TestPlainHTTPOnlyOnLoopback(t *testing.T) {
 }
 
 func TestAnAuditWaitsForBusyReplicasAndScansNothingTwice(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w, ctx := newWorld(t, client.Options{}), t.Context()
 		for i := range 40 {
 			r, _ := w.client.Submit(ctx, w.Spend(i, "bob"))
@@ -377,7 +378,7 @@ func TestAnAuditWaitsForBusyReplicasAndScansNothingTwice(t *testing.T) {
 }
 
 func TestALookupSaysThatAStateIsPending(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		spend := w.Spend("voucher", "bob")
 		stream, results := w.openStream(client.StreamOptions{})

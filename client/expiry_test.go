@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 func TestAnUnprovenExpiryIsRecentAndOfTheStatesShard(t *testing.T) {
@@ -19,8 +20,7 @@ func TestAnUnprovenExpiryIsRecentAndOfTheStatesShard(t *testing.T) {
 		"too old":       {0, -century, Unknown},
 		"no such shard": {999, century, Unknown},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, name, func(t *testing.T) {
 			client := s.client(t, &pb.Answer{
 				Outcome: pb.Outcome_OUTCOME_EXPIRED, Checkpoint: s.Rounds[1].Checkpoint().Append(nil),
 				Acceptance: &pb.Acceptance{Shard: c.shard, Index: 5, Deadline: 1}, Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[1].Cut)},

@@ -75,7 +75,7 @@ func (s *Stream) standIn(ctx context.Context, l *link) *link {
 	return nil
 }
 
-// stillSilent waits for any answers that are being reported, as l is not read meanwhile.
+// stillSilent waits for any answer that is being reported, as l is not read meanwhile.
 func (s *Stream) stillSilent(l *link) bool {
 	s.judging.Lock()
 	defer s.judging.Unlock()
@@ -132,7 +132,7 @@ func (s *Stream) attach(ctx context.Context, l *link) {
 			s.send(p)
 		}
 	}
-	go func() { s.detach(l, l.serve(ctx, s.take, &s.judging)) }()
+	go func() { s.detach(l, l.serve(ctx, s.take)) }()
 }
 
 // detach ends the tries that were in flight on a connection that failed.

@@ -2,8 +2,9 @@ package client_test
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
@@ -11,7 +12,7 @@ import (
 )
 
 func TestAnExpiredSpendIsDeadOnlyOnceItsLastRoundHasPassed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		spend := chaintest.Sign(w.Public().ID, chaintest.P256Key("phone"), proof.Hash{1}, proof.Hash{2}, 13)
 		stream, results := w.openStream(client.StreamOptions{})

@@ -3,8 +3,9 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
@@ -12,7 +13,9 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 // story is a chain in which one state is spent in round 2, and the means to lie about it.
@@ -62,14 +65,18 @@ func (l liar) Consistency(context.Context, *pb.ConsistencyRequest) (*pb.Consiste
 
 func (s *story) client(t *testing.T, answers ...*pb.Answer) *Client {
 	o := Options{Timeout: time.Second, MaxAge: 100 * 365 * 24 * time.Hour}
-	for _, a := range answers {
+	listeners := map[string]*gatewaytest.Listener{}
+	for i, a := range answers {
+		address, listener := fmt.Sprint("127.0.0.1:", i+1), gatewaytest.NewListener("127.0.0.1")
 		_, handler := keelstonev1connect.NewGatewayHandler(liar{story: s, answer: a})
-		server := httptest.NewUnstartedServer(handler)
-		server.Config.Protocols = new(http.Protocols)
-		server.Config.Protocols.SetUnencryptedHTTP2(true)
-		server.Start()
-		t.Cleanup(server.Close)
-		o.Gateways = append(o.Gateways, server.URL)
+		server := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
+		server.Protocols.SetUnencryptedHTTP2(true)
+		go server.Serve(listener) //nolint:errcheck // one that does not serve fails its test
+		t.Cleanup(func() { server.Close() })
+		listeners[address], o.Gateways = listener, append(o.Gateways, "http://"+address)
+	}
+	o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
+		return listeners[address].Dial(ctx, "127.0.0.1")
 	}
 	c, err := New(s.Network, o)
 	if err != nil {
@@ -103,8 +110,7 @@ func TestLiesAboutASpendAreCaught(t *testing.T) {
 		"a bare expiry":         {Outcome: expired},
 		"a made-up cut":         otherCut,
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		bubble.Run(t, name, func(t *testing.T) {
 			c := s.client(t, lie)
 			if r, err := c.Spend(t.Context(), s.mine); r.Outcome != Unknown || !errors.Is(err, ErrBadAnswer) || c.WrongAnswers() == 0 {
 				t.Fatalf("got %v, %v", r.Outcome, err)
@@ -118,61 +124,67 @@ func TestLiesAboutASpendAreCaught(t *testing.T) {
 }
 
 func TestTheProofDecidesTheOutcome(t *testing.T) {
-	s := newStory()
-	for outcome := range pb.Outcome_name {
-		a := s.answer(pb.Outcome(outcome), 2, s.mine)
-		a.Payload, a.Round = s.mine.Payload().String(), new(uint64(1))
-		c := s.client(t, a)
-		mine, _ := c.Spend(t.Context(), s.mine)
-		rival, _ := c.Spend(t.Context(), s.rival)
-		found, _ := c.Lookup(t.Context(), s.mine.StateID(), 0)
-		if mine.Outcome != Conflict || rival.Outcome != Certified || found.Outcome != Spent || mine.Payload != s.rival.Payload() || mine.Round != 2 {
-			t.Errorf("called %v, the outcomes are %v, %v and %v", a.Outcome, mine.Outcome, rival.Outcome, found.Outcome)
+	bubble.Test(t, func(t *testing.T) {
+		s := newStory()
+		for outcome := range pb.Outcome_name {
+			a := s.answer(pb.Outcome(outcome), 2, s.mine)
+			a.Payload, a.Round = s.mine.Payload().String(), new(uint64(1))
+			c := s.client(t, a)
+			mine, _ := c.Spend(t.Context(), s.mine)
+			rival, _ := c.Spend(t.Context(), s.rival)
+			found, _ := c.Lookup(t.Context(), s.mine.StateID(), 0)
+			if mine.Outcome != Conflict || rival.Outcome != Certified || found.Outcome != Spent || mine.Payload != s.rival.Payload() || mine.Round != 2 {
+				t.Errorf("called %v, the outcomes are %v, %v and %v", a.Outcome, mine.Outcome, rival.Outcome, found.Outcome)
+			}
 		}
-	}
+	})
 }
 
 func TestOldTruthsAreNotTaken(t *testing.T) {
-	s := newStory()
-	early := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine)
-	early.Acceptance = &pb.Acceptance{Index: 1, Deadline: 2}
-	c := s.client(t, early)
-	if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != Unknown {
-		t.Errorf("an absence proof from before the deadline gave %v", r.Outcome)
-	}
-	if r, err := c.Lookup(t.Context(), s.mine.StateID(), 2); err == nil {
-		t.Errorf("a proof from before the minimum round gave %v", r.Outcome)
-	}
-	if _, err := c.rounds.verify(s.Rounds[2].Checkpoint().Append(nil)); err != nil {
-		t.Fatal(err)
-	}
-	if r, err := c.Fork().Lookup(t.Context(), s.mine.StateID(), 0); err == nil {
-		t.Errorf("a proof from before a round that the client has seen gave %v", r.Outcome)
-	}
-	if _, err := c.Round(t.Context(), 2); !errors.Is(err, ErrBadAnswer) {
-		t.Errorf("round 1 for round 2: %v", err)
-	}
-	if _, err := c.Consistency(t.Context(), 0, 2); !errors.Is(err, ErrBadAnswer) {
-		t.Errorf("a consistency proof of other rounds: %v", err)
-	}
+	bubble.Test(t, func(t *testing.T) {
+		s := newStory()
+		early := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine)
+		early.Acceptance = &pb.Acceptance{Index: 1, Deadline: 2}
+		c := s.client(t, early)
+		if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != Unknown {
+			t.Errorf("an absence proof from before the deadline gave %v", r.Outcome)
+		}
+		if r, err := c.Lookup(t.Context(), s.mine.StateID(), 2); err == nil {
+			t.Errorf("a proof from before the minimum round gave %v", r.Outcome)
+		}
+		if _, err := c.rounds.verify(s.Rounds[2].Checkpoint().Append(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if r, err := c.Fork().Lookup(t.Context(), s.mine.StateID(), 0); err == nil {
+			t.Errorf("a proof from before a round that the client has seen gave %v", r.Outcome)
+		}
+		if _, err := c.Round(t.Context(), 2); !errors.Is(err, ErrBadAnswer) {
+			t.Errorf("round 1 for round 2: %v", err)
+		}
+		if _, err := c.Consistency(t.Context(), 0, 2); !errors.Is(err, ErrBadAnswer) {
+			t.Errorf("a consistency proof of other rounds: %v", err)
+		}
+	})
 }
 
 // The deadline is the gateway's word, so it could pass off any old absence proof as an expiry.
 func TestAnExpiryOlderThanARoundAlreadySeenIsNotTaken(t *testing.T) {
-	s := newStory()
-	proven := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival)
-	unproven := &pb.Answer{
-		Outcome: pb.Outcome_OUTCOME_EXPIRED, Checkpoint: proven.Checkpoint, Acceptance: &pb.Acceptance{Index: 5, Deadline: 1},
-		Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[1].Cut)},
-	}
-	for _, replayed := range []*pb.Answer{proven, unproven} {
-		c := s.client(t, s.answer(pb.Outcome_OUTCOME_CERTIFIED, 2, s.rival), replayed)
-		first, _ := c.Spend(t.Context(), s.rival)
-		c.current.Store(1)
-		if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Certified || again.Outcome != Certified {
-			t.Errorf("one spend was %v and then %v", first.Outcome, again.Outcome)
+	bubble.Test(t, func(t *testing.T) {
+		s := newStory()
+		proven := s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival)
+		unproven := &pb.Answer{
+			Outcome: pb.Outcome_OUTCOME_EXPIRED, Checkpoint: proven.Checkpoint, Acceptance: &pb.Acceptance{Index: 5, Deadline: 1},
+			Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[1].Cut)},
 		}
-	}
+		for _, replayed := range []*pb.Answer{proven, unproven} {
+			c := s.client(t, s.answer(pb.Outcome_OUTCOME_CERTIFIED, 2, s.rival), replayed)
+			first, _ := c.Spend(t.Context(), s.rival)
+			c.current.Store(1)
+			if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Certified || again.Outcome != Certified {
+				t.Errorf("one spend was %v and then %v", first.Outcome, again.Outcome)
+			}
+		}
+	})
 }
 
 // FuzzStreamAnswers checks that no message makes a stream believe what the committee did not certify.

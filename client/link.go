@@ -76,12 +76,12 @@ func (l *link) fail(err error) {
 type takeFunc func(*link, *pb.StreamAnswer, *round) error
 
 // serve moves messages until the connection fails, and returns why. It calls
-// take for each answer, holding judging.
-func (l *link) serve(ctx context.Context, take takeFunc, judging *sync.Mutex) (err error) {
+// take for each answer.
+func (l *link) serve(ctx context.Context, take takeFunc) (err error) {
 	var halves sync.WaitGroup
 	stop := make(chan struct{})
 	halves.Go(func() { l.fail(l.write(stop)) })
-	halves.Go(func() { l.fail(l.read(ctx, take, judging)) })
+	halves.Go(func() { l.fail(l.read(ctx, take)) })
 	select {
 	case err = <-l.failed:
 		err = fmt.Errorf("lost the stream to %s: %w", l.gateway.url, err)
@@ -172,18 +172,14 @@ func (l *link) write(stop <-chan struct{}) error {
 	return nil
 }
 
-func (l *link) read(ctx context.Context, take takeFunc, judging *sync.Mutex) error {
+func (l *link) read(ctx context.Context, take takeFunc) error {
 	for {
 		message, err := l.carrier.receive()
 		if err != nil {
 			return err
 		}
 		l.hear()
-		judging.Lock()
-		err = l.readAnswers(ctx, message, take)
-		l.pulse.hear() // time spent in the caller's OnResult is not the gateway's silence
-		judging.Unlock()
-		if err != nil {
+		if err := l.readAnswers(ctx, message, take); err != nil {
 			return err
 		}
 	}
@@ -217,7 +213,8 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 	}
 }
 
-// evidence returns the verified round that an answer refers to, or nil.
+// evidence returns the verified round that an answer refers to, or nil. It may
+// have to ask the gateway for a new committee, so the caller holds no lock.
 func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (*round, error) {
 	if len(a.Checkpoint) > 0 {
 		r, err := l.shared.verifyRound(ctx, l.gateway, a.Checkpoint)

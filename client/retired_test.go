@@ -4,8 +4,9 @@ import (
 	"context"
 	"errors"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -53,7 +54,7 @@ var readsOfRound2 = map[string]func(context.Context, *client.Client) (proof.Hash
 // One replacement is enough: online, it does not help that four of the signers still sit.
 func TestAFinishedEpochGivesNoAnswer(t *testing.T) {
 	for _, replaced := range []int{1, 5} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			truth, forged := puppet.NewHistory("bob").Wait(3).Replace(replaced), puppet.NewHistory("eve")
 			c, ctx := puppetClient(t, truth.Network, puppet.New(forged)), t.Context()
 			if r, _ := c.Spend(ctx, forged.Spend); r.Outcome != client.Unknown {
@@ -83,7 +84,7 @@ func TestOldRoundsAreReadOnlyThroughAHistoryPath(t *testing.T) {
 	truth, forged := puppet.NewHistory("bob").Wait(3).Replace(5), puppet.NewHistory("eve").Wait(10)
 	for name, read := range readsOfRound2 {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				root, err := read(t.Context(), puppetClient(t, truth.Network, puppet.New(truth)))
 				if err != nil || root != truth.Tree.Root() {
 					t.Errorf("from an honest gateway: %v", err)
@@ -98,7 +99,7 @@ func TestOldRoundsAreReadOnlyThroughAHistoryPath(t *testing.T) {
 }
 
 func TestWatchRoundsCrossesLongEpochs(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		truth, next := puppet.NewHistory("bob").Wait(200).Replace(5), uint64(0)
 		err := puppetClient(t, truth.Network, puppet.New(truth)).WatchRounds(t.Context(), 0, func(got proof.Checkpoint) error {
 			if got.Header != truth.Rounds[next].Header || got.Header == truth.Latest().Header {
@@ -115,7 +116,7 @@ func TestWatchRoundsCrossesLongEpochs(t *testing.T) {
 
 // A client with an old network file cannot know better at first. It must not stay stuck on the forged round's number.
 func TestAForgedRoundNumberEndsWithItsEpoch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		forged := puppet.NewHistory("eve").Wait(50)
 		g := puppet.New(forged)
 		c := puppetClient(t, forged.Network, g)

@@ -7,8 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -138,7 +139,7 @@ func TestSecondTriesDoNotSwampGatewaysWhoseLinksAreFull(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			synctest.Test(t, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
 				w := newWorld(t, client.Options{})
 				certified, submitted := w.offer(client.Options{Dial: w.dialNarrow(c.perByte, c.queue)})
 				t.Logf("%d%% certified, %d%% submitted", certified, submitted)

@@ -48,7 +48,8 @@ type Stream struct {
 	holding chan struct{}
 
 	// judging is held while answers and timeouts are handled and reported. It
-	// guards the fields of a slot that is in use, and comes before mu.
+	// guards the fields of a slot that is in use, and comes before mu. Neither is
+	// ever held while waiting for a gateway.
 	judging sync.Mutex
 	result  Result
 
@@ -143,8 +144,11 @@ func (s *Stream) owner(l *link, wireTag uint64) (p *slot, hedged bool) {
 	return nil, false
 }
 
-// take acts on one answer, and returns an error if it failed verification. The caller holds judging.
+// take acts on one answer, and returns an error if it failed verification.
 func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
+	s.judging.Lock()
+	defer s.judging.Unlock()
+	defer l.hear() // time spent in the caller's OnResult is not the gateway's silence
 	p, hedged := s.owner(l, a.Tag)
 	if p == nil {
 		return nil

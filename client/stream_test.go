@@ -7,8 +7,9 @@ import (
 	"net"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -19,7 +20,7 @@ import (
 
 func TestStreamGivesOneFinalResultARequestUnderFaults(t *testing.T) {
 	for seed := range uint64(6) {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			w := newWorld(t, client.Options{Carrier: client.Carrier(seed % 2), Timeout: time.Minute})
 			stream, results := w.openStream(client.StreamOptions{Interim: true})
 			rng, losses := rand.New(rand.NewPCG(seed, 0)), rand.New(rand.NewPCG(seed, 1))
@@ -76,7 +77,7 @@ func TestStreamGivesOneFinalResultARequestUnderFaults(t *testing.T) {
 }
 
 func TestStreamBacklogAndClose(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		stream, results := w.openStream(client.StreamOptions{MaxPending: 1})
 		spend := w.Spend("voucher", "bob")
@@ -116,7 +117,7 @@ func (c mutedConn) Read(b []byte) (int, error) {
 }
 
 func TestSilentGatewayIsLeftButASlowRoundIsWaitedFor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		var muted [8]atomic.Bool
 		var dials atomic.Int32
@@ -150,7 +151,7 @@ func TestSilentGatewayIsLeftButASlowRoundIsWaitedFor(t *testing.T) {
 
 func TestToken(t *testing.T) {
 	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			path := t.TempDir() + "/tokens.json"
 			secret, err := access.AddToken(path, access.Token{Name: "shop"})
 			if err != nil {
@@ -169,6 +170,33 @@ func TestToken(t *testing.T) {
 			w.want(w.spend(w.Spend("another", "bob")), client.Refused, client.Unauthorized)
 			if _, err := w.client.OpenStream(t.Context(), client.StreamOptions{OnResult: func(*client.Result) {}}); err == nil {
 				t.Fatal("opened a stream with a wrong token")
+			}
+		})
+	}
+}
+
+// The fetch of a new committee must hold up nothing but the connection that needs it.
+func TestAStreamLeavesAGatewayThatHangsWhenAskedForTheNewCommittee(t *testing.T) {
+	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, client.Options{})
+			var home atomic.Pointer[string]
+			w.client, _ = client.New(w.Public(), client.Options{Carrier: carrier, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+				first := home.CompareAndSwap(nil, &address)
+				if !first && address == *home.Load() {
+					<-t.Context().Done()
+					return nil, net.ErrClosed
+				}
+				return w.Dial(ctx, network, address)
+			}})
+			stream, results := w.openStream(client.StreamOptions{})
+			w.HandOver()
+			began := time.Now()
+			time.AfterFunc(moment, w.Certify)
+			w.must(stream.Spend(0, new(w.Spend("voucher", "bob"))))
+			w.want(<-results, client.Certified, 0)
+			if took := time.Since(began); took > 1500*time.Millisecond {
+				t.Fatalf("the spend took %v", took)
 			}
 		})
 	}

@@ -11,8 +11,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"keelstone.example/keelstone/test/bubble"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -58,7 +59,7 @@ func (w *world) behindProxy(http2 bool) (dials, calls *atomic.Int32) {
 }
 
 func TestCallsShareOneHandshake(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		w.wires[0].delay.Store(int64(10 * time.Millisecond))
 		dials, _ := w.behindProxy(true)
@@ -70,7 +71,7 @@ func TestCallsShareOneHandshake(t *testing.T) {
 }
 
 func TestCallsBehindAnHTTP1ProxyRunTogetherAndOnlyOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		_, calls := w.behindProxy(false)
 		w.spendAtOnce("first", 20)
@@ -82,7 +83,7 @@ func TestCallsBehindAnHTTP1ProxyRunTogetherAndOnlyOnce(t *testing.T) {
 }
 
 func TestCallsPassAPlainProxyThatSpeaksOnlyHTTP1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		target, _ := url.Parse(w.Public().Gateways[0])
 		proxy := httputil.NewSingleHostReverseProxy(target)
