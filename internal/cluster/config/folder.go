@@ -21,21 +21,23 @@ import (
 
 // The names in a node's folder.
 const (
-	ConfigFile   = "config.json"
-	KeyFile      = "node.key"
-	NetworkFile  = "network.json"
-	RosterFile   = "roster.json"
-	GenesisFile  = "genesis.json"
-	ShareFile    = "genesis.share" // an aggregator's imported leaves
-	ApprovedFile = "approved.json" // a certifier's signed consent to the next committee
-	TLSCertFile  = "tls.crt"       // a gateway's, towards clients
-	TLSKeyFile   = "tls.key"
-	TokensFile   = "tokens.json"
-	UpFile       = "up.json" // the settings that the last `keelstone up` was given
-	PIDFile      = "pid"
-	LogFile      = "log"
-	StampFile    = "last-backup" // touched by each backup that succeeds
-	DataDir      = "data"
+	ConfigFile    = "config.json"
+	KeyFile       = "node.key"
+	NetworkFile   = "network.json"
+	RosterFile    = "roster.json"
+	GenesisFile   = "genesis.json"
+	ShareFile     = "genesis.share" // an aggregator's imported leaves
+	ApprovedFile  = "approved.json" // a certifier's signed consent to the next committee
+	CheckersFile  = "checkers.json" // a certifier's signed list of its checkers' keys
+	AttestKeyFile = "attest.key"    // a checker's, from its seat's operator
+	TLSCertFile   = "tls.crt"       // a gateway's, towards clients
+	TLSKeyFile    = "tls.key"
+	TokensFile    = "tokens.json"
+	UpFile        = "up.json" // the settings that the last `keelstone up` was given
+	PIDFile       = "pid"
+	LogFile       = "log"
+	StampFile     = "last-backup" // touched by each backup that succeeds
+	DataDir       = "data"
 )
 
 // KeyHeader carries a node's public key in its answer to a readiness check, so

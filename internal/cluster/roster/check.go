@@ -13,6 +13,7 @@ const (
 	MaxNodes      = 2048
 	MaxShards     = 256
 	MaxReplicas   = 7
+	MaxCheckers   = 64 // serving one seat
 	MaxFormerKeys = 64
 )
 
@@ -47,8 +48,10 @@ func (n Node) check() error {
 	switch {
 	case n.Role < Certifier || n.Role > Operator:
 		return errors.New("unknown role")
-	case n.Index < 0, n.Role != Aggregator && n.Shard != 0, n.Name != NewNode(n.Role, n.Shard, n.Index).Name:
+	case n.Index < 0, !n.Role.grouped() && n.Shard != 0, n.Name != NewNode(n.Role, n.Shard, n.Index).Name:
 		return errors.New("the name does not match the role and numbers")
+	case n.Role == Checker && n.Seat() >= Seats:
+		return errors.New("there is no such seat")
 	case n.Removed() && n.Address != "":
 		return errors.New("it has an address and no key")
 	case len(n.FormerKeys) > MaxFormerKeys:
@@ -81,6 +84,12 @@ func (r *Roster) checkGroups() error {
 			return fmt.Errorf("shard %d has more than %d replicas", shard, MaxReplicas)
 		}
 		groups = append(groups, replicas)
+	}
+	for seat := range Seats {
+		if len(r.ServingCheckers(seat)) > MaxCheckers {
+			return fmt.Errorf("seat %d has more than %d checkers", seat, MaxCheckers)
+		}
+		groups = append(groups, r.Checkers(seat))
 	}
 	for _, group := range groups {
 		for i, n := range group {

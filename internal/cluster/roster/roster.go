@@ -28,11 +28,13 @@ const (
 	Certifier Role = iota + 1
 	Aggregator
 	Gateway
+	// Checker checks slices for one seat, whose certifier licenses it.
+	Checker
 	// Operator is the holder of the key that signs rosters. It has no address.
 	Operator
 )
 
-var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Operator: "operator"}
+var roleNames = [...]string{Certifier: "certifier", Aggregator: "aggregator", Gateway: "gateway", Checker: "checker", Operator: "operator"}
 
 func (r Role) String() string {
 	if r < Certifier || r > Operator {
@@ -40,6 +42,9 @@ func (r Role) String() string {
 	}
 	return roleNames[r]
 }
+
+// grouped reports whether the role's names have a shard or a seat before their number.
+func (r Role) grouped() bool { return r == Aggregator || r == Checker }
 
 // Seats is the size of the committee.
 const Seats = proof.CommitteeSize
@@ -62,10 +67,11 @@ func GatewayName(n int) string { return fmt.Sprintf("gateway-%d", n) }
 type Node struct {
 	Name string
 	Role Role
-	// Shard is an aggregator's shard, and zero for other roles.
+	// Shard is an aggregator's shard. A checker's group is its seat, which Seat
+	// reads from here. It is zero for other roles.
 	Shard uint16
 	// Index is a certifier's seat, an aggregator's replica number or a
-	// gateway's number. Each group counts from zero without gaps.
+	// gateway's or checker's number. Each group counts from zero without gaps.
 	Index int
 	// Address is the host:port at which other nodes reach this one.
 	Address string
@@ -77,9 +83,11 @@ type Node struct {
 	FormerKeys []ed25519.PublicKey
 }
 
-// Removed reports whether n is a gateway that was taken out of the network. Its entry
+// Removed reports whether n is a gateway or checker that was taken out of the network. Its entry
 // stays, with no address and only former keys, so that the others keep their numbers.
-func (n Node) Removed() bool { return n.Role == Gateway && len(n.Key) == 0 && len(n.FormerKeys) > 0 }
+func (n Node) Removed() bool {
+	return (n.Role == Gateway || n.Role == Checker) && len(n.Key) == 0 && len(n.FormerKeys) > 0
+}
 
 // keys lists the node's present key, if it has one, and its former ones.
 func (n Node) keys() []ed25519.PublicKey {
@@ -99,6 +107,8 @@ func NewNode(role Role, shard uint16, index int) Node {
 		n.Name = AggregatorName(shard, index)
 	case Gateway:
 		n.Name = GatewayName(index)
+	case Checker:
+		n.Name = CheckerName(int(shard), index)
 	}
 	return n
 }
@@ -108,7 +118,7 @@ func ParseName(name string) (Node, bool) {
 	word, numbers, _ := strings.Cut(name, "-")
 	role := Role(max(slices.Index(roleNames[:], word), 0))
 	var shard uint64
-	if first, rest, ok := strings.Cut(numbers, "-"); ok && role == Aggregator {
+	if first, rest, ok := strings.Cut(numbers, "-"); ok && role.grouped() {
 		shard, _ = strconv.ParseUint(first, 10, 16)
 		numbers = rest
 	}
@@ -215,7 +225,7 @@ func (r *Roster) ServingGateways() []Node {
 	return slices.DeleteFunc(r.Gateways(), Node.Removed)
 }
 
-// Servers lists every node that runs as a process: all but the operator and removed gateways.
+// Servers lists every node that runs as a process: all but the operator and removed ones.
 func (r *Roster) Servers() []Node {
 	return r.filter(func(n *Node) bool { return n.Role != Operator && !n.Removed() })
 }
@@ -249,8 +259,8 @@ func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 	return n
 }
 
-// RemoveGateway shuts the named gateway out. It is for a roster that is not yet shared.
-func (r *Roster) RemoveGateway(name string) {
+// Remove shuts the named gateway or checker out. It is for a roster that is not yet shared.
+func (r *Roster) Remove(name string) {
 	n := r.Rekey(name, nil)
 	n.Address, n.Admin = "", ""
 }

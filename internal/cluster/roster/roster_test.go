@@ -103,7 +103,7 @@ func TestMalformedRostersAreRefused(t *testing.T) {
 		"a keyless gateway":  func(r *roster.Roster) { r.Rekey("gateway-0", nil) },
 		"a removed key again": func(r *roster.Roster) {
 			r.Nodes[0].Key = r.Gateways()[0].Key
-			r.RemoveGateway("gateway-0")
+			r.Remove("gateway-0")
 		},
 		"nine replicas":     adding(roster.NewReplicas(0, 3, 9)),
 		"too many nodes":    adding(gateways(1, roster.MaxNodes)),

@@ -83,6 +83,7 @@ type nodeJSON struct {
 	Name       string           `json:"name"`
 	Role       string           `json:"role"`
 	Shard      uint16           `json:"shard,omitempty"`
+	Seat       uint16           `json:"seat,omitempty"` // a checker's
 	Index      int              `json:"index"`
 	Address    string           `json:"address,omitempty"`
 	Admin      string           `json:"admin,omitempty"`
@@ -92,7 +93,10 @@ type nodeJSON struct {
 
 // MarshalJSON writes the role by name and the keys in hex.
 func (n Node) MarshalJSON() ([]byte, error) {
-	j := nodeJSON{n.Name, n.Role.String(), n.Shard, n.Index, n.Address, n.Admin, proof.HexBytes(n.Key), nil}
+	j := nodeJSON{n.Name, n.Role.String(), n.Shard, 0, n.Index, n.Address, n.Admin, proof.HexBytes(n.Key), nil}
+	if n.Role == Checker {
+		j.Shard, j.Seat = 0, n.Shard
+	}
 	for _, key := range n.FormerKeys {
 		j.FormerKeys = append(j.FormerKeys, proof.HexBytes(key))
 	}
@@ -110,6 +114,9 @@ func (n *Node) UnmarshalJSON(data []byte) error {
 		return fmt.Errorf("unknown role %q", j.Role)
 	}
 	*n = Node{j.Name, Role(role), j.Shard, j.Index, j.Address, j.Admin, ed25519.PublicKey(j.Key), nil}
+	if n.Role == Checker {
+		n.Shard = j.Seat
+	}
 	for _, key := range j.FormerKeys {
 		n.FormerKeys = append(n.FormerKeys, ed25519.PublicKey(key))
 	}

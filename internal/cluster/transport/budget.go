@@ -30,6 +30,7 @@ var allowances = map[roster.Role]allowance{
 	// An honest certifier sends a few hundred small messages a second. A liar's
 	// can each cost a signature check on the loop, so it is held to 2,048.
 	roster.Certifier: {maxHead: wire.MaxHead, backlogBytes: 4 << 20, backlogMessages: 64, bytesPerSecond: 8 << 20},
+	roster.Checker:   {maxHead: 1 << 20, backlogBytes: 4 << 20, backlogMessages: 64, bytesPerSecond: 8 << 20},
 	// A gateway sends a small message every 2 ms. A leader that is short of cores must
 	// still take them in, as it cannot refuse what waits unseen in the connection.
 	roster.Gateway:    {maxHead: 1 << 20, maxBulk: 4 << 20, backlogBytes: 16 << 20, backlogMessages: 256, bytesPerSecond: 256 << 20},

@@ -16,10 +16,11 @@ const (
 	maxMessageItems = 1 << 15
 )
 
-// Unmarshal decodes CBOR from a node of the given role. Two certifiers may lie
+// Unmarshal decodes CBOR from a node of the given role. Two seats may lie
 // without stopping anything, so theirs must not decode to much memory.
 func Unmarshal(sender roster.Role, data []byte, into any) error {
-	if sender == roster.Certifier && !shortLists(data) {
+	ofSeat := sender == roster.Certifier || sender == roster.Checker
+	if ofSeat && !shortLists(data) {
 		return errors.New("its lists are too long or malformed")
 	}
 	return cbor.Unmarshal(data, into)

@@ -25,6 +25,7 @@ type from []roster.Role
 const (
 	aggregator = roster.Aggregator
 	certifier  = roster.Certifier
+	checker    = roster.Checker
 	gateway    = roster.Gateway
 	operator   = roster.Operator
 )
@@ -36,14 +37,14 @@ var messages = []listing{
 	{15, "wire.Submit", Data, from{gateway}},
 	{16, "wire.Lookup", Data, from{gateway}},
 	{17, "wire.Answers", Data, from{aggregator}},
-	{18, "wire.Status", Control, from{aggregator, certifier, gateway}},
+	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
 
 	// A leader shows its slices to the certifiers.
 	{1, "wire.Ahead", Data, from{aggregator}},
 	{4, "wire.SlicePart", Burst, from{aggregator}},
-	{100, "wire.Attestation", Control, from{certifier}},
+	{100, "wire.Attestation", Control, from{certifier, checker}},
 	{101, "wire.StepQuery", Control, from{aggregator}},
-	{5, "wire.SliceNeed", Control, from{certifier}},
+	{5, "wire.SliceNeed", Control, from{certifier, checker}},
 
 	// The sequencer makes rounds of them.
 	{102, "wire.Agenda", Control, from{aggregator}},

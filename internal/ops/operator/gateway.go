@@ -64,7 +64,7 @@ func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
 		if _, err := o.loadPublic(); err != nil {
 			return err
 		}
-		d.roster.RemoveGateway(name)
+		d.roster.Remove(name)
 		d.Leaving = &old
 		return nil
 	})
