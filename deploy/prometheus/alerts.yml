@@ -259,6 +259,18 @@ groups:
         annotations:
           summary: "The archive is {{ $value | humanizeDuration }} behind shard {{ $labels.shard }}."
           runbook: docs/runbook.md#keelstonearchivelagging
+      - alert: KeelstoneLastSecondsFilling
+        expr: max by (network) (keelstone_certifier_kept_bytes / keelstone_certifier_kept_limit_bytes) > 0.1
+        labels: {severity: page}
+        annotations:
+          summary: "Spends that wait for the archive fill {{ $value | humanizePercentage }} of a checker's room."
+          runbook: docs/runbook.md#keelstonelastsecondsfilling
+      - alert: KeelstoneLastSecondsForgotten
+        expr: max by (network) (keelstone_certifier_kept_short_shards) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Checkers have forgotten spends that the archive lacks."
+          runbook: docs/runbook.md#keelstonelastsecondsforgotten
       - alert: KeelstoneArchiveErrors
         expr: increase(keelstone_aggregator_archive_errors_total[5m]) > 0
         for: 15m

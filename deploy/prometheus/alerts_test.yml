@@ -119,6 +119,22 @@ tests:
           - {labels: '{alertname="KeelstoneArchiveLagging",shard="1"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveWithoutBase",shard="2"}', value: 1}
 
+  - name: checkers page while most of their room is free, and again once it has run out
+    interval: 1m
+    input_series:
+      - {series: 'keelstone_certifier_kept_limit_bytes{network="sound"}', values: 1000x5}
+      - {series: 'keelstone_certifier_kept_bytes{network="sound"}', values: 10x5}
+      - {series: 'keelstone_certifier_kept_short_shards{network="sound"}', values: 0x5}
+      - {series: 'keelstone_certifier_kept_limit_bytes{network="lagging"}', values: 1000x5}
+      - {series: 'keelstone_certifier_kept_bytes{network="lagging"}', values: 10x4 150}
+      - {series: 'keelstone_certifier_kept_short_shards{network="full"}', values: 0x4 1}
+    promql_expr_test:
+      - expr: count by (alertname, network) (ALERTS{alertstate="firing",alertname=~"KeelstoneLastSeconds.*"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneLastSecondsFilling",network="lagging"}', value: 1}
+          - {labels: '{alertname="KeelstoneLastSecondsForgotten",network="full"}', value: 1}
+
   - name: strangers at the peer port set off nothing, and another release and a slow peer do
     interval: 1m
     input_series:

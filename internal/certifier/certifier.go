@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -44,6 +45,7 @@ type Certifier struct {
 	store    *store
 	checker  *check.Checker
 	catchUp  catchUp
+	recent   kept.Rounds
 
 	latest  *chain.Round // nil until a round after the genesis is known
 	settled chain.Block  // the newest that is certified, or prepared in the promised ballot
@@ -107,6 +109,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		}
 	case *wire.LatestRequest:
 		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.verifier.Handovers()})
+	case *wire.RoundsRequest:
+		c.recent.Serve(c.env, from, m)
 	case *Inquiry:
 		c.onInquiry(from, m)
 	case *Knowledge:
@@ -152,6 +156,7 @@ func (c *Certifier) learnRound(round *chain.Round) error {
 		return err
 	}
 	c.latest = round
+	c.recent.Add(c.env.Roster(), *round)
 	latestRound.Set(float64(round.Header.Round))
 	c.settle(round.Block)
 	c.followEpoch()

@@ -26,8 +26,12 @@ func shareCores(self roster.Node, r *roster.Roster) {
 func onOneHost(r *roster.Roster) bool {
 	hosts := map[string]bool{}
 	for _, n := range r.Servers() {
-		host, _, _ := net.SplitHostPort(n.Address) // the roster has been checked
-		hosts[host] = true
+		hosts[hostOf(n)] = true
 	}
 	return len(hosts) == 1
+}
+
+func hostOf(n roster.Node) string {
+	host, _, _ := net.SplitHostPort(n.Address) // the roster has been checked
+	return host
 }

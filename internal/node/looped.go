@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -97,7 +98,10 @@ func withRelease(m any) any {
 }
 
 func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {
-	c, err := certifier.Start(env, certifier.Config{Approved: startConsent(life, n).approves})
+	c, err := certifier.Start(env, certifier.Config{
+		Approved: startConsent(life, n).approves,
+		Check:    check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())},
+	})
 	if err == nil && vouched != nil {
 		err = c.Learn(vouched)
 	}
@@ -191,19 +195,22 @@ func (l *looped) stop(ctx context.Context) {
 	}
 }
 
-// latest asks the logic, in the operator's name, for its newest certified round.
-func (l *looped) latest(ctx context.Context, operator roster.Node) *wire.Latest {
+// consult gives the logic a message in the operator's name, and returns its reply, or nil.
+func (l *looped) consult(ctx context.Context, operator roster.Node, m any) any {
 	asked, _ := l.ask(ctx, func() bool {
-		l.gate.Handle(operator, &wire.LatestRequest{})
+		select {
+		case <-l.toOperator: // it came too late for an earlier question
+		default:
+		}
+		l.gate.Handle(operator, m)
 		return l.gate.Logic() != nil
 	})
 	if !asked {
 		return nil
 	}
 	select {
-	case m := <-l.toOperator:
-		latest, _ := m.(*wire.Latest)
-		return latest
+	case reply := <-l.toOperator:
+		return reply
 	case <-ctx.Done():
 		return nil
 	}

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
 const (
@@ -111,8 +112,22 @@ func (r *rosters) gossip(ctx context.Context) {
 	}
 }
 
-// answer is the other end of gossip.Call.
-func (n *node) answer(from roster.Node, signed []byte) []byte {
+// answer is the other end of gossip.Call and gossip.Consult.
+func (n *node) answer(from roster.Node, request []byte) []byte {
+	question, consulted := gossip.Question(from, request)
+	if !consulted {
+		return n.compareRosters(from, request)
+	}
+	l, ok := n.service.(*looped)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	return gossip.EncodeAnswer(l.consult(ctx, from, question))
+}
+
+func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 	n.rosters.offer(from.Name, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
 	if from.Role == roster.Operator {
@@ -121,7 +136,7 @@ func (n *node) answer(from roster.Node, signed []byte) []byte {
 		reply.Ready, _ = n.ready(ctx)
 		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok {
-			reply.Latest = l.latest(ctx, from)
+			reply.Latest, _ = l.consult(ctx, from, &wire.LatestRequest{}).(*wire.Latest)
 		}
 	}
 	return reply.Encode()

@@ -33,7 +33,8 @@ func (r *Replica) Status() wire.Status {
 	return s
 }
 
-// announce gives the status to the metrics and the gateways.
+// announce gives the status to the metrics and the gateways. A leader also tells
+// the checkers what they need keep no longer.
 func (r *Replica) announce() {
 	s := r.Status()
 	meters.Round.Set(float64(s.Round))
@@ -46,4 +47,7 @@ func (r *Replica) announce() {
 		meters.Leader.Set(1)
 	}
 	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
+	if s.Leader && s.Archived.Round > 0 {
+		loop.Broadcast(r.env, r.env.Roster().Certifiers(), &s.Archived)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/proof"
@@ -30,6 +31,7 @@ type build struct {
 	unchecked int           // subtrees that no checked part of the next step covers
 	tree      *witness.Round
 	added     int
+	kept      *kept.Slice // outlives the build
 }
 
 // arrivals is what has come of one step.
@@ -83,6 +85,7 @@ func (b *build) endStep(shard uint16) (began time.Duration) {
 		Round: b.id.Round, Shard: shard, First: first, Last: b.id.Last, Added: uint64(b.added),
 		Before: attest.Digest(b.tree.Before[first:end]), After: attest.Digest(b.tree.After[first:end]),
 	})
+	b.kept.EndStep(b.facts[len(b.facts)-1])
 	return began
 }
 

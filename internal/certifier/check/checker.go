@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -37,6 +38,8 @@ type Config struct {
 	Workers int
 	// SpendBytes and WitnessBytes bound the memory that one shard can take.
 	SpendBytes, WitnessBytes int
+	// KeptBytes bounds the attested spends, of all shards, that wait for the archive.
+	KeptBytes int
 }
 
 // Brief is all that a checker knows of the rounds.
@@ -58,6 +61,7 @@ type Checker struct {
 	env   loop.Env
 	cfg   Config
 	brief Brief
+	kept  *kept.Slices
 
 	shards  []*shard // in the order first heard from
 	turn    int      // which of them is offered the next job
@@ -83,7 +87,7 @@ func Start(env loop.Env, cfg Config) *Checker {
 	cfg.Workers = cmp.Or(cfg.Workers, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers))
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
-	c := &Checker{env: env, cfg: cfg}
+	c := &Checker{env: env, cfg: cfg, kept: kept.New(env, cfg.KeptBytes)}
 	loop.Every(env, tickEvery, c.tick)
 	return c
 }
@@ -97,6 +101,8 @@ func (c *Checker) Handle(from roster.Node, m any) {
 		c.addPart(from, m)
 	case *wire.StepQuery:
 		c.onQuery(from, m.StepID)
+	default:
+		c.kept.Handle(from, m)
 	}
 }
 

@@ -89,6 +89,7 @@ func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	b := s.find(m.StepID)
 	if b == nil {
 		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
+		b.kept = c.kept.Begin(s.id, m.Round)
 	}
 	s.leader = from.Name
 	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
@@ -183,6 +184,7 @@ func (c *Checker) startPart(s *shard) bool {
 				case err != nil:
 					c.reject(s, b, p, err)
 				default:
+					b.keep(p, entries)
 					c.accept(s, b, p)
 				}
 			})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
@@ -37,6 +38,7 @@ type entry struct {
 	index    uint64
 	count    int              // of spends
 	raw      spendbatch.Batch // nil once checked
+	signed   *kept.Entry      // the same spends, for as long as the archive may need them
 	bindings []binding
 	valid    []bool
 	// lastRound is the earliest that any of its spends has signed. It can stand for
@@ -111,7 +113,7 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	if m.Index <= s.floor || s.entries[m.Index] != nil {
 		return
 	}
-	e := &entry{index: m.Index, count: count, raw: m.Data}
+	e := &entry{index: m.Index, count: count, raw: m.Data, signed: c.kept.Entry(m.Data)}
 	if s.spendBytes+e.size() > c.cfg.SpendBytes {
 		turnedAway.WithLabelValues("spends").Inc()
 		s.overflowed = true

@@ -12,6 +12,7 @@ func init() {
 	Register[Lookup]()
 	Register[Answers]()
 	Register[Status]()
+	Register[Archived]()
 }
 
 // Submit hands up to MaxEntrySpends unchecked spends to a shard's leader. Data
@@ -127,7 +128,7 @@ type Status struct {
 	Archived Archived
 }
 
-// Archived is what a replica knows of its shard's archive.
+// Archived is what a replica knows of its shard's archive. It tells checkers too.
 type Archived struct {
 	Round uint64 // the archive lacks nothing of the shard up to here
 	Based bool   // it has a base of every subtree. Only a leader knows

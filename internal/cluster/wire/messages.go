@@ -105,4 +105,9 @@ var messages = []listing{
 
 	// A node that was restored or wiped. It is answered with a wire.Latest.
 	{120, "vouch.Request", Control, from{certifier, aggregator}},
+
+	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
+	{150, "wire.Archived", Control, from{aggregator}},
+	{151, "kept.Request", Control, from{operator}},
+	{152, "kept.Page", Control, from{certifier}},
 }
