@@ -18,10 +18,7 @@ func newVersionCommand() *cobra.Command {
 		Short:   "Say which build this is, and how it checks signatures on this machine",
 		Example: `  keelstone version --json`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			platform, signatures := runtime.GOOS+"/"+runtime.GOARCH, "portable"
-			if sigcheck.Vectorised {
-				signatures = "avx512-ifma"
-			}
+			platform, signatures := runtime.GOOS+"/"+runtime.GOARCH, sigcheck.Instructions
 			return emit(cmd, map[string]any{
 				"version": release.Version(), "commit": release.Commit(), "go": runtime.Version(), "platform": platform, "signatures": signatures,
 			}, fmt.Sprintf("keelstone %s (%s, %s, %s signatures)", release.Version(), runtime.Version(), platform, signatures))

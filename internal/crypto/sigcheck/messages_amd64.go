@@ -2,23 +2,23 @@
 
 package sigcheck
 
-import "keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+import "keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 
 func init() {
-	if ifma.Supported {
+	if edwards.Supported {
 		checkFitting = checkMessagesWithVectors
 	}
 }
 
 // minVectorMessage is the shortest that takes two blocks of SHA-512, as a spend's does.
-const minVectorMessage = ifma.MaxMessage - 127
+const minVectorMessage = edwards.MaxMessage - 127
 
 func checkMessagesWithVectors(signed []Signed, valid []bool) (rest []int) {
 	v := takeVerifier()
 	var added []int
 	for i := range signed {
 		s := &signed[i]
-		if len(s.Message) < minVectorMessage || len(s.Message) > ifma.MaxMessage {
+		if !worthVectors(len(signed)) || len(s.Message) < minVectorMessage || len(s.Message) > edwards.MaxMessage {
 			rest = append(rest, i)
 			continue
 		}

@@ -4,9 +4,9 @@
 // verdict never depends on the other spends of the batch, so a leader and a
 // certifier that group the same spends differently still agree.
 //
-// For Ed25519, processors with AVX-512 IFMA use package ifma, and all others
-// curve25519-voi. GODEBUG=cpu.avx512f=off, or building with the purego tag,
-// selects the latter. Package p256 makes the same choice for itself.
+// For Ed25519, processors with AVX-512 IFMA or AVX2 use package edwards, and all
+// others curve25519-voi. GODEBUG=cpu.avx512f=off selects AVX2, and building with
+// the purego tag the library. Package p256 chooses for itself.
 package sigcheck
 
 import (
@@ -35,9 +35,9 @@ type checker func(checks []ed25519Check, valid []bool)
 
 var check checker = checkWithLibrary
 
-// Vectorised reports whether Spends uses AVX-512 IFMA. Without it, a spend takes
-// several times as long.
-var Vectorised bool
+// Instructions names what Spends checks Ed25519 with. From the quickest, it is
+// "avx512-ifma", "avx2" or "portable".
+var Instructions = "portable"
 
 // sorted is a batch's signatures by scheme, each with its slot in the batch.
 type sorted struct {

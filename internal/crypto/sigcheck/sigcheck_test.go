@@ -12,11 +12,12 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// onEachPath runs test with the library and, where there is one, the vector checker.
+// vectorPaths runs a test with each set of vector kernels that this processor has.
+var vectorPaths = func(*testing.T, func(*testing.T)) {}
+
+// onEachPath runs test with each checker that this processor has.
 func onEachPath(t *testing.T, test func(t *testing.T)) {
-	if Vectorised {
-		t.Run("vectors", test)
-	}
+	vectorPaths(t, test)
 	defer func(was checker) { check = was }(check)
 	check = checkWithLibrary
 	t.Run("library", test)
@@ -213,6 +214,6 @@ func FuzzSpends(f *testing.F) {
 		for ; len(raw) >= proof.SpendSize; raw = raw[proof.SpendSize:] {
 			spends = append(spends, proof.Spend(raw))
 		}
-		expectReference(t, spends)
+		onEachPath(t, func(t *testing.T) { expectReference(t, spends) })
 	})
 }

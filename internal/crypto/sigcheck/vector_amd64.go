@@ -3,44 +3,56 @@
 package sigcheck
 
 import (
-	"keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() {
-	if ifma.Supported {
-		check, Vectorised = checkWithVectors, true
+	if edwards.Supported {
+		check, Instructions = checkWithVectors, "avx2"
+	}
+	if edwards.IFMA {
+		Instructions = "avx512-ifma"
 	}
 }
+
+// minAVX2Batch is the fewest signatures for which AVX2's lanes beat the library.
+var minAVX2Batch = 24
+
+func worthVectors(signatures int) bool { return edwards.IFMA || signatures >= minAVX2Batch }
 
 // maxIdle bounds the verifiers kept between calls, at about 2 MB each.
 const maxIdle = 32
 
 // idle holds as many verifiers as have been in use at once. A sync.Pool would
 // keep one for each processor, and make them again after collections.
-var idle = make(chan *ifma.Verifier, maxIdle)
+var idle = make(chan *edwards.Verifier, maxIdle)
 
-func takeVerifier() *ifma.Verifier {
+func takeVerifier() *edwards.Verifier {
 	select {
 	case v := <-idle:
 		return v
 	default:
-		return ifma.NewVerifier(proof.SpendMessageSize)
+		return edwards.NewVerifier(proof.SpendMessageSize)
 	}
 }
 
-func returnVerifier(v *ifma.Verifier) {
+func returnVerifier(v *edwards.Verifier) {
 	select {
 	case idle <- v:
 	default:
 	}
 }
 
-// checkWithVectors is the checker for processors with AVX-512 IFMA.
+// checkWithVectors is the checker for processors with AVX-512 IFMA or AVX2.
 func checkWithVectors(checks []ed25519Check, valid []bool) {
+	if !worthVectors(len(checks)) {
+		checkWithLibrary(checks, valid)
+		return
+	}
 	v := takeVerifier()
 	// Batches are of equal size, because a small last one would cost more a spend.
-	batches := (len(checks) + ifma.MaxBatch - 1) / ifma.MaxBatch
+	batches := (len(checks) + edwards.MaxBatch - 1) / edwards.MaxBatch
 	for b := range batches {
 		first, end := b*len(checks)/batches, (b+1)*len(checks)/batches
 		for i := first; i < end; i++ {

@@ -5,12 +5,13 @@ package sigcheck
 import (
 	"testing"
 
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 	"keelstone.example/keelstone/proof"
 )
 
 func TestVectorsAllocateNothing(t *testing.T) {
-	if !Vectorised {
-		t.Skip("this processor has no AVX-512 IFMA")
+	if !edwards.Supported {
+		t.Skip("this processor has no AVX2")
 	}
 	spends := newMaker(20).honest(300, 0.2)
 	spends[200] = forged(spends[200])

@@ -7,11 +7,11 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 )
 
 func init() {
-	if ifma.Supported {
+	if edwards.IFMA {
 		exchange = exchangeInLanes
 	}
 }

@@ -5,7 +5,7 @@ package x25519
 
 import "crypto/ecdh"
 
-//go:generate go run -C ../sigcheck/ifma/gen . -curve x25519 -out ../../../x25519/kernels_amd64.s -pkg x25519
+//go:generate go run -C ../sigcheck/edwards/gen . -curve x25519 -out ../../../x25519/kernels_amd64.s -pkg x25519
 
 // Point is a public key or a shared secret.
 type Point = [32]byte

@@ -33,4 +33,4 @@
 // All inputs are public, and running time depends on them.
 package p256
 
-//go:generate go run -C ../ifma/gen . -curve p256 -out ../../p256/kernels_amd64.s -pkg p256
+//go:generate go run -C ../edwards/gen . -curve p256 -out ../../p256/kernels_amd64.s -pkg p256

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
-	"keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 	"keelstone.example/keelstone/proof"
 )
 
 func needVectors(t *testing.T) {
-	if !ifma.Supported {
+	if !edwards.IFMA {
 		t.Skip("this processor has no AVX-512 IFMA")
 	}
 }

@@ -5,12 +5,12 @@ package p256
 import (
 	"filippo.io/nistec"
 
-	"keelstone.example/keelstone/internal/crypto/sigcheck/ifma"
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 	"keelstone.example/keelstone/proof"
 )
 
 func init() {
-	if ifma.Supported {
+	if edwards.IFMA {
 		newCurve = newVector
 	}
 }

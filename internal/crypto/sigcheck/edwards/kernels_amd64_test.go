@@ -1,11 +1,13 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import (
 	"crypto/sha512"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"unsafe"
@@ -20,9 +22,20 @@ var (
 	order, _ = new(big.Int).SetString("7237005577332262213973186563042994240857116359379907606001950938285454250989", 10)
 )
 
-func needIFMA(t testing.TB) *rand.Rand {
+// TestMain runs everything on each set of kernels that this processor has.
+func TestMain(m *testing.M) {
+	code := m.Run()
+	if code == 0 && IFMA {
+		fmt.Println("again with AVX2")
+		IFMA = false
+		code = m.Run()
+	}
+	os.Exit(code)
+}
+
+func needVectors(t testing.TB) *rand.Rand {
 	if !Supported {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
 	return rand.New(rand.NewPCG(1, 2))
 }
@@ -90,7 +103,7 @@ func expect(t *testing.T, what string, got *element, lane int, want *big.Int) {
 }
 
 func TestFieldAtLimbBounds(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	for range 5000 {
 		in := [2]element{extremeElement(rng), extremeElement(rng)}
 		var product, sum, difference element
@@ -113,7 +126,7 @@ func TestFieldAtLimbBounds(t *testing.T) {
 }
 
 func TestClassify(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	var inputs []element
 	for multiple := range uint64(3) { // the numbers around 0, p and 2p
 		for offset := range uint64(80) {
@@ -155,7 +168,7 @@ func expectCompleted(t *testing.T, what string, got *point, lane int, e, f, g, h
 // The formulas are polynomials, so they can be tested at the limb bounds on
 // inputs that are not on the curve.
 func TestPointFormulasAtLimbBounds(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	twiceD := over(big.NewInt(-2*121665), big.NewInt(121666))
 	extremePoint := func() point {
 		return point{extremeElement(rng), extremeElement(rng), extremeElement(rng), extremeElement(rng)}
@@ -189,7 +202,7 @@ func TestPointFormulasAtLimbBounds(t *testing.T) {
 }
 
 func TestDecodeAgreesWithLibrary(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	var encoded [][32]byte
 	for i := range 256 { // every unreduced y, the y just under p, and the smallest, in both signs
 		high := [32]byte(slices.Repeat([]byte{0xff}, 32))
@@ -239,7 +252,7 @@ func expectPoint(t *testing.T, got *point, lane int, want *edwards25519.Point) {
 }
 
 func TestHashAtEveryMessageSize(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	for size := range MaxMessage + 1 {
 		var h hasher
 		var inputs [lanes][]byte
@@ -259,7 +272,7 @@ func TestHashAtEveryMessageSize(t *testing.T) {
 }
 
 func TestVectorsAreAligned(t *testing.T) {
-	needIFMA(t)
+	needVectors(t)
 	v := NewVerifier(0)
 	for i, p := range []unsafe.Pointer{
 		unsafe.Pointer(&v.rows), unsafe.Pointer(&v.decoder), unsafe.Pointer(&v.hasher),
@@ -272,7 +285,7 @@ func TestVectorsAreAligned(t *testing.T) {
 }
 
 func BenchmarkKernels(b *testing.B) {
-	needIFMA(b)
+	needVectors(b)
 	v := NewVerifier(112)
 	d, p, at := &v.decoder, &v.sums, new(picks)
 	for _, k := range []struct {
@@ -284,7 +297,7 @@ func BenchmarkKernels(b *testing.B) {
 		{"addRows", func() { addRows(&p[0], &v.rows[0], at, at) }},
 		{"addPoints", func() { addPoints(&p[0], &p[0], &p[1]) }},
 		{"10 doublings", func() { double(&p[0], 10) }},
-		{"sha512Block", func() { sha512Block(&v.hasher.state, &v.hasher.padded[0][0]) }},
+		{"challenges", func() { v.hasher.challenges(v.signatures[:lanes], 112) }},
 	} {
 		b.Run(k.name, func(b *testing.B) {
 			for b.Loop() {

@@ -90,7 +90,7 @@ func sixteenRounds(s, w []VecVirtual, k Mem, schedule bool) {
 
 func sha512Kernel() {
 	table := roundConstants()
-	kernel("sha512Block", "(state *[8][8]uint64, block *byte)", func() {
+	kernel("sha512BlockIFMA", "(state *[8][8]uint64, block *byte)", func() {
 		w, state := loadBlock(pointer("block")), pointer("state")
 		var s []VecVirtual
 		for i := range 8 {

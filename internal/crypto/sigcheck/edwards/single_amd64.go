@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import (
 	"sync"
@@ -51,7 +51,7 @@ func (c *singles) check(rows []row, group *[lanes]*signature) uint8 {
 		for lane := range at {
 			at[lane] = uint32(maxKeyDigit + window{offset, keyWindowBits}.digit(k[lane][half][chunk]))
 		}
-		pickPoints(&c.picked, &c.multiples[0], &at)
+		pickPoints(&c.picked, c.multiples[:], &at)
 		addPoints(&c.sum, &c.sum, &c.picked)
 		if bit%8 == 0 {
 			for lane := range at {

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 const (
 	// probeSize is how many signatures of a failed batch are checked singly, to

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 // A sum of multiples of points is taken by Pippenger's method, with a different
 // digit of the multipliers in each lane, so that lanes never share a bucket.
@@ -153,7 +153,7 @@ func (m *multiscalar) walk(rows []row, steps int) {
 	m.running = identity
 	for step := 0; ; step++ {
 		for save := m.firstSave[step]; save != 0; save = m.nextSave[save] {
-			blendPoint(&m.saved[save/lanes-1], &m.running, 1<<(save%lanes))
+			copyPointLane(&m.saved[save/lanes-1], &m.running, int(save%lanes))
 		}
 		if step == steps {
 			return

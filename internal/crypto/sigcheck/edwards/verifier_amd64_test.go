@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import (
 	"crypto/ed25519"
@@ -39,7 +39,7 @@ func (v *Verifier) addAll(batch []signed) *Verifier {
 
 // A wrong sum would go unseen in verdicts, since the single checks correct it.
 func TestSumsFailExactlyWhereTheForgeryIs(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	for _, n := range []int{40, 333, MaxBatch} {
 		batch, valid := signedBatch(rng, n), make([]bool, n)
 		v := NewVerifier(testMessageSize).addAll(batch)
@@ -67,7 +67,7 @@ func TestSumsFailExactlyWhereTheForgeryIs(t *testing.T) {
 }
 
 func TestCoefficientsAreFreshAndFullWidth(t *testing.T) {
-	batch := signedBatch(needIFMA(t), 200)
+	batch := signedBatch(needVectors(t), 200)
 	v, seen := NewVerifier(testMessageSize), map[uint64]bool{}
 	for range 2 {
 		v.addAll(batch).Verify(make([]bool, len(batch)))
@@ -89,7 +89,7 @@ func TestCoefficientsAreFreshAndFullWidth(t *testing.T) {
 // The addition formulas mean nothing off the curve, so one such point in a sum
 // could spoil the verdict on the others.
 func TestPointsOffTheCurveEnterNoSum(t *testing.T) {
-	batch := signedBatch(needIFMA(t), 20)
+	batch := signedBatch(needVectors(t), 20)
 	offCurve := [32]byte{2}
 	batch[4].key = offCurve
 	copy(batch[7].signature[:], offCurve[:])

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import "encoding/binary"
 
@@ -29,6 +29,11 @@ func (e *element) setLane(i int, l [5]uint64) {
 	e[0][i], e[1][i], e[2][i], e[3][i], e[4][i] = l[0], l[1], l[2], l[3], l[4]
 }
 
+// moveLane copies one lane of a to one lane of e.
+func (e *element) moveLane(to int, a *element, from int) {
+	e[0][to], e[1][to], e[2][to], e[3][to], e[4][to] = a[0][from], a[1][from], a[2][from], a[3][from], a[4][from]
+}
+
 // copyLane is *dst = e.lane(i), without the round trip through the stack.
 func (e *element) copyLane(dst *[5]uint64, i int) {
 	dst[0], dst[1], dst[2], dst[3], dst[4] = e[0][i], e[1][i], e[2][i], e[3][i], e[4][i]
@@ -41,6 +46,23 @@ func (e *element) setBytes(i int, b *[32]byte) {
 	e[2][i] = binary.LittleEndian.Uint64(b[12:]) >> 6 & limbMask
 	e[3][i] = binary.LittleEndian.Uint64(b[19:]) >> 1 & limbMask
 	e[4][i] = binary.LittleEndian.Uint64(b[24:]) >> 12 & limbMask
+}
+
+// leastResidue returns the number under p that equals l, in limbs of 51 bits.
+func leastResidue(l [5]uint64) [5]uint64 {
+	l[0] += 19 * (l[4] >> 51)
+	l[4] &= limbMask
+	// Now l < 2p, and it is p or more exactly when l + 19 reaches 2^255.
+	over := uint64(19)
+	for _, limb := range l {
+		over = (limb + over) >> 51
+	}
+	// In that case add 19 and drop bit 255.
+	over *= 19
+	for i := range l {
+		l[i], over = (l[i]+over)&limbMask, (l[i]+over)>>51
+	}
+	return l
 }
 
 // equal returns a mask of the lanes in which a = b.

@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 var identity = point{minus: one, plus: one, z: one}
 
@@ -12,10 +12,10 @@ func (p *point) negate(q *point) {
 
 // moveLane copies one lane of q to one lane of p.
 func (p *point) moveLane(to int, q *point, from int) {
-	p.minus.setLane(to, q.minus.lane(from))
-	p.plus.setLane(to, q.plus.lane(from))
-	p.z.setLane(to, q.z.lane(from))
-	p.t.setLane(to, q.t.lane(from))
+	p.minus.moveLane(to, &q.minus, from)
+	p.plus.moveLane(to, &q.plus, from)
+	p.z.moveLane(to, &q.z, from)
+	p.t.moveLane(to, &q.t, from)
 }
 
 // smallOrder returns a mask of the lanes in which [8]p is the identity.

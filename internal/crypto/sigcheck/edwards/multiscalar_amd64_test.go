@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import (
 	"math/big"
@@ -79,7 +79,7 @@ func libraryScalar(n *big.Int) *edwards25519.Scalar {
 }
 
 func TestMultiscalarAgreesWithLibrary(t *testing.T) {
-	rng := needIFMA(t)
+	rng := needVectors(t)
 	points, encoded := make([]*edwards25519.Point, 300), make([][32]byte, 300)
 	for i := range points {
 		points[i] = new(edwards25519.Point).ScalarBaseMult(libraryScalar(littleEndian(randomBytes(rng, 32))))

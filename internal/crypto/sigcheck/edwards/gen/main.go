@@ -1,9 +1,9 @@
-// Command gen writes the assembly of packages ifma, p256 and x25519; run "go generate"
+// Command gen writes the assembly of packages edwards, p256 and x25519; run "go generate"
 // there. It is a module of its own so that Keelstone does not depend on avo.
 //
 // Every field element carries an upper bound on its limbs through the
 // generator, which panics if a sum could overflow 64 bits, a difference could
-// go negative, or a limb that is multiplied or stored could pass 52 bits.
+// go negative, or a limb that is multiplied or stored could be too wide.
 package main
 
 import (
@@ -18,15 +18,17 @@ import (
 )
 
 func main() {
-	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519, p256 or x25519")
+	curve := flag.String("curve", "ed25519", "whose kernels to write: ed25519, ed25519-avx2, p256 or x25519")
 	flag.Parse()
 
 	ConstraintExpr("!purego")
 	switch *curve {
 	case "ed25519":
-		fieldKernels()
-		pointKernels()
+		curveKernels(ifma{})
+		laneKernels()
 		sha512Kernel()
+	case "ed25519-avx2":
+		curveKernels(new(avx2))
 	case "p256":
 		p256FieldKernels()
 		p256PointKernels()

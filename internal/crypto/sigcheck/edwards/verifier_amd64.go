@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import (
 	"crypto/rand"
@@ -58,7 +58,7 @@ type keySum struct {
 // which all take as many blocks of SHA-512 as one of the given size.
 func NewVerifier(messageSize int) *Verifier {
 	if messageSize < 0 || messageSize > MaxMessage {
-		panic("ifma: messages must fit in MaxMessage bytes")
+		panic("edwards: messages must fit in MaxMessage bytes")
 	}
 	v := new(Verifier)
 	v.seed, v.messageSize, v.points = maphash.MakeSeed(), messageSize, 1
@@ -70,7 +70,7 @@ func NewVerifier(messageSize int) *Verifier {
 // Add adds a signature to the batch. It keeps none of its arguments.
 func (v *Verifier) Add(key *[32]byte, message []byte, sig *[64]byte) {
 	if paddedSize(len(message)) != paddedSize(v.messageSize) || v.added == MaxBatch {
-		panic("ifma: add up to MaxBatch messages, of about the size given to NewVerifier")
+		panic("edwards: add up to MaxBatch messages, of about the size given to NewVerifier")
 	}
 	s := &v.signatures[v.kept]
 	s.index = v.added

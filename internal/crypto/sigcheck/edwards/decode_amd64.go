@@ -1,6 +1,6 @@
 //go:build !purego
 
-package ifma
+package edwards
 
 import "encoding/hex"
 

@@ -1,4 +1,4 @@
-module keelstone.example/keelstone/internal/crypto/sigcheck/ifma/gen
+module keelstone.example/keelstone/internal/crypto/sigcheck/edwards/gen
 
 go 1.26.0
 
