@@ -39,6 +39,9 @@ type Knowledge struct {
 	Open      *ballot.Open
 	Lock      *ballot.Prepared
 	Fence     fence.Export
+	// Marking and Silent list shards, as the registry judges them. They prove nothing,
+	// and are for the operator, who is looking for lost ones.
+	Marking, Silent []uint16 `cbor:",omitempty"`
 }
 
 type catchUp struct {
@@ -78,6 +81,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	c.env.Send(from.Name, &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
 		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
+		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent),
 	})
 }
 

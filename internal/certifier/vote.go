@@ -18,7 +18,7 @@ import (
 const maxHeld = ballot.MaxAncestors + 1
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
-	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli()}
+	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured()}
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
@@ -136,6 +136,9 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 }
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
+	for _, round := range m.Certified[:min(len(m.Certified), maxHeld)] {
+		_ = c.learnRound(&round) // the vote does not rest on it
+	}
 	heeded := c.heed(from, &m.Open)
 	if !heeded {
 		return

@@ -36,6 +36,7 @@ type attempt struct {
 	beaten  [proof.CommitteeSize]proof.Ballot // the higher ballot that each says it has promised
 	clocks  [proof.CommitteeSize]int64        // each certifier's clock in ms, less Elapsed
 	approve [proof.CommitteeSize]proof.Hash
+	honours [proof.CommitteeSize][]roster.Restart
 }
 
 // after runs f once d has passed, unless the present attempt has ended by then.
@@ -97,7 +98,7 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	const farFuture = 1 << 60 // so that no lie can overflow
 	a.heard.Add(from.Index)
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
-	a.approve[from.Index] = r.Approves
+	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
 	handle()
 }
 
@@ -130,6 +131,7 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 		s.badReply(from, err)
 		return
 	}
+	a.canvass.PassOver(s.cannotRebuild)
 	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
 	if !ok {
 		return

@@ -107,7 +107,7 @@ func (s *Sequencer) sealIfDone() {
 	parent := s.top()
 	var offered, final, alive int
 	for _, span := range parent.Cut {
-		o := s.attempt.offers.on(parent, span)
+		o := s.offerOn(parent, span)
 		if o != nil {
 			offered++
 		}
@@ -141,7 +141,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	var cut proof.Cut
 	var evidence []attest.Evidence
 	for _, span := range parent.Cut {
-		o := a.offers.on(parent, span)
+		o := s.offerOn(parent, span)
 		if o == nil || splitsInto(o, parent.Cut) || splitsInto(o, cut) {
 			leftOut.WithLabelValues(strconv.Itoa(int(span.Shard))).Inc()
 			cut = append(cut, span)

@@ -83,6 +83,7 @@ func (s *Sequencer) logAgain(latest chain.Round) {
 // advance makes a round the latest, and starts the next epoch if it ends one.
 func (s *Sequencer) advance(round chain.Round) {
 	s.latest = round
+	s.recent = slices.Concat(s.recent[max(len(s.recent)-ballot.MaxAncestors, 0):], []chain.Round{round})
 	if handover, ok := round.Handover(); ok {
 		s.enter(ballot.CurrentEpoch(s.env.Network, []proof.Handover{handover}))
 	}

@@ -137,6 +137,7 @@ func (s *Sequencer) commit(r *sealedRound) {
 	r.since = s.env.Elapsed()
 	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
 	m := ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
+	m.Certified = s.recent
 	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendExcept(r.commitVotes.Voted, m) })
 	fault.Point("sequencer.kill.committing")
 }

@@ -63,6 +63,9 @@ type Config struct {
 	Timeout time.Duration
 	// CertifyDelay holds back each certificate until this long after its round closed.
 	CertifyDelay time.Duration
+	// LeavesLost, if set, reports an uncertified round that must not be built on, because
+	// nobody could supply its leaves. Only a sequencer that has no log to go by needs it.
+	LeavesLost func(chain.Block) bool
 }
 
 // Sequencer is one term's sequencer. Its methods are called on the loop.
@@ -72,6 +75,7 @@ type Sequencer struct {
 	cfg Config
 
 	latest   chain.Round
+	recent   []chain.Round // up to latest: as many as one Commit can certify
 	epoch    ballot.Epoch
 	best     *ballot.Prepared // the highest-ranked known in this epoch
 	ballot   proof.Ballot     // the last one opened

@@ -169,6 +169,7 @@ type instant struct {
 }
 
 func (i *instant) Now() time.Time             { return simloop.Start }
+func (i *instant) Elapsed() time.Duration     { return 0 }
 func (i *instant) Go(work, done func())       { work(); done() }
 func (i *instant) Send(_ string, message any) { i.sent = message }
 

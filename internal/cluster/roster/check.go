@@ -41,7 +41,10 @@ func (r *Roster) Check() error {
 	if err := r.checkGroups(); err != nil {
 		return err
 	}
-	return r.checkSplits()
+	if err := r.checkSplits(); err != nil {
+		return err
+	}
+	return r.checkRestarts()
 }
 
 func (n Node) check() error {
@@ -129,6 +132,9 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 		if gained < 0 || gained%2 != 0 {
 			return fmt.Errorf("a new roster can change the replicas of shard %d only by adding pairs", shard)
 		}
+	}
+	if err := r.checkNewRestarts(next); err != nil {
+		return err
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
 		n, _ := next.Node(old.Name)

@@ -176,6 +176,8 @@ type Roster struct {
 	Version uint64  `json:"version"`
 	Nodes   []Node  `json:"nodes"`
 	Splits  []Split `json:"splits,omitempty"`
+	// Restarts holds the latest one of each shard that has had any.
+	Restarts []Restart `json:"restarts,omitempty"`
 	// Archive is where the replicas archive: a folder or an s3:// URL. It holds no secret.
 	Archive string `json:"archive,omitempty"`
 }
@@ -268,6 +270,7 @@ func (r *Roster) Remove(name string) {
 // Next returns a copy with the next version, for the caller to change.
 func (r *Roster) Next() *Roster {
 	next := &Roster{Version: r.Version + 1, Nodes: slices.Clone(r.Nodes), Splits: slices.Clone(r.Splits), Archive: r.Archive}
+	next.Restarts = slices.Clone(r.Restarts)
 	for i := range next.Nodes {
 		next.Nodes[i].FormerKeys = slices.Clone(next.Nodes[i].FormerKeys)
 	}

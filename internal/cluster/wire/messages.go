@@ -58,16 +58,16 @@ var messages = []listing{
 	{107, "wire.Flooded", Control, from{aggregator}},
 
 	// Certifying a round.
-	{40, "ballot.Open", Control, from{aggregator}},
-	{41, "ballot.Prepare", Control, from{aggregator}},
-	{42, "ballot.Commit", Control, from{aggregator}},
+	{40, "ballot.Open", Control, from{aggregator, operator}},
+	{41, "ballot.Prepare", Control, from{aggregator, operator}},
+	{42, "ballot.Commit", Control, from{aggregator, operator}},
 	{44, "ballot.Promised", Control, from{certifier}},
 	{45, "ballot.PrepareVote", Control, from{certifier}},
 	{46, "ballot.CommitVote", Control, from{certifier}},
 	{47, "ballot.Refusal", Control, from{certifier}},
 
 	// Reading certified rounds.
-	{6, "wire.Certified", Control, from{aggregator}},
+	{6, "wire.Certified", Control, from{aggregator, operator}},
 	{7, "wire.LatestRequest", Control, from{aggregator, gateway, operator}},
 	{8, "wire.Latest", Control, from{certifier, aggregator}},
 	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},
@@ -100,7 +100,7 @@ var messages = []listing{
 	{28, "wire.Relay", Control, from{aggregator}},
 
 	// A certifier that catches up.
-	{55, "certifier.Inquiry", Control, from{certifier}},
+	{55, "certifier.Inquiry", Control, from{certifier, operator}},
 	{56, "certifier.Knowledge", Control, from{certifier}},
 
 	// A node that was restored or wiped. It is answered with a wire.Latest.

@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,7 +16,7 @@ import (
 // certifier sees them before the mark. A lock that the log does not hold, and
 // whose ancestors are missing, is one that no later sequencer can build on.
 type Endorsement struct {
-	Replica   uint8 // of shard 0
+	Replica   uint8 // of shard 0, or fence.ByOperator
 	Signature proof.Signature
 }
 
@@ -39,7 +40,7 @@ func (e Epoch) CheckEndorsement(p *Prepared, r *roster.Roster) error {
 	if p == nil || p.Endorsement == nil {
 		return errors.New("the prepare certificate is not endorsed")
 	}
-	signer, ok := r.Node(roster.AggregatorName(0, int(p.Endorsement.Replica)))
+	signer, ok := r.Node(fence.Signer(0, p.Endorsement.Replica))
 	if !ok || !signer.SignedNow(e.endorsement(p), p.Endorsement.Signature[:]) {
 		return errors.New("no sequencer endorsed the prepare certificate with these ancestors")
 	}

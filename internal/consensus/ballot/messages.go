@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -95,6 +96,9 @@ type Prepare struct {
 type Commit struct {
 	Open     Open
 	Prepared Prepared
+	// Certified are the last few rounds before it. If shard 0 is lost, whoever holds a lock
+	// must also hold the certificates that it stands on: they cannot be made again.
+	Certified []chain.Round `cbor:",omitempty"`
 }
 
 // MaxClockLead is how far ahead of a certifier's clock a header may be dated,
@@ -109,6 +113,8 @@ type Reply struct {
 	Clock int64
 	// Approves is the hash of a committee that it would hand over to, or zero.
 	Approves proof.Hash
+	// Honours lists the restarts that it agrees to, of those that have yet to happen.
+	Honours []roster.Restart `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.

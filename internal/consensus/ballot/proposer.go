@@ -104,6 +104,16 @@ func (c *Canvass) Add(seat int, m *Promised) error {
 	return nil
 }
 
+// PassOver keeps the locks of which unusable is true from being chosen. Their
+// statuses then count only towards a base that ranks at least as high.
+func (c *Canvass) PassOver(unusable func(*Prepared) bool) {
+	for seat, lock := range c.locks {
+		if lock != nil && unusable(lock) {
+			c.locks[seat] = nil
+		}
+	}
+}
+
 // Choose returns the highest of known and the locks, and the statuses that
 // justify it, once there are five.
 //

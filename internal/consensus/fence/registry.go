@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -40,6 +41,9 @@ type Registry struct {
 	hearsay hearsay
 	state   state
 
+	activeAt time.Duration
+	heardAt  map[uint16]time.Duration // when each shard's leader last sent a mark
+
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
 	waiting []answer // to send once records, as it is now, is synced
@@ -57,7 +61,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
-	r := &Registry{env: env, cell: cell, records: records}
+	r := &Registry{env: env, cell: cell, records: records, heardAt: map[uint16]time.Duration{}}
 	r.hearsay = hearsay{
 		reports:       map[uint16][roster.Seats]Record{},
 		believed:      map[uint16]Record{},
@@ -70,7 +74,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 // Activate starts answering replicas. A certifier calls it once it has merged its peers' records.
 func (r *Registry) Activate() {
 	if r.state == starting {
-		r.state = active
+		r.state, r.activeAt = active, r.env.Elapsed()
 	}
 }
 
@@ -133,7 +137,7 @@ func (r *Registry) serving() bool { return r.state == active && len(r.waiting) <
 // answers reports whether a request under claim c deserves an answer.
 func (r *Registry) answers(from roster.Node, c Claim) bool {
 	fromClaimant := from.Role == roster.Aggregator && from.Shard == c.Shard && from.Index == int(c.Replica)
-	if !r.serving() || c.Term == 0 || !fromClaimant {
+	if !r.serving() || c.Term == 0 || !fromClaimant || r.restarted(c) {
 		return false
 	}
 	return c == r.record(c.Shard).Claim || r.Credible(c)
@@ -161,6 +165,7 @@ func (r *Registry) note(n *Note) any {
 	case n.Mark.Term < rec.Claim.Term:
 		return &Refused{rec.Claim}
 	}
+	r.heardAt[n.Claim.Shard] = r.env.Elapsed()
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
 	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}

@@ -64,8 +64,8 @@ func SignClaim(network proof.Hash, key ed25519.PrivateKey, shard uint16, term ui
 	return c
 }
 
-// Owner is the name of the replica that made the claim.
-func (c Claim) Owner() string { return roster.AggregatorName(c.Shard, int(c.Replica)) }
+// Owner is the name of the node that made the claim.
+func (c Claim) Owner() string { return Signer(c.Shard, c.Replica) }
 
 // Verify checks that the claim's owner signed it, with its present key or a former one.
 func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
@@ -76,7 +76,11 @@ func (c Claim) Verify(network proof.Hash, r *roster.Roster) error {
 }
 
 // Current reports whether the claim's owner signed it with its present key.
+// The operator's counts only for the term of shard 0's restart.
 func (c Claim) Current(network proof.Hash, r *roster.Roster) bool {
+	if restart, _ := r.RestartOf(0); c.Replica == ByOperator && c.Term != restart.At.Term {
+		return false
+	}
 	return c.Term != 0 && signedNowBy(r, c.Owner(), c.message(claimTag, network), c.Signature)
 }
 

@@ -65,9 +65,14 @@ func (r *Loader) plan() {
 	})
 }
 
-// canResume reports whether the log can carry on from a tree at this round.
+// canResume reports whether the log can carry on from a tree at this round. It cannot
+// from one before a restart, since no entries lead from the old log to the new.
 func (r *Loader) canResume(round chain.Round) bool {
-	index := r.target.Ledger.SpanIn(round).Index
+	span := r.target.Ledger.SpanIn(round)
+	if restart, _ := r.env.Roster().RestartOf(span.Shard); restart.Awaits(round.Cut) {
+		return false
+	}
+	index := span.Index
 	return index+1 >= r.cfg.Log.First() && index >= r.minIndex && round.Header.Round >= r.minRound
 }
 

@@ -1,0 +1,50 @@
+package fence
+
+import (
+	"math"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+// ByOperator stands for the operator where a statement names a replica of shard 0.
+// While that shard awaits a restart it has no leader, so the operator is the
+// sequencer, in the restart's own term. Nobody marks anything in that term.
+const ByOperator = math.MaxUint8
+
+// Signer names the node that a statement's shard and replica stand for.
+func Signer(shard uint16, replica uint8) string {
+	if shard == 0 && replica == ByOperator {
+		return roster.OperatorName
+	}
+	return roster.AggregatorName(shard, int(replica))
+}
+
+// Silence is how long a shard must have sent no mark before it can be restarted.
+// It is twice a spend's deadline, and far longer than any election.
+func Silence(roundLength time.Duration) time.Duration { return max(20*roundLength, 10*time.Second) }
+
+// Marking reports whether a leader of the shard has just been heard.
+func (r *Registry) Marking(shard uint16) bool {
+	at, heard := r.heardAt[shard]
+	return heard && r.env.Elapsed()-at < WitnessWindow
+}
+
+// Silent reports whether this certifier has listened for the whole Silence, and heard no mark of the shard.
+func (r *Registry) Silent(shard uint16) bool {
+	since := max(r.activeAt, r.heardAt[shard])
+	return r.state == active && r.env.Elapsed()-since >= Silence(r.env.Network.RoundLength)
+}
+
+// Honours reports whether this certifier agrees to a restart that is in its roster:
+// the shard is silent, and got no further than the term that the operator gave up on.
+func (r *Registry) Honours(s roster.Restart) bool {
+	return r.Silent(s.Shard) && r.known(s.Shard).Mark.Term <= s.Replaces
+}
+
+// restarted reports whether a claim is to a term of a log that the roster has ended.
+// A roster is stored before it is used, so this outlasts a crash.
+func (r *Registry) restarted(c Claim) bool {
+	s, _ := r.env.Roster().RestartOf(c.Shard)
+	return c.Term <= s.At.Term
+}

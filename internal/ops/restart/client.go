@@ -1,0 +1,99 @@
+package restart
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxCalls bounds the calls to one certifier that are under way. More are dropped, like lost messages.
+const maxCalls = 16
+
+var errDone = errors.New("done")
+
+// Client runs a look or an enactment for a command.
+type Client struct {
+	Network *proof.Network
+	Genesis chain.Block
+	Key     ed25519.PrivateKey // the operator's
+	Roster  func() *roster.Roster
+	// Consult sends a certifier a message, and returns the replies that it has made since the last call.
+	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
+	// Waiting, if set, is told often what is being waited for.
+	Waiting func(string)
+}
+
+// Look waits until the shards can be restarted. It changes nothing.
+func (c Client) Look(ctx context.Context, shards []uint16) (outlook *Outlook, err error) {
+	err = c.run(ctx, nil, func(env loop.Env, cfg Config) (loop.Handler, error) {
+		return StartLook(env, cfg, shards, func(o *Outlook) {
+			outlook = o
+			env.Fail(errDone)
+		}), nil
+	})
+	return outlook, err
+}
+
+// Enact waits until the published roster's restarts have happened. See StartEnact.
+func (c Client) Enact(ctx context.Context, files disk.FS, rebuildable Rebuildable) (rounds []chain.Round, err error) {
+	err = c.run(ctx, files, func(env loop.Env, cfg Config) (loop.Handler, error) {
+		return StartEnact(env, cfg, rebuildable, func(certified []chain.Round) {
+			rounds = certified
+			env.Fail(errDone)
+		})
+	})
+	return rounds, err
+}
+
+// run gives a task a loop on this goroutine, on which each message to a certifier is a call of its own.
+func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Config) (loop.Handler, error)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var runner *loop.Runner
+	var handler loop.Handler
+	var calls [roster.Seats]int
+	runner = loop.NewRunner(func(name string, m any) {
+		to, _ := c.Roster().Node(name)
+		if to.Role != roster.Certifier || calls[to.Index] == maxCalls {
+			return
+		}
+		calls[to.Index]++
+		var replies []any
+		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
+			calls[to.Index]--
+			for _, reply := range replies {
+				handler.Handle(to, reply)
+			}
+		})
+	})
+	env := loop.Env{
+		Loop: runner, Name: roster.OperatorName, Key: c.Key, FS: files,
+		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
+	}
+	waiting := "waiting for the certifiers"
+	handler, err := start(env, Config{Genesis: c.Genesis, Waiting: func(what string) {
+		waiting = what
+		if c.Waiting != nil {
+			c.Waiting(what)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	err = runner.Run(ctx)
+	switch {
+	case errors.Is(err, errDone):
+		return nil
+	case err == nil:
+		return fmt.Errorf("stopped %s: %w", waiting, ctx.Err())
+	}
+	return err
+}

@@ -1,0 +1,183 @@
+package restart
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sequencer"
+	"keelstone.example/keelstone/proof"
+)
+
+// recheckAfter is how long leaves that could not be found count as lost.
+const recheckAfter = 5 * time.Second
+
+// ErrSuperseded says that the certifiers do not honour a restart, and that only a new one will do.
+var ErrSuperseded = errors.New("it had a leader again after the restart was drawn up")
+
+// Rebuildable returns nil if the lost shards' leaves can be had up to an uncertified round. It may be slow.
+type Rebuildable func(chain.Block) error
+
+// enactor waits until the roster's restarts have happened, and is the sequencer while shard 0 has none.
+type enactor struct {
+	task
+	rebuildable Rebuildable
+	done        func([]chain.Round)
+
+	journal   *journal
+	sequencer *sequencer.Sequencer // nil unless it runs one
+	verdicts  map[proof.Hash]verdict
+	obstacle  error // why a locked round was last passed over
+}
+
+type verdict struct {
+	err error
+	at  time.Duration
+}
+
+// StartEnact calls done once five certifiers know a round that has all the roster's restarts,
+// or fails the loop. done gets the rounds that the operator has had certified, whose
+// certificates nobody else need have, and last the newest round. Those are kept in env.FS.
+func StartEnact(env loop.Env, cfg Config, rebuildable Rebuildable, done func([]chain.Round)) (loop.Handler, error) {
+	e := &enactor{task: newTask(env, cfg), rebuildable: rebuildable, done: done, verdicts: map[proof.Hash]verdict{}}
+	var err error
+	e.journal, err = openJournal(env.FS)
+	if err != nil {
+		return nil, err
+	}
+	e.repeat(e.review)
+	return e, nil
+}
+
+// Handle implements loop.Handler.
+func (e *enactor) Handle(from roster.Node, m any) {
+	if k, ok := m.(*certifier.Knowledge); ok {
+		e.survey.take(from, k)
+	} else if e.sequencer != nil {
+		e.sequencer.Handle(from, m)
+	}
+}
+
+func (e *enactor) review() {
+	for _, round := range e.journal.rounds {
+		_ = e.survey.learn(round) // if a handover is not known yet, the next review will do
+	}
+	if answering := e.survey.answering(); !answering.Quorum() {
+		e.waitFor("five certifiers to answer: %d do", answering.Len())
+		return
+	}
+	latest := e.survey.latest
+	awaited := e.env.Roster().Awaited(latest.Cut)
+	e.keepSequencing(latest, len(awaited) > 0)
+	e.tellLaggards()
+	if len(awaited) == 0 {
+		e.finishOnceKnown()
+		return
+	}
+	for _, restart := range awaited {
+		if e.superseded(restart) {
+			e.fail(fmt.Errorf("shard %d: %w", restart.Shard, ErrSuperseded))
+			return
+		}
+	}
+	if e.obstacle != nil {
+		e.waitFor("five certifiers that have not locked a round whose leaves are missing, or for those leaves: %v", e.obstacle)
+		return
+	}
+	e.waitFor("a certified round to restart shard %d", awaited[0].Shard)
+}
+
+// superseded reports whether a restart is overdue, and a later mark than it replaces would explain that.
+func (e *enactor) superseded(restart roster.Restart) bool {
+	terms := e.survey.markedTerms(restart.Shard)
+	return slices.Max(terms[:]) > restart.Replaces && e.age() > 2*fence.Silence(e.env.Network.RoundLength)
+}
+
+// keepSequencing runs a sequencer on the newest round, until shard 0's new log has one of its own.
+func (e *enactor) keepSequencing(latest chain.Round, wanted bool) {
+	restart, lost := e.env.Roster().RestartOf(0)
+	span, _ := latest.Cut.Of(0)
+	wanted = wanted && lost && span.Term <= restart.At.Term
+	overtaken := latest.Header.Round > e.journal.newest()
+	if e.sequencer != nil && (!wanted || overtaken) {
+		e.sequencer.Stop()
+		e.sequencer = nil
+	}
+	if e.sequencer != nil || !wanted {
+		return
+	}
+	e.keep(latest)
+	claim := fence.SignClaim(e.env.Network.ID, e.env.Key, 0, restart.At.Term, fence.ByOperator, 0)
+	e.sequencer = sequencer.Start(e.env, &standIn{e, claim, latest}, sequencer.Config{LeavesLost: e.leavesLost})
+}
+
+func (e *enactor) leavesLost(block chain.Block) bool {
+	hash := block.Header.Hash()
+	v, asked := e.verdicts[hash]
+	if !asked || v.err != nil && e.env.Elapsed()-v.at > recheckAfter {
+		v.err = e.rebuildable(block)
+		v.at = e.env.Elapsed()
+		e.verdicts[hash], e.obstacle = v, v.err
+	}
+	return v.err != nil
+}
+
+func (e *enactor) keep(round chain.Round) {
+	if err := e.journal.add(round); err != nil {
+		e.fail(fmt.Errorf("store round %d: %w", round.Header.Round, err))
+	}
+}
+
+// tellLaggards repeats the announcements that a certifier has missed.
+func (e *enactor) tellLaggards() {
+	for seat, k := range e.survey.fresh {
+		for _, round := range e.journal.rounds {
+			if k.Latest == nil || k.Latest.Header.Round < round.Header.Round {
+				e.env.Send(roster.CertifierName(seat), &wire.Certified{Round: round})
+			}
+		}
+	}
+}
+
+// finishOnceKnown waits for five certifiers, so that the new replicas will hear of the round.
+func (e *enactor) finishOnceKnown() {
+	knowing := e.survey.saying(func(k *certifier.Knowledge) bool {
+		return k.Latest != nil && len(e.env.Roster().Awaited(k.Latest.Cut)) == 0
+	})
+	if !knowing.Quorum() {
+		e.waitFor("five certifiers to hear of the restart: %d have", knowing.Len())
+		return
+	}
+	e.keep(e.survey.latest)
+	if !e.ended {
+		e.ended = true
+		e.done(e.journal.rounds)
+	}
+}
+
+// standIn takes the place of shard 0's log. It keeps certificates and no records. The
+// log's prepare certificates only guard against a third certifier that has lost state.
+type standIn struct {
+	e      *enactor
+	claim  fence.Claim
+	latest chain.Round
+}
+
+func (l *standIn) Claim() fence.Claim          { return l.claim }
+func (l *standIn) Latest() chain.Round         { return l.latest }
+func (l *standIn) Handovers() []proof.Handover { return l.e.survey.verifier.Handovers() }
+func (l *standIn) Records() [][]byte           { return nil }
+func (l *standIn) Learn(round chain.Round)     { l.e.keep(round) }
+
+func (l *standIn) Append(_ []byte, marked func()) { l.e.env.After(0, marked) }
+
+func (l *standIn) Round(uint64) (chain.Round, error) {
+	return chain.Round{}, errors.New("the operator keeps no history")
+}

@@ -1,0 +1,150 @@
+package restart
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// A restart lies this far above all that is known of the old log, so that it is also
+	// above what a certifier that did not answer holds, and what is marked before the roster arrives.
+	termMargin, indexMargin = 1 << 11, 1 << 32
+	// flushRounds are more than can be certified with a shard's leaves once it has
+	// stopped: those in flight, and those that it has labelled offers for.
+	flushRounds = ballot.MaxAncestors + 1 + wire.MaxAhead + 2
+	// aliveAfter is how long a shard must go on marking for a look to end with ErrAlive.
+	aliveAfter = 2 * fence.WitnessWindow
+)
+
+// ErrAlive says that a shard needs no restart.
+var ErrAlive = errors.New("it has a leader, so it is not lost")
+
+// Outlook is how some lost shards stand.
+type Outlook struct {
+	// Latest is the newest certified round, and Handovers lead up to it.
+	Latest    chain.Round
+	Handovers []proof.Handover
+	// Locked are the rounds after Latest that may have to be certified before shard 0
+	// can restart. Parents come first. With shard 0 alive, no later round changes a lost shard's roots.
+	Locked []chain.Block
+	// Silent lists every shard that could be restarted.
+	Silent []uint16
+	// Restarts are for the roster, one for each shard that was asked about.
+	Restarts []roster.Restart
+}
+
+// looker waits until some shards can be restarted. It changes nothing.
+type looker struct {
+	task
+	shards []uint16
+	done   func(*Outlook)
+	// stoppedBy is a round that was certified when none of the shards was marking any more.
+	stoppedBy *uint64
+}
+
+// StartLook calls done once the shards can be restarted, or fails the loop.
+func StartLook(env loop.Env, cfg Config, shards []uint16, done func(*Outlook)) loop.Handler {
+	l := &looker{task: newTask(env, cfg), shards: shards, done: done}
+	l.repeat(l.review)
+	return l
+}
+
+// Handle implements loop.Handler.
+func (l *looker) Handle(from roster.Node, m any) {
+	if k, ok := m.(*certifier.Knowledge); ok {
+		l.survey.take(from, k)
+	}
+}
+
+func (l *looker) review() {
+	if answering := l.survey.answering(); !answering.Quorum() {
+		l.waitFor("five certifiers to answer: %d do", answering.Len())
+		return
+	}
+	if err := l.refusal(); err != nil {
+		l.fail(err)
+		return
+	}
+	round := l.survey.latest.Header.Round
+	switch {
+	case slices.ContainsFunc(l.shards, func(shard uint16) bool { return l.survey.marking(shard).Blocking() }):
+		l.stoppedBy = nil
+	case l.stoppedBy == nil:
+		l.stoppedBy = &round
+	}
+	for _, shard := range l.shards {
+		if silent := l.survey.silent(shard); !silent.Quorum() {
+			l.waitFor("five certifiers to hear nothing of shard %d for %v: %d have", shard, fence.Silence(l.env.Network.RoundLength), silent.Len())
+			return
+		}
+	}
+	flushed := l.stoppedBy != nil && round >= *l.stoppedBy+flushRounds
+	if !flushed && !slices.Contains(l.shards, 0) {
+		l.waitFor("the rounds in flight to be certified")
+		return
+	}
+	l.ended = true
+	l.done(l.outlook())
+}
+
+// refusal says why the shards cannot be restarted, however long one waits.
+func (l *looker) refusal() error {
+	for _, shard := range l.shards {
+		if l.survey.marking(shard).Blocking() && l.age() > aliveAfter {
+			return fmt.Errorf("shard %d: %w", shard, ErrAlive)
+		}
+		if _, born := l.survey.latest.Cut.Of(shard); !born && l.age() > aliveAfter {
+			return fmt.Errorf("no certified round names shard %d, so it has nothing to recover", shard)
+		}
+	}
+	if l.survey.silent(0).Quorum() && !slices.Contains(l.shards, 0) {
+		return errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too")
+	}
+	return nil
+}
+
+func (l *looker) outlook() *Outlook {
+	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.verifier.Handovers()}
+	if slices.Contains(l.shards, 0) {
+		o.Locked = l.survey.locked()
+	}
+	for _, span := range o.Latest.Cut {
+		if l.survey.silent(span.Shard).Quorum() {
+			o.Silent = append(o.Silent, span.Shard)
+		}
+		if slices.Contains(l.shards, span.Shard) {
+			o.Restarts = append(o.Restarts, l.plan(span))
+		}
+	}
+	return o
+}
+
+// plan returns the restart of a shard, given its place in the newest certified cut.
+//
+// The last marked term may be known to only one of the seats that answer, so one seat's
+// word counts. A liar with a former key could name any term, so it counts only for a near one.
+func (l *looker) plan(span proof.ShardCut) roster.Restart {
+	previous, _ := l.env.Roster().RestartOf(span.Shard)
+	terms := l.survey.markedTerms(span.Shard)
+	sure := max(span.Term, fence.Vouched(terms, cmp.Compare))
+	replaces := sure
+	for _, term := range terms {
+		if term > replaces && term-sure < termMargin {
+			replaces = term
+		}
+	}
+	return roster.Restart{Shard: span.Shard, Replaces: replaces, At: proof.Position{
+		Term: max(replaces, previous.At.Term) + termMargin, Index: max(span.Index, previous.At.Index) + indexMargin,
+	}}
+}

@@ -1,0 +1,65 @@
+// Package restart is the operator's part in giving a lost shard a new log.
+//
+//  1. A look waits until five certifiers have long heard no mark of the shard. It says
+//     which rounds' leaves must exist, and what restart to sign.
+//  2. The caller publishes that in a roster, with new keys for the shard's replicas.
+//  3. An enactment waits for the round in which the sequencer restarts the shard. If
+//     shard 0 is lost there is no sequencer, so it runs one itself.
+//  4. The new replicas load their tree at that round or a later one, and no earlier.
+//
+// Every round is certified by the usual ballots, so no restart can fork the chain or
+// go back in it, whatever the operator does. Each step can be repeated after a crash.
+package restart
+
+import (
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/crypto/chain"
+)
+
+// Config is what a look and an enactment need besides the operator's loop.
+type Config struct {
+	Genesis chain.Block
+	// Waiting, if set, is told often what is being waited for.
+	Waiting func(string)
+}
+
+// task is what a look and an enactment share.
+type task struct {
+	env    loop.Env
+	cfg    Config
+	survey *survey
+	began  time.Duration
+	ended  bool
+}
+
+func newTask(env loop.Env, cfg Config) task {
+	return task{env: env, cfg: cfg, survey: newSurvey(env, cfg.Genesis), began: env.Elapsed()}
+}
+
+// repeat asks the certifiers, and reviews their answers, until the task ends.
+func (t *task) repeat(review func()) {
+	if t.ended {
+		return
+	}
+	t.survey.ask()
+	t.env.After(askEvery, func() {
+		review()
+		t.repeat(review)
+	})
+}
+
+func (t *task) age() time.Duration { return t.env.Elapsed() - t.began }
+
+func (t *task) fail(err error) {
+	t.ended = true
+	t.env.Fail(err)
+}
+
+func (t *task) waitFor(format string, args ...any) {
+	if t.cfg.Waiting != nil {
+		t.cfg.Waiting("waiting for " + fmt.Sprintf(format, args...))
+	}
+}

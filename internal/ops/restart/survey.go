@@ -1,0 +1,129 @@
+package restart
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	askEvery = 250 * time.Millisecond
+	// reportLife is how long a certifier's answer counts.
+	reportLife = 3 * time.Second
+)
+
+// survey keeps asking the certifiers what they know.
+type survey struct {
+	env      loop.Env
+	nonce    uint64
+	verifier *proof.Verifier
+	latest   chain.Round // the newest that anyone has shown
+	reports  [roster.Seats]report
+}
+
+type report struct {
+	*certifier.Knowledge
+	until time.Duration
+}
+
+func newSurvey(env loop.Env, genesis chain.Block) *survey {
+	return &survey{
+		env: env, nonce: env.Rand().Uint64(),
+		verifier: proof.NewShapedVerifier(env.Network, env.Shape), latest: chain.Round{Block: genesis},
+	}
+}
+
+func (s *survey) ask() {
+	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.verifier.Epoch()})
+}
+
+// take keeps an answer, unless it has a false round or handover.
+func (s *survey) take(from roster.Node, m *certifier.Knowledge) {
+	if m.Nonce != s.nonce || from.Role != roster.Certifier {
+		return
+	}
+	err := s.verifier.Learn(m.Handovers...)
+	if err == nil && m.Latest != nil {
+		err = s.learn(*m.Latest)
+	}
+	if err == nil {
+		s.reports[from.Index] = report{m, s.env.Elapsed() + reportLife}
+	}
+}
+
+func (s *survey) learn(round chain.Round) error {
+	if round.Header.Round <= s.latest.Header.Round {
+		return nil
+	}
+	err := round.Verify(s.verifier)
+	if err == nil {
+		s.latest = round
+	}
+	return err
+}
+
+// fresh yields the answers that still count, by seat.
+func (s *survey) fresh(yield func(int, *certifier.Knowledge) bool) {
+	for seat, r := range s.reports {
+		if s.env.Elapsed() < r.until && !yield(seat, r.Knowledge) {
+			return
+		}
+	}
+}
+
+// saying returns the seats whose answers say so.
+func (s *survey) saying(so func(*certifier.Knowledge) bool) (seats ballot.Seats) {
+	for seat, k := range s.fresh {
+		if so(k) {
+			seats.Add(seat)
+		}
+	}
+	return seats
+}
+
+func (s *survey) answering() ballot.Seats {
+	return s.saying(func(*certifier.Knowledge) bool { return true })
+}
+
+func (s *survey) marking(shard uint16) ballot.Seats {
+	return s.saying(func(k *certifier.Knowledge) bool { return slices.Contains(k.Marking, shard) })
+}
+
+func (s *survey) silent(shard uint16) ballot.Seats {
+	return s.saying(func(k *certifier.Knowledge) bool { return slices.Contains(k.Silent, shard) })
+}
+
+// markedTerms returns the term of each seat's highest mark of a shard, if a replica signed it.
+func (s *survey) markedTerms(shard uint16) (terms [roster.Seats]uint64) {
+	for seat, k := range s.fresh {
+		i := slices.IndexFunc(k.Fence, func(r fence.Record) bool { return r.Claim.Shard == shard })
+		if i >= 0 && k.Fence[i].Mark.Verify(s.env.Network.ID, s.env.Roster(), shard) == nil {
+			terms[seat] = k.Fence[i].Mark.Term
+		}
+	}
+	return terms
+}
+
+// locked returns the blocks above the newest certified round that any seat has locked. Parents come first.
+func (s *survey) locked() (blocks []chain.Block) {
+	epoch := ballot.CurrentEpoch(s.env.Network, s.verifier.Handovers())
+	for _, k := range s.fresh {
+		if k.Lock == nil || epoch.Verify(k.Lock) != nil {
+			continue
+		}
+		above, _ := k.Lock.Above(s.latest.Header)
+		for _, block := range above {
+			if !slices.ContainsFunc(blocks, func(b chain.Block) bool { return b.Header == block.Header }) {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
