@@ -114,7 +114,7 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 		if refusal := c.heldBack(r, c.gateway(turn)); refusal != nil {
 			v = c.judgeRefusal(r, refusal, result)
 		} else {
-			v = c.oneTry(ctx, call, turn, result)
+			v, turn = c.oneTry(ctx, call, turn, result)
 		}
 		if r.busy && !answered(v, result) {
 			if tries%len(c.gateways) != 0 && r.busyAnswers < maxBusyAnswers {
@@ -179,6 +179,15 @@ func (s *shared) patience(r *request) time.Duration {
 
 var noHandshake = &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, GatewayBusy: true, RetryAfterMs: 1000, Message: errNoHandshake.Error()}
 
+// failedToConnect judges a try that never left.
+func (c *Client) failedToConnect(r *request, g *gateway, err error, result *Result) verdict {
+	if errors.Is(err, errNoHandshake) {
+		return c.judge(r, g, &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: noHandshake}, nil, result)
+	}
+	r.unsent(err)
+	return retry
+}
+
 func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
 	a, err := send(ctx, g)
 	var evidence *round
@@ -190,11 +199,8 @@ func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc,
 			return retry
 		}
 	case err == nil:
-	case errors.Is(err, errNoHandshake):
-		a = &pb.Answer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: noHandshake}
 	case neverSent(err):
-		r.unsent(err)
-		return retry
+		return c.failedToConnect(r, g, err, result)
 	case connect.CodeOf(err) == connect.CodeUnauthenticated:
 		return c.judgeRefusal(r, &pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: strings.TrimPrefix(err.Error(), "unauthenticated: ")}, result)
 	default:

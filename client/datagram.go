@@ -75,17 +75,25 @@ func (c *Client) startsByDatagram(waiting int32) bool {
 }
 
 // oneTry makes one try, by datagram for as long as those serve, and otherwise over HTTPS.
-func (c *Client) oneTry(ctx context.Context, call *singleCall, turn uint32, result *Result) verdict {
+// It returns the turn at which it did, which is a later one if another gateway connected first.
+func (c *Client) oneTry(ctx context.Context, call *singleCall, turn uint32, result *Result) (verdict, uint32) {
 	if call.byDatagram {
 		v, served := c.hedgedDatagrams(ctx, call, turn, result)
 		if served || c.options.Calls == Datagrams {
-			return v
+			return v, turn
 		}
 		call.byDatagram = false
 		c.datagramsFailedAt.Store(new(time.Now()))
 	}
 	c.connectDevice()
-	return c.hedgedTry(ctx, &call.request, turn, call.send, result)
+	reached, err := c.reach(ctx, &call.request, turn)
+	if reached != turn {
+		c.move(turn, reached)
+	}
+	if err != nil {
+		return c.failedToConnect(&call.request, c.gateway(reached), err, result), reached
+	}
+	return c.hedgedTry(ctx, &call.request, reached, call.send, result), reached
 }
 
 // hedgedDatagrams is hedgedTry by datagram. The phone deals with silence by itself,

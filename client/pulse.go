@@ -28,6 +28,7 @@ type pulse struct {
 	mu        sync.Mutex
 	owed      int       // tries in flight
 	quietFrom time.Time // the last word from the gateway, or when it began to owe
+	heardAt   time.Time // that last word
 	probedAt  time.Time // zero unless a probe is unanswered
 	roundTrip time.Duration
 	shortest  time.Duration // of all round trips; zero until one is measured
@@ -93,6 +94,7 @@ func (p *pulse) hear() {
 	if p.silence.Err() != nil {
 		p.caution.falseAlarm(now)
 	}
+	p.heardAt = now
 	probedAt := p.probedAt
 	p.restart(now)
 	if !probedAt.IsZero() {
@@ -102,6 +104,13 @@ func (p *pulse) hear() {
 		}
 		p.checkAt(now.Add(probeAfter))
 	}
+}
+
+// heardLately reports whether the gateway has a connection, as even an idle one is pinged.
+func (p *pulse) heardLately() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return time.Since(p.heardAt) < probeAfter+pingTimeout
 }
 
 // shortestRoundTrip is the distance to the gateway, without any queue.

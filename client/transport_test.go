@@ -62,10 +62,10 @@ func TestCallsShareOneHandshake(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})
 		w.wires[0].delay.Store(int64(10 * time.Millisecond))
-		dials, _ := w.behindProxy(true)
+		dials, calls := w.behindProxy(true)
 		w.spendAtOnce("burst", 50)
-		if dials.Load() != 1 {
-			t.Fatalf("%d connections", dials.Load())
+		if dials.Load() != 1 || calls.Load() != 50 {
+			t.Fatalf("%d connections and %d calls", dials.Load(), calls.Load())
 		}
 	})
 }

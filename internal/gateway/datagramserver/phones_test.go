@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -292,5 +293,33 @@ func TestAPhoneThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
 		if r.Outcome != client.Expired || !r.Unproven || r.AsOfRound < r.Deadline {
 			t.Fatalf("%v: %s", r.Outcome, r.Reason)
 		}
+	})
+}
+
+func TestNewPhonesGetPastALostGatewayWithinTwoSeconds(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		a.Every(time.Second, a.Certify)
+		lostAt, rng := time.Now().Add(1400*time.Millisecond), rand.New(rand.NewPCG(1, 2))
+		a.setLoss(func(f packet) bool {
+			return rng.IntN(100) == 0 || f.gateway == "127.0.0.1:7400" && time.Now().After(lostAt)
+		})
+		devices := a.client(client.Options{}).Devices(client.DeviceOptions{Calls: client.Datagrams})
+		waits := make([]time.Duration, 400)
+		var phones sync.WaitGroup
+		for i := range waits {
+			phones.Go(func() {
+				began, spend := time.Now(), a.Spend(i, "payload")
+				if r, _ := devices.SpendSigned(t.Context(), "", spend.Signed()); r.Outcome != client.Certified {
+					t.Errorf("spend %d is %v: %s", i, r.Outcome, r.Reason)
+				}
+				waits[i] = time.Since(began)
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		phones.Wait()
+		slices.Sort(waits)
+		p99 := waits[len(waits)*99/100-1]
+		t.Logf("p99 %v, longest %v", p99, waits[len(waits)-1])
+		a.within("the 99th percentile", p99, 2*time.Second)
 	})
 }
