@@ -126,7 +126,7 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 		if v == final || (v == interim && call.returnAccepted) {
 			return true
 		}
-		expired := r.deadline != 0 && r.refusal == NoQuorum && c.findExpiry(ctx, r, turn, result)
+		expired := r.mayHaveExpired() && c.findExpiry(ctx, r, turn, result)
 		if expired {
 			return true
 		}
@@ -140,21 +140,6 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 		}
 	}
 	return false
-}
-
-// findExpiry reports whether a gateway's newest round shows that an accepted spend has expired.
-// Only the gateway that took it says so, and only once, which a caller may miss.
-func (c *Client) findExpiry(ctx context.Context, r *request, turn uint32, result *Result) bool {
-	ctx, cancel := context.WithTimeout(ctx, min(dialTimeout, time.Until(r.giveUp)))
-	defer cancel()
-	c.connectDevice()
-	g := c.gateway(turn)
-	status, err := g.rpc.Status(ctx, &pb.StatusRequest{})
-	if err != nil || status.Latest.GetRound() < r.deadline {
-		return false
-	}
-	evidence, err := c.verifyRound(ctx, g, status.Latest.Checkpoint)
-	return err == nil && c.readCut(r, status.Cut, evidence, result) == nil
 }
 
 // heldBack returns the refusal to give in the name of a busy gateway, or nil if r may be sent there.

@@ -19,6 +19,7 @@ func (s *Stream) run(ctx context.Context, l *link) {
 		}
 	})
 	reviews.Go(func() { s.reportHeldBack(ctx) })
+	reviews.Go(func() { s.findExpiries(ctx) })
 	for l != nil {
 		next := s.successor(ctx, l)
 		s.dropFormer()

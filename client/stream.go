@@ -46,6 +46,8 @@ type Stream struct {
 	allowance allowance
 	// holding has a value while heldBack has some to report.
 	holding chan struct{}
+	// suspicions has a gateway to ask whether spends have expired.
+	suspicions chan *gateway
 
 	// judging is held while answers and timeouts are handled and reported. It
 	// guards the fields of a slot that is in use, and comes before mu. Neither is
@@ -72,7 +74,10 @@ func (c *Client) OpenStream(ctx context.Context, o StreamOptions) (*Stream, erro
 	}
 	o.MaxPending = cmp.Or(o.MaxPending, DefaultMaxPending)
 	life, stop := context.WithCancel(context.Background())
-	s := &Stream{client: c, options: o, stop: stop, stopped: make(chan struct{}), holding: make(chan struct{}, 1)}
+	s := &Stream{
+		client: c, options: o, stop: stop, stopped: make(chan struct{}),
+		holding: make(chan struct{}, 1), suspicions: make(chan *gateway, 1),
+	}
 	opening, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
 	defer context.AfterFunc(opening, stop)()
@@ -175,10 +180,13 @@ func (s *Stream) take(l *link, a *pb.StreamAnswer, evidence *round) error {
 func (s *Stream) postpone(p *slot, l *link) {
 	var ok bool
 	p.retryAt, ok = s.client.nextTry(&p.request, time.Now())
-	if ok {
-		s.endTry(p, l)
-	} else {
+	if !ok {
 		s.abandon(p)
+		return
+	}
+	s.endTry(p, l)
+	if p.mayHaveExpired() {
+		s.suspectExpiry(l.gateway)
 	}
 }
 

@@ -201,3 +201,27 @@ func TestAStreamLeavesAGatewayThatHangsWhenAskedForTheNewCommittee(t *testing.T)
 		})
 	}
 }
+
+func TestAStreamThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
+	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, client.Options{Carrier: carrier})
+			stream, results := w.openStream(client.StreamOptions{Interim: true})
+			const spends = 20
+			for i := range spends {
+				w.must(stream.Spend(0, new(w.SpendIn(128, 255, i))))
+			}
+			for range spends {
+				w.want(<-results, client.Accepted, 0)
+			}
+			w.Do(func() { w.Shards[1].Stalled, w.Shards[1].Down = true, [3]bool{true, true, true} })
+			w.restartGateways() // which forget the spends
+			w.Every(time.Second, w.Certify)
+			for range spends {
+				if r := w.want(<-results, client.Expired, 0); !r.Unproven || r.Deadline != 11 || r.AsOfRound < r.Deadline {
+					t.Fatalf("expired as %+v", r)
+				}
+			}
+		})
+	}
+}
