@@ -296,3 +296,18 @@ Its cores had become slower: the second release's leader took 6.2 where it had t
 So the new build takes 3 to 7% more in all, and on a machine that was already 88% busy it lost the headline that the old one kept. No one cause shows in a follower's profile: the outline is 0.1 core
 a replica, and lookups 0.2 a follower. The leader was not profiled at 200M, where it saves nothing though followers now answer lookups. Look there first, and at the change of leader, which helps nobody when all replicas share a saturated machine.
 A third run, at 120,000 a second, filled the disk after 7 s and says nothing.
+
+## The archive and a mirror
+
+One shard, with every node and `keelstone bench` on one 32-core AMD EPYC virtual machine that other work kept overloaded.
+
+| What | Result |
+|---|---|
+| Writing to a folder | 1.5 µs of the leader's processor a spend, or 4% of its work. Its effect on p99 is not known, as the machine's noise was hundreds of milliseconds |
+| MinIO frozen for ten minutes, at 12,000/s | The logs grew to 1.4 GB. The archive was current 29 s after it woke, with no gap |
+| A mirror on four cores with AVX-512 IFMA, at 150,000/s | 8 to 10 µs a leaf. At most two rounds behind, and three in a run that overloaded the network |
+| `export` of 8M leaves | 5.5 s |
+
+## A change of leader
+
+A new leader's first mark comes 50 ms after the old one is killed, and 680 ms after it falls silent; with 30 ms round trips, 215 and 825 ms. Those are medians in simulated time: `go test ./internal/consensus/shardlog -run Failover -v`.

@@ -139,7 +139,7 @@ const minMemoryCap = 64 << 20
 // addSettings adds the flags that say how aggregators run.
 func addSettings(cmd *cobra.Command, s *config.Settings) {
 	textFlag(cmd, &s.CertifyDelay, "certify-delay", "hold back each certificate until this `duration` after its round closes")
-	textFlag(cmd, &s.CertifyTimeout, "certify-timeout", "give up an attempt to certify after this `duration` (default 4s)")
+	textFlag(cmd, &s.CertifyTimeout, "certify-timeout", "give up an attempt to certify after this `duration`, but no sooner than half of it after --certify-delay (default 4s)")
 	textFlag(cmd, &s.MemoryCap, "memory-cap", "cap each aggregator at this `size`, such as 2GiB, page cache included (Linux)")
 	textFlag(cmd, &s.LogLevel, "log-level", "the lowest `level` to log: debug, info, warn or error (default info)")
 }

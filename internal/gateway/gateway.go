@@ -11,6 +11,15 @@
 //   - Nor does it wait behind clients for a core: they take turns (usher.go).
 //   - Memory is charged to a connection (connections.go) or to a caller (door.go)
 //     before it is taken, and callers without a token cannot use up the rest's.
+//
+// Refusing costs over half as much as serving, so a connection that ignores refusals is
+// read last. Callers who mostly send forgeries, repeats, lookups of old spends, or IDs
+// with one first byte are refused first.
+//
+// A connection belongs to the first token that it shows, and otherwise to its address.
+// When room runs out, the gateway closes the oldest of the address that holds the most.
+// A token's own connections are never closed to make room, but a device's idle ones
+// are.
 package gateway
 
 import (

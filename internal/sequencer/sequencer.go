@@ -12,6 +12,10 @@
 //     so a certifier cannot be made to lock one in any other way.
 //   - A round's certificate is logged ahead of any prepare certificate that
 //     leaves that round out of its ancestors, so history never has a hole.
+//
+// If a needed voter's clock is slow by over 4 s, dates stand still, and then follow it
+// 4 s ahead. A ballot's first round may lag too. Once the clock is mended or another
+// certifier is back, dates are right within 20 s.
 package sequencer
 
 import (

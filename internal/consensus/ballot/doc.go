@@ -19,4 +19,10 @@
 //
 // [Voter] is the certifier's side. Its [Output] says what to sync and what may
 // be signed afterwards. [Tally] and [Canvass] are the sequencer's side.
+//
+// TestExplore runs this code against two liars and a sequencer that sends anything it
+// has the signatures for. With any one rule cut, it prints an execution that forks.
+// Three ballots and two rounds, 25 million states, take five minutes:
+//
+//	go test ./internal/consensus/ballot -v -run 'TestExplore$' -bounds 3x2
 package ballot

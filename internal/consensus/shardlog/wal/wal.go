@@ -16,6 +16,11 @@
 //
 // One goroutine, the owner, calls every method and each job's Done. Read and
 // Base may be called from any.
+//
+// Recovery checks the data of the last batch only, and ends the log at the first bad
+// record there. Other data is checked whenever it is read. So a flipped bit in the last
+// batch looks like a torn write, and costs the good entries after it, as does a lost
+// header block.
 package wal
 
 import (
