@@ -23,7 +23,7 @@ type initFlags struct {
 }
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -33,6 +33,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&f.Replicas, "replicas", 0, "number of replicas of each shard: 1, 3, 5 or 7 (default: 3, and 5 for shard 0 if --hosts has machines for them)")
 	flags.IntVar(&f.SequencerReplicas, "sequencer-replicas", 0, "number of replicas of shard 0 alone, without which no round is made")
 	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, from 1 to 200 (default: 1, or 3 if --hosts has machines for them)")
+	flags.IntVar(&f.Checkers, "checkers", 0, "number of checker processes for each seat, up to 64 (default: each certifier checks for itself)")
 	flags.DurationVar(&f.Round, "round", time.Second, "length of a round, from 50ms to 1m")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
@@ -108,8 +109,8 @@ D/operator, whose key can change the network. It never overwrites.
 
 With --hosts, the node folders lie under one folder for each machine. A line of
 that file is a host name, optionally followed by what the machine may run
-(certifier, aggregator, gateway, or a node's name) and by name=ALIAS for each
-further name that its gateways answer to.`,
+(certifier, checker, aggregator, gateway, or a node's name) and by name=ALIAS for
+each further name that its gateways answer to.`,
 		Example: `  keelstone init --dir net
   keelstone init --dir net --leaves 20000000 --seed 1
   keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --gateways 8`,
@@ -149,6 +150,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		result.Network, len(result.Folders), genesis.Root, count(genesis.Leaves))
 	if f.Committee != nil {
 		fmt.Fprintf(&text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
+		if f.Checkers > 0 {
+			text.WriteString("Each then puts their checkers to work: keelstone checker approve CERTIFIER-FOLDER CHECKER-FOLDER...\n")
+		}
 	}
 	if site.Spread() {
 		fmt.Fprintf(&text, "Copy each %s to its machine, and there run: keelstone node HOST\n", filepath.Join(f.Dir, "HOST"))

@@ -1,6 +1,6 @@
 // Package certifier is one member of the committee. It votes by the rules of
 // package ballot, for headers whose every change five seats have attested. It
-// hosts its seat's checker, and the registry of claims and marks.
+// hosts the registry of claims and marks, and a checker for as long as its seat has no others.
 //
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
@@ -23,6 +23,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/certifier/crew"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -42,6 +43,8 @@ type Config struct {
 	// Approved reports whether this certifier's operator agrees to hand over to
 	// next at the end of that epoch. If it is nil, the roster's committee is approved.
 	Approved func(epoch uint32, next proof.Committee) bool
+	// Checkers lists those that its operator has approved. If it is nil, there are none.
+	Checkers crew.Approved
 	Check    check.Config
 }
 
@@ -53,6 +56,7 @@ type Certifier struct {
 	verifier *proof.Verifier
 	store    *store
 	checker  *check.Checker
+	crew     *crew.Crew
 	catchUp  catchUp
 	recent   kept.Rounds
 
@@ -71,7 +75,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	env.Loop = withLies(env.Loop)
 	c := &Certifier{env: env, cfg: cfg, verifier: proof.NewShapedVerifier(env.Network, env.Shape)}
-	c.checker = check.Start(env, cfg.Check)
+	c.checker, c.crew = check.Start(env, cfg.Check), crew.Start(env, cfg.Checkers)
 	if err := c.load(); err != nil {
 		return nil, err
 	}
@@ -84,6 +88,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	c.catchUp.nonce, c.catchUp.answers = env.Rand().Uint64(), loop.NewSpacer(inquireEvery/2)
 	c.askPeers()
 	loop.Every(env, tickEvery, func() {
+		c.crew.Tick()
 		if !c.catchUp.done {
 			c.askPeers()
 		}
@@ -104,8 +109,10 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
-			c.env.Send(from.Name, m)
+			c.env.Send(from.Name, c.crew.Answer(from, m))
 		}
+	case *check.Report, *wire.Disconnected:
+		c.crew.Handle(from, m)
 	case *ballot.Open:
 		c.onOpen(from, m)
 	case *ballot.Prepare:
@@ -169,6 +176,7 @@ func (c *Certifier) learnRound(round *chain.Round) error {
 	latestRound.Set(float64(round.Header.Round))
 	c.settle(round.Block)
 	c.followEpoch()
+	c.briefChecker()
 	return nil
 }
 
@@ -193,7 +201,9 @@ func (c *Certifier) enterEpoch() {
 	c.briefChecker()
 }
 
-// briefChecker follows every change of the epoch, of readiness, or of the settled round.
+// briefChecker follows every change of the epoch, of readiness, or of the settled or the newest round.
 func (c *Certifier) briefChecker() {
-	c.checker.Brief(check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.Ready(), Settled: c.settled.Header.Round, Cut: c.settled.Cut})
+	brief := check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.Ready(), Settled: c.settled.Header.Round, Cut: c.settled.Cut}
+	c.checker.Brief(brief)
+	c.crew.Follow(brief, c.latestRound().Block)
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
@@ -55,7 +54,7 @@ const healthPath = "/health"
 // Ready, it passes while rounds are paused: a gateway then still proves states, and
 // says that a spend was refused, where a balancer's error would leave it unknown.
 func (g *Gateway) serveHealth(w http.ResponseWriter, _ *http.Request) {
-	heard := g.view.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role != roster.Gateway })
+	heard := g.view.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role.KeepsRounds() })
 	switch {
 	case g.closing.Err() != nil:
 		http.Error(w, "shutting down", http.StatusServiceUnavailable)

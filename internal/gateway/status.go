@@ -65,6 +65,9 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 		if node.Leader && r.Refusing != 0 {
 			node.Detail = dispatch.ShardRefusal(r.Refusing).Message
 		}
+		if up && n.Role == roster.Checker {
+			node.Detail = describeDuty(r.Status)
+		}
 		if r.Restored {
 			node.Detail = "restored or wiped; waits for intact peers, or for `keelstone resume --last-state`"
 		}

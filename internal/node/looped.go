@@ -25,7 +25,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// logic is a certifier or an aggregator. Its methods run on the loop.
+// logic is a certifier, a checker or an aggregator. Its methods run on the loop.
 type logic interface {
 	vouch.Logic
 	Ready() bool
@@ -37,10 +37,17 @@ type leader interface {
 	Yield()
 }
 
+// gate is a vouch.Gate.
+type gate interface {
+	loop.Handler
+	Logic() vouch.Logic
+	Waiting() string
+}
+
 // looped is the service of a role that runs on a loop.
 type looped struct {
 	runner *loop.Runner
-	gate   *vouch.Gate // holds the logic, once that has started
+	gate   gate // holds the logic, once that has started
 	// toOperator takes what the logic sends to the operator, who has no address.
 	toOperator chan any
 	// feed serves an aggregator's backups.
@@ -59,23 +66,12 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		default:
 		}
 	})
-	data := n.folder.Path(config.DataDir)
 	env := loop.Env{
-		Loop: l.runner, Name: n.folder.Name, Key: key, FS: disk.OS(data),
+		Loop: l.runner, Name: n.folder.Name, Key: key, FS: disk.OS(n.folder.Path(config.DataDir)),
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}
-	err := os.MkdirAll(data, 0o700)
-	if err == nil && !spared(n.folder) {
-		err = config.SyncDir(n.folder.Dir)
-	}
-	if err == nil {
-		l.gate, err = vouch.Open(env, disk.OS(config.WritableDir(n.folder.Dir)), func(vouched *wire.Latest) (vouch.Logic, error) {
-			if n.folder.Self().Role == roster.Certifier {
-				return n.startCertifier(life, env, vouched)
-			}
-			return n.startReplica(env, vouched)
-		})
-	}
+	var err error
+	l.gate, err = n.openGate(life, env)
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
@@ -84,6 +80,26 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	}
 	go func() { n.fail(l.runner.Run(life)) }()
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
+}
+
+func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
+	role := n.folder.Self().Role
+	if role == roster.Checker {
+		return n.startChecker(life, env), nil
+	}
+	err := os.MkdirAll(n.folder.Path(config.DataDir), 0o700)
+	if err == nil && !spared(n.folder) {
+		err = config.SyncDir(n.folder.Dir)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return vouch.Open(env, disk.OS(config.WritableDir(n.folder.Dir)), func(vouched *wire.Latest) (vouch.Logic, error) {
+		if role == roster.Certifier {
+			return n.startCertifier(life, env, vouched)
+		}
+		return n.startReplica(env, vouched)
+	})
 }
 
 // withRelease adds the build's name to a status. The logic does not know it.
@@ -100,6 +116,7 @@ func withRelease(m any) any {
 func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {
 	c, err := certifier.Start(env, certifier.Config{
 		Approved: startConsent(life, n).approves,
+		Checkers: follow(life, n, n.folder.ApprovedCheckers),
 		Check:    check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())},
 	})
 	if err == nil && vouched != nil {

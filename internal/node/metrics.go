@@ -14,6 +14,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"golang.org/x/sync/singleflight"
 
+	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -44,7 +45,14 @@ func gauge(name, help string) prometheus.Gauge {
 var owners = map[string]roster.Role{
 	"aggregator": roster.Aggregator, "leafstore": roster.Aggregator, "log": roster.Aggregator,
 	"sequencer": roster.Aggregator, "tree": roster.Aggregator,
-	"certifier": roster.Certifier, "gateway": roster.Gateway,
+	"certifier": roster.Certifier, "checker": roster.Checker, "gateway": roster.Gateway,
+}
+
+// reports tells whether a node of this role serves the metric of this name.
+func reports(role roster.Role, name string) bool {
+	family, _, _ := strings.Cut(strings.TrimPrefix(name, "keelstone_"), "_")
+	owner, owned := owners[family]
+	return !owned || owner == role || role == roster.Checker && check.Measures(name)
 }
 
 // metrics serves those of the node's own role.
@@ -55,11 +63,7 @@ func (n *node) metrics() http.Handler {
 	gather := func() (any, error) {
 		n.measure()
 		families, err := prometheus.DefaultGatherer.Gather()
-		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool {
-			family, _, _ := strings.Cut(strings.TrimPrefix(f.GetName(), "keelstone_"), "_")
-			owner, owned := owners[family]
-			return owned && owner != self.Role
-		}), err
+		return slices.DeleteFunc(families, func(f *dto.MetricFamily) bool { return !reports(self.Role, f.GetName()) }), err
 	}
 	// Scrapes that overlap share one gathering, and hold nothing that another needs
 	// while they are sent. Compressing would take a megabyte for each.

@@ -150,7 +150,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 		if o.Added > 0 {
 			copy(roots[span.First:], o.Roots)
 			leaves += o.Added
-			evidence = append(evidence, attest.Evidence{Added: o.Added, Votes: o.Votes})
+			evidence = append(evidence, evidenceOf(o))
 		}
 		cut = append(cut, proof.ShardCut{Shard: span.Shard, First: span.First, Last: span.Last, Position: o.Cut})
 		if o.Split != nil {

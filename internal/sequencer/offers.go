@@ -102,5 +102,9 @@ func (s *Sequencer) checkOffer(shard uint16, o *wire.Offer) error {
 		return nil
 	}
 	fact := attest.Fact{Round: o.Round, Shard: shard, First: o.First, Last: o.Last, Before: o.Before, After: attest.Digest(o.Roots), Added: o.Added}
-	return s.epoch.Committee.VerifyVotes(fact.Statement(s.env.Network.ID, s.epoch.Number), o.Votes)
+	return s.epoch.Panel().Verify(fact, evidenceOf(o))
+}
+
+func evidenceOf(o *wire.Offer) attest.Evidence {
+	return attest.Evidence{Added: o.Added, Votes: o.Votes, Licences: o.Licences}
 }

@@ -20,7 +20,7 @@ func (r *Replica) pulse() {
 	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
 	toReach, doubt := r.gauges.Reach(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), toSync+toReach, now)
-	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.Echo{Sent: now})
+	r.routes.Ask()
 	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
 	switch {
 	case r.elected != 0:
@@ -94,7 +94,7 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Certifier {
-			r.gauges.NoteEcho(from.Index, m.Sent, now)
+			r.takeEcho(from.Index, m)
 		}
 	case *wire.PulseAnswer:
 		r.gauges.NotePulse(m.Sent, now)
@@ -113,6 +113,14 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		return false
 	}
 	return true
+}
+
+func (r *Replica) takeEcho(seat int, m *wire.Echo) {
+	r.gauges.NoteEcho(seat, m.Sent, r.env.Elapsed())
+	moved := r.routes.Take(seat, m)
+	if moved && r.term != nil {
+		r.term.proposer.Rerouted(seat)
+	}
 }
 
 func (r *Replica) flooded() bool { return r.gauges.Flooded(r.env.Elapsed()) }

@@ -1,7 +1,7 @@
 // Package shard is one replica of a shard. It only wires the parts together and
 // routes messages to them. The parts have three lifetimes:
 //
-//	the process    the log, the certified rounds, recovery, the calendar, health
+//	the process    the log, the certified rounds, recovery, the calendar, routes, health
 //	one loading    ledger, and with it prove, fetch and split
 //	one term       admit, propose and flow, and shard 0's guest
 //
@@ -66,6 +66,7 @@ type Replica struct {
 	outlet   *answer.Outlet
 	relay    *relay
 	calendar propose.Calendar
+	routes   *propose.Routes
 	gauges   flow.Gauges
 	lead     flow.Lead
 
@@ -85,7 +86,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	}
 	cfg.Log.Shard = self.Shard
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, outlet: answer.NewOutlet(env), relay: &relay{Env: env, shard: self.Shard}}
-	r.env.Loop = r.relay
+	r.env.Loop, r.routes = r.relay, propose.NewRoutes(env)
 
 	var err error
 	r.rounds, err = rounds.Open(env, rounds.Config{Genesis: cfg.Genesis, TickEvery: flow.Tick, Changed: r.advance, Damaged: meters.Repairs.Inc})

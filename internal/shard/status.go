@@ -10,11 +10,15 @@ import (
 // Ready reports whether the replica has caught up while rounds are being
 // certified, and so would keep its shard's data if the others lost their disks.
 func (r *Replica) Ready() bool {
-	if !r.caughtUp() || r.rounds.Paused() {
+	if !r.caughtUp() || r.paused() {
 		return false
 	}
 	return !r.ledger.Born() || r.splitter.Settled()
 }
+
+// paused reports whether no spend of this shard could be certified: rounds have
+// stopped, or fewer than five seats have anybody to check it.
+func (r *Replica) paused() bool { return r.rounds.Paused() || !r.routes.Quorum() }
 
 // caughtUp reports whether the tree is at the committee's newest round, or close
 // behind it, and the log at the leader's.

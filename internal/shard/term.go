@@ -38,11 +38,11 @@ func (t *term) tick() {
 func (r *Replica) beginTerm() {
 	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
 	t.proposer = propose.Start(r.env, propose.Config{
-		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Wake: r.advance,
+		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Routes: r.routes, Wake: r.advance,
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
-		Sealed: r.calendar.Sealed, Paused: r.rounds.Paused, Strained: r.strained, Marked: t.proposer.SendAhead,
+		Sealed: r.calendar.Sealed, Paused: r.paused, Strained: r.strained, Marked: t.proposer.SendAhead,
 	})
 	r.term = t
 	r.env.Log.Info("leading", "term", r.elected, "round", r.ledger.Round(), "pending", t.admitter.Pending())

@@ -4,6 +4,7 @@ import "keelstone.example/keelstone/test/sim"
 
 const (
 	attestFile = "internal/consensus/attest/attest.go"
+	verifyFile = "internal/consensus/attest/verify.go"
 	offersFile = "internal/sequencer/offers.go"
 	voterTest  = "TestAChangeWithoutFiveAttestationsOfItGetsNoVote"
 )
@@ -17,7 +18,7 @@ func unfooted(field, blank string) bug {
 var attestationBugs = []bug{
 	// Evidence.
 	plant("four-attestations-suffice",
-		attestFile, `evidence[0].Votes); err != nil {`, `evidence[0].Votes); err != nil && len(evidence[0].Votes) != 4 {`).in(sim.Forgeries),
+		verifyFile, `len(e.Votes) < proof.Quorum {`, `len(e.Votes) < proof.Quorum-1 {`).in(sim.Forgeries),
 	plant("leaf-count-unchecked", attestFile, `if leaves != h.Leaves {`, `if false {`).in(sim.Forgeries),
 	plant("checker-takes-unsigned-spends",
 		"internal/certifier/check/slices.go", ` || !e.valid[slot]`, ``).in(sim.Forgeries),
@@ -47,9 +48,10 @@ var attestationBugs = []bug{
 		offersFile, `return footingOf(o) == f })`, `g := footingOf(o); g.round = f.round; return g == f })`,
 		offersFile, `o.Round < open || `, ``).by("internal/sequencer", "TestALateOfferIsNotTakenInTheNextRound"),
 	plant("window-opened-by-unverified-attestations",
-		"internal/shard/propose/slice.go", `	flight *flow.Flight //`, "	heard ballot.Seats\n	flight *flow.Flight //",
+		"internal/shard/propose/slice.go", `	flight *flow.Flight //`, "	heard uint8\n	flight *flow.Flight //",
+		"internal/shard/propose/slice.go", `"cmp"`, `"cmp"; "math/bits"`,
 		"internal/shard/propose/slice.go", "	st := s.steps[m.Step]\n", `	st := s.steps[m.Step]
-	if st.heard.Add(seat); st.heard.Quorum() && st.flight != nil {
+	if st.heard |= 1 << seat; bits.OnesCount8(st.heard) >= 5 && st.flight != nil {
 		s.p.flow.Land(st.flight, s.p.env.Elapsed())
 		st.flight = nil
 	}

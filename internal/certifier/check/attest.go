@@ -10,9 +10,13 @@ import (
 )
 
 func (c *Checker) attest(leader string, step wire.StepID, fact attest.Fact) {
+	licence := c.brief.Licence
+	if licence != nil && !licence.Covers(fact.Round, fact.First, fact.Last) {
+		return // the leader asks again, by when a new licence may have come
+	}
 	if c.brief.Attesting {
 		signature := ed25519.Sign(c.env.Key, fact.Statement(c.env.Network.ID, c.brief.Epoch))
-		c.env.Send(leader, &wire.Attestation{StepID: step, Signature: proof.Signature(signature)})
+		c.env.Send(leader, &wire.Attestation{StepID: step, Signature: proof.Signature(signature), Licence: licence})
 	}
 }
 

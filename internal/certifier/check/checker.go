@@ -1,6 +1,6 @@
-// Package check is the half of a certifier that checks slices and attests them.
-// It holds no tree and keeps nothing on disk. It hears from its seat's voter
-// only by a [Brief], and tells it nothing: attestations go to the shard's leader.
+// Package check is the half of a seat that checks slices and attests them, inside
+// the voter's process or as a [Remote] one. It holds no tree and keeps nothing on
+// disk. It hears from its voter only by a [Brief], and attestations go to the shard's leader.
 //
 // Invariants:
 //   - A leaf can only come from a spend whose signature this checker checked.
@@ -51,6 +51,11 @@ type Brief struct {
 	// It may go back, since a new ballot may build a prepared round again.
 	Settled uint64
 	Cut     proof.Cut
+
+	// The rest is for a checker outside the voter's process. It has no Licence until it is approved.
+	Licence   *wire.Licence
+	Shards    []uint16 // those that the licence is for
+	Certified uint64
 }
 
 // Checker turns what the shards send into attestations. It lives on the loop.

@@ -43,6 +43,9 @@ func (r Role) String() string {
 	return roleNames[r]
 }
 
+// KeepsRounds reports whether nodes of the role store certified rounds, and can be asked for them.
+func (r Role) KeepsRounds() bool { return r == Certifier || r == Aggregator }
+
 // grouped reports whether the role's names have a shard or a seat before their number.
 func (r Role) grouped() bool { return r == Aggregator || r == Checker }
 

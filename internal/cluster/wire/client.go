@@ -126,7 +126,20 @@ type Status struct {
 	Term     uint64
 	Refusing Reason // why the leader takes no new spends; zero if it does
 	Archived Archived
+	// And this about checkers.
+	Duty   Duty
+	Shards []uint16
 }
+
+// Duty is how far a checker is from working.
+type Duty uint8
+
+// The duties.
+const (
+	Unbriefed  Duty = iota // it does not hear from its voter
+	Unapproved             // its seat does not license its key
+	Checking
+)
 
 // Archived is what a replica knows of its shard's archive. It tells checkers too.
 type Archived struct {

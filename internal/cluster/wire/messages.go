@@ -46,6 +46,10 @@ var messages = []listing{
 	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},
 
+	// A seat's voter and its checkers.
+	{110, "check.Brief", Control, from{certifier}},
+	{111, "check.Report", Control, from{checker}},
+
 	// The sequencer makes rounds of them.
 	{102, "wire.Agenda", Control, from{aggregator}},
 	{103, "wire.Offer", Control, from{aggregator}},

@@ -76,6 +76,8 @@ type Offer struct {
 	Added uint64
 	Roots []proof.Hash
 	Votes []proof.Vote
+	// Licences are for those of the Votes that checkers made.
+	Licences []Licence
 	// Final says that no further step will come, so the round need not wait for one.
 	Final bool
 }
@@ -96,6 +98,10 @@ type PulseAnswer struct {
 // Echo is sent straight back by a certifier, to show a replica how far away it is.
 type Echo struct {
 	Sent time.Duration // by the replica's clock
+	// Laggard, from a leader, names the seat's checker if it has just been well behind another seat's.
+	Laggard string
+	// Checker, in the answer, names the node that checks the replica's shard for the seat, if any does.
+	Checker string
 }
 
 // Health tells a leader how a follower would do in its place.

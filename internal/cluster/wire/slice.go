@@ -66,6 +66,7 @@ func (p *SlicePart) Ref(i int) (index uint64, slot int) {
 type Attestation struct {
 	StepID
 	Signature proof.Signature
+	Licence   *Licence // of the key that signed; nil if that is the seat's own
 }
 
 // StepQuery asks for an Attestation that is overdue, or of an epoch that has

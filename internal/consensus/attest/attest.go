@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -54,6 +55,16 @@ func (f Fact) Statement(network proof.Hash, epoch uint32) []byte {
 type Evidence struct {
 	Added uint64
 	Votes []proof.Vote
+	// Licences are for those of the votes that checkers made.
+	Licences []wire.Licence
+}
+
+// licenceOf returns nil if the seat signs with its own key.
+func (e Evidence) licenceOf(seat uint8) *wire.Licence {
+	if i := slices.IndexFunc(e.Licences, func(l wire.Licence) bool { return l.Seat == seat }); i >= 0 {
+		return &e.Licences[i]
+	}
+	return nil
 }
 
 // CheckChild checks that evidence accounts for every root that a block changes,
@@ -61,6 +72,7 @@ type Evidence struct {
 // parent's cut that changes, in order. committee is that of the block's epoch.
 func CheckChild(committee proof.Committee, parent, child chain.Block, evidence []Evidence) error {
 	h, leaves := child.Header, parent.Header.Leaves
+	b := batch{Panel: Panel{h.Network, h.Epoch, committee}}
 	for _, span := range parent.Cut { // disjoint, and all 256 subtrees
 		before, after := parent.Roots[span.First:int(span.Last)+1], child.Roots[span.First:int(span.Last)+1]
 		if slices.Equal(before, after) {
@@ -70,13 +82,16 @@ func CheckChild(committee proof.Committee, parent, child chain.Block, evidence [
 			return fmt.Errorf("round %d changes shard %d with no attestations", h.Round, span.Shard)
 		}
 		fact := Fact{h.Round, span.Shard, span.First, span.Last, Digest(before), Digest(after), evidence[0].Added}
-		if err := committee.VerifyVotes(fact.Statement(h.Network, h.Epoch), evidence[0].Votes); err != nil {
-			return fmt.Errorf("round %d changes shard %d without five attestations: %w", h.Round, span.Shard, err)
+		if err := b.addQuorum(fact, evidence[0]); err != nil {
+			return fmt.Errorf("round %d makes a change without five attestations: %w", h.Round, err)
 		}
 		leaves, evidence = leaves+fact.Added, evidence[1:]
 	}
 	if leaves != h.Leaves {
 		return fmt.Errorf("round %d counts %d leaves, but its slices give %d", h.Round, h.Leaves, leaves)
+	}
+	if err := b.verify(); err != nil {
+		return fmt.Errorf("round %d makes a change without five attestations: %w", h.Round, err)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -31,6 +32,11 @@ func CurrentEpoch(network *proof.Network, handovers []proof.Handover) Epoch {
 	}
 	last := handovers[len(handovers)-1]
 	return Epoch{Number: last.Epoch + 1, Committee: last.Next, Base: last.Header}
+}
+
+// Panel returns the seats that attest in the epoch.
+func (e Epoch) Panel() attest.Panel {
+	return attest.Panel{Network: e.Base.Network, Epoch: e.Number, Committee: e.Committee}
 }
 
 // Rank orders prepare certificates. The zero Rank is the epoch's base.

@@ -122,7 +122,7 @@ func (n *Nodes) Archives(round uint64, keep func(roster.Node) bool) []Report {
 // ahead names the replicas and certifiers that have applied a later round than this.
 func (n *Nodes) ahead(round uint64) []string {
 	var names []string
-	for _, r := range n.Live(func(r *Report) bool { return r.Node.Role != roster.Gateway && r.Round > round }) {
+	for _, r := range n.Live(func(r *Report) bool { return r.Node.Role.KeepsRounds() && r.Round > round }) {
 		names = append(names, r.Node.Name)
 	}
 	slices.Sort(names)

@@ -59,7 +59,7 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 		err = t.runningReplica()
 	case role == roster.Certifier:
 		err = t.runningCertifier()
-	case role == roster.Gateway:
+	case role == roster.Gateway, role == roster.Checker:
 		err = t.begin()
 	default:
 		err = errors.New("a command is changing the network: back up the operator's folder once it has finished")

@@ -38,7 +38,7 @@ func CheckHostName(name string) error {
 
 // ParseHosts reads a hosts file, which has one machine a line:
 //
-//	HOST [certifier] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
+//	HOST [certifier] [checker] [aggregator] [gateway] [NODE-NAME...] [name=ALIAS...]   # comment
 func ParseHosts(text string) ([]Host, error) {
 	var hosts []Host
 	for number, words := range wordsByLine(text) {
@@ -74,7 +74,7 @@ func wordsByLine(text string) iter.Seq2[int, []string] {
 func parseHost(words []string) (Host, error) {
 	host := Host{Name: words[0]}
 	err := CheckHostName(host.Name)
-	roles := []roster.Role{roster.Certifier, roster.Aggregator, roster.Gateway}
+	roles := []roster.Role{roster.Certifier, roster.Checker, roster.Aggregator, roster.Gateway}
 	for _, word := range words[1:] {
 		role := slices.IndexFunc(roles, func(r roster.Role) bool { return r.String() == strings.TrimSuffix(word, "s") })
 		if alias, ok := strings.CutPrefix(word, "name="); ok {
@@ -84,7 +84,7 @@ func parseHost(words []string) (Host, error) {
 		} else if _, ok := roster.ParseName(word); ok && word != roster.OperatorName {
 			host.Nodes = append(host.Nodes, word)
 		} else {
-			return host, fmt.Errorf("%q is not certifier, aggregator, gateway, a node's name or name=ALIAS", word)
+			return host, fmt.Errorf("%q is not certifier, checker, aggregator, gateway, a node's name or name=ALIAS", word)
 		}
 	}
 	return host, err

@@ -93,6 +93,9 @@ func (b *builder) build(ctx context.Context) error {
 	if err := b.writeFolders(); err != nil {
 		return err
 	}
+	if err := b.approveCheckers(); err != nil {
+		return err
+	}
 	if err := b.writeShares(ctx, leaves); err != nil {
 		return err
 	}
@@ -111,6 +114,7 @@ func (b *builder) enlist() (err error) {
 	b.site = NewSite(operator)
 	nodes := roster.Members(b.Shards, b.Replicas, b.Gateways)
 	nodes = append(nodes, roster.NewReplicas(0, b.Replicas, b.SequencerReplicas)...)
+	nodes = append(nodes, roster.NewCheckers(b.Checkers)...)
 	if err := b.chooseAddresses(nodes); err != nil {
 		return err
 	}

@@ -22,7 +22,9 @@ type Options struct {
 	// if it is larger. Zeros here and in Gateways are chosen to suit Hosts.
 	Replicas, SequencerReplicas int
 	Gateways                    int
-	Round                       time.Duration
+	// Checkers is how many each seat has. With none, its certifier checks for itself.
+	Checkers int
+	Round    time.Duration
 	// The genesis holds Generated leaves, or the list in the file Import.
 	Generated proof.Generated
 	Import    string
@@ -81,6 +83,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--sequencer-replicas must be at least --replicas, which is %d", o.Replicas)
 	case o.Gateways < 1 || o.Gateways > MaxGateways:
 		return fmt.Errorf("--gateways must be from 1 to %d", MaxGateways)
+	case o.Checkers < 0 || o.Checkers > roster.MaxCheckers:
+		return fmt.Errorf("--checkers must be from 0 to %d", roster.MaxCheckers)
 	case o.Round < MinRound || o.Round > MaxRound:
 		return fmt.Errorf("--round must be from %v to %v", MinRound, MaxRound)
 	case o.BasePort < 0 || o.BasePort > maxPort+1-o.ports():
@@ -96,5 +100,5 @@ func (o Options) Check() error {
 // ports counts one port for each gateway's clients, and two for every node.
 func (o Options) ports() int {
 	replicas := o.SequencerReplicas + (o.Shards-1)*o.Replicas
-	return o.Gateways + 2*(roster.Seats+replicas+o.Gateways)
+	return o.Gateways + 2*(roster.Seats*(1+o.Checkers)+replicas+o.Gateways)
 }

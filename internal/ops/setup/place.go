@@ -18,7 +18,7 @@ type placement struct {
 }
 
 // Place returns the host of each of nodes, which join those that already run.
-// It keeps the members of a group apart, and then evens out the load, in which
+// It keeps seats apart, and the members of a group, and then evens out the load, in which
 // a shard's preferred leader counts most.
 func Place(nodes, running []roster.Node, hosts []Host) (map[string]Host, error) {
 	p := placement{hosts, map[uint16]int{}, make([][]roster.Node, len(hosts))}
@@ -87,7 +87,7 @@ func (p *placement) weight(n roster.Node) int {
 	switch {
 	case n.Role == roster.Aggregator && n.Index == int(n.Shard)%p.replicas[n.Shard]:
 		return 5
-	case n.Role == roster.Certifier:
+	case n.Role == roster.Certifier, n.Role == roster.Checker:
 		return 4
 	case n.Role == roster.Gateway:
 		return 3
@@ -98,12 +98,15 @@ func (p *placement) weight(n roster.Node) int {
 func (p *placement) best(n roster.Node) int {
 	best, bestCost := -1, []int(nil)
 	for i, h := range p.hosts {
-		cost := make([]int, 2)
+		cost := make([]int, 3)
 		for _, other := range p.on[i] {
-			if other.Role == n.Role && other.Shard == n.Shard {
-				cost[0]++
+			if n.Seat() >= 0 && other.Seat() >= 0 && other.Seat() != n.Seat() {
+				cost[0]++ // whoever has that machine could speak for both seats
 			}
-			cost[1] += p.weight(other)
+			if other.Role == n.Role && other.Shard == n.Shard {
+				cost[1]++
+			}
+			cost[2] += p.weight(other)
 		}
 		if h.takes(n.Role) && (best < 0 || slices.Compare(cost, bestCost) < 0) {
 			best, bestCost = i, cost

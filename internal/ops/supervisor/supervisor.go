@@ -132,7 +132,7 @@ func (s *Supervisor) current() map[string]*child {
 func (s *Supervisor) Stop() error {
 	s.stop()
 	s.scanning.Wait()
-	for _, role := range []roster.Role{roster.Gateway, roster.Aggregator, roster.Certifier} {
+	for _, role := range []roster.Role{roster.Gateway, roster.Aggregator, roster.Checker, roster.Certifier} {
 		var stopped sync.WaitGroup
 		for _, c := range s.children {
 			if n, _ := roster.ParseName(c.name); n.Role == role {

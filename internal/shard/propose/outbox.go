@@ -7,19 +7,18 @@ import (
 	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
-// outbox sends a slice's parts to the certifiers, and keeps them for any that
+// outbox sends a slice's parts to the seats' checkers, and keeps them for any that
 // asks again. The jobs that build a step add to it while the loop reads it.
 type outbox struct {
 	env loop.Env
-	to  []roster.Node
 
 	closed atomic.Bool // nobody needs the parts, so those still queued for a slow seat are dropped
 
 	mu    sync.Mutex
+	to    []string
 	parts []*wire.SlicePart
 	sent  int // parts go out in order, so that a simulation replays
 }
@@ -42,8 +41,17 @@ func (o *outbox) add(part *wire.SlicePart) {
 		if o.parts[o.sent].PartFirst != next {
 			return
 		}
-		loop.Broadcast(o.env, o.to, o.parts[o.sent])
+		for _, to := range o.to {
+			o.env.Send(to, o.parts[o.sent])
+		}
 	}
+}
+
+// direct says where further parts go.
+func (o *outbox) direct(to []string) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.to = to
 }
 
 // sentFrom returns the parts that have been sent of a step and of all later ones.

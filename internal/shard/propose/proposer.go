@@ -34,6 +34,7 @@ type Config struct {
 	Rounds   *rounds.Keeper
 	Flow     *flow.Controller
 	Calendar *Calendar
+	Routes   *Routes
 	// Wake has Speculate called as soon as the ledger is idle.
 	Wake func()
 }
@@ -76,11 +77,13 @@ func (p *Proposer) Stop() {
 func (p *Proposer) Handle(from roster.Node, m any) bool {
 	switch m := m.(type) {
 	case *wire.Attestation:
-		if s := p.find(m.StepID); s != nil {
-			s.attested(from.Index, m)
+		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
+			s.attested(from.Seat(), m)
 		}
 	case *wire.SliceNeed:
-		p.resend(from, m)
+		if p.cfg.Routes.leadsTo(from) {
+			p.resend(from.Seat(), m)
+		}
 	default:
 		return false
 	}
@@ -97,10 +100,11 @@ func (p *Proposer) find(step wire.StepID) *slice {
 	return nil
 }
 
-// Pulse asks again for the attestations that are overdue.
+// Pulse asks again for the attestations that are overdue, and notes who owes them.
 func (p *Proposer) Pulse() {
 	for _, s := range p.slices {
 		s.chase()
+		s.noteLaggards()
 	}
 }
 

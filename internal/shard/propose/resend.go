@@ -4,13 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/ledger"
 )
 
-// Bounds on what one certifier is sent again, so that a liar cannot drain the
+// Bounds on what one seat is sent again, so that a liar cannot drain the
 // shard. An honest one asks less often.
 const (
 	resendEntriesEvery = 50 * time.Millisecond
@@ -20,7 +18,7 @@ const (
 	resendSameEvery = time.Second
 )
 
-// resent paces the answers to one certifier.
+// resent paces the answers to one seat.
 type resent struct {
 	nextEntries, nextParts time.Duration
 	reading                bool // a job is sending entries
@@ -45,22 +43,54 @@ func (r *resent) take(id any, now time.Duration) bool {
 	return first
 }
 
-// resend gives a certifier the entries and parts that it lacks.
-func (p *Proposer) resend(to roster.Node, m *wire.SliceNeed) {
-	pace, now := &p.resent[to.Index], p.env.Elapsed()
-	if len(m.Entries) > 0 && now >= pace.nextEntries && !pace.reading {
-		pace.nextEntries, pace.reading = now+resendEntriesEvery, true
-		indexes := p.uncertified(m.Entries[:min(len(m.Entries), maxResent)])
-		indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return !pace.take(index, now) })
-		p.env.Go(func() { p.sendEntries(to, indexes) }, func() { pace.reading = false })
+// resend gives a seat's checker the entries and parts that it lacks.
+func (p *Proposer) resend(seat int, m *wire.SliceNeed) {
+	p.resendEntries(seat, m.Entries)
+	if s := p.find(m.From); s != nil {
+		p.resendParts(seat, s.outbox.sentFrom(m.From.Step))
 	}
-	if s := p.find(m.From); s != nil && now >= pace.nextParts {
-		pace.nextParts = now + resendPartsEvery
-		for _, part := range s.outbox.sentFrom(m.From.Step) {
-			due := pace.take(partID{part.StepID, part.PartFirst}, now)
-			if due {
-				p.env.Send(to.Name, part)
-			}
+}
+
+// Rerouted follows a seat's giving this shard to another checker. That one is sent all
+// that is not sealed, within the same bounds as if it had asked.
+func (p *Proposer) Rerouted(seat int) {
+	var parts []*wire.SlicePart
+	for _, s := range p.slices {
+		s.outbox.direct(p.cfg.Routes.all())
+		parts = append(parts, s.outbox.sentFrom(0)...)
+	}
+	if p.cfg.Routes.seats[seat].to == "" {
+		return
+	}
+	var indexes []uint64
+	for index := p.sealedCut + 1; index <= p.cfg.Log.Marked().Index && len(indexes) < maxResent; index++ {
+		indexes = append(indexes, index)
+	}
+	p.resendEntries(seat, indexes)
+	p.resendParts(seat, parts)
+}
+
+func (p *Proposer) resendEntries(seat int, indexes []uint64) {
+	to, pace, now := p.cfg.Routes.seats[seat].to, &p.resent[seat], p.env.Elapsed()
+	if len(indexes) == 0 || now < pace.nextEntries || pace.reading {
+		return
+	}
+	pace.nextEntries, pace.reading = now+resendEntriesEvery, true
+	indexes = p.uncertified(indexes[:min(len(indexes), maxResent)])
+	indexes = slices.DeleteFunc(indexes, func(index uint64) bool { return !pace.take(index, now) })
+	p.env.Go(func() { p.sendEntries(to, indexes) }, func() { pace.reading = false })
+}
+
+func (p *Proposer) resendParts(seat int, parts []*wire.SlicePart) {
+	to, pace, now := p.cfg.Routes.seats[seat].to, &p.resent[seat], p.env.Elapsed()
+	if now < pace.nextParts {
+		return
+	}
+	pace.nextParts = now + resendPartsEvery
+	for _, part := range parts {
+		due := pace.take(partID{part.StepID, part.PartFirst}, now)
+		if due {
+			p.env.Send(to, part)
 		}
 	}
 }
@@ -72,9 +102,12 @@ func (p *Proposer) uncertified(indexes []uint64) []uint64 {
 	return slices.DeleteFunc(indexes, func(index uint64) bool { return index <= after || index > marked })
 }
 
-// SendAhead streams a marked entry to the certifiers, who check its signatures while the round is open.
+// SendAhead streams a marked entry to the seats' checkers, who check its signatures while the round is open.
 func (p *Proposer) SendAhead(e *ledger.Entry) {
-	loop.Broadcast(p.env, p.env.Roster().Certifiers(), p.ahead(e.At.Index, e.Spends()))
+	m := p.ahead(e.At.Index, e.Spends())
+	for _, to := range p.cfg.Routes.all() {
+		p.env.Send(to, m)
+	}
 }
 
 // ahead returns an entry's message. A seat that is too slow to get it before it is certified is spared it.
@@ -83,12 +116,12 @@ func (p *Proposer) ahead(index uint64, spends []byte) *wire.Ahead {
 	return &wire.Ahead{Index: index, Bulk: wire.Bulk{Data: tamperSpends(spends), Stale: stale}}
 }
 
-// sendEntries runs in a job. The certifier asks again for any that cannot be read.
-func (p *Proposer) sendEntries(to roster.Node, indexes []uint64) {
+// sendEntries runs in a job. The checker asks again for any that cannot be read.
+func (p *Proposer) sendEntries(to string, indexes []uint64) {
 	for _, index := range indexes {
 		read, _ := p.cfg.Log.Read(index-1, index)
 		if len(read) == 1 && ledger.SpendsOf(read[0].Data) != nil {
-			p.env.Send(to.Name, p.ahead(index, ledger.SpendsOf(read[0].Data)))
+			p.env.Send(to, p.ahead(index, ledger.SpendsOf(read[0].Data)))
 		}
 	}
 }

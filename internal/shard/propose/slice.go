@@ -1,12 +1,12 @@
 package propose
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -27,16 +27,17 @@ const (
 // slice is a round that this leader proposes, from its first step until it is sealed.
 // It is the ledger.Witness of that round's overlay.
 type slice struct {
-	p      *Proposer
-	id     wire.StepID    // of its latest step; it changes only between builds
-	parent proof.Position // the cut that it stands on
-	before proof.Hash     // the digest of the roots there
-	state  state
-	weight int
-	steps  []*step
-	best   *step // the latest that may be offered
-	outbox outbox
-	keptBy int // how many new ballots have kept it
+	p       *Proposer
+	id      wire.StepID    // of its latest step; it changes only between builds
+	parent  proof.Position // the cut that it stands on
+	before  proof.Hash     // the digest of the roots there
+	state   state
+	weight  int
+	steps   []*step
+	best    *step // the latest that may be offered
+	outbox  outbox
+	reached [proof.CommitteeSize]int // how many of its steps each seat has attested
+	keptBy  int                      // how many new ballots have kept it
 }
 
 // step is a slice as far as one of its steps.
@@ -46,9 +47,10 @@ type step struct {
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
-	offer wire.Offer
-	votes *ballot.Tally
-	early map[int]proof.Signature // by seat
+	offer     wire.Offer
+	votes     *attest.Tally
+	early     map[int]*wire.Attestation // by seat
+	firstVote time.Duration             // when one seat had attested it
 }
 
 // newSlice starts a slice on the top overlay.
@@ -59,7 +61,7 @@ func (p *Proposer) newSlice(round uint64) *slice {
 		p: p, id: wire.StepID{Round: round, Build: p.build, First: span.First, Last: span.Last},
 		parent: l.Top(), before: attest.Digest(l.TopRoots()),
 	}
-	s.outbox.env, s.outbox.to = p.env, p.env.Roster().Certifiers()
+	s.outbox.env, s.outbox.to = p.env, p.cfg.Routes.all()
 	p.slices = append(p.slices, s)
 	return s
 }
@@ -97,7 +99,7 @@ func (s *slice) Built(o *ledger.Overlay) {
 		Round: s.id.Round, Shard: p.ledger.Span().Shard, First: s.id.First, Last: s.id.Last,
 		Before: s.before, After: attest.Digest(roots), Added: uint64(len(o.Leaves())),
 	}
-	st.votes = ballot.NewTally(p.epoch, fact.Statement(p.env.Network.ID, p.epoch.Number))
+	st.votes = attest.NewTally(p.epoch.Panel(), fact)
 	st.offer = wire.Offer{Round: fact.Round, First: fact.First, Last: fact.Last, Parent: s.parent, Before: s.before, Cut: o.Cut, Split: o.Split}
 	if fact.Added == 0 {
 		s.land(number)
@@ -105,8 +107,8 @@ func (s *slice) Built(o *ledger.Overlay) {
 	}
 	st.offer.Added, st.offer.Roots = fact.Added, roots
 	for seat := range proof.CommitteeSize {
-		if signature, ok := st.early[seat]; ok {
-			s.count(number, seat, signature)
+		if m := st.early[seat]; m != nil {
+			s.count(seat, m)
 		}
 	}
 }
@@ -115,27 +117,43 @@ func (s *slice) Built(o *ledger.Overlay) {
 func (s *slice) attested(seat int, m *wire.Attestation) {
 	st := s.steps[m.Step]
 	if st.votes != nil {
-		s.count(int(m.Step), seat, m.Signature)
+		s.count(seat, m)
 		s.p.cfg.Wake()
 		return
 	}
 	if st.early == nil {
-		st.early = map[int]proof.Signature{}
+		st.early = map[int]*wire.Attestation{}
 	}
-	st.early[seat] = m.Signature
+	st.early[seat] = m
 }
 
-func (s *slice) count(number, seat int, signature proof.Signature) {
-	st := s.steps[number]
-	if slices.Index(s.steps, s.best) >= number {
+func (s *slice) count(seat int, m *wire.Attestation) {
+	number, st := int(m.Step), s.steps[m.Step]
+	if slices.Index(s.steps, s.best) >= number { // it is not needed, and so not verified
+		s.reached[seat] = max(s.reached[seat], number+1)
 		return
 	}
-	if err := st.votes.Add(seat, []proof.Signature{signature}); err != nil {
+	if err := st.votes.Add(seat, m); err != nil {
 		s.p.env.Log.Debug("ignored an attestation", "seat", seat, "round", s.id.Round, "error", err)
+		return
 	}
-	if st.votes.Voted.Quorum() {
-		st.offer.Votes = st.votes.Votes(0)
+	s.reached[seat] = max(s.reached[seat], number+1)
+	st.firstVote = cmp.Or(st.firstVote, s.p.env.Elapsed())
+	if st.votes.Count() >= proof.Quorum {
+		evidence := st.votes.Evidence()
+		st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
 		s.land(number)
+	}
+}
+
+// noteLaggards measures each seat against the quickest, so that a leader's own slowness blames nobody.
+func (s *slice) noteLaggards() {
+	for seat, reached := range s.reached {
+		for _, st := range s.steps[reached:] {
+			if st.firstVote != 0 {
+				s.p.cfg.Routes.noteOwing(seat, st.firstVote)
+			}
+		}
 	}
 }
 
@@ -193,9 +211,9 @@ func (s *slice) chase() {
 		}
 		query := &wire.StepQuery{StepID: s.id}
 		query.Step = uint8(number)
-		for _, seat := range p.env.Roster().Certifiers() {
-			if !st.votes.Voted.Has(seat.Index) {
-				p.env.Send(seat.Name, query)
+		for seat, route := range p.cfg.Routes.seats {
+			if !st.votes.Has(seat) && route.to != "" {
+				p.env.Send(route.to, query)
 			}
 		}
 		return

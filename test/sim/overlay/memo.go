@@ -9,7 +9,7 @@ var (
 	sigcheckMemo string
 )
 
-// Memo makes a seed cheaper by remembering the results of three pure functions.
+// Memo makes a seed cheaper by remembering the results of four pure functions.
 // A simulation's nodes share one process, and would each check the same
 // signature or hash the same roots. Every input is still checked once by the
 // real code, so a run's trace does not change.
@@ -19,4 +19,5 @@ var Memo = []Edit{
 	{File: "proof/tree.go", Old: "func (r *Roots) Root(", New: "func (r *Roots) rootAfresh("},
 	{File: "internal/crypto/sigcheck/simulation_memo.go", New: sigcheckMemo},
 	{File: "internal/crypto/sigcheck/sigcheck.go", Old: "func Spends(", New: "func spendsAfresh("},
+	{File: "internal/crypto/sigcheck/messages.go", Old: "func Messages(", New: "func messagesAfresh("},
 }

@@ -35,3 +35,26 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 		memo.verdicts[string(spend)] = ok[i]
 	}
 }
+
+var messageMemo struct {
+	sync.Mutex
+	verdicts map[string]bool
+}
+
+func Messages(signed []Signed) (valid []bool) {
+	messageMemo.Lock()
+	defer messageMemo.Unlock()
+	if messageMemo.verdicts == nil || len(messageMemo.verdicts) > 2048 {
+		messageMemo.verdicts = map[string]bool{}
+	}
+	for _, s := range signed {
+		key := string(s.Key[:]) + string(s.Signature[:]) + string(s.Message)
+		verdict, known := messageMemo.verdicts[key]
+		if !known {
+			verdict = messagesAfresh([]Signed{s})[0]
+			messageMemo.verdicts[key] = verdict
+		}
+		valid = append(valid, verdict)
+	}
+	return valid
+}

@@ -1,0 +1,103 @@
+package check
+
+import (
+	"crypto/ed25519"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func init() {
+	wire.Register[Brief]()
+	wire.Register[Report]()
+}
+
+const (
+	// ReportEvery is how often a checker tells its voter that it is alive.
+	ReportEvery = 100 * time.Millisecond
+	statusEvery = 250 * time.Millisecond
+	// voterSilence is how long a checker counts as ready with no brief. It goes on
+	// attesting for as long as its licence lasts, so a voter's restart costs nothing.
+	voterSilence = 2 * time.Second
+)
+
+// Report tells a voter that one of its checkers is alive, and which key it attests with.
+type Report struct{ Key proof.PublicKey }
+
+// Remote is a checker in a process of its own. Its methods are called on the loop.
+type Remote struct {
+	*Checker
+	voter     string
+	key       func() ed25519.PrivateKey
+	briefedAt time.Duration // zero until the first
+}
+
+// StartRemote starts a checker that is briefed over the network. key returns the key
+// that it attests with, or nil while it has none. That is not the node's key, which
+// the network's operator made.
+func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) *Remote {
+	self, _ := env.Roster().Node(env.Name)
+	env.Loop, env.Key = withLies(env.Loop), nil
+	r := &Remote{Checker: Start(env, cfg), voter: roster.CertifierName(self.Seat()), key: key}
+	r.report()
+	loop.Every(env, ReportEvery, r.report)
+	loop.Every(env, statusEvery, r.sendStatus)
+	return r
+}
+
+// Handle implements loop.Handler.
+func (r *Remote) Handle(from roster.Node, m any) {
+	brief, ok := m.(*Brief)
+	if !ok {
+		r.Checker.Handle(from, m)
+		return
+	}
+	if from.Name == r.voter {
+		r.briefedAt = r.env.Elapsed()
+		r.follow(*brief)
+	}
+}
+
+// follow takes a brief. It attests only with the key that the brief licenses.
+func (r *Remote) follow(b Brief) {
+	r.env.Key = r.key()
+	b.Attesting = b.Attesting && r.env.Key != nil && b.Licence != nil && b.Licence.Key == publicOf(r.env.Key)
+	r.Brief(b)
+	shardsGiven.Set(float64(len(b.Shards)))
+}
+
+func publicOf(key ed25519.PrivateKey) proof.PublicKey {
+	return proof.PublicKey(key.Public().(ed25519.PublicKey))
+}
+
+func (r *Remote) report() {
+	if key := r.key(); key != nil {
+		r.env.Send(r.voter, &Report{Key: publicOf(key)})
+	}
+}
+
+// Ready reports whether the checker is licensed and hears its voter. It may have no shards just now.
+func (r *Remote) Ready() bool { return r.duty() == wire.Checking }
+
+func (r *Remote) duty() wire.Duty {
+	switch {
+	case r.briefedAt == 0 || r.env.Elapsed()-r.briefedAt > voterSilence:
+		return wire.Unbriefed
+	case !r.brief.Attesting:
+		return wire.Unapproved
+	}
+	return wire.Checking
+}
+
+// Status is what the checker tells the gateways.
+func (r *Remote) Status() wire.Status {
+	return wire.Status{Ready: r.Ready(), Round: r.brief.Certified, Duty: r.duty(), Shards: r.brief.Shards}
+}
+
+func (r *Remote) sendStatus() {
+	status := r.Status()
+	loop.Broadcast(r.env, r.env.Roster().Gateways(), &status)
+}

@@ -1,0 +1,210 @@
+// Package crew is a voter's dealings with its seat's checkers: it shares the shards
+// among those that work, licenses them, and tells each replica where to send its slices.
+// Nothing here is stored, and nothing here grows with the number of spends.
+//
+// Invariants:
+//   - Only a key that the seat's own operator approved is licensed. The roster and the
+//     checkers' reports can only leave one out.
+//   - A licence ends about a minute after a round that is known to be certified.
+package crew
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	briefEvery = 250 * time.Millisecond
+	// licenceTime is how far ahead a licence reaches. leastRounds is well beyond the
+	// furthest round that a leader may be at work on, for networks with long rounds.
+	licenceTime = time.Minute
+	leastRounds = 16
+)
+
+// Approved returns the keys that the seat's operator has approved, by checker's name.
+type Approved func() map[string]proof.PublicKey
+
+// Crew is one seat's checkers. It lives on the voter's loop.
+type Crew struct {
+	env      loop.Env
+	seat     int
+	approved Approved
+
+	listed  []roster.Node // the roster's checkers of this seat
+	members []*member     // those of them that are approved; with none, the voter checks for itself
+	// blamedLoadUntil is set when so many checkers were slow that resting them would only make it worse.
+	blamedLoadUntil time.Duration
+
+	brief     check.Brief // what all are told
+	certified chain.Block
+	nextBrief time.Duration
+	checkerOf map[uint16]*member // by shard
+}
+
+// Start returns a crew that is presumed to be at work, so that a voter's restart
+// moves no shard. approved may be nil.
+func Start(env loop.Env, approved Approved) *Crew {
+	self, _ := env.Roster().Node(env.Name)
+	c := &Crew{env: env, seat: self.Seat(), approved: approved}
+	c.muster()
+	for _, m := range c.members {
+		m.presumeSteady(env.Elapsed())
+	}
+	c.review()
+	return c
+}
+
+// Follow takes the voter's word for its checkers, and the newest round that it has verified.
+func (c *Crew) Follow(brief check.Brief, certified chain.Block) {
+	c.brief, c.certified, c.nextBrief = brief, certified, 0
+	c.review()
+}
+
+// Tick follows the roster, the approvals and the checkers' health.
+func (c *Crew) Tick() {
+	c.muster()
+	c.review()
+}
+
+// Handle takes a message from one of the seat's checkers.
+func (c *Crew) Handle(from roster.Node, message any) {
+	m := c.member(from.Name)
+	if m == nil {
+		return
+	}
+	switch message := message.(type) {
+	case *check.Report:
+		if message.Key == m.key {
+			m.noteReport(c.env.Elapsed())
+		}
+	case *wire.Disconnected:
+		m.noteBreak()
+		c.review()
+	}
+}
+
+// Answer takes a replica's Echo, and returns it with the name of the node that checks its shard.
+func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
+	answer, checker := &wire.Echo{Sent: m.Sent}, c.checkerOf[replica.Shard]
+	switch {
+	case len(c.members) == 0:
+		answer.Checker = c.env.Name
+	case checker != nil:
+		answer.Checker = checker.name
+		if m.Laggard == checker.name {
+			checker.noteComplaint(c.env.Elapsed(), c.complaintLife())
+		}
+	}
+	return answer
+}
+
+func (c *Crew) member(name string) *member {
+	if i := slices.IndexFunc(c.members, func(m *member) bool { return m.name == name }); i >= 0 {
+		return c.members[i]
+	}
+	return nil
+}
+
+// muster makes the members those checkers that are both in the roster and approved.
+func (c *Crew) muster() {
+	c.listed = c.env.Roster().ServingCheckers(c.seat)
+	var keys map[string]proof.PublicKey
+	if len(c.listed) > 0 && c.approved != nil {
+		keys = c.approved()
+	}
+	var members []*member
+	for _, n := range c.listed {
+		key, ok := keys[n.Name]
+		if !ok {
+			continue
+		}
+		m := c.member(n.Name)
+		if m == nil || m.key != key {
+			m = &member{name: n.Name, key: key}
+		}
+		members = append(members, m)
+	}
+	c.members = members
+}
+
+// review shares the shards out again, and briefs the checkers if that is news, or due.
+func (c *Crew) review() {
+	now := c.env.Elapsed()
+	c.restTheSlow(now)
+	before := c.checkerOf
+	c.checkerOf = share(c.spans(), c.members, fittest(c.members, now))
+	moved := c.noteMoves(before)
+	c.measure(now)
+	// A voter that is still catching up says nothing, and the licences that it gave before stand.
+	if c.brief.Attesting && (moved || now >= c.nextBrief) {
+		c.nextBrief = now + briefEvery
+		for _, n := range c.listed {
+			c.env.Send(n.Name, c.briefFor(c.member(n.Name)))
+		}
+	}
+}
+
+func (c *Crew) noteMoves(before map[uint16]*member) bool {
+	moved := 0
+	for shard, m := range c.checkerOf {
+		if before[shard] != m {
+			moved++
+		}
+	}
+	if moved > 0 && len(before) > 0 {
+		shardMoves.Add(float64(moved))
+		c.env.Log.Info("gave shards to other checkers", "shards", moved)
+	}
+	return moved > 0
+}
+
+// cut returns the shards' ranges. Of the genesis a voter knows only the header, but its ranges are even.
+func (c *Crew) cut() proof.Cut {
+	if c.certified.Cut != nil {
+		return c.certified.Cut
+	}
+	r := c.env.Roster()
+	return proof.EvenCut(len(r.Shards()) - len(r.Splits))
+}
+
+// spans returns the shards to share out. One that a split is about to make has a
+// checker too, so that its leader need not wait to hear of one.
+func (c *Crew) spans() proof.Cut {
+	if len(c.members) == 0 {
+		return nil
+	}
+	spans := slices.Clone(c.cut())
+	for _, split := range c.env.Roster().Splits {
+		if _, born := spans.Of(split.Shard); !born {
+			spans = append(spans, proof.ShardCut{Shard: split.Shard, First: split.First, Last: split.First})
+		}
+	}
+	return spans
+}
+
+// briefFor licenses a member for its shards. m is nil for a checker that is not approved.
+func (c *Crew) briefFor(m *member) *check.Brief {
+	brief := c.brief
+	brief.Certified = c.certified.Header.Round
+	if m == nil {
+		return &brief
+	}
+	rounds := max(uint64(licenceTime/c.env.Network.RoundLength), leastRounds)
+	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
+	for _, span := range c.cut() {
+		if c.checkerOf[span.Shard] == m {
+			terms.Subtrees.Add(span.First, span.Last)
+			brief.Shards = append(brief.Shards, span.Shard)
+		}
+	}
+	brief.Licence = attest.License(c.env.Network.ID, brief.Epoch, terms, c.env.Key)
+	return &brief
+}

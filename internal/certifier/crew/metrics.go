@@ -1,0 +1,28 @@
+package crew
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	checkers = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "keelstone_certifier_checkers", Help: "The seat's checkers, by state.",
+	}, []string{"state"})
+	shardMoves = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "keelstone_certifier_shard_moves_total", Help: "Shards given to another of the seat's checkers.",
+	})
+)
+
+func (c *Crew) measure(now time.Duration) {
+	var counts [len(healthNames)]float64
+	for _, m := range c.members {
+		counts[m.health(now)]++
+	}
+	for h, name := range healthNames {
+		checkers.WithLabelValues(name).Set(counts[h])
+	}
+	checkers.WithLabelValues("unapproved").Set(float64(len(c.listed) - len(c.members)))
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
+)
+
+// rereadEvery is how soon a node sees that its operator has approved a checker, or withdrawn one.
+const rereadEvery = 250 * time.Millisecond
+
+// follow keeps calling read, off the loop, and returns a way to get what it last gave.
+func follow[T any](life context.Context, n *node, read func() (T, error)) func() T {
+	var newest atomic.Pointer[T]
+	complain := rate.Sometimes{Interval: time.Minute}
+	reread := func() {
+		value, err := read()
+		if err != nil {
+			complain.Do(func() { n.log.Error("cannot use a file", "error", err) })
+		}
+		newest.Store(&value)
+	}
+	reread()
+	go func() {
+		for tick := time.Tick(rereadEvery); life.Err() == nil; <-tick {
+			reread()
+		}
+	}()
+	return func() T { return *newest.Load() }
+}
+
+// ungated is a checker in the place of a gate. It stores nothing, so there is nothing to vouch for.
+type ungated struct{ *check.Remote }
+
+func (u ungated) Logic() vouch.Logic { return u.Remote }
+func (u ungated) Waiting() string    { return "" }
+
+func (n *node) startChecker(life context.Context, env loop.Env) gate {
+	return ungated{check.StartRemote(env, check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())}, follow(life, n, n.folder.AttestKey))}
+}

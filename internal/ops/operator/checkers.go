@@ -1,0 +1,48 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// AddChecker lists one more checker for a seat, on host, which is empty on a local
+// network. It returns once the seat's certifier knows of it. The checker gets no work
+// until the seat's own operator approves it, so that is not waited for.
+func (o *Operator) AddChecker(ctx context.Context, seat int, host string) (roster.Node, error) {
+	if err := o.checkHosts(host != "", "--host"); err != nil {
+		return roster.Node{}, err
+	}
+	change, err := o.begin(ctx, fmt.Sprintf("add a checker for seat %d on %s", seat, host), func(d *draft, _ *Survey) error {
+		d.Joining = []roster.Node{roster.NewNode(roster.Checker, uint16(seat), len(d.roster.Checkers(seat)))}
+		return d.enlist([]setup.Host{{Name: host}})
+	})
+	if err != nil {
+		return roster.Node{}, err
+	}
+	voter := roster.CertifierName(seat)
+	return change.Joining[0], o.await(ctx, voter+" to take the roster", func(s *Survey) bool { return s.Current[voter] })
+}
+
+// RemoveChecker shuts a checker out, which stops it. It need not be running. Its name is never used again.
+func (o *Operator) RemoveChecker(ctx context.Context, name string) error {
+	_, err := o.begin(ctx, "remove "+name, func(d *draft, _ *Survey) error {
+		old, _ := d.roster.Node(name)
+		switch {
+		case old.Role != roster.Checker:
+			return fmt.Errorf("%q is not a checker of this network; `keelstone roster show` lists them", name)
+		case old.Removed():
+			return errDone
+		}
+		d.roster.Remove(name)
+		d.Leaving = &old
+		return nil
+	})
+	if err != nil && !errors.Is(err, errDone) {
+		return err
+	}
+	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
+}

@@ -1,0 +1,106 @@
+package propose
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+// Routes is where each seat has this shard's slices checked: by its voter, or by the
+// checker that the voter names. Followers keep it too, so that a new leader can start at once.
+type Routes struct {
+	env    loop.Env
+	roster *roster.Roster // that seats was last brought up to date with
+	seats  [proof.CommitteeSize]route
+}
+
+type route struct {
+	to      string // empty if the seat has nobody to check for it
+	movedAt time.Duration
+	asked   time.Duration // when the newest Echo that the voter has answered was sent
+	lagged  bool          // since the last Echo
+}
+
+// NewRoutes returns routes that lead to the voters of the seats that have no checkers.
+func NewRoutes(env loop.Env) *Routes {
+	r := &Routes{env: env}
+	r.followRoster()
+	return r
+}
+
+func (r *Routes) followRoster() {
+	if r.roster == r.env.Roster() {
+		return
+	}
+	r.roster = r.env.Roster()
+	for seat := range r.seats {
+		if len(r.roster.ServingCheckers(seat)) == 0 {
+			r.seats[seat].to = roster.CertifierName(seat)
+		}
+	}
+}
+
+// Ask sends each voter an Echo, which its answer's route rides on.
+func (r *Routes) Ask() {
+	r.followRoster()
+	for seat := range r.seats {
+		route, echo := &r.seats[seat], &wire.Echo{Sent: r.env.Elapsed()}
+		if route.lagged {
+			echo.Laggard, route.lagged = route.to, false
+		}
+		r.env.Send(roster.CertifierName(seat), echo)
+	}
+}
+
+// Take follows a voter's answer, and reports whether its seat's route has moved.
+func (r *Routes) Take(seat int, m *wire.Echo) bool {
+	old, now := &r.seats[seat], r.env.Elapsed()
+	if m.Sent <= old.asked || m.Sent > now {
+		return false
+	}
+	old.asked = m.Sent
+	if m.Checker == old.to || !r.possible(seat, m.Checker) {
+		return false
+	}
+	*old = route{to: m.Checker, movedAt: now, asked: m.Sent}
+	return true
+}
+
+// possible keeps a voter from having slices sent to anyone but its own seat.
+func (r *Routes) possible(seat int, to string) bool {
+	if to == "" {
+		return len(r.env.Roster().ServingCheckers(seat)) > 0
+	}
+	n, listed := r.env.Roster().Node(to)
+	return listed && n.Seat() == seat && !n.Removed()
+}
+
+// Quorum reports whether five seats have somebody to check this shard.
+func (r *Routes) Quorum() bool { return len(r.all()) >= proof.Quorum }
+
+// all names the nodes that check this shard.
+func (r *Routes) all() []string {
+	names := make([]string, 0, len(r.seats))
+	for _, route := range r.seats {
+		if route.to != "" {
+			names = append(names, route.to)
+		}
+	}
+	return names
+}
+
+// leadsTo reports whether a node is the one that checks this shard for its seat.
+func (r *Routes) leadsTo(n roster.Node) bool { return n.Seat() >= 0 && r.seats[n.Seat()].to == n.Name }
+
+// noteOwing takes a seat that has yet to attest a step which another attested at a time.
+// If it is well behind, its voter hears of that, and may give the shard to another checker.
+func (r *Routes) noteOwing(seat int, since time.Duration) {
+	const mostLag = 150 * time.Millisecond
+	route := &r.seats[seat]
+	if r.env.Elapsed()-max(since, route.movedAt) > mostLag {
+		route.lagged = true
+	}
+}
