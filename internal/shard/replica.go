@@ -70,6 +70,8 @@ type Replica struct {
 	gauges   flow.Gauges
 	lead     flow.Lead
 
+	archivedTold uint64 // the round that the checkers last heard the archive has reached
+
 	loading
 
 	// A replica follows, or is elected and still reading its log, or has a term.

@@ -18,7 +18,7 @@ func (r *Replica) Ready() bool {
 
 // paused reports whether no spend of this shard could be certified: rounds have
 // stopped, or fewer than five seats have anybody to check it.
-func (r *Replica) paused() bool { return r.rounds.Paused() || !r.routes.Quorum() }
+func (r *Replica) paused() bool { return r.rounds.Paused() || r.routes.Unstaffed() }
 
 // caughtUp reports whether the tree is at the committee's newest round, or close
 // behind it, and the log at the leader's.
@@ -51,7 +51,8 @@ func (r *Replica) announce() {
 		meters.Leader.Set(1)
 	}
 	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
-	if s.Leader && s.Archived.Round > 0 {
-		loop.Broadcast(r.env, r.env.Roster().Certifiers(), &s.Archived)
+	if s.Leader && s.Archived.Round > r.archivedTold {
+		r.archivedTold = s.Archived.Round
+		loop.Broadcast(r.env, r.env.Roster().Attesters(), &s.Archived)
 	}
 }

@@ -113,5 +113,5 @@ var messages = []listing{
 	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
 	{150, "wire.Archived", Control, from{aggregator}},
 	{151, "kept.Request", Control, from{operator}},
-	{152, "kept.Page", Control, from{certifier}},
+	{152, "kept.Page", Control, from{certifier, checker}},
 }

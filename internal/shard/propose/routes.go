@@ -9,6 +9,13 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+const (
+	// voterSilence is how long a seat counts as working with no answer from its voter.
+	voterSilence = 1500 * time.Millisecond
+	// mostLag is how far behind the quickest seat a checker may be before its voter is told.
+	mostLag = 150 * time.Millisecond
+)
+
 // Routes is where each seat has this shard's slices checked: by its voter, or by the
 // checker that the voter names. Followers keep it too, so that a new leader can start at once.
 type Routes struct {
@@ -78,8 +85,20 @@ func (r *Routes) possible(seat int, to string) bool {
 	return listed && n.Seat() == seat && !n.Removed()
 }
 
-// Quorum reports whether five seats have somebody to check this shard.
-func (r *Routes) Quorum() bool { return len(r.all()) >= proof.Quorum }
+// Unstaffed reports whether seats with nobody to check this shard leave fewer than five
+// that could. The log already sees it if too many voters are simply down.
+func (r *Routes) Unstaffed() bool {
+	vacant, working := 0, 0
+	for _, route := range r.seats {
+		switch {
+		case route.to == "":
+			vacant++
+		case r.env.Elapsed()-route.asked < voterSilence:
+			working++
+		}
+	}
+	return vacant > 0 && working < proof.Quorum
+}
 
 // all names the nodes that check this shard.
 func (r *Routes) all() []string {
@@ -98,7 +117,6 @@ func (r *Routes) leadsTo(n roster.Node) bool { return n.Seat() >= 0 && r.seats[n
 // noteOwing takes a seat that has yet to attest a step which another attested at a time.
 // If it is well behind, its voter hears of that, and may give the shard to another checker.
 func (r *Routes) noteOwing(seat int, since time.Duration) {
-	const mostLag = 150 * time.Millisecond
 	route := &r.seats[seat]
 	if r.env.Elapsed()-max(since, route.movedAt) > mostLag {
 		route.lagged = true
