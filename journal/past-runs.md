@@ -258,7 +258,7 @@ Two runs on one network, built with the [fault controls](../docs/testing.md#faul
 | Each gateway | 1.6 | 400 MiB |
 | `bench` | 5.5 | |
 
-A round's certificate came 19 ms after its close, on average. Lookups had p50 3 ms and p99 23 ms. [Storage](../docs/storage.md#writes-in-each-round) has the writes in each round.
+A round's certificate came 19 ms after its close, on average. Lookups had p50 3 ms and p99 23 ms. [Storage](../docs/performance.md#writes-in-each-round) has the writes in each round.
 
 Between those runs, 20 s with `--hostile 0.1` left ordinary spends at p99 1,068 ms, and refused none.
 
@@ -311,3 +311,120 @@ One shard, with every node and `keelstone bench` on one 32-core AMD EPYC virtual
 ## A change of leader
 
 A new leader's first mark comes 50 ms after the old one is killed, and 680 ms after it falls silent; with 30 ms round trips, 215 and 825 ms. Those are medians in simulated time: `go test ./internal/consensus/shardlog -run Failover -v`.
+
+## A year of rounds
+
+A generated year of busy rounds with 12 shards takes 34.4 GB. On a busy AMD EPYC, with the files in memory, it opens in 0.5 s and gives a consistency proof in 0.4 ms. `backup` and `check` pass over it in 11 minutes, and copying it to a rebuilt replica is projected at 14. Verifying its votes adds a projected 1.9 core-hours: on one core for a running replica's backup, and otherwise on up to eight.
+
+    go test ./internal/store/history -run '^$' -bench History -timeout 1h -rounds 31536000
+
+## The leaf store beside other engines, in brief
+
+With `benchmarks/storage`'s `-engine` flag, at 200M leaves under a 2 GiB cap, on a busy Intel Emerald Rapids:
+
+| Engines | Result |
+|---|---|
+| `store` and [`pebble`](leaf-store.md#pebble) | Pebble writes 1.7 times the bytes, and takes ten times the CPU an insert |
+| `tree` and [`classic-leaves`](classic-tree.md) | 443,000 inserts a second with a witness, against 35,300 for the best classic sparse Merkle tree that we could build |
+
+## The cost of witnesses
+
+For rounds of 150,000 random inserts, on a shared and busy 2.3 GHz Xeon (Emerald Rapids) with AVX-512. Times are processor time an insert. The leaf store is computed, so they leave out the disk.
+
+    GOMAXPROCS=6 go test ./internal/store/tree -run '^$' -bench Round -benchtime 20x -leaves 200000000
+
+| Leaves | 20M | 200M | 400M |
+|---|---|---|---|
+| Witness, bytes an insert | 261 | 352 | 385 |
+| Checking it | 1.0 µs | 1.3 µs | 1.5 µs |
+| Building the round and its witness | 2.1 µs | 2.6 µs | 3.1 µs |
+| Folding the round into the tree | 0.4 µs | 0.6 µs | 0.7 µs |
+| Making a new leaf's proof | 1.9 µs | 2.2 µs | 2.5 µs |
+| That proof, bytes | 809 | 907 | 939 |
+| Tree in memory after loading | 74 MiB | 744 MiB | 1,488 MiB |
+| And after 20 rounds | 86 MiB | 771 MiB | 1,536 MiB |
+
+Without AVX-512, checking takes 3.4 µs and building 5.1 µs at 200M leaves. Loading a tree takes 160 ns a leaf (400 without AVX-512), and serving an audit about 180 ns for each leaf scanned (`-bench 'Load|Audit'`).
+
+An ID chosen to clash with or overflow a bucket adds up to 6 KB to a witness, and each level of a deliberately deep path 33 bytes.
+
+A later step walks the upper paths again. At 200M leaves, five steps (`-steps 0.5,0.25,0.125,0.085,0.04`) take 414 bytes an insert, and 40% more processor time than one. But only the last follows the round's close, and on six Zen 5 cores it is built and checked in 8 ms, not 65.
+
+## Importing
+
+On a busy Intel Emerald Rapids, a million rows take 1.3 s as CSV with `state_id`, 1.9 s with `owner` and `source`, and 4.5 s as JSON Lines.
+
+## Speed of the other paths
+
+These figures are from before this release. Everything ran on one 32-core AMD EPYC virtual machine (Zen 3, 125 GiB) that did nothing else, with all nodes and clients on it. That processor has no AVX-512, so signatures and hashing take the portable paths, and it certifies about 100,000 spends a second at most ([ladder](baseline.md)). Loads are set well below that. A figure is from one run unless several are given, and no answer was wrong.
+
+    go build -o bin/keelstone ./cmd/keelstone
+    go run ./benchmarks/run -up '--leaves 200000000 --gateways 3 --memory-cap 2GiB' \
+        -rate 40000 -duration 75s lookups load audit follow rebuild
+
+`run` starts a network, takes the named steps, and deletes it. `-h` lists the steps. The 200M network needs about 50 GB of disk; `-dir` says where. Every network below has `--gateways 3`, and those of 200M leaves or more have `--memory-cap 2GiB`.
+
+### Lookups
+
+Step `lookups`. The Go client verifies each proof.
+
+| State, among 200M | One call: p50, p99 | 64 callers, a second | 16 streams, a second |
+|---|---|---|---|
+| Recent | 3.4, 4.3 ms | 14,400 | 610,000 |
+| Unspent | 3.3, 4.2 ms | 14,900 | 743,000 |
+| Old | 3.6, 4.6 ms | 11,600 | 49,000 |
+
+A tree of 100,000 leaves gives the same within a tenth. At 439M on one replica, streams get 30,000 old states a second.
+
+A call waits 2 ms in the gateway for batch-mates, so the callers' rate is set by that wait and is not a capacity. Each batch goes to the least busy replica that has the newest round. An old state needs a disk read unless it is hot, and step `old-lookups` measures that beside a load. Beside 40,000 spends a second at 200M leaves, lookups have a p99 of 31 ms.
+
+### Consistency proofs and audits
+
+Steps `consistency`, `audit` and `follow`.
+
+| Path | Size | Time |
+|---|---|---|
+| Consistency proof, fetched and verified | 20 rounds | p50 1.2 ms, p99 2.0 ms; 18,000 a second by 64 callers |
+| Audit of 1 insert | 100,000 leaves | 0.07 s |
+| Audit of 1 insert | 200M leaves | 0.41 s |
+| Audit of 1,680,001 inserts | 200M leaves | 30 s, with 3.5 cores of replicas |
+
+An audit scans every subtree that changed, so on a busy network it costs a whole tree however close its rounds are. `audit --follow` checks every round of a small tree as it comes. At 200M leaves and 40,000 spends a second it audits in spans, and trailed by 42 rounds. It cost the replicas about 2.6 cores, and the spends' p99 was 1,170 ms, against 1,155 without it.
+
+### Starting and rebuilding
+
+Steps `rebuild` and `restart`.
+
+| Path | Time |
+|---|---|
+| `up`, empty or 100,000 leaves | 0.7 to 0.8 s |
+| `up --leaves 200000000` | 39, 39 and 50 s |
+| Restarting every node, with one replica of 439M leaves and no outline | 19 s |
+| A wiped replica of 200M leaves, beside 40,000 spends a second | Ready in 23, 28 and 43 s. The spends' p99 was 1,152, 1,193 and 1,283 ms |
+
+In the two slower rebuilds, the load ended about 3 s before the replica was ready. These leaves are generated, so a wiped replica makes them again itself. Copying 200M leaves from a peer is not timed here.
+
+### Carriers and short rounds
+
+Steps `load` and `grpc`, at 40,000 spends a second for 8 to 10 s.
+
+| Setting | p50, ms | p99, ms | Gateways' cores | Client's cores |
+|---|---|---|---|---|
+| WebSocket streams, empty tree | 627 | 1,068 | 2.2 | 2.2 |
+| gRPC streams, the same network | 639 | 1,093 | 3.8 | 3.8 |
+| `--round 250ms`, 20M leaves | 220 | 324 | 2.6 | 2.7 |
+
+### Growing to the memory cap
+
+    go run ./benchmarks/run -up '--leaves 438000000 --replicas 1 --gateways 3 --memory-cap 2GiB' \
+        -rate 50000 -duration 12s fill lookups restart lookups
+
+| Leaves in 2 GiB | At 50,000 spends a second |
+|---|---|
+| 400.0M to 402.8M | p99 1,149 ms, nothing refused |
+| 438.0M to 438.6M | p99 1,170 ms, nothing refused |
+| 439.0M | Refused as *full*. Lookups go on, and a restart works |
+
+The replica's resident memory peaked at 1,977 MiB, and it was never killed.
+
+These trees were freshly loaded. One that has grown carries about 3% of garbage, so expect it to be full at about 430M. A restart clears the garbage, and makes room for a little while. From about 355M leaves the store keeps fewer leaves in memory, and writes more for each insert; how much more has not been measured.

@@ -37,7 +37,24 @@ func newBenchCommand() *cobra.Command {
 		Short: "Send open-loop load, and verify every answer",
 		Long: `Sends fresh spends at random times, with retries, double-spend races and lookups,
 and times each from when it was due to its verified proof. Exits with 1 if any
-answer is wrong. The spends stay in the tree for ever, so use a test network.`,
+answer is wrong. The spends stay in the tree for ever, so use a test network.
+
+Hostile spends are reported apart. Their kinds are:
+  forged    well formed, so only the full signature check can refuse it
+  replayed  the first 10 s of spends, again and again
+  clash     an ID with the bucket and tag of a generated leaf (needs init --leaves)
+  full      an ID in a bucket that a recent proof showed to be full
+  prefix    IDs that share their first bits
+
+Unruly clients act on each whole second, until their spend has a proof or is 15 s
+old. What they send is reported apart too. Their habits are:
+  retry     the spend again, once it is 2 s old
+  poll      a lookup of its state
+  hang-up   as retry, on a new connection that closes 200 ms later
+
+A phone has no connection, TLS session or gateway key, so a datagram takes two
+round trips and HTTPS three. One bench can send about 15,000 HTTPS phones a second
+with a limit of 20,000 open files.`,
 		Example: `  keelstone bench --network net/network.json --rate 20000 --duration 2m`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}

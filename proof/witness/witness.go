@@ -19,7 +19,40 @@
 // before it left, except that each bucket is given without their leaves. The
 // verifier holds those itself, and counts them towards an overflow.
 //
-// docs/witness.md has the audit's pages, and the argument for soundness.
+// At a bucket, "before" is the bucket given, extended by its earlier leaves, and
+// "after" has its earlier and new leaves merged in ID order. A bucket is opened exactly
+// when count plus its earlier and new leaves exceeds the capacity, or a new leaf's tag
+// is among the tags given. A tag that matches only an earlier leaf's opens nothing, as
+// the verifier has that leaf.
+//
+// For each subtree, the verifier also refuses:
+//
+//   - a step whose before is not the previous step's after;
+//   - a new leaf whose ID equals an earlier leaf's;
+//   - a bucket whose count and earlier leaves together exceed the capacity;
+//   - a step after the one that was called the last, whose leaves it has not kept.
+//
+// docs/witness.md has the audit's pages, and argues in five points that one witness is
+// sound. For steps, let E be the earlier leaves, and assume that the previous after is
+// the root of S plus E. That holds for the first step, where E is empty.
+//
+//  1. The walk is of that tree. Before must equal that root, so point 1 applies to it.
+//     The verifier takes a bucket's earlier leaves from E by the bucket's position, and
+//     the prover has no say in them.
+//  2. What the witness gives of a bucket is its part of S. The true bucket is its
+//     leaves of S followed by its leaves of E, because E's round is later. The verifier
+//     appends the same leaves of E and reaches the same hash. So the count, tags and
+//     chain that it started from are those of S's leaves, and a shown leaf cannot be
+//     one of E, whose round is too late.
+//  3. No ID is bound twice. Point 3 covers S. A leaf of E with a new leaf's ID lies on
+//     its path, and so is among that bucket's earlier leaves, which are compared in
+//     full.
+//  4. The result is the one tree of S, E and the new leaves. Each bucket that changes
+//     is rebuilt from its part of S, with all of the round's leaves in ID order, and
+//     splits when all of them together overflow it.
+//
+// So the assumption holds for the next step, and the number of leaves added is the sum
+// over the steps.
 package witness
 
 import (

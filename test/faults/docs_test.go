@@ -36,14 +36,16 @@ func matches(t *testing.T, suffix, pattern string) (found []string) {
 
 func TestTheGuaranteesNameTestsThatExist(t *testing.T) {
 	tests := matches(t, "_test.go", `(?m)^func (Test\w+)\(`)
-	for _, name := range matches(t, "docs/guarantees.md", "`(Test\\w+)`") {
-		if !slices.Contains(tests, name) {
-			t.Errorf("there is no test %s", name)
+	for _, page := range []string{"docs/guarantees.md", "journal/known-failures.md"} {
+		for _, name := range matches(t, page, "`(Test\\w+)`") {
+			if !slices.Contains(tests, name) {
+				t.Errorf("there is no test %s", name)
+			}
 		}
-	}
-	for _, name := range matches(t, "docs/guarantees.md", `\*([a-z]+(?:-[a-z]+)+)\*`) {
-		if scenarios[name] == nil {
-			t.Errorf("there is no scenario %s", name)
+		for _, name := range matches(t, page, `\*([a-z]+(?:-[a-z]+)+)\*`) {
+			if scenarios[name] == nil {
+				t.Errorf("there is no scenario %s", name)
+			}
 		}
 	}
 }

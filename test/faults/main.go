@@ -4,6 +4,27 @@
 // A run is a number of episodes. Each has a fresh network, one bench and a hand
 // of scenarios from a seeded shuffle. After every scenario the network is healed
 // and must certify again with no operator.
+//
+// An episode also fails if:
+//
+//   - spends are not certified on every shard while a tolerable fault lasts;
+//   - after healing, some node is not ready or does not follow new rounds, or some
+//     gateway gets no spend certified;
+//   - a node dies that was not meant to, or a restarted replica is ready before it has
+//     caught up;
+//   - a spend expires though no shard was down or lying.
+//
+// With --sick the scenarios are slow disks, links and processors, steady or flapping,
+// on every role, beside unruly clients. An episode then also fails if over 0.1% of a
+// scenario's spends are refused or unknown, or if a replica with a steadily slow disk
+// or far link keeps the lead.
+//
+// Up to 27 networks run at once. They use 2,700 ports, from 30000 or just above the
+// range for outgoing connections. Ctrl-C finishes the current scenarios and checks
+// them.
+//
+// For a machine without Go, build ./test/faults, and ./cmd/keelstone with -tags faults,
+// and pass the second to the first as --binary.
 package main
 
 import (

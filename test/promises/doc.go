@@ -9,4 +9,9 @@
 //
 // The facts that it gathers do not depend on the order of the histories.
 // docs/guarantees.md says which Rule stands for which promise.
+//
+// Gateways send spends again after a failover, so a lost spend shows as a position in
+// two terms, or as rounds out of log order. With no proofs in a history, a Checker
+// takes bench's word that each verified, and still verifies every binding in the
+// read-back. TestEachDoctoredRecordBreaksItsRule shows that each rule can fail.
 package promises

@@ -14,6 +14,22 @@
 //
 // The checks read messages as they leave a node, whether or not they arrive,
 // and the nodes' logs. They never read a node's memory or disk.
+//
+// Up to two certifiers lie, and go on after the other faults have healed. The network
+// must recover even so.
+//
+// One signs anything, one is fickle, and one is two real certifiers under one key. In
+// about three runs in ten, one is a replayer, which lies with true statements and
+// retired keys.
+//
+// A replayer runs a real certifier, and remembers every value in every message by its
+// Go type, so a new message needs no new code. It delays, reorders, redirects, edits
+// and withholds them, and speaks unasked. It signs with every retired key: a new kind
+// of signed statement needs a line in retired.go.
+//
+// Under a lying sequencer, shard 0's replicas may be replayers too, and only safety is
+// checked. No replica lies to another, and no replayer to a gateway. -replay SEED
+// -messages prints each lie.
 package sim
 
 import (

@@ -11,6 +11,11 @@
 //     alone, and it stays in the table for as long as its stamp is good.
 //   - An address that has shown no cookie gets at most three times the bytes it sent.
 //   - Memory follows the requests of the last few seconds, and is bounded.
+//
+// A Request is remembered until its stamp is too old, and so are up to 65,536 that came
+// too early. While the gateway is behind, or after 1,000 worthless Requests in a
+// second, it asks for a cookie before any key exchange. It then ignores a port that has
+// sent 8 such and, if it is behind, an address that has sent 256.
 package datagramserver
 
 import (

@@ -9,6 +9,15 @@
 //
 // The source is in web/. `npm run build` at the repository's root remakes dist/,
 // which is committed so that Go alone can build the binary.
+//
+// The page's source is in web. The bundle in dist is committed, so that Go alone builds
+// the binary, and CI fails if the two differ.
+//
+//	npm ci && npm run build                     # remakes the bundle
+//	npm test -w internal/gateway/explorer/web   # Chromium, against a real network
+//
+// The test looks for chromium on the path, or takes CHROMIUM. With SCREENSHOTS set to a
+// folder, it saves a picture of each state at the widths of a phone and a desktop.
 package explorer
 
 import (

@@ -6,6 +6,11 @@
 // takes the furthest that it has when the round is sealed. If that is not all that
 // was built, the round is built again to the cut that was taken, as a follower
 // builds it. The rest of the spends are still in the log, for the next round.
+//
+// A shard sends each step, numbered from 0 to 255, in parts: runs of whole subtrees
+// that end once they pass 512 KiB. A certifier checks them in parallel and in any
+// order, ignores one that overlaps another, and drops the slice if one fails. Once a
+// step's parts cover the shard's range, it attests the slice so far.
 package propose
 
 import (

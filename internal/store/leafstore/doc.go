@@ -27,4 +27,18 @@
 //   - After a failed sync nothing more is written.
 //
 // All methods are safe for concurrent use, and no goroutine outlives a call.
+//
+// Limits:
+//
+//   - A flush is written whole, about 3 MB at most. At 1,000 inserts a round, the
+//     largest round is 2.6 times the median.
+//   - Under 17M leaves the memtables keep their least size, so an insert costs less,
+//     and more as the store grows.
+//   - A single 16-bit prefix is never divided. IDs ground to share one make its merges
+//     larger, and those are done in one round if its memtable passes a quarter of the
+//     whole. Each such ID costs 65,536 hashes and a spend, and is read in bounded
+//     memory.
+//
+// The layouts are at the top of page.go and manifest.go. A store of version 1 opens as
+// it is, and becomes version 2 at its next commit.
 package leafstore
