@@ -62,7 +62,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	var calls [roster.Seats]int
 	runner = loop.NewRunner(func(name string, m any) {
 		to, _ := c.Roster().Node(name)
-		if to.Role != roster.Certifier || calls[to.Index] == maxCalls {
+		if calls[to.Index] == maxCalls {
 			return
 		}
 		calls[to.Index]++

@@ -115,7 +115,9 @@ func (e *enactor) keepSequencing(latest chain.Round, wanted bool) {
 	}
 	e.keep(latest)
 	claim := fence.SignClaim(e.env.Network.ID, e.env.Key, 0, restart.At.Term, fence.ByOperator, 0)
-	e.sequencer = sequencer.Start(e.env, &standIn{e, claim, latest}, sequencer.Config{LeavesLost: e.leavesLost})
+	env := e.env
+	env.Loop = toCertifiers{e.env}
+	e.sequencer = sequencer.Start(env, &standIn{e, claim, latest}, sequencer.Config{LeavesLost: e.leavesLost})
 }
 
 func (e *enactor) leavesLost(block chain.Block) bool {
@@ -137,8 +139,12 @@ func (e *enactor) keep(round chain.Round) {
 
 // tellLaggards repeats the announcements that a certifier has missed.
 func (e *enactor) tellLaggards() {
+	rounds := e.journal.rounds
+	if e.survey.latest.Header.Round > e.journal.newest() {
+		rounds = append(slices.Clip(rounds), e.survey.latest)
+	}
 	for seat, k := range e.survey.fresh {
-		for _, round := range e.journal.rounds {
+		for _, round := range rounds {
 			if k.Latest == nil || k.Latest.Header.Round < round.Header.Round {
 				e.env.Send(roster.CertifierName(seat), &wire.Certified{Round: round})
 			}
@@ -159,6 +165,16 @@ func (e *enactor) finishOnceKnown() {
 	if !e.ended {
 		e.ended = true
 		e.done(e.journal.rounds)
+	}
+}
+
+// toCertifiers is the loop of the operator's sequencer, which talks to nobody else.
+// So no shard offers it anything, and its only rounds are restarts.
+type toCertifiers struct{ loop.Env }
+
+func (l toCertifiers) Send(to string, m any) {
+	if n, _ := l.Roster().Node(to); n.Role == roster.Certifier {
+		l.Env.Send(to, m)
 	}
 }
 

@@ -24,11 +24,14 @@ const (
 	// stopped: those in flight, and those that it has labelled offers for.
 	flushRounds = ballot.MaxAncestors + 1 + wire.MaxAhead + 2
 	// aliveAfter is how long a shard must go on marking for a look to end with ErrAlive.
-	aliveAfter = 2 * fence.WitnessWindow
+	aliveAfter = reportLife + 2*fence.WitnessWindow
 )
 
-// ErrAlive says that a shard needs no restart.
-var ErrAlive = errors.New("it has a leader, so it is not lost")
+// Reasons why a shard cannot be restarted.
+var (
+	ErrAlive       = errors.New("it has a leader, so it is not lost")
+	ErrNoSequencer = errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too")
+)
 
 // Outlook is how some lost shards stand.
 type Outlook struct {
@@ -109,7 +112,7 @@ func (l *looker) refusal() error {
 		}
 	}
 	if l.survey.silent(0).Quorum() && !slices.Contains(l.shards, 0) {
-		return errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too")
+		return ErrNoSequencer
 	}
 	return nil
 }
