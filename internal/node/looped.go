@@ -55,7 +55,7 @@ type looped struct {
 }
 
 func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service, transport.Receiver, error) {
-	l := &looped{toOperator: make(chan any, 1)}
+	l := &looped{toOperator: make(chan any, 16)}
 	l.runner = loop.NewRunner(func(to string, m any) {
 		if to != roster.OperatorName {
 			n.transport.Send(to, withRelease(m))
@@ -212,24 +212,33 @@ func (l *looped) stop(ctx context.Context) {
 	}
 }
 
-// consult gives the logic a message in the operator's name, and returns its reply, or nil.
-func (l *looped) consult(ctx context.Context, operator roster.Node, m any) any {
-	asked, _ := l.ask(ctx, func() bool {
-		select {
-		case <-l.toOperator: // it came too late for an earlier question
-		default:
-		}
+// consult gives the logic a message in the operator's name, and waits for a reply. It
+// returns that after any others, which came too late for the questions that they answer.
+func (l *looped) consult(ctx context.Context, operator roster.Node, m any) []any {
+	replies := l.waitingForOperator()
+	running, _ := l.ask(ctx, func() bool {
 		l.gate.Handle(operator, m)
 		return l.gate.Logic() != nil
 	})
-	if !asked {
-		return nil
+	if _, announcement := m.(*wire.Certified); announcement || !running {
+		return replies
 	}
 	select {
 	case reply := <-l.toOperator:
-		return reply
+		replies = append(replies, reply)
 	case <-ctx.Done():
-		return nil
+	}
+	return append(replies, l.waitingForOperator()...)
+}
+
+func (l *looped) waitingForOperator() (messages []any) {
+	for {
+		select {
+		case m := <-l.toOperator:
+			messages = append(messages, m)
+		default:
+			return messages
+		}
 	}
 }
 

@@ -120,11 +120,11 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 	}
 	l, ok := n.service.(*looped)
 	if !ok {
-		return nil
+		return gossip.EncodeAnswers(nil)
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	return gossip.EncodeAnswer(l.consult(ctx, from, question))
+	return gossip.EncodeAnswers(l.consult(ctx, from, question))
 }
 
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
@@ -136,7 +136,11 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 		reply.Ready, _ = n.ready(ctx)
 		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok {
-			reply.Latest, _ = l.consult(ctx, from, &wire.LatestRequest{}).(*wire.Latest)
+			for _, m := range l.consult(ctx, from, &wire.LatestRequest{}) {
+				if latest, ok := m.(*wire.Latest); ok {
+					reply.Latest = latest
+				}
+			}
 		}
 	}
 	return reply.Encode()

@@ -36,7 +36,7 @@ func (h loadHost) NewTarget() recovery.Target {
 		Shard: r.shard, Genesis: r.cfg.Genesis, Rounds: r.rounds, Ledger: r.ledger, Fetcher: r.fetcher, Children: r.children, Due: h.splitDue,
 		SkipTo: r.loader.SkipTo, Unarchived: r.archiver.Lacks,
 	})
-	return recovery.Target{Ledger: r.ledger, Source: r.fetcher, Ceded: r.splitter.WantCeded}
+	return recovery.Target{Ledger: r.ledger, Source: r.restorer.Source(r.ledger, r.fetcher), Ceded: r.splitter.WantCeded}
 }
 
 func (h loadHost) Unloading() {

@@ -23,6 +23,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/propose"
 	"keelstone.example/keelstone/internal/shard/recovery"
+	"keelstone.example/keelstone/internal/shard/restore"
 	"keelstone.example/keelstone/internal/shard/split"
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -61,6 +62,7 @@ type Replica struct {
 	log      *shardlog.Log
 	rounds   *rounds.Keeper
 	loader   *recovery.Loader
+	restorer *restore.Restorer
 	children *split.Children
 	archiver *archiver.Archiver
 	outlet   *answer.Outlet
@@ -91,7 +93,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	r.env.Loop, r.routes = r.relay, propose.NewRoutes(env)
 
 	var err error
-	r.rounds, err = rounds.Open(env, rounds.Config{Genesis: cfg.Genesis, TickEvery: flow.Tick, Changed: r.advance, Damaged: meters.Repairs.Inc})
+	r.rounds, err = rounds.Open(env, rounds.Config{Genesis: cfg.Genesis, TickEvery: flow.Tick, Changed: r.roundsCame, Damaged: meters.Repairs.Inc})
 	if err != nil {
 		return nil, fmt.Errorf("open the certified rounds: %w", err)
 	}
@@ -104,6 +106,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	r.archiver = archiver.New(env, archiver.Config{Shard: r.shard, Index: self.Index, Log: r.log, Rounds: r.rounds, Open: cfg.OpenBucket})
+	r.restorer = restore.New(env, restore.Config{Shard: r.shard, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
@@ -146,6 +149,8 @@ func (r *Replica) route(from roster.Node, m any) {
 	case *wire.Leaves:
 		r.children.Release(m.Released...)
 		r.fetcher.TakePage(m)
+	case *wire.Recent:
+		r.restorer.TakeRecent(from, m)
 	case *wire.SplitProgress:
 		r.children.Report(from, m)
 	case *wire.Relay:
@@ -158,8 +163,14 @@ func (r *Replica) route(from roster.Node, m any) {
 // advance has the ledger look again at the log and the certified rounds.
 func (r *Replica) advance() { r.ledger.Advance() }
 
+func (r *Replica) roundsCame() {
+	r.restorer.Advance()
+	r.advance()
+}
+
 func (r *Replica) tick() {
 	r.rounds.Tick()
+	r.restorer.Advance()
 	if r.ledger.Loaded() {
 		r.log.SetEligible(r.eligible())
 	}

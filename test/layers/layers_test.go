@@ -23,7 +23,7 @@ var layers = [][]string{
 	{"internal/ops"},
 	{"internal/gateway", "internal/shard", "internal/sequencer", "internal/certifier"},
 	{"internal/certifier/check"},
-	{"internal/shard/admit", "internal/shard/archiver", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/split"},
+	{"internal/shard/admit", "internal/shard/archiver", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/restore", "internal/shard/split"},
 	{"internal/shard/answer", "internal/shard/fetch"},
 	{"internal/shard/ledger"},
 	{"internal/shard/flow", "internal/shard/meters"},

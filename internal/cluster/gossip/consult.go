@@ -11,25 +11,28 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
-// Consult hands a node's logic a message from the operator, and decodes into
-// answer the one that the logic sends back. Nothing in that has been verified.
-// A node takes one call at a time.
-func Consult(ctx context.Context, t *transport.Transport, peer roster.Node, question, answer any) error {
+// Consult hands a node's logic a message from the operator. It returns what the
+// logic has sent the operator since the last call, having given it a moment to
+// answer. Nothing in that has been verified. A node takes one call at a time.
+func Consult(ctx context.Context, t *transport.Transport, peer roster.Node, question any) ([]any, error) {
 	head, _, err := wire.Encode(question)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	data, err := t.Exchange(ctx, peer, head)
-	if err == nil && len(data) == 0 {
-		return fmt.Errorf("%s gave no answer", peer.Name)
+	if err != nil {
+		return nil, fmt.Errorf("ask %s: %w", peer.Name, err)
 	}
-	if err == nil {
-		err = wire.Unmarshal(peer.Role, data, answer)
+	var heads [][]byte
+	err = wire.Unmarshal(peer.Role, data, &heads)
+	answers := make([]any, len(heads))
+	for i := 0; i < len(heads) && err == nil; i++ {
+		answers[i], err = wire.Decode(peer.Role, heads[i], nil)
 	}
 	if err != nil {
-		return fmt.Errorf("ask %s: %w", peer.Name, err)
+		return nil, fmt.Errorf("reply of %s: %w", peer.Name, err)
 	}
-	return nil
+	return answers, nil
 }
 
 // Question returns the message in a request that came from Consult. A signed
@@ -42,11 +45,14 @@ func Question(from roster.Node, request []byte) (question any, ok bool) {
 	return question, err == nil
 }
 
-// EncodeAnswer returns the logic's answer, which may be nil, as it is sent.
-func EncodeAnswer(answer any) []byte {
-	if answer == nil {
-		return nil
+// EncodeAnswers returns the reply to a Consult.
+func EncodeAnswers(answers []any) []byte {
+	var heads [][]byte
+	for _, m := range answers {
+		if head, _, err := wire.Encode(m); err == nil { // one over the bound is lost, as it would be if it were sent
+			heads = append(heads, head)
+		}
 	}
-	data, _ := cbor.Marshal(answer) // a failure is no answer
+	data, _ := cbor.Marshal(heads) // cannot fail
 	return data
 }

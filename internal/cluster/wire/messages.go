@@ -114,4 +114,5 @@ var messages = []listing{
 	{150, "wire.Archived", Control, from{aggregator}},
 	{151, "kept.Request", Control, from{operator}},
 	{152, "kept.Page", Control, from{certifier, checker}},
+	{153, "wire.Recent", Control, from{certifier}},
 }

@@ -11,6 +11,7 @@ func init() {
 	Register[Latest]()
 	Register[RoundsRequest]()
 	Register[Rounds]()
+	Register[Recent]()
 	Register[ConsistencyRequest]()
 	Register[Consistency]()
 	Register[AuditRequest]()
@@ -49,6 +50,14 @@ type Rounds struct {
 	ID     uint64
 	Rounds []chain.Round
 	Latest uint64
+}
+
+// MaxRecent bounds the rounds in one Recent message.
+const MaxRecent = 64
+
+// Recent is a certifier's answer to a RoundsRequest. It has only the newest rounds, and may have missed some.
+type Recent struct {
+	Rounds []chain.Round
 }
 
 // ConsistencyRequest asks any replica for the short proof between two rounds.

@@ -43,6 +43,8 @@ type Change struct {
 	// Joining are the nodes that get new folders, and Leaving the one that is replaced or removed.
 	Joining []roster.Node `json:"joining"`
 	Leaving *roster.Node  `json:"leaving,omitzero"`
+	// Lost are the replicas that a recovery replaces, in the order of Joining.
+	Lost []roster.Node `json:"lost,omitzero"`
 }
 
 // draft is a change that is still being planned.
@@ -51,7 +53,24 @@ type draft struct {
 	roster      *roster.Roster
 	network     *proof.Network
 	site        *setup.Site
-	clientNames []string // of a joining gateway
+	clientNames []string          // of a joining gateway
+	data        map[string]string // folders that become joining nodes' data, by name
+}
+
+func (o *Operator) newDraft(request string) *draft {
+	folder, network := *o.Folder, *o.Network
+	folder.Network = &network
+	return &draft{Change: Change{Version: config.Version, Request: request}, roster: o.Roster.Next(), network: &network, site: setup.NewSite(&folder)}
+}
+
+// writeFolder writes a joining node's folder under root.
+func (d *draft) writeFolder(root string, n roster.Node) error {
+	err := d.site.Write(root, n, d.clientNames)
+	if err != nil || d.data[n.Name] == "" {
+		return err
+	}
+	data := filepath.Join(root, d.site.Path(n), config.DataDir)
+	return errors.Join(os.Remove(data), config.Rename(d.data[n.Name], data))
 }
 
 // FolderOf returns where n's folder is.
@@ -73,10 +92,7 @@ func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, 
 	if err != nil {
 		return nil, err
 	}
-	folder, network := *o.Folder, *o.Network
-	folder.Network = &network
-	d := &draft{Change: Change{Version: config.Version, Request: request}, network: &network, site: setup.NewSite(&folder)}
-	d.roster = o.Roster.Next()
+	d := o.newDraft(request)
 	if err := plan(d, survey); err != nil {
 		return nil, err
 	}
@@ -105,7 +121,7 @@ func (o *Operator) commit(d *draft) (err error) {
 		return err
 	}
 	for _, n := range d.Joining {
-		if err := d.site.Write(filepath.Join(scratch, foldersDir), n, d.clientNames); err != nil {
+		if err := d.writeFolder(filepath.Join(scratch, foldersDir), n); err != nil {
 			return err
 		}
 	}
@@ -162,8 +178,12 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	if c.Leaving != nil && len(c.Joining) == 0 {
 		return c, o.retire(ctx, *c.Leaving)
 	}
-	for _, n := range c.Joining {
-		if err := o.install(ctx, n, c.Leaving); err != nil {
+	for i, n := range c.Joining {
+		leaving := c.Leaving
+		if c.Lost != nil {
+			leaving = &c.Lost[i]
+		}
+		if err := o.install(ctx, n, leaving); err != nil {
 			return nil, err
 		}
 		crashPoint("installed")

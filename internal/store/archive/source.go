@@ -28,7 +28,22 @@ type Want struct {
 	// Scratch is an empty folder for the leaves since the bases, while they are
 	// sorted by subtree. The caller removes it.
 	Scratch disk.FS
+
+	// Held, if set, takes the place of the bases. Scan then visits only later leaves.
+	Held *Held
+	// Unarchived are leaves of the rounds after the chains' ends.
+	Unarchived []proof.Leaf
 }
+
+// Held is the wanted subtrees up to a round, which the caller has already.
+type Held struct {
+	Round chain.Block
+	Store interface {
+		Scan(subtree uint8, from, to uint64, visit func([]proof.Leaf) error) error
+	}
+}
+
+func (w Want) allHeld() bool { return w.Held != nil && w.Round.AddsNothing(w.Held.Round, w.First, w.Last) }
 
 // Source is a range of subtrees as of one round: each one's newest base, and the
 // runs since. Its Scans may run concurrently.
@@ -42,24 +57,29 @@ type Source struct {
 }
 
 // Source reads the runs that a range needs beside its bases. ctx also covers the Scans.
+// A nil Archive has no bases and no runs.
 func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
 	if want.Round.Thin() && (want.First > 0 || want.Last < proof.Subtrees-1) {
 		return nil, fmt.Errorf("round %d has no subtree roots to check leaves against: choose a later one", want.Round.Header.Round)
 	}
 	s := &Source{archive: a, ctx: ctx, want: want, spill: spill{files: want.Scratch}}
+	if want.allHeld() {
+		return s, nil
+	}
 	if err := s.findBases(); err != nil {
 		return nil, err
 	}
 	// A split only ever gives away the top of a range. So whichever shard owned a
 	// subtree in the past now starts at or below it.
 	for _, shard := range want.Round.Cut {
-		if shard.First > want.Last {
+		if a == nil || shard.First > want.Last {
 			break
 		}
 		if err := s.readRuns(shard); err != nil {
 			return nil, err
 		}
 	}
+	s.add(want.Unarchived)
 	if err := s.spill.flush(); err != nil {
 		return nil, err
 	}
@@ -91,6 +111,15 @@ func (s *Source) findRoots() error {
 }
 
 func (s *Source) findBases() error {
+	if held := s.want.Held; held != nil {
+		for subtree := range s.bases {
+			s.bases[subtree] = held.Round.Header.Round
+		}
+		return nil
+	}
+	if s.archive == nil {
+		return errors.New("the network has no archive")
+	}
 	newest, err := s.archive.NewestBases(s.ctx, s.want.First, s.want.Last)
 	if err != nil {
 		return err
@@ -126,18 +155,24 @@ func (s *Source) readRuns(shard proof.ShardCut) error {
 		if run.Gap {
 			s.ends = append(s.ends, &ObjectError{run.Name(), fmt.Errorf("it marks a gap, so rounds %d to %d need a later base, and %w", run.First, run.Last, ErrNotYet)})
 		}
-		for _, leaf := range run.Leaves {
-			subtree := leaf.ID[0]
-			if s.want.First <= subtree && subtree <= s.want.Last && s.bases[subtree] < leaf.Round && leaf.Round <= target {
-				s.spill.add(leaf)
-			}
-		}
+		s.add(run.Leaves)
 		if err := s.spill.flushIfFull(); err != nil {
 			return err
 		}
 		next = run.Last + 1
 	}
 	return nil
+}
+
+// add spills those of some leaves that are wanted, and that the bases lack.
+func (s *Source) add(leaves []proof.Leaf) {
+	for _, leaf := range leaves {
+		subtree := leaf.ID[0]
+		inRange := s.want.First <= subtree && subtree <= s.want.Last
+		if inRange && s.bases[subtree] < leaf.Round && leaf.Round <= s.want.Round.Header.Round {
+			s.spill.add(leaf)
+		}
+	}
 }
 
 // roundsOwned narrows the rounds from to to, to those in which a shard may have
@@ -200,6 +235,9 @@ func (s *Source) Scan(subtree uint8, visit func([]proof.Leaf) error) error {
 	if subtree < s.want.First || subtree > s.want.Last {
 		return tree.ErrOutOfRange
 	}
+	if s.want.allHeld() {
+		return nil
+	}
 	root, err := s.scan(subtree, visit)
 	if err == nil && root != s.want.Round.Roots[subtree] {
 		return s.mismatch(subtree)
@@ -221,9 +259,12 @@ func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash
 			if err := hash(leaves); err != nil { // a state is listed twice
 				return errors.Join(err, s.mismatch(subtree))
 			}
+			if s.want.Held != nil {
+				leaves = slices.DeleteFunc(leaves, func(leaf proof.Leaf) bool { return leaf.Round <= s.bases[subtree] })
+			}
 			return visit(leaves)
 		}
-		err := s.archive.scanBase(s.ctx, subtree, s.bases[subtree], func(old []proof.Leaf) error {
+		err := s.scanBase(subtree, func(old []proof.Leaf) error {
 			var merged []proof.Leaf
 			merged, recent = merge(slices.DeleteFunc(old, func(leaf proof.Leaf) bool { return leaf.Round > round }), recent)
 			return give(merged)
@@ -232,6 +273,17 @@ func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash
 			return err
 		}
 		return give(recent)
+	})
+}
+
+// scanBase visits what a subtree starts from. visit may change the leaves.
+func (s *Source) scanBase(subtree uint8, visit func([]proof.Leaf) error) error {
+	held := s.want.Held
+	if held == nil {
+		return s.archive.scanBase(s.ctx, subtree, s.bases[subtree], visit)
+	}
+	return held.Store.Scan(subtree, 0, s.bases[subtree], func(leaves []proof.Leaf) error {
+		return errors.Join(s.ctx.Err(), visit(slices.Clone(leaves)))
 	})
 }
 
@@ -252,7 +304,11 @@ func merge(old, recent []proof.Leaf) (merged, rest []proof.Leaf) {
 
 func (s *Source) mismatch(subtree uint8) error {
 	const what = "subtree %d does not reach its certified root in round %d from %s and the runs after it"
-	return s.explain(fmt.Errorf(what, subtree, s.want.Round.Header.Round, basesOf(subtree).name(s.bases[subtree])))
+	base := basesOf(subtree).name(s.bases[subtree])
+	if s.want.Held != nil {
+		base = fmt.Sprint("its leaves of round ", s.bases[subtree])
+	}
+	return s.explain(fmt.Errorf(what, subtree, s.want.Round.Header.Round, base))
 }
 
 // explain adds to a wrong root what the archive is known to lack.

@@ -1,6 +1,7 @@
 package kept
 
 import (
+	"cmp"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -34,15 +35,15 @@ func (k *Rounds) Add(r *roster.Roster, round chain.Round) {
 	k.list = append(k.list, round)
 }
 
-// Serve answers the operator with the rounds that it has of those asked for.
-func (k *Rounds) Serve(l loop.Loop, from roster.Node, m *wire.RoundsRequest) {
+// Serve answers the operator, or a replica of a restarted shard.
+func (k *Rounds) Serve(env loop.Env, from roster.Node, m *wire.RoundsRequest) {
 	if from.Role != roster.Operator {
-		return
+		_, restarted := env.Roster().RestartOf(from.Shard)
+		if from.Role != roster.Aggregator || !restarted {
+			return
+		}
 	}
-	reply := &wire.Rounds{ID: m.ID}
-	if first := slices.IndexFunc(k.list, func(r chain.Round) bool { return r.Header.Round >= m.From }); first >= 0 {
-		count := max(0, min(m.Count, wire.MaxRounds, len(k.list)-first))
-		reply.Rounds = slices.Clone(k.list[first : first+count])
-	}
-	l.Send(from.Name, reply)
+	first, _ := slices.BinarySearchFunc(k.list, m.From, func(r chain.Round, number uint64) int { return cmp.Compare(r.Header.Round, number) })
+	count := max(0, min(m.Count, wire.MaxRecent, len(k.list)-first))
+	env.Send(from.Name, &wire.Recent{Rounds: slices.Clone(k.list[first : first+count])})
 }

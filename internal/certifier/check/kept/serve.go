@@ -26,6 +26,7 @@ type Request struct {
 
 // Page answers a Request. Its spends are in no useful order.
 type Page struct {
+	Request Request
 	Total  uint64 // spends in the slice; zero if it is not kept here
 	Spends spendbatch.Batch
 }
@@ -35,7 +36,7 @@ func (k *Slices) serve(to roster.Node, m *Request) {
 		return
 	}
 	parts, total := k.find(m)
-	page := &Page{Total: total}
+	page := &Page{Request: *m, Total: total}
 	k.serving = true
 	k.env.Go(func() { page.Spends = gather(parts, m.Skip) }, func() {
 		k.serving = false

@@ -1,0 +1,199 @@
+// Package rescue finds everything that a lost shard held, and checks it against a
+// certified round. It is the half of `keelstone recover` that deals in data; package
+// restart is the half that gives the shard a new log.
+//
+// Nearly all of it is in the archive, or in a backup. The last seconds are in the
+// checkers' memory, and the last rounds in the voters'. Once the whole has given the
+// certified roots, those are added to the archive. So the new replicas need no other
+// source, and mirrors meet no gap.
+//
+// Nothing is written to the archive that has not been checked, and what is written
+// is only what the lost replicas would have written. So any step may be repeated.
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
+)
+
+// Config is what a Rescue stands on.
+type Config struct {
+	Network *proof.Network
+	Genesis chain.Block
+	Roster  func() *roster.Roster
+	// Verifier knows the committee of every round that the Rescue is given.
+	Verifier *proof.Verifier
+	Archive  *archive.Archive // nil if there is none
+	// Consult hands a node a message, and returns the replies that it has ready.
+	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
+	// Shards are the lost ones.
+	Shards []uint16
+	// Dir is a folder of its own, which outlives the command.
+	Dir string
+	// Say gets a line for each step taken, and Waiting what is being done.
+	Say, Waiting func(string)
+}
+
+// Rescue is one command's search. It is not safe for concurrent use.
+type Rescue struct {
+	Config
+	backups map[uint16]*backupCopy
+
+	told        map[uint64]chain.Round // what nodes last gave, verified
+	copies      map[kept.Request][]*version
+	uncertified map[proof.Hash]chain.Block // by their headers' hashes
+
+	mu     sync.Mutex
+	silent map[string]bool // nodes that have failed to answer, and are not waited for again
+}
+
+// New returns a Rescue that has found nothing yet. The caller must call Close.
+func New(cfg Config) *Rescue {
+	return &Rescue{
+		Config: cfg, backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
+		copies: map[kept.Request][]*version{}, uncertified: map[proof.Hash]chain.Block{}, silent: map[string]bool{},
+	}
+}
+
+// Prepare checks that the lost shards can be rebuilt at a certified round: that
+// their leaves give its roots, and that every round before it can be had. Only then
+// does it complete the archive. Otherwise it says, for each shard, what is missing.
+func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
+	clear(r.silent)
+	r.told[latest.Header.Round] = latest
+	// The last seconds are fetched first, as they are only in memory.
+	var tails []*tail
+	var errs []error
+	for _, shard := range r.Shards {
+		t, err := r.findTail(ctx, shard, latest, nil)
+		if err != nil {
+			errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
+			continue
+		}
+		tails = append(tails, t)
+	}
+	if err := r.checkHistory(ctx, latest); err != nil {
+		return errors.Join(append(errs, err)...)
+	}
+	for _, t := range tails {
+		errs = append(errs, r.verify(ctx, t, latest.Block))
+	}
+	if err := errors.Join(errs...); err != nil {
+		return err
+	}
+	return r.archive(ctx, tails, latest)
+}
+
+// Complete is for the rounds that have been certified since Prepare. It adds to the
+// archive whatever it lacks of the lost shards, up to the last of them. They need not be known to any node.
+func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
+	clear(r.silent)
+	for _, round := range rounds {
+		r.told[round.Header.Round] = round
+	}
+	latest := rounds[len(rounds)-1]
+	var tails []*tail
+	for _, shard := range r.Shards {
+		t, err := r.findTail(ctx, shard, latest, nil)
+		if err == nil && t.doubtful() {
+			err = r.verify(ctx, t, latest.Block)
+		}
+		if err != nil {
+			return err
+		}
+		tails = append(tails, t)
+	}
+	return r.archive(ctx, tails, latest)
+}
+
+// archive writes what the lost replicas would have.
+func (r *Rescue) archive(ctx context.Context, tails []*tail, latest chain.Round) error {
+	if r.Archive == nil {
+		return nil
+	}
+	for _, t := range tails {
+		if err := r.archiveTail(ctx, t); err != nil {
+			return err
+		}
+	}
+	if !slices.Contains(r.Shards, 0) {
+		return nil
+	}
+	return r.archiveRounds(ctx, latest)
+}
+
+// Secure returns nil if some shards' leaves can be had up to a round that is locked
+// and not certified, and stores those that only checkers have. A round's uncertified
+// ancestors must have been passed to it before.
+func (r *Rescue) Secure(ctx context.Context, block chain.Block, shards []uint16) error {
+	clear(r.silent)
+	r.uncertified[block.Header.Hash()] = block
+	var above []chain.Block
+	for b, known := block, true; known; b, known = r.uncertified[b.Header.Previous] {
+		above = slices.Insert(above, 0, b)
+	}
+	base, err := r.round(ctx, above[0].Header.Round-1)
+	if err != nil {
+		return err
+	}
+	if err := above[0].Follows(base.Block); err != nil {
+		return err
+	}
+	for _, shard := range shards {
+		t, err := r.findTail(ctx, shard, base, above)
+		switch {
+		case err != nil:
+		case len(t.missing) > 0:
+			err = r.explainMissing(t)
+		case t.doubtful():
+			err = r.verify(ctx, t, block)
+		}
+		if err == nil {
+			err = r.save(t)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ask gives a node a message, and returns the first of its replies that is wanted, or nil.
+func ask[T any](ctx context.Context, r *Rescue, node roster.Node, m any, wanted func(*T) bool) *T {
+	r.mu.Lock()
+	silent := r.silent[node.Name]
+	r.mu.Unlock()
+	if silent {
+		return nil
+	}
+	for range 2 { // the reply to the first try may come with the second
+		replies, _ := r.Consult(ctx, node, m) // a node that is down has none
+		for _, reply := range replies {
+			if answer, ok := reply.(*T); ok && wanted(answer) {
+				return answer
+			}
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.silent[node.Name] = true
+	return nil
+}
+
+// unanswered ends a message about something that no node had.
+func (r *Rescue) unanswered() string {
+	if len(r.silent) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (these did not answer: %v)", slices.Sorted(maps.Keys(r.silent)))
+}

@@ -1,0 +1,226 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// roundsInBatch bounds the rounds in one object of the archive, or one append to a history.
+const roundsInBatch = 1000
+
+// survivors lists the replicas of the shards that are not lost.
+func (r *Rescue) survivors() []roster.Node {
+	return slices.DeleteFunc(r.Roster().Aggregators(), func(n roster.Node) bool { return slices.Contains(r.Shards, n.Shard) })
+}
+
+// askForRounds keeps what the certifiers and the survivors have from a round on.
+// It returns the newest round of any survivor's history.
+func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) {
+	nodes, request := append(r.survivors(), r.Roster().Certifiers()...), &wire.RoundsRequest{ID: from, From: from, Count: wire.MaxRecent}
+	replies := make([]wire.Rounds, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() {
+			if node.Role == roster.Certifier {
+				if m := ask(ctx, r, node, request, func(*wire.Recent) bool { return true }); m != nil {
+					replies[i].Rounds = m.Rounds
+				}
+			} else if m := ask(ctx, r, node, request, func(m *wire.Rounds) bool { return m.ID == from }); m != nil {
+				replies[i] = *m
+			}
+		})
+	}
+	calls.Wait()
+	maps.DeleteFunc(r.told, func(number uint64, _ chain.Round) bool { return number+wire.MaxRecent < from })
+	for _, reply := range replies {
+		newest = max(newest, reply.Latest)
+		for _, round := range reply.Rounds[:min(len(reply.Rounds), wire.MaxRecent)] {
+			have, known := r.told[round.Header.Round]
+			better := !known || have.Thin() && !round.Thin()
+			if better && round.VerifyThin(r.Verifier) == nil {
+				r.told[round.Header.Round] = round
+			}
+		}
+	}
+	return newest
+}
+
+// fromNodes returns a round that the archive does not have. why is its reason, if there is an archive.
+func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain.Round, error) {
+	// What is wrong in the archive is passed over only if a backup stands in for it.
+	if why != nil && !errors.Is(why, archive.ErrNotYet) && len(r.backups) == 0 {
+		return chain.Round{}, why
+	}
+	if _, known := r.told[number]; !known {
+		r.askForRounds(ctx, number)
+	}
+	round, known := r.told[number]
+	if !known {
+		return round, errors.Join(fmt.Errorf("round %d is missing: no replica or certifier has it%s", number, r.unanswered()), why, ctx.Err())
+	}
+	return round, nil
+}
+
+// round returns one certified round, which may be thin.
+func (r *Rescue) round(ctx context.Context, number uint64) (round chain.Round, err error) {
+	if number == 0 {
+		return chain.Round{Block: r.Genesis}, nil
+	}
+	if r.Archive != nil {
+		round, err = r.Archive.Round(ctx, number, r.Verifier)
+		if err == nil {
+			return round, nil
+		}
+	}
+	return r.fromNodes(ctx, number, err)
+}
+
+// errEnough ends a walk early.
+var errEnough = errors.New("enough rounds")
+
+// walk visits the rounds after parent, up to last, each verified and linked to the one before.
+func (r *Rescue) walk(ctx context.Context, parent, last chain.Round, visit func(parent, round chain.Round) error) error {
+	var archived *archive.Rounds // nil once it has no more
+	if r.Archive != nil {
+		archived = r.Archive.RoundsAfter(parent.Block, r.Verifier)
+	}
+	var whyNotArchived error
+	for number := parent.Header.Round + 1; number <= last.Header.Round; number++ {
+		var round chain.Round
+		if archived != nil {
+			round, whyNotArchived = archived.Next(ctx)
+		}
+		if whyNotArchived != nil {
+			archived = nil
+		}
+		switch {
+		case number == last.Header.Round && archived != nil && round.Header != last.Header:
+			return fmt.Errorf("the archive and the certifiers have different rounds %d: stop the network and audit the committee", number)
+		case number == last.Header.Round:
+			round = last
+		case archived == nil:
+			var err error
+			round, err = r.fromNodes(ctx, number, whyNotArchived)
+			if err != nil {
+				return err
+			}
+		}
+		if round.Thin() && round.Header.Root == parent.Header.Root {
+			round.Roots = parent.Roots
+		}
+		if err := errors.Join(round.Follows(parent.Block), ctx.Err()); err != nil {
+			return err
+		}
+		if err := visit(parent, round); err != nil {
+			return err
+		}
+		parent = round
+	}
+	return nil
+}
+
+// walkBatches is walk, many rounds at a time.
+func (r *Rescue) walkBatches(ctx context.Context, parent, last chain.Round, visit func(parent chain.Round, rounds []chain.Round) error) error {
+	var batch []chain.Round
+	return r.walk(ctx, parent, last, func(_, round chain.Round) error {
+		batch = append(batch, round)
+		if len(batch) < roundsInBatch && round.Header.Round < last.Header.Round {
+			return nil
+		}
+		r.Waiting(fmt.Sprintf("reading rounds: %d of %d", round.Header.Round, last.Header.Round))
+		err := visit(parent, batch)
+		parent, batch = round, nil
+		return err
+	})
+}
+
+// checkHistory makes sure that the new replicas can get every round up to latest.
+// One that starts from a backup is given them now, and the others copy from it.
+func (r *Rescue) checkHistory(ctx context.Context, latest chain.Round) error {
+	for _, b := range r.backups {
+		if newest := b.history.Latest().Header.Round; newest > latest.Header.Round {
+			return goingBack(b.file, newest, latest)
+		}
+		err := r.walkBatches(ctx, b.history.Latest(), latest, func(_ chain.Round, rounds []chain.Round) error { return b.history.Append(rounds...) })
+		if err != nil {
+			return fmt.Errorf("the rounds since %s: %w", b.file, err)
+		}
+	}
+	if len(r.backups) > 0 {
+		return nil
+	}
+	held := r.askForRounds(ctx, latest.Header.Round)
+	if held >= latest.Header.Round {
+		return nil
+	}
+	parent, err := r.round(ctx, held)
+	if err != nil {
+		return err
+	}
+	return r.walkBatches(ctx, parent, latest, func(chain.Round, []chain.Round) error { return nil })
+}
+
+// NewestArchived returns the number of the last round that the archive has, or has leaves of.
+func (r *Rescue) NewestArchived(ctx context.Context) (newest uint64, err error) {
+	if r.Archive == nil {
+		return 0, nil
+	}
+	chains := []archive.Chain{r.Archive.RoundsChain()}
+	for _, shard := range r.Shards {
+		chains = append(chains, r.Archive.LeavesChain(shard))
+	}
+	for _, c := range chains {
+		end, err := c.Find(ctx, archive.Newest)
+		if err != nil {
+			return 0, err
+		}
+		newest = max(newest, end.Last)
+	}
+	return newest, nil
+}
+
+// CheckForward refuses a committee that is behind the archive. newest is from
+// NewestArchived, before the committee was asked. A round that it has locked will do,
+// since that is certified again.
+func CheckForward(newest uint64, latest chain.Round, locked []chain.Block) error {
+	reaches := func(b chain.Block) bool { return b.Header.Round >= newest }
+	if reaches(latest.Block) || slices.ContainsFunc(locked, reaches) {
+		return nil
+	}
+	return goingBack("the archive", newest, latest)
+}
+
+func goingBack(what string, round uint64, latest chain.Round) error {
+	return fmt.Errorf("%s has round %d, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data",
+		what, round, latest.Header.Round)
+}
+
+// archiveRounds does shard 0's work of archiving the rounds, up to latest.
+func (r *Rescue) archiveRounds(ctx context.Context, latest chain.Round) error {
+	end, err := r.Archive.RoundsChain().Find(ctx, archive.Newest)
+	if err != nil || end.Last >= latest.Header.Round {
+		return err
+	}
+	parent, err := r.round(ctx, end.Last)
+	if err != nil {
+		return err
+	}
+	err = r.walkBatches(ctx, parent, latest, func(parent chain.Round, rounds []chain.Round) error {
+		_, err := r.Archive.PutRounds(ctx, parent.Header, rounds)
+		return err
+	})
+	if errors.Is(err, fs.ErrExist) { // a new replica has them, and has taken over
+		return nil
+	}
+	return err
+}

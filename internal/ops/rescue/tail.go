@@ -1,0 +1,167 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// tail is what one shard added after the end of its chain in the archive.
+type tail struct {
+	shard uint16
+	end   archive.Link
+	// missing are the rounds that added leaves and that no checker has, and slices the later ones.
+	missing []uint64
+	slices  []slice
+}
+
+// slice is one round's part of a tail.
+type slice struct {
+	kept.Request
+	versions []*version // there is more than one only if a seat lies
+}
+
+// doubtful reports whether only the certified roots can show that the tail is right.
+func (t *tail) doubtful() bool {
+	return len(t.missing) > 0 || slices.ContainsFunc(t.slices, func(s slice) bool { return !s.versions[0].sure })
+}
+
+// findTail fetches a shard's tail, up to a certified round and then through any blocks above it.
+func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round, above []chain.Block) (*tail, error) {
+	t := &tail{shard: shard, end: archive.Link{Last: latest.Header.Round}}
+	var changes []kept.Request
+	if r.Archive != nil {
+		var err error
+		t.end, err = r.chainEnd(ctx, shard, latest)
+		if err != nil {
+			return nil, err
+		}
+		changes, err = r.changesAfter(ctx, shard, t.end.Last, latest)
+		if err != nil {
+			return nil, err
+		}
+	}
+	parent := latest.Block
+	for _, block := range above {
+		if change, changed := changeOf(shard, parent, block); changed && change.Round > t.end.Last {
+			changes = append(changes, change)
+		}
+		parent = block
+	}
+	// Checkers forget the oldest first. And whatever stands in for one round has all before it.
+	for _, change := range slices.Backward(changes) {
+		var versions []*version
+		if len(t.missing) == 0 {
+			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", change.Round, shard))
+			versions = r.fetchSlice(ctx, change)
+		}
+		if len(versions) == 0 {
+			t.missing = append(t.missing, change.Round)
+		} else {
+			t.slices = append(t.slices, slice{change, versions})
+		}
+	}
+	slices.Reverse(t.missing)
+	slices.Reverse(t.slices)
+	return t, ctx.Err()
+}
+
+// chainEnd returns the shard's last run. Before the first, it stands for the shard's birth.
+func (r *Rescue) chainEnd(ctx context.Context, shard uint16, latest chain.Round) (archive.Link, error) {
+	end, err := r.Archive.LeavesChain(shard).Find(ctx, archive.Newest)
+	if _, founding := r.Genesis.Cut.Of(shard); err != nil || founding || end.Last > 0 {
+		return end, err
+	}
+	birth := uint64(sort.Search(int(latest.Header.Round), func(number int) bool {
+		round, failed := r.round(ctx, uint64(number))
+		err = errors.Join(err, failed)
+		_, born := round.Cut.Of(shard)
+		return born
+	}))
+	return archive.Link{Last: birth, NeedsBase: birth}, err
+}
+
+// changesAfter lists the rounds after one, up to latest, in which a shard may have added leaves.
+func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, latest chain.Round) (changes []kept.Request, err error) {
+	if after >= latest.Header.Round {
+		return nil, nil
+	}
+	start, err := r.round(ctx, after)
+	if err != nil {
+		return nil, err
+	}
+	err = r.walk(ctx, start, latest, func(parent, round chain.Round) error {
+		if _, moreToCome := changeOf(shard, parent.Block, latest.Block); !moreToCome {
+			return errEnough
+		}
+		if change, changed := changeOf(shard, parent.Block, round.Block); changed {
+			changes = append(changes, change)
+		}
+		return nil
+	})
+	if errors.Is(err, errEnough) {
+		err = nil
+	}
+	return changes, err
+}
+
+// changeOf returns the name by which checkers know what a block adds to a shard's
+// range. If a block is thin, that is a name which none of them has.
+func changeOf(shard uint16, parent, block chain.Block) (change kept.Request, changed bool) {
+	span, born := parent.Cut.Of(shard)
+	if !born || block.AddsNothing(parent, span.First, span.Last) {
+		return change, false
+	}
+	change = kept.Request{Shard: shard, Round: block.Header.Round}
+	if !parent.Thin() && !block.Thin() {
+		change.Before = attest.Digest(parent.Roots[span.First : int(span.Last)+1])
+		change.After = attest.Digest(block.Roots[span.First : int(span.Last)+1])
+	}
+	return change, true
+}
+
+func (r *Rescue) explainMissing(t *tail) error {
+	rounds := fmt.Sprint("round ", t.missing[0])
+	if count := len(t.missing); count > 1 {
+		rounds = fmt.Sprintf("%d rounds from %d to %d", count, t.missing[0], t.missing[count-1])
+	}
+	if r.Archive == nil {
+		return fmt.Errorf("shard %d added leaves in %s, and with no archive the checkers keep none", t.shard, rounds)
+	}
+	next := archive.Run{Link: archive.Link{First: t.end.Last + 1}, Shard: t.shard}
+	return fmt.Errorf("shard %d added leaves in %s, but the archive has no %s, and no checker has kept them%s", t.shard, rounds, next.Name(), r.unanswered())
+}
+
+// archiveTail continues the shard's chain with a tail that is known to be right.
+func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
+	end := t.end
+	if len(t.missing) > 0 {
+		last := t.missing[len(t.missing)-1]
+		end = archive.Link{First: end.Last + 1, Last: last, NeedsBase: last}
+		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Gap: true}, nil); err != nil {
+			return err
+		}
+		r.Say(fmt.Sprintf("shard %d: the leaves of rounds %d to %d were found, but not their signed spends, so the archive has a gap there", t.shard, end.First, last))
+	}
+	spends := 0
+	for _, s := range t.slices {
+		end = archive.Link{First: end.Last + 1, Last: s.Round, NeedsBase: end.NeedsBase}
+		v := s.versions[0]
+		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Leaves: v.leaves}, v.spends); err != nil {
+			return err
+		}
+		spends += len(v.spends)
+		delete(r.copies, s.Request)
+	}
+	if spends > 0 {
+		r.Say(fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which only the checkers had", t.shard, spends, t.slices[0].Round, end.Last))
+	}
+	return nil
+}

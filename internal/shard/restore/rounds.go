@@ -1,0 +1,104 @@
+package restore
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
+)
+
+// peersFirst is how long the history must have stood still before the archive and the certifiers are asked.
+const peersFirst = time.Second
+
+// feed is the reading of rounds that no peer supplies.
+type feed struct {
+	reading bool
+	nextTry time.Duration
+	// asked is the seats that may answer, each once, so that a liar cannot fill the keeper's queue.
+	asked ballot.Seats
+
+	// reader is set while the archive has more. It has given the rounds up to given.
+	reader *archive.Rounds
+	given  uint64
+}
+
+// Advance reads on, if the history lacks rounds that no peer supplies. Call it
+// at each tick, and whenever rounds have been stored.
+func (r *Restorer) Advance() {
+	known, f, now := r.cfg.Rounds, &r.feed, r.env.Elapsed()
+	if f.reading || known.Number() >= known.HeardOf() || !r.needed(known.Latest().Cut) {
+		return
+	}
+	if f.reader != nil && known.Number() == f.given {
+		r.readRounds()
+		return
+	}
+	if known.Age() < peersFirst || now < f.nextTry {
+		return
+	}
+	f.reader, f.nextTry, f.asked = nil, now+peersFirst, 0
+	for _, certifier := range r.env.Roster().Certifiers() {
+		f.asked.Add(certifier.Index)
+	}
+	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.RoundsRequest{From: known.Number() + 1, Count: wire.MaxRecent})
+	r.readRounds()
+}
+
+// TakeRecent takes a certifier's answer. It has the few rounds that the archive may lack.
+func (r *Restorer) TakeRecent(from roster.Node, m *wire.Recent) {
+	if r.feed.asked.Has(from.Index) && len(m.Rounds) <= wire.MaxRecent {
+		r.feed.asked &^= 1 << from.Index
+		r.cfg.Rounds.Handle(from, &wire.Rounds{Rounds: m.Rounds})
+	}
+}
+
+// readRounds gives the keeper the archive's next rounds.
+func (r *Restorer) readRounds() {
+	known, f, place := r.cfg.Rounds, &r.feed, r.env.Roster().Archive
+	if place == "" {
+		return
+	}
+	reader, parent, handovers := f.reader, known.Latest(), known.Handovers()
+	var batch []chain.Round
+	var err error
+	f.reading = true
+	r.env.Go(func() {
+		ctx := context.Background() // the bucket bounds each call
+		if reader == nil {
+			reader, err = r.roundsAfter(ctx, place, parent, handovers)
+		}
+		for err == nil && len(batch) < wire.MaxRounds {
+			var round chain.Round
+			round, err = reader.Next(ctx)
+			if err == nil {
+				batch = append(batch, round)
+			}
+		}
+	}, func() {
+		f.reading, f.reader, f.given = false, reader, parent.Header.Round+uint64(len(batch))
+		if err != nil {
+			f.reader = nil
+		}
+		if err != nil && !errors.Is(err, archive.ErrNotYet) {
+			r.env.Log.Warn("cannot read rounds from the archive; trying again", "error", err)
+		}
+		known.Handle(roster.Node{}, &wire.Rounds{Rounds: batch})
+	})
+}
+
+// roundsAfter runs in a job.
+func (r *Restorer) roundsAfter(ctx context.Context, place string, parent chain.Round, handovers []proof.Handover) (*archive.Rounds, error) {
+	a, err := r.open(ctx, place)
+	if err != nil {
+		return nil, err
+	}
+	verifier := proof.NewShapedVerifier(r.env.Network, r.env.Shape)
+	return a.RoundsAfter(parent.Block, verifier), verifier.Learn(handovers...)
+}
