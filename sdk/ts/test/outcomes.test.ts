@@ -1,11 +1,12 @@
-// The outcome rules, against scripted gateways that fail and lie. Each runs over single calls and over a stream.
+// The outcome rules, against scripted gateways that fail and lie. Each runs over single calls and over a stream,
+// on a simulated clock.
 
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
-import { create, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
+import { simulated, sleep } from "./clock.js";
 import { network, vector } from "./vectors.js";
 
 type Answer = Omit<MessageInitShape<typeof pb.AnswerSchema>, "$typeName">;
@@ -37,6 +38,13 @@ const refused = (refusal: pb.Refusal): Answer => ({
 });
 const acceptance = { shard: 0, term: 1n, index: 5n, deadline: 1n };
 
+// The vectors' rounds cover nothing of one shard's log.
+const status = { latest: { checkpoint: certified.asOf.checkpoint }, cut: [{ shard: 0, first: 0, last: 255 }] };
+
+function respond<T extends DescMessage>(schema: T, message: MessageInitShape<T>): Response {
+  return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
+}
+
 function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
   const tried: string[] = [];
   const silences = new Map<string, Promise<unknown>>();
@@ -53,10 +61,10 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
   const platform: sdk.Platform = {
     async fetch(url) {
       if (String(url).endsWith("/ping")) return probe(String(url)).then(() => new Response(null, { status: 204 }));
+      if (String(url).endsWith("/Status")) return respond(pb.StatusResponseSchema, status);
       const step = await next(String(url));
       if (step === "hang up") throw new TypeError("fetch failed");
-      const body = toBinary(pb.AnswerSchema, create(pb.AnswerSchema, step));
-      return new Response(body, { headers: { "Content-Type": "application/proto" } });
+      return respond(pb.AnswerSchema, step);
     },
     openSocket(url) {
       const socket: sdk.Socket = {
@@ -68,7 +76,7 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
         close() {},
         send,
       };
-      const fire = (handler: unknown, event = {}) => setImmediate(() => (handler as (event: object) => void)(event));
+      const fire = (handler: unknown, event = {}) => setTimeout(() => (handler as (event: object) => void)(event));
       function reply(answers: (Answer & { tag: bigint })[]) {
         const response = create(pb.ExchangeResponseSchema, { answers });
         fire(socket.onmessage, { data: toBinary(pb.ExchangeResponseSchema, response).buffer });
@@ -91,18 +99,19 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
 }
 
 for (const carrier of ["single calls", "a stream"]) {
-  describe(carrier, { concurrency: true }, () => {
+  describe(carrier, () => {
     function scenario(
       name: string,
       steps: Step[],
       options: sdk.ClientOptions,
       check: (via: sdk.Client | sdk.Stream, tried: string[], client: sdk.Client) => Promise<void>,
     ) {
-      test(name, async (t) => {
-        const { client, tried } = scripted(steps, options);
-        t.after(() => client.close());
-        await check(carrier === "a stream" ? client.stream() : client, tried, client);
-      });
+      test(name, () =>
+        simulated(async () => {
+          const { client, tried } = scripted(steps, options);
+          await check(carrier === "a stream" ? client.stream() : client, tried, client).finally(() => client.close());
+        }),
+      );
     }
     const brief = { timeoutMs: 1500 };
 
@@ -232,7 +241,7 @@ for (const carrier of ["single calls", "a stream"]) {
     const doubts: Record<string, Step> = {
       "a lost connection": "hang up",
       "an unknown": { outcome: pb.Outcome.UNKNOWN },
-      "an acceptance": { ...refused(pb.Refusal.NO_QUORUM), acceptance },
+      "an acceptance": { ...refused(pb.Refusal.NO_QUORUM), acceptance: { ...acceptance, deadline: 1000n } },
     };
     for (const [doubt, step] of Object.entries(doubts)) {
       scenario(`a refusal after ${doubt} is unknown`, [step, refused(pb.Refusal.FULL)], brief, async (via) => {
@@ -268,13 +277,12 @@ for (const carrier of ["single calls", "a stream"]) {
       assert.equal((await via.spend(spend)).outcome, "unknown");
     });
 
-    // The vectors' rounds cover nothing of one shard's log.
     const cutShort = (shard: number): Answer => ({
       ...certified.answer,
       outcome: pb.Outcome.EXPIRED,
       proof: new Uint8Array(),
       acceptance: { ...acceptance, shard },
-      failure: { cut: [{ shard: 0, first: 0, last: 255 }] },
+      failure: { cut: status.cut },
     });
     scenario("an unproven expiry rests on the cut", [cutShort(0)], {}, async (via) => {
       const result = await via.spend(spend);
@@ -286,6 +294,18 @@ for (const carrier of ["single calls", "a stream"]) {
     });
     scenario("an unproven expiry in a shard that does not exist is not taken", [cutShort(999)], brief, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
+
+    const missed = (deadline: bigint): Step[] => [
+      { outcome: pb.Outcome.UNKNOWN, acceptance: { ...acceptance, deadline } },
+      refused(pb.Refusal.NO_QUORUM),
+    ];
+    scenario("an expiry that was missed is found in the rounds", missed(1n), {}, async (via) => {
+      const result = await via.spend(spend);
+      assert(result.outcome === "expired" && !result.proven);
+    });
+    scenario("a round before the deadline shows no expiry", missed(1000n), {}, async (via, _, client) => {
+      assert.deepEqual([(await via.spend(spend)).outcome, client.wrongAnswers], ["unknown", 0]);
     });
 
     const nextEpoch = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED);
@@ -338,6 +358,38 @@ for (const carrier of ["single calls", "a stream"]) {
     });
   });
 }
+
+/** Spends as a new phone does, on HTTPS. A call takes three round trips, and a spend a round more. */
+async function newPhone(roundTripMs: number, roundMs: number, firstGateway: "lost" | "well") {
+  const ports = new Set<string>();
+  let sent = 0;
+  async function fetch(input: unknown): Promise<Response> {
+    const { port, pathname } = new URL(String(input));
+    const [first] = ports.add(port);
+    if (firstGateway === "lost" && port === first) return new Promise(() => {});
+    await sleep(3 * roundTripMs);
+    if (pathname === "/ping") return new Response(null, { status: 204 });
+    sent++;
+    await sleep(roundMs);
+    return respond(pb.AnswerSchema, certified.answer);
+  }
+  const platform = { fetch, openSocket: () => assert.fail("a stream"), neverSent: () => false, close() {} };
+  const began = performance.now();
+  assert.equal((await scripted([], { platform }).client.spend(spend)).outcome, "certified");
+  return { tookMs: performance.now() - began, sent, gateways: ports.size };
+}
+
+test("a new phone gets past a lost gateway within two seconds", () =>
+  simulated(async () => {
+    const { tookMs } = await newPhone(60, 1050, "lost");
+    assert(tookMs <= 2000, `it took ${tookMs} ms`);
+  }));
+
+test("a new phone sends its spend once, however slow the rounds or its link", () =>
+  simulated(async () => {
+    const [slowRounds, slowLink] = [await newPhone(60, 4000, "well"), await newPhone(300, 1050, "well")];
+    assert.deepEqual([slowRounds.sent, slowRounds.gateways, slowLink.sent], [1, 1, 1]);
+  }));
 
 test("gateways off loopback need TLS", () => {
   for (const url of ["http://gateway.example", "http://127.0.0.1.example", "ftp://localhost", "gateway"]) {

@@ -3,6 +3,7 @@ import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { Freshness } from "../verify/verifier.js";
+import { Expiries } from "./expiry.js";
 import { type Gateway, NeverSentError } from "./gateway.js";
 import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
 import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
@@ -71,6 +72,7 @@ export class Courier {
   readonly #trust: Trust;
   readonly #rotation: Rotation;
   readonly #carrier: Carrier;
+  readonly #expiries: Expiries;
   readonly #allowance = new Allowance();
   readonly #unsettled = new Unsettled();
 
@@ -79,6 +81,7 @@ export class Courier {
     this.#trust = trust;
     this.#rotation = rotation;
     this.#carrier = carrier;
+    this.#expiries = new Expiries(trust);
   }
 
   async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
@@ -115,7 +118,8 @@ export class Courier {
     const patience = this.#settings.patienceMs + (request instanceof SpendRequest ? 7 * this.#settings.roundMs : 0);
     let gateway = this.#rotation.start();
     for (let tries = 1; !signal?.aborted; tries++) {
-      const result = await within(Math.min(patience, left()), signal, (s) => this.#hedgedTry(request, gateway, s));
+      let result = await within(Math.min(patience, left()), signal, (s) => this.#hedgedTry(request, gateway, s));
+      result ??= await within(left(), signal, (s) => this.#expiries.find(request, gateway, s));
       if (result) {
         this.#allowance.earn();
         return result;

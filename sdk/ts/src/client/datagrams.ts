@@ -4,6 +4,7 @@ import { NeverSentError } from "./gateway.js";
 import { type Reply, SpendRequest, type Streamed } from "./request.js";
 import { messageOf } from "./result.js";
 import type { Rotation } from "./rotation.js";
+import { waryOfStrangers } from "./strangers.js";
 
 /**
  * What carries a single spend or lookup. "auto" sends a sealed datagram where the platform can, and uses HTTPS if
@@ -37,13 +38,14 @@ const REST_MS = 5 * 60_000;
 /** Returns the carrier of a client's single calls. */
 export function carrierOfCalls(choice: CallCarrier, datagrams: Datagrams | undefined, rotation: Rotation): Carrier {
   if (choice === "datagram" && !datagrams) throw new TypeError("this platform cannot send datagrams");
-  if (choice === "https" || !datagrams) return singleCalls;
+  const https = waryOfStrangers(singleCalls, rotation);
+  if (choice === "https" || !datagrams) return https;
   let waiting = 0;
   let restUntil = 0;
 
   const carry: Carrier = async (gateway, request, signal, progress) => {
     if (choice === "auto" && (waiting > 1 || performance.now() < restUntil)) {
-      return singleCalls(gateway, request, signal, progress);
+      return https(gateway, request, signal, progress);
     }
     const gateways = [gateway, ...rotation.others(gateway)];
     const urls = gateways.map(({ url }) => url);
@@ -61,7 +63,7 @@ export function carrierOfCalls(choice: CallCarrier, datagrams: Datagrams | undef
       throw new (outcome.unanswered ? Error : NeverSentError)(messageOf(outcome.error));
     }
     restUntil = performance.now() + REST_MS;
-    return singleCalls(gateway, request, signal, progress);
+    return https(gateway, request, signal, progress);
   };
 
   return (...call) => {

@@ -50,6 +50,7 @@ export class Gateway {
   readonly pulse = new Pulse(PROBE_AFTER_MS, new Caution(), () => void this.#ping());
   readonly throttle = new Throttle<Reply>();
   token: string | undefined;
+  #greeting: Promise<boolean> | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {
     this.url = checkUrl(address);
@@ -73,13 +74,27 @@ export class Gateway {
     );
   }
 
+  /** Pings the gateway to learn its round trip, and says whether it answered. Calls made meanwhile share the ping. */
+  greet(): Promise<boolean> {
+    const began = performance.now();
+    this.#greeting ??= this.#ping().then((answered) => {
+      if (answered) this.pulse.measure(performance.now() - began);
+      this.#greeting = undefined;
+      return answered;
+    });
+    return this.#greeting;
+  }
+
   /** It carries no token, so a browser needs no preflight. Any response is a sign of life. */
-  #ping(): Promise<void> {
+  #ping(): Promise<boolean> {
     return within(ASK_TIMEOUT_MS, undefined, (signal) =>
       this.platform.fetch(`${this.url}/ping`, { signal, redirect: "error" }),
     ).then(
-      () => this.pulse.hear(),
-      () => {},
+      () => {
+        this.pulse.hear();
+        return true;
+      },
+      () => false,
     );
   }
 

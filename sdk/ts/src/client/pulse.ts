@@ -21,6 +21,7 @@ export class Pulse {
   #roundTripMs: number | undefined;
   #shortestMs: number | undefined;
   #silent = false;
+  #heard = false;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   /** Calls `probe` when a gateway that owes answers has said nothing for `probeAfterMs`. */
@@ -48,12 +49,18 @@ export class Pulse {
 
   /** Notes a word from the gateway. The round trip rises at once and falls slowly, so a late link is given longer. */
   hear(): void {
+    this.#heard = true;
     this.#quietFrom = performance.now();
     if (this.#silent) this.#caution.falseAlarm();
     this.#silent = false;
     if (this.#probedAt === undefined) return;
     this.measure(this.#quietFrom - this.#probedAt);
     this.#restart();
+  }
+
+  /** Whether the gateway has ever spoken. */
+  get heard(): boolean {
+    return this.#heard;
   }
 
   /** The shortest round trip so far: the distance to the gateway, without any queue. */

@@ -33,6 +33,12 @@ export function restsOnRound({ proof, outcome }: Reply): boolean {
   return proof.length > 0 || outcome === pb.Outcome.EXPIRED;
 }
 
+/** A verified round, and what a gateway says is its cut. */
+export interface CutRound {
+  readonly round: CertifiedRound;
+  readonly cut: pb.ShardCut[];
+}
+
 /** A request as a stream carries it, less its tag. */
 export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint };
 
@@ -118,6 +124,9 @@ export abstract class Request<T> {
     if (!this.refusal) this.reason = `no gateway can be reached: ${messageOf(error)}`;
   }
 
+  /** Returns the result if the round shows that the request has expired, and throws otherwise. */
+  abstract expiredIn(newest: CutRound): T;
+
   /** Makes one try as a single call. */
   abstract call(gateway: Gateway, signal: AbortSignal): Promise<Reply>;
 
@@ -154,6 +163,10 @@ export class LookupRequest extends Request<LookupResult> {
   protected conclude(reply: Reply, evidence: CertifiedRound | undefined): LookupResult {
     const state = this.prove(reply, evidence, { minRound: this.minRound, maxAgeMs: this.rules.maxAgeMs });
     return { ...state, pending: state.outcome === "unspent" && reply.pending === true };
+  }
+
+  expiredIn(): never {
+    throw new TypeError("a lookup does not expire");
   }
 
   standing(): never {
@@ -232,7 +245,10 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       this.reason = "accepted, and not yet certified";
       return this.untilAccepted ? accepted : undefined;
     }
-    if (reply.proof.length === 0 && reply.outcome === pb.Outcome.EXPIRED) return this.#unproven(reply, evidence);
+    if (reply.proof.length === 0 && reply.outcome === pb.Outcome.EXPIRED) {
+      check(evidence, "an expiry comes without its checkpoint");
+      return this.expiredIn({ round: evidence, cut: reply.failure?.cut ?? [] });
+    }
     // The spend may have been accepted twice, by way of two gateways. An expiry is as of the later deadline.
     const minRound = Math.max(this.#minRound, this.#acceptance?.deadline ?? 0, Number(reply.acceptance?.deadline ?? 0));
     const state = this.prove(reply, evidence, { minRound, maxAgeMs: this.rules.maxAgeMs });
@@ -244,10 +260,9 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   }
 
   /** While a shard is down, all that can be shown is that the certified cut stops short of the spend. */
-  #unproven(reply: Reply, evidence: CertifiedRound | undefined): Expired {
+  expiredIn({ round: evidence, cut }: CutRound): Expired {
     const at = this.#acceptance;
-    check(evidence && at, "an expiry comes without its checkpoint or its deadline");
-    const cut = reply.failure?.cut ?? [];
+    check(at, "an expiry comes without its deadline");
     check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
     evidence.requireFresh({ minRound: Math.max(at.deadline, this.#minRound), maxAgeMs: this.rules.maxAgeMs });
     const subtree = Number.parseInt(this.stateId.slice(0, 2), 16);

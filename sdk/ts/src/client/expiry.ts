@@ -1,0 +1,45 @@
+// Only the gateway that took a spend tells of its expiry, and only once. While the shard is down, any other just
+// refuses it. A caller that knows the deadline looks in the rounds instead.
+
+import { check } from "../verify/errors.js";
+import type { Gateway } from "./gateway.js";
+import type { CutRound, Request } from "./request.js";
+import { unlessAborted, within } from "./time.js";
+import type { Trust } from "./trust.js";
+
+const ASK_TIMEOUT_MS = 3000;
+/** Requests that are refused this close together share one question. */
+const SHARE_MS = 250;
+
+export class Expiries {
+  readonly #trust: Trust;
+  readonly #asked = new Map<Gateway, { at: number; answer: Promise<CutRound> }>();
+
+  constructor(trust: Trust) {
+    this.#trust = trust;
+  }
+
+  /** Returns the request's result, if the gateway's newest round shows that it has expired. */
+  async find<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal): Promise<T | undefined> {
+    if (!request.accepted || request.refusal !== "no quorum") return undefined;
+    try {
+      const newest = await unlessAborted(this.#newest(gateway), signal);
+      this.#trust.verifier.requireCurrent(newest.round);
+      return request.expiredIn(newest);
+    } catch {
+      return undefined; // the refusal stands
+    }
+  }
+
+  #newest(gateway: Gateway): Promise<CutRound> {
+    const asked = this.#asked.get(gateway);
+    if (asked && performance.now() - asked.at < SHARE_MS) return asked.answer;
+    const answer = within(ASK_TIMEOUT_MS, undefined, async (signal) => {
+      const { latest, cut } = await gateway.rpc.status({}, { signal });
+      check(latest, "the status has no round");
+      return { round: await this.#trust.round(gateway, latest.checkpoint, signal), cut };
+    });
+    this.#asked.set(gateway, { at: performance.now(), answer });
+    return answer;
+  }
+}
