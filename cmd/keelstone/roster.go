@@ -66,12 +66,7 @@ func publish(ctx context.Context, o *operator.Operator) (any, string, error) {
 	if err != nil {
 		return nil, "", err
 	}
-	missing := []string{}
-	for _, n := range o.Roster.Servers() {
-		if !survey.Current[n.Name] {
-			missing = append(missing, n.Name)
-		}
-	}
+	missing := survey.Missing(o.Roster)
 	text := fmt.Sprintf("%d nodes use roster version %d", len(survey.Current), o.Roster.Version)
 	if len(missing) > 0 {
 		text += "; not reached: " + strings.Join(missing, ", ")

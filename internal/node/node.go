@@ -140,6 +140,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	}
 	go n.serveAdmin(admin)
 	go n.rosters.gossip(life)
+	go n.rosters.followTrust(life)
 	select {
 	case <-life.Done():
 		return context.Cause(life)

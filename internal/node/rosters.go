@@ -18,6 +18,7 @@ import (
 
 const (
 	gossipEvery = time.Second
+	trustEvery  = 500 * time.Millisecond
 	// retireAfter lets a retired node answer the operator before it stops.
 	retireAfter = 100 * time.Millisecond
 )
@@ -33,11 +34,14 @@ type rosters struct {
 	node     *node
 	newest   atomic.Pointer[signedRoster]
 	adopting sync.Mutex
+	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
+	folder   *config.Folder
 	complain rate.Sometimes
 }
 
 func newRosters(n *node) (*rosters, error) {
-	r := &rosters{node: n, complain: rate.Sometimes{Interval: time.Minute}}
+	folder := *n.folder
+	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
 		return nil, ErrRetired
@@ -49,13 +53,16 @@ func (r *rosters) current() *roster.Roster { return r.newest.Load().roster }
 
 // use reports whether the roster still has a place for this node's key.
 func (r *rosters) use(next *roster.Roster, signed []byte) bool {
-	self, _ := next.Node(r.node.folder.Name)
-	if !bytes.Equal(self.Key, r.node.folder.PublicKey[:]) {
+	if !r.hasPlaceIn(next) {
 		return false
 	}
 	r.newest.Store(&signedRoster{next, signed})
 	rosterGauge.Set(float64(next.Version))
 	return true
+}
+
+func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
+	return next.Lists(r.node.folder.Name, r.node.folder.PublicKey[:])
 }
 
 // offer adopts signed if it is a valid successor.
@@ -70,23 +77,61 @@ func (r *rosters) offer(from string, signed []byte) {
 
 func (r *rosters) adopt(signed []byte) error {
 	n := r.node
-	next, err := n.folder.OpenRoster(signed)
 	r.adopting.Lock()
 	defer r.adopting.Unlock()
-	if err != nil || next.Version <= r.current().Version {
+	next, err := r.folder.OpenRoster(signed)
+	switch {
+	case err != nil:
 		return err
-	}
-	if err := r.current().CheckSuccessor(next); err != nil {
-		return err
+	case r.folder.Superseded && !r.hasPlaceIn(next):
+		return nil // the operator gives names back one at a time, so this one's turn may yet come
+	case r.folder.Superseded:
+		// The present roster may be a thief's, so it sets no conditions.
+	case next.Version <= r.current().Version:
+		return nil
+	default:
+		if err := r.current().CheckSuccessor(next); err != nil {
+			return err
+		}
 	}
 	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
 		return err
 	}
+	r.folder.Superseded = false
 	n.log.Info("adopted a new roster", "version", next.Version)
 	used := r.use(next, signed)
 	if !used {
 		time.AfterFunc(retireAfter, n.retire)
 	}
+	return nil
+}
+
+// followTrust takes up a new key of the operator's from the folder, until ctx ends.
+func (r *rosters) followTrust(ctx context.Context) {
+	complain := rate.Sometimes{Interval: time.Minute}
+	for tick := time.Tick(trustEvery); ctx.Err() == nil; <-tick {
+		if err := r.rereadTrust(); err != nil {
+			complain.Do(func() {
+				r.node.log.Error("keeping the operator's previous key", "file", config.TrustFile, "error", err)
+			})
+		}
+	}
+}
+
+func (r *rosters) rereadTrust() error {
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	trust, err := r.folder.ReadTrust()
+	if err != nil || trust.Key == r.folder.OperatorKey {
+		return err
+	}
+	folder, err := r.folder.UnderTrust(trust)
+	if err != nil {
+		return err
+	}
+	r.folder = folder
+	r.use(folder.Roster, folder.SignedRoster)
+	r.node.log.Warn("the operator's key was replaced", "key", trust.Key)
 	return nil
 }
 

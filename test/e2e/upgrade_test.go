@@ -50,6 +50,7 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			round := n.spend(exitDone, "upgraded", "new").text("round")
 			n.client("audit", "--from", "0", "--to", round, "--token", auditor).is("inserted", len(storedSpends())+1)
 
+			n.ask(exitDone, "operator", "rotate", "--dir", n.Folder())
 			n.grow(0, 5)
 			n.restoreStoredBackups()
 			n.checkStoredBindings()

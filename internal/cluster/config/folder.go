@@ -25,6 +25,7 @@ const (
 	KeyFile       = "node.key"
 	NetworkFile   = "network.json"
 	RosterFile    = "roster.json"
+	TrustFile     = "operator.json" // the operator's key, once that has been replaced
 	GenesisFile   = "genesis.json"
 	ShareFile     = "genesis.share" // an aggregator's imported leaves
 	ApprovedFile  = "approved.json" // a certifier's signed consent to the next committee
@@ -49,7 +50,7 @@ type Config struct {
 	Version   int             `json:"version"`
 	Name      string          `json:"name"`
 	PublicKey proof.PublicKey `json:"public_key"`
-	// OperatorKey verifies rosters.
+	// OperatorKey verifies rosters. In a loaded Folder it is the Trust's.
 	OperatorKey proof.PublicKey `json:"operator_key"`
 	// The addresses to listen on: for other nodes, for metrics and health
 	// checks, and for a gateway's clients.
@@ -87,6 +88,9 @@ type Folder struct {
 	// Roster is the newest that the folder holds, and SignedRoster its signed form.
 	Roster       *roster.Roster
 	SignedRoster []byte
+	Trust        Trust
+	// Superseded is set if a former key of the operator signed SignedRoster. Roster is then a stand-in.
+	Superseded bool
 }
 
 // Path returns the path of a name in the folder.
@@ -114,7 +118,12 @@ func Load(dir string) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(f.loadGenesis(), f.loadRoster()); err != nil {
+	trust, err := f.ReadTrust()
+	if err == nil {
+		f.obey(trust)
+		err = errors.Join(f.loadGenesis(), f.loadRoster())
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w\nAny other node of this network has a copy of that file", err)
 	}
 	return f, nil
@@ -136,34 +145,50 @@ func (f *Folder) loadGenesis() error {
 // the one that its node has stored. In any other folder they are one file.
 func (f *Folder) loadRoster() error {
 	given, stored := filepath.Join(f.Dir, RosterFile), f.Path(RosterFile)
-	newest, signed, err := f.readRoster(given)
+	newest, err := f.readRoster(given)
 	if err != nil {
 		return err
 	}
-	f.Roster, f.SignedRoster = newest, signed
-	if stored == given || !Exists(stored) {
-		return nil
+	if stored != given && Exists(stored) {
+		other, err := f.readRoster(stored)
+		if err != nil {
+			return err
+		}
+		if other.newerThan(newest) {
+			newest = other
+		}
 	}
-	newest, signed, err = f.readRoster(stored)
-	if err == nil && newest.Version > f.Roster.Version {
-		f.Roster, f.SignedRoster = newest, signed
+	f.Roster, f.SignedRoster, f.Superseded = newest.Roster, newest.signed, newest.age > 0
+	if f.Superseded {
+		f.Roster = f.standIn(newest.Roster)
 	}
-	return err
+	if _, ok := f.Roster.Node(f.Name); !ok {
+		return fmt.Errorf("%s does not list %q", stored, f.Name)
+	}
+	return nil
 }
 
-func (f *Folder) readRoster(path string) (r *roster.Roster, signed []byte, err error) {
-	signed, err = os.ReadFile(path)
+type storedRoster struct {
+	*roster.Roster
+	signed []byte
+	age    int // of the key that signed it
+}
+
+// newerThan compares versions only under one key, as a thief may have used them all up.
+func (s storedRoster) newerThan(other storedRoster) bool {
+	return s.age < other.age || s.age == other.age && s.Version > other.Version
+}
+
+func (f *Folder) readRoster(path string) (s storedRoster, err error) {
+	s.signed, err = os.ReadFile(path)
 	if err != nil {
-		return nil, nil, err
+		return s, err
 	}
-	r, err = f.OpenRoster(signed)
+	s.Roster, s.age, err = f.OpenAnyRoster(s.signed)
 	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
+		return s, fmt.Errorf("%s: %w", path, err)
 	}
-	if _, ok := r.Node(f.Name); !ok {
-		return nil, nil, fmt.Errorf("%s does not list %q", path, f.Name)
-	}
-	return r, signed, nil
+	return s, nil
 }
 
 // OpenRoster verifies a signed roster of this folder's network.
@@ -172,10 +197,14 @@ func (f *Folder) OpenRoster(signed []byte) (*roster.Roster, error) {
 }
 
 // Retired reports whether the roster that is now at the folder's path has given
-// this node's name to another key.
+// this node's name to another key, or to none.
 func (f *Folder) Retired() bool {
 	now := *f
-	return now.loadRoster() == nil && !now.Self().Key.Equal(ed25519.PublicKey(f.PublicKey[:]))
+	if trust, err := f.ReadTrust(); err == nil {
+		now.obey(trust)
+	}
+	stored, err := now.readRoster(f.Path(RosterFile))
+	return err == nil && !stored.Lists(f.Name, f.PublicKey[:])
 }
 
 // Key reads the folder's private key.

@@ -31,7 +31,7 @@ func (r *Roster) Check() error {
 			return fmt.Errorf("roster lists %s twice", n.Name)
 		}
 		names[n.Name] = true
-		for _, key := range n.keys() {
+		for _, key := range n.Keys() {
 			if other, used := keys[string(key)]; used {
 				return fmt.Errorf("%s has a key that %s has already used: give each node a new key of its own", n.Name, other)
 			}
@@ -60,7 +60,7 @@ func (n Node) check() error {
 	case len(n.FormerKeys) > MaxFormerKeys:
 		return fmt.Errorf("more than %d former keys", MaxFormerKeys)
 	}
-	for _, key := range n.keys() {
+	for _, key := range n.Keys() {
 		if len(key) != ed25519.PublicKeySize {
 			return errors.New("a key is not 32 bytes long")
 		}
@@ -138,9 +138,8 @@ func (r *Roster) CheckSuccessor(next *Roster) error {
 	}
 	for _, old := range append(r.Certifiers(), r.Aggregators()...) {
 		n, _ := next.Node(old.Name)
-		for _, key := range old.keys() {
-			same := func(k ed25519.PublicKey) bool { return k.Equal(key) }
-			if !same(n.Key) && !slices.ContainsFunc(n.FormerKeys, same) {
+		for _, key := range old.Keys() {
+			if !n.Had(key) {
 				return fmt.Errorf("a new roster must keep the former keys of %s", old.Name)
 			}
 		}

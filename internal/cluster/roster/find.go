@@ -1,5 +1,21 @@
 package roster
 
+import (
+	"crypto/ed25519"
+	"slices"
+)
+
+// Lists reports whether key is the present one of the named node.
+func (r *Roster) Lists(name string, key ed25519.PublicKey) bool {
+	n, ok := r.Node(name)
+	return ok && n.Key.Equal(key)
+}
+
+// Had reports whether key is n's present key or a former one.
+func (n Node) Had(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(n.Keys(), func(k ed25519.PublicKey) bool { return k.Equal(key) })
+}
+
 // Except returns nodes without the one of this name.
 func Except(nodes []Node, name string) []Node {
 	var rest []Node

@@ -92,8 +92,8 @@ func (n Node) Removed() bool {
 	return (n.Role == Gateway || n.Role == Checker) && len(n.Key) == 0 && len(n.FormerKeys) > 0
 }
 
-// keys lists the node's present key, if it has one, and its former ones.
-func (n Node) keys() []ed25519.PublicKey {
+// Keys lists the node's present key, if it has one, and its former ones.
+func (n Node) Keys() []ed25519.PublicKey {
 	if n.Removed() {
 		return n.FormerKeys
 	}
@@ -262,6 +262,25 @@ func (r *Roster) Rekey(name string, key ed25519.PublicKey) *Node {
 	n := &r.Nodes[slices.IndexFunc(r.Nodes, func(n Node) bool { return n.Name == name })]
 	n.FormerKeys, n.Key = append(n.FormerKeys, n.Key), key
 	return n
+}
+
+// Put adds n, in place of any entry of that name. It is for a roster that is not yet shared.
+func (r *Roster) Put(n Node) {
+	at := slices.IndexFunc(r.Nodes, func(other Node) bool { return other.Name == n.Name })
+	if at < 0 {
+		r.Nodes = append(r.Nodes, n)
+	} else {
+		r.Nodes[at] = n
+	}
+}
+
+// Reinstate gives a name to n, whose key may be a former one, and keeps the name's
+// other keys as former ones. It is for a roster that is not yet shared.
+func (r *Roster) Reinstate(n Node) {
+	if holder, listed := r.Node(n.Name); listed {
+		n.FormerKeys = slices.DeleteFunc(slices.Clone(holder.Keys()), func(key ed25519.PublicKey) bool { return key.Equal(n.Key) })
+	}
+	r.Put(n)
 }
 
 // Remove shuts the named gateway or checker out. It is for a roster that is not yet shared.

@@ -59,7 +59,7 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 	}
 	message := slices.Concat([]byte(signingDomain), network[:], body.Bytes())
 	if !verifies(operator, message, file.Signature) {
-		return nil, errors.New("roster is not signed by this network's operator: it was edited, or belongs to another network")
+		return nil, errors.New("roster is not signed by this network's operator: it was edited, belongs to another network, or is from the other side of an `operator rotate`")
 	}
 	r := new(Roster)
 	if err := json.Unmarshal(body.Bytes(), r); err != nil {

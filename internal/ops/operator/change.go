@@ -92,6 +92,9 @@ func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, 
 	if err != nil {
 		return nil, err
 	}
+	if err := o.listAllGateways(o.Roster); err != nil {
+		return nil, err
+	}
 	d := o.newDraft(request)
 	if err := plan(d, survey); err != nil {
 		return nil, err
@@ -138,13 +141,16 @@ func (o *Operator) commit(d *draft) (err error) {
 	return config.Rename(scratch, o.Path(pendingDir))
 }
 
-// forget removes the pending change, in one step, and any scratch folder.
-func (o *Operator) forget() error {
-	scratch := o.Path(pendingDir + disk.TempSuffix)
+// forget removes the pending change.
+func (o *Operator) forget() error { return o.discard(pendingDir) }
+
+// discard removes a folder within the operator's, in one step, and any scratch folder for it.
+func (o *Operator) discard(name string) error {
+	scratch := o.Path(name + disk.TempSuffix)
 	if err := os.RemoveAll(scratch); err != nil {
 		return err
 	}
-	if err := config.Rename(o.Path(pendingDir), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := config.Rename(o.Path(name), scratch); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return os.RemoveAll(scratch)
@@ -153,6 +159,9 @@ func (o *Operator) forget() error {
 // Resume publishes the pending change and puts its folders in place. It returns
 // nil if there is none.
 func (o *Operator) Resume(ctx context.Context) (*Change, error) {
+	if err := o.checkKey(); err != nil {
+		return nil, err
+	}
 	c := new(Change)
 	if err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), c); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -196,8 +205,8 @@ func (o *Operator) adoptPending() error {
 	if err != nil {
 		return err
 	}
-	next, err := o.OpenRoster(signed)
-	if err != nil || next.Version <= o.Roster.Version {
+	next, age, err := o.OpenAnyRoster(signed)
+	if err != nil || age > 0 || next.Version <= o.Roster.Version { // a rotation has taken in one that is aged
 		return err
 	}
 	network, err := proof.LoadNetwork(o.Path(filepath.Join(pendingDir, config.NetworkFile)))
@@ -211,6 +220,9 @@ func (o *Operator) adoptPending() error {
 		if err := o.publishNetwork(network, next); err != nil {
 			return err
 		}
+	}
+	if err := o.noteOwn(next); err != nil {
+		return err
 	}
 	return o.adopt(next, signed)
 }
@@ -236,7 +248,7 @@ func (o *Operator) install(ctx context.Context, n roster.Node, leaving *roster.N
 		return err
 	}
 	if public := filepath.Join(filepath.Dir(dir), config.NetworkFile); !config.Exists(public) {
-		if err := config.WriteFile(public, o.Network.Encode(), 0o644); err != nil {
+		if err := config.WriteFile(public, setup.NewSite(o.Folder).Public().Encode(), 0o644); err != nil {
 			return err
 		}
 	}
@@ -263,7 +275,7 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 			return fmt.Errorf("the old %s is still running in %s: stop it, then run this command again", n.Name, dir)
 		}
 	}
-	retired := filepath.Join(o.root, setup.RetiredDir, fmt.Sprintf("%s-%x", n.Name, n.Key[:4]))
+	retired := o.retiredFolderOf(n)
 	if err := os.MkdirAll(filepath.Dir(retired), 0o755); err != nil {
 		return err
 	}
@@ -273,6 +285,10 @@ func (o *Operator) retire(ctx context.Context, n roster.Node) error {
 	o.Say("moved the old folder to " + retired)
 	crashPoint("retired")
 	return nil
+}
+
+func (o *Operator) retiredFolderOf(n roster.Node) string {
+	return filepath.Join(o.root, setup.RetiredDir, fmt.Sprintf("%s-%x", n.Name, n.Key[:4]))
 }
 
 // await surveys the network until it shows the change, then forgets the change.

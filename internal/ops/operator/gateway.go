@@ -21,9 +21,9 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 	}
 	change, err := o.begin(ctx, fmt.Sprint("add a gateway on ", host.ClientNames()), func(d *draft, _ *Survey) error {
 		number := len(d.roster.Gateways())
-		if len(d.network.Gateways) != number {
-			return fmt.Errorf("%s lists %d gateways and the roster %d: copy the newest gateway's %s over it",
-				o.Path(config.NetworkFile), len(d.network.Gateways), number, config.NetworkFile)
+		if len(d.network.Gateways) > number {
+			return fmt.Errorf("%s lists %d gateways and the roster only %d: copy the newest %s beside it",
+				o.Path(config.NetworkFile), len(d.network.Gateways), number, config.RosterFile)
 		}
 		public, err := o.loadPublic()
 		if err != nil {
@@ -106,14 +106,19 @@ func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []s
 	if !o.Spread() {
 		return n, nil, fmt.Errorf("%s binds to loopback, and has no certificate", name)
 	}
+	names, err := o.certify(n, aliases)
+	return n, names, err
+}
+
+func (o *Operator) certify(n roster.Node, aliases []string) ([]string, error) {
 	public, err := url.Parse(o.Network.Gateways[n.Index])
 	if err != nil {
-		return n, nil, err
+		return nil, err
 	}
 	if err := os.MkdirAll(o.FolderOf(n), 0o700); err != nil { // it may have been moved to its machine
-		return n, nil, err
+		return nil, err
 	}
 	names := slices.Concat([]string{public.Hostname(), setup.HostOf(n)}, setup.CertifiedNames(o.FolderOf(n)), aliases)
 	names = slices.Compact(slices.Sorted(slices.Values(names)))
-	return n, names, setup.IssueCertificate(o.Folder, o.FolderOf(n), names)
+	return names, setup.IssueCertificate(o.Folder, o.FolderOf(n), names)
 }

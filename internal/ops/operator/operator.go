@@ -22,12 +22,13 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
-var errUnreachable = errors.New("no node answers: start the network, then run this command again")
+var errUnreachable = errors.New("no node answers to this operator's key: start the network, then run this command again")
 
 // Operator holds the key that signs rosters. One is open at a time.
 type Operator struct {
@@ -37,6 +38,7 @@ type Operator struct {
 
 	root      string // the network's folder
 	key       ed25519.PrivateKey
+	noKey     error // why key is only a placeholder
 	lock      *pidfile.File
 	transport *transport.Transport
 	verifier  *proof.Verifier
@@ -54,21 +56,40 @@ func Open(root string) (*Operator, error) {
 	if err != nil {
 		return nil, fmt.Errorf("another change to this network: %w", err)
 	}
-	o.Folder, err = config.Load(dir)
-	if err == nil {
-		o.key, err = o.Key()
-	}
-	if err == nil {
-		o.verifier = proof.NewVerifier(o.Network)
-		o.transport, err = transport.New(transport.Config{
-			Name: o.Name, Key: o.key, Network: o.Network.ID, Log: slog.New(slog.DiscardHandler),
-			Roster: func() *roster.Roster { return o.Roster },
-		})
-	}
-	if err != nil {
+	if err := o.load(); err != nil {
 		return nil, errors.Join(err, o.lock.Release())
 	}
 	return o, nil
+}
+
+// load reads the folder. It opens without its key, which Rotate can replace.
+func (o *Operator) load() error {
+	folder, err := config.Load(filepath.Join(o.root, roster.OperatorName))
+	if err != nil {
+		return err
+	}
+	o.Folder, o.verifier = folder, proof.NewVerifier(folder.Network)
+	o.key, o.noKey = o.Key()
+	if o.noKey != nil {
+		o.key = config.NewKey()
+	}
+	o.transport, err = o.newTransport(o.key)
+	return err
+}
+
+func (o *Operator) newTransport(key ed25519.PrivateKey) (*transport.Transport, error) {
+	return transport.New(transport.Config{
+		Name: o.Name, Key: key, Network: o.Network.ID, Log: slog.New(slog.DiscardHandler),
+		Roster: func() *roster.Roster { return o.Roster },
+	})
+}
+
+// checkKey reports why the folder cannot publish a roster.
+func (o *Operator) checkKey() error {
+	if o.Superseded || o.noKey != nil && config.Exists(o.Path(rotationDir)) {
+		return errors.New("the operator's keys are half replaced: run `keelstone operator rotate` again")
+	}
+	return o.noKey
 }
 
 // Close releases the folder.
@@ -85,24 +106,24 @@ type Survey struct {
 	Consenting int
 	// Latest is the newest certified round that any of them knows, verified.
 	Latest chain.Block
+	down   map[string]bool
 }
 
 // Survey shows the roster to every node, which publishes it. If a node has a
 // newer one, as when this folder was restored from a backup, that is adopted.
 func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
-	nodes := o.Roster.Servers()
-	replies := make([]*gossip.Reply, len(nodes))
-	var calls sync.WaitGroup
-	for i, n := range nodes {
-		calls.Go(func() { replies[i], _ = gossip.Call(ctx, o.transport, n, o.SignedRoster) }) // nil if it is down
+	if err := o.checkKey(); err != nil {
+		return nil, err
 	}
-	calls.Wait()
+	nodes := o.Roster.Servers()
+	replies, errs := o.show(ctx, nodes)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: o.Genesis}
+	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: o.Genesis, down: map[string]bool{}}
 	for i, reply := range replies {
 		if reply == nil {
+			s.down[nodes[i].Name] = isDown(errs[i])
 			continue
 		}
 		if bytes.Equal(reply.Roster, o.SignedRoster) {
@@ -116,14 +137,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 			}
 			return o.Survey(ctx)
 		}
-		l := reply.Latest
-		if l == nil || l.Round.Header.Round <= s.Latest.Header.Round {
-			continue
-		}
-		err := o.verifier.Learn(l.Handovers...)
-		if err == nil && l.Round.Verify(o.verifier) == nil {
-			s.Latest = l.Round.Block
-		}
+		s.Latest = o.later(s.Latest, reply.Latest)
 	}
 	if len(s.Current) == 0 {
 		return nil, errUnreachable
@@ -131,11 +145,36 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	return s, nil
 }
 
+// show shows the roster to nodes, all at once. Each has a reply or an error.
+func (o *Operator) show(ctx context.Context, nodes []roster.Node) ([]*gossip.Reply, []error) {
+	replies, errs := make([]*gossip.Reply, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for i, n := range nodes {
+		calls.Go(func() { replies[i], errs[i] = gossip.Call(ctx, o.transport, n, o.SignedRoster) })
+	}
+	calls.Wait()
+	return replies, errs
+}
+
+// later returns the round that a node claims, if that is later than known and verifies.
+func (o *Operator) later(known chain.Block, claimed *wire.Latest) chain.Block {
+	if claimed == nil || claimed.Round.Header.Round <= known.Header.Round {
+		return known
+	}
+	if o.verifier.Learn(claimed.Handovers...) != nil || claimed.Round.Verify(o.verifier) != nil {
+		return known
+	}
+	return claimed.Round.Block
+}
+
 func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte) error {
 	if err := o.Roster.CheckSuccessor(theirs); err != nil {
-		return fmt.Errorf("%s holds a roster that was signed from another copy of %s: use only that copy (%w)", from, o.Dir, err)
+		return fmt.Errorf("%s holds a roster that was signed from another copy of %s: use only that copy, or if it is not yours, run `keelstone operator rotate` (%w)", from, o.Dir, err)
 	}
-	o.Say(fmt.Sprintf("took roster version %d from %s", theirs.Version, from))
+	o.Say(fmt.Sprintf("took roster version %d from %s; if you did not make it, run `keelstone operator rotate`", theirs.Version, from))
+	if err := o.startOwn(); err != nil {
+		return err
+	}
 	return o.adopt(theirs, signed)
 }
 
@@ -143,8 +182,19 @@ func (o *Operator) adopt(r *roster.Roster, signed []byte) error {
 	if err := config.WriteFile(o.Path(config.RosterFile), signed, 0o644); err != nil {
 		return err
 	}
-	o.Roster, o.SignedRoster = r, signed
+	o.Roster, o.SignedRoster, o.Superseded = r, signed, false
 	return nil
+}
+
+// Missing names the nodes of r that did not take it.
+func (s *Survey) Missing(r *roster.Roster) []string {
+	missing := []string{}
+	for _, n := range r.Servers() {
+		if !s.Current[n.Name] {
+			missing = append(missing, n.Name)
+		}
+	}
+	return missing
 }
 
 // countReady counts the ready nodes in a group, leaving one out.

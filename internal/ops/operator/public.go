@@ -1,20 +1,23 @@
 package operator
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 
-// There are two network files. The operator's own copy has a URL for each gateway
-// number that was ever given out. The public one is for clients, and people edit
-// it, so a command changes only the URLs that it is about.
+// There are two kinds of network file. The operator's own copy has a URL for each gateway
+// number that was ever given out. The others are for clients, and people edit
+// them, so a command changes only the URLs that it is about.
 
 func (o *Operator) publicPath() string { return filepath.Join(o.root, config.NetworkFile) }
 
@@ -23,9 +26,7 @@ func (o *Operator) loadPublic() (*proof.Network, error) {
 	public, err := proof.LoadNetwork(o.publicPath())
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		fresh := *o.Network
-		fresh.Gateways = urlsInUse(o.Network, o.Roster)
-		return &fresh, nil
+		return setup.NewSite(o.Folder).Public(), nil
 	case err != nil:
 		return nil, fmt.Errorf("%w\nMend that file, or delete it to have a new one written", err)
 	case public.ID != o.Network.ID:
@@ -34,37 +35,95 @@ func (o *Operator) loadPublic() (*proof.Network, error) {
 	return public, nil
 }
 
-// urlsInUse returns the URLs that the operator's copy has for a roster's gateways.
-func urlsInUse(own *proof.Network, r *roster.Roster) []string {
-	var urls []string
-	for _, n := range r.ServingGateways() {
-		if n.Index < len(own.Gateways) {
-			urls = append(urls, own.Gateways[n.Index])
-		}
-	}
-	return urls
-}
-
-// publishNetwork makes own the operator's copy, and carries into the public file
+// publishNetwork makes own the operator's copy, and carries into every other copy
 // what that and the next roster change about the gateways. It can be repeated.
 func (o *Operator) publishNetwork(own *proof.Network, next *roster.Roster) error {
-	public, err := o.loadPublic()
+	before, after := setup.URLsInUse(o.Network, o.Roster), setup.URLsInUse(own, next)
+	err := o.editCopies(func(n *proof.Network) {
+		n.Gateways = relist(n.Gateways, without(before, after), without(after, before))
+		if len(n.Gateways) == 0 {
+			n.Gateways = after
+		}
+	})
 	if err != nil {
 		return err
 	}
-	before, after := urlsInUse(o.Network, o.Roster), urlsInUse(own, next)
-	public.Gateways = relist(public.Gateways, without(before, after), without(after, before))
-	if len(public.Gateways) == 0 {
-		public.Gateways = after
-	}
-	if err := config.WriteFile(o.publicPath(), public.Encode(), 0o644); err != nil {
-		return err
-	}
+	return o.keepNetwork(own)
+}
+
+func (o *Operator) keepNetwork(own *proof.Network) error {
 	if err := config.WriteFile(o.Path(config.NetworkFile), own.Encode(), 0o644); err != nil {
 		return err
 	}
 	o.Network = own
 	return nil
+}
+
+// editCopies edits the public network file, and the copies in the machines' and the nodes' folders.
+func (o *Operator) editCopies(edit func(*proof.Network)) error {
+	public, err := o.loadPublic()
+	if err != nil {
+		return err
+	}
+	edit(public)
+	if err := config.WriteFile(o.publicPath(), public.Encode(), 0o644); err != nil {
+		return err
+	}
+	for _, dir := range slices.Concat(machineFolders(o.root), nodeFolders(o.root)) {
+		path := filepath.Join(dir, config.NetworkFile)
+		network, err := proof.LoadNetwork(path)
+		if err != nil || network.ID != o.Network.ID {
+			continue // not one of the copies, or damaged, which its node reports
+		}
+		before := network.Encode()
+		edit(network)
+		if bytes.Equal(before, network.Encode()) {
+			continue
+		}
+		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// machineFolders lists the folders under root that hold nodes' folders.
+func machineFolders(root string) []string {
+	entries, _ := os.ReadDir(root) // what cannot be listed holds none
+	var machines []string
+	for _, e := range entries {
+		dir := filepath.Join(root, e.Name())
+		nodes, _ := config.NodeDirs(dir)
+		if len(nodes) > 0 && e.Name() != setup.RetiredDir {
+			machines = append(machines, dir)
+		}
+	}
+	return machines
+}
+
+// nodeFolders lists the nodes' folders that lie in root, or in a machine's folder there.
+func nodeFolders(root string) []string {
+	var all []string
+	for _, dir := range append(machineFolders(root), root) {
+		nodes, _ := config.NodeDirs(dir) // what cannot be listed holds none
+		all = append(all, nodes...)
+	}
+	return all
+}
+
+// listAllGateways gives a URL to the gateways that another copy of this folder added.
+func (o *Operator) listAllGateways(r *roster.Roster) error {
+	own := *o.Network
+	own.Gateways = slices.Clone(own.Gateways)
+	for _, n := range r.Gateways() {
+		if n.Index >= len(own.Gateways) {
+			own.Gateways = append(own.Gateways, setup.NewSite(o.Folder).UsualURL(n))
+		}
+	}
+	if len(own.Gateways) == len(o.Network.Gateways) {
+		return nil
+	}
+	return o.keepNetwork(&own)
 }
 
 // relist takes dropped out of listed, and puts added in their place or at the end.

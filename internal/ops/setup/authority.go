@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -21,7 +22,9 @@ import (
 const (
 	// AuthorityKeyFile, in the operator's folder, signs gateways' certificates.
 	AuthorityKeyFile = "ca.key"
-	authorityLife    = 20 * 365 * 24 * time.Hour
+	// authorityName starts the name of every authority that is made here.
+	authorityName = "Keelstone gateways "
+	authorityLife = 20 * 365 * 24 * time.Hour
 	// gatewayLife is the most that Apple's systems accept.
 	gatewayLife = 825 * 24 * time.Hour
 )
@@ -33,10 +36,10 @@ type authority struct {
 	key  crypto.PrivateKey
 }
 
-// newAuthority stores a new authority's key in dir, and returns its certificate as PEM.
-func newAuthority(dir string) (string, error) {
+// NewAuthority stores a new authority's key in dir, and returns its certificate as PEM.
+func NewAuthority(dir string) (string, error) {
 	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: "Keelstone gateways " + rand.Text()[:8]},
+		Subject: pkix.Name{CommonName: authorityName + rand.Text()[:8]},
 		IsCA:    true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign,
 	}
 	cert, key, err := authority{}.issue(template, authorityLife)
@@ -82,13 +85,8 @@ func IssueCertificate(operator *config.Folder, gatewayDir string, names []string
 // CertifiedNames returns the names in a gateway folder's certificate, or none if
 // it has no certificate that can be read.
 func CertifiedNames(gatewayDir string) []string {
-	data, _ := os.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no block
-	block, _ := pem.Decode(data)
-	if block == nil {
-		return nil
-	}
-	cert, err := x509.ParseCertificate(block.Bytes)
-	if err != nil {
+	cert := readCertificate(gatewayDir)
+	if cert == nil {
 		return nil
 	}
 	names := cert.DNSNames
@@ -96,6 +94,50 @@ func CertifiedNames(gatewayDir string) []string {
 		names = append(names, ip.String())
 	}
 	return names
+}
+
+// NeedsCertificate reports whether a gateway's folder has no certificate, or one from
+// an authority that ca has replaced. One that came from elsewhere is its owner's to renew.
+func NeedsCertificate(gatewayDir, ca string) bool {
+	cert, root := readCertificate(gatewayDir), parseCertificate([]byte(ca))
+	if cert == nil {
+		return true
+	}
+	return strings.HasPrefix(cert.Issuer.CommonName, authorityName) && root != nil && cert.CheckSignatureFrom(root) != nil
+}
+
+// ReplaceAuthority returns the PEM roots with ca in place of those that were made
+// here. Roots that hold none of those are returned as they are.
+func ReplaceAuthority(roots, ca string) string {
+	var others []byte
+	found := false
+	for block, rest := pem.Decode([]byte(roots)); block != nil; block, rest = pem.Decode(rest) {
+		cert, err := x509.ParseCertificate(block.Bytes)
+		if err == nil && strings.HasPrefix(cert.Subject.CommonName, authorityName) {
+			found = true
+		} else {
+			others = append(others, pem.EncodeToMemory(block)...)
+		}
+	}
+	if !found {
+		return roots
+	}
+	return ca + string(others)
+}
+
+func readCertificate(gatewayDir string) *x509.Certificate {
+	data, _ := os.ReadFile(filepath.Join(gatewayDir, config.TLSCertFile)) // no file gives no certificate
+	return parseCertificate(data)
+}
+
+// parseCertificate returns the first certificate in some PEM, or nil.
+func parseCertificate(data []byte) *x509.Certificate {
+	block, _ := pem.Decode(data)
+	if block == nil {
+		return nil
+	}
+	cert, _ := x509.ParseCertificate(block.Bytes) // nil if it is malformed
+	return cert
 }
 
 // issue certifies a new key. The zero authority lets that key certify itself.

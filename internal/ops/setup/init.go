@@ -145,7 +145,7 @@ func (b *builder) chooseAddresses(nodes []roster.Node) (err error) {
 		b.BasePort = cmp.Or(b.BasePort, DefaultBasePort)
 		b.hosts, err = Place(nodes, nil, b.Hosts)
 		if err == nil {
-			operator.Network.CA, err = newAuthority(operator.Dir)
+			operator.Network.CA, err = NewAuthority(operator.Dir)
 		}
 	} else if b.BasePort == 0 {
 		b.BasePort, err = FreePorts(b.ports())

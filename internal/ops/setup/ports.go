@@ -53,7 +53,8 @@ func portsFree(first, count int) bool {
 
 func address(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
-func portOf(address string) int {
+// PortOf returns the port of a host:port, or zero.
+func PortOf(address string) int {
 	_, text, _ := net.SplitHostPort(address)
 	port, _ := strconv.Atoi(text)
 	return port

@@ -59,7 +59,7 @@ func TestLocalNetworkKeepsToLoopbackAndAHundredPorts(t *testing.T) {
 			if address == "" && f.Self().Role != roster.Gateway {
 				continue
 			}
-			if used[address] || !strings.HasPrefix(address, loopback) || portOf(address) < 9000 || portOf(address) >= 9100 {
+			if used[address] || !strings.HasPrefix(address, loopback) || PortOf(address) < 9000 || PortOf(address) >= 9100 {
 				t.Errorf("%s listens on %q", f.Name, address)
 			}
 			used[address] = true

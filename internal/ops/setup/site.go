@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -14,6 +15,10 @@ import (
 
 // RetiredDir holds the folders of nodes that were moved, replaced or removed.
 const RetiredDir = "retired"
+
+// OwnFile, in the operator's folder, lists the nodes that this copy of it made, once
+// its roster has others too.
+const OwnFile = "own.json"
 
 // Site gives addresses and folders to nodes that join a network, at its start
 // or later.
@@ -29,7 +34,7 @@ type Site struct {
 func NewSite(operator *config.Folder) *Site {
 	s := &Site{Operator: operator, keys: map[string]ed25519.PrivateKey{}}
 	for _, n := range operator.Roster.Nodes {
-		s.nextPort = max(s.nextPort, portOf(n.Admin)+1)
+		s.nextPort = max(s.nextPort, PortOf(n.Admin)+1)
 	}
 	return s
 }
@@ -46,6 +51,35 @@ func (s *Site) ClientURL(name string) string {
 		return "https://" + address(name, s.nextPort-1)
 	}
 	return "http://" + address(loopback, s.nextPort-1)
+}
+
+// UsualURL is the URL that a gateway got if it was added with no other name than its host's.
+func (s *Site) UsualURL(gateway roster.Node) string {
+	if gateway.Removed() {
+		return ""
+	}
+	other := *s
+	other.nextPort = PortOf(gateway.Address) - 1
+	return other.ClientURL(HostOf(gateway))
+}
+
+// URLsInUse returns the URLs that the operator's network file, which has one for each
+// gateway number that was ever given out, has for a roster's gateways.
+func URLsInUse(own *proof.Network, r *roster.Roster) []string {
+	var urls []string
+	for _, n := range r.ServingGateways() {
+		if n.Index < len(own.Gateways) && !slices.Contains(urls, own.Gateways[n.Index]) {
+			urls = append(urls, own.Gateways[n.Index])
+		}
+	}
+	return urls
+}
+
+// Public returns the network file for anyone but the operator.
+func (s *Site) Public() *proof.Network {
+	public := *s.Operator.Network
+	public.Gateways = URLsInUse(s.Operator.Network, s.Operator.Roster)
+	return &public
 }
 
 // Locate gives n two ports of its own on host, which is empty on a local network.
@@ -90,12 +124,13 @@ func (s *Site) Write(root string, n roster.Node, clientNames []string) error {
 	}
 	f := *s.Operator
 	f.Dir, f.Name, f.PublicKey = filepath.Join(root, s.Path(n)), n.Name, proof.PublicKey(n.Key)
-	f.Listen, f.AdminListen = address(listenOn, portOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), portOf(n.Admin))
+	f.Listen, f.AdminListen = address(listenOn, PortOf(n.Address)), address(f.AdminOn.Host(HostOf(n)), PortOf(n.Admin))
 	f.AdminOn = ""
 	if n.Role == roster.Gateway {
 		url := f.Network.Gateways[n.Index]
 		f.ClientListen = listenOn + url[strings.LastIndex(url, ":"):]
 	}
+	f.Network = s.Public()
 	if n.Role != roster.Aggregator {
 		f.Settings = config.Settings{LogLevel: f.LogLevel}
 	}

@@ -36,10 +36,11 @@ type child struct {
 	stdin  io.Closer
 	stderr lastWords
 	capped bool
-	// exited is closed once there is no process. failed is set before that,
-	// if the node could not start or gave up by itself.
-	exited chan struct{}
-	failed bool
+	// exited is closed once there is no process. Before that, failed is set if the node
+	// could not start or gave up by itself, and retired if its roster had no place for it.
+	exited  chan struct{}
+	failed  bool
+	retired bool
 }
 
 // lastWords keeps the start of what a child writes.
@@ -112,9 +113,10 @@ func (s *Supervisor) watch(c *child) {
 		how += ": " + strings.TrimPrefix(string(words), "keelstone: "+c.name+": ")
 	}
 	pidfile.Sweep(c.folder.Path(config.PIDFile))
+	c.retired = c.folder.Retired()
 	switch {
 	case !sleep(s.stopping, reportDelay):
-	case c.folder.Retired():
+	case c.retired:
 		s.Report(c.name + " was moved, replaced or removed, and its old process has stopped")
 	case c.cmd.ProcessState.Success():
 		s.Report(fmt.Sprintf("%s stopped; `keelstone node %s` starts it again", c.name, c.folder.Dir))
@@ -145,6 +147,15 @@ func (s *Supervisor) end(c *child) {
 			_ = groups.Remove(c.folder.GroupName()) // in use if the node was restarted by hand
 		}
 	}
+}
+
+// reprieved reports whether the node was retired under an operator's key that has since been replaced.
+func (c *child) reprieved() bool {
+	if !c.done() || !c.retired {
+		return false
+	}
+	now, err := config.Load(c.folder.Dir)
+	return err == nil && now.Superseded && now.OperatorKey != c.folder.OperatorKey
 }
 
 func (c *child) done() bool {

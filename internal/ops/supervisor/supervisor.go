@@ -94,10 +94,11 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 	return s, nil
 }
 
-// scan starts each folder that is new, has a new key under an old name, or has
-// just been given the private key that it lacked.
+// scan starts each folder that is new, has a new key under an old name, has
+// just been given the private key that it lacked, or is reprieved.
 func (s *Supervisor) scan() {
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
+	children := s.current()
 	for _, dir := range dirs {
 		var c config.Config
 		err := config.ReadJSON(filepath.Join(dir, config.ConfigFile), &c)
@@ -105,7 +106,7 @@ func (s *Supervisor) scan() {
 		was, seen := s.seen[dir]
 		keyArrived := now.hasKey && !was.hasKey
 		changed := err == nil && (was.key != now.key || keyArrived)
-		if seen && !changed {
+		if seen && !changed && !children[filepath.Base(dir)].reprieved() {
 			continue
 		}
 		s.seen[dir] = now

@@ -1,0 +1,92 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+// Trust is operator.json, which `keelstone operator rotate` writes. It takes the
+// place of the operator's key in config.json.
+//
+// A thief of that key can sign whatever its owner can, so no message changes whom
+// a node obeys. Only a file in the node's folder does.
+type Trust struct {
+	Version int             `json:"version"`
+	Key     proof.PublicKey `json:"operator_key"`
+	// FormerKeys are the operator's earlier keys, newest first. They only show
+	// that a roster which was stored before the rotation is intact.
+	FormerKeys []proof.PublicKey `json:"former_keys"`
+}
+
+// Next returns the trust that replaces t's key.
+func (t Trust) Next(key proof.PublicKey) Trust {
+	return Trust{Version, key, slices.Concat([]proof.PublicKey{t.Key}, t.FormerKeys)}
+}
+
+// ReadTrust returns whom the folder obeys now. With no operator.json, that is whom it obeyed before.
+func (f *Folder) ReadTrust() (Trust, error) {
+	var t Trust
+	err := ReadJSON(f.Path(TrustFile), &t)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return Trust{Version, f.OperatorKey, f.Trust.FormerKeys}, nil
+	case err == nil && !t.Key.Usable():
+		return t, fmt.Errorf("%s names no usable key", f.Path(TrustFile))
+	}
+	return t, err
+}
+
+// OpenAnyRoster is OpenRoster for one that a former key may have signed. age counts
+// the rotations since.
+func (f *Folder) OpenAnyRoster(signed []byte) (r *roster.Roster, age int, err error) {
+	r, err = f.OpenRoster(signed)
+	if err == nil {
+		return r, 0, nil
+	}
+	for i, key := range f.Trust.FormerKeys {
+		if r, err := roster.Open(signed, f.Network.ID, key[:]); err == nil {
+			return r, i + 1, nil
+		}
+	}
+	return nil, 0, err
+}
+
+// UnderTrust returns a copy of the folder that obeys t. It fails unless one of t's
+// keys signed the folder's roster, as when t is out of date or another network's.
+func (f *Folder) UnderTrust(t Trust) (*Folder, error) {
+	next := *f
+	next.obey(t)
+	if err := next.loadRoster(); err != nil {
+		return nil, err
+	}
+	return &next, nil
+}
+
+func (f *Folder) obey(t Trust) {
+	f.Trust, f.OperatorKey = t, t.Key
+	if f.Name == roster.OperatorName {
+		f.PublicKey = t.Key
+	}
+}
+
+// standIn is what a node runs on from a rotation until the new key's first roster.
+// Whatever a thief made of the stored roster, the new operator can reach the node.
+func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
+	r := stored.Next()
+	r.Version = stored.Version
+	self, _ := roster.ParseName(f.Name)
+	self.Key, self.Address, self.Admin = f.PublicKey[:], f.Listen, f.AdminListen
+	if !stored.Lists(f.Name, self.Key) {
+		r.Reinstate(self)
+	}
+	operator := roster.NewNode(roster.Operator, 0, 0)
+	operator.Key = ed25519.PublicKey(f.OperatorKey[:])
+	r.Reinstate(operator)
+	return r
+}

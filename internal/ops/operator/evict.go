@@ -1,0 +1,213 @@
+package operator
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/transport"
+	"keelstone.example/keelstone/internal/ops/setup"
+)
+
+// A stranger's replicas may hold spends that no others do. So they give up their names
+// one at a time, as in a Move, while the operator's own copy from them. They obey only
+// the old key, so each roster is signed with that too, and shown to them alone.
+
+// strangerPatience is how long a stranger's replicas may be unready before nothing more is expected of them.
+const strangerPatience = 15 * time.Second
+
+type eviction struct {
+	*Operator
+	force        bool
+	formerKey    ed25519.PrivateKey
+	asFormer     *transport.Transport
+	usefulUntil  map[uint16]time.Time // by shard
+	reclaimedAny map[uint16]bool
+}
+
+func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
+	e := &eviction{Operator: o, force: force, usefulUntil: map[uint16]time.Time{}, reclaimedAny: map[uint16]bool{}}
+	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(rotationDir, formerKeyFile)))
+	if err != nil {
+		return err
+	}
+	e.asFormer, err = o.newTransport(e.formerKey)
+	if err != nil {
+		return err
+	}
+	defer e.asFormer.Close()
+	for {
+		own, err := o.own()
+		if err != nil {
+			return err
+		}
+		strangers := strangersIn(o.Roster.Aggregators(), own)
+		if len(strangers) == 0 {
+			break
+		}
+		step := e.evict
+		if shard := strangers[0].Shard; len(o.Roster.Replicas(shard)) == 1 && len(own.Replicas(shard)) == 0 {
+			step = e.accompany
+		}
+		if err := step(ctx, strangers[0], own); err != nil {
+			return err
+		}
+	}
+	return o.await(ctx, "the replicas that got their names back to catch up", func(s *Survey) bool {
+		for shard := range e.reclaimedAny {
+			if _, born := s.Latest.Cut.Of(shard); born && !force && !s.caughtUp(o.Roster.Replicas(shard)) {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// strangersIn lists the replicas that are not in own. Those that hold the name of
+// one that is come first, as it has less to copy than a new one.
+func strangersIn(replicas []roster.Node, own *roster.Roster) []roster.Node {
+	var usurpers, others []roster.Node
+	for _, n := range replicas {
+		mine, listed := own.Node(n.Name)
+		switch {
+		case !listed:
+			others = append(others, n)
+		case !mine.Key.Equal(n.Key):
+			usurpers = append(usurpers, n)
+		}
+	}
+	return append(usurpers, others...)
+}
+
+// caughtUp reports whether every node of a group is ready, or down.
+func (s *Survey) caughtUp(group []roster.Node) bool {
+	return !slices.ContainsFunc(group, func(n roster.Node) bool { return s.Current[n.Name] && !s.Ready[n.Name] })
+}
+
+// evict gives a stranger's name back to the operator's replica, or to a new one.
+func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
+	strangers := strangersIn(e.Roster.Replicas(stranger.Shard), own)
+	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold (--force shuts those out anyway)", stranger.Shard)
+	if err := e.await(ctx, what, func(s *Survey) bool { return e.force || e.canSpare(ctx, s, strangers, own) }); err != nil {
+		return err
+	}
+	d := e.newDraft("evict " + stranger.Name)
+	if mine, listed := own.Node(stranger.Name); listed {
+		d.roster.Reinstate(mine)
+	} else if err := planSuccessor(d, stranger, own); err != nil {
+		return err
+	}
+	if err := e.commit(d); err != nil {
+		return err
+	}
+	if err := e.adoptPending(); err != nil {
+		return err
+	}
+	e.reclaimedAny[stranger.Shard] = true
+	// If the stranger leads, it may yield. If it does not, the certifiers must stop marking
+	// its log before the operator's replicas stop taking it.
+	e.tell(ctx, stranger)
+	time.Sleep(yieldTime)
+	e.show(ctx, e.Roster.Certifiers())
+	time.Sleep(yieldTime)
+	if _, err := e.Resume(ctx); err != nil {
+		return err
+	}
+	e.Say(stranger.Name + " is yours again")
+	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool { return s.Current[stranger.Name] })
+}
+
+// canSpare reports whether a shard can lose one of these strangers, and no spend that could have been kept.
+func (e *eviction) canSpare(ctx context.Context, s *Survey, strangers []roster.Node, own *roster.Roster) bool {
+	shard := strangers[0].Shard
+	if _, born := s.Latest.Cut.Of(shard); !born {
+		return true
+	}
+	replicas := e.Roster.Replicas(shard)
+	if _, begun := e.usefulUntil[shard]; !begun {
+		e.usefulUntil[shard] = time.Now().Add(strangerPatience)
+	}
+	for _, n := range strangers {
+		if e.tell(ctx, n) {
+			e.usefulUntil[shard] = time.Now().Add(strangerPatience)
+		}
+	}
+	if !s.caughtUp(replicas) && time.Now().Before(e.usefulUntil[shard]) {
+		return false
+	}
+	// Whoever takes the name of a shard's only replica has had nobody to copy from.
+	neverServed := len(replicas) == 1
+	return len(strangers) > 1 || s.countReady(replicas, "") > 0 || neverServed
+}
+
+// accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
+func (e *eviction) accompany(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
+	d := e.newDraft("accompany " + stranger.Name)
+	d.Joining = roster.NewReplicas(stranger.Shard, 1, 3)
+	if err := d.enlist(replicaHosts(own)); err != nil {
+		return err
+	}
+	if err := e.commit(d); err != nil {
+		return err
+	}
+	if _, err := e.Resume(ctx); err != nil {
+		return err
+	}
+	return e.await(ctx, fmt.Sprintf("the new replicas of shard %d to start", stranger.Shard), func(s *Survey) bool {
+		return !slices.ContainsFunc(d.Joining, func(n roster.Node) bool { return !s.Current[n.Name] })
+	})
+}
+
+// replicaHosts lists the machines that run a roster's replicas.
+func replicaHosts(r *roster.Roster) []setup.Host {
+	var hosts []setup.Host
+	for _, n := range r.Aggregators() {
+		if !slices.ContainsFunc(hosts, func(h setup.Host) bool { return h.Name == setup.HostOf(n) }) {
+			hosts = append(hosts, setup.Host{Name: setup.HostOf(n)})
+		}
+	}
+	return hosts
+}
+
+// planSuccessor gives a name that the operator never had to a new replica.
+func planSuccessor(d *draft, stranger roster.Node, own *roster.Roster) error {
+	placed, err := setup.Place([]roster.Node{stranger}, own.Servers(), replicaHosts(own))
+	if err != nil {
+		return err
+	}
+	err = d.replace(stranger, d.site.NewKey(stranger.Name), placed[stranger.Name].Name)
+	d.Leaving = nil // it has no folder here
+	return err
+}
+
+// tell shows a stranger the roster under the old key, and reports whether it has taken that and is ready.
+func (e *eviction) tell(ctx context.Context, stranger roster.Node) bool {
+	reply, err := gossip.Call(ctx, e.asFormer, stranger, e.SignedRoster)
+	if err != nil {
+		return false
+	}
+	theirs, _, err := e.OpenAnyRoster(reply.Roster)
+	if err != nil {
+		return false
+	}
+	if !slices.ContainsFunc(e.Roster.Servers(), func(n roster.Node) bool { return !theirs.Lists(n.Name, n.Key) }) {
+		return reply.Ready
+	}
+	offer, operator := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
+	operator.Key = e.formerKey.Public().(ed25519.PublicKey)
+	offer.Put(operator)
+	offer.Version = theirs.Version + 1
+	signed, err := offer.Sign(e.Network.ID, e.formerKey)
+	if err != nil {
+		return false
+	}
+	reply, err = gossip.Call(ctx, e.asFormer, stranger, signed)
+	return err == nil && bytes.Equal(reply.Roster, signed) && reply.Ready
+}

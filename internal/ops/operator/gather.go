@@ -1,0 +1,190 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	// startPatience is how long `keelstone up` may take to start the nodes that a thief retired.
+	startPatience = 20 * time.Second
+	// laggardPatience is how long the last two certifiers, which may be liars, can hold a rotation up.
+	laggardPatience = 5 * time.Second
+)
+
+// findings are what the old key has made of the network.
+type findings struct {
+	// own has the nodes that are the operator's, whatever any roster says.
+	own *roster.Roster
+	// rosters has every roster that a node holds, newest first, and then the operator's.
+	rosters []*roster.Roster
+	// certifiers has the roster of each certifier that answered.
+	certifiers []*roster.Roster
+	// latest is the newest certified round that any of them knows.
+	latest chain.Block
+	// answered and down are by name. A node that is neither still obeys the old key, or is stuck.
+	answered, down map[string]bool
+}
+
+// gather waits until the operator's nodes obey the new key, so that their rosters can
+// change no more. It does without one that is down, unless a stranger has taken its name.
+func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) {
+	own, err := o.own()
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		f := o.ask(ctx, own)
+		if o.keepKnown(f, how.Keep) {
+			continue // those must be asked too
+		}
+		awaited := f.awaited(func(deaf roster.Node) bool {
+			return time.Since(began) > laggardPatience && (how.Force || deaf.Seat() >= 0)
+		})
+		switch {
+		case awaited == "":
+			return f, nil
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("stopped waiting for %s; the same command carries on", awaited)
+		case !o.Spread() && len(f.answered) == 0 && time.Since(began) > startPatience:
+			return nil, errUnreachable
+		}
+		o.Waiting("waiting for " + awaited)
+	}
+}
+
+func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
+	f := &findings{own: own, latest: o.Genesis, answered: map[string]bool{}, down: map[string]bool{}}
+	nodes := own.Servers()
+	replies, errs := o.show(ctx, nodes)
+	for i, n := range nodes {
+		f.down[n.Name] = isDown(errs[i]) && ctx.Err() == nil
+		if replies[i] == nil {
+			continue
+		}
+		held, _, err := o.OpenAnyRoster(replies[i].Roster)
+		if err != nil {
+			continue
+		}
+		f.answered[n.Name], f.rosters = true, append(f.rosters, held)
+		if n.Role == roster.Certifier {
+			f.certifiers = append(f.certifiers, held)
+		}
+		f.latest = o.later(f.latest, replies[i].Latest)
+	}
+	slices.SortStableFunc(f.rosters, func(a, b *roster.Roster) int { return cmp.Compare(b.Version, a.Version) })
+	f.rosters = append(f.rosters, o.Roster)
+	return f
+}
+
+// isDown reports whether a call found nothing listening, as opposed to a node that refused it.
+func isDown(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "dial"
+}
+
+// keepKnown adds to f.own the changes that are known to be the operator's, though
+// this copy of the folder did not make them. It reports whether there were any.
+func (o *Operator) keepKnown(f *findings, keep []string) (added bool) {
+	if slices.Contains(keep, KeepArchive) {
+		f.own.Archive = f.rosters[0].Archive
+	}
+	local, committee := o.localNodes(), o.committee()
+	for _, held := range f.rosters {
+		for _, n := range held.Nodes {
+			mine, _ := f.own.Node(n.Name)
+			if !f.isStranger(n) {
+				continue
+			}
+			var known bool
+			switch {
+			case slices.Contains(keep, n.Name):
+				known = f.inForce(n)
+			case n.Removed():
+				known = mine.Key != nil && config.Exists(o.retiredFolderOf(mine))
+			case n.Role == roster.Certifier && committee[n.Index] == proof.PublicKey(n.Key):
+				known = f.inForce(n) // five certifiers approved it
+			default:
+				known = slices.ContainsFunc(local, func(l config.Folder) bool { return l.Name == n.Name && l.PublicKey == proof.PublicKey(n.Key) })
+			}
+			if !known {
+				continue
+			}
+			f.own.Reinstate(n)
+			if restart, ok := held.RestartOf(n.Shard); ok && n.Role == roster.Aggregator {
+				f.own.SetRestart(restart)
+			}
+			added = true
+		}
+	}
+	return added
+}
+
+// isStranger reports whether an entry has a key, or lacks one, that the operator knows nothing of.
+func (f *findings) isStranger(n roster.Node) bool {
+	mine, listed := f.own.Node(n.Name)
+	if n.Removed() {
+		return listed && !mine.Removed()
+	}
+	return n.Role != roster.Operator && !mine.Had(n.Key)
+}
+
+// inForce reports whether n can have had any effect. That takes five certifiers,
+// of which at least three are among any five that answer.
+func (f *findings) inForce(n roster.Node) bool {
+	listing := 0
+	for _, held := range f.certifiers {
+		if held.Lists(n.Name, n.Key) {
+			listing++
+		}
+	}
+	return listing >= 2*proof.Quorum-roster.Seats
+}
+
+// usurper returns the stranger's entry that is in force under a name.
+func (f *findings) usurper(name string) (roster.Node, bool) {
+	for _, held := range f.certifiers {
+		if n, ok := held.Node(name); ok && f.isStranger(n) && f.inForce(n) {
+			return n, true
+		}
+	}
+	return roster.Node{}, false
+}
+
+// awaited says what the new key's first roster must wait for, if anything. excused
+// picks the nodes that it can do without, though they run and still obey the old key.
+func (f *findings) awaited(excused func(roster.Node) bool) string {
+	var deaf, ousted []string
+	for _, n := range f.own.Servers() {
+		_, usurped := f.usurper(n.Name)
+		switch {
+		case f.answered[n.Name]:
+		case !f.down[n.Name] && excused(n):
+		case !f.down[n.Name]:
+			deaf = append(deaf, n.Name)
+		case usurped && n.Seat() < 0:
+			ousted = append(ousted, n.Name)
+		}
+	}
+	switch {
+	case len(deaf) > 0:
+		return fmt.Sprintf("%s to be given %s", strings.Join(deaf, ", "), config.TrustFile)
+	case len(f.certifiers) < proof.Quorum:
+		return fmt.Sprintf("five certifiers to run with %s", config.TrustFile)
+	case len(ousted) > 0:
+		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you)",
+			strings.Join(ousted, ", "), config.TrustFile)
+	}
+	return ""
+}

@@ -1,0 +1,166 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// A thief may have used up the versions, the ports, or a name's former keys. These bounds leave room.
+const (
+	maxHonestVersion = 1 << 32
+	maxKeptPort      = 60000
+	maxKeptKeys      = roster.MaxFormerKeys * 3 / 4
+)
+
+// reclaim returns the new key's first roster. It is the operator's own, with what
+// stored data may depend on from the others: their splits, the restarts that have happened,
+// their keys as former ones, and for now their replicas, which may hold spends that no others do.
+func (f *findings) reclaim(trust config.Trust) *roster.Roster {
+	m := merger{next: f.own.Next(), used: map[string]bool{}}
+	m.next.Version, m.next.Splits = 1, nil
+	operator := roster.NewNode(roster.Operator, 0, 0)
+	operator.Key = trust.Key[:]
+	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
+		operator.FormerKeys = append(operator.FormerKeys, key[:])
+	}
+	m.next.Put(operator)
+	for _, n := range m.next.Nodes {
+		for _, key := range n.Keys() {
+			m.used[string(key)] = true
+		}
+	}
+	for _, held := range f.rosters {
+		if held.Version < maxHonestVersion {
+			m.next.Version = max(m.next.Version, held.Version+1)
+		}
+		m.addSplits(held)
+		for _, n := range held.Aggregators() {
+			usurper, usurped := f.usurper(n.Name)
+			if usurped {
+				n = usurper
+			}
+			m.addReplica(n, usurped)
+		}
+		m.addGateways(held)
+	}
+	for _, held := range f.rosters {
+		m.addFormerKeys(held)
+		m.addRestarts(held, f.latest.Cut)
+	}
+	return m.next
+}
+
+// merger builds a roster that is well formed, whatever the rosters that go into it say.
+type merger struct {
+	next *roster.Roster
+	used map[string]bool // keys
+}
+
+// take reports whether key is still free, and makes it used.
+func (m *merger) take(key ed25519.PublicKey) bool {
+	free := !m.used[string(key)]
+	m.used[string(key)] = true
+	return free
+}
+
+func (m *merger) hasShard(shard uint16) bool {
+	_, split := m.next.Origin(shard)
+	return split || len(m.next.Replicas(shard)) > 0
+}
+
+func (m *merger) addSplits(held *roster.Roster) {
+	for _, s := range held.Splits {
+		_, known := m.next.Origin(s.Shard)
+		if !known && m.hasShard(s.Parent) && s.Shard < roster.MaxShards {
+			m.next.Splits = append(m.next.Splits, s)
+		}
+	}
+}
+
+// addReplica lists n if its name is new, or if it has usurped the name.
+func (m *merger) addReplica(n roster.Node, usurped bool) {
+	_, listed := m.next.Node(n.Name)
+	if !m.hasShard(n.Shard) || listed && !usurped {
+		return
+	}
+	if !m.take(n.Key) {
+		if listed {
+			return
+		}
+		n.Key = unheldKey()
+	}
+	n.FormerKeys = nil
+	if setup.CheckHostName(setup.HostOf(n)) != nil {
+		n.Address = "invalid:0" // a host also names a folder
+	}
+	if setup.PortOf(n.Admin) > maxKeptPort {
+		n.Admin = "" // the ports of later nodes follow the highest admin port
+	}
+	m.next.Reinstate(n)
+}
+
+// addGateways lists a stranger's gateways as removed, since replicas know gateways by number.
+func (m *merger) addGateways(held *roster.Roster) {
+	for _, n := range held.Gateways() {
+		if _, listed := m.next.Node(n.Name); !listed && n.Index < setup.MaxGateways {
+			removed := roster.NewNode(roster.Gateway, 0, n.Index)
+			removed.FormerKeys = []ed25519.PublicKey{unheldKey()}
+			m.next.Put(removed)
+		}
+	}
+}
+
+// addRestarts keeps the restarts that a certified cut has passed. A stranger's other ones never happen.
+func (m *merger) addRestarts(held *roster.Roster, cut proof.Cut) {
+	for _, s := range held.Restarts {
+		known, _ := m.next.RestartOf(s.Shard)
+		if m.hasShard(s.Shard) && !s.Awaits(cut) && s.At.Term > known.At.Term {
+			m.next.SetRestart(s)
+		}
+	}
+}
+
+// addFormerKeys keeps the keys that may have signed what certifiers and replicas have stored.
+func (m *merger) addFormerKeys(held *roster.Roster) {
+	for _, theirs := range slices.Concat(held.Certifiers(), held.Aggregators()) {
+		n, listed := m.next.Node(theirs.Name)
+		if !listed {
+			continue
+		}
+		newestFirst := append(slices.Clone(theirs.FormerKeys), theirs.Key)
+		slices.Reverse(newestFirst)
+		for _, key := range newestFirst {
+			if len(n.FormerKeys) < maxKeptKeys && m.take(key) {
+				n.FormerKeys = append(n.FormerKeys, key)
+			}
+		}
+		m.next.Put(n)
+	}
+}
+
+func unheldKey() ed25519.PublicKey { return config.NewKey().Public().(ed25519.PublicKey) }
+
+// undone describes what another copy of the keys did, for the operator to read.
+func (f *findings) undone() []string {
+	var lines []string
+	newest := f.rosters[0]
+	for _, n := range newest.Nodes {
+		switch {
+		case !f.isStranger(n):
+		case n.Removed():
+			lines = append(lines, fmt.Sprintf("someone else removed %s", n.Name))
+		default:
+			lines = append(lines, fmt.Sprintf("someone else put %s at %q", n.Name, n.Address))
+		}
+	}
+	if newest.Archive != f.own.Archive {
+		lines = append(lines, fmt.Sprintf("someone else set the archive to %q, and it is %q again", newest.Archive, f.own.Archive))
+	}
+	return lines
+}

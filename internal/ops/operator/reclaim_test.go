@@ -1,0 +1,114 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func withKeys(nodes []roster.Node) []roster.Node {
+	for i := range nodes {
+		nodes[i].Key, nodes[i].Address = unheldKey(), "127.0.0.1:1"
+	}
+	return nodes
+}
+
+// mischief returns a well-formed roster that a thief could sign after r.
+func mischief(random *rand.Rand, r *roster.Roster) *roster.Roster {
+	next := r.Next()
+	pick := func() *roster.Node { return &next.Nodes[random.IntN(len(next.Nodes))] }
+	shards := next.Shards()
+	shard := shards[random.IntN(len(shards))]
+	switch random.IntN(9) {
+	case 0:
+		for name, n := pick().Name, random.IntN(roster.MaxFormerKeys); n >= 0; n-- {
+			next.Rekey(name, unheldKey())
+		}
+	case 1:
+		a, b := pick(), pick()
+		a.Key, b.Key = b.Key, a.Key
+	case 2:
+		child := shards[len(shards)-1] + 1
+		next.Splits = append(next.Splits, roster.Split{Parent: shard, Shard: child, First: uint8(random.IntN(256))})
+		next.Nodes = append(next.Nodes, withKeys(roster.NewReplicas(child, 0, 1+random.IntN(5)))...)
+	case 3:
+		have := len(next.Replicas(shard))
+		next.Nodes = append(next.Nodes, withKeys(roster.NewReplicas(shard, have, have+2))...)
+	case 4:
+		next.Nodes = append(next.Nodes, withKeys([]roster.Node{roster.NewNode(roster.Gateway, 0, len(next.Gateways()))})...)
+	case 5:
+		next.Remove(pick().Name)
+	case 6:
+		next.Nodes = slices.DeleteFunc(next.Nodes, func(n roster.Node) bool { return n.Role >= roster.Gateway })
+	case 7:
+		next.SetRestart(roster.Restart{Shard: shard, At: proof.Position{Term: 1 + random.Uint64N(100), Index: 1}})
+	case 8:
+		next.Version, next.Archive = math.MaxUint64-random.Uint64N(1000), "elsewhere"
+	}
+	if next.Check() != nil {
+		return r
+	}
+	return next
+}
+
+// Each certifier is left somewhere on one of two chains of a thief's rosters.
+func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
+	for seed := range uint64(300) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
+		f := &findings{own: own}
+		f.latest.Cut = proof.EvenCut(2)
+		f.latest.Cut[1].Term = 50
+		chains := [2]*roster.Roster{own, own}
+		for range roster.Seats {
+			chain := &chains[random.IntN(4)/3]
+			for range random.IntN(2) * random.IntN(8) {
+				*chain = mischief(random, *chain)
+			}
+			f.certifiers = append(f.certifiers, *chain)
+		}
+		f.rosters = append(slices.Clone(f.certifiers), own)
+		operator, _ := own.Node(roster.OperatorName)
+		trust := config.Trust{Key: proof.PublicKey(operator.Key)}.Next(proof.PublicKey(unheldKey()))
+
+		first := f.reclaim(trust)
+		if err := first.Check(); err != nil || first.Version >= maxHonestVersion || first.Archive != "" || len(first.Awaited(f.latest.Cut)) > 0 {
+			t.Fatalf("seed %d: %v in %+v", seed, err, first)
+		}
+		last := first.Next()
+		for _, n := range strangersIn(first.Aggregators(), own) {
+			if mine, listed := own.Node(n.Name); listed {
+				last.Reinstate(mine)
+			} else {
+				last.Rekey(n.Name, unheldKey())
+			}
+		}
+		if err := errors.Join(last.Check(), first.CheckSuccessor(last)); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, n := range own.Servers() {
+			if !last.Lists(n.Name, n.Key) {
+				t.Fatalf("seed %d: %s has not got its name back", seed, n.Name)
+			}
+		}
+		if len(last.ServingGateways()) != 2 || !last.Lists(roster.OperatorName, ed25519.PublicKey(trust.Key[:])) {
+			t.Fatalf("seed %d: a stranger is left in %+v", seed, last)
+		}
+		for _, held := range f.rosters {
+			for _, shard := range held.Shards() {
+				theirs, _ := held.RestartOf(shard)
+				kept, _ := last.RestartOf(shard)
+				if len(last.Replicas(shard)) < len(held.Replicas(shard)) || !theirs.Awaits(f.latest.Cut) && kept.At.Term < theirs.At.Term {
+					t.Fatalf("seed %d: shard %d has lost replicas, or a restart", seed, shard)
+				}
+			}
+		}
+	}
+}
