@@ -91,6 +91,34 @@ A client's home is the gateway that it was dealt. Returning blindly would cost a
 down, and 4 s if it was up but cut off from a shard. So the client first asks for its status, off the path of any request. A stream moves
 as it does for silence, but sends nothing twice: the old connection stays until it has answered what it holds.
 
+## New phones
+
+The suspect was the budget of extra tries, which starts empty. It was innocent: it limits tries beside a slow gateway, and silence is free.
+The cause was that a new phone knows no round trip, so over HTTPS it took 1.3 s (TypeScript: 1.5 s) to find a gateway silent, and so did
+every later phone that drew the same one. On a simulated clock, with a 60 ms round trip and one of two gateways lost, p99 was:
+
+| | Killed | Frozen | Takes no connection |
+|---|---|---|---|
+| Datagram, 1% loss; unchanged | | 1.73 s | |
+| Go on HTTPS, before | 1.23 s | 2.23 s | 2.47 s |
+| Go on HTTPS, with the race; seven moments of loss | 1.23 s | 1.51 to 1.72 s | 1.51 to 1.72 s |
+
+A TypeScript phone's worst case went from 2.73 s to under 2. The model of HTTPS has no packet loss.
+
+| Option | Verdict |
+|---|---|
+| Credit for one extra try at the start | Dropped on paper. It fires after 1.3 s, and slow rounds would double the load |
+| A shorter first grace | Dropped on paper. Every phone on a slow link would send its spend twice |
+| **Dial the next gateway after 400 ms, and send over the first connection to be ready** | Chosen. A round trip over 200 ms costs a second handshake, and nothing is sent twice |
+
+`fetch` hides its connections, so TypeScript races pings, and sends again only if the later ping is answered first.
+
+## A lock across a fetch
+
+A Go stream held its lock while it fetched a new committee. That showed as a test that hung once in 35 runs: a simulated clock stands still
+while anything waits for a mutex, and a randomly timed review sometimes did. In use, a gateway that hung there stopped failover for 6 s.
+Answers now take the lock one by one, after their round is verified. `test/bubble` names such a hang.
+
 ## What is left
 
 - The TypeScript SDK and Go's gRPC streams see only whole messages, so on full links they get about row C, which is still worse than no
@@ -100,3 +128,4 @@ as it does for silence, but sends nothing twice: the old connection stays until 
 - A gateway that answers probes but has lost its shards is found only by its refusals, after 4 s.
 - A lone spend from a browser costs its gateway about one more HTTP request, by estimate. Node's `fetch` speaks HTTP/1.1, so there
   the probe takes a second connection.
+- A gateway that is cut off from every node still answers probes, and holds accepted spends. A new phone waited 13 s for one.

@@ -1,5 +1,5 @@
-// Command voucher-go issues a voucher, hands it through three owners, checks its
-// history offline, and tries to spend it twice.
+// Command voucher-go issues vouchers, pays with several and gives change, cuts a history
+// short, restores a wallet from its backup, and tries to spend a voucher twice.
 //
 //	go run ./examples/voucher-go net/network.json
 package main
@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"path/filepath"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
@@ -32,14 +33,22 @@ func main() {
 	}
 }
 
-type person struct {
-	name string
-	key  ed25519.PrivateKey
+// town is a cafe that issues vouchers, and its customers.
+type town struct {
+	cafe, alice, bob, carol *Wallet
+	dir                     string
+	out                     *log.Logger
 }
 
-func newPerson(name string) person {
-	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness does not fail
-	return person{name, key}
+func newTown(network *proof.Network, c *client.Client, dir string, out *log.Logger) *town {
+	mint := Mint{Network: network, Client: c}
+	wallet := func(name string) *Wallet {
+		_, key, _ := ed25519.GenerateKey(nil) // the system's randomness does not fail
+		return NewWallet(mint, key, filepath.Join(dir, name))
+	}
+	cafe := wallet("the cafe")
+	cafe.Issuer, mint.Issuer = cafe.Owner(), cafe.Owner()
+	return &town{cafe, wallet("Alice"), wallet("Bob"), wallet("Carol"), dir, out}
 }
 
 func run(ctx context.Context, network *proof.Network, out *log.Logger) error {
@@ -48,51 +57,89 @@ func run(ctx context.Context, network *proof.Network, out *log.Logger) error {
 		return err
 	}
 	defer c.Close()
-	cafe, alice, bob, carol := newPerson("The cafe"), newPerson("Alice"), newPerson("Bob"), newPerson("Carol")
-	wallet := Wallet{network, c, publicKey(cafe.key)}
-	hand := func(v Voucher, from, to person, expected client.Outcome) (Voucher, error) {
-		v, result, err := wallet.Transfer(ctx, v, from.key, publicKey(to.key))
-		if err != nil {
-			return v, err
+	dir, err := os.MkdirTemp("", "wallets")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	t := newTown(network, c, dir, out)
+	for _, scene := range []func() error{
+		func() error { return t.issue(ctx, t.alice, 5) },
+		func() error { return t.issue(ctx, t.alice, 3) },
+		func() error { return t.alice.BackUp(filepath.Join(dir, "old backup")) },
+		func() error { return t.pay(ctx, t.alice, t.bob, 7) },
+		func() error { return t.pay(ctx, t.bob, t.carol, 6) },
+		func() error { return t.renew(ctx, t.carol) },
+		func() error { return t.losePhone(ctx) },
+		func() error { return t.spendTwice(ctx) },
+	} {
+		if err := scene(); err != nil {
+			return err
 		}
-		out.Printf("%s hands it to %s: %v", from.name, to.name, result.Outcome)
-		if result.Outcome != expected {
-			return v, fmt.Errorf("expected %v: %s", expected, result.Reason)
-		}
-		return v, nil
 	}
+	return nil
+}
 
-	alices, err := hand(Voucher{Terms: "One coffee, serial " + rand.Text()}, cafe, alice, client.Certified)
-	if err != nil {
-		return err
-	}
-	bobs, err := hand(alices, alice, bob, client.Certified)
-	if err != nil {
-		return err
-	}
-	carols, err := hand(bobs, bob, carol, client.Certified)
-	if err != nil {
-		return err
-	}
+func name(w *Wallet) string { return filepath.Base(w.path) }
 
-	// Carol needs only the network file and the issuer's key.
-	holding, err := carols.Check(proof.NewVerifier(network), wallet.Issuer)
+func (t *town) issue(ctx context.Context, to *Wallet, amount uint64) error {
+	v, err := t.cafe.Issue(ctx, rand.Text(), Output{to.Owner(), amount})
 	if err != nil {
 		return err
 	}
-	if holding.Owner != publicKey(carol.key) {
-		return errors.New("the voucher is not Carol's")
-	}
-	out.Printf("Offline, its %d transfers lead from the cafe to Carol", len(carols.Transfers))
+	got, err := to.Receive([]Voucher{v})
+	t.out.Printf("The cafe issues %s a voucher of %d", name(to), got)
+	return err
+}
 
-	// Alice's old copy still checks offline. Only the network knows that she has spent it.
-	if _, err := hand(alices, alice, newPerson("Mallory"), client.Conflict); err != nil {
-		return err
-	}
-	state, err := c.Lookup(ctx, holding.ID(), 0)
+func (t *town) pay(ctx context.Context, from, to *Wallet, price uint64) error {
+	vouchers, err := from.Pay(ctx, to.Owner(), price)
 	if err != nil {
 		return err
 	}
-	out.Printf("Carol's is %v", state.Outcome)
+	got, err := to.Receive(vouchers) // needs only the network file and the issuer's key
+	if err != nil || got != price {
+		return errors.Join(err, fmt.Errorf("%s got %d of %d", name(to), got, price))
+	}
+	t.out.Printf("%s pays %s %d, and keeps %d. Vouchers: %d", name(from), name(to), got, from.Balance(), len(vouchers))
+	return nil
+}
+
+func (t *town) renew(ctx context.Context, w *Wallet) error {
+	old, err := w.Surrender(ctx)
+	if err != nil {
+		return err
+	}
+	v, err := t.cafe.Renew(ctx, old)
+	if err != nil {
+		return err
+	}
+	got, err := w.Receive([]Voucher{v})
+	t.out.Printf("%s trades %d vouchers for one of %d, which cuts a history of %d transfers to %d", name(w), len(old), got, len(old[0].Transfers), len(v.Transfers))
+	return err
+}
+
+func (t *town) losePhone(ctx context.Context) error {
+	backup := filepath.Join(t.dir, "Carol's backup")
+	if err := t.carol.BackUp(backup); err != nil {
+		return err
+	}
+	restored, err := OpenWallet(t.carol.Mint, backup)
+	if err != nil {
+		return err
+	}
+	return t.pay(ctx, restored, t.cafe, 4)
+}
+
+// spendTwice uses Alice's old copies, which still check offline. Only the network knows that she has spent them.
+func (t *town) spendTwice(ctx context.Context) error {
+	stale, err := OpenWallet(t.alice.Mint, filepath.Join(t.dir, "old backup"))
+	if err != nil {
+		return err
+	}
+	if _, err := stale.Pay(ctx, t.cafe.Owner(), 5); !errors.Is(err, ErrConflict) {
+		return errors.Join(errors.New("expected a conflict"), err)
+	}
+	t.out.Print("Alice pays again from an old backup: conflict")
 	return nil
 }

@@ -15,12 +15,12 @@ func TestAnOldVoucherIsRefreshed(t *testing.T) {
 	c, err := client.New(then.Network, client.Options{Gateways: urls, Dial: dial})
 	must(t, err)
 	defer c.Close()
-	old := Voucher{Transfers: []Transfer{{Proof: *then.File(then.Spend.StateID(), nil)}}}
+	old := Voucher{Amount: 1, Transfers: []Transfer{{Outputs: []Output{{Amount: 1}}, Proof: *then.File(then.Spend.StateID(), nil)}}}
 	terminal := proof.NewVerifier(now.Network)
-	if _, err := old.Check(terminal, proof.PublicKey{}); !errors.Is(err, proof.ErrNeedsRefresh) {
+	if _, err := old.Check(terminal, proof.Owner{}); !errors.Is(err, proof.ErrNeedsRefresh) {
 		t.Fatalf("before the refresh: %v", err)
 	}
-	renewed, err := Wallet{Network: then.Network, Client: c}.Refresh(t.Context(), old)
+	renewed, err := Mint{Network: then.Network, Client: c}.Refresh(t.Context(), old)
 	must(t, err)
 	_, err = terminal.VerifyFile(&renewed.Transfers[0].Proof, proof.Freshness{})
 	must(t, err)

@@ -1,119 +1,130 @@
 package main
 
 import (
-	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
 // Voucher carries its own history.
 //
-// Keelstone certifies only that a state is bound to one payload. Here each
-// payload names the next owner, and is the source of that owner's state, so the
-// proofs form a chain that anyone can follow from the issuer.
+// Keelstone certifies only that a state is bound to one payload. Here each payload names
+// the next owners and their amounts, so the proofs form a chain from the issuer.
 type Voucher struct {
-	// Terms say what it is good for. A serial number in them keeps two vouchers apart.
-	Terms     string     `json:"terms"`
+	Serial    string     `json:"serial"`
+	Amount    uint64     `json:"amount"`    // as it was issued
 	Transfers []Transfer `json:"transfers"` // the first is from the issuer
+	// Surrender ends the history of a voucher that is given up for a new one.
+	Surrender *Surrender `json:"surrender,omitempty"`
 }
 
-// Transfer is one change of owner.
+// Transfer is one spend. It names all its outputs, so a payment and its change exist together or not at all.
 type Transfer struct {
-	To    proof.PublicKey `json:"to"`
-	Proof proof.File      `json:"proof"`
+	Outputs []Output   `json:"outputs"`
+	Taken   uint8      `json:"taken"` // the output that this history follows
+	Proof   proof.File `json:"proof"`
 }
 
-// Holding is who may spend a voucher next, and the source that they spend.
+// Output is one share of a transfer.
+type Output struct {
+	Owner  proof.Owner `json:"owner"`
+	Amount uint64      `json:"amount"`
+}
+
+// Surrender is a spend that no transfer can follow. It asks the issuer for a new voucher for To.
+type Surrender struct {
+	To    proof.Owner `json:"to"`
+	Proof proof.File  `json:"proof"`
+}
+
+// Holding is who may spend a voucher next, what it is worth, and the source that they spend.
 type Holding struct {
-	Owner  proof.PublicKey
+	Output
 	Source proof.Hash
 }
 
 // ID returns the holding's state ID.
-func (h Holding) ID() proof.Hash { return proof.StateID(h.Owner, h.Source) }
+func (h Holding) ID() proof.Hash { return h.Owner.StateID(h.Source) }
 
-// next returns the holding that spending h in favour of to creates. Its source is that spend's payload.
-func (h Holding) next(to proof.PublicKey) Holding {
+func hash(tag string, parts ...[]byte) proof.Hash {
+	return sha256.Sum256(append([]byte(tag), slices.Concat(parts...)...))
+}
+
+func bigEndian(amount uint64) []byte { return binary.BigEndian.AppendUint64(nil, amount) }
+
+// origin returns the issuer's holding, which the first transfer spends.
+func (v Voucher) origin(issuer proof.Owner) Holding {
+	return Holding{Output{issuer, v.Amount}, hash("voucher/issue2", bigEndian(v.Amount), []byte(v.Serial))}
+}
+
+func (h Holding) transferPayload(outputs []Output) proof.Hash {
 	id := h.ID()
-	return Holding{to, sha256.Sum256(slices.Concat([]byte("voucher/transfer1"), id[:], to[:]))}
+	parts := [][]byte{id[:]}
+	for _, o := range outputs {
+		parts = append(parts, o.Owner[:], bigEndian(o.Amount))
+	}
+	return hash("voucher/split1", parts...)
+}
+
+func (h Holding) surrenderPayload(to proof.Owner) proof.Hash {
+	id := h.ID()
+	return hash("voucher/renew1", id[:], to[:])
+}
+
+// next returns the holding that one output of a transfer of h creates.
+func (h Holding) next(outputs []Output, taken uint8) Holding {
+	payload := h.transferPayload(outputs)
+	return Holding{outputs[taken], hash("voucher/output1", payload[:], []byte{taken})}
+}
+
+// addsUp reports whether outputs share out exactly this amount. Keelstone sees no amounts, so nobody else checks.
+func addsUp(outputs []Output, amount uint64) bool {
+	for _, o := range outputs {
+		if o.Amount == 0 || o.Amount > amount {
+			return false
+		}
+		amount -= o.Amount
+	}
+	return amount == 0
+}
+
+// checkSpent requires a proof that h was spent to this payload. One that merely verifies is true of some state.
+func (h Holding) checkSpent(verifier *proof.Verifier, file *proof.File, payload proof.Hash) error {
+	found, err := verifier.VerifyFile(file, proof.Freshness{})
+	switch {
+	case err != nil:
+		return err
+	case found.Answer.ID != h.ID() || !found.Answer.Spent:
+		return errors.New("it does not spend its holder's state")
+	case found.Answer.Payload != payload:
+		return errors.New("it went to someone else, or in other amounts")
+	}
+	return nil
 }
 
 // Check follows the voucher from its issuer, offline, and returns its last holding.
-func (v Voucher) Check(verifier *proof.Verifier, issuer proof.PublicKey) (Holding, error) {
-	holding := Holding{issuer, sha256.Sum256([]byte("voucher/issue1" + v.Terms))}
+func (v Voucher) Check(verifier *proof.Verifier, issuer proof.Owner) (Holding, error) {
+	if len(v.Transfers) == 0 {
+		return Holding{}, errors.New("the voucher was never issued")
+	}
+	holding := v.origin(issuer)
 	for i, t := range v.Transfers {
-		found, err := verifier.VerifyFile(&t.Proof, proof.Freshness{})
-		if err != nil {
+		if int(t.Taken) >= len(t.Outputs) || !addsUp(t.Outputs, holding.Amount) {
+			return Holding{}, fmt.Errorf("transfer %d: its outputs do not add up", i)
+		}
+		if err := holding.checkSpent(verifier, &t.Proof, holding.transferPayload(t.Outputs)); err != nil {
 			return Holding{}, fmt.Errorf("transfer %d: %w", i, err)
 		}
-		// A proof that verifies is true of some state. It must be this one, and bound to this owner.
-		if found.Answer.ID != holding.ID() || !found.Answer.Spent {
-			return Holding{}, fmt.Errorf("transfer %d does not spend its holder's state", i)
-		}
-		holding = holding.next(t.To)
-		if found.Answer.Payload != holding.Source {
-			return Holding{}, fmt.Errorf("transfer %d went to someone else", i)
+		holding = holding.next(t.Outputs, t.Taken)
+	}
+	if s := v.Surrender; s != nil {
+		if err := holding.checkSpent(verifier, &s.Proof, holding.surrenderPayload(s.To)); err != nil {
+			return Holding{}, fmt.Errorf("the surrender: %w", err)
 		}
 	}
 	return holding, nil
-}
-
-// Wallet moves one issuer's vouchers.
-type Wallet struct {
-	Network *proof.Network
-	Client  *client.Client
-	Issuer  proof.PublicKey
-}
-
-// Refresh renews the proofs that too few of today's certifiers signed. It is
-// the remedy when Check returns proof.ErrNeedsRefresh.
-func (w Wallet) Refresh(ctx context.Context, v Voucher) (Voucher, error) {
-	if _, err := w.Client.Latest(ctx); err != nil { // which learns who sits today
-		return v, err
-	}
-	transfers := slices.Clone(v.Transfers)
-	for i, t := range transfers {
-		_, err := w.Client.Verifier().VerifyFile(&t.Proof, proof.Freshness{})
-		if !errors.Is(err, proof.ErrNeedsRefresh) {
-			continue
-		}
-		file, err := w.Client.Refresh(ctx, &t.Proof)
-		if err != nil {
-			return v, fmt.Errorf("transfer %d: %w", i, err)
-		}
-		transfers[i].Proof = *file
-	}
-	return Voucher{v.Terms, transfers}, nil
-}
-
-// Transfer hands a voucher on. Only a certified spend adds to its history. Calling it again is safe.
-func (w Wallet) Transfer(ctx context.Context, v Voucher, key ed25519.PrivateKey, to proof.PublicKey) (Voucher, client.Result, error) {
-	v, err := w.Refresh(ctx, v)
-	if err != nil {
-		return v, client.Result{}, err
-	}
-	holding, err := v.Check(w.Client.Verifier(), w.Issuer)
-	if err != nil {
-		return v, client.Result{}, err
-	}
-	if holding.Owner != publicKey(key) {
-		return v, client.Result{}, errors.New("this key does not hold the voucher")
-	}
-	spend := proof.SignSpend(w.Network.ID, key, holding.Source, holding.next(to).Source)
-	result, err := w.Client.Spend(ctx, spend)
-	if result.Outcome == client.Certified {
-		file := w.Client.Verifier().StateFile(*result.Checkpoint, result.StateID, result.Proof, &spend)
-		v.Transfers = append(slices.Clip(v.Transfers), Transfer{to, *file})
-	}
-	return v, result, err
-}
-
-func publicKey(key ed25519.PrivateKey) proof.PublicKey {
-	return proof.PublicKey(key.Public().(ed25519.PublicKey))
 }

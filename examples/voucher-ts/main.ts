@@ -1,52 +1,60 @@
-// Issues a voucher, hands it through three owners, checks its history offline, and tries to spend it twice.
+// Issues vouchers, pays with several and gives change, cuts a history short, restores a wallet from its backup, and
+// tries to spend a voucher twice.
 //
 //     npx tsx examples/voucher-ts/main.ts net/network.json
 
 import { randomUUID } from "node:crypto";
-import { readFile } from "node:fs/promises";
-import { Client, OwnerKey, parseNetwork, stateId, Verifier } from "@keelstone/sdk";
-import { check, transfer, type Voucher } from "./voucher.js";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { basename, join } from "node:path";
+import { Client, OwnerKey, parseNetwork } from "@keelstone/sdk";
+import { backUp, newRecords } from "./backup.js";
+import { issue, renew } from "./issuer.js";
+import { Wallet } from "./wallet.js";
 
 const [, , path] = process.argv;
 if (!path) {
   console.error("usage: main.ts NETWORK_FILE");
   process.exit(2);
 }
-const network = parseNetwork(await readFile(path));
-const client = new Client(network, { token: process.env.KEELSTONE_TOKEN });
+const client = new Client(parseNetwork(await readFile(path)), { token: process.env.KEELSTONE_TOKEN });
+const dir = await mkdtemp(join(tmpdir(), "wallets"));
 
-const person = (name: string) => ({ name, key: OwnerKey.generate() });
-type Person = ReturnType<typeof person>;
-const [cafe, alice, bob, carol, mallory] = [
-  person("The cafe"),
-  person("Alice"),
-  person("Bob"),
-  person("Carol"),
-  person("Mallory"),
-];
-const issuer = cafe.key.publicKey;
+const cafeKey = OwnerKey.generate();
+const mint = { client, issuer: cafeKey.publicKey };
+const wallet = (name: string, key = OwnerKey.generate()) => new Wallet(mint, newRecords(key), join(dir, name));
+const [cafe, alice, bob, carol] = [wallet("the cafe", cafeKey), wallet("Alice"), wallet("Bob"), wallet("Carol")];
+const name = ({ path }: Wallet) => basename(path);
 
-async function hand(voucher: Voucher, from: Person, to: Person, expected = "certified"): Promise<Voucher> {
-  const sent = await transfer(client, issuer, voucher, from.key, to.key.publicKey);
-  const { outcome } = sent.result;
-  console.log(`${from.name} hands it to ${to.name}: ${outcome}`);
-  if (outcome !== expected) throw new Error("reason" in sent.result ? sent.result.reason : `expected ${expected}`);
-  return sent.voucher ?? voucher;
+async function pay(from: Wallet, to: Wallet, price: number): Promise<void> {
+  const { vouchers, unsettled } = await from.pay(to.owner, price);
+  const got = await to.receive(vouchers); // needs only the network file and the issuer's key
+  if (got !== price) throw new Error(`${name(to)} got ${got} of ${price}`, { cause: unsettled });
+  console.log(`${name(from)} pays ${name(to)} ${got}, and keeps ${from.balance}. Vouchers: ${vouchers.length}`);
 }
 
 try {
-  const alices = await hand({ terms: `One coffee, serial ${randomUUID()}`, transfers: [] }, cafe, alice);
-  const bobs = await hand(alices, alice, bob);
-  const carols = await hand(bobs, bob, carol);
+  for (const amount of [5, 3]) {
+    const got = await alice.receive([await issue(cafe, randomUUID(), { owner: alice.owner, amount })]);
+    console.log(`The cafe issues Alice a voucher of ${got}`);
+  }
+  await backUp(alice.records, join(dir, "old backup"));
+  await pay(alice, bob, 7);
+  await pay(bob, carol, 6);
 
-  // Carol gets the voucher as text. She needs only the network file and the issuer's key.
-  const { owner, source } = check(new Verifier(network), issuer, JSON.parse(JSON.stringify(carols)));
-  if (owner !== carol.key.publicKey) throw new Error("the voucher is not Carol's");
-  console.log(`Offline, its ${carols.transfers.length} transfers lead from the cafe to Carol`);
+  const { vouchers: old } = await carol.surrender();
+  const renewed = await renew(cafe, old);
+  const cut = `cuts a history of ${old[0]?.transfers.length} transfers to ${renewed.transfers.length}`;
+  console.log(`Carol trades ${old.length} vouchers for one of ${await carol.receive([renewed])}, which ${cut}`);
 
-  // Alice's old copy still checks offline. Only the network knows that she has spent it.
-  await hand(alices, alice, mallory, "conflict");
-  console.log(`Carol's is ${(await client.lookup(stateId(owner, source))).outcome}`);
+  await backUp(carol.records, join(dir, "Carol's backup"));
+  await pay(await Wallet.open(mint, join(dir, "Carol's backup")), cafe, 4);
+
+  // Alice's old copies still check offline. Only the network knows that she has spent them.
+  const stale = await Wallet.open(mint, join(dir, "old backup"));
+  if ((await stale.pay(cafe.owner, 5)).conflicts !== 1) throw new Error("expected a conflict");
+  console.log("Alice pays again from an old backup: conflict");
 } finally {
   client.close();
+  await rm(dir, { recursive: true });
 }

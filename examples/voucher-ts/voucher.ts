@@ -1,89 +1,91 @@
 // A voucher that carries its own history.
 //
-// Keelstone certifies only that a state is bound to one payload. Here each payload names the next owner, and is the
-// source of that owner's state, so the proofs form a chain that anyone can follow from the issuer.
+// Keelstone certifies only that a state is bound to one payload. Here each payload names the next owners and their
+// amounts, so the proofs form a chain from the issuer.
 
-import {
-  type Client,
-  fromHex,
-  type Hash,
-  hashOf,
-  NeedsRefreshError,
-  type OwnerKey,
-  type ProofFile,
-  type SpendResult,
-  stateId,
-  toProofFile,
-  type Verifier,
-  verifyProofFile,
-} from "@keelstone/sdk";
+import { fromHex, type Hash, hashOf, type ProofFile, stateId, type Verifier, verifyProofFile } from "@keelstone/sdk";
 
 export interface Voucher {
-  /** What it is good for. A serial number in it keeps two vouchers apart. */
-  readonly terms: string;
+  serial: string;
+  /** As it was issued. */
+  amount: number;
   /** The first is from the issuer. */
-  readonly transfers: readonly { readonly to: Hash; readonly proof: ProofFile }[];
+  transfers: Transfer[];
+  /** A spend that no transfer can follow. It asks the issuer for a new voucher for `to`. */
+  surrender?: { to: string; proof: ProofFile };
 }
 
-/** Who may spend a voucher next, and the source that they spend. */
-export interface Holding {
-  readonly owner: Hash;
-  readonly source: Hash;
+/** One spend. It names all its outputs, so a payment and its change exist together or not at all. */
+export interface Transfer {
+  outputs: Output[];
+  /** The output that this history follows. */
+  taken: number;
+  proof: ProofFile;
 }
 
-const idOf = ({ owner, source }: Holding) => stateId(owner, source);
+export interface Output {
+  owner: string;
+  amount: number;
+}
 
-/** The holding that spending `from` in favour of `to` creates. Its source is that spend's payload. */
-function next(from: Holding, to: Hash): Holding {
-  return { owner: to, source: hashOf("voucher/transfer1", fromHex(idOf(from)), fromHex(to, "an owner", 32)) };
+/** Who may spend a voucher next, what it is worth, and the source that they spend. */
+export interface Holding extends Output {
+  source: Hash;
+}
+
+export const idOf = ({ owner, source }: Holding): Hash => stateId(owner, source);
+
+/** An Ed25519 key gets a first byte of 1, so that it is as long as a P-256 key. */
+export const ownerBytes = (owner: string) => fromHex(owner.length === 64 ? `01${owner}` : owner, "an owner", 33);
+const bigEndian = (amount: number) => fromHex(amount.toString(16).padStart(16, "0"), "an amount", 8);
+
+/** The issuer's holding, which the first transfer spends. */
+export function origin(issuer: string, { serial, amount }: Voucher): Holding {
+  return { owner: issuer, amount, source: hashOf("voucher/issue2", bigEndian(amount), serial) };
+}
+
+export function transferPayload(from: Holding, outputs: Output[]): Hash {
+  const shares = outputs.flatMap(({ owner, amount }) => [ownerBytes(owner), bigEndian(amount)]);
+  return hashOf("voucher/split1", fromHex(idOf(from)), ...shares);
+}
+
+export function surrenderPayload(from: Holding, to: string): Hash {
+  return hashOf("voucher/renew1", fromHex(idOf(from)), ownerBytes(to));
+}
+
+/** The holding that one output of a transfer creates. */
+export function next(from: Holding, outputs: Output[], taken: number): Holding {
+  const output = Number.isInteger(taken) && taken < 256 ? outputs[taken] : undefined;
+  if (!output) throw new Error("a transfer has no such output");
+  const source = hashOf("voucher/output1", fromHex(transferPayload(from, outputs)), Uint8Array.of(taken));
+  return { owner: output.owner, amount: output.amount, source };
+}
+
+export const isAmount = (amount: number): boolean => Number.isSafeInteger(amount) && amount > 0;
+
+export const sum = (outputs: Output[]): number => outputs.reduce((total, { amount }) => total + amount, 0);
+
+/** Requires a proof that `from` was spent to this payload. One that merely verifies is true of some state. */
+function checkSpent(verifier: Verifier, from: Holding, proof: ProofFile, payload: Hash): void {
+  const found = verifyProofFile(verifier, proof);
+  if (found.kind !== "state" || found.stateId !== idOf(from) || found.outcome !== "spent") {
+    throw new Error("a proof does not spend its holder's state");
+  }
+  if (found.payload !== payload) throw new Error("a spend went to someone else, or in other amounts");
 }
 
 /** Follows a voucher from its issuer, offline, and returns its last holding. It throws if any link is broken. */
-export function check(verifier: Verifier, issuer: Hash, voucher: Voucher): Holding {
-  let holding: Holding = { owner: issuer, source: hashOf("voucher/issue1", voucher.terms) };
-  for (const [i, { to, proof }] of voucher.transfers.entries()) {
-    const found = verifyProofFile(verifier, proof);
-    // A proof that verifies is true of some state. It must be this one, and bound to this owner.
-    if (found.kind !== "state" || found.stateId !== idOf(holding) || found.outcome !== "spent") {
-      throw new Error(`transfer ${i} does not spend its holder's state`);
-    }
-    holding = next(holding, to);
-    if (found.payload !== holding.source) throw new Error(`transfer ${i} went to someone else`);
+export function check(verifier: Verifier, issuer: string, voucher: Voucher): Holding {
+  if (voucher.transfers.length === 0 || !isAmount(voucher.amount)) throw new Error("the voucher was never issued");
+  let holding = origin(issuer, voucher);
+  for (const { outputs, taken, proof } of voucher.transfers) {
+    // Keelstone sees no amounts, so nobody else checks them.
+    const addsUp = outputs.every(({ amount }) => isAmount(amount)) && sum(outputs) === holding.amount;
+    if (!addsUp) throw new Error("a transfer's outputs do not add up");
+    checkSpent(verifier, holding, proof, transferPayload(holding, outputs));
+    holding = next(holding, outputs, taken);
   }
+  const { surrender } = voucher;
+  if (surrender) checkSpent(verifier, holding, surrender.proof, surrenderPayload(holding, surrender.to));
   return holding;
-}
-
-/** Renews the proofs that too few of today's certifiers signed. It is the remedy when check throws NeedsRefreshError. */
-export async function refresh(client: Client, voucher: Voucher): Promise<Voucher> {
-  await client.latest(); // which learns who sits today
-  const transfers = [];
-  for (const { to, proof } of voucher.transfers) {
-    transfers.push({ to, proof: needsRefresh(client.verifier, proof) ? await client.refresh(proof) : proof });
-  }
-  return { ...voucher, transfers };
-}
-
-function needsRefresh(verifier: Verifier, proof: ProofFile): boolean {
-  try {
-    verifyProofFile(verifier, proof);
-    return false;
-  } catch (error) {
-    return error instanceof NeedsRefreshError;
-  }
-}
-
-/** Hands a voucher on. Only a certified spend gives the new owner a voucher. Calling it again is safe. */
-export async function transfer(
-  client: Client,
-  issuer: Hash,
-  held: Voucher,
-  key: OwnerKey,
-  to: Hash,
-): Promise<{ result: SpendResult; voucher?: Voucher }> {
-  const voucher = await refresh(client, held);
-  const holding = check(client.verifier, issuer, voucher);
-  if (holding.owner !== key.publicKey) throw new Error("this key does not hold the voucher");
-  const result = await client.spend(key.sign(client.network.id, holding.source, next(holding, to).source));
-  if (result.outcome !== "certified") return { result };
-  return { result, voucher: { ...voucher, transfers: [...voucher.transfers, { to, proof: toProofFile(result) }] } };
 }
