@@ -36,6 +36,7 @@ type episode struct {
 
 	// What the scenarios know, and the check needs.
 	pauses   []promises.Window
+	losses   []promises.Loss
 	outages  []outage
 	spells   []spell
 	requeued []int // by each run of requeue
@@ -162,7 +163,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	load := bench.Interrupt()
 	e.logf("bench:\n%s", load.Stdout)
 	e.must(wallets.stop())
-	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, TrustFresh: e.light}, history, e.probes.history.Name(), wallets.file.Name())
+	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, Losses: e.losses, TrustFresh: e.light}, history, e.probes.history.Name(), wallets.file.Name())
 	e.logf("%v", e.report)
 	if early || load.Code != 0 {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])

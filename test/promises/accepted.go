@@ -20,8 +20,9 @@ type position struct {
 
 // entry is what acceptances say about one position in a shard's log.
 type entry struct {
-	term  uint64
-	round uint64 // that took its spends; 0 if none is known to have
+	term   uint64
+	round  uint64 // that took its spends; 0 if none is known to have
+	logEnd int64  // see Options.logEnd
 }
 
 // acceptedLog is the shards' logs, as far as acceptances reveal them.
@@ -50,12 +51,12 @@ func (c *Checker) noteAcceptance(q *request) {
 	a, r := q.accepted, q.result
 	at := position{a.Shard, a.Index}
 	if e := c.log.entries[at]; e == nil {
-		c.log.entries[at] = &entry{term: a.Term}
+		c.log.entries[at] = &entry{term: a.Term, logEnd: c.options.logEnd(a.Shard, a.At)}
 	} else if e.term != a.Term {
 		c.broke(Lost, "position %d of shard %d was accepted in terms %d and %d", at.index, at.shard, e.term, a.Term)
 	}
 	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
-	if r.Outcome == certified && r.Round <= a.Deadline {
+	if r.Outcome == certified && r.Round <= a.Deadline && r.At < c.log.entries[at].logEnd {
 		c.noteTaken(at, r.Round)
 	} else {
 		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, r.Outcome, r.At})
@@ -107,6 +108,7 @@ func (c *Checker) checkAccepted() {
 	var missed []doubt
 	for _, d := range c.log.doubts {
 		switch s := c.parts[d.id[0]].states[d.id]; {
+		case s.bound && s.round <= d.deadline && d.outcome != expired && c.outlivedLog(d.position, s.round):
 		case s.bound && s.round <= d.deadline && s.payload != d.payload:
 			c.broke(Lost, "state %v was accepted with payload %v, and a rival took it in round %d", d.id, d.payload, s.round)
 		case s.bound && s.round <= d.deadline && d.outcome == expired:
@@ -136,11 +138,14 @@ func (c *Checker) checkLogOrder() map[position]uint64 {
 		if i == 0 || at.shard != positions[i-1].shard {
 			later = *e
 		}
+		if e.logEnd != later.logEnd { // a new log's rounds say nothing of the lost one, but its terms are higher
+			later.round = 0
+		}
 		if e.term > later.term || e.round > later.round && later.round != 0 {
 			c.broke(Lost, "position %d of shard %d has term %d and round %d, and a later one has term %d and round %d",
 				at.index, at.shard, e.term, e.round, later.term, later.round)
 		}
-		later = entry{e.term, cmp.Or(e.round, later.round)}
+		later = entry{e.term, cmp.Or(e.round, later.round), e.logEnd}
 		covered[at] = later.round
 	}
 	return covered

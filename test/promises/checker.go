@@ -18,6 +18,8 @@ type Options struct {
 	// GatewaysLost says that a client may have lost its gateway while a shard
 	// was down. Its spend can then expire unannounced, and be admitted afresh.
 	GatewaysLost bool
+	// Losses are the shards that lost every replica, and were recovered.
+	Losses []Loss
 	// TrustFresh skips the signatures of the spends that bench calls fresh.
 	TrustFresh bool
 	// Subtrees, from 1 to 256, limits the check to states whose first byte is

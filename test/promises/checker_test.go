@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 // judge checks the story with each request in a history of its own, as if from many machines.
@@ -208,6 +209,34 @@ func TestLostGatewaysExcuseOnlyAnUnannouncedExpiry(t *testing.T) {
 		certifiedIn(name, 15)(s)
 		if r := s.judge(t, true); r.Clean() != clean {
 			t.Errorf("%s: %v", name, r)
+		}
+	}
+}
+
+func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
+	// Shard 1's log is lost with one spend in it. The new log has another certified before that expires.
+	passedBy := func(s *story) {
+		s.requests["new"] = &exchange{spend: signSpend(10, 1), sent: 12.6, ended: 13.1, shard: 1, term: 9, index: 99, deadline: 22, outcome: certified, asOf: 13}
+		s.bind("new", 13)
+	}
+	for _, c := range []struct {
+		name   string
+		shard  uint16
+		at     int64
+		doctor func(*story)
+		clean  bool
+	}{
+		{"the lost spend expires", 1, 4300, passedBy, true},
+		{"another shard was lost", 0, 4300, passedBy, false},
+		{"the log was lost later", 1, 15000, passedBy, false},
+		{"a spend vanished before the loss", 0, 5500, func(s *story) { s.bind("timed out", 0) }, false},
+		{"the lost spend is certified late", 1, 4300, certifiedIn("expired", 15), false},
+	} {
+		s := honestStory()
+		s.options.Losses = []Loss{{c.shard, time.UnixMilli(startMs + c.at)}}
+		c.doctor(s)
+		if r := s.judge(t, true); r.Clean() != c.clean {
+			t.Errorf("%s: %v", c.name, r)
 		}
 	}
 }

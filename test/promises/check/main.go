@@ -40,6 +40,11 @@ func main() {
 		o.Pauses = append(o.Pauses, window)
 		return err
 	})
+	flag.Func("lost", "`SHARD,AT`: that shard lost every replica at that Unix second, and was recovered (may be repeated)", func(text string) error {
+		loss, err := parseLoss(text)
+		o.Losses = append(o.Losses, loss)
+		return err
+	})
 	flag.Usage = func() { fmt.Fprint(flag.CommandLine.Output(), usage); flag.PrintDefaults() }
 	flag.Parse()
 	if *network == "" || flag.NArg() == 0 || o.Subtrees < 1 || o.Subtrees > 256 {
@@ -90,4 +95,11 @@ func parseWindow(text string) (promises.Window, error) {
 	from, errFrom := strconv.ParseFloat(first, 64)
 	to, errTo := strconv.ParseFloat(second, 64)
 	return promises.Window{From: time.UnixMilli(int64(from * 1000)), To: time.UnixMilli(int64(to * 1000))}, errors.Join(errFrom, errTo)
+}
+
+func parseLoss(text string) (promises.Loss, error) {
+	first, second, _ := strings.Cut(text, ",")
+	shard, errShard := strconv.ParseUint(first, 10, 16)
+	at, errAt := strconv.ParseFloat(second, 64)
+	return promises.Loss{Shard: uint16(shard), At: time.UnixMilli(int64(at * 1000))}, errors.Join(errShard, errAt)
 }
