@@ -4,8 +4,8 @@
 // each. Run then computes them in waves whose members do not depend on each
 // other: leaves, each step of all chains, buckets, and each level of nodes from
 // the deepest up. On processors with AVX-512 a wave is hashed sixteen messages
-// at a time; elsewhere crypto/sha256 hashes it. The results are exactly those
-// of package proof's LeafHash, ChainHash, BucketHash and NodeHash.
+// at a time, with the SHA extensions two, and elsewhere by crypto/sha256. The results are
+// exactly those of package proof's LeafHash, ChainHash, BucketHash and NodeHash.
 package hashbatch
 
 import (
@@ -31,6 +31,9 @@ type Ref uint32
 
 // Zero is the hash of all zeros, with which a chain starts.
 const Zero Ref = 0
+
+// firstFree follows Zero, and a spare for the results of idle lanes.
+const firstFree Ref = 2
 
 // pair asks for hashes[out] = H(tag, hashes[left], hashes[right]).
 type pair struct{ out, left, right Ref }
@@ -60,7 +63,7 @@ type Plan struct {
 
 // Reset forgets every Ref.
 func (p *Plan) Reset() {
-	p.hashes = append(p.hashes[:0], proof.Hash{}, proof.Hash{}) // Zero, and a spare for idle lanes
+	p.hashes = append(p.hashes[:0], make([]proof.Hash, firstFree)...)
 	p.forgetWork()
 }
 

@@ -3,8 +3,10 @@ package hashbatch
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 )
@@ -61,6 +63,24 @@ func checkEveryWidth(t *testing.T) {
 
 func TestPlanMatchesProof(t *testing.T) { checkEveryWidth(t) }
 
+func TestStateIDsMatchProof(t *testing.T) {
+	rng := rand.New(rand.NewPCG(3, 4))
+	var batch spendbatch.Batch
+	var want []proof.Hash
+	for range 3 * leafWave {
+		got := make([]proof.Hash, len(want)+1)
+		StateIDs(batch, got)
+		if !slices.Equal(got, append(want, proof.Hash{})) {
+			t.Fatalf("wrong IDs for %d spends", len(want))
+		}
+		spend := proof.SignedSpend{Source: treetest.Hash(rng), Payload: treetest.Hash(rng), LastRound: rng.Uint64N(2)}
+		key := treetest.Hash(rng)
+		spend.Owner[0] = byte(1 + rng.IntN(3))
+		copy(spend.Owner[1:], key[:])
+		batch, want = spend.Append(batch), append(want, spend.StateID())
+	}
+}
+
 func FuzzPlan(f *testing.F) {
 	f.Add(uint64(0), uint8(21))
 	f.Fuzz(func(t *testing.T, seed uint64, width uint8) {
@@ -69,7 +89,7 @@ func FuzzPlan(f *testing.F) {
 }
 
 func BenchmarkNodes(b *testing.B) {
-	for _, width := range []int{1, 4, 5, 16, 1024} {
+	for _, width := range []int{1, 2, 4, 6, 8, 10, 16, 1024} {
 		b.Run(fmt.Sprint(width), func(b *testing.B) {
 			var p Plan
 			for b.Loop() {

@@ -15,8 +15,8 @@ import (
 const (
 	lanes = 16
 
-	// minLanes is the fewest messages for which a kernel beats crypto/sha256.
-	minLanes = 5
+	// minLanes is the fewest messages for which sixteen lanes are quicker than two.
+	minLanes = 7
 
 	// spare takes the results of lanes that have no work.
 	spare Ref = 1
@@ -35,7 +35,7 @@ func hashPairs(hashes []proof.Hash, tag byte, wave []pair) {
 		pairs16(&hashes[0], (*[lanes]pair)(wave), uint32(tag))
 	}
 	if !vectored || len(wave) < minLanes {
-		hashPairsPortable(hashes, tag, wave)
+		hashPairsNarrow(hashes, tag, wave)
 		return
 	}
 	var last [lanes]pair
@@ -55,7 +55,7 @@ func hashMessages(hashes []proof.Hash, m *messages, blocks int) {
 		messages16(&hashes[0], (*[lanes]Ref)(outs), &padded[0], uint64(blocks))
 	}
 	if !vectored || len(outs) < minLanes {
-		hashMessagesPortable(hashes, padded, outs, blocks)
+		hashMessagesNarrow(hashes, padded, outs, blocks)
 		return
 	}
 	var last [lanes]Ref

@@ -4,11 +4,12 @@ package hashbatch
 
 import "testing"
 
-func TestPortablePathMatchesProof(t *testing.T) {
-	if !vectored {
-		t.Skip("this processor lacks AVX-512, so the other tests took the portable path")
+// The other tests take the widest path that this processor has.
+func TestNarrowerPathsMatchProof(t *testing.T) {
+	defer func(v, e bool) { vectored, extended = v, e }(vectored, extended)
+	for _, path := range []*bool{&vectored, &extended} {
+		*path = false
+		checkEveryWidth(t)
+		TestStateIDsMatchProof(t)
 	}
-	vectored = false
-	defer func() { vectored = true }()
-	checkEveryWidth(t)
 }

@@ -13,6 +13,7 @@ import (
 	"crypto/sha256"
 	"sync"
 
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/sigcheck/p256"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
@@ -60,8 +61,9 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 	s := scratches.Get().(*sorted)
 	defer scratches.Put(s)
 	*s = sorted{s.ed25519[:0], s.p256[:0], s.ed25519Slots[:0], s.p256Slots[:0], s.valid[:0]}
+	hashbatch.StateIDs(batch, ids)
 	for slot, raw := range batch.All() {
-		ids[slot], ok[slot] = raw.StateID(), false
+		ok[slot] = false
 		spend, err := proof.ParseSignedSpend(raw)
 		if err == nil {
 			s.add(network, &spend, ids[slot], slot)

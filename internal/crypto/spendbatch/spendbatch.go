@@ -53,10 +53,14 @@ func (b Batch) Count() (count int, whole bool) {
 // FirstVersion reports whether the spend has the first version's layout.
 func (s Spend) FirstVersion() bool { return len(s) == proof.SpendSize }
 
-// StateID returns the ID of the state being spent.
-func (s Spend) StateID() proof.Hash {
-	return proof.Owner(s[1:]).StateID(proof.Hash(s[proof.SpendSourceOffset:]))
-}
+// Owner returns the key that must have signed the spend, with its scheme.
+func (s Spend) Owner() proof.Owner { return proof.Owner(s[1:]) }
+
+// Source returns the hash that, with the owner, names the state being spent.
+func (s Spend) Source() proof.Hash { return proof.Hash(s[proof.SpendSourceOffset:]) }
+
+// StateID returns the ID of the state being spent. For many, hashbatch.StateIDs is quicker.
+func (s Spend) StateID() proof.Hash { return s.Owner().StateID(s.Source()) }
 
 // Payload returns the hash that the state is to be bound to.
 func (s Spend) Payload() proof.Hash { return proof.Hash(s[proof.SpendPayloadOffset:]) }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
@@ -108,8 +109,10 @@ func parseEntry(at proof.Position, data []byte) (*Entry, error) {
 	case spends != nil && whole:
 		e.Deadline = binary.BigEndian.Uint64(data[2:])
 		e.Leaves = make([]proof.Leaf, count)
+		ids := make([]proof.Hash, count)
+		hashbatch.StateIDs(spends, ids)
 		for i, s := range spends.All() {
-			e.Leaves[i] = proof.Leaf{ID: s.StateID(), Payload: s.Payload()}
+			e.Leaves[i] = proof.Leaf{ID: ids[i], Payload: s.Payload()}
 		}
 	case len(data) > 2 && data[0] == entryVersion && data[1] == kindRecord:
 		e.Record = data[2:]

@@ -1,5 +1,5 @@
-// Command gen writes hashbatch's AVX-512 kernels: SHA-256 (FIPS 180-4) of
-// sixteen messages at once, with one message in each 32-bit lane.
+// Command gen writes hashbatch's kernels for SHA-256 (FIPS 180-4). Those for AVX-512
+// take sixteen messages at once, with one message in each 32-bit lane.
 package main
 
 import (
@@ -39,6 +39,8 @@ func main() {
 	}
 	pairs16()
 	messages16()
+	messages2()
+	hasSHA()
 	b.Generate()
 }
 
