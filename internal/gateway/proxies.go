@@ -54,13 +54,21 @@ const healthPath = "/health"
 // Ready, it passes while rounds are paused: a gateway then still proves states, and
 // says that a spend was refused, where a balancer's error would leave it unknown.
 func (g *Gateway) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	if why := g.unfit(); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write([]byte("ok\n")) // the caller may have gone
+}
+
+// unfit says why callers should be sent to another gateway. It is empty if they should not.
+func (g *Gateway) unfit() string {
 	heard := g.view.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role.KeepsRounds() })
 	switch {
 	case g.closing.Err() != nil:
-		http.Error(w, "shutting down", http.StatusServiceUnavailable)
+		return "shutting down"
 	case len(heard) == 0:
-		http.Error(w, "no replica or certifier is heard from", http.StatusServiceUnavailable)
-	default:
-		_, _ = w.Write([]byte("ok\n")) // the caller may have gone
+		return "no replica or certifier is heard from"
 	}
+	return ""
 }

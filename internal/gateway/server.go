@@ -70,10 +70,9 @@ func (g *Gateway) newDoor() *door {
 		connect.WithCodec(jsonCodec{"json"}),
 		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
 		connect.WithReadMaxBytes(pb.MaxRequestBytes),
-		connect.WithCompression("gzip", nil, nil), // proofs are hashes, which do not compress
 	)
-	prefix, calls := keelstonev1connect.NewGatewayHandler(service{Gateway: g}, options)
-	grpcExchange := connect.NewBidiStreamHandler(keelstonev1connect.GatewayExchangeProcedure, g.serveGRPC, options)
+	prefix, calls := keelstonev1connect.NewGatewayHandler(service{Gateway: g}, options, takeGzip(maxInflatedCall))
+	grpcExchange := connect.NewBidiStreamHandler(keelstonev1connect.GatewayExchangeProcedure, g.serveGRPC, options, takeGzip(pb.MaxRequestBytes))
 	exchange := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if websocket.IsWebSocketUpgrade(r) {
 			g.serveSocket(w, r)
@@ -98,6 +97,7 @@ func (g *Gateway) newDoor() *door {
 	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, g.guard(exchange, streaming))
 	mux.HandleFunc("GET "+pingPath, uncached(ping))
 	mux.HandleFunc("GET "+healthPath, uncached(g.serveHealth))
+	g.serveGRPCTools(mux)
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
