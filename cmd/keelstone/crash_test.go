@@ -9,7 +9,7 @@ import (
 // Each command is killed at every step in turn, and must end as one change.
 func TestChangesSurviveACrashAtEveryStep(t *testing.T) {
 	u := newUser(t)
-	u.up("--leaves 2000")
+	u.up("--leaves 2000 --gateways 2")
 	bound := u.spend(0, 1, 2, "")
 	for i, c := range []struct {
 		line  string
@@ -17,6 +17,7 @@ func TestChangesSurviveACrashAtEveryStep(t *testing.T) {
 	}{
 		{"split --dir net --shard 0", []string{"staged", "committed", "adopted", "published", "installed", "shown"}},
 		{"move --dir net --node aggregator-0-0", []string{"staged", "committed", "adopted", "published", "retired", "installed", "shown"}},
+		{"gateway remove --dir net --node gateway-0", []string{"staged", "committed", "adopted", "published", "retired", "shown"}},
 	} {
 		for _, step := range c.steps {
 			u.env = []string{"KEELSTONE_CRASH_AT=" + step}

@@ -56,8 +56,8 @@ func newRemoveGatewayCommand() *cobra.Command {
 		Use:   "remove --dir D --node NAME",
 		Short: "Remove a gateway, while the network runs",
 		Long: `Shuts the gateway's key out for good, which stops it, and takes its URL out of
-D/network.json. Another gateway must be running, and clients' copies of that file
-should already list it. Its TLS certificate stays valid until it expires.` + rerunHelp,
+every network.json under D. Another gateway must be running, and clients' copies of
+that file should already list it. Only "operator rotate" ends its TLS certificate.` + rerunHelp,
 		Example: `  keelstone gateway remove --dir net --node gateway-1`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {

@@ -2,11 +2,15 @@ package main
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -95,4 +99,42 @@ func TestARemovedGatewayIsShutOutAndTheOthersServe(t *testing.T) {
 	u.start("up --dir net").await("ready")
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 	u.spend(0, 5, 1, "")
+}
+
+func TestRemovingAGatewayOnManyMachines(t *testing.T) {
+	u := newUser(t)
+	u.machines("--gateways 3")
+	urls := u.publicFile().Gateways
+	operator := u.load("net/operator")
+	removed := operator.Roster.Gateways()[0]
+	folder := setup.NewSite(operator).Path(removed)
+	loot := u.newForger("far/" + folder)
+	if answered := loot.show(loot.SignedRoster); answered != len(loot.Roster.Servers()) {
+		t.Fatalf("only %d nodes answer a gateway", answered)
+	}
+
+	remove := u.start("gateway remove --dir net --node gateway-0")
+	if code := remove.wait(); code != 0 || !strings.Contains(remove.Stdout.String(), "which clients still use") {
+		t.Fatalf("it exited with %d, or did not say that another gateway shares a name with the certificate", code)
+	}
+	u.eventually("every node to refuse its key", func() bool { return loot.show(loot.SignedRoster) == 0 })
+	u.eventually("it to stop", func() bool { return !pidfile.Held(loot.Path(config.PIDFile)) })
+	u.run(exitError, "node far/%s", folder)
+	u.run(exitError, "gateway renew --dir net --node gateway-0")
+
+	// Its URL is in no copy, not even in those that are written later.
+	u.start("gateway add --dir net --host localhost").await("wrote")
+	copies, _ := filepath.Glob(u.path("net/[l1]*/*/network.json"))
+	machines, _ := filepath.Glob(u.path("net/[l1]*/network.json"))
+	if len(copies) != len(operator.Roster.Servers()) || len(machines) != 2 {
+		t.Fatalf("the copies are %v and %v", copies, machines)
+	}
+	for _, path := range slices.Concat(copies, machines, []string{u.path("net/network.json")}) {
+		network, err := proof.LoadNetwork(path)
+		u.check(err)
+		if len(network.Gateways) != 3 || !slices.Equal(network.Gateways[:2], urls[1:]) {
+			t.Errorf("%s lists %v", path, network.Gateways)
+		}
+	}
+	u.spend(0, 1, 1, "--gateway "+urls[2])
 }

@@ -52,15 +52,15 @@ func (u *user) load(dir string) *config.Folder {
 	return f
 }
 
-// forger signs any roster with the stolen key, and shows it to the nodes that the operator made.
+// forger holds a folder's key. It signs any roster with that, and shows it to the folder's nodes.
 type forger struct {
 	*config.Folder
 	key       ed25519.PrivateKey
 	transport *transport.Transport
 }
 
-func (u *user) newForger() *forger {
-	f := &forger{Folder: u.load("thief/operator")}
+func (u *user) newForger(dir string) *forger {
+	f := &forger{Folder: u.load(dir)}
 	var err error
 	f.key, err = f.Key()
 	u.check(err)
@@ -74,11 +74,15 @@ func (u *user) newForger() *forger {
 }
 
 // publish returns how many nodes answered.
-func (f *forger) publish(r *roster.Roster) (answered int) {
+func (f *forger) publish(r *roster.Roster) int {
 	signed, err := r.Sign(f.Network.ID, f.key)
 	if err != nil {
 		panic(err)
 	}
+	return f.show(signed)
+}
+
+func (f *forger) show(signed []byte) (answered int) {
 	for _, n := range f.Roster.Servers() {
 		if _, err := gossip.Call(context.Background(), f.transport, n, signed); err == nil {
 			answered++
@@ -101,7 +105,7 @@ func (u *user) wantReclaimed(root string) {
 		}
 	}
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
-	thief := u.newForger()
+	thief := u.newForger("thief/operator")
 	forged := operator.Roster.Next()
 	forged.Rekey("aggregator-0-0", newPublicKey())
 	thief.Roster = operator.Roster
@@ -171,12 +175,36 @@ func TestRotationTakesBackShardsThatOnlyAThiefHolds(t *testing.T) {
 	u.want(u.run(0, "bench NET --rate 50 --duration 1s"), "wrong", 0, "unknown", 0, "refused", 0)
 }
 
+func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
+	u := newUser(t)
+	u.up("--archive " + u.path("archive"))
+	u.steal()
+	stranger := u.asThief("split --shard 0 --replicas 1", "aggregator-1-0")
+	rounds := map[int]any{}
+	for source := range 8 {
+		rounds[source] = u.spend(0, source, 1, "")["round"]
+	}
+	u.awaitArchive("current")
+	stranger.Signal(syscall.SIGKILL)
+
+	stuck := u.run(exitError, "operator rotate --dir net --timeout 8s")
+	u.want(u.run(0, "operator rotate --dir net --force"), "missing", []string{})
+	if !strings.Contains(stuck["error"].(string), "stopped waiting") {
+		t.Errorf("without --force it ended with %v", stuck)
+	}
+	u.run(0, "recover --dir net --shard 1")
+	u.wantReclaimed("net")
+	for source, round := range rounds {
+		u.want(u.spend(3, source, 2, ""), "round", round)
+	}
+}
+
 func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	u := newUser(t)
 	up := u.up("")
 	bound := u.spend(0, 1, 1, "")
 	u.steal()
-	thief := u.newForger()
+	thief := u.newForger("thief/operator")
 	last := thief.Roster.Next()
 	last.Version, last.Archive = math.MaxUint64, u.path("elsewhere")
 	for _, n := range thief.Roster.Nodes {
@@ -199,10 +227,10 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 
 func TestRotationWinsARaceWithAThief(t *testing.T) {
 	u := newUser(t)
-	u.up("")
+	u.up("--checkers 1")
 	bound := u.spend(0, 1, 1, "")
 	u.steal()
-	thief := u.newForger()
+	thief := u.newForger("thief/operator")
 	ctx, stop := context.WithCancel(t.Context())
 	var racing sync.WaitGroup
 	racing.Go(func() {

@@ -64,6 +64,7 @@ func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
 		if _, err := o.loadPublic(); err != nil {
 			return err
 		}
+		o.explainRemoval(old, others)
 		d.roster.Remove(name)
 		d.Leaving = &old
 		return nil
@@ -72,6 +73,22 @@ func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
 		return err
 	}
 	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
+}
+
+// explainRemoval says what removing a gateway cannot do by itself.
+func (o *Operator) explainRemoval(gateway roster.Node, others []roster.Node) {
+	if !o.Spread() {
+		return
+	}
+	o.Say(fmt.Sprintf("give clients %s, and copy it over the other machines' and gateways' files", o.publicPath()))
+	names := setup.CertifiedNames(o.FolderOf(gateway))
+	for _, other := range others {
+		public, err := url.Parse(o.Network.Gateways[other.Index])
+		if err == nil && slices.Contains(names, public.Hostname()) {
+			o.Say(fmt.Sprintf("its certificate also names %s, which clients still use: if it may be stolen, run `keelstone operator rotate`", public.Hostname()))
+			return
+		}
+	}
 }
 
 func (o *Operator) gatewayNamed(name string) (roster.Node, error) {
