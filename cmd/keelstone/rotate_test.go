@@ -187,11 +187,12 @@ func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
 	u.awaitArchive("current")
 	stranger.Signal(syscall.SIGKILL)
 
-	stuck := u.run(exitError, "operator rotate --dir net --timeout 8s")
-	u.want(u.run(0, "operator rotate --dir net --force"), "missing", []string{})
-	if !strings.Contains(stuck["error"].(string), "stopped waiting") {
-		t.Errorf("without --force it ended with %v", stuck)
+	stuck := u.start("operator rotate --dir net")
+	u.eventually("it to wait for the only copy", func() bool { return strings.Contains(stuck.Stderr.String(), "--force") })
+	if code := stuck.interrupt(); code != exitError {
+		t.Fatalf("without --force it exited with %d", code)
 	}
+	u.want(u.run(0, "operator rotate --dir net --force"), "missing", []string{})
 	u.run(0, "recover --dir net --shard 1")
 	u.wantReclaimed("net")
 	for source, round := range rounds {

@@ -177,6 +177,7 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 			time.Sleep(yieldTime)
 		}
 	}
+	o.show(ctx, c.Lost) // one that runs on an empty disk stops when it sees its successor
 	crashPoint("adopted")
 	survey, err := o.Survey(ctx)
 	if err != nil {
