@@ -30,6 +30,7 @@ const (
 // Reasons why a shard cannot be restarted.
 var (
 	ErrAlive       = errors.New("it has a leader, so it is not lost")
+	ErrUnborn      = errors.New("the newest certified round does not name it: recover any other lost shard first, and if it still does not, move its replicas")
 	ErrNoSequencer = errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too")
 )
 
@@ -108,7 +109,7 @@ func (l *looker) refusal() error {
 			return fmt.Errorf("shard %d: %w", shard, ErrAlive)
 		}
 		if _, born := l.survey.latest.Cut.Of(shard); !born && l.age() > aliveAfter {
-			return fmt.Errorf("no certified round names shard %d, so it has nothing to recover", shard)
+			return fmt.Errorf("shard %d: %w", shard, ErrUnborn)
 		}
 	}
 	if l.survey.silent(0).Quorum() && !slices.Contains(l.shards, 0) {

@@ -1,0 +1,34 @@
+package certifier
+
+import (
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestTheOperatorSequencesOnlyARestartThatIsHonoured(t *testing.T) {
+	r := newRig(t, Config{})
+	r.AddStub(roster.OperatorName, func(_ roster.Node, m any) { r.heard = append(r.heard, m) })
+	open := func(term uint64) {
+		key := r.Keys[roster.OperatorName]
+		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: term, Attempt: 1}, fence.SignClaim(r.Network.ID, key, 0, term, fence.ByOperator, 0), key)
+		r.send(roster.OperatorName, &m)
+	}
+	restart := roster.Restart{Replaces: 1, At: proof.Position{Term: 9, Index: 99}}
+	r.Roster = r.Roster.Next()
+	r.Roster.SetRestart(restart)
+	open(9)
+	wantNo[ballot.Promised](r)
+
+	r.Run(fence.Silence(r.Network.RoundLength))
+	open(10)
+	wantNo[ballot.Promised](r)
+	open(9)
+	if honours := want[ballot.Promised](r).Honours; !slices.Equal(honours, []roster.Restart{restart}) {
+		t.Fatalf("it honours %+v", honours)
+	}
+}

@@ -1,0 +1,57 @@
+package fence
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestARestartIsHonouredOnlyAfterSilenceAndForItsOwnTerm(t *testing.T) {
+	c := newCommittee(t, 1)
+	silence, claim := Silence(c.Network.RoundLength), c.claim(3, 0, 1)
+	restart := roster.Restart{Replaces: 3, At: proof.Position{Term: 9, Index: 99}}
+	wait := func(d time.Duration, want bool) {
+		t.Helper()
+		c.Run(d)
+		if c.registries[0].Honours(restart) != want {
+			t.Fatalf("at %v, honoured is %v", c.Elapsed(), !want)
+		}
+	}
+	c.Run(silence)
+	c.want(claim, c.note(claim, 1), &Noted{Term: 3, Index: 1})
+	wait(silence-time.Second, false)
+	wait(time.Second, true)
+	c.seat(0).Restart() // it cannot know what it missed
+	wait(silence-time.Second, false)
+	wait(time.Second, true)
+	restart.Replaces = 2
+	wait(0, false)
+}
+
+func TestARestartEndsTheOldTermsWhateverTheKey(t *testing.T) {
+	c := newCommittee(t, 1)
+	old := c.claim(3, 0, 1)
+	c.wantGrant(old, Mark{})
+	c.Roster = c.Roster.Next()
+	c.Roster.SetRestart(roster.Restart{Replaces: 3, At: proof.Position{Term: 9, Index: 99}})
+	c.want(old, c.note(old, 1), nil)
+	c.want(old, &Ask{c.claim(9, 0, 1)}, nil)
+	c.wantGrant(c.claim(10, 0, 1), Mark{})
+}
+
+func TestTheOperatorOwnsOnlyTheTermOfShardZerosRestart(t *testing.T) {
+	c := newCommittee(t, 2)
+	current := func(shard uint16, term uint64) bool {
+		return SignClaim(c.Network.ID, c.Keys[roster.OperatorName], shard, term, ByOperator, 0).Current(c.Network.ID, c.Roster)
+	}
+	c.Roster.SetRestart(roster.Restart{Shard: 1, At: proof.Position{Term: 9}})
+	if current(0, 9) || current(1, 9) {
+		t.Error("the operator has a term, though shard 0 has no restart")
+	}
+	c.Roster.SetRestart(roster.Restart{At: proof.Position{Term: 9}})
+	if current(0, 8) || !current(0, 9) || current(0, 10) || current(1, 9) {
+		t.Error("the operator does not have exactly the restart's term")
+	}
+}
