@@ -1,6 +1,8 @@
 package main
 
 import (
+	"slices"
+
 	"keelstone.example/keelstone/test/sim"
 	"keelstone.example/keelstone/test/sim/overlay"
 )
@@ -192,4 +194,4 @@ var bugs = append([]bug{
 	return false`).in(sim.CutLeaders),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, attestationBugs...)
+}, slices.Concat(attestationBugs, restartBugs)...)

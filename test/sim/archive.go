@@ -34,7 +34,7 @@ func (a *archived) Create(ctx context.Context, name string, data []byte) error {
 }
 
 func (r *run) startArchive() {
-	if r.result.Seed/themeSeeds*themeSeeds != Archives {
+	if !r.inTheme(Archives) && !r.inTheme(Restarts) {
 		return
 	}
 	r.archive, r.Roster.Archive = new(archived), "memory"

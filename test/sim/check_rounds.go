@@ -86,6 +86,9 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
 	}
 	c.blocks[hash] = p
+	if parent, known := c.blocks[b.Header.Previous]; known {
+		c.run.checkProposedRestarts(b, parent.Block)
+	}
 }
 
 // awaitsSplit reports whether round n splits a shard, or could be sealed before the one that does was certified.
@@ -176,6 +179,7 @@ func (c *rounds) certify(b chain.Block) {
 			return
 		}
 	}
+	c.run.checkCertifiedLeaves(b)
 	c.insertLeaves(b)
 	round := c.blocks[h.Hash()]
 	round.Block = b

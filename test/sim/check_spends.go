@@ -259,7 +259,12 @@ func (c *spends) ended(a acceptance) bool {
 			return false
 		}
 		round := r.rounds.chain[n]
-		if span, _ := round.Cut.Of(a.shard); span.Index >= a.index {
+		span, _ := round.Cut.Of(a.shard)
+		if _, restarted := r.restartIn(span); restarted && span.Index >= a.index {
+			r.saw("lost-with-their-log")
+			return true
+		}
+		if span.Index >= a.index {
 			if got := r.rounds.model.answer(a.spend.id, n); !got.Spent || got.Payload != a.spend.Payload || got.Round != n {
 				r.failf("accepted-spend-lost", "round %d passes entry %d of shard %d, and has %+v", n, a.index, a.shard, got)
 			}

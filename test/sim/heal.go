@@ -25,6 +25,7 @@ const (
 // network to recover by itself.
 func (r *run) heal() {
 	r.endStorm()
+	r.awaitRecovery()
 	healed, round := r.Elapsed(), r.rounds.number()
 	r.require("stalled", resumeLimit, func() string {
 		if r.rounds.issued <= round {

@@ -99,9 +99,11 @@ func (l *life) tellLie(from roster.Node, message any) bool {
 func (l *life) assent(message any) any {
 	r := l.m.run
 	sign := func(statement []byte) proof.Signature { return proof.Signature(ed25519.Sign(l.m.Key, statement)) }
+	eager := r.result.Seed%2 == 0 // for any shard to be restarted
 	under := func(open *ballot.Open) (ballot.Epoch, ballot.Reply) {
 		clock := l.Now().Add(oneOf(r.Rand(), -time.Hour, 0, time.Hour))
-		return ballot.Epoch{Number: open.Epoch, Base: r.Genesis.Header}, ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: clock.UnixMilli()}
+		reply := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: clock.UnixMilli(), Honours: either(eager, r.Roster.Restarts, nil)}
+		return ballot.Epoch{Number: open.Epoch, Base: r.Genesis.Header}, reply
 	}
 	switch m := message.(type) {
 	case *ballot.Open:
@@ -123,7 +125,7 @@ func (l *life) assent(message any) any {
 	case *wire.StepQuery:
 		return l.attestBlindly(m.StepID)
 	case *certifier.Inquiry:
-		return &certifier.Knowledge{Nonce: m.Nonce}
+		return &certifier.Knowledge{Nonce: m.Nonce, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
 	case *wire.LatestRequest:
 		return &wire.Latest{ID: m.ID, Round: chain.Round{Block: chain.Block{Header: r.Genesis.Header}}}
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"time"
 
@@ -51,7 +52,8 @@ type machine struct {
 	flips   int   // times that every page of a certifier has had a bit flipped
 	conduct conduct
 
-	replayer *replayer // if it is one
+	replayer *replayer      // if it is one
+	outcast  *roster.Roster // its last, once its shard has been restarted without it
 }
 
 // life is one run of a machine's process. It stands between the node and the
@@ -112,7 +114,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 }
 
 func (r *run) release() {
-	for _, m := range r.machines {
+	for _, m := range slices.Concat(r.machines, r.former) {
 		for _, replica := range m.opened {
 			replica.Release()
 		}
@@ -131,6 +133,7 @@ func (l *life) Handle(from roster.Node, message any) {
 	case *fence.Noted:
 		l.firstMark.heard(from.Index, m)
 	}
+	l.m.run.noteReceived(l.m, message)
 	if l.m.replayer != nil {
 		l.m.replayer.hear(message)
 	}

@@ -15,6 +15,7 @@ func (r *run) observe(from *life, to string, message any) {
 	if m.lie != honest {
 		return // a liar's votes are taken for granted
 	}
+	r.noteSent(m, to, message)
 	if m.certifies() {
 		r.checkConduct(m, to, message)
 	}

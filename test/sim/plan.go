@@ -109,6 +109,10 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Forgeries {
 		p.mode = twoFaced
 	}
+	if seed/themeSeeds*themeSeeds == Restarts { // only shard 0's log makes a third faulty certifier safe, and that is lost
+		p.mode, p.roundLength = either(p.mode == rolling, rolling, pair), oneOf(rng, 500*ms, 500*ms, time.Second)
+		p.stormTime, p.faultGap = p.stormTime+40*p.roundLength, 2*p.faultGap
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

@@ -9,7 +9,7 @@
 //   - At most two certifiers lie or have lost state. (One mode adds a third
 //     that is restored from a backup, and then keeps the replicas' disks whole.)
 //   - Every retired key is in the liars' hands.
-//   - One copy of each marked entry survives.
+//   - One copy of each marked entry survives, unless the shard is then restarted.
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.
 //
 // The checks read messages as they leave a node, whether or not they arrive,
@@ -72,7 +72,9 @@ type run struct {
 	dice   *rand.Rand
 
 	machines []*machine
+	former   []*machine // replicas whose shard was restarted without them
 	gateway  *gateway
+	operator *operator // nil outside its theme
 	archive  *archived // nil outside its theme
 	storm    storm
 	drain    drain
@@ -104,6 +106,7 @@ func Run(seed uint64, log io.Writer, messages bool) (result Result) {
 	r.dice = rand.New(rand.NewPCG(seed, 0x73746f726d))
 	r.build()
 	r.startStorm()
+	r.startOperator()
 	r.dice = nil
 	r.wait(r.plan.stormTime, func() bool { return false })
 	if r.plan.mode != twoFaced {

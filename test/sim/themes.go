@@ -14,6 +14,7 @@ const (
 	Sick
 	Archives
 	Forgeries
+	Restarts
 
 	themeSeeds = 1_000_000_000
 )
@@ -27,6 +28,11 @@ var themes = map[uint64][]func(*run){
 	Archives: {
 		(*run).stopArchive, (*run).stopArchive, (*run).loseArchivesAnswers, (*run).splitShard, (*run).loseReplicaDisk, (*run).flipBits,
 		(*run).stopOne, (*run).stopShard, (*run).isolate, (*run).blackout, (*run).replaceCertifier,
+	},
+	Restarts: {
+		(*run).loseShards, (*run).replayRestart, (*run).replayRestart, (*run).stopArchive, (*run).stopOne, (*run).stopMidStep, (*run).isolate,
+		(*run).loseMessages, (*run).reorderMessages, (*run).starveOneKind, (*run).loseCertifierDisk, (*run).replaceCertifier,
+		(*run).splitShard, (*run).loseReplicaDisk, (*run).jumpClock,
 	},
 	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
 	Sick:        {(*run).sicken},

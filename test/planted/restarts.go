@@ -1,0 +1,36 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const (
+	fenceFile   = "internal/consensus/fence/restart.go"
+	restartFile = "internal/sequencer/restart.go"
+	lookFile    = "internal/ops/restart/look.go"
+)
+
+var restartBugs = []bug{
+	plant("restart-without-silence", fenceFile, `r.Silent(s.Shard) && `, ``).in(sim.Restarts),
+	plant("restart-of-any-term", fenceFile, ` && r.known(s.Shard).Mark.Term <= s.Replaces`, ``).in(sim.Restarts),
+	plant("restart-on-the-word-of-two", restartFile, `!honouring.Quorum()`, `honouring.Len() < 2`).in(sim.Restarts),
+	plant("restart-used-again", restartFile, `span.Term >= restart.At.Term`, `restart.At.Term == 0 || span.Position == restart.At`).in(sim.Restarts),
+	plant("restart-below-the-marks", lookFile, `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
+	plant("lost-leaves-built-on", restartFile, `slices.ContainsFunc(blocks, s.cfg.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
+	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
+	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
+	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
+
+	// In a run the change of keys hides these, or the operator is honest.
+	plant("lost-shards-offer-taken", restartFile, `		return nil
+	}
+	return &wire.Offer`, `		return s.attempt.offers.on(parent, span)
+	}
+	return &wire.Offer`).by("internal/sequencer", "TestAShardThatAwaitsARestartHasNoOfferTaken"),
+	plant("old-terms-not-fenced", fenceFile, `return c.Term <= s.At.Term`, `return c.Term <= s.At.Term && false`).
+		by("internal/consensus/fence", "TestARestartEndsTheOldTermsWhateverTheKey"),
+	plant("restart-keeps-a-key", "internal/cluster/roster/restart.go", `n.Key.Equal(replica.Key)`, `n.Key == nil`).
+		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
+	plant("operator-opens-any-term", "internal/consensus/fence/signed.go", `c.Term != restart.At.Term`, `c.Term < restart.At.Term`).
+		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
+	plant("operator-opens-at-once", "internal/certifier/promise.go", ` || !c.mayOpen(open)`, ``).
+		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
+}
