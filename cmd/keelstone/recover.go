@@ -50,9 +50,9 @@ Do not restart certifiers or checkers first: they would forget the last seconds.
 					folders = append(folders, o.FolderOf(n))
 				}
 				for _, shard := range r.Shards {
-					lines = append(lines, fmt.Sprintf("shard %d takes spends again, as of round %d", shard, r.Round))
+					lines = append(lines, fmt.Sprintf("shard %d takes spends again, as of round %d", shard, r.Latest.Header.Round))
 				}
-				return map[string]any{"shards": r.Shards, "round": r.Round, "folders": folders}, strings.Join(lines, "\n"), err
+				return map[string]any{"shards": r.Shards, "round": r.Latest.Header.Round, "folders": folders}, strings.Join(lines, "\n"), err
 			})
 		},
 	}

@@ -40,15 +40,16 @@ type Loss struct {
 type Recovered struct {
 	Shards   []uint16
 	Replicas []roster.Node
-	Round    uint64
+	Latest   chain.Block
 }
 
 // recovery is one run of Recover.
 type recovery struct {
 	*Operator
 	Loss
-	rescue *rescue.Rescue
-	client restart.Client
+	request string // see Change.Request
+	rescue  *rescue.Rescue
+	client  restart.Client
 	// silent are other shards that have no leader, and whose leaves may be lost too.
 	silent []uint16
 	calls  sync.Map // of a *sync.Mutex by node name, since a node takes one call at a time
@@ -63,13 +64,28 @@ type recovery struct {
 //  5. The new replicas load themselves from the archive.
 //
 // Until the third step, the network has not been changed.
-func (o *Operator) Recover(ctx context.Context, loss Loss) (result Recovered, err error) {
+func (o *Operator) Recover(ctx context.Context, loss Loss) (Recovered, error) {
+	result, err := o.recoverOnce(ctx, loss)
+	if err != nil || loss.Shards != nil {
+		return result, err
+	}
+	// The round that ends a split may have been only locked when everything was lost.
+	born := slices.DeleteFunc(shardsIn(result.Latest.Cut), func(shard uint16) bool { return slices.Contains(result.Shards, shard) })
+	if len(born) == 0 {
+		return result, nil
+	}
+	o.Say(fmt.Sprintf("a split has ended meanwhile, so shard %d is recovered next", born[0]))
+	more, err := o.recoverOnce(ctx, Loss{Shards: born, Hosts: loss.Hosts})
+	return Recovered{slices.Concat(result.Shards, more.Shards), slices.Concat(result.Replicas, more.Replicas), more.Latest}, err
+}
+
+func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered, err error) {
 	if loss.Hosts != nil {
 		if err := o.checkHosts(true, "--hosts"); err != nil {
 			return result, err
 		}
 	}
-	r := &recovery{Operator: o, Loss: loss}
+	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprint("recover ", loss)}
 	pending, err := o.Resume(ctx)
 	if err != nil {
 		return result, err
@@ -78,7 +94,7 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (result Recovered, er
 	if err != nil {
 		return result, err
 	}
-	if err := r.open(ctx, survey); err != nil {
+	if err := r.open(ctx, survey, pending); err != nil {
 		return result, err
 	}
 	defer func() {
@@ -93,7 +109,7 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (result Recovered, er
 		return result, err
 	}
 	err = o.await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
-		result.Round = s.Latest.Header.Round
+		result.Latest = s.Latest
 		return !slices.ContainsFunc(r.Shards, func(shard uint16) bool {
 			replicas := o.Roster.Replicas(shard)
 			return 2*s.countReady(replicas, "") <= len(replicas)
@@ -106,11 +122,18 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (result Recovered, er
 	return result, os.RemoveAll(r.journal())
 }
 
-func (r *recovery) open(ctx context.Context, s *Survey) error {
+func (r *recovery) open(ctx context.Context, s *Survey, pending *Change) error {
 	if r.Shards == nil {
-		for _, span := range s.Latest.Cut {
-			r.Shards = append(r.Shards, span.Shard)
+		r.silent = r.Roster.Shards()
+	}
+	switch {
+	case r.resumes(pending):
+		r.Shards = nil
+		for _, n := range pending.Lost {
+			r.Shards = append(r.Shards, n.Shard)
 		}
+	case r.Shards == nil:
+		r.Shards = shardsIn(s.Latest.Cut)
 	}
 	r.Shards = slices.Compact(slices.Sorted(slices.Values(r.Shards)))
 	for _, shard := range r.Shards {
@@ -132,6 +155,13 @@ func (r *recovery) open(ctx context.Context, s *Survey) error {
 		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
 	return os.MkdirAll(r.Path(recoveryDir), 0o700)
+}
+
+func shardsIn(cut proof.Cut) (shards []uint16) {
+	for _, span := range cut {
+		shards = append(shards, span.Shard)
+	}
+	return shards
 }
 
 // openArchive returns nil if the network has none.
@@ -187,7 +217,7 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if err != nil {
 		return err
 	}
-	r.silent = look.Silent
+	r.silent = append(r.silent, look.Silent...)
 	d, err := r.plan(look.Restarts)
 	if err != nil {
 		return err
@@ -204,12 +234,10 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	return err
 }
 
-func (r *recovery) request() string { return fmt.Sprint("recover ", r.Shards, r.Hosts, r.Backups) }
-
 // resumes reports whether the pending change is this same command's, and its replicas
 // can still serve. Any other command starts over, with newer keys and a later restart.
 func (r *recovery) resumes(pending *Change) bool {
-	if pending == nil || pending.Request != r.request() {
+	if pending == nil || pending.Request != r.request {
 		return false
 	}
 	hasFolder := func(n roster.Node) bool { return config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile)) }
@@ -225,7 +253,7 @@ func (r *recovery) hasWorked(shard uint16, cut proof.Cut) bool {
 
 // plan drafts the roster that restarts the lost shards on new replicas.
 func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
-	d := r.newDraft(r.request())
+	d := r.newDraft(r.request)
 	d.Lost = r.replicas()
 	for _, s := range restarts {
 		d.roster.SetRestart(s)
