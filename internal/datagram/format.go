@@ -37,6 +37,7 @@ const (
 	Answer                  // a sealed notice, or a part of the final answer
 	Retry                   // send that again, with this cookie
 	Stale                   // that request is too old, or its key is: start with a Hello
+	Busy                    // there is no room for the sender of that Hello
 )
 
 // ID is drawn at random by the phone, and repeated in every reply.
@@ -85,7 +86,7 @@ func Parse(b []byte) (m Message, ok bool) {
 		return m, len(b) >= MinAskSize
 	case Key, Answer:
 		return m, len(m.Body) > 0
-	case Retry, Stale:
+	case Retry, Stale, Busy:
 		return m, len(m.Body) == 0
 	}
 	return m, false

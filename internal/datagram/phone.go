@@ -25,6 +25,12 @@ const (
 // ErrSilence means that no gateway answers datagrams.
 var ErrSilence = errors.New("no gateway answers datagrams")
 
+// busy is what a Busy stands for.
+var busy = &pb.Failure{
+	Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
+	Message: "the gateway is overloaded; try another, or try again shortly",
+}
+
 // Dialer opens a socket to a gateway. Each Write sends one datagram. Each datagram
 // that comes is passed to receive, which keeps it and never blocks. If the socket
 // fails, as when the gateway's port is closed, receive gets nil.
@@ -273,6 +279,8 @@ func (e *errand) take(a arrival, now time.Time) {
 		l.retry(m.Cookie, now)
 	case m.Kind == Key && l.stage == greeting:
 		e.takeKey(l, m, now)
+	case m.Kind == Busy && l.stage == greeting:
+		e.takeRefusal(l, &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: busy}, now)
 	case m.Kind == Stale && l.stage == asking:
 		e.drop(l, now)
 	case m.Kind == Answer && l.stage != greeting:
@@ -321,6 +329,7 @@ func (e *errand) takeAnswer(l *leg, m Message, now time.Time) {
 	switch {
 	case e.outcome.Err != nil:
 	case answer.Outcome == pb.Outcome_OUTCOME_REFUSED:
+		e.sealed--
 		e.takeRefusal(l, answer, now)
 	default:
 		e.outcome.Answer = answer
@@ -331,7 +340,6 @@ func (e *errand) takeAnswer(l *leg, m Message, now time.Time) {
 // One that was only slow then refuses too, and the spend need not be unknown.
 func (e *errand) takeRefusal(l *leg, refusal *pb.StreamAnswer, now time.Time) {
 	l.end()
-	e.sealed--
 	e.refusal, e.refusedBy = refusal, l.gateway
 	for _, other := range e.legs {
 		if other.stage == listening {

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"crypto/tls"
-	"net/netip"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -22,15 +21,27 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 	if !conn.Address().Addr().IsLoopback() {
 		g.access.GoPublic()
 	}
-	return datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.config.Network, g.config.Log).Serve(g.closing)
+	server := datagramserver.New(fault.Datagrams(conn), datagramBackend{g}, g.config.Network, g.config.Log)
+	g.datagrams.Store(server)
+	return server.Serve(g.closing)
 }
 
 type datagramBackend struct{ *Gateway }
 
 func (b datagramBackend) Certificate() *tls.Certificate { return b.certificate() }
 
-func (b datagramBackend) Submit(token string, address netip.Addr, asked *pb.StreamRequest, to *datagramserver.Exchange) {
-	from, why := b.Identify(token, address)
+func (b datagramBackend) Submit(requests []datagramserver.Request) {
+	visitors := make([]access.Visitor, len(requests))
+	for i, r := range requests {
+		visitors[i] = access.Visitor{Token: r.Token, Address: r.From}
+	}
+	b.access.IdentifyAll(visitors)
+	for i, r := range requests {
+		b.submit(visitors[i].Caller, visitors[i].Refusal, r.Asked, r.To)
+	}
+}
+
+func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, asked *pb.StreamRequest, to *datagramserver.Exchange) {
 	var o dispatch.Order
 	if why == nil {
 		why = parseOrder(asked, &o)

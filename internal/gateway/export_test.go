@@ -9,6 +9,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/admission"
 )
 
 // Charged returns the bytes that callers are charged for, and the connections that are counted.
@@ -33,11 +34,14 @@ func (g *Gateway) Admitted() float64 {
 	return g.intake.controller.Rate()
 }
 
-// UseUpRate admits all the work that there is room for.
+// UseUpRate sets a rate, and admits all that it has room for.
 func (g *Gateway) UseUpRate() {
 	g.intake.mu.Lock()
 	defer g.intake.mu.Unlock()
-	g.intake.controller.Charge(clock(), time.Hour)
+	g.intake.controller.Observe(clock(), admission.Signs{Link: time.Hour})
+	for range 1000 {
+		g.intake.controller.Charge(clock())
+	}
 }
 
 // Congest makes it look as if an answer were waiting for a core, for ever.

@@ -49,7 +49,7 @@ func FuzzExchange(f *testing.F) {
 	from := callerWith(f, access.Token{Rate: 1e7})
 	passes := admission.NewPasses()
 	f.Fuzz(func(t *testing.T, message, answers []byte) {
-		g := &Gateway{intake: intake{passes: passes, controller: admission.New(1, time.Second)}, view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
+		g := &Gateway{intake: intake{passes: passes, controller: admission.New(time.Second)}, view: known, timing: dispatch.TimingFor(rounds.Network.RoundLength)}
 		d := newDispatcher(g, 0, 0, nil)
 		g.dispatchers.all = []*dispatcher{d}
 		s := g.newSession(&oneMessage{message}, from)

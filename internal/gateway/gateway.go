@@ -31,11 +31,13 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
@@ -79,6 +81,7 @@ type Gateway struct {
 	dispatchers dispatchers
 	intake      intake
 	shards      shardWatch
+	datagrams   atomic.Pointer[datagramserver.Server] // nil until ServeDatagrams
 	connections *connections
 	sessions    sessions
 	audits      chan struct{} // holds a token for each running audit
@@ -175,12 +178,12 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	if !loopback || len(g.config.TrustedProxies) > 0 {
 		g.access.GoPublic()
 	}
-	l = clientListener{l, g.connections, g.config.TrustedProxies}
+	counted := func(l net.Listener) net.Listener { return clientListener{l, g.connections, g.config.TrustedProxies} }
 	switch {
 	case g.keyPair != nil:
-		err = g.server.ServeTLS(l, "", "")
+		err = g.server.ServeTLS(counted(greeter{l, g.Greets}), "", "")
 	case loopback:
-		err = g.server.Serve(withOptionalTLS(l, g.localTLS()))
+		err = g.server.Serve(withOptionalTLS(counted(l), g.localTLS(), g.Greets))
 	default:
 		l.Close()
 		return fmt.Errorf("%v is not a loopback address, so clients need TLS: give the gateway a certificate and its key", l.Addr())

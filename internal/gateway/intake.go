@@ -1,11 +1,7 @@
 package gateway
 
 import (
-	"crypto/tls"
-	"errors"
 	"math/rand/v2"
-	"net/netip"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,12 +25,7 @@ type intake struct {
 }
 
 func newIntake(round time.Duration) intake {
-	return intake{passes: admission.NewPasses(), controller: admission.New(runtime.GOMAXPROCS(0), round)}
-}
-
-// Identify returns who answers for a request, or why its token is refused.
-func (g *Gateway) Identify(token string, address netip.Addr) (*access.Caller, *pb.Failure) {
-	return g.access.Identify(token, address)
+	return intake{passes: admission.NewPasses(), controller: admission.New(round)}
 }
 
 // Strained reports whether the gateway is refusing some ordinary requests.
@@ -50,7 +41,7 @@ func (g *Gateway) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 	o.Born = clock()
 	why := from.Admit(!o.Lookup)
 	if why == nil {
-		why = g.intake.admit(from, o, admission.Call)
+		why = g.intake.admit(from, o)
 	}
 	if why != nil {
 		countFinal(dispatch.Refused(why), o.Lookup, 0)
@@ -61,14 +52,14 @@ func (g *Gateway) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 }
 
 // admit says why there is no room for an order that is within its caller's limits, or returns nil.
-func (in *intake) admit(from *access.Caller, o *dispatch.Order, work admission.Work) *pb.Failure {
+func (in *intake) admit(from *access.Caller, o *dispatch.Order) *pb.Failure {
 	in.mu.Lock()
-	verdict := in.controller.Admit(o.Born, work, from.Waste(), rand.Float64())
+	verdict := in.controller.Admit(o.Born, from.Waste(), rand.Float64())
 	mayPass := verdict != admission.Admitted && !in.outOfMemory.Load()
 	passed := mayPass && in.passes.Use(o.ID)
 	if passed {
 		verdict = admission.Admitted
-		in.controller.Charge(o.Born, work)
+		in.controller.Charge(o.Born)
 	}
 	in.mu.Unlock()
 	switch {
@@ -82,20 +73,9 @@ func (in *intake) admit(from *access.Caller, o *dispatch.Order, work admission.W
 	return nil
 }
 
-var errNoRoom = errors.New("no room for a handshake")
-
-// admitHello is TLS's hook for a whole hello, which comes before any costly work. Its
-// refusal reaches the client as the alert internal_error.
-func (g *Gateway) admitHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	conn := hello.Conn.(*connection)
-	conn.settle() // its bytes are not to be taken for headers
+// Greets reports whether there is room for a newcomer's key exchange.
+func (g *Gateway) Greets() bool {
 	g.intake.mu.Lock()
-	admitted := g.intake.controller.AdmitHandshake(clock(), rand.Float64())
-	g.intake.mu.Unlock()
-	if !admitted {
-		refusedHandshakesTotal.Inc()
-		return nil, errNoRoom
-	}
-	g.shards.finished.Add(1)
-	return nil, nil //nolint:nilnil // this keeps the server's configuration
+	defer g.intake.mu.Unlock()
+	return g.intake.controller.Greets(clock(), rand.Float64())
 }

@@ -41,6 +41,7 @@ func (g *Gateway) localTLS() *tls.Config {
 type eitherListener struct {
 	net.Listener
 	config *tls.Config
+	greets func() bool
 	sorted chan accepted
 	closed chan struct{}
 	close  func()
@@ -51,8 +52,8 @@ type accepted struct {
 	err  error
 }
 
-func withOptionalTLS(l net.Listener, config *tls.Config) net.Listener {
-	e := &eitherListener{Listener: l, config: config, sorted: make(chan accepted), closed: make(chan struct{})}
+func withOptionalTLS(l net.Listener, config *tls.Config, greets func() bool) net.Listener {
+	e := &eitherListener{Listener: l, config: config, greets: greets, sorted: make(chan accepted), closed: make(chan struct{})}
 	e.close = sync.OnceFunc(func() { close(e.closed) })
 	go e.run()
 	return e
@@ -75,6 +76,10 @@ func (e *eitherListener) run() {
 
 func (e *eitherListener) sort(conn net.Conn) {
 	if startsHandshake(conn.(*connection).Conn.Conn) {
+		if !e.greets() {
+			refuseHandshake(conn)
+			return
+		}
 		conn = tls.Server(conn, e.config)
 	}
 	select {

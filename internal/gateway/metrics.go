@@ -16,7 +16,7 @@ var (
 	pendingRequests        = gauge("pending_requests", "Spends and lookups without a final answer.")
 	openConnections        = gauge("connections", "Open HTTP connections, not counting WebSockets.")
 	certificateExpiry      = gauge("certificate_expiry_seconds", "When the TLS certificate in use expires, or 0 without one.")
-	admittedShare          = gauge("admitted_share", "The rate that the gateway admits, as a share of what its cores could serve at best.")
+	admittedRate           = gauge("admitted_rate", "The requests that the gateway admits in a second. It is infinite while the gateway keeps up.")
 	resentTotal            = counter("resent_total", "Requests sent to a shard again.")
 	cutOffTotal            = counter("cut_off_total", "Streams closed because their client did not read.")
 	hungUpTotal            = counter("hung_up_total", "Connections and streams closed because their caller stayed far over its limits.")

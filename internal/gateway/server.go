@@ -58,10 +58,16 @@ func (g *Gateway) newServer() *http.Server {
 func (g *Gateway) tlsConfig() *tls.Config {
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return g.certificate(), nil }
 	return &tls.Config{
-		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: g.admitHello,
+		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: settleHello,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // an answer is of no use until it is whole
 	}
+}
+
+// settleHello keeps a whole hello's bytes from being taken for headers.
+func settleHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	hello.Conn.(*connection).settle()
+	return nil, nil //nolint:nilnil // this keeps the server's configuration
 }
 
 func (g *Gateway) newDoor() *door {

@@ -11,7 +11,6 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
-	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
 
@@ -143,7 +142,7 @@ func (s *session) admit(r *pb.StreamRequest, now instant) *pb.Failure {
 	if owed > maxStreamPending {
 		return overloaded
 	}
-	why := s.gateway.intake.admit(s.caller, &o, admission.Streamed)
+	why := s.gateway.intake.admit(s.caller, &o)
 	if why == nil {
 		s.gateway.dispatchers.of(&o).submit(&o, s.outbox)
 	}

@@ -18,8 +18,8 @@ func (g *Gateway) watchSigns(ctx context.Context) {
 		signs := g.signs(clock())
 		in.outOfMemory.Store(signs.Memory >= 1)
 		in.mu.Lock()
-		in.controller.Observe(signs)
-		admittedShare.Set(in.controller.Rate())
+		in.controller.Observe(clock(), signs)
+		admittedRate.Set(in.controller.Rate())
 		in.mu.Unlock()
 		select {
 		case <-ticker.C:
@@ -29,16 +29,18 @@ func (g *Gateway) watchSigns(ctx context.Context) {
 }
 
 func (g *Gateway) signs(now instant) admission.Signs {
-	reader, answer, ushered := g.connections.usher.waits(now)
-	// A call is not finished while it waits for the usher.
-	finished := g.shards.finished.Load() - int64(ushered)
+	reader, answer, unsent := g.connections.usher.waits(now)
+	if server := g.datagrams.Load(); server != nil {
+		waited, proofs := server.Unsent()
+		answer, unsent = max(answer, waited), unsent+proofs
+	}
 	return admission.Signs{
 		Requests:     reader,
 		Link:         g.shards.quickest(now),
 		Answers:      g.dispatchers.behind(now) + answer,
 		Memory:       max(g.access.Memory.Used(), float64(g.dispatchers.pending())/maxPending),
 		ShardsRefuse: g.shards.refusing(now),
-		Finished:     finished,
+		Finished:     g.shards.finished.Load() - int64(unsent),
 	}
 }
 

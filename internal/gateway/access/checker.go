@@ -7,7 +7,6 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
-	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -35,14 +34,18 @@ type batch struct {
 }
 
 // check waits for its batch, and returns nil if the signature is valid.
-func (c *checker) check(key proof.PublicKey, message string, signature proof.Signature) *pb.Failure {
+func (c *checker) check(s sigcheck.Signed) *pb.Failure {
 	defer c.unchecked.Add(-1)
 	if c.unchecked.Add(1) > maxUnchecked {
 		return tooManyChecks
 	}
-	b, index := c.join(sigcheck.Signed{Key: key, Message: []byte(message), Signature: signature})
+	b, index := c.join(s)
 	<-b.checked
-	if !b.valid[index] {
+	return refusalUnless(b.valid[index])
+}
+
+func refusalUnless(valid bool) *pb.Failure {
+	if !valid {
 		return forgedDeviceToken
 	}
 	return nil

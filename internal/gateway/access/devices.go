@@ -9,6 +9,7 @@ import (
 	"golang.org/x/time/rate"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -117,9 +118,16 @@ func (t *terms) judge(device string, g *grant, now time.Time) *pb.Failure {
 	return nil
 }
 
-// identifyDevice returns the device that a token names, or why it is refused.
-// The signature comes last, and only if the device has not shown this token before.
-func (g *Gate) identifyDevice(text string) (*Caller, *pb.Failure) {
+// claim is a device token that is in order, apart from its signature.
+type claim struct {
+	name   deviceName
+	shown  *grant
+	terms  *terms
+	signed sigcheck.Signed
+}
+
+// readClaim makes every check of a device token but the costly one.
+func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	token, ok := parseDeviceToken(text)
 	if !ok {
 		return nil, malformedDeviceToken
@@ -130,8 +138,7 @@ func (g *Gate) identifyDevice(text string) (*Caller, *pb.Failure) {
 	if !listed {
 		return nil, unknownMaker
 	}
-	now, t := time.Now(), key.maker.terms.Load()
-	shown := &grant{hashSecret(text), key.public, token.expires}
+	t, shown := key.maker.terms.Load(), &grant{hashSecret(text), key.public, token.expires}
 	if why := t.judge(token.device, shown, now); why != nil {
 		return nil, why
 	}
@@ -139,22 +146,29 @@ func (g *Gate) identifyDevice(text string) (*Caller, *pb.Failure) {
 	if token.notBefore.After(latest) || token.expires.Sub(latest) > time.Duration(t.MaxLife)*time.Second {
 		return nil, earlyDeviceToken
 	}
+	signed := sigcheck.Signed{Key: key.public, Message: []byte(token.signed), Signature: token.signature}
+	return &claim{deviceName{key.maker, token.device}, shown, t, signed}, nil
+}
 
-	name := deviceName{key.maker, token.device}
-	c := g.devices.find(name)
-	if c == nil || c.device.grant.Load().hash != shown.hash {
-		if why := g.checker.check(key.public, token.signed, token.signature); why != nil {
-			return nil, why
-		}
-		if c == nil || c.device.lapsed(now) != nil {
-			c = g.devices.add(g.newDevice(name, shown, t), now)
-		}
-		c.device.grant.Store(shown)
+// knownDevice returns the device if it has shown this very token before, or else nil.
+func (g *Gate) knownDevice(c *claim) *Caller {
+	known := g.devices.find(c.name)
+	if known == nil || known.device.grant.Load().hash != c.shown.hash {
+		return nil
 	}
-	if c.device.limitedBy.Load() != t {
-		g.limitDevice(c, t)
+	g.limitDevice(known, c.terms)
+	return known
+}
+
+// grantClaim returns the device of a claim whose signature is valid.
+func (g *Gate) grantClaim(c *claim, now time.Time) *Caller {
+	known := g.devices.find(c.name)
+	if known == nil || known.device.lapsed(now) != nil {
+		known = g.devices.add(g.newDevice(c.name, c.shown, c.terms), now)
 	}
-	return c, nil
+	known.device.grant.Store(c.shown)
+	g.limitDevice(known, c.terms)
+	return known
 }
 
 func (g *Gate) newDevice(name deviceName, shown *grant, t *terms) *Caller {
@@ -165,6 +179,9 @@ func (g *Gate) newDevice(name deviceName, shown *grant, t *terms) *Caller {
 }
 
 func (g *Gate) limitDevice(c *Caller, t *terms) {
+	if c.device.limitedBy.Load() == t {
+		return
+	}
 	l := g.resize(c, t.DeviceRate, t.DeviceBurst, t.DeviceQuota, deviceStreams)
 	l.holder, l.shared, l.unauthorized, l.connections = t.Name, t.shared, needsToken, deviceConnections
 	c.limits.Store(l)

@@ -196,33 +196,6 @@ func (g *Gate) callsFor(perSecond float64, burst int) int {
 	return int(min(float64(burst)+perSecond*g.callLife.Seconds(), MaxMemory/CallCost))
 }
 
-// Identify returns who answers for a request. If its token is refused, it also says
-// why, and the address answers. A device token that is new waits for a few milliseconds.
-func (g *Gate) Identify(token string, address netip.Addr) (c *Caller, refusal *pb.Failure) {
-	g.mu.RLock()
-	open, closed := g.isOpen(), g.unauthorized == noTokens
-	if token != "" && !isDeviceToken(token) {
-		c, refusal = g.tokens[hashSecret(token)], unknownToken
-	}
-	g.mu.RUnlock()
-	if open {
-		return &g.everyone, nil
-	}
-	if isDeviceToken(token) {
-		c, refusal = g.identifyDevice(token)
-		if refusal != nil {
-			badDeviceTokensTotal.WithLabelValues(badDeviceTokenReasons[refusal]).Inc()
-		}
-	}
-	if c != nil {
-		return c, nil
-	}
-	if closed {
-		refusal = nil // without the file it may be a good one, and the refusal of a spend says so
-	}
-	return g.addressee(address), refusal
-}
-
 func (g *Gate) addressee(address netip.Addr) *Caller {
 	bucket := maphash.Comparable(g.seed, address) % addressBuckets
 	g.mu.Lock()

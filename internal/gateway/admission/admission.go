@@ -1,15 +1,18 @@
 // Package admission decides how much of what is offered a gateway takes on.
 //
-// The [Controller] has one rule: admit what was finished in a recent round, scaled
-// by how far the slowest stage is from its limit. Reacting to queues alone would
-// come too late, as most of a spend's cost falls due a round after it is admitted.
+// The [Controller] is told nothing of the machine, or of what a request costs. There
+// is no limit until the gateway falls behind. Its cores are then in full use, so the
+// pace at which it works is the most that it can do, and it admits a little less.
+//
+// Queues alone would not do. Half of a spend's cost falls due a round after it is
+// admitted, and refusing a call costs half as much as serving it. So a gateway that
+// lets its clients overshoot spends seconds on nothing but refusals.
 //
 // It reads no clock and starts no goroutine. The gateway measures the [Signs].
 package admission
 
 import (
 	"math"
-	"slices"
 	"time"
 )
 
@@ -30,17 +33,6 @@ type Signs struct {
 	Finished int64
 }
 
-// Work is processor time on a fast machine. Only the first rate rests on its being
-// right, as later ones are measured in the same unit.
-type Work = time.Duration
-
-// What a request costs.
-const (
-	Call      Work = 90 * time.Microsecond
-	Streamed  Work = 5 * time.Microsecond
-	Handshake Work = 250 * time.Microsecond
-)
-
 // Verdict is what becomes of a request.
 type Verdict uint8
 
@@ -52,96 +44,110 @@ const (
 )
 
 const (
-	// maxRequestWait is short, as probes and refusals wait as long.
-	maxRequestWait = 250 * time.Millisecond
-	// Work may be admitted maxBurst ahead of the rate, and at twice as far none is.
-	maxBurst = 100 * time.Millisecond
-	// damping is below 1, since a change of rate shows only a round later.
-	damping = 0.6
-	// Below calmStrain, what was finished says little of what could have been.
-	calmStrain = 0.75
-	// How fast the rate may change, as a share of itself in a round.
-	maxFall, maxRise = 1.0, 0.25
+	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as
+	// long. They may be admitted maxBurst ahead of the rate. At twice either, none is.
+	maxWait, maxBurst = 200 * time.Millisecond, 100 * time.Millisecond
+	// usedShare of the pace is admitted. The rest pays for refusals, and for catching up.
+	usedShare = 0.95
+	// minRate lets through the requests by which the gateway learns that it has recovered.
+	minRate = 500
 	// samples is how many signs cover a round.
 	samples = 20
 )
 
 // Controller gives the rate, and holds requests to it. It is not safe for concurrent use.
 type Controller struct {
-	cores  float64
-	window time.Duration // a round, but at least a second
-
-	// rate is the work admitted in a unit of time, and so is about a number of cores.
-	rate float64
-	// paidUntil is when the work admitted so far would end, at that rate.
+	window time.Duration       // a round, but at least a second
+	recent [4 * samples]sample // newest first
+	judged int64               // requests, admitted or not
+	rate   float64
+	// paidUntil is when the requests admitted so far would end, at that rate.
 	paidUntil time.Duration
-	meanWork  float64 // of recent requests
-
-	recent [samples]Signs // newest last
-	// finished holds the rate at which work was finished in the round up to each of the last signs.
-	finished [2 * samples]float64
 }
 
-// New returns a controller that starts by admitting what fast cores could serve.
-func New(cores int, round time.Duration) *Controller {
-	return &Controller{cores: float64(cores), window: max(round, time.Second), rate: float64(cores), meanWork: float64(Call), paidUntil: math.MinInt64 / 2}
+type sample struct {
+	Signs
+	judged  int64
+	strain  float64
+	limited bool // requests were coming as fast as the rate
+}
+
+// New returns a controller that has no limit yet.
+func New(round time.Duration) *Controller {
+	return &Controller{window: max(round, time.Second), rate: math.Inf(1), paidUntil: math.MinInt64 / 2}
 }
 
 // Interval is how often to call Observe.
 func (c *Controller) Interval() time.Duration { return c.window / samples }
 
-// Rate returns the work that is admitted, as a share of what fast cores could serve.
-func (c *Controller) Rate() float64 { return c.rate / c.cores }
+// Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up,
+// and lower while answers are late, or they would stay so.
+func (c *Controller) Rate() float64 { return c.rate / max(c.lateness(), 1) }
 
 // Observe takes the newest signs, and sets the rate.
-func (c *Controller) Observe(s Signs) {
-	requests := s.Finished - c.recent[0].Finished
-	copy(c.recent[:], c.recent[1:])
-	c.recent[samples-1] = s
-
-	copy(c.finished[:], c.finished[1:])
-	c.finished[len(c.finished)-1] = float64(requests) * c.meanWork / float64(c.window)
-	// The best of them, since a late round leaves a gap that is not the gateway's doing.
-	finished := slices.Max(c.finished[:])
-	strain := c.strain()
-	aim := finished / math.Pow(max(strain, 0.1), damping)
-	if strain < calmStrain {
-		aim = max(aim, c.rate, c.cores)
+func (c *Controller) Observe(now time.Duration, s Signs) {
+	copy(c.recent[1:], c.recent[:])
+	newest := &c.recent[0]
+	*newest = sample{Signs: s, judged: c.judged, limited: c.backlog(now) > 0.5}
+	newest.strain = c.strain()
+	worst, limited := 0.0, false
+	for _, s := range c.recent {
+		worst, limited = max(worst, s.strain), limited || s.limited
 	}
-	aim = min(max(aim, c.cores/64), max(c.cores, 1.25*finished))
-	c.rate = min(max(aim, c.rate*(1-maxFall/samples)), c.rate*(1+maxRise/samples))
+	switch {
+	case newest.strain > 1:
+		c.rate = max(usedShare*c.pace(), minRate)
+	case worst > 1: // clients are still holding back, so calm shows nothing
+	case !limited:
+		c.rate = math.Inf(1)
+	case newest.limited: // the nearer to falling behind, the more gently
+		c.rate *= 1 + (1-worst)*(1-worst)/samples
+	}
 }
 
-// strain is that of the stage which has been furthest behind for the last round. At 1, it just keeps up.
-func (c *Controller) strain() float64 {
-	var requests, answers time.Duration
-	for i, s := range c.recent {
-		requests += s.Requests / samples
-		if i > 0 { // a queue that is gone by the next sign came from a stall, not from the load
-			answers = max(answers, min(s.Answers, c.recent[i-1].Answers+c.Interval()))
-		}
+// pace is the requests a second that the gateway can serve, going by what it has done
+// since it fell behind, or in two rounds if that is more: a collection slows it for less.
+func (c *Controller) pace() float64 {
+	behindFor := 2
+	for behindFor < 2*samples && c.recent[behindFor].strain > 1 {
+		behindFor++
 	}
-	// Proofs come all at once, so a gateway that is fully used needs a round to pass them on.
-	return max(
-		float64(requests)/float64(maxRequestWait),
-		float64(c.recent[samples-1].Link)/float64(c.window/2),
-		float64(answers)/float64(c.window),
-	)
+	return max(c.paceOver(behindFor), c.paceOver(2*samples))
 }
 
-// backlog is how far ahead of the rate work has been admitted, from 0 to 2.
+// paceOver counts judging a request as half of its cost, and finishing it as the other half.
+func (c *Controller) paceOver(signs int) float64 {
+	newest, first := c.recent[0], c.recent[signs]
+	halves := newest.judged - first.judged + newest.Finished - first.Finished
+	return float64(halves) / 2 / (time.Duration(signs) * c.Interval()).Seconds()
+}
+
+// strain is that of the stage which is furthest behind. At 1, it just keeps up.
+func (c *Controller) strain() float64 { return max(c.coreWait(), c.lateness()) }
+
+// lateness is the strain on the way back. Proofs come all at once, so a gateway
+// that is fully used needs a round to pass them on.
+func (c *Controller) lateness() float64 {
+	// A queue that is gone by the next sign came from a stall, not from the load.
+	answers := min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())
+	return float64(max(answers, 2*c.recent[0].Link)) / float64(c.window)
+}
+
+// coreWait is how long requests wait for a core, in units of maxWait. It too must last for two signs.
+func (c *Controller) coreWait() float64 {
+	return float64(min(c.recent[0].Requests, c.recent[1].Requests)) / float64(maxWait)
+}
+
+// backlog is how far ahead of the rate requests have been admitted, from 0 to 2.
 func (c *Controller) backlog(now time.Duration) float64 {
 	return float64(c.paidUntil-now) / float64(maxBurst)
 }
 
 // fullness is at most 1 while ordinary callers lose nothing, and 2 when there is no room at all.
 func (c *Controller) fullness(now time.Duration) float64 {
-	newest := c.recent[samples-1]
-	fullness := max(
-		c.backlog(now),
-		// One caller may hold three quarters. The last twentieth is for those who have [Passes].
-		1+(newest.Memory-0.75)/0.2,
-	)
+	newest := c.recent[0]
+	// One caller may hold three quarters. The last twentieth is for those who have [Passes].
+	fullness := max(c.backlog(now), c.coreWait(), 1+(newest.Memory-0.75)/0.2)
 	if newest.ShardsRefuse {
 		return max(fullness, 1)
 	}
@@ -156,7 +162,8 @@ func (c *Controller) Full(now time.Duration) bool { return c.fullness(now) > 1 }
 //
 // The chance of a refusal starts gently. Each makes its client hold back, and
 // clients that were all refused at once would leave the gateway idle.
-func (c *Controller) Admit(now time.Duration, work Work, waste, lot float64) Verdict {
+func (c *Controller) Admit(now time.Duration, waste, lot float64) Verdict {
+	c.judged++
 	fullness := c.fullness(now)
 	switch {
 	case lot < chance(fullness):
@@ -164,7 +171,7 @@ func (c *Controller) Admit(now time.Duration, work Work, waste, lot float64) Ver
 	case lot < chance(fullness*(1+waste)):
 		return Wasteful
 	}
-	c.Charge(now, work)
+	c.Charge(now)
 	return Admitted
 }
 
@@ -173,19 +180,13 @@ func chance(fullness float64) float64 {
 	return excess * excess * excess
 }
 
-// AdmitHandshake judges a new TLS connection, which counts as a request of its own. Those
-// are refused sooner than calls, so that few calls are whose handshake has been paid for.
-func (c *Controller) AdmitHandshake(now time.Duration, lot float64) bool {
-	const sooner = 1.4
-	if lot < chance(sooner*c.backlog(now)) {
-		return false
-	}
-	c.Charge(now, Handshake)
-	return true
+// Greets judges a newcomer's hello. Those are refused sooner than requests, and
+// for far less, so that few requests are refused whose key exchange has been paid for.
+func (c *Controller) Greets(now time.Duration, lot float64) bool {
+	return lot >= max(c.backlog(now), c.coreWait())-0.5
 }
 
 // Charge counts a request that is taken whatever the verdict.
-func (c *Controller) Charge(now time.Duration, work Work) {
-	c.paidUntil = min(max(c.paidUntil, now)+time.Duration(float64(work)/c.rate), now+2*maxBurst)
-	c.meanWork += (float64(work) - c.meanWork) / 4096
+func (c *Controller) Charge(now time.Duration) {
+	c.paidUntil = min(max(c.paidUntil, now)+time.Duration(float64(time.Second)/c.Rate()), now+2*maxBurst)
 }

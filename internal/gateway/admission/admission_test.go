@@ -3,6 +3,7 @@ package admission_test
 import (
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -11,123 +12,179 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// machine is a gateway of one core, in steps of a millisecond. A third of a call's
-// cost falls on its arrival, and the rest when its round ends.
+// machine is a gateway, in steps of a millisecond. Half of a call's cost falls when it
+// is read, and the rest when its round ends. Reading comes first, and refusing is free.
 type machine struct {
 	*admission.Controller
 	capacity float64 // calls a second
 	lots     *rand.Rand
 
-	now      time.Duration
-	waiting  float64 // for their round
-	answers  []answered
-	finished float64
-	longest  time.Duration // that an answer has waited
+	now           time.Duration
+	unread, ready queue
+	waiting       float64 // for their round
+	finished      float64
 }
 
-type answered struct {
+// queue holds calls, by when they joined it.
+type queue []arrival
+
+type arrival struct {
 	calls float64
 	at    time.Duration
 }
 
-func newMachine(capacity float64) *machine {
-	return &machine{Controller: admission.New(1, time.Second), capacity: capacity, lots: rand.New(rand.NewPCG(1, 2))}
-}
-
-// offer returns how many calls a second were finished, and how many refused in all.
-func (m *machine) offer(perSecond int, seconds int) (served float64, refused int) {
-	before := m.finished
-	m.longest = 0
-	for range seconds * 1000 {
-		m.now += time.Millisecond
-		spare := m.capacity / 1000
-		for range perSecond / 1000 {
-			if m.Admit(m.now, admission.Call, 0, m.lots.Float64()) != admission.Admitted {
-				refused++
-				continue
-			}
-			m.waiting, spare = m.waiting+1, spare-1.0/3
-		}
-		if m.now%time.Second == 0 {
-			m.answers, m.waiting = append(m.answers, answered{m.waiting, m.now}), 0
-		}
-		behind := m.answer(max(spare, 0) * 3 / 2)
-		if m.now%m.Interval() == 0 {
-			m.Observe(admission.Signs{Answers: behind, Finished: int64(m.finished)})
-		}
-	}
-	return (m.finished - before) / float64(seconds), refused
-}
-
-// answer passes on up to this many, and returns the age of the oldest that is left.
-func (m *machine) answer(calls float64) time.Duration {
-	if len(m.answers) == 0 {
+func (q queue) age(now time.Duration) time.Duration {
+	if len(q) == 0 {
 		return 0
 	}
-	oldest := &m.answers[0]
-	done, age := min(calls, oldest.calls), m.now-oldest.at
-	oldest.calls, m.finished, m.longest = oldest.calls-done, m.finished+done, max(m.longest, age)
-	if oldest.calls == 0 {
-		m.answers = m.answers[1:]
+	return now - q[0].at
+}
+
+// take removes up to this many of the oldest, and returns how many.
+func (q *queue) take(most float64) float64 {
+	if len(*q) == 0 {
+		return 0
 	}
-	return age
+	taken := min(most, (*q)[0].calls)
+	(*q)[0].calls -= taken
+	if (*q)[0].calls == 0 {
+		*q = (*q)[1:]
+	}
+	return taken
+}
+
+func newMachine(capacity float64) *machine {
+	return &machine{Controller: admission.New(time.Second), capacity: capacity, lots: rand.New(rand.NewPCG(1, 2))}
+}
+
+type outcome struct {
+	served  float64 // in a second
+	refused int
+	// The longest waits.
+	request, answer time.Duration
+}
+
+// offer plays newcomers, who say hello first.
+func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
+	before := m.finished
+	for range seconds * 1000 {
+		m.now += time.Millisecond
+		for range int(perSecond) / 1000 {
+			if m.Greets(m.now, m.lots.Float64()) {
+				m.unread = append(m.unread, arrival{1, m.now})
+			} else {
+				o.refused++
+			}
+		}
+		halves := 2 * m.capacity / 1000
+		for ; halves >= 1 && m.unread.take(1) > 0; halves-- {
+			if m.Admit(m.now, 0, m.lots.Float64()) == admission.Admitted {
+				m.waiting++
+			} else {
+				o.refused++
+			}
+		}
+		if m.now%time.Second == 0 {
+			m.ready, m.waiting = append(m.ready, arrival{m.waiting, m.now}), 0
+		}
+		m.finished += m.ready.take(halves)
+		signs := admission.Signs{Requests: m.unread.age(m.now), Answers: m.ready.age(m.now), Finished: int64(m.finished)}
+		o.request, o.answer = max(o.request, signs.Requests), max(o.answer, signs.Answers)
+		if m.now%m.Interval() == 0 {
+			m.Observe(m.now, signs)
+		}
+	}
+	o.served = (m.finished - before) / float64(seconds)
+	return o
 }
 
 func TestAnOverloadIsServedAtCapacityWhateverTheMachine(t *testing.T) {
-	for _, capacity := range []float64{3000, 6000, 11_000, 25_000} {
-		for _, times := range []int{2, 4} {
+	for _, capacity := range []float64{2000, 6000, 24_000} {
+		for _, times := range []float64{1.5, 2, 4} {
 			m := newMachine(capacity)
-			m.offer(times*int(capacity), 15)
-			served, _ := m.offer(times*int(capacity), 20)
-			if served < 0.9*capacity || m.longest > 1600*time.Millisecond {
-				t.Errorf("%d times %v: served %.0f, and an answer waited %v", times, capacity, served, m.longest)
+			onset := m.offer(times*capacity, 3)
+			next := m.offer(times*capacity, 7)
+			later := m.offer(times*capacity, 20)
+			if min(next.served, later.served) < 0.9*capacity || onset.request > 500*time.Millisecond || later.answer > 1200*time.Millisecond {
+				t.Errorf("%v times %v: %+v, then %+v, then %+v", times, capacity, onset, next, later)
 			}
-			m.offer(int(capacity)*2/3, 3)
-			if _, refused := m.offer(int(capacity)*2/3, 5); refused > 0 {
-				t.Errorf("3 s after %d times %v, it refused %d", times, capacity, refused)
+			m.offer(capacity/2, 3)
+			if after := m.offer(capacity/2, 10); after.refused > 0 || !math.IsInf(m.Rate(), 1) {
+				t.Errorf("3 s after %v times %v, it refused %d, and its rate is %v", times, capacity, after.refused, m.Rate())
 			}
 		}
 	}
 }
 
 func TestAnIdleGatewayTakesItsFullLoadAtOnce(t *testing.T) {
-	m := newMachine(12_000)
+	m := newMachine(120_000)
 	m.offer(0, 60)
-	if _, refused := m.offer(10_000, 10); refused > 0 {
-		t.Fatalf("it refused %d", refused)
+	if o := m.offer(110_000, 10); o.refused > 0 {
+		t.Fatalf("it refused %d", o.refused)
 	}
 }
 
-// rateAfter shows the same signs for five seconds, with a tenth of a core's calls finishing.
-func rateAfter(signs func(sample int) admission.Signs) float64 {
-	c := admission.New(1, time.Second)
-	for sample := range 100 {
-		s := signs(sample)
-		s.Finished = int64(sample) * int64(c.Interval()/admission.Call) / 10
-		c.Observe(s)
+func TestAGatewayThatGetsItsCoresBackUsesThem(t *testing.T) {
+	m := newMachine(2000)
+	m.offer(6000, 10)
+	m.capacity = 8000
+	m.offer(6000, 15)
+	if o := m.offer(6000, 5); o.refused > 0 {
+		t.Fatalf("it refused %d", o.refused)
 	}
-	return c.Rate()
 }
 
-func TestEachStageCutsTheRate(t *testing.T) {
-	for name, s := range map[string]admission.Signs{
-		"requests": {Requests: 500 * time.Millisecond}, "link": {Link: time.Second}, "answers": {Answers: 1500 * time.Millisecond},
+// observer shows a controller its signs.
+type observer struct {
+	*admission.Controller
+	now      time.Duration
+	finished int64
+}
+
+// observe shows the same signs for a time, while this many calls a second are judged and finished.
+func (o *observer) observe(s admission.Signs, perSecond int, lasting time.Duration) float64 {
+	for range lasting / o.Interval() {
+		calls := perSecond * int(o.Interval()) / int(time.Second)
+		o.now += o.Interval()
+		for range calls {
+			o.Admit(o.now, 0, 1)
+		}
+		o.finished += int64(calls)
+		s.Finished = o.finished
+		o.Observe(o.now, s)
+	}
+	return o.Rate()
+}
+
+func TestTheRateFollowsTheSigns(t *testing.T) {
+	const tick = 50 * time.Millisecond
+	unlimited, calm, unread := math.Inf(1), admission.Signs{}, admission.Signs{Requests: time.Second}
+	type spell struct {
+		signs     admission.Signs
+		perSecond int
+		lasting   time.Duration
+	}
+	for name, c := range map[string]struct {
+		spells []spell
+		want   float64
+	}{
+		"requests wait":          {[]spell{{unread, 10_000, 2 * tick}}, 9500},
+		"answers are late":       {[]spell{{admission.Signs{Answers: 4 * time.Second}, 10_000, time.Second}}, 2375},
+		"the link is full":       {[]spell{{admission.Signs{Link: 2 * time.Second}, 10_000, time.Second}}, 2375},
+		"a stall":                {[]spell{{admission.Signs{Requests: time.Second, Answers: 3 * time.Second}, 10_000, tick}}, unlimited},
+		"a distant shard":        {[]spell{{admission.Signs{Link: 400 * time.Millisecond}, 10_000, time.Second}}, unlimited},
+		"a collection":           {[]spell{{calm, 10_000, 2 * time.Second}, {unread, 0, 4 * tick}}, 8550},
+		"nothing gets done":      {[]spell{{unread, 0, 3 * time.Second}}, 500},
+		"clients are held back":  {[]spell{{unread, 10_000, time.Second}, {calm, 1000, 2 * time.Second}, {calm, 20_000, time.Second}}, 9500},
+		"it is close to falling": {[]spell{{unread, 10_000, time.Second}, {admission.Signs{Answers: 900 * time.Millisecond}, 20_000, 9 * time.Second}}, 9990},
 	} {
-		if rate := rateAfter(func(int) admission.Signs { return s }); rate >= 0.1 || rate < 0.03 {
-			t.Errorf("behind with its %s, it admits %.2f and finishes 0.1", name, rate)
+		o := observer{Controller: admission.New(time.Second)}
+		for _, s := range c.spells {
+			o.observe(s.signs, s.perSecond, s.lasting)
 		}
-	}
-}
-
-func TestAStallOrADistantShardCutsNothing(t *testing.T) {
-	rate := rateAfter(func(sample int) admission.Signs {
-		if sample == 90 {
-			return admission.Signs{Answers: 3 * time.Second}
+		if rate := o.Rate(); rate < 0.99*c.want || rate > 1.01*c.want {
+			t.Errorf("%s: the rate is %.0f, want %v", name, rate, c.want)
 		}
-		return admission.Signs{Link: 250 * time.Millisecond}
-	})
-	if rate < 1 {
-		t.Fatalf("it admits %.2f", rate)
 	}
 }
 
@@ -141,9 +198,9 @@ func TestTheWastefulAreRefusedFirst(t *testing.T) {
 		{admission.Signs{ShardsRefuse: true}, admission.Admitted, admission.Wasteful},
 		{admission.Signs{Memory: 1}, admission.Busy, admission.Busy},
 	} {
-		controller := admission.New(1, time.Second)
-		controller.Observe(c.signs)
-		ordinary, wasteful := controller.Admit(0, admission.Call, 0, 0.001), controller.Admit(0, admission.Call, 0.98, 0.9)
+		controller := admission.New(time.Second)
+		controller.Observe(0, c.signs)
+		ordinary, wasteful := controller.Admit(0, 0, 0.001), controller.Admit(0, 0.98, 0.9)
 		if ordinary != c.ordinary || wasteful != c.wasteful {
 			t.Errorf("%+v: got %v and %v", c.signs, ordinary, wasteful)
 		}
@@ -192,43 +249,16 @@ func TestPassesOutlastTenRoundsAndRunOut(t *testing.T) {
 	}
 }
 
-type observer struct {
-	*admission.Controller
-	finished float64
-}
-
-// observe shows the same signs for a time, while this share of a core's calls is being finished.
-func (o *observer) observe(s admission.Signs, share float64, lasting time.Duration) float64 {
-	for range lasting / o.Interval() {
-		o.finished += share * float64(o.Interval()) / float64(admission.Call)
-		s.Finished = int64(o.finished)
-		o.Observe(s)
+func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
+	overRate, unread := observer{Controller: admission.New(time.Second)}, observer{Controller: admission.New(time.Second)}
+	overRate.observe(admission.Signs{Link: 501 * time.Millisecond}, 0, time.Second)
+	for range 65 { // 130 ms at the least rate
+		overRate.Charge(overRate.now)
 	}
-	return o.Rate()
-}
-
-func TestTheRateMovesGentlyAndWithinBounds(t *testing.T) {
-	behind, calm := admission.Signs{Answers: 2 * time.Second}, admission.Signs{}
-	o := observer{Controller: admission.New(1, time.Second)}
-	between := func(what string, rate, least, most float64) {
-		t.Helper()
-		if rate < least || rate > most {
-			t.Errorf("%s: %.3f, want %v to %v", what, rate, least, most)
+	unread.observe(admission.Signs{Requests: 260 * time.Millisecond}, 0, time.Second)
+	for name, o := range map[string]observer{"over the rate": overRate, "waiting for a core": unread} {
+		if o.Greets(o.now, 0.7) || o.Admit(o.now, 0, 0.01) != admission.Busy || o.Admit(o.now, 0, 0.05) != admission.Admitted {
+			t.Errorf("a little %s, want a few calls refused, and most hellos", name)
 		}
-	}
-	between("calm, and far from full", o.observe(calm, 0.5, 10*time.Second), 1, 1)
-	between("just fallen behind", o.observe(behind, 0.5, 200*time.Millisecond), 0.8, 0.9)
-	between("a round behind", o.observe(behind, 0.5, 5*time.Second), 0.3, 0.4)
-	between("through a late round", o.observe(behind, 0, 1500*time.Millisecond), 0.3, 0.4)
-	between("finishing nothing", o.observe(behind, 0, time.Minute), 0.01, 0.02)
-	between("just calm again", o.observe(calm, 0.01, 2*time.Second), 0.01, 0.03)
-	between("long calm", o.observe(calm, 0.01, 20*time.Second), 1, 1)
-}
-
-func TestRefusalsStartGentlyAndWithHandshakes(t *testing.T) {
-	c := admission.New(1, time.Second)
-	c.Charge(0, 130*time.Millisecond)
-	if c.AdmitHandshake(0, 0.3) || c.Admit(0, admission.Call, 0, 0.01) != admission.Busy || c.Admit(0, admission.Call, 0, 0.05) != admission.Admitted {
-		t.Fatal("a little over the rate, want a few calls refused, and many handshakes")
 	}
 }

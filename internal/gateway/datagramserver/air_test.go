@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -209,11 +210,19 @@ type port struct {
 	address netip.AddrPort
 	in      chan udp.Datagram
 	closed  chan struct{}
+	// junk, while it is set, fills the rest of every batch, which takes a millisecond to read.
+	junk atomic.Bool
 }
 
 func (p *port) Address() netip.AddrPort { return p.address }
 
 func (p *port) Read(batch []udp.Datagram) (n int, _ error) {
+	if p.junk.Load() {
+		time.Sleep(time.Millisecond)
+		for ; n < len(batch)-len(p.in); n++ {
+			batch[n].Data = batch[n].Data[:0]
+		}
+	}
 	for ; n == 0 || n < len(batch) && len(p.in) > 0; n++ {
 		select {
 		case d := <-p.in:

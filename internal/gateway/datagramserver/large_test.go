@@ -23,9 +23,12 @@ type giant struct{ certificate *tls.Certificate }
 
 const largestProof = 14_157
 
-func (g giant) Submit(_ string, _ netip.Addr, _ *pb.StreamRequest, to *Exchange) {
-	to.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Proof: make([]byte, largestProof+proof.MaxCheckpointSize)})
+func (g giant) Submit(requests []Request) {
+	for _, r := range requests {
+		r.To.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Proof: make([]byte, largestProof+proof.MaxCheckpointSize)})
+	}
 }
+func (g giant) Greets() bool                  { return true }
 func (g giant) Strained() bool                { return false }
 func (g giant) Certificate() *tls.Certificate { return g.certificate }
 

@@ -11,6 +11,7 @@ type fate uint8
 const (
 	taken      fate = iota // a new request
 	greeted                // a Hello
+	busy                   // a Hello that there was no room for
 	repeated               // a known request, from its own address
 	replayed               // a known request, from another
 	challenged             // asked for a cookie
@@ -21,7 +22,7 @@ const (
 	fates
 )
 
-var fateNames = [...]string{"taken", "greeted", "repeated", "replayed", "challenged", "stale", "shunned", "malformed"}
+var fateNames = [...]string{"taken", "greeted", "busy", "repeated", "replayed", "challenged", "stale", "shunned", "malformed"}
 
 var (
 	receivedTotal = countersByFate()

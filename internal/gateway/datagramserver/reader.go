@@ -11,9 +11,9 @@ import (
 const (
 	// gatherFor is the pause after a read that emptied the socket. It fills the
 	// next batch, and a batch costs far less than its datagrams one by one.
-	gatherFor = time.Millisecond
-	// The readers are behind once the socket has not been empty for behindAfter.
-	behindAfter = 10 * time.Millisecond
+	gatherFor = 4 * time.Millisecond
+	// The readers are backlogged once the socket has not been empty for backloggedAfter.
+	backloggedAfter = 50 * time.Millisecond
 )
 
 // turn lets one reader at a time at the socket.
@@ -25,7 +25,7 @@ type turn struct {
 	backlogSince time.Time
 }
 
-func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, behind bool, err error) {
+func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool, err error) {
 	t.taken <- struct{}{}
 	defer func() { <-t.taken }()
 	time.Sleep(time.Until(t.emptiedAt.Add(gatherFor)))
@@ -38,7 +38,7 @@ func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, behind bool, err
 	if t.backlogSince.IsZero() {
 		t.backlogSince = now
 	}
-	return n, now.Sub(t.backlogSince) > behindAfter, err
+	return n, now.Sub(t.backlogSince) > backloggedAfter, err
 }
 
 // arrival is a Hello or a Request.
@@ -56,11 +56,13 @@ type reader struct {
 	out *batch
 
 	// Of the batch in hand.
-	now    time.Time
-	ring   *keyRing
-	behind bool
-	sealed []arrival // new requests, to be opened
-	counts [fates]int
+	now        time.Time
+	ring       *keyRing
+	backlogged bool      // the socket fills faster than it is read
+	behind     bool      // that, or the gateway is short of anything else
+	sealed     []arrival // new requests, to be opened
+	opened     []Request
+	counts     [fates]int
 }
 
 func newReader(s *Server) *reader {
@@ -69,25 +71,29 @@ func newReader(s *Server) *reader {
 
 func (r *reader) run() error {
 	for {
-		n, behind, err := r.turn.read(r.conn, r.in)
+		n, backlogged, err := r.turn.read(r.conn, r.in)
 		if err != nil {
 			return err
 		}
-		r.take(r.in[:n], behind)
+		r.take(r.in[:n], backlogged)
 		r.out.flush()
 		count(&r.counts)
 	}
 }
 
-func (r *reader) take(batch []udp.Datagram, behind bool) {
+func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 	r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
-	r.behind = behind || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
+	r.backlogged = backlogged
+	r.behind = backlogged || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
 	for _, d := range batch {
 		r.counts[r.sort(d)]++
 	}
 	for _, k := range r.ring.keys {
 		r.openAll(k)
 	}
+	r.backend.Submit(r.opened)
+	clear(r.opened)
+	r.opened = r.opened[:0]
 }
 
 // sort deals with a datagram as far as it can without a key exchange.
@@ -116,7 +122,13 @@ func (r *reader) sort(d udp.Datagram) fate {
 	return unopened
 }
 
+// greet is where an overload is shed. A Hello costs little, and so does its refusal,
+// which needs no seal and no memory: the phone has yet to send its request.
 func (r *reader) greet(a arrival) fate {
+	if r.backlogged || !r.backend.Greets() {
+		r.out.message(a.path, datagram.Message{Kind: datagram.Busy, ID: a.ID})
+		return busy
+	}
 	size := 0
 	for _, p := range r.ring.announcement {
 		size += p.KeySize()
@@ -196,8 +208,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	}
 	f := r.table.add(x)
 	if f == taken {
-		token, asked := opened.Token, opened.Asked
-		r.helpers.start(func() { r.backend.Submit(token, lobby.HostOf(x.path.Remote.Addr()), asked, x) })
+		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(x.path.Remote.Addr()), opened.Asked, x})
 	}
 	return f
 }

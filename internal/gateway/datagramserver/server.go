@@ -36,13 +36,22 @@ import (
 
 // Backend is the rest of the gateway.
 type Backend interface {
-	// Submit has a request answered through the exchange's Deliver. It runs on a
-	// goroutine of its own, and may wait briefly.
-	Submit(token string, from netip.Addr, asked *pb.StreamRequest, to *Exchange)
+	// Submit has each request answered through its exchange's Deliver. It waits for nothing.
+	Submit([]Request)
+	// Greets reports whether there is room for a new phone.
+	Greets() bool
 	// Strained reports that the gateway is behind.
 	Strained() bool
 	// Certificate returns the present TLS certificate, whose key signs the announcements.
 	Certificate() *tls.Certificate
+}
+
+// Request is one that has been opened.
+type Request struct {
+	Token string
+	From  netip.Addr
+	Asked *pb.StreamRequest
+	To    *Exchange
 }
 
 // Server serves one socket.
@@ -58,7 +67,6 @@ type Server struct {
 	table   table
 	turn    turn
 	outbox  outbox
-	helpers helpers
 }
 
 // maxWorkers bounds the readers, and the writers. One of each serves about 30,000 phones a second.
@@ -70,7 +78,6 @@ func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logge
 		conn: conn, backend: backend, round: network.RoundLength, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
 		turn: turn{taken: make(chan struct{}, 1)}, outbox: outbox{ready: make(chan struct{}, 1)},
-		helpers: helpers{tasks: make(chan func())},
 	}
 }
 
@@ -93,7 +100,6 @@ func (s *Server) Serve(ctx context.Context) error {
 	}
 	s.conn.Close()
 	workers.Wait()
-	close(s.helpers.tasks)
 	if err := context.Cause(ctx); !errors.Is(err, context.Canceled) && !errors.Is(err, net.ErrClosed) {
 		return err
 	}

@@ -67,6 +67,17 @@ func (o *outbox) add(x *Exchange, withItsRound bool) {
 	}
 }
 
+// Unsent returns how long the oldest proof has waited for a writer, and how many wait.
+func (s *Server) Unsent() (waited time.Duration, proofs int) {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.proofs) == 0 {
+		return 0, 0
+	}
+	return time.Since(o.proofs[0].finalAt), len(o.proofs) // finalAt was set, for good, before it was added
+}
+
 func (o *outbox) wake() {
 	select {
 	case o.ready <- struct{}{}:

@@ -155,6 +155,20 @@ test("a spend is refused once both its requests are", async (t) => {
   assert.equal(answering.size, 2);
 });
 
+test("a hello that draws Busy is refused, and nothing is sealed", async (t) => {
+  const gateway = createSocket("udp4");
+  t.after(() => gateway.close());
+  gateway.on("message", (hello, from) => {
+    hello[1] = Kind.busy;
+    gateway.send(hello.subarray(0, 26), from.port, from.address);
+  });
+  await once(gateway.bind(0, "127.0.0.1"), "listening");
+  const urls = [`http://127.0.0.1:${gateway.address().port}`];
+  const request = { urls, token: "", asked: { spend: Uint8Array.of(0) }, untilAccepted: false };
+  const outcome = await new Phone(local.network).ask(request, AbortSignal.timeout(60_000));
+  assert("reply" in outcome && outcome.reply.failure?.gatewayBusy && !outcome.unanswered);
+});
+
 test("blocked datagrams fall back to HTTPS, and are not tried again at once", async (t) => {
   const seen = await relay(t, 0, () => false);
   const client = clientOf(t, [seen]);

@@ -6,7 +6,7 @@ import { type Hash, integer, join } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 
 const VERSION = 1;
-export const Kind = { hello: 1, request: 2, key: 3, answer: 4, retry: 5, stale: 6 } as const;
+export const Kind = { hello: 1, request: 2, key: 3, answer: 4, retry: 5, stale: 6, busy: 7 } as const;
 
 export const ID_BYTES = 8;
 const COOKIE_AT = 2 + ID_BYTES;

@@ -31,6 +31,17 @@ const MAX_SENDS = 3;
 const PART_GAP_MS = 20;
 const MAX_EXPECT_MS = 5000;
 
+/** What a Busy stands for. */
+const BUSY = create(pb.StreamAnswerSchema, {
+  outcome: pb.Outcome.REFUSED,
+  failure: {
+    refusal: pb.Refusal.OVERLOADED,
+    retryAfterMs: 1000,
+    gatewayBusy: true,
+    message: "the gateway is overloaded; try another, or try again shortly",
+  },
+});
+
 interface KeptKey extends Announcement {
   /** On the monotonic clock. */
   readonly heardAt: number;
@@ -193,6 +204,7 @@ class Errand {
     try {
       if (message.kind === Kind.retry && leg.retry(message.cookie)) this.#repeat(leg);
       if (message.kind === Kind.key && leg.stage === "greeting") this.#takeKey(leg, message);
+      if (message.kind === Kind.busy && leg.stage === "greeting") this.#takeRefusal(leg, BUSY);
       if (message.kind === Kind.stale && leg.stage === "asking") this.#drop(leg);
       if (message.kind === Kind.answer) this.#takeAnswer(leg, message);
     } catch {
@@ -236,13 +248,14 @@ class Errand {
     this.#repeatAfter(leg, PART_GAP_MS);
   }
 
-  /** After a refusal, each silent gateway is asked once more. One that was only slow then refuses too. */
   #takeFinal(leg: Leg, reply: pb.StreamAnswer): void {
     this.#sealed--;
-    if (reply.outcome !== pb.Outcome.REFUSED) {
-      this.#finish({ reply, from: leg.url });
-      return;
-    }
+    if (reply.outcome === pb.Outcome.REFUSED) this.#takeRefusal(leg, reply);
+    else this.#finish({ reply, from: leg.url });
+  }
+
+  /** Each silent gateway is asked once more. One that was only slow then refuses too. */
+  #takeRefusal(leg: Leg, reply: pb.StreamAnswer): void {
     leg.end();
     this.#refusal = { reply, from: leg.url };
     for (const other of this.#legs.filter(({ stage }) => stage === "listening")) {

@@ -1,0 +1,56 @@
+package datagramserver_test
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/datagram"
+)
+
+// flood keeps a gateway's socket from emptying, until the returned function is called.
+func (a *air) flood(gateway string) (stop func()) {
+	p := a.gateways[gateway]
+	p.junk.Store(true)
+	a.send(p.address, gateway, nil) // wakes its reader
+	time.Sleep(200 * time.Millisecond)
+	return func() { p.junk.Store(false) }
+}
+
+func TestABackloggedGatewayRefusesANewPhoneInOneRoundTrip(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		stop := a.flood("127.0.0.1:7400")
+		defer stop()
+		result, took := a.spend(a.client(client.Options{}), 1, client.Refused)
+		if result.Refusal != client.Overloaded || took > roundTrip+10*time.Millisecond || len(a.seen(datagram.Request)) > 0 || a.https > 0 {
+			t.Fatalf("got %q after %v", result.Reason, took)
+		}
+	})
+}
+
+func TestAPhoneLeavesABusyGatewayForAnother(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		stop := a.flood("127.0.0.1:7400")
+		defer stop()
+		for i := 0; len(a.seen(datagram.Busy)) == 0 && i < 64; i++ { // each starts at either
+			a.spend(a.client(client.Options{}), i, client.Certified, 500*time.Millisecond)
+		}
+		if len(a.seen(datagram.Busy)) == 0 || a.https > 0 {
+			t.Fatalf("no phone was turned away, or %d used HTTPS", a.https)
+		}
+	})
+}
+
+func TestBusyDoesNotSpeakForARequestThatHasLeft(t *testing.T) {
+	scenario(t, 1, func(_ *testing.T, a *air) {
+		p := a.gateways["127.0.0.1:7400"]
+		defer p.junk.Store(false)
+		a.setLoss(func(f packet) bool {
+			if f.Kind == datagram.Request {
+				p.junk.Store(true)
+			}
+			return f.Kind == datagram.Answer
+		})
+		a.spend(a.client(client.Options{Calls: client.Datagrams, Timeout: 3 * time.Second}), 1, client.Unknown)
+	})
+}
