@@ -63,9 +63,10 @@ the maker's devices together. This ends the openness of a local network.`,
 		if err != nil {
 			return nil, "", err
 		}
-		kid := access.KeyID(maker.Keys[0])
+		kid, aud := access.KeyID(maker.Keys[0]), access.Audience(t.Network)
 		err = t.Edit(func(path string) error { return access.AddMaker(path, maker) })
-		return map[string]string{"name": maker.Name, "kid": kid}, fmt.Sprintf("added %s, whose tokens need the kid %s", maker.Name, kid), err
+		text := fmt.Sprintf("added %s, whose tokens need the kid %s and the aud %s", maker.Name, kid, aud)
+		return map[string]string{"name": maker.Name, "kid": kid, "aud": aud}, text, err
 	})
 }
 
@@ -150,12 +151,14 @@ func newRemoveMakerCommand() *cobra.Command {
 
 func newMintCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "mint --key KEY DEVICE", Short: "Sign a device token, as a maker's server does",
-		Example: `  keelstone maker mint --key acme.key 7f3a9c --life 1h`, Args: cobra.ExactArgs(1),
+		Use: "mint --network F --key KEY DEVICE", Short: "Sign a device token, as a maker's server does",
+		Example: `  keelstone maker mint --network network.json --key acme.key 7f3a9c --life 1h`, Args: cobra.ExactArgs(1),
 	}
 	keyFile := cmd.Flags().String("key", "", "the `file` with the maker's private key, from keygen")
 	life := cmd.Flags().Duration("life", time.Hour, "the token lasts for this `duration`")
 	require(cmd, "key")
+	var networkFile networkFlags
+	networkFile.addFile(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if !access.ValidDeviceID(args[0]) || *life < time.Second {
 			return usagef("a device's name takes 1 to 64 bytes, and --life at least 1s")
@@ -164,8 +167,12 @@ func newMintCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		network, err := networkFile.load()
+		if err != nil {
+			return err
+		}
 		expires := time.Now().Add(*life)
-		token := access.MintDeviceToken(key, args[0], expires)
+		token := access.MintDeviceToken(key, network.ID, args[0], expires)
 		return emit(cmd, map[string]any{"token": token, "expires": expires.Unix()}, token)
 	}
 	return cmd

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/proof"
 )
 
 // pipes is a listener at which a client is always waiting.
@@ -29,7 +30,7 @@ func callerWith(t testing.TB, token access.Token) *access.Caller {
 	path := filepath.Join(t.TempDir(), "tokens.json")
 	token.Name = "caller"
 	secret, addErr := access.AddToken(path, token)
-	gate, err := access.New(path, 10*time.Second, 0, slog.Default())
+	gate, err := access.New(path, proof.Hash{}, 10*time.Second, 0, slog.Default())
 	if addErr != nil || err != nil {
 		t.Fatal(addErr, err)
 	}

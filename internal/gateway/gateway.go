@@ -113,7 +113,7 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.access, err = access.New(config.TokensFile, g.timing.UnacceptedLife, config.Memory, config.Log)
+	g.access, err = access.New(config.TokensFile, config.Network.ID, g.timing.UnacceptedLife, config.Memory, config.Log)
 	if err != nil {
 		return nil, err
 	}

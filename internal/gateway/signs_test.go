@@ -10,10 +10,11 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
 )
 
 func TestTheSignsCoverEveryStage(t *testing.T) {
-	gate, err := access.New(filepath.Join(t.TempDir(), "tokens.json"), time.Second, 0, slog.Default())
+	gate, err := access.New(filepath.Join(t.TempDir(), "tokens.json"), proof.Hash{}, time.Second, 0, slog.Default())
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -132,6 +132,9 @@ func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	if !ok {
 		return nil, malformedDeviceToken
 	}
+	if !token.isFor(g.audience) {
+		return nil, foreignDeviceToken
+	}
 	g.mu.RLock()
 	key, listed := g.makerKeys[token.keyID]
 	g.mu.RUnlock()

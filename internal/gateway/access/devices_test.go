@@ -25,13 +25,15 @@ import (
 
 var makersKey, strangersKey = ed25519.NewKeyFromSeed(make([]byte, 32)), ed25519.NewKeyFromSeed([]byte(strings.Repeat("s", 32)))
 
+var network = proof.Hash{0xab, 8: 1}
+
 func publicOf(key ed25519.PrivateKey) proof.PublicKey { return proof.PublicKey(key[32:]) }
 
 func gateWith(t testing.TB, m Maker) *Gate {
 	path := filepath.Join(t.TempDir(), "tokens.json")
 	m.Name, m.Keys = "acme", []proof.PublicKey{publicOf(makersKey)}
 	addErr := AddMaker(path, m)
-	g, err := New(path, 10*time.Second, 0, slog.New(slog.DiscardHandler))
+	g, err := New(path, network, 10*time.Second, 0, slog.New(slog.DiscardHandler))
 	if addErr != nil || err != nil {
 		t.Fatal(addErr, err)
 	}
@@ -39,7 +41,7 @@ func gateWith(t testing.TB, m Maker) *Gate {
 }
 
 func mint(device any) string {
-	return MintDeviceToken(makersKey, fmt.Sprint(device), time.Now().Add(time.Hour))
+	return MintDeviceToken(makersKey, network, fmt.Sprint(device), time.Now().Add(time.Hour))
 }
 
 // spend makes one request with a token, and returns its refusal.
@@ -84,20 +86,31 @@ func TestEachBadDeviceTokenIsToldWhy(t *testing.T) {
 		g, now := gateWith(t, Maker{}), time.Now().Unix()
 		kid := KeyID(publicOf(makersKey))
 		header := `{"typ":"JWT","kid":"` + kid + `","alg":"EdDSA"}`
-		claims := func(life int64, more string) string { return fmt.Sprintf(`{"sub":"phone","exp":%d%s}`, now+life, more) }
+		claims := func(life int64, more string) string {
+			return fmt.Sprintf(`{"aud":"ab00000000000000","sub":"phone","exp":%d%s}`, now+life, more)
+		}
+		changed := func(from, to string) string {
+			return sign(makersKey, header, strings.Replace(claims(600, ""), from, to, 1))
+		}
 		good := sign(makersKey, header, claims(600, ""))
 		cases := map[string]*pb.Failure{
 			good:                                     nil,
 			sign(makersKey, header, claims(-30, "")): nil,
-			sign(makersKey, header, claims(600, `,"aud":"keelstone"`)):                       nil,
+			changed(`"ab00000000000000"`, `["other","ab00000000000000"]`): nil,
+			changed(`"ab`, `"ac`):                foreignDeviceToken,
+			changed(`"aud"`, `"AUD"`):            foreignDeviceToken,
+			changed(`"sub"`, `"Sub"`):            malformedDeviceToken,
+			changed(`"phone"`, `7`):              malformedDeviceToken,
+			changed(`}`, `}{`):                   malformedDeviceToken,
+			changed(`}`, `,"s\u0075b":"other"}`): malformedDeviceToken,
+			changed(`}`, `,"SUB":"","Exp":1}`):   nil,
 			sign(makersKey, header, claims(600, `,"iss":"`+strings.Repeat("x", 300)+`"`)):    nil,
 			sign(strangersKey, header, claims(600, `,"iss":"`+strings.Repeat("x", 300)+`"`)): forgedDeviceToken,
 			sign(strangersKey, header, claims(600, "")):                                      forgedDeviceToken,
-			MintDeviceToken(strangersKey, "phone", time.Now().Add(time.Hour)):                unknownMaker,
+			MintDeviceToken(strangersKey, network, "phone", time.Now().Add(time.Hour)):       unknownMaker,
 			sign(makersKey, header, claims(-61, "")):                                         expiredDeviceToken,
 			sign(makersKey, header, claims(2*secondsADay, "")):                               earlyDeviceToken,
 			sign(makersKey, header, claims(600, fmt.Sprint(`,"nbf":`, now+300))):             earlyDeviceToken,
-			sign(makersKey, header, claims(600, `,"aud":"another service"`)):                 malformedDeviceToken,
 			sign(makersKey, header, claims(600, `,"iss":"`+strings.Repeat("x", 900)+`"`)):    malformedDeviceToken,
 			sign(makersKey, header, `{"sub":"phone"}`):                                       malformedDeviceToken,
 			sign(makersKey, header, `{"sub":"phone","exp":1e300}`):                           malformedDeviceToken,
@@ -115,6 +128,17 @@ func TestEachBadDeviceTokenIsToldWhy(t *testing.T) {
 				})
 			}
 			all.Wait()
+		}
+
+		var visitors []Visitor
+		for token := range cases {
+			visitors = append(visitors, Visitor{Token: token})
+		}
+		gateWith(t, Maker{}).IdentifyAll(visitors)
+		for _, v := range visitors {
+			if want := cases[v.Token]; v.Refusal != want || v.Caller.Anonymous() != (want != nil) {
+				t.Errorf("%s, with the rest: got %v, want %v", v.Token, v.Refusal, want)
+			}
 		}
 	})
 }
@@ -171,7 +195,7 @@ func TestEachLimitHoldsAndIsNamed(t *testing.T) {
 			g, tokens := gateWith(t, m), mintAll(0, 8)
 			for i := range tokens {
 				if strings.HasPrefix(limit, "device") { // a new token is the same device
-					tokens[i] = MintDeviceToken(makersKey, "phone", time.Now().Add(time.Duration(i)*time.Minute))
+					tokens[i] = MintDeviceToken(makersKey, network, "phone", time.Now().Add(time.Duration(i)*time.Minute))
 				}
 			}
 			before := count(limitedTotal.WithLabelValues("acme", limit))
@@ -208,7 +232,7 @@ func TestAnOpenStreamLosesItsDeviceWithItsToken(t *testing.T) {
 }
 
 func TestAMakerCannotFillASmallMachine(t *testing.T) {
-	g, err := New(gateWith(t, Maker{Rate: 1e6, DeviceRate: 1e6}).file.path, 10*time.Second, 1<<30, slog.Default())
+	g, err := New(gateWith(t, Maker{Rate: 1e6, DeviceRate: 1e6}).file.path, network, 10*time.Second, 1<<30, slog.Default())
 	c, _ := g.Identify(mint("phone"), netip.Addr{})
 	if err != nil || !c.Memory.Take(384<<20) || c.Memory.Take(1) || g.Memory.Used() != 0.75 {
 		t.Fatalf("%v of the budget is used: %v", g.Memory.Used(), err)
@@ -276,7 +300,7 @@ func TestANewTokenRevivesNoStreamAndRefillsNoLimit(t *testing.T) {
 		if thief.Admit(true) != nil || EditMaker(g.file.path, "acme", changeKey) != nil || g.Reload() != nil {
 			t.Fatal("it was not admitted, or the change failed")
 		}
-		renewed := MintDeviceToken(strangersKey, "phone", time.Now().Add(time.Hour))
+		renewed := MintDeviceToken(strangersKey, network, "phone", time.Now().Add(time.Hour))
 		if second, third := g.spend(renewed), g.spend(renewed); second != nil || third != overQuota {
 			t.Errorf("with a quota of two, the second and third spends got %v and %v", second, third)
 		}

@@ -6,8 +6,11 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"math"
+	"slices"
 	"strings"
 	"time"
+
+	"github.com/tidwall/gjson"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -17,27 +20,12 @@ import (
 const (
 	maxDeviceTokenBytes = 900
 	maxDeviceIDBytes    = 64
-	// audience is the only aud that a token may name.
-	audience = "keelstone"
 )
-
-type tokenHeader struct {
-	Algorithm string `json:"alg"`
-	KeyID     string `json:"kid"`
-	// Critical lists extensions that must be understood, and none is.
-	Critical json.RawMessage `json:"crit,omitzero"`
-}
-
-type tokenClaims struct {
-	Device    string          `json:"sub"`
-	Expires   float64         `json:"exp"`
-	NotBefore float64         `json:"nbf,omitzero"`
-	Audience  json.RawMessage `json:"aud,omitzero"`
-}
 
 // deviceToken is one that is well formed. Its signature has not been checked.
 type deviceToken struct {
 	keyID, device      string
+	audience           gjson.Result
 	notBefore, expires time.Time
 	signed             string
 	signature          proof.Signature
@@ -48,11 +36,15 @@ var tokenEncoding = base64.RawURLEncoding.Strict()
 // KeyID returns the kid by which device tokens name a maker's key: its first eight hex digits.
 func KeyID(key proof.PublicKey) string { return hex.EncodeToString(key[:4]) }
 
+// Audience returns the aud by which device tokens name a network: the first 16 hex digits
+// of its ID. All 64 would make a token too long for the quickest check of its signature.
+func Audience(network proof.Hash) string { return hex.EncodeToString(network[:8]) }
+
 // MintDeviceToken signs a token for a device, as a maker's server does.
-func MintDeviceToken(key ed25519.PrivateKey, device string, expires time.Time) string {
+func MintDeviceToken(key ed25519.PrivateKey, network proof.Hash, device string, expires time.Time) string {
 	// Neither can fail.
-	header, _ := json.Marshal(tokenHeader{Algorithm: "EdDSA", KeyID: KeyID(proof.PublicKey(key[ed25519.SeedSize:]))})
-	claims, _ := json.Marshal(tokenClaims{Device: device, Expires: float64(expires.Unix())})
+	header, _ := json.Marshal(map[string]string{"alg": "EdDSA", "kid": KeyID(proof.PublicKey(key[ed25519.SeedSize:]))})
+	claims, _ := json.Marshal(map[string]any{"sub": device, "exp": expires.Unix(), "aud": Audience(network)})
 	signed := tokenEncoding.EncodeToString(header) + "." + tokenEncoding.EncodeToString(claims)
 	return signed + "." + tokenEncoding.EncodeToString(ed25519.Sign(key, []byte(signed)))
 }
@@ -65,40 +57,56 @@ func parseDeviceToken(text string) (t deviceToken, ok bool) {
 		return t, false
 	}
 	parts := strings.Split(text, ".")
-	var header tokenHeader
-	var claims tokenClaims
-	if !decodePart(parts[0], &header) || !decodePart(parts[1], &claims) || !header.understood() || !claims.understood() {
+	var header, claims [4]gjson.Result
+	if !decodePart(parts[0], header[:], "alg", "kid", "crit") || !decodePart(parts[1], claims[:], "sub", "aud", "exp", "nbf") {
 		return t, false
 	}
+	algorithm, keyID, extensions := header[0], header[1], header[2]
+	device, audience, expires, notBefore := claims[0], claims[1], claims[2], claims[3]
 	signature, err := tokenEncoding.DecodeString(parts[2])
-	if err != nil || len(signature) != len(t.signature) {
+	edwards := algorithm.Str == "EdDSA" || algorithm.Str == "Ed25519" // RFC 8037's name, and its newer one
+	if err != nil || len(signature) != len(t.signature) || !edwards || keyID.Str == "" || extensions.Exists() {
+		return t, false
+	}
+	if !ValidDeviceID(device.Str) || !isTime(expires) || (notBefore.Exists() && !isTime(notBefore)) {
 		return t, false
 	}
 	return deviceToken{
-		keyID: header.KeyID, device: claims.Device,
-		notBefore: time.Unix(int64(claims.NotBefore), 0), expires: time.Unix(int64(claims.Expires), 0),
+		keyID: keyID.Str, device: strings.Clone(device.Str), audience: audience,
+		notBefore: time.Unix(int64(notBefore.Num), 0), expires: time.Unix(int64(expires.Num), 0),
 		signed: text[:len(parts[0])+1+len(parts[1])], signature: proof.Signature(signature),
 	}, true
 }
 
-func decodePart(text string, into any) bool {
+// decodePart finds the members that have exactly these names. It fails if one comes twice.
+// encoding/json would match names in either case, so that a claim "SUB" could replace sub.
+func decodePart(text string, into []gjson.Result, names ...string) (ok bool) {
 	data, err := tokenEncoding.DecodeString(text)
-	return err == nil && json.Unmarshal(data, into) == nil
-}
-
-// understood takes the algorithm's name from RFC 8037, and its newer one.
-func (h *tokenHeader) understood() bool {
-	edwards := h.Algorithm == "EdDSA" || h.Algorithm == "Ed25519"
-	return edwards && h.KeyID != "" && h.Critical == nil
-}
-
-func (c *tokenClaims) understood() bool {
-	const lastTime = math.MaxUint32 * 4
-	if !ValidDeviceID(c.Device) || c.Expires <= 0 || c.NotBefore < 0 || max(c.Expires, c.NotBefore) > lastTime {
+	if err != nil || !gjson.ValidBytes(data) {
 		return false
 	}
-	aud := string(c.Audience)
-	return aud == "" || aud == `"`+audience+`"` || aud == `["`+audience+`"]`
+	object := gjson.ParseBytes(data)
+	ok = object.IsObject()
+	object.ForEach(func(name, value gjson.Result) bool {
+		if i := slices.Index(names, name.Str); i >= 0 {
+			ok = ok && !into[i].Exists()
+			into[i] = value
+		}
+		return ok
+	})
+	return ok
+}
+
+func isTime(r gjson.Result) bool {
+	return r.Type == gjson.Number && r.Num >= 0 && r.Num <= 4*math.MaxUint32
+}
+
+// isFor reports whether the token's aud is this one, or a list that holds it.
+func (t *deviceToken) isFor(audience string) bool {
+	if t.audience.IsArray() {
+		return slices.ContainsFunc(t.audience.Array(), func(r gjson.Result) bool { return r.Str == audience })
+	}
+	return t.audience.Str == audience
 }
 
 // ValidDeviceID reports whether a device token may have this as its sub.

@@ -14,6 +14,7 @@ var (
 	unknownToken = unauthorized("unknown access token; ask the gateway's operator for one")
 	noTokens     = unauthorized("this gateway has no usable tokens.json, so it is closed; " + HowToOpen)
 
+	foreignDeviceToken   = unauthorized("this device token is not for this network; its aud must be the first 16 hex digits of the network's id")
 	malformedDeviceToken = unauthorized("a device token must be a JWT of at most 900 bytes, with alg EdDSA, a kid, a sub of 1 to 64 bytes and an exp")
 	unknownMaker         = unauthorized("the device token's kid is not that of any maker's key")
 	forgedDeviceToken    = unauthorized("the device token's signature is not its maker's")
@@ -49,7 +50,7 @@ var (
 		Name: "keelstone_gateway_bad_device_tokens_total", Help: "Device tokens that were refused, by reason.",
 	}, []string{"reason"})
 	badDeviceTokenReasons = map[*pb.Failure]string{
-		malformedDeviceToken: "malformed", unknownMaker: "unknown_key", forgedDeviceToken: "forged",
+		malformedDeviceToken: "malformed", foreignDeviceToken: "other_network", unknownMaker: "unknown_key", forgedDeviceToken: "forged",
 		expiredDeviceToken: "expired", earlyDeviceToken: "early", revokedDevice: "revoked", tooManyChecks: "unchecked",
 	}
 	openStreams = promauto.NewGauge(prometheus.GaugeOpts{Name: "keelstone_gateway_streams", Help: "Open streams of every kind."})

@@ -38,8 +38,9 @@ type Gate struct {
 	// Memory is what all of them hold.
 	Memory Budget
 
-	log  *slog.Logger
-	seed maphash.Seed
+	log      *slog.Logger
+	seed     maphash.Seed
+	audience string // of its device tokens
 	// callLife is how long a caller's budget expects its calls to wait, at worst.
 	callLife                                 time.Duration
 	streams, anonymousStreams, deviceStreams atomic.Int32
@@ -63,9 +64,9 @@ type Gate struct {
 
 // New reads a tokens file, which may be missing. A call may wait for up to callLife.
 // memory is the process's in bytes, or 0 if that is not known.
-func New(path string, callLife time.Duration, memory int64, log *slog.Logger) (*Gate, error) {
+func New(path string, network proof.Hash, callLife time.Duration, memory int64, log *slog.Logger) (*Gate, error) {
 	g := &Gate{
-		log: log, seed: maphash.MakeSeed(), callLife: callLife, file: watchedFile{path: path}, devices: newDeviceTable(),
+		log: log, audience: Audience(network), seed: maphash.MakeSeed(), callLife: callLife, file: watchedFile{path: path}, devices: newDeviceTable(),
 		addresses: map[uint64]*Caller{}, policy: closedPolicy(), unauthorized: noTokens,
 	}
 	budget := int64(MaxMemory)

@@ -75,7 +75,8 @@ type crowd struct {
 	sockets        *sharedSockets
 	tallies        *PhoneTallies
 	maker          ed25519.PrivateKey // nil if they all show bench's own token
-	files          atomic.Int64       // that may still be opened
+	network        proof.Hash
+	files          atomic.Int64 // that may still be opened
 	inFlight       atomic.Int64
 }
 
@@ -90,7 +91,7 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies) (*crowd, e
 			return nil, err
 		}
 	}
-	p := &crowd{sockets: sockets, tallies: tallies, maker: config.PhoneMaker}
+	p := &crowd{sockets: sockets, tallies: tallies, maker: config.PhoneMaker, network: config.Network.ID}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
 	p.files.Store(int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles)
@@ -115,7 +116,7 @@ func (p *crowd) newToken() string {
 	if p.maker == nil {
 		return ""
 	}
-	return access.MintDeviceToken(p.maker, crand.Text(), time.Now().Add(10*time.Minute))
+	return access.MintDeviceToken(p.maker, p.network, crand.Text(), time.Now().Add(10*time.Minute))
 }
 
 func (p *crowd) wrongAnswers() uint64 { return p.apps.WrongAnswers() + p.browsers.WrongAnswers() }

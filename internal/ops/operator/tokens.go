@@ -12,13 +12,15 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
 )
 
 // Tokens are the files that hold a network's access tokens. A client may use
 // any gateway, so the operator keeps one file and each gateway has a copy.
 type Tokens struct {
-	Master string
-	Copies []string
+	Network proof.Hash
+	Master  string
+	Copies  []string
 	// Remote is set if the copies must still be taken to other machines.
 	Remote bool
 	// local is set if the network's gateways were made to listen on loopback.
@@ -33,7 +35,7 @@ func FindTokens(dir string) (*Tokens, error) {
 		return nil, err
 	}
 	site := setup.NewSite(f)
-	t := &Tokens{Master: f.Path(config.TokensFile), local: !site.Spread()}
+	t := &Tokens{Network: f.Network.ID, Master: f.Path(config.TokensFile), local: !site.Spread()}
 	switch f.Self().Role {
 	case roster.Gateway:
 	case roster.Operator:

@@ -18,10 +18,10 @@ test("gateways with TLS and tokens", async (t) => {
   const token = String((await local.command("token", "add", "--dir", local.dir, "wallet")).token);
   const maker = generateKeyPairSync("ed25519");
   const makersKey = maker.publicKey.export({ type: "spki", format: "der" }).subarray(-32).toString("hex");
-  await local.command("maker", "add", "--dir", local.dir, "acme", makersKey);
+  const { aud } = await local.command("maker", "add", "--dir", local.dir, "acme", makersKey);
   /** As a maker's server would, from the manual. */
   function deviceToken(lifeSeconds: number): string {
-    const claims = { sub: "phone", exp: Math.floor(Date.now() / 1000) + lifeSeconds };
+    const claims = { sub: "phone", aud, exp: Math.floor(Date.now() / 1000) + lifeSeconds };
     const parts = [{ alg: "EdDSA", kid: makersKey.slice(0, 8) }, claims];
     const signed = parts.map((part) => Buffer.from(JSON.stringify(part)).toString("base64url")).join(".");
     return `${signed}.${sign(null, Buffer.from(signed), maker.privateKey).toString("base64url")}`;
