@@ -24,6 +24,9 @@ func (g *Gateway) archiveStatus(t *dispatch.Tip) *pb.Archive {
 	}
 	newest := t.Newest.Round()
 	status := &pb.Archive{State: "current", Round: newest}
+	if len(t.Cut) == 0 {
+		status.State, status.Detail = "copying", "no shard has reported yet"
+	}
 	var slowest uint16
 	for _, span := range t.Cut {
 		round, based := uint64(0), false

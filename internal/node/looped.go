@@ -157,11 +157,10 @@ func (n *node) genesisLeaves() (genesis.Source, error) {
 	if config.Exists(f.Path(config.ShareFile)) {
 		return genesis.OpenShare(f.Path(config.ShareFile))
 	}
-	generated := f.Network.Generated
-	if _, founding := f.Genesis.Cut.Of(f.Self().Shard); !founding || generated.Leaves != f.Genesis.Header.Leaves {
+	if _, founding := f.Genesis.Cut.Of(f.Self().Shard); !founding {
 		return nil, nil
 	}
-	return genesis.Generated{Leaves: generated.Leaves, Seed: generated.Seed}, nil
+	return genesis.Of(f.Network), nil
 }
 
 // ask runs question on the loop.

@@ -207,10 +207,9 @@ func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
 			n.refusesToRecover(name, why)
 		}
 		n.must(os.Remove(path))
-		if name == bases[7] { // only its folder can be named
-			name = strings.Join(strings.Split(name, "/")[:2], "/")
+		if name != bases[7] { // the genesis stands in for that
+			n.refusesToRecover(name)
 		}
-		n.refusesToRecover(name)
 		n.must(os.WriteFile(path, intact, 0o600))
 	}
 
@@ -258,4 +257,26 @@ func TestABackupStandsInForADamagedBase(t *testing.T) {
 	n.spend(exitConflict, "archived", "carol")
 	n.spend(exitConflict, "last", "carol")
 	n.mirror()
+}
+
+func TestAShardComesBackBeforeItsFirstBasesAreWritten(t *testing.T) {
+	n := startArchived(t, "--leaves", "5000")
+	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
+	n.must(os.RemoveAll(filepath.Join(n.place, "bases")))
+	n.change("recover", "--shard", "0")
+	n.spend(exitConflict, "last", "carol")
+}
+
+// The new replicas must start from the bases, as the command's check does.
+func TestAShardComesBackWithoutTheRunsThatItsBasesCover(t *testing.T) {
+	n := &archived{network: start(t, "--round", "250ms"), place: filepath.Join(t.TempDir(), "archive")}
+	n.spend(exitDone, "early", "bob")
+	n.change("archive", "set", "--archive", n.place)
+	n.awaitArchive()
+	covered := n.objects("leaves")[0]
+	n.spend(exitDone, "late", "bob")
+	n.unarchived(func() {}, 0)
+	n.must(os.Remove(filepath.Join(n.place, covered)))
+	n.change("recover", "--shard", "0")
+	n.spend(exitConflict, "early", "carol")
 }

@@ -56,9 +56,8 @@ func (m *Mirror) fillGenesis(ctx context.Context, round chain.Block) error {
 	if damage := errors.Join(m.store.Damaged()...); damage != nil {
 		return fmt.Errorf("the mirror in %s is damaged, so start one in a new folder: %w", m.Dir, damage)
 	}
-	generated := m.Network.Generated
-	if generated.Leaves == round.Header.Leaves {
-		return m.store.FillFrom(0, lastSubtree, 0, genesis.Generated{Leaves: generated.Leaves, Seed: generated.Seed}.Scan)
+	if leaves := genesis.Of(m.Network); leaves != nil {
+		return m.store.FillFrom(0, lastSubtree, 0, leaves.Scan)
 	}
 	return m.fill(ctx, round, (*archive.Source).Scan)
 }

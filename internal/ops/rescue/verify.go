@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -71,7 +72,7 @@ func (r *Rescue) scan(ctx context.Context, shard uint16, block chain.Block, choi
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
 	span, _ := block.Cut.Of(shard)
-	want := archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Scratch: disk.OS(scratch)}
+	want := archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Scratch: disk.OS(scratch), Genesis: genesis.Of(r.Network)}
 	for _, v := range choice {
 		want.Unarchived = append(want.Unarchived, v.leaves...)
 	}

@@ -76,9 +76,10 @@ func (r *Loader) canResume(round chain.Round) bool {
 	return index+1 >= r.cfg.Log.First() && index >= r.minIndex && round.Header.Round >= r.minRound
 }
 
-// fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks.
+// fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks. A
+// restarted shard has no log from there, and takes its leaves whole from its source.
 func (r *Loader) fillGenesis(l *ledger.Ledger, span ledger.Span) error {
-	if r.cfg.Genesis == nil {
+	if _, restarted := r.env.Roster().RestartOf(span.Shard); restarted || r.cfg.Genesis == nil {
 		return nil
 	}
 	lacking := l.Missing(span)

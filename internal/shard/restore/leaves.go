@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -78,7 +79,7 @@ func (r *Restorer) fill(store *leafstore.Store, place string, first *fetch.Want,
 	if err != nil {
 		return err
 	}
-	want := archive.Want{Round: round.Block, First: first.Subtree, Last: last, Shape: r.env.Shape}
+	want := archive.Want{Round: round.Block, First: first.Subtree, Last: last, Shape: r.env.Shape, Genesis: genesis.Of(r.env.Network)}
 	if first.From > 0 { // from a backup, or an attempt that was cut short
 		held, err := r.cfg.Rounds.Get(first.From - 1)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -29,6 +30,8 @@ type Want struct {
 	// sorted by subtree. The caller removes it.
 	Scratch disk.FS
 
+	// Genesis, if set, is the base of any subtree that has none in the archive yet.
+	Genesis genesis.Source
 	// Held, if set, takes the place of the bases. Scan then visits only later leaves.
 	Held *Held
 	// Unarchived are leaves of the rounds after the chains' ends.
@@ -43,17 +46,20 @@ type Held struct {
 	}
 }
 
-func (w Want) allHeld() bool { return w.Held != nil && w.Round.AddsNothing(w.Held.Round, w.First, w.Last) }
+func (w Want) allHeld() bool {
+	return w.Held != nil && w.Round.AddsNothing(w.Held.Round, w.First, w.Last)
+}
 
 // Source is a range of subtrees as of one round: each one's newest base, and the
 // runs since. Its Scans may run concurrently.
 type Source struct {
-	archive *Archive
-	ctx     context.Context
-	want    Want
-	bases   [proof.Subtrees]uint64 // their rounds
-	spill   spill
-	ends    []error // one for each chain that stops short of the round
+	archive  *Archive
+	ctx      context.Context
+	want     Want
+	bases    [proof.Subtrees]uint64 // their rounds
+	baseless [proof.Subtrees]bool   // those that start from want.Genesis
+	spill    spill
+	ends     []error // one for each chain that stops short of the round
 }
 
 // Source reads the runs that a range needs beside its bases. ctx also covers the Scans.
@@ -126,10 +132,10 @@ func (s *Source) findBases() error {
 	}
 	for subtree := int(s.want.First); subtree <= int(s.want.Last); subtree++ {
 		round, found := newest[uint8(subtree)]
-		if !found {
+		if !found && s.want.Genesis == nil {
 			return &ObjectError{string(basesOf(uint8(subtree))) + "/*", ErrNotYet}
 		}
-		s.bases[subtree] = round
+		s.bases[subtree], s.baseless[subtree] = round, !found
 	}
 	return nil
 }
@@ -278,13 +284,14 @@ func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash
 
 // scanBase visits what a subtree starts from. visit may change the leaves.
 func (s *Source) scanBase(subtree uint8, visit func([]proof.Leaf) error) error {
-	held := s.want.Held
-	if held == nil {
-		return s.archive.scanBase(s.ctx, subtree, s.bases[subtree], visit)
+	visitCopy := func(leaves []proof.Leaf) error { return errors.Join(s.ctx.Err(), visit(slices.Clone(leaves))) }
+	switch {
+	case s.want.Held != nil:
+		return s.want.Held.Store.Scan(subtree, 0, s.bases[subtree], visitCopy)
+	case s.baseless[subtree]:
+		return s.want.Genesis.Scan(subtree, visitCopy)
 	}
-	return held.Store.Scan(subtree, 0, s.bases[subtree], func(leaves []proof.Leaf) error {
-		return errors.Join(s.ctx.Err(), visit(slices.Clone(leaves)))
-	})
+	return s.archive.scanBase(s.ctx, subtree, s.bases[subtree], visit)
 }
 
 // merge returns all of old with those of recent that sort among them, and the rest of recent.
@@ -305,7 +312,7 @@ func merge(old, recent []proof.Leaf) (merged, rest []proof.Leaf) {
 func (s *Source) mismatch(subtree uint8) error {
 	const what = "subtree %d does not reach its certified root in round %d from %s and the runs after it"
 	base := basesOf(subtree).name(s.bases[subtree])
-	if s.want.Held != nil {
+	if s.want.Held != nil || s.baseless[subtree] {
 		base = fmt.Sprint("its leaves of round ", s.bases[subtree])
 	}
 	return s.explain(fmt.Errorf(what, subtree, s.want.Round.Header.Round, base))

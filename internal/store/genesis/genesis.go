@@ -11,3 +11,12 @@ type Source interface {
 	// Scans may run concurrently.
 	Scan(subtree uint8, visit func([]proof.Leaf) error) error
 }
+
+// Of returns a network's genesis leaves if its file says what they are, as it does
+// when there are none. It returns nil if they were imported.
+func Of(network *proof.Network) Source {
+	if network.Generated.Leaves != network.Genesis.Leaves {
+		return nil
+	}
+	return Generated{Leaves: network.Generated.Leaves, Seed: network.Generated.Seed}
+}
