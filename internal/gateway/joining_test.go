@@ -160,6 +160,23 @@ func TestASpendThatExpiredUnseenIsLoggedAfresh(t *testing.T) {
 	})
 }
 
+// Rounds pause while shard 0 is lost, so its restart passes an entry before that entry's deadline.
+func TestASpendThatWasLostWithItsLogCanBeSentAgain(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		spend := n.SpendIn(0, 127, "voucher")
+		submitOnly(t, n, spend, "OUTCOME_ACCEPTED")
+		n.Restart(0)
+		for range 12 {
+			term.after(time.Second, nil)
+			n.Certify()
+		}
+		term.send(spendRequest(1, spend))
+		term.after(moment, outcomes{1: accepted})
+		n.Certify()
+		term.after(moment, outcomes{1: certified})
+	})
+}
+
 func TestAChangeOfLeaderResendsNothingAcceptedAndDelaysNoProof(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		notices, finals := outcomes{}, outcomes{}

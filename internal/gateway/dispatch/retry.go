@@ -146,7 +146,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	waitsForProof := rt.owed.open && d.now-r.decidedAt < expiryWait
 	switch {
 	case (decided || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
-		d.claims.keep(r, covered && !passed)
+		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
 		d.remove(r)
 	case passed && !covered && !waitsForProof:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}

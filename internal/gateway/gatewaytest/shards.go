@@ -161,6 +161,19 @@ func (n *Network) Split() {
 	})
 }
 
+// Restart certifies a round that moves a shard's cut past its log, of which it takes nothing.
+func (n *Network) Restart(shard uint16) {
+	n.Do(func() {
+		s, cut := n.Shards[shard], slices.Clone(n.Chain.Latest().Cut)
+		for _, e := range s.Log {
+			delete(n.first, e.Spend.StateID())
+		}
+		s.Term, s.waiters = s.Term+1, nil
+		cut[slices.IndexFunc(cut, func(span proof.ShardCut) bool { return span.Shard == shard })].Position = proof.Position{Term: s.Term, Index: uint64(len(s.Log))}
+		n.certify(cut, nil)
+	})
+}
+
 func (n *Network) certify(cut proof.Cut, next *chaintest.Keys) {
 	parent := n.Chain.Latest()
 	number := parent.Header.Round + 1
