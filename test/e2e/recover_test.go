@@ -197,7 +197,11 @@ func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
 	n.unarchived(func() { last = n.spend(exitDone, "last", "bob") }, 0)
 
 	bases, runs, rounds := n.objects("bases"), n.objects("leaves"), n.objects("rounds")
-	read := func(name string) []byte { return []byte(n.files(filepath.Join(n.place, name))[filepath.Join(n.place, name)]) }
+	read := func(name string) []byte {
+		data, err := os.ReadFile(filepath.Join(n.place, name))
+		n.must(err)
+		return data
+	}
 	for _, name := range []string{bases[7], runs[1], rounds[1]} {
 		path, intact := filepath.Join(n.place, name), read(name)
 		flipped := bytes.Clone(intact)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -48,20 +49,29 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block) (err er
 	return err
 }
 
-// choices lists the ways to take one version of each slice that are worth a try:
-// the likeliest, and then each seat's word wherever it gave any. Usually they are all one.
-func (t *tail) choices() (choices [][]*version) {
-	for seat := -1; seat < roster.Seats; seat++ {
-		var choice []*version
-		for _, s := range t.slices {
-			its := slices.IndexFunc(s.versions, func(v *version) bool { return seat >= 0 && v.seats.Has(seat) })
-			choice = append(choice, s.versions[max(its, 0)])
+// choices lists the ways to take one version of each slice that are worth a try: the
+// likeliest, and then the likeliest if any two seats are lying. Usually they are all one.
+func (t *tail) choices() [][]*version {
+	choices := [][]*version{t.choiceWithout(0)}
+	for liars := range ballot.Seats(1 << roster.Seats) {
+		if liars.Blocking() {
+			continue
 		}
+		choice := t.choiceWithout(liars)
 		if !slices.ContainsFunc(choices, func(other []*version) bool { return slices.Equal(other, choice) }) {
 			choices = append(choices, choice)
 		}
 	}
 	return choices
+}
+
+// choiceWithout takes the first version of each slice that another seat vouches for, if there is one.
+func (t *tail) choiceWithout(liars ballot.Seats) (choice []*version) {
+	for _, s := range t.slices {
+		first := slices.IndexFunc(s.versions, func(v *version) bool { return v.seats&^liars != 0 })
+		choice = append(choice, s.versions[max(first, 0)])
+	}
+	return choice
 }
 
 // scan is one pass over a shard's leaves. If they start from a backup, its copy is given the rest.

@@ -27,8 +27,8 @@ type Request struct {
 // Page answers a Request. Its spends are in no useful order.
 type Page struct {
 	Request Request
-	Total  uint64 // spends in the slice; zero if it is not kept here
-	Spends spendbatch.Batch
+	Total   uint64 // spends in the slice; zero if it is not kept here
+	Spends  spendbatch.Batch
 }
 
 func (k *Slices) serve(to roster.Node, m *Request) {
