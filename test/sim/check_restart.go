@@ -71,6 +71,11 @@ func (r *run) noteSent(m *machine, to string, message any) {
 			o.said = append(o.said, message)
 		}
 	}
+	if commit, ok := message.(*ballot.Commit); ok && m == o.machine {
+		for _, block := range commit.Prepared.Blocks() {
+			o.checks.leavesLost(r, block, o.shards) // they may be, whether or not it has asked
+		}
+	}
 }
 
 // seats counts the suspects, and the other certifiers of which is holds.

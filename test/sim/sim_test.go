@@ -96,7 +96,7 @@ func TestRegressions(t *testing.T) {
 
 func TestASeedReplaysOnAnyNumberOfProcessors(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	for _, seed := range []uint64{1, 2, 3, 4, Replays + 1, Replays + 2} {
+	for _, seed := range []uint64{1, 2, 3, 4, Replays + 1, Replays + 2, Restarts + 1} {
 		runtime.GOMAXPROCS(1)
 		first := Run(seed, nil, false)
 		runtime.GOMAXPROCS(8)
