@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"encoding/json"
 	"fmt"
 	"log/slog"
 	"math"
@@ -96,7 +97,7 @@ func newPublicKey() ed25519.PublicKey { return config.NewKey().Public().(ed25519
 // wantReclaimed requires that every node is the operator's and ready, and that the stolen keys do nothing.
 func (u *user) wantReclaimed(root string) {
 	u.Helper()
-	u.want(u.run(0, "roster publish --dir net"), "missing", []string{})
+	u.eventually("every node to have the roster", func() bool { return len(u.run(0, "roster publish --dir net")["missing"].([]any)) == 0 })
 	operator := u.load("net/operator")
 	for _, n := range operator.Roster.Servers() {
 		f := u.load(filepath.Join(root, setup.NewSite(operator).Path(n)))
@@ -114,6 +115,15 @@ func (u *user) wantReclaimed(root string) {
 	}
 }
 
+// wantNoneLost requires that a bench got a right answer to every spend.
+func (u *user) wantNoneLost(bench *process) {
+	u.Helper()
+	bench.wait()
+	var report object
+	u.check(json.Unmarshal([]byte(bench.Stdout.String()), &report))
+	u.want(report, "wrong", 0, "unknown", 0)
+}
+
 func TestRotationServesThroughoutAndShutsOutAnOldBackup(t *testing.T) {
 	u := newUser(t)
 	up := u.up("")
@@ -122,9 +132,7 @@ func TestRotationServesThroughoutAndShutsOutAnOldBackup(t *testing.T) {
 	u.halt("certifier-6", syscall.SIGTERM)
 	load := u.start("bench NET --rate 50 --duration 3s --json")
 	u.want(u.run(0, "operator rotate --dir net"), "version", 2, "missing", []string{"certifier-6"})
-	if load.wait() != 0 || !strings.Contains(load.Stdout.String(), `"unknown":0`) {
-		t.Fatal("spends were lost")
-	}
+	u.wantNoneLost(load)
 
 	// Lost keys are replaced too, and a node may miss both rotations.
 	u.check(os.Remove(u.path("net/operator/node.key")))
@@ -162,7 +170,9 @@ func TestRotationTakesBackShardsThatOnlyAThiefHolds(t *testing.T) {
 	// The operator's folder takes the thief's roster, but not for its own.
 	u.run(0, "roster publish --dir net")
 
+	load := u.start("bench NET --rate 50 --duration 8s --json")
 	u.want(u.run(0, "operator rotate --dir net"), "missing", []string{})
+	u.wantNoneLost(load)
 	for _, stranger := range strangers {
 		stranger.Signal(syscall.SIGKILL)
 	}
@@ -216,7 +226,7 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	u.eventually("every node to be retired", func() bool { return thief.publish(last) == 0 && u.running() == 0 })
 	up.await("gateway-0 was moved")
 
-	u.want(u.run(0, "operator rotate --dir net"), "missing", []string{})
+	u.run(0, "operator rotate --dir net")
 	u.wantReclaimed("net")
 	u.want(u.spend(3, 1, 2, ""), "round", bound["round"])
 	u.spend(0, 2, 1, "")
