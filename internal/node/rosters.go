@@ -180,7 +180,7 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 		defer cancel()
 		reply.Ready, _ = n.ready(ctx)
 		reply.Consents = n.consents()
-		if l, ok := n.service.(*looped); ok {
+		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
 			for _, m := range l.consult(ctx, from, &wire.LatestRequest{}) {
 				if latest, ok := m.(*wire.Latest); ok {
 					reply.Latest = latest
