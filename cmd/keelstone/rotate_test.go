@@ -223,6 +223,11 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 			last.Rekey(n.Name, newPublicKey())
 		}
 	}
+	last.Splits = []roster.Split{{Shard: 1, First: 128}}
+	for _, n := range append(roster.NewReplicas(0, 3, 5), roster.NewReplicas(1, 0, 1)...) {
+		n.Key, n.Address = newPublicKey(), last.Nodes[0].Address
+		last.Put(n)
+	}
 	u.eventually("every node to be retired", func() bool { return thief.publish(last) == 0 && u.running() == 0 })
 	up.await("gateway-0 was moved")
 
