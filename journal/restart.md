@@ -40,6 +40,13 @@ The certifiers' own check only makes sure that the old log has stopped, and that
   so it is refused, and recovered after the others.
 - One failure was the check's: after a minute's pause a burst of costly spends leaves a rate-limited shard in debt, and the last wait did not count that.
 
+## What a review found
+
+- The first plan looked only at marks. But a certifier promises a ballot on one key's word, with no mark, so a replica that had opened one in term 5,000
+  outbid the operator for ever. The restart now lies above the claims too. A far claim that only one seat holds, under a former key, counts at the second try.
+- A lying leader can have any cut certified, and the plan then wrapped around. The look now refuses. Bounding offers in the sequencer was set aside:
+  it would shut out a log that an earlier release left past the ceiling, and would not bind a lying sequencer.
+
 ## What is left
 
 - A locked round whose leaves exist nowhere stops shard 0's restart unless five certifiers answer without it. It may be certified, so that is right.

@@ -13,7 +13,7 @@ var restartBugs = []bug{
 	plant("restart-of-any-term", fenceFile, ` && r.known(s.Shard).Mark.Term <= s.Replaces`, ``).in(sim.Restarts),
 	plant("restart-on-the-word-of-two", restartFile, `!honouring.Quorum()`, `honouring.Len() < 2`).in(sim.Restarts),
 	plant("restart-used-again", restartFile, `span.Term >= restart.At.Term`, `restart.At.Term == 0 || span.Position == restart.At`).in(sim.Restarts),
-	plant("restart-below-the-marks", lookFile, `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
+	plant("restart-below-the-marks", "internal/ops/restart/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
 	plant("lost-leaves-built-on", restartFile, `slices.ContainsFunc(blocks, s.cfg.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
 	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
@@ -31,6 +31,8 @@ var restartBugs = []bug{
 		by("internal/cluster/roster", "TestARestartChangesEveryKeyAndOnlyMovesOn"),
 	plant("operator-opens-any-term", "internal/consensus/fence/signed.go", `c.Term != restart.At.Term`, `c.Term < restart.At.Term`).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
+	plant("restart-below-a-ballot", "internal/ops/restart/plan.go", `max(highest(t.claimed, replaces), previous.At.Term, min(t.claimedNow, ceiling))`, `max(replaces, previous.At.Term)`).
+		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
 	plant("operator-opens-at-once", "internal/certifier/promise.go", ` || !c.mayOpen(open)`, ``).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
 }

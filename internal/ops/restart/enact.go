@@ -20,7 +20,7 @@ import (
 const recheckAfter = 5 * time.Second
 
 // ErrSuperseded says that the certifiers do not honour a restart, and that only a new one will do.
-var ErrSuperseded = errors.New("it had a leader again after the restart was drawn up")
+var ErrSuperseded = errors.New("its old replicas got further than was known when the restart was drawn up")
 
 // Rebuildable returns nil if the lost shards' leaves can be had up to an uncertified round. It may be slow.
 type Rebuildable func(chain.Block) error
@@ -81,8 +81,9 @@ func (e *enactor) review() {
 		e.finishOnceKnown()
 		return
 	}
+	overdue := e.age() > 2*fence.Silence(e.env.Network.RoundLength)
 	for _, restart := range awaited {
-		if e.superseded(restart) {
+		if overdue && e.survey.outdates(restart) {
 			e.fail(fmt.Errorf("shard %d: %w", restart.Shard, ErrSuperseded))
 			return
 		}
@@ -92,12 +93,6 @@ func (e *enactor) review() {
 		return
 	}
 	e.waitFor("a certified round to restart shard %d", awaited[0].Shard)
-}
-
-// superseded reports whether a restart is overdue, and a later mark than it replaces would explain that.
-func (e *enactor) superseded(restart roster.Restart) bool {
-	terms := e.survey.markedTerms(restart.Shard)
-	return slices.Max(terms[:]) > restart.Replaces && e.age() > 2*fence.Silence(e.env.Network.RoundLength)
 }
 
 // keepSequencing runs a sequencer on the newest round, until shard 0's new log has one of its own.

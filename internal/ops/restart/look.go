@@ -1,7 +1,6 @@
 package restart
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -17,9 +16,6 @@ import (
 )
 
 const (
-	// A restart lies this far above all that is known of the old log, so that it is also
-	// above what a certifier that did not answer holds, and what is marked before the roster arrives.
-	termMargin, indexMargin = 1 << 11, 1 << 32
 	// flushRounds are more than can be certified with a shard's leaves once it has
 	// stopped: those in flight, and those that it has labelled offers for.
 	flushRounds = ballot.MaxAncestors + 1 + wire.MaxAhead + 2
@@ -98,8 +94,13 @@ func (l *looker) review() {
 		l.waitFor("the rounds in flight to be certified")
 		return
 	}
+	outlook, err := l.outlook()
+	if err != nil {
+		l.fail(err)
+		return
+	}
 	l.ended = true
-	l.done(l.outlook())
+	l.done(outlook)
 }
 
 // refusal says why the shards cannot be restarted, however long one waits.
@@ -118,7 +119,7 @@ func (l *looker) refusal() error {
 	return nil
 }
 
-func (l *looker) outlook() *Outlook {
+func (l *looker) outlook() (*Outlook, error) {
 	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.verifier.Handovers()}
 	if slices.Contains(l.shards, 0) {
 		o.Locked = l.survey.locked()
@@ -127,28 +128,14 @@ func (l *looker) outlook() *Outlook {
 		if l.survey.silent(span.Shard).Quorum() {
 			o.Silent = append(o.Silent, span.Shard)
 		}
-		if slices.Contains(l.shards, span.Shard) {
-			o.Restarts = append(o.Restarts, l.plan(span))
+		if !slices.Contains(l.shards, span.Shard) {
+			continue
 		}
-	}
-	return o
-}
-
-// plan returns the restart of a shard, given its place in the newest certified cut.
-//
-// The last marked term may be known to only one of the seats that answer, so one seat's
-// word counts. A liar with a former key could name any term, so it counts only for a near one.
-func (l *looker) plan(span proof.ShardCut) roster.Restart {
-	previous, _ := l.env.Roster().RestartOf(span.Shard)
-	terms := l.survey.markedTerms(span.Shard)
-	sure := max(span.Term, fence.Vouched(terms, cmp.Compare))
-	replaces := sure
-	for _, term := range terms {
-		if term > replaces && term-sure < termMargin {
-			replaces = term
+		restart, err := l.survey.plan(span)
+		if err != nil {
+			return nil, err
 		}
+		o.Restarts = append(o.Restarts, restart)
 	}
-	return roster.Restart{Shard: span.Shard, Replaces: replaces, At: proof.Position{
-		Term: max(replaces, previous.At.Term) + termMargin, Index: max(span.Index, previous.At.Index) + indexMargin,
-	}}
+	return o, nil
 }

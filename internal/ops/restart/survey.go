@@ -8,7 +8,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -98,17 +97,6 @@ func (s *survey) marking(shard uint16) ballot.Seats {
 
 func (s *survey) silent(shard uint16) ballot.Seats {
 	return s.saying(func(k *certifier.Knowledge) bool { return slices.Contains(k.Silent, shard) })
-}
-
-// markedTerms returns the term of each seat's highest mark of a shard, if a replica signed it.
-func (s *survey) markedTerms(shard uint16) (terms [roster.Seats]uint64) {
-	for seat, k := range s.fresh {
-		i := slices.IndexFunc(k.Fence, func(r fence.Record) bool { return r.Claim.Shard == shard })
-		if i >= 0 && k.Fence[i].Mark.Verify(s.env.Network.ID, s.env.Roster(), shard) == nil {
-			terms[seat] = k.Fence[i].Mark.Term
-		}
-	}
-	return terms
 }
 
 // locked returns the blocks above the newest certified round that any seat has locked. Parents come first.

@@ -1,0 +1,147 @@
+package restart
+
+import (
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+// rig is seven real certifiers and the operator, on a network whose only shard has no replica running.
+type rig struct {
+	*simloop.World
+	t        *testing.T
+	operator *simloop.Node
+	waiting  string
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{World: simloop.New(1, simloop.Options{}), t: t}
+	for _, c := range r.Roster.Certifiers() {
+		r.Add(c.Name, func(env loop.Env) (loop.Handler, error) {
+			return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 1}})
+		})
+	}
+	r.operator = r.AddStopped(roster.OperatorName, nil)
+	r.Run(time.Second)
+	return r
+}
+
+func (r *rig) config() Config {
+	return Config{Genesis: r.Genesis, Waiting: func(what string) { r.waiting = what }}
+}
+
+// await runs a task of the operator's until it is done or has failed.
+func (r *rig) await(start simloop.Boot, done func() bool) error {
+	r.t.Helper()
+	r.operator.Boot = start
+	r.operator.Restart()
+	limit := 10 * fence.Silence(r.Network.RoundLength)
+	if !r.RunUntil(limit, func() bool { return done() || r.operator.Err != nil }) {
+		r.t.Fatalf("after %v it is still %s", limit, r.waiting)
+	}
+	return r.operator.Err
+}
+
+func (r *rig) look() (outlook *Outlook, err error) {
+	r.t.Helper()
+	err = r.await(func(env loop.Env) (loop.Handler, error) {
+		return StartLook(env, r.config(), []uint16{0}, func(o *Outlook) { outlook = o }), nil
+	}, func() bool { return outlook != nil })
+	return outlook, err
+}
+
+// enact publishes a restart, and waits for a certified round that makes it.
+func (r *rig) enact(s roster.Restart) error {
+	r.t.Helper()
+	for _, n := range r.Roster.Replicas(s.Shard) {
+		r.Rekey(n.Name)
+	}
+	r.Roster.SetRestart(s)
+	var rounds []chain.Round
+	err := r.await(func(env loop.Env) (loop.Handler, error) {
+		return StartEnact(env, r.config(), func(chain.Block) error { return nil }, func(certified []chain.Round) { rounds = certified })
+	}, func() bool { return rounds != nil })
+	if err == nil && s.Awaits(rounds[len(rounds)-1].Cut) {
+		r.t.Fatal("the restart has not happened")
+	}
+	return err
+}
+
+func (r *rig) plan() roster.Restart {
+	r.t.Helper()
+	outlook, err := r.look()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+	return outlook.Restarts[0]
+}
+
+// openBallot has a replica of shard 0 get some certifiers' promises in a term that it never won.
+func (r *rig) openBallot(term uint64, seats int) {
+	liar := r.AddStub(roster.AggregatorName(0, 2), nil)
+	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, term, 2, 0)
+	open := ballot.SignOpen(ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: term, Attempt: 1}, claim, liar.Key)
+	loop.Broadcast(liar.Env, r.Roster.Certifiers()[:seats], &open)
+	r.Run(time.Second)
+	liar.Crash()
+}
+
+// onlyFive stops the last two certifiers, so that each of the rest is needed.
+func (r *rig) onlyFive() {
+	r.Node(roster.CertifierName(5)).Kill()
+	r.Node(roster.CertifierName(6)).Kill()
+}
+
+// A certifier promises a ballot on one key's word, in any term up to the ceiling, with no mark.
+func TestARestartOutbidsTheLastBallotOfTheLostLog(t *testing.T) {
+	for _, term := range []uint64{1, 5000, fence.Ceiling(simloop.Start, 0)} {
+		for _, seats := range []int{1, roster.Seats} {
+			r := newRig(t)
+			r.onlyFive()
+			r.openBallot(term, seats)
+			if err := r.enact(r.plan()); err != nil {
+				t.Errorf("after %d promises in term %d: %v", seats, term, err)
+			}
+		}
+	}
+}
+
+func TestARestartThatWasOutbidGivesWayToOneThatIsNot(t *testing.T) {
+	r := newRig(t)
+	r.onlyFive()
+	first := r.plan()
+	r.openBallot(1_000_000, 1)
+	if err := r.enact(first); !errors.Is(err, ErrSuperseded) {
+		t.Fatalf("the first restart ends with %v", err)
+	}
+	if err := r.enact(r.plan()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Certifiers do not judge a cut, so a lying leader can have any position certified.
+func TestALookPlansNoRestartThatCannotHappen(t *testing.T) {
+	for _, at := range []proof.Position{{Term: 1, Index: math.MaxUint64 - 5}, {Term: math.MaxUint64 - 5, Index: 1}, {Term: 1 << 60, Index: 1}} {
+		r := newRig(t)
+		r.Genesis.Cut[0].Position = at
+		outlook, err := r.look()
+		if err != nil {
+			continue // it has changed nothing
+		}
+		s := outlook.Restarts[0]
+		if s.At.Index <= at.Index || s.At.Term <= at.Term || s.At.Term >= fence.Ceiling(simloop.Start.Add(time.Hour), 0) {
+			t.Errorf("after a cut at %v it plans %+v, which no round can make or no replica can follow", at, s)
+		}
+	}
+}
