@@ -12,6 +12,9 @@ import (
 	"keelstone.example/keelstone/test/testnet"
 )
 
+// lastDeadline is how far a deadline can be past the newest certified round: ten, and the three in flight.
+const lastDeadline = 10 + 3
+
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
 		"lose-shard":      func(e *episode) { e.lose(e.Shards() - 1) },
@@ -44,13 +47,16 @@ func (e *episode) lose(shards ...int) {
 	e.must(os.Rename(place, away))
 	e.progress()
 
-	e.mayExpire(false)
+	first := e.round()
 	if shards[0] == 0 && e.coin() {
 		e.logf("the committee has locked a round that nobody has the certificate of")
 		e.KillLeaderAt(0, "sequencer.kill.certified", nil)
 	}
 	e.logf("destroying %s", names(lost))
 	testnet.Kill(lost...)
+	// What the lost log had accepted expires at its deadline. If rounds paused, that comes after the healing.
+	e.outages = append(e.outages, outage{first: first, last: e.round() + lastDeadline})
+	e.mayExpire(false)
 	for _, shard := range shards {
 		e.losses = append(e.losses, promises.Loss{Shard: uint16(shard), At: time.Now()})
 	}
