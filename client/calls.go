@@ -174,7 +174,11 @@ func (c *Client) failedToConnect(r *request, g *gateway, err error, result *Resu
 }
 
 func (c *Client) try(ctx context.Context, r *request, g *gateway, send sendFunc, result *Result) verdict {
+	began := time.Now()
 	a, err := send(ctx, g)
+	if a.GetFailure().GetGatewayBusy() {
+		g.throttle.rest(time.Since(began))
+	}
 	var evidence *round
 	switch {
 	case err == nil && len(a.Checkpoint) > 0:

@@ -65,6 +65,7 @@ type throttle struct {
 	// The share that was sent at that refusal had been halved this many times.
 	halvings  float64
 	refusedAt time.Time
+	restUntil time.Time // nothing is sent before
 }
 
 const (
@@ -73,6 +74,7 @@ const (
 	// Refusals this close count once: they were sent before the share was cut. A stream's
 	// take longer to arrive, and cost the gateway less meanwhile.
 	sameNews, sameNewsOnStream = 100 * time.Millisecond, 200 * time.Millisecond
+	maxRest                    = 300 * time.Millisecond
 	// throttleFor is how long after the last refusal everything is sent again.
 	throttleFor = 2500 * time.Millisecond
 )
@@ -97,11 +99,24 @@ func (t *throttle) noteBusy(r *request) {
 	}
 }
 
+// rest stops all requests for as long as a call's refusal took. A late one shows a queue of
+// unread calls, which would grow for a second or more while the share was being cut.
+func (t *throttle) rest(took time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if until := time.Now().Add(min(took, maxRest)); until.After(t.restUntil) {
+		t.restUntil = until
+	}
+}
+
 // draw returns the refusal to give in the gateway's name, or nil if a request may be sent.
 func (t *throttle) draw() *pb.Failure {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.refusal == nil || rand.Float64() < math.Exp2(-t.halvingsAt(time.Now())) {
+	if t.refusal == nil {
+		return nil
+	}
+	if now := time.Now(); !now.Before(t.restUntil) && rand.Float64() < math.Exp2(-t.halvingsAt(now)) {
 		return nil
 	}
 	return t.refusal

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -228,6 +229,34 @@ func TestABusyGatewayRefusesBeforeTheHandshake(t *testing.T) {
 		result, _ := c.Spend(t.Context(), n.Spend(1, "bob"))
 		if result.Refusal != client.Overloaded || !strings.Contains(result.Reason, "shake hands") {
 			t.Fatalf("got %v: %s", result.Outcome, result.Reason)
+		}
+	})
+}
+
+func TestAClientRestsAfterALateRefusal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		makeBusy(n.Start(0, gateway.Config{}))
+		c, _ := client.New(n.Public(), client.Options{Calls: client.HTTPS, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+			time.Sleep(time.Second)
+			return n.Dial(ctx, network, address)
+		}})
+		defer c.Close()
+		// reaching returns how many of 50 spends reach the gateway.
+		reaching := func() int {
+			before := gateway.Refusals()
+			var calls sync.WaitGroup
+			for i := range 50 {
+				calls.Go(func() { _, _ = c.Spend(t.Context(), n.Spend(i, "bob")) })
+			}
+			calls.Wait()
+			return gateway.Refusals() - before
+		}
+		reaching()
+		atOnce := reaching()
+		time.Sleep(350 * time.Millisecond)
+		if later := reaching(); atOnce > 0 || later < 10 {
+			t.Fatalf("%d were sent at once, and %d a little later", atOnce, later)
 		}
 	})
 }
