@@ -76,9 +76,10 @@ func (c *call) point(i int, data []byte) {
 	h.SetControllen(int(unsafe.Sizeof(e.control)))
 }
 
+// move never blocks, but outlasts the 20 µs after which Go would wake another thread to take its core.
 func move(trap, fd uintptr, headers []mmsghdr) (int, syscall.Errno) {
 	for {
-		n, _, errno := unix.Syscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
+		n, _, errno := unix.RawSyscall6(trap, fd, uintptr(unsafe.Pointer(&headers[0])), uintptr(len(headers)), 0, 0, 0)
 		if errno != unix.EINTR {
 			return int(n), errno
 		}
