@@ -181,9 +181,10 @@ func (g *Gateway) Serve(l net.Listener) (err error) {
 	counted := func(l net.Listener) net.Listener { return clientListener{l, g.connections, g.config.TrustedProxies} }
 	switch {
 	case g.keyPair != nil:
-		err = g.server.ServeTLS(counted(greeter{l, g.Greets}), "", "")
+		acceptOnHello(l)
+		err = g.server.ServeTLS(counted(greeter{l, g.shakesHands}), "", "")
 	case loopback:
-		err = g.server.Serve(withOptionalTLS(counted(l), g.localTLS(), g.Greets))
+		err = g.server.Serve(withOptionalTLS(counted(l), g.localTLS(), g.shakesHands))
 	default:
 		l.Close()
 		return fmt.Errorf("%v is not a loopback address, so clients need TLS: give the gateway a certificate and its key", l.Addr())

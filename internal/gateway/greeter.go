@@ -20,6 +20,8 @@ func (l greeter) Accept() (net.Conn, error) {
 	}
 }
 
+func (g *Gateway) shakesHands() bool { return g.Greets() && g.connections.usher.letIn(clock()) }
+
 // internalErrorAlert is a whole TLS record.
 var internalErrorAlert = []byte{21, 3, 3, 0, 2, 2, 80}
 

@@ -7,7 +7,7 @@ import (
 
 // A connection reads in turns, which the usher gives out. One lasts for this much.
 const (
-	turnBytes = 8 << 10
+	turnBytes = 4 << 10
 	turnTime  = 2 * time.Millisecond
 )
 

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 
@@ -23,16 +24,18 @@ func connectionRoom() int {
 // acknowledged what was sent for vanishedAfter. WebSockets and HTTP/2 have pings
 // for that, but a stream over HTTP/1.1 has nothing else.
 func dropIfVanished(conn net.Conn) {
-	tcp, ok := conn.(*net.TCPConn)
+	setOption(conn, giveUpOption, int(vanishedAfter/giveUpUnit))
+}
+
+// setOption sets an option of TCP's, if it can. Only Multipath TCP and closed sockets refuse these.
+func setOption(socket any, option, value int) {
+	tcp, ok := socket.(syscall.Conn)
 	if !ok {
 		return
 	}
-	socket, err := tcp.SyscallConn()
+	raw, err := tcp.SyscallConn()
 	if err != nil {
-		return // it is closed already
+		return
 	}
-	_ = socket.Control(func(fd uintptr) {
-		// Only Multipath TCP lacks the option, and it has the other deadlines.
-		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, giveUpOption, int(vanishedAfter/giveUpUnit))
-	})
+	_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
 }

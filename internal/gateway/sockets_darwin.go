@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,3 +12,6 @@ const (
 	giveUpOption = unix.TCP_RXT_CONNDROPTIME
 	giveUpUnit   = time.Second
 )
+
+// acceptOnHello needs an option that this system lacks.
+func acceptOnHello(net.Listener) {}

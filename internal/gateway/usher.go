@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type usher struct {
 	// unqueued counts the readers that went straight in since the cores were last free.
 	unqueued int
 	running  bool
+	// newcomers counts the connections that were let in since the first reader began to wait.
+	newcomers atomic.Int32
 }
 
 // line is those who wait. Each is a goroutine whose memory someone is paying for.
@@ -55,6 +58,27 @@ func (u *usher) awaitTurn(now instant) {
 	u.mu.Unlock()
 	<-mine
 }
+
+// newcomerGroups is about a tenth of a second of handshakes.
+const newcomerGroups = 4
+
+// letIn counts a new connection until the line has moved past it, unless too many are
+// counted. The line's age would tell too late: it takes a wait to show one, and in that
+// time a flood brings seconds of handshakes.
+func (u *usher) letIn(now instant) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if int(u.newcomers.Load()) >= newcomerGroups*u.group {
+		return false
+	}
+	u.newcomers.Add(1)
+	u.join(&u.readers, waiter{now, newcomer{u}})
+	return true
+}
+
+type newcomer struct{ *usher }
+
+func (n newcomer) wake() { n.newcomers.Add(-1) }
 
 // wakeInTurn never blocks.
 func (u *usher) wakeInTurn(c *call, now instant) {

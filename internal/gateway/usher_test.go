@@ -75,3 +75,20 @@ func TestOnlyAConnectionThatIgnoresRefusalsGivesWay(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyAFewHandshakesAreLetInAheadOfTheLine(t *testing.T) {
+	g := &Gateway{intake: newIntake(time.Second), connections: newConnections(10)}
+	u := g.connections.usher
+	u.running = true // the cores are taken
+	let := 0
+	for range 100 * u.group {
+		if g.shakesHands() {
+			let++
+		}
+	}
+	readers, _ := u.next()
+	readers.wake()
+	if let != newcomerGroups*u.group || !g.shakesHands() {
+		t.Fatalf("%d were let in at once, or none when the line moved", let)
+	}
+}

@@ -46,7 +46,7 @@ const (
 const (
 	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as
 	// long. They may be admitted maxBurst ahead of the rate. At twice either, none is.
-	maxWait, maxBurst = 200 * time.Millisecond, 100 * time.Millisecond
+	maxWait, maxBurst = 150 * time.Millisecond, 100 * time.Millisecond
 	// usedShare of the pace is admitted. The rest pays for refusals, and for catching up.
 	usedShare = 0.95
 	// minRate lets through the requests by which the gateway learns that it has recovered.

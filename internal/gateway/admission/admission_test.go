@@ -255,7 +255,7 @@ func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 	for range 65 { // 130 ms at the least rate
 		overRate.Charge(overRate.now)
 	}
-	unread.observe(admission.Signs{Requests: 260 * time.Millisecond}, 0, time.Second)
+	unread.observe(admission.Signs{Requests: 195 * time.Millisecond}, 0, time.Second)
 	for name, o := range map[string]observer{"over the rate": overRate, "waiting for a core": unread} {
 		if o.Greets(o.now, 0.7) || o.Admit(o.now, 0, 0.01) != admission.Busy || o.Admit(o.now, 0, 0.05) != admission.Admitted {
 			t.Errorf("a little %s, want a few calls refused, and most hellos", name)

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -155,6 +156,20 @@ func FuzzReplies(f *testing.F) {
 		r.keepHouse(time.Now())
 		if _, size := r.send(b); size > 3*len(b) {
 			t.Fatalf("%d bytes drew %d", len(b), size)
+		}
+	})
+}
+
+func TestProofsThatWaitForAWriterAreCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		for range 3 {
+			x := &Exchange{server: r.Server}
+			x.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Accepted: dispatch.Acceptance{Deadline: 1}})
+			time.Sleep(time.Second)
+		}
+		if waited, proofs := r.Unsent(); waited != 3*time.Second || proofs != 3 {
+			t.Fatalf("%d have waited for %v", proofs, waited)
 		}
 	})
 }
