@@ -30,6 +30,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &socketCarrier{conn: conn}
 	defer conn.Close()
+	connectionOf(r.Context()).pace()
 	conn.SetReadLimit(pb.MaxRequestBytes)
 	stopWatching := c.watch(connectionOf(r.Context()).drop)
 	defer stopWatching()

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/sys/cork"
 	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/internal/sys/paced"
 )
 
 // connections are the clients' sockets, from their accepting to their close.
@@ -42,6 +43,7 @@ func newConnections(room int) *connections {
 // connection is one client's socket.
 type connection struct {
 	*cork.Conn
+	pace     func() // suits it to a long life of small messages
 	all      *connections
 	address  netip.Addr
 	proxy    bool // it is a trusted one's, and so speaks for many
@@ -86,7 +88,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	dropIfVanished(socket)
-	c := &connection{Conn: cork.New(fault.Link(socket)), all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
+	beneath := paced.New(socket)
+	c := &connection{Conn: cork.New(fault.Link(beneath)), pace: beneath.Pace, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock()}
 	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // no proxy, if it is not an IP address
 	c.turnBegan, c.proxy = c.born, l.proxies.trust(remote.Addr())
 	l.all.mu.Lock()
