@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -18,6 +19,9 @@ import (
 var upgrader = websocket.Upgrader{
 	HandshakeTimeout: writeTimeout,
 	Subprotocols:     []string{pb.Subprotocol},
+	// A message that does not fit the buffer takes two system calls.
+	WriteBufferSize: chunkSize,
+	WriteBufferPool: new(sync.Pool),
 	// Any page may be a wallet. No cookie is used, so a page has no rights but its own token's.
 	CheckOrigin: func(*http.Request) bool { return true },
 }

@@ -111,11 +111,19 @@ func (o *outbox) append(a *pb.StreamAnswer) {
 	*last = last.Append(a)
 }
 
+// wakeEvery is the spacing of the moments at which writers wake, unless they must
+// sooner. Each such moment wakes a thread, and has Go go through all its timers.
+const wakeEvery = 1 << 22 * time.Nanosecond // about 4 ms
+
 // wakeBy makes the writer run within wait. The caller holds mu.
 func (o *outbox) wakeBy(now instant, wait time.Duration) {
-	if now+wait < o.due {
-		o.due = now + wait
-		o.timer.Reset(wait)
+	due := now + wait
+	if wait >= wakeEvery {
+		due &^= wakeEvery - 1
+	}
+	if due < o.due {
+		o.due = due
+		o.timer.Reset(due - clock())
 	}
 }
 
