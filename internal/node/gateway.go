@@ -13,7 +13,6 @@ import (
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
 	"keelstone.example/keelstone/internal/sys/cgroup"
-	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
 
@@ -23,7 +22,6 @@ type gatewayService struct {
 }
 
 func (n *node) startGateway(life context.Context) (service, transport.Receiver, error) {
-	hugeheap.Reserve()
 	f := n.folder
 	c := gateway.Config{Name: f.Name, Network: f.Network, Roster: n.rosters.current, Log: n.log, TokensFile: f.Path(config.TokensFile)}
 	c.TrustedProxies, c.Memory = f.TrustedProxies, usableMemory()

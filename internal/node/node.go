@@ -19,6 +19,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/sys/cgroup"
+	"keelstone.example/keelstone/internal/sys/hugeheap"
 	"keelstone.example/keelstone/internal/sys/release"
 )
 
@@ -125,6 +126,10 @@ func (n *node) run(ctx context.Context) (err error) {
 	life, fail := context.WithCancelCause(context.Background())
 	n.fail = fail
 	defer fail(nil)
+	// A capped aggregator counts on the pages that it gives back staying given.
+	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {
+		hugeheap.Reserve()
+	}
 	go paceCollector(life, n.folder.Self().Role, int64(n.settings.MemoryCap))
 	n.rosters, err = newRosters(n)
 	if err != nil {
