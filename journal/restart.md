@@ -38,6 +38,9 @@ The certifiers' own check only makes sure that the old log has stopped, and that
 - Marks that were 3 s late made a destroyed shard look alive. A look now gives up only after 6 s of marks.
 - A shard lost in the round of its birth may be named only by a lock. A restart of it could wait for ever if that lock were passed over,
   so it is refused, and recovered after the others.
+- A shard was lost in the round that split it. Its new replicas read their own range from the archive, failed on the ceded one because the
+  archive was not complete yet, and then started without it. Only peers were asked after that, so the child never got its last leaves.
+  A replica at the start of a new log now loads only with its ceded ranges.
 - One failure was the check's: after a minute's pause a burst of costly spends leaves a rate-limited shard in debt, and the last wait did not count that.
 
 ## What a review found

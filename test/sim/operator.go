@@ -54,6 +54,7 @@ func (r *run) startOperator() {
 	if !r.inTheme(Restarts) {
 		return
 	}
+	r.Network.Generated = proof.Generated{Leaves: r.plan.genesis.Leaves, Seed: r.plan.genesis.Seed} // for subtrees that have no base yet
 	o := &operator{machine: &machine{run: r, id: roster.NewNode(roster.Operator, 0, 0)}, checks: newRestartChecks()}
 	o.Node, r.operator = r.AddStopped(roster.OperatorName, o.boot), o
 	r.every(superviseEvery, o.supervise)

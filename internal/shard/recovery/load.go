@@ -55,6 +55,8 @@ func (r *Loader) plan() {
 			l.FailLoading(err)
 		case skipTo > durable.Header.Round:
 			r.copyEarlier(skipTo)
+		case whole && r.canResume(durable) && r.justRestarted(durable):
+			r.copy(durable, ledger.OwnDisk) // for the ceded ranges: only the archive may have them, and later only peers are asked
 		case whole && r.canResume(durable):
 			r.load(durable, ledger.OwnDisk)
 		case peerLacks != 0 && peerLacks <= r.cfg.Rounds.Number():
@@ -74,6 +76,13 @@ func (r *Loader) canResume(round chain.Round) bool {
 	}
 	index := span.Index
 	return index+1 >= r.cfg.Log.First() && index >= r.minIndex && round.Header.Round >= r.minRound
+}
+
+// justRestarted reports whether a round finds the shard at the very start of a new log.
+func (r *Loader) justRestarted(round chain.Round) bool {
+	span := r.target.Ledger.SpanIn(round)
+	restart, restarted := r.env.Roster().RestartOf(span.Shard)
+	return restarted && span.Position == restart.At
 }
 
 // fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks. A
@@ -110,7 +119,7 @@ func (r *Loader) copyLatest() {
 	known := r.cfg.Rounds
 	waitedEnough := known.Polled() && known.Age() > fetch.PageTimeout
 	if (known.Complete() || waitedEnough) && r.canResume(known.Latest()) {
-		r.copy(known.Latest())
+		r.copy(known.Latest(), ledger.Copied)
 		return
 	}
 	r.target.Ledger.After(flow.Tick, r.copyLatest)
@@ -124,7 +133,7 @@ func (r *Loader) copyEarlier(number uint64) {
 		return err
 	}, r.then(func() {
 		if r.canResume(round) {
-			r.copy(round)
+			r.copy(round, ledger.Copied)
 			return
 		}
 		r.copyLatest()
@@ -133,7 +142,7 @@ func (r *Loader) copyEarlier(number uint64) {
 
 // copy brings the store to a certified round. The ceded ranges come too, and
 // before the log forgets the entries that made them.
-func (r *Loader) copy(round chain.Round) {
+func (r *Loader) copy(round chain.Round, origin ledger.Origin) {
 	l := r.target.Ledger
 	r.target.Ceded(round, func(ceded []*fetch.Want, err error) {
 		if err != nil {
@@ -144,7 +153,7 @@ func (r *Loader) copy(round chain.Round) {
 		wants := append(lacking(l, span, round.Header.Round), ceded...)
 		r.env.Log.Info("copying leaves from peers", "round", round.Header.Round, "subtrees", len(wants))
 		r.target.Source.Fetch(span, wants, r.then(func() {
-			l.Run(func() error { return l.DropStale(span, placement) }, r.then(func() { r.load(round, ledger.Copied) }))
+			l.Run(func() error { return l.DropStale(span, placement) }, r.then(func() { r.load(round, origin) }))
 		}))
 	})
 }
