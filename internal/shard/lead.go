@@ -20,6 +20,9 @@ func (r *Replica) pulse() {
 	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
 	toReach, doubt := r.gauges.Reach(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), toSync+toReach, now)
+	if r.term != nil {
+		r.term.proposer.NoteLaggards()
+	}
 	r.routes.Ask()
 	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
 	switch {

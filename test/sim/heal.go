@@ -65,7 +65,7 @@ func (r *run) unready() string {
 	if committee, _ := r.rounds.verifier.Committee(r.rounds.verifier.Epoch()); committee != r.Roster.Committee() {
 		return "the new committee is not in office"
 	}
-	return ""
+	return r.unreadyChecker()
 }
 
 // lastErrands gives each shard a new spend, and has each replica prove old ones.

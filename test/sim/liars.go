@@ -121,9 +121,9 @@ func (l *life) assent(message any) any {
 		}
 		return vote
 	case *wire.SlicePart:
-		return l.attestBlindly(m.StepID)
+		return r.attestBlindly(l.m.Key, m.StepID)
 	case *wire.StepQuery:
-		return l.attestBlindly(m.StepID)
+		return r.attestBlindly(l.m.Key, m.StepID)
 	case *certifier.Inquiry:
 		return &certifier.Knowledge{Nonce: m.Nonce, Silent: either(eager, r.Roster.Shards(), nil), Marking: either(eager, nil, r.Roster.Shards())}
 	case *wire.LatestRequest:
@@ -133,9 +133,9 @@ func (l *life) assent(message any) any {
 }
 
 // attestBlindly answers at once for a step that it has not checked. It knows no true fact to sign.
-func (l *life) attestBlindly(step wire.StepID) *wire.Attestation {
-	r, fact := l.m.run, attest.Fact{Round: step.Round, First: step.First, Last: step.Last}
-	signature := proof.Signature(ed25519.Sign(l.m.Key, fact.Statement(r.Network.ID, 0)))
+func (r *run) attestBlindly(key ed25519.PrivateKey, step wire.StepID) *wire.Attestation {
+	fact := attest.Fact{Round: step.Round, First: step.First, Last: step.Last}
+	signature := proof.Signature(ed25519.Sign(key, fact.Statement(r.Network.ID, 0)))
 	r.offers.madeUp[signature] = true
 	return &wire.Attestation{StepID: step, Signature: signature}
 }

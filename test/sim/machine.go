@@ -94,7 +94,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 	p := &m.run.plan
 	var err error
 	if m.certifies() {
-		l.node, err = certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}})
+		l.node, err = certifier.Start(env, certifier.Config{Checkers: m.approvedCheckers, Check: check.Config{Workers: 2}})
 	} else {
 		var replica *shard.Replica
 		replica, err = shard.Start(env, shard.Config{
@@ -129,7 +129,7 @@ func (l *life) Handle(from roster.Node, message any) {
 	case *wire.Submit:
 		l.m.run.spends.delivered(m)
 	case *wire.Attestation:
-		l.attesters.note(from.Index, m, l.m.run.offers.madeUp)
+		l.attesters.note(from.Seat(), m, l.m.run.offers.madeUp)
 	case *fence.Noted:
 		l.firstMark.heard(from.Index, m)
 	}
@@ -212,6 +212,7 @@ func (r *run) supervise() {
 		}
 		r.noteRecovery(m)
 	}
+	r.superviseCheckers()
 	r.noteHealth()
 }
 

@@ -19,6 +19,7 @@ func (r *run) observe(from *life, to string, message any) {
 	if m.certifies() {
 		r.checkConduct(m, to, message)
 	}
+	r.checkCrew(m, to, message)
 	switch message := message.(type) {
 	case *wire.Status:
 		r.onStatus(from, *message)

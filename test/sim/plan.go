@@ -103,10 +103,10 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Replays {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
-	if seed/themeSeeds*themeSeeds == Sick {
+	if seed/themeSeeds*themeSeeds == Sick || seed/themeSeeds*themeSeeds == SickCheckers {
 		p.mode, p.replicas, p.maxRate = sickly, max(p.replicas, 3), 0
 	}
-	if seed/themeSeeds*themeSeeds == Forgeries {
+	if seed/themeSeeds*themeSeeds == Forgeries || seed/themeSeeds*themeSeeds == ForgedLicences {
 		p.mode = twoFaced
 	}
 	if seed/themeSeeds*themeSeeds == Restarts { // only shard 0's log makes a third faulty certifier safe, and that is lost

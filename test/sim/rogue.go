@@ -63,6 +63,10 @@ func (g *rogue) act() {
 		g.commit(b, base)
 		return
 	}
+	if r.inTheme(ForgedLicences) && r.Chance(0.05) {
+		g.runAhead(b, *base)
+		return
+	}
 	if r.Chance(0.25) {
 		g.exhibit(base.Block)
 	}
@@ -75,9 +79,9 @@ func (g *rogue) act() {
 			p.Parent = &parent
 		}
 		p.Block = parent.Child(parent.Header.Time+1+r.Rand().Int64N(20), parent.Cut, parent.Roots, parent.Header.Leaves, nil)
-		if len(g.exhibits) > 0 && r.Chance(either(r.inTheme(Forgeries), 0.7, 0.2)) {
+		if len(g.exhibits) > 0 && r.Chance(either(r.forging(), 0.7, 0.2)) {
 			var honest bool
-			p.Block, p.Evidence, honest = g.forge(parent)
+			p.Block, p.Evidence, honest = either(r.inTheme(ForgedLicences), g.forgeLicences, g.forge)(parent)
 			offered.ownRoots, offered.forged = true, !honest
 		}
 	}

@@ -73,6 +73,7 @@ type run struct {
 
 	machines []*machine
 	former   []*machine // replicas whose shard was restarted without them
+	crews    crews
 	gateway  *gateway
 	operator *operator // nil outside its theme
 	archive  *archived // nil outside its theme
@@ -132,7 +133,9 @@ func (r *run) build() {
 	for _, n := range append(r.Roster.Certifiers(), r.Roster.Aggregators()...) {
 		r.addMachine(n).leaves = p.genesis
 	}
+	r.hireCheckers()
 	r.castLiars()
+	r.corruptCheckers()
 	r.gateway = startGateway(r)
 	r.every(superviseEvery, r.supervise)
 	r.supervise()

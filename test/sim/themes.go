@@ -15,6 +15,9 @@ const (
 	Archives
 	Forgeries
 	Restarts
+	Checkers
+	SickCheckers
+	ForgedLicences
 
 	themeSeeds = 1_000_000_000
 )
@@ -34,12 +37,22 @@ var themes = map[uint64][]func(*run){
 		(*run).loseMessages, (*run).reorderMessages, (*run).starveOneKind, (*run).loseCertifierDisk, (*run).replaceCertifier,
 		(*run).splitShard, (*run).loseReplicaDisk, (*run).jumpClock,
 	},
-	CutLeaders:  {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
-	Sick:        {(*run).sicken},
-	Calm:        nil, // no faults, whatever mode the seed draws
-	LostSlices:  {(*run).loseLeadersSlices},
-	Forgeries:   {(*run).duplicateMessages},
-	ThinQuorums: {(*run).isolateCertifier, (*run).duplicateMessages},
+	Checkers: {
+		(*run).loseChecker, (*run).loseChecker, (*run).failChecker, (*run).addChecker, (*run).dismissChecker, (*run).plantChecker,
+		(*run).stopOne, (*run).blackout, (*run).isolate, (*run).loseMessages, (*run).reorderMessages, (*run).duplicateMessages,
+		(*run).splitShard, (*run).replaceCertifier, (*run).loseCertifierDisk, (*run).handOver,
+	},
+	SickCheckers: {
+		(*run).loseTwoSeats, (*run).loseTwoSeats, (*run).loseChecker, (*run).loseChecker, (*run).failChecker, (*run).failChecker,
+		(*run).addChecker, (*run).dismissChecker, (*run).plantChecker,
+	},
+	ForgedLicences: {(*run).plantChecker},
+	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	Sick:           {(*run).sicken},
+	Calm:           nil, // no faults, whatever mode the seed draws
+	LostSlices:     {(*run).loseLeadersSlices},
+	Forgeries:      {(*run).duplicateMessages},
+	ThinQuorums:    {(*run).isolateCertifier, (*run).duplicateMessages},
 	Replays: {
 		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
 		(*run).blackout, (*run).starveOneKind, (*run).jumpClock,
@@ -53,6 +66,9 @@ var themes = map[uint64][]func(*run){
 }
 
 func (r *run) inTheme(first uint64) bool { return r.result.Seed/themeSeeds*themeSeeds == first }
+
+// forging reports whether the run is about a rogue sequencer's evidence.
+func (r *run) forging() bool { return r.inTheme(Forgeries) || r.inTheme(ForgedLicences) }
 
 // theme returns the faults of the run's theme, or nil if it has none.
 func (r *run) theme() []func(*run) { return themes[r.result.Seed/themeSeeds*themeSeeds] }

@@ -12,7 +12,7 @@ import (
 // betray makes the sequencer two-faced, in one of four ways.
 func (r *run) betray() {
 	original := r.replicas(0)[0]
-	if r.inTheme(Forgeries) { // alone, so that no true sequencer outbids it
+	if r.forging() { // alone, so that no true sequencer outbids it
 		for _, m := range r.replicas(0) {
 			r.stop(m, false, time.Hour)
 		}

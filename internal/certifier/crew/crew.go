@@ -40,8 +40,8 @@ type Crew struct {
 
 	listed  []roster.Node // the roster's checkers of this seat
 	members []*member     // those of them that are approved; with none, the voter checks for itself
-	// blamedLoadUntil is set when so many checkers were slow that resting them would only make it worse.
-	blamedLoadUntil time.Duration
+	// blameLoad runs when so many checkers were slow that resting them would only make it worse.
+	blameLoad spell
 
 	brief     check.Brief // what all are told
 	certified chain.Block
@@ -93,15 +93,16 @@ func (c *Crew) Handle(from roster.Node, message any) {
 
 // Answer takes a replica's Echo, and returns it with the name of the node that checks its shard.
 func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
+	if accused := c.checkerOf[replica.Shard]; accused != nil && accused.name == m.Laggard {
+		accused.noteComplaint(m.Lag, c.env.Elapsed(), c.complaintLife())
+		c.review()
+	}
 	answer, checker := &wire.Echo{Sent: m.Sent}, c.checkerOf[replica.Shard]
 	switch {
 	case len(c.members) == 0:
 		answer.Checker = c.env.Name
 	case checker != nil:
 		answer.Checker = checker.name
-		if m.Laggard == checker.name {
-			checker.noteComplaint(c.env.Elapsed(), c.complaintLife())
-		}
 	}
 	return answer
 }

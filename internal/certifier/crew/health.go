@@ -15,7 +15,13 @@ const (
 	goneAfter   = 2 * time.Second
 	// steadyAfter is how long a checker must have been back before it takes shards from others.
 	steadyAfter = 2 * time.Second
-	restFor     = time.Minute
+	// stuckLag is so far behind that one complaint is enough. If the seat is one of
+	// only five, a round is waiting.
+	stuckLag = 400 * time.Millisecond
+
+	firstRest    = 10 * time.Second
+	firstBlame   = time.Second
+	longestSpell = 160 * time.Second
 )
 
 // health ranks a seat's checkers, best first. The shards go to those of the best rank that any has.
@@ -38,11 +44,12 @@ type member struct {
 
 	heardUntil time.Duration // when its last report stops counting; zero if its connection has broken since
 	goneAt     time.Duration
+	backAt     time.Duration // when it was first heard after its last silence
 	steadyAt   time.Duration
 
-	// The first and the latest of a run of complaints, and when that run is over.
-	firstComplaint, lastComplaint, complaintsEnd time.Duration
-	restEnds                                     time.Duration
+	firstComplaint, complaintsEnd time.Duration // of a run of them
+	slowUntil                     time.Duration
+	rest                          spell
 }
 
 func (m *member) presumeSteady(now time.Duration) {
@@ -52,24 +59,26 @@ func (m *member) presumeSteady(now time.Duration) {
 
 func (m *member) noteReport(now time.Duration) {
 	if now >= m.heardUntil {
-		m.steadyAt = now + steadyAfter
+		m.backAt, m.steadyAt = now, now+steadyAfter
 	}
 	m.heardUntil, m.goneAt = now+silentAfter, now+goneAfter
 }
 
 func (m *member) noteBreak() { m.heardUntil = 0 }
 
-// noteComplaint takes a leader's word that the checker was well behind another seat's.
-func (m *member) noteComplaint(now, life time.Duration) {
+// noteComplaint takes a leader's word that the checker is some way behind another seat's.
+// It is slow if that is far, or if complaints have gone on for longer than one of them lasts.
+func (m *member) noteComplaint(lag, now, life time.Duration) {
+	if now < m.backAt+steadyAfter/2 {
+		return // it is still asking for what it missed
+	}
 	if now >= m.complaintsEnd {
 		m.firstComplaint = now
 	}
-	m.lastComplaint, m.complaintsEnd = now, now+life
-}
-
-// slow reports whether complaints have gone on for longer than one of them lasts.
-func (m *member) slow(now, life time.Duration) bool {
-	return now < m.complaintsEnd && m.lastComplaint-m.firstComplaint >= life
+	m.complaintsEnd = now + life
+	if lag >= stuckLag || now-m.firstComplaint >= life {
+		m.slowUntil = now + life
+	}
 }
 
 func (m *member) health(now time.Duration) health {
@@ -78,7 +87,7 @@ func (m *member) health(now time.Duration) health {
 		return gone
 	case now >= m.heardUntil:
 		return silent
-	case now < m.restEnds:
+	case m.rest.runs(now):
 		return resting
 	case now < m.steadyAt:
 		return returned
@@ -102,23 +111,35 @@ func (c *Crew) complaintLife() time.Duration { return max(c.env.Network.RoundLen
 // why: a starved machine, a bad link and a wrong signature look alike. If that would
 // be more than half of the seat, the load or the seat's distance is to blame, and all work on.
 func (c *Crew) restTheSlow(now time.Duration) {
-	if now < c.blamedLoadUntil {
+	if c.blameLoad.runs(now) {
 		return
 	}
-	suspects := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool {
-		return now >= m.restEnds && !m.slow(now, c.complaintLife())
-	})
+	suspects := slices.DeleteFunc(slices.Clone(c.members), func(m *member) bool { return !m.rest.runs(now) && now >= m.slowUntil })
 	if 2*len(suspects) > len(c.members) {
-		c.blamedLoadUntil = now + restFor
+		c.blameLoad.begin(now, firstBlame)
 		for _, m := range suspects {
-			m.restEnds = 0
+			m.rest.ends, m.slowUntil = min(m.rest.ends, now), 0
 		}
 		return
 	}
 	for _, m := range suspects {
-		if now >= m.restEnds {
-			m.restEnds = now + restFor
-			c.env.Log.Warn("resting a checker that leaders keep waiting for", "checker", m.name, "for", restFor)
+		if !m.rest.runs(now) {
+			m.rest.begin(now, firstRest)
+			c.env.Log.Warn("resting a checker that leaders keep waiting for", "checker", m.name, "for", m.rest.length)
 		}
 	}
+}
+
+// spell is a time that doubles whenever it is needed again soon. So a wrong guess
+// costs little, and a right one is seldom put to the test.
+type spell struct{ ends, length time.Duration }
+
+func (s *spell) runs(now time.Duration) bool { return now < s.ends }
+
+func (s *spell) begin(now, shortest time.Duration) {
+	if now-s.ends > longestSpell {
+		s.length = 0
+	}
+	s.length = min(max(2*s.length, shortest), longestSpell)
+	s.ends = now + s.length
 }

@@ -64,6 +64,13 @@ func (c *Cast) Grow(shard uint16) []roster.Node {
 	return c.addReplicas(shard, len(c.Roster.Replicas(shard))+2)
 }
 
+// AddChecker publishes a roster in which a seat has one more checker, and returns it, for the caller to Add.
+func (c *Cast) AddChecker(seat int) roster.Node {
+	c.Roster = c.Roster.Next()
+	c.enlist(roster.NewNode(roster.Checker, uint16(seat), len(c.Roster.Checkers(seat))))
+	return c.Roster.Nodes[len(c.Roster.Nodes)-1]
+}
+
 // addReplicas brings a shard up to want replicas, and returns the new ones.
 func (c *Cast) addReplicas(shard uint16, want int) []roster.Node {
 	have := len(c.Roster.Replicas(shard))

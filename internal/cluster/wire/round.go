@@ -98,8 +98,10 @@ type PulseAnswer struct {
 // Echo is sent straight back by a certifier, to show a replica how far away it is.
 type Echo struct {
 	Sent time.Duration // by the replica's clock
-	// Laggard, from a leader, names the seat's checker if it has just been well behind another seat's.
+	// Laggard, from a leader, names the seat's checker if it has just been well behind
+	// another seat's, and Lag says how far.
 	Laggard string
+	Lag     time.Duration
 	// Checker, in the answer, names the node that checks the replica's shard for the seat, if any does.
 	Checker string
 }

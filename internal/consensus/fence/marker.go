@@ -13,9 +13,13 @@ import (
 // The pace of marks.
 const (
 	markSpacing = 5 * time.Millisecond // on average; each costs seven syncs
-	markBurst   = 4                    // marks that may go at once after a lull
-	retryAfter  = 100 * time.Millisecond
-	renewAfter  = 250 * time.Millisecond
+	// Every voter takes every shard's marks. So a network of many shards spaces them
+	// further, up to maxSpacing, to keep all together to allMarks a second.
+	allMarks   = 2500
+	maxSpacing = 40 * time.Millisecond
+	markBurst  = 4 // marks that may go at once after a lull
+	retryAfter = 100 * time.Millisecond
+	renewAfter = 250 * time.Millisecond
 	// WitnessWindow is how long a noted mark shows that the committee is there.
 	WitnessWindow = 1500 * time.Millisecond
 )
@@ -25,6 +29,7 @@ const (
 type Marker struct {
 	env       loop.Env
 	claim     Claim
+	spacing   time.Duration
 	committed uint64
 	first     uint64        // the index of the term's first mark
 	mark      Mark          // the last one signed
@@ -38,7 +43,10 @@ type Marker struct {
 }
 
 // NewMarker returns the marker of the leader that was granted claim.
-func NewMarker(env loop.Env, claim Claim) *Marker { return &Marker{env: env, claim: claim} }
+func NewMarker(env loop.Env, claim Claim) *Marker {
+	share := time.Duration(len(env.Roster().Shards())) * time.Second / allMarks
+	return &Marker{env: env, claim: claim, spacing: min(max(share, markSpacing), maxSpacing)}
+}
 
 // Claim is the leader's claim.
 func (m *Marker) Claim() Claim { return m.claim }
@@ -50,7 +58,7 @@ func (m *Marker) Commit(index uint64) {
 		return
 	}
 	now := m.env.Elapsed()
-	if wait := m.booked - now - (markBurst-1)*markSpacing; wait > 0 {
+	if wait := m.booked - now - (markBurst-1)*m.spacing; wait > 0 {
 		m.scheduled = true
 		m.env.After(wait, func() {
 			m.scheduled = false
@@ -58,7 +66,7 @@ func (m *Marker) Commit(index uint64) {
 		})
 		return
 	}
-	m.booked = max(m.booked, now) + markSpacing
+	m.booked = max(m.booked, now) + m.spacing
 	m.mark = SignMark(m.env.Network.ID, m.env.Key, m.claim, m.committed)
 	m.first = cmp.Or(m.first, m.committed)
 	m.send()

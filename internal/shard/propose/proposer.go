@@ -61,6 +61,9 @@ type Proposer struct {
 	missed    int    // slices lost since that last rose
 	rebuilt   int    // slices that new ballots have given up on since then
 
+	// missedBy is since when each seat has owed steps that rounds then went without; zero if it owes none.
+	missedBy [proof.CommitteeSize]time.Duration
+
 	resent       [proof.CommitteeSize]resent
 	certifiedCut atomic.Uint64 // the log index of the applied round, for the transport to read
 }
@@ -105,11 +108,10 @@ func (p *Proposer) find(step wire.StepID) *slice {
 	return nil
 }
 
-// Pulse asks again for the attestations that are overdue, and notes who owes them.
+// Pulse asks again for the attestations that are overdue.
 func (p *Proposer) Pulse() {
 	for _, s := range p.slices {
 		s.chase()
-		s.noteLaggards()
 	}
 }
 

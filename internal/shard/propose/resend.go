@@ -25,6 +25,16 @@ type resent struct {
 
 	sent  map[any]bool // the log indexes and the partIDs that it has had again
 	until time.Duration
+	// nextFresh is when another of its checkers may start with a clean sheet.
+	nextFresh time.Duration
+}
+
+// startAfresh forgets what the seat's previous checker was sent. A liar that keeps
+// moving its shards thereby costs one more honest seat, and no more.
+func (r *resent) startAfresh(now time.Duration) {
+	if now >= r.nextFresh {
+		*r = resent{reading: r.reading, nextFresh: now + resendSameEvery}
+	}
 }
 
 // partID names a part of a step.
@@ -51,8 +61,7 @@ func (p *Proposer) resend(seat int, m *wire.SliceNeed) {
 	}
 }
 
-// Rerouted follows a seat's giving this shard to another checker. That one is sent all
-// that is not sealed, within the same bounds as if it had asked.
+// Rerouted follows a seat's giving this shard to another checker. That one is sent all that is not sealed.
 func (p *Proposer) Rerouted(seat int) {
 	var parts []*wire.SlicePart
 	for _, s := range p.slices {
@@ -62,6 +71,7 @@ func (p *Proposer) Rerouted(seat int) {
 	if p.cfg.Routes.seats[seat].to == "" {
 		return
 	}
+	p.resent[seat].startAfresh(p.env.Elapsed())
 	var indexes []uint64
 	for index := p.sealedCut + 1; index <= p.cfg.Log.Marked().Index && len(indexes) < maxResent; index++ {
 		indexes = append(indexes, index)

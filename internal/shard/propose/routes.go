@@ -14,6 +14,8 @@ const (
 	voterSilence = 1500 * time.Millisecond
 	// mostLag is how far behind the quickest seat a checker may be before its voter is told.
 	mostLag = 150 * time.Millisecond
+	// catchUpTime is allowed to a checker that has just been given the shard, with a round's work at once.
+	catchUpTime = 300 * time.Millisecond
 )
 
 // Routes is where each seat has this shard's slices checked: by its voter, or by the
@@ -28,7 +30,7 @@ type route struct {
 	to      string // empty if the seat has nobody to check for it
 	movedAt time.Duration
 	asked   time.Duration // when the newest Echo that the voter has answered was sent
-	lagged  bool          // since the last Echo
+	lag     time.Duration // the worst since the last Echo
 }
 
 // NewRoutes returns routes that lead to the voters of the seats that have no checkers.
@@ -55,9 +57,10 @@ func (r *Routes) Ask() {
 	r.followRoster()
 	for seat := range r.seats {
 		route, echo := &r.seats[seat], &wire.Echo{Sent: r.env.Elapsed()}
-		if route.lagged {
-			echo.Laggard, route.lagged = route.to, false
+		if route.lag > mostLag {
+			echo.Laggard, echo.Lag = route.to, route.lag
 		}
+		route.lag = 0
 		r.env.Send(roster.CertifierName(seat), echo)
 	}
 }
@@ -118,7 +121,5 @@ func (r *Routes) leadsTo(n roster.Node) bool { return n.Seat() >= 0 && r.seats[n
 // If it is well behind, its voter hears of that, and may give the shard to another checker.
 func (r *Routes) noteOwing(seat int, since time.Duration) {
 	route := &r.seats[seat]
-	if r.env.Elapsed()-max(since, route.movedAt) > mostLag {
-		route.lagged = true
-	}
+	route.lag = max(route.lag, r.env.Elapsed()-max(since, route.movedAt+catchUpTime))
 }

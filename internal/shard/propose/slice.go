@@ -127,9 +127,12 @@ func (s *slice) attested(seat int, m *wire.Attestation) {
 	st.early[seat] = m
 }
 
+// landed returns how many of the steps may be offered.
+func (s *slice) landed() int { return slices.Index(s.steps, s.best) + 1 }
+
 func (s *slice) count(seat int, m *wire.Attestation) {
 	number, st := int(m.Step), s.steps[m.Step]
-	if slices.Index(s.steps, s.best) >= number { // it is not needed, and so not verified
+	if number < s.landed() { // it is not needed, and so not verified
 		s.reached[seat] = max(s.reached[seat], number+1)
 		return
 	}
@@ -137,23 +140,13 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 		s.p.env.Log.Debug("ignored an attestation", "seat", seat, "round", s.id.Round, "error", err)
 		return
 	}
-	s.reached[seat] = max(s.reached[seat], number+1)
+	s.reached[seat], s.p.missedBy[seat] = max(s.reached[seat], number+1), 0
 	st.firstVote = cmp.Or(st.firstVote, s.p.env.Elapsed())
 	if st.votes.Count() >= proof.Quorum {
 		evidence := st.votes.Evidence()
 		st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
+		clear(s.p.missedBy[:])
 		s.land(number)
-	}
-}
-
-// noteLaggards measures each seat against the quickest, so that a leader's own slowness blames nobody.
-func (s *slice) noteLaggards() {
-	for seat, reached := range s.reached {
-		for _, st := range s.steps[reached:] {
-			if st.firstVote != 0 {
-				s.p.cfg.Routes.noteOwing(seat, st.firstVote)
-			}
-		}
 	}
 }
 
@@ -240,6 +233,9 @@ func (s *slice) taken() {
 }
 
 func (s *slice) end() {
+	if s.state != ended {
+		s.noteMisses()
+	}
 	s.state, s.steps, s.best = ended, nil, nil
 	s.outbox.close()
 	s.p.slices = slices.DeleteFunc(s.p.slices, func(other *slice) bool { return other == s })
