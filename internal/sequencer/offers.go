@@ -96,8 +96,8 @@ func (s *Sequencer) checkOffer(shard uint16, o *wire.Offer) error {
 		return errors.New("the slice goes back in the log")
 	case o.Split != nil && (o.Split.First <= o.First || o.Split.First > o.Last):
 		return errors.New("the split is outside the shard's range")
-	case o.Added == 0 && len(o.Roots) > 0:
-		return errors.New("the slice has new roots and no leaves")
+	case o.Added == 0 && len(o.Roots)+len(o.Votes)+len(o.Licences) > 0:
+		return errors.New("the slice has new roots or attestations, and no leaves")
 	case o.Added == 0:
 		return nil
 	}

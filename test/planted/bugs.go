@@ -194,4 +194,4 @@ var bugs = append([]bug{
 	return false`).in(sim.CutLeaders),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
-}, slices.Concat(attestationBugs, restartBugs)...)
+}, slices.Concat(attestationBugs, checkerBugs, restartBugs)...)

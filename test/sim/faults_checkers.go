@@ -59,8 +59,7 @@ func (r *run) loseChecker() {
 
 // failChecker leaves a checker in touch with its voter, and of no use to the leaders.
 func (r *run) failChecker() {
-	// A seat cannot tell two such checkers from too much load, so among sick checkers it lasts.
-	d := either(r.inTheme(SickCheckers), time.Hour, r.between(time.Second, 10*time.Second))
+	d := oneOf(r.Rand(), time.Hour, r.between(time.Second, 10*time.Second))
 	c := r.trouble(d)
 	if c == nil || c.failing != works {
 		return

@@ -1,6 +1,8 @@
 package check
 
 import (
+	"strings"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
@@ -19,7 +21,9 @@ func named(name string) string {
 }
 
 // Measures reports whether a certifier's metric is about checking, and so is a checker's too.
-func Measures(name string) bool { return names[name] }
+func Measures(name string) bool {
+	return names[name] || strings.HasPrefix(name, "keelstone_certifier_kept_")
+}
 
 var (
 	spendsChecked = promauto.NewCounter(opts("spends_checked_total", "Owner signatures checked."))

@@ -40,25 +40,23 @@ type Crew struct {
 
 	listed  []roster.Node // the roster's checkers of this seat
 	members []*member     // those of them that are approved; with none, the voter checks for itself
-	// blameLoad runs when so many checkers were slow that resting them would only make it worse.
-	blameLoad spell
 
 	brief     check.Brief // what all are told
 	certified chain.Block
 	nextBrief time.Duration
-	checkerOf map[uint16]*member // by shard
+	posts     map[uint16]*post // by shard
 }
 
 // Start returns a crew that is presumed to be at work, so that a voter's restart
 // moves no shard. approved may be nil.
 func Start(env loop.Env, approved Approved) *Crew {
 	self, _ := env.Roster().Node(env.Name)
-	c := &Crew{env: env, seat: self.Seat(), approved: approved}
+	c := &Crew{env: env, seat: self.Seat(), approved: approved, posts: map[uint16]*post{}}
 	c.muster()
 	for _, m := range c.members {
 		m.presumeSteady(env.Elapsed())
 	}
-	c.review()
+	c.share(env.Elapsed())
 	return c
 }
 
@@ -93,18 +91,28 @@ func (c *Crew) Handle(from roster.Node, message any) {
 
 // Answer takes a replica's Echo, and returns it with the name of the node that checks its shard.
 func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
-	if accused := c.checkerOf[replica.Shard]; accused != nil && accused.name == m.Laggard {
-		accused.noteComplaint(m.Lag, c.env.Elapsed(), c.complaintLife())
-		c.review()
-	}
-	answer, checker := &wire.Echo{Sent: m.Sent}, c.checkerOf[replica.Shard]
-	switch {
-	case len(c.members) == 0:
+	answer, p := &wire.Echo{Sent: m.Sent}, c.postOf(replica.Shard)
+	if len(c.members) == 0 {
 		answer.Checker = c.env.Name
-	case checker != nil:
-		answer.Checker = checker.name
+		return answer
+	}
+	if p.checker != nil && p.checker.name == m.Laggard {
+		c.takeComplaint(replica.Shard, m)
+	}
+	if p.checker != nil {
+		answer.Checker = p.checker.name
 	}
 	return answer
+}
+
+func (c *Crew) takeComplaint(shard uint16, m *wire.Echo) {
+	life := max(c.env.Network.RoundLength*3/2, time.Second) // it bridges the gap between two rounds' steps
+	shunned := c.postOf(shard).complain(m.Lag, c.env.Elapsed(), life)
+	if shunned {
+		slowVerdicts.WithLabelValues(m.Laggard).Inc()
+		c.env.Log.Warn("a shard's leader keeps waiting for its checker", "shard", shard, "checker", m.Laggard, "lag", m.Lag)
+		c.review()
+	}
 }
 
 func (c *Crew) member(name string) *member {
@@ -139,56 +147,19 @@ func (c *Crew) muster() {
 // review shares the shards out again, and briefs the checkers if that is news, or due.
 func (c *Crew) review() {
 	now := c.env.Elapsed()
-	c.restTheSlow(now)
-	before := c.checkerOf
-	c.checkerOf = share(c.spans(), c.members, fittest(c.members, now))
-	moved := c.noteMoves(before)
+	moved := c.share(now)
+	if moved > 0 {
+		shardMoves.Add(float64(moved))
+		c.env.Log.Info("gave shards to other checkers", "shards", moved)
+	}
 	c.measure(now)
 	// A voter that is still catching up says nothing, and the licences that it gave before stand.
-	if c.brief.Attesting && (moved || now >= c.nextBrief) {
+	if c.brief.Attesting && (moved > 0 || now >= c.nextBrief) {
 		c.nextBrief = now + briefEvery
 		for _, n := range c.listed {
 			c.env.Send(n.Name, c.briefFor(c.member(n.Name)))
 		}
 	}
-}
-
-func (c *Crew) noteMoves(before map[uint16]*member) bool {
-	moved := 0
-	for shard, m := range c.checkerOf {
-		if before[shard] != m {
-			moved++
-		}
-	}
-	if moved > 0 && len(before) > 0 {
-		shardMoves.Add(float64(moved))
-		c.env.Log.Info("gave shards to other checkers", "shards", moved)
-	}
-	return moved > 0
-}
-
-// cut returns the shards' ranges. Of the genesis a voter knows only the header, but its ranges are even.
-func (c *Crew) cut() proof.Cut {
-	if c.certified.Cut != nil {
-		return c.certified.Cut
-	}
-	r := c.env.Roster()
-	return proof.EvenCut(len(r.Shards()) - len(r.Splits))
-}
-
-// spans returns the shards to share out. One that a split is about to make has a
-// checker too, so that its leader need not wait to hear of one.
-func (c *Crew) spans() proof.Cut {
-	if len(c.members) == 0 {
-		return nil
-	}
-	spans := slices.Clone(c.cut())
-	for _, split := range c.env.Roster().Splits {
-		if _, born := spans.Of(split.Shard); !born {
-			spans = append(spans, proof.ShardCut{Shard: split.Shard, First: split.First, Last: split.First})
-		}
-	}
-	return spans
 }
 
 // briefFor licenses a member for its shards. m is nil for a checker that is not approved.
@@ -201,7 +172,7 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 	rounds := max(uint64(licenceTime/c.env.Network.RoundLength), leastRounds)
 	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
 	for _, span := range c.cut() {
-		if c.checkerOf[span.Shard] == m {
+		if c.postOf(span.Shard).checker == m {
 			terms.Subtrees.Add(span.First, span.Last)
 			brief.Shards = append(brief.Shards, span.Shard)
 		}

@@ -11,6 +11,9 @@ var (
 	checkers = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "keelstone_certifier_checkers", Help: "The seat's checkers, by state.",
 	}, []string{"state"})
+	slowVerdicts = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "keelstone_certifier_slow_checkers_total", Help: "Times that a shard has shunned a checker which its leader kept waiting for.",
+	}, []string{"checker"})
 	shardMoves = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "keelstone_certifier_shard_moves_total", Help: "Shards given to another of the seat's checkers.",
 	})

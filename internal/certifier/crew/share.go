@@ -3,34 +3,73 @@ package crew
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
 
-// share gives each shard to one of the fit members. A move costs the shard's leader a
-// round's worth of sending, so each has a home that does not depend on who is fit:
-// the members divide the subtrees evenly, in order. A shard whose home is not fit goes
-// to whichever member then has the fewest subtrees.
-func share(spans proof.Cut, members, fit []*member) map[uint16]*member {
-	if len(fit) == 0 {
-		return nil
-	}
-	checkerOf, load := map[uint16]*member{}, map[*member]int{}
+// share gives each shard to a fit member, and counts those that moved. A move costs the
+// shard's leader a round's worth of sending, so each has a home that does not depend on who
+// is fit: the members divide the subtrees evenly, in order. A shard that cannot be at
+// home stays where it is, or else goes to whichever member has the fewest subtrees.
+func (c *Crew) share(now time.Duration) (moved int) {
+	fit, load := fittest(c.members, now), map[*member]int{}
 	give := func(span proof.ShardCut, m *member) {
-		checkerOf[span.Shard] = m
+		if p := c.postOf(span.Shard); p.checker != m {
+			p.checker = m
+			moved++
+		}
 		load[m] += int(span.Last-span.First) + 1
 	}
 	var homeless proof.Cut
-	for _, span := range spans {
-		home := members[((int(span.First)+1)*len(members)-1)/proof.Subtrees]
-		if slices.Contains(fit, home) {
+	for _, span := range c.spans() {
+		p := c.postOf(span.Shard)
+		home, choices := c.members[((int(span.First)+1)*len(c.members)-1)/proof.Subtrees], p.choices(fit, now)
+		switch {
+		case len(choices) == 0:
+			give(span, nil)
+		case slices.Contains(choices, home):
 			give(span, home)
-		} else {
+		case slices.Contains(choices, p.checker):
+			give(span, p.checker)
+		default:
 			homeless = append(homeless, span)
 		}
 	}
 	for _, span := range homeless {
-		give(span, slices.MinFunc(fit, func(a, b *member) int { return cmp.Compare(load[a], load[b]) }))
+		choices := c.postOf(span.Shard).choices(fit, now)
+		give(span, slices.MinFunc(choices, func(a, b *member) int { return cmp.Compare(load[a], load[b]) }))
 	}
-	return checkerOf
+	return moved
+}
+
+func (c *Crew) postOf(shard uint16) *post {
+	if c.posts[shard] == nil {
+		c.posts[shard] = &post{shuns: map[string]spell{}}
+	}
+	return c.posts[shard]
+}
+
+// cut returns the shards' ranges. Of the genesis a voter knows only the header, but its ranges are even.
+func (c *Crew) cut() proof.Cut {
+	if c.certified.Cut != nil {
+		return c.certified.Cut
+	}
+	r := c.env.Roster()
+	return proof.EvenCut(len(r.Shards()) - len(r.Splits))
+}
+
+// spans returns the shards to share out. One that a split is about to make has a
+// checker too, so that its leader need not wait to hear of one.
+func (c *Crew) spans() proof.Cut {
+	if len(c.members) == 0 {
+		return nil
+	}
+	spans := slices.Clone(c.cut())
+	for _, split := range c.env.Roster().Splits {
+		if _, born := spans.Of(split.Shard); !born {
+			spans = append(spans, proof.ShardCut{Shard: split.Shard, First: split.First, Last: split.First})
+		}
+	}
+	return spans
 }

@@ -39,8 +39,8 @@ func (l *link) run() {
 	}
 	wait, down := minRedial, false
 	for l.t.ctx.Err() == nil {
-		peer, _ := l.t.config.Roster().Node(l.peer)
-		if peer.Removed() {
+		peer, listed := l.t.config.Roster().Node(l.peer)
+		if !listed || peer.Removed() {
 			l.end()
 			return
 		}

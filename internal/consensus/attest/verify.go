@@ -46,13 +46,21 @@ func (b *batch) addQuorum(fact Fact, e Evidence) error {
 	if len(e.Votes) < proof.Quorum {
 		return fmt.Errorf("shard %d has %d attestations", fact.Shard, len(e.Votes))
 	}
+	licensed := 0
 	for i, vote := range e.Votes {
 		if i > 0 && vote.Signer <= e.Votes[i-1].Signer {
 			return fmt.Errorf("shard %d has seat %d twice, or out of order", fact.Shard, vote.Signer)
 		}
-		if err := b.add(fact, vote, e.licenceOf(vote.Signer)); err != nil {
+		licence := e.licenceOf(vote.Signer)
+		if err := b.add(fact, vote, licence); err != nil {
 			return fmt.Errorf("shard %d, seat %d: %w", fact.Shard, vote.Signer, err)
 		}
+		if licence != nil {
+			licensed++
+		}
+	}
+	if licensed != len(e.Licences) { // padding could make the round's Prepare too large to send
+		return fmt.Errorf("shard %d has licences that no attestation uses", fact.Shard)
 	}
 	return nil
 }
