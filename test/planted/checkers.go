@@ -33,8 +33,9 @@ var checkerBugs = []bug{
 	plant("approvals-unsigned", "internal/cluster/config/checkers.go", `err == nil && !f.PublicKey.Verify(`, `false && !f.PublicKey.Verify(`).
 		by("internal/cluster/config", "TestOnlyTheCertifiersOwnSignatureApprovesAChecker"),
 
-	// Standing in for a checker.
-	plant("dead-checker-keeps-its-shards", "internal/certifier/crew/share.go", `fittest(c.members, now)`, `c.members`).in(sim.SickCheckers),
+	// Standing in for a checker. In a run, leaders' complaints make up for the first of these.
+	plant("dead-checker-keeps-its-shards", "internal/certifier/crew/share.go", `fittest(c.members, now)`, `c.members`).
+		by("internal/certifier/crew", "TestOnlyADeadCheckersShardsMoveAndTheyComeBack"),
 	plant("slow-checker-keeps-its-shards", "internal/shard/propose/routes.go", `route.lag > mostLag`, `false`).in(sim.SickCheckers),
 	plant("voter-stands-in-for-its-checkers", crewFile, "	if len(c.members) == 0 {\n		answer", "	if p.checker == nil {\n		answer").in(sim.Checkers),
 }
