@@ -41,6 +41,8 @@ The certifiers' own check only makes sure that the old log has stopped, and that
 - A shard was lost in the round that split it. Its new replicas read their own range from the archive, failed on the ceded one because the
   archive was not complete yet, and then started without it. Only peers were asked after that, so the child never got its last leaves.
   A replica at the start of a new log now loads only with its ceded ranges.
+- The whole committee lost power just after the command had finished. A certifier stores its newest round only with its next vote, so all forgot
+  the restart, and there was no sequencer to certify it again. A certifier now syncs before it tells the operator what it knows.
 - One failure was the check's: after a minute's pause a burst of costly spends leaves a rate-limited shard in debt, and the last wait did not count that.
 
 ## What a review found

@@ -78,11 +78,19 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 		return
 	}
 	handovers := c.verifier.Handovers()
-	c.env.Send(from.Name, &Knowledge{
+	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
 		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
 		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent),
-	})
+	}
+	if from.Role != roster.Operator {
+		c.env.Send(from.Name, knowledge)
+		return
+	}
+	// The newest round is otherwise stored only with the next vote. If it restarts shard 0, and
+	// the committee then lost power, nobody would tell the new replicas of it or certify it again.
+	c.store.changed()
+	c.store.whenSynced(func() { c.env.Send(from.Name, knowledge) })
 }
 
 // onKnowledge takes one answer for each inquiry. Checking one is slow enough

@@ -19,7 +19,7 @@ var restartBugs = []bug{
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
 	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
 
-	// In a run the change of keys hides these, or the operator is honest.
+	// In a run these are rare, or hidden by the change of keys, or need a dishonest operator.
 	plant("lost-shards-offer-taken", restartFile, `		return nil
 	}
 	return &wire.Offer`, `		return s.attempt.offers.on(parent, span)
@@ -33,6 +33,8 @@ var restartBugs = []bug{
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
 	plant("restart-below-a-ballot", "internal/ops/restart/plan.go", `max(highest(t.claimed, replaces), previous.At.Term, min(t.claimedNow, ceiling))`, `max(replaces, previous.At.Term)`).
 		by("internal/ops/restart", "TestARestartOutbidsTheLastBallotOfTheLostLog"),
+	plant("restart-not-stored", "internal/certifier/catchup.go", `from.Role != roster.Operator`, `true`).
+		by("internal/ops/restart", "TestARestartOutlastsAPowerLossOfTheWholeCommittee"),
 	plant("operator-opens-at-once", "internal/certifier/promise.go", ` || !c.mayOpen(open)`, ``).
 		by("internal/certifier", "TestTheOperatorSequencesOnlyARestartThatIsHonoured"),
 }

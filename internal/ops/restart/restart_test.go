@@ -145,3 +145,20 @@ func TestALookPlansNoRestartThatCannotHappen(t *testing.T) {
 		}
 	}
 }
+
+func TestARestartOutlastsAPowerLossOfTheWholeCommittee(t *testing.T) {
+	r := newRig(t)
+	if err := r.enact(r.plan()); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range r.Roster.Certifiers() {
+		r.Node(c.Name).Crash()
+	}
+	for _, c := range r.Roster.Certifiers() {
+		r.Node(c.Name).Restart()
+	}
+	outlook, err := r.look()
+	if err != nil || len(r.Roster.Awaited(outlook.Latest.Cut)) > 0 {
+		t.Fatalf("the certifiers have forgotten the round of the restart: %v", err)
+	}
+}
