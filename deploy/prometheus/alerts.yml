@@ -11,11 +11,15 @@ groups:
           summary: "No round has been certified for over a minute."
           runbook: docs/runbook.md#keelstoneroundsstalled
       - alert: KeelstoneQuorumAtRisk
-        expr: sum by (network) (keelstone_node_ready{role="certifier"} or 0 * up{job="keelstone",role="certifier"}) <= 5
+        expr: |
+          sum by (network) (
+            (keelstone_node_ready{role="certifier"} unless on (network, node) keelstone_certifier_staffed == 0)
+            or 0 * up{job="keelstone",role="certifier"}
+          ) <= 5
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "Only {{ $value }} certifiers are ready, and rounds need five."
+          summary: "Only {{ $value }} seats are ready and checking, and rounds need five."
           runbook: docs/runbook.md#keelstonequorumatrisk
       - alert: KeelstoneShardWithoutLeader
         expr: sum by (network, shard) (keelstone_aggregator_leader or 0 * up{job="keelstone",role="aggregator"}) == 0

@@ -25,6 +25,26 @@ tests:
           - {labels: '{alertname="KeelstoneShardWithoutLeader"}', value: 1}
           - {labels: '{alertname="KeelstoneNoGatewayReady"}', value: 1}
 
+  - name: a seat with no working checker does not count
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n",role="certifier",node="certifier-0"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-0"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-1"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-2"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-3"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-4"}', values: 1x20}
+      - {series: 'keelstone_node_ready{network="n",role="certifier",node="certifier-5"}', values: 1x20}
+      - {series: 'keelstone_certifier_staffed{network="n",role="certifier",node="certifier-0"}', values: 1x7 0x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples: []
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 4m
+        exp_samples:
+          - {labels: '{alertname="KeelstoneQuorumAtRisk"}', value: 1}
+
   - name: rounds stop after five minutes, and invalid spends are the client's own fault
     interval: 15s
     input_series:

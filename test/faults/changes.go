@@ -90,5 +90,8 @@ func replaceCertifier(e *episode) {
 		for _, n := range without(e.Nodes("certifier"), joined...) {
 			e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
 		}
+		if e.checkers {
+			e.approveCheckers(joined[0], e.checkersOf(joined[0])...)
+		}
 	}, "certifier", "replace", "--seat", seat)
 }

@@ -86,7 +86,8 @@ func killAll(e *episode) {
 // killAllAndReturnAQuorum brings back only five certifiers and a majority of each shard.
 func killAllAndReturnAQuorum(e *episode) {
 	killAll(e)
-	quorum := slices.Concat(e.pick(5, e.Nodes("certifier")), e.pick(1, e.Nodes("gateway")))
+	five := e.pick(5, e.Nodes("certifier"))
+	quorum := slices.Concat(five, e.checkersOf(five...), e.pick(1, e.Nodes("gateway")))
 	for shard := range e.Shards() {
 		quorum = append(quorum, e.pick(e.minority(shard)+1, e.Replicas(shard))...)
 	}

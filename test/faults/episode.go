@@ -109,6 +109,9 @@ func (e *episode) start(dir string) {
 	config := testnet.Config{Binary: cmp.Or(e.oldBinary, e.binary), Dir: dir, Patience: e.patience, Init: []string{
 		"--gateways", "2", "--shards", strconv.Itoa(shards), "--replicas", strconv.Itoa(e.replicas), "--leaves", strconv.Itoa(e.leaves),
 	}}
+	if e.checkers {
+		config.Init = append(config.Init, "--checkers", "2")
+	}
 	if e.memoryCap != "" {
 		config.Init = append(config.Init, "--memory-cap", e.memoryCap)
 	}

@@ -50,6 +50,7 @@ import (
 type settings struct {
 	seed                      uint64
 	faults, hand, episode     int
+	checkers                  bool
 	parallel, wallets         int
 	only                      string
 	rate                      float64
@@ -66,6 +67,9 @@ func (s settings) deck() map[string]scenario {
 	if s.sick {
 		return sickScenarios
 	}
+	if s.checkers {
+		return withCheckerScenarios(scenarios)
+	}
 	return scenarios
 }
 
@@ -80,6 +84,7 @@ func main() {
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
 	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
 	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")
+	flag.BoolVar(&s.checkers, "checkers", false, "give each seat two checker processes, and add their scenarios")
 	flag.Float64Var(&s.rate, "rate", 300, "spends a second on each network")
 	flag.IntVar(&s.leaves, "leaves", -1, "generated leaves in each genesis (default none or 200,000, by turns)")
 	flag.IntVar(&s.shards, "shards", 0, "shards in each network (default 1, 2 or 3, by turns)")
@@ -157,8 +162,8 @@ func deal(s settings) ([][]string, error) {
 		return nil, errors.New("--only matches no scenario; --list shows them")
 	case s.hand < 1 || s.parallel < 1 || s.faults < 0 || s.replicas < 3 || flag.NArg() > 0:
 		return nil, errors.New("a flag is out of range, or an argument is not a flag; see --help")
-	case (s.sick || s.archive || s.wallets > 0) && s.oldBinary != "":
-		return nil, errors.New("--sick, --archive and --wallets need this release, and --upgrade-from starts on the older one")
+	case (s.sick || s.archive || s.wallets > 0 || s.checkers) && s.oldBinary != "":
+		return nil, errors.New("--sick, --archive, --wallets and --checkers need this release, and --upgrade-from starts on the older one")
 	case s.faults == 0:
 		s.faults = len(deck)
 	}

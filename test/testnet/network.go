@@ -106,6 +106,13 @@ func (n *Network) Adopt() (started []*Node) {
 	return started
 }
 
+// Forget waits for a node that was removed to exit, and drops it.
+func (n *Network) Forget(node *Node) {
+	node.AwaitExit()
+	node.stdin.Close()
+	delete(n.nodes, node.Name)
+}
+
 // Nodes lists the nodes whose names start with prefix, in name order.
 func (n *Network) Nodes(prefix string) (nodes []*Node) {
 	for _, name := range slices.Sorted(maps.Keys(n.nodes)) {
