@@ -134,8 +134,8 @@ func (e *episode) requireNoAttesting() {
 	e.probes.refused(client.NoQuorum)
 }
 
-// plantChecker has the network's operator fill a fifth seat, with all that it can
-// write but the seat's signature. The seat's own checkers are down, and no spend may be taken.
+// plantChecker has the network's operator try to fill a fifth seat, whose own checkers
+// are down, with one that holds a key of its own. No spend may be taken.
 func plantChecker(e *episode) {
 	certifier := e.loseTwoSeats()[0]
 	own, planted := e.checkersOf(certifier), e.addChecker(certifier)
