@@ -31,6 +31,10 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	}
 }
 
+// After a batch of busyBatch requests, the next is gathered for longer. Each costs
+// a message to every shard, and wakes several threads at both ends.
+const busyBatch = 16
+
 // dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
 type dispatcher struct {
 	timing dispatch.Timing
@@ -44,7 +48,8 @@ type dispatcher struct {
 
 	inboxMu    sync.Mutex
 	inbox      []dispatch.Submission
-	inboxTimer *time.Timer // runs while the inbox is not empty
+	inboxTimer *time.Timer   // runs while the inbox is not empty
+	inboxWait  time.Duration // from its first request
 
 	// The rest belongs to run.
 	logic *dispatch.Dispatcher
@@ -58,6 +63,7 @@ func newDispatcher(g *Gateway, number, serial uint32, stopped <-chan struct{}) *
 		batches:    make(chan postedBatch, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
+		inboxWait:  batchWait,
 		inboxTimer: time.NewTimer(batchWait),
 		logic:      dispatch.New(dispatch.Config{View: g.view, Meter: meter{&g.shards}, Timing: g.timing, Number: number, Serial: serial}),
 	}
@@ -68,10 +74,10 @@ func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) {
 	d.pending.Add(1)
 	d.inboxMu.Lock()
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to})
-	first := len(d.inbox) == 1
+	first, wait := len(d.inbox) == 1, d.inboxWait
 	d.inboxMu.Unlock()
 	if first {
-		d.inboxTimer.Reset(batchWait)
+		d.inboxTimer.Reset(wait)
 	}
 }
 
@@ -125,6 +131,10 @@ func (d *dispatcher) takeAnswers(b postedBatch) {
 func (d *dispatcher) takeInbox() {
 	d.inboxMu.Lock()
 	d.taken, d.inbox = d.inbox, d.taken[:0]
+	d.inboxWait = batchWait
+	if len(d.taken) >= busyBatch {
+		d.inboxWait = max(batchWait, d.timing.BusyBatchWait)
+	}
 	d.inboxMu.Unlock()
 	d.held += len(d.taken)
 	d.logic.Submit(d.taken)

@@ -44,6 +44,8 @@ type Timing struct {
 	LookupLife, UnacceptedLife, AcceptedLife time.Duration
 	// How long an answer may wait to share a write with others on a busy stream.
 	BriefHold, LongHold time.Duration
+	// BusyBatchWait is how long a request may wait to share a message, at a busy gateway.
+	BusyBatchWait time.Duration
 }
 
 // TimingFor returns the times for rounds of this length.
@@ -55,6 +57,7 @@ func TimingFor(round time.Duration) Timing {
 		AcceptedLife:   max(30*time.Second, 15*round),
 		BriefHold:      min(round/20, 50*time.Millisecond),
 		LongHold:       min(round/5, 200*time.Millisecond),
+		BusyBatchWait:  min(round/160, 6*time.Millisecond),
 	}
 }
 

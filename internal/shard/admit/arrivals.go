@@ -91,7 +91,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 		}
 	}
 	refusals.Send()
-	a.gather(flow.GatherSpends)
+	a.gather()
 }
 
 // isPending reports whether a spend's state is in the log already. Such a spend
@@ -121,13 +121,19 @@ func (a *Admitter) screenAgain(spends ...spend) {
 		s.came, s.paid = a.env.Elapsed(), false
 		a.arrivals.spends = append(a.arrivals.spends, s)
 	}
-	a.gather(flow.GatherSpends)
+	a.gather()
 }
 
-// gather screens the arrivals while there are at least enough, and sees that
+// gather screens the arrivals that make whole batches.
+func (a *Admitter) gather() {
+	enough, _ := a.flow.Screening.Gather(a.env.Network.RoundLength)
+	a.screenWhile(enough)
+}
+
+// screenWhile screens the arrivals while there are at least enough, and sees that
 // the rest do not wait long. If the tree was just found damaged they stay, and
 // Stop sends them back.
-func (a *Admitter) gather(enough int) {
+func (a *Admitter) screenWhile(enough int) {
 	q := &a.arrivals
 	if a.ledger.Standing() != ledger.Unsure { // then admit sends them round again
 		a.shedLate()
@@ -141,10 +147,11 @@ func (a *Admitter) gather(enough int) {
 		return
 	}
 	q.gathering = true
-	a.env.After(flow.GatherFor, func() {
+	_, wait := a.flow.Screening.Gather(a.env.Network.RoundLength)
+	a.env.After(wait, func() {
 		q.gathering = false
 		if !a.stopped {
-			a.gather(1)
+			a.screenWhile(1)
 		}
 	})
 }

@@ -37,7 +37,7 @@ func (a *Admitter) screen(spends []spend) {
 		a.flow.Charge(-paid) // those that are logged pay by their weight instead
 		a.admit(spends)
 		if !a.stopped {
-			a.gather(flow.GatherSpends)
+			a.gather()
 		}
 	})
 }
