@@ -4,9 +4,9 @@
 
 #include "textflag.h"
 
-// func mul(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// func mulIFMA(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·mul(SB), $0-24
+TEXT ·mulIFMA(SB), $0-24
 	MOVQ             out+0(FP), AX
 	MOVQ             a+8(FP), CX
 	MOVQ             b+16(FP), DX
@@ -124,9 +124,9 @@ GLOBL word7ffffffffffff<>(SB), RODATA|NOPTR, $8
 DATA word13<>+0(SB)/8, $0x0000000000000013
 GLOBL word13<>(SB), RODATA|NOPTR, $8
 
-// func square(out *[5][8]uint64, a *[5][8]uint64)
+// func squareIFMA(out *[5][8]uint64, a *[5][8]uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·square(SB), $0-16
+TEXT ·squareIFMA(SB), $0-16
 	MOVQ             out+0(FP), AX
 	MOVQ             a+8(FP), CX
 	VMOVDQU64        (CX), Z0
@@ -226,93 +226,93 @@ TEXT ·square(SB), $0-16
 	VZEROUPPER
 	RET
 
-// func ladderStep(l *[6][5][8]uint64, swap uint64)
+// func ladderStepIFMA(l *[6][5][8]uint64, swap uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·ladderStep(SB), $1344-16
+TEXT ·ladderStepIFMA(SB), $1344-16
 	MOVQ             l+0(FP), AX
 	LEAQ             63(SP), CX
 	ANDQ             $-64, CX
 	MOVQ             swap+8(FP), DX
 	VPBROADCASTQ     DX, Z0
 	VMOVDQU64        320(AX), Z1
-	VMOVDQU64        384(AX), Z2
-	VMOVDQU64        448(AX), Z3
-	VMOVDQU64        512(AX), Z4
-	VMOVDQU64        576(AX), Z5
-	VMOVDQU64        960(AX), Z6
-	VMOVDQU64        1024(AX), Z7
-	VMOVDQU64        1088(AX), Z8
-	VMOVDQU64        1152(AX), Z9
-	VMOVDQU64        1216(AX), Z10
-	VPXORQ           Z1, Z6, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z1, Z1
-	VPXORQ           Z11, Z6, Z6
-	VPXORQ           Z2, Z7, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z2, Z2
-	VPXORQ           Z11, Z7, Z7
-	VPXORQ           Z3, Z8, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z3, Z3
-	VPXORQ           Z11, Z8, Z8
-	VPXORQ           Z4, Z9, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z4, Z4
-	VPXORQ           Z11, Z9, Z9
-	VPXORQ           Z5, Z10, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z5, Z5
-	VPXORQ           Z11, Z10, Z10
+	VMOVDQU64        960(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
 	VMOVDQU64        Z1, 320(AX)
-	VMOVDQU64        Z2, 384(AX)
-	VMOVDQU64        Z3, 448(AX)
-	VMOVDQU64        Z4, 512(AX)
-	VMOVDQU64        Z5, 576(AX)
-	VMOVDQU64        Z6, 960(AX)
-	VMOVDQU64        Z7, 1024(AX)
-	VMOVDQU64        Z8, 1088(AX)
-	VMOVDQU64        Z9, 1152(AX)
-	VMOVDQU64        Z10, 1216(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 960(AX)
+	VMOVDQU64        384(AX), Z1
+	VMOVDQU64        1024(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 384(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1024(AX)
+	VMOVDQU64        448(AX), Z1
+	VMOVDQU64        1088(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 448(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1088(AX)
+	VMOVDQU64        512(AX), Z1
+	VMOVDQU64        1152(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 512(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1152(AX)
+	VMOVDQU64        576(AX), Z1
+	VMOVDQU64        1216(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 576(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1216(AX)
 	VMOVDQU64        640(AX), Z1
-	VMOVDQU64        704(AX), Z2
-	VMOVDQU64        768(AX), Z3
-	VMOVDQU64        832(AX), Z4
-	VMOVDQU64        896(AX), Z5
-	VMOVDQU64        1280(AX), Z6
-	VMOVDQU64        1344(AX), Z7
-	VMOVDQU64        1408(AX), Z8
-	VMOVDQU64        1472(AX), Z9
-	VMOVDQU64        1536(AX), Z10
-	VPXORQ           Z1, Z6, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z1, Z1
-	VPXORQ           Z11, Z6, Z6
-	VPXORQ           Z2, Z7, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z2, Z2
-	VPXORQ           Z11, Z7, Z7
-	VPXORQ           Z3, Z8, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z3, Z3
-	VPXORQ           Z11, Z8, Z8
-	VPXORQ           Z4, Z9, Z11
-	VPANDQ           Z0, Z11, Z11
-	VPXORQ           Z11, Z4, Z4
-	VPXORQ           Z11, Z9, Z9
-	VPXORQ           Z5, Z10, Z11
-	VPANDQ           Z0, Z11, Z0
-	VPXORQ           Z0, Z5, Z5
-	VPXORQ           Z0, Z10, Z0
+	VMOVDQU64        1280(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
 	VMOVDQU64        Z1, 640(AX)
-	VMOVDQU64        Z2, 704(AX)
-	VMOVDQU64        Z3, 768(AX)
-	VMOVDQU64        Z4, 832(AX)
-	VMOVDQU64        Z5, 896(AX)
-	VMOVDQU64        Z6, 1280(AX)
-	VMOVDQU64        Z7, 1344(AX)
-	VMOVDQU64        Z8, 1408(AX)
-	VMOVDQU64        Z9, 1472(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1280(AX)
+	VMOVDQU64        704(AX), Z1
+	VMOVDQU64        1344(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 704(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1344(AX)
+	VMOVDQU64        768(AX), Z1
+	VMOVDQU64        1408(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 768(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1408(AX)
+	VMOVDQU64        832(AX), Z1
+	VMOVDQU64        1472(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z3
+	VPXORQ           Z3, Z1, Z1
+	VMOVDQU64        Z1, 832(AX)
+	VPXORQ           Z3, Z2, Z1
+	VMOVDQU64        Z1, 1472(AX)
+	VMOVDQU64        896(AX), Z1
+	VMOVDQU64        1536(AX), Z2
+	VPXORQ           Z1, Z2, Z3
+	VPANDQ           Z0, Z3, Z0
+	VPXORQ           Z0, Z1, Z1
+	VMOVDQU64        Z1, 896(AX)
+	VPXORQ           Z0, Z2, Z0
 	VMOVDQU64        Z0, 1536(AX)
 	VMOVDQU64        320(AX), Z0
 	VMOVDQU64        384(AX), Z1
@@ -529,131 +529,146 @@ TEXT ·ladderStep(SB), $1344-16
 	VPMADD52LUQ      (CX), Z2, Z10
 	VPMADD52LUQ      (CX), Z3, Z12
 	VPMADD52LUQ      (CX), Z4, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
-	VPSRLQ           $0x33, Z13, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
-	VMOVDQU64        Z0, 960(CX)
-	VMOVDQU64        Z1, 1024(CX)
-	VMOVDQU64        Z2, 1088(CX)
-	VMOVDQU64        Z3, 1152(CX)
-	VMOVDQU64        Z4, 1216(CX)
 	VMOVDQU64        640(CX), Z0
 	VMOVDQU64        704(CX), Z1
 	VMOVDQU64        768(CX), Z2
 	VMOVDQU64        832(CX), Z3
 	VMOVDQU64        896(CX), Z4
 	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
 	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z7, Z7, Z7
 	VPMADD52HUQ      576(CX), Z0, Z5
-	VPMADD52HUQ      576(CX), Z1, Z7
-	VPMADD52HUQ      576(CX), Z2, Z9
-	VPMADD52HUQ      576(CX), Z3, Z11
-	VPMADD52HUQ      576(CX), Z4, Z6
+	VPMADD52HUQ      576(CX), Z1, Z9
+	VPMADD52HUQ      576(CX), Z2, Z14
+	VPMADD52HUQ      576(CX), Z3, Z16
+	VPMADD52HUQ      576(CX), Z4, Z7
 	VPMADD52HUQ      512(CX), Z1, Z5
-	VPMADD52HUQ      512(CX), Z2, Z7
-	VPMADD52HUQ      512(CX), Z3, Z9
-	VPMADD52HUQ      512(CX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      448(CX), Z2, Z5
-	VPMADD52HUQ      448(CX), Z3, Z7
-	VPMADD52HUQ      448(CX), Z4, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      384(CX), Z3, Z5
-	VPMADD52HUQ      384(CX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      576(CX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      320(CX), Z4, Z5
+	VPMADD52HUQ      512(CX), Z2, Z9
+	VPMADD52HUQ      512(CX), Z3, Z14
+	VPMADD52HUQ      512(CX), Z4, Z16
 	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      576(CX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      512(CX), Z0, Z13
+	VPMADD52HUQ      448(CX), Z2, Z5
+	VPMADD52HUQ      448(CX), Z3, Z9
+	VPMADD52HUQ      448(CX), Z4, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x03, Z7, Z18
+	VPMADD52HUQ      384(CX), Z3, Z5
+	VPMADD52HUQ      384(CX), Z4, Z9
+	VPADDQ           Z14, Z14, Z14
+	VPMADD52LUQ      576(CX), Z4, Z16
+	VPADDQ           Z7, Z18, Z18
+	VPMADD52HUQ      320(CX), Z4, Z5
+	VPADDQ           Z9, Z9, Z9
+	VPMADD52LUQ      576(CX), Z3, Z14
+	VPSLLQ           $0x03, Z16, Z17
+	VPMADD52HUQ      512(CX), Z0, Z18
 	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      576(CX), Z2, Z7
-	VPMADD52LUQ      512(CX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      448(CX), Z1, Z13
+	VPMADD52LUQ      576(CX), Z2, Z9
+	VPMADD52LUQ      512(CX), Z4, Z14
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52HUQ      448(CX), Z1, Z18
 	VPMADD52LUQ      576(CX), Z1, Z5
-	VPMADD52LUQ      512(CX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      448(CX), Z0, Z12
-	VPMADD52HUQ      384(CX), Z2, Z13
+	VPMADD52LUQ      512(CX), Z3, Z9
+	VPSLLQ           $0x03, Z14, Z15
+	VPMADD52HUQ      448(CX), Z0, Z17
+	VPMADD52HUQ      384(CX), Z2, Z18
 	VPMADD52LUQ      512(CX), Z2, Z5
-	VPMADD52LUQ      448(CX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      384(CX), Z1, Z12
-	VPMADD52HUQ      320(CX), Z3, Z13
+	VPMADD52LUQ      448(CX), Z4, Z9
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52HUQ      384(CX), Z1, Z17
+	VPMADD52HUQ      320(CX), Z3, Z18
 	VPMADD52LUQ      448(CX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      384(CX), Z0, Z10
-	VPMADD52HUQ      320(CX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
+	VPSLLQ           $0x03, Z9, Z11
+	VPMADD52HUQ      384(CX), Z0, Z15
+	VPMADD52HUQ      320(CX), Z2, Z17
+	VPADDQ           Z18, Z18, Z18
 	VPMADD52LUQ      384(CX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      320(CX), Z1, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      320(CX), Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      576(CX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      512(CX), Z0, Z12
-	VPMADD52LUQ      512(CX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      448(CX), Z0, Z10
-	VPMADD52LUQ      448(CX), Z1, Z12
-	VPMADD52LUQ      448(CX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      384(CX), Z0, Z8
-	VPMADD52LUQ      384(CX), Z1, Z10
-	VPMADD52LUQ      384(CX), Z2, Z12
-	VPMADD52LUQ      384(CX), Z3, Z13
-	VPMADD52LUQ      320(CX), Z0, Z6
-	VPMADD52LUQ      320(CX), Z1, Z8
-	VPMADD52LUQ      320(CX), Z2, Z10
-	VPMADD52LUQ      320(CX), Z3, Z12
-	VPMADD52LUQ      320(CX), Z4, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
-	VPSRLQ           $0x33, Z13, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
-	VMOVDQU64        Z0, 640(CX)
-	VMOVDQU64        Z1, 704(CX)
-	VMOVDQU64        Z2, 768(CX)
-	VMOVDQU64        Z3, 832(CX)
-	VMOVDQU64        Z4, 896(CX)
+	VPADDQ           Z9, Z11, Z11
+	VPMADD52HUQ      320(CX), Z1, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z7, Z18, Z18
+	VPSLLQ           $0x03, Z5, Z7
+	VPMADD52HUQ      320(CX), Z0, Z11
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      576(CX), Z0, Z18
+	VPADDQ           Z5, Z7, Z7
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      512(CX), Z0, Z17
+	VPMADD52LUQ      512(CX), Z1, Z18
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z9, Z11, Z11
+	VPMADD52LUQ      448(CX), Z0, Z15
+	VPMADD52LUQ      448(CX), Z1, Z17
+	VPMADD52LUQ      448(CX), Z2, Z18
+	VPADDQ           Z5, Z7, Z7
+	VPMADD52LUQ      384(CX), Z0, Z11
+	VPMADD52LUQ      384(CX), Z1, Z15
+	VPMADD52LUQ      384(CX), Z2, Z17
+	VPMADD52LUQ      384(CX), Z3, Z18
+	VPMADD52LUQ      320(CX), Z0, Z7
+	VPMADD52LUQ      320(CX), Z1, Z11
+	VPMADD52LUQ      320(CX), Z2, Z15
+	VPMADD52LUQ      320(CX), Z3, Z17
+	VPMADD52LUQ      320(CX), Z4, Z18
+	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z6, Z0
+	VPSUBQ           Z7, Z0, Z0
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z8, Z1
+	VPSUBQ           Z11, Z1, Z1
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z10, Z2
+	VPSUBQ           Z15, Z2, Z2
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z12, Z3
+	VPSUBQ           Z17, Z3, Z3
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z13, Z4
+	VPSUBQ           Z18, Z4, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z9
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z14
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z16
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z19
+	VPSRLQ           $0x33, Z4, Z4
+	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z9, Z9
+	VPSRLQ           $0x33, Z1, Z0
+	VPADDQ           Z0, Z14, Z14
+	VPSRLQ           $0x33, Z2, Z0
+	VPADDQ           Z0, Z16, Z16
+	VPSRLQ           $0x33, Z3, Z0
+	VPADDQ           Z0, Z19, Z19
+	VMOVDQU64        Z5, 960(CX)
+	VMOVDQU64        Z9, 1024(CX)
+	VMOVDQU64        Z14, 1088(CX)
+	VMOVDQU64        Z16, 1152(CX)
+	VMOVDQU64        Z19, 1216(CX)
+	VPADDQ           Z7, Z6, Z0
+	VPADDQ           Z11, Z8, Z1
+	VPADDQ           Z15, Z10, Z2
+	VPADDQ           Z17, Z12, Z3
+	VPADDQ           Z18, Z13, Z4
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
+	VPSRLQ           $0x33, Z4, Z4
+	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
+	VPSRLQ           $0x33, Z0, Z0
+	VPADDQ           Z0, Z6, Z6
+	VPSRLQ           $0x33, Z1, Z0
+	VPADDQ           Z0, Z7, Z7
+	VPSRLQ           $0x33, Z2, Z0
+	VPADDQ           Z0, Z8, Z8
+	VPSRLQ           $0x33, Z3, Z0
+	VPADDQ           Z0, Z9, Z9
+	VMOVDQU64        Z5, 640(CX)
+	VMOVDQU64        Z6, 704(CX)
+	VMOVDQU64        Z7, 768(CX)
+	VMOVDQU64        Z8, 832(CX)
+	VMOVDQU64        Z9, 896(CX)
 	VMOVDQU64        (CX), Z0
 	VMOVDQU64        64(CX), Z1
 	VMOVDQU64        128(CX), Z2
@@ -842,239 +857,194 @@ TEXT ·ladderStep(SB), $1344-16
 	VMOVDQU64        Z2, 448(CX)
 	VMOVDQU64        Z3, 512(CX)
 	VMOVDQU64        Z4, 576(CX)
-	VMOVDQU64        960(CX), Z0
-	VMOVDQU64        1024(CX), Z1
-	VMOVDQU64        1088(CX), Z2
-	VMOVDQU64        1152(CX), Z3
-	VMOVDQU64        1216(CX), Z4
-	VPADDQ           640(CX), Z0, Z0
-	VPADDQ           704(CX), Z1, Z1
-	VPADDQ           768(CX), Z2, Z2
-	VPADDQ           832(CX), Z3, Z3
-	VPADDQ           896(CX), Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
-	VPSRLQ           $0x33, Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z7, Z7
-	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z8, Z8
-	VPSRLQ           $0x33, Z3, Z0
-	VPADDQ           Z0, Z9, Z9
-	VPXORQ           Z0, Z0, Z0
-	VPXORQ           Z2, Z2, Z2
-	VPXORQ           Z4, Z4, Z4
+	VMOVDQU64        640(CX), Z0
+	VMOVDQU64        704(CX), Z1
+	VMOVDQU64        768(CX), Z2
+	VMOVDQU64        832(CX), Z3
+	VMOVDQU64        896(CX), Z4
+	VPXORQ           Z5, Z5, Z5
+	VPXORQ           Z7, Z7, Z7
+	VPXORQ           Z9, Z9, Z9
 	VPXORQ           Z11, Z11, Z11
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z9, Z5, Z0
-	VPMADD52HUQ      Z9, Z6, Z2
-	VPMADD52HUQ      Z9, Z7, Z4
-	VPMADD52HUQ      Z9, Z8, Z11
-	VPMADD52HUQ      Z9, Z9, Z13
-	VPMADD52HUQ      Z8, Z6, Z0
-	VPMADD52HUQ      Z8, Z7, Z2
-	VPADDQ           Z4, Z4, Z4
+	VPMADD52HUQ      Z4, Z0, Z5
+	VPMADD52HUQ      Z4, Z1, Z7
+	VPMADD52HUQ      Z4, Z2, Z9
+	VPMADD52HUQ      Z4, Z3, Z11
+	VPMADD52HUQ      Z4, Z4, Z13
+	VPMADD52HUQ      Z3, Z1, Z5
+	VPMADD52HUQ      Z3, Z2, Z7
+	VPADDQ           Z9, Z9, Z9
 	VPADDQ           Z11, Z11, Z11
 	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z2, Z2, Z2
-	VPMADD52HUQ      Z8, Z8, Z4
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z3, Z3, Z9
 	VPADDQ           Z11, Z11, Z11
 	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z9, Z6, Z0
-	VPMADD52LUQ      Z9, Z7, Z2
-	VPMADD52LUQ      Z9, Z8, Z4
-	VPMADD52LUQ      Z9, Z9, Z11
-	VPMADD52HUQ      Z8, Z5, Z14
-	VPMADD52HUQ      Z7, Z7, Z0
-	VPADDQ           Z2, Z2, Z2
-	VPADDQ           Z4, Z4, Z4
+	VPMADD52LUQ      Z4, Z1, Z5
+	VPMADD52LUQ      Z4, Z2, Z7
+	VPMADD52LUQ      Z4, Z3, Z9
+	VPMADD52LUQ      Z4, Z4, Z11
+	VPMADD52HUQ      Z3, Z0, Z14
+	VPMADD52HUQ      Z2, Z2, Z5
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z9, Z9, Z9
 	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z7, Z6, Z14
-	VPMADD52LUQ      Z8, Z7, Z0
-	VPMADD52LUQ      Z8, Z8, Z2
-	VPSLLQ           $0x02, Z4, Z10
-	VPMADD52HUQ      Z7, Z5, Z12
+	VPMADD52HUQ      Z2, Z1, Z14
+	VPMADD52LUQ      Z3, Z2, Z5
+	VPMADD52LUQ      Z3, Z3, Z7
+	VPSLLQ           $0x02, Z9, Z10
+	VPMADD52HUQ      Z2, Z0, Z12
 	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z0, Z0, Z0
-	VPSLLQ           $0x02, Z2, Z3
-	VPMADD52HUQ      Z6, Z5, Z10
+	VPADDQ           Z5, Z5, Z5
+	VPSLLQ           $0x02, Z7, Z8
+	VPMADD52HUQ      Z1, Z0, Z10
 	VPADDQ           Z12, Z12, Z12
 	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z0, Z1
-	VPADDQ           Z3, Z3, Z3
+	VPSLLQ           $0x02, Z5, Z6
+	VPADDQ           Z8, Z8, Z8
 	VPADDQ           Z10, Z10, Z10
 	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z9, Z5, Z14
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z2, Z3, Z3
-	VPADDQ           Z4, Z10, Z10
-	VPMADD52LUQ      Z8, Z5, Z12
-	VPMADD52LUQ      Z8, Z6, Z14
-	VPADDQ           Z0, Z1, Z1
-	VPMADD52HUQ      Z5, Z5, Z3
-	VPMADD52LUQ      Z7, Z5, Z10
-	VPMADD52HUQ      Z6, Z6, Z12
+	VPMADD52LUQ      Z4, Z0, Z14
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z8, Z8
+	VPADDQ           Z9, Z10, Z10
+	VPMADD52LUQ      Z3, Z0, Z12
+	VPMADD52LUQ      Z3, Z1, Z14
+	VPADDQ           Z5, Z6, Z6
+	VPMADD52HUQ      Z0, Z0, Z8
+	VPMADD52LUQ      Z2, Z0, Z10
+	VPMADD52HUQ      Z1, Z1, Z12
 	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z6, Z5, Z3
+	VPADDQ           Z6, Z6, Z6
+	VPMADD52LUQ      Z1, Z0, Z8
 	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z7, Z6, Z12
+	VPMADD52LUQ      Z2, Z1, Z12
 	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z0, Z1, Z1
-	VPADDQ           Z3, Z3, Z3
-	VPADDQ           Z4, Z10, Z10
+	VPADDQ           Z5, Z6, Z6
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z10, Z10
 	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z7, Z7, Z14
-	VPMADD52LUQ      Z5, Z5, Z1
-	VPADDQ           Z2, Z3, Z3
-	VPMADD52LUQ      Z6, Z6, Z10
+	VPMADD52LUQ      Z2, Z2, Z14
+	VPMADD52LUQ      Z0, Z0, Z6
+	VPADDQ           Z7, Z8, Z8
+	VPMADD52LUQ      Z1, Z1, Z10
 	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z6
-	VPSRLQ           $0x33, Z14, Z7
-	VPMADD52LUQ.BCST word13<>+0(SB), Z7, Z0
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z10, Z1
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z12, Z1
-	VPADDQ           Z1, Z6, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
+	VPSRLQ           $0x33, Z14, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
+	VPSRLQ           $0x33, Z6, Z5
+	VPADDQ           Z5, Z1, Z1
+	VPSRLQ           $0x33, Z8, Z5
+	VPADDQ           Z5, Z2, Z2
+	VPSRLQ           $0x33, Z10, Z5
+	VPADDQ           Z5, Z3, Z3
+	VPSRLQ           $0x33, Z12, Z5
+	VPADDQ           Z5, Z4, Z4
 	VMOVDQU64        Z0, 960(AX)
-	VMOVDQU64        Z2, 1024(AX)
-	VMOVDQU64        Z4, 1088(AX)
-	VMOVDQU64        Z5, 1152(AX)
-	VMOVDQU64        Z6, 1216(AX)
+	VMOVDQU64        Z1, 1024(AX)
+	VMOVDQU64        Z2, 1088(AX)
+	VMOVDQU64        Z3, 1152(AX)
+	VMOVDQU64        Z4, 1216(AX)
 	VMOVDQU64        960(CX), Z0
 	VMOVDQU64        1024(CX), Z1
 	VMOVDQU64        1088(CX), Z2
 	VMOVDQU64        1152(CX), Z3
 	VMOVDQU64        1216(CX), Z4
-	VPADDQ.BCST      word1fffffffffffb4<>+0(SB), Z0, Z0
-	VPSUBQ           640(CX), Z0, Z0
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z1, Z1
-	VPSUBQ           704(CX), Z1, Z1
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z2, Z2
-	VPSUBQ           768(CX), Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z3, Z3
-	VPSUBQ           832(CX), Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc<>+0(SB), Z4, Z4
-	VPSUBQ           896(CX), Z4, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
-	VPSRLQ           $0x33, Z4, Z4
-	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
-	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z6, Z6
-	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z7, Z7
-	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z8, Z8
-	VPSRLQ           $0x33, Z3, Z0
-	VPADDQ           Z0, Z9, Z9
-	VPXORQ           Z0, Z0, Z0
-	VPXORQ           Z2, Z2, Z2
-	VPXORQ           Z4, Z4, Z4
+	VPXORQ           Z5, Z5, Z5
+	VPXORQ           Z7, Z7, Z7
+	VPXORQ           Z9, Z9, Z9
 	VPXORQ           Z11, Z11, Z11
 	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z9, Z5, Z0
-	VPMADD52HUQ      Z9, Z6, Z2
-	VPMADD52HUQ      Z9, Z7, Z4
-	VPMADD52HUQ      Z9, Z8, Z11
-	VPMADD52HUQ      Z9, Z9, Z13
-	VPMADD52HUQ      Z8, Z6, Z0
-	VPMADD52HUQ      Z8, Z7, Z2
-	VPADDQ           Z4, Z4, Z4
+	VPMADD52HUQ      Z4, Z0, Z5
+	VPMADD52HUQ      Z4, Z1, Z7
+	VPMADD52HUQ      Z4, Z2, Z9
+	VPMADD52HUQ      Z4, Z3, Z11
+	VPMADD52HUQ      Z4, Z4, Z13
+	VPMADD52HUQ      Z3, Z1, Z5
+	VPMADD52HUQ      Z3, Z2, Z7
+	VPADDQ           Z9, Z9, Z9
 	VPADDQ           Z11, Z11, Z11
 	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z0, Z0, Z0
-	VPADDQ           Z2, Z2, Z2
-	VPMADD52HUQ      Z8, Z8, Z4
+	VPADDQ           Z5, Z5, Z5
+	VPADDQ           Z7, Z7, Z7
+	VPMADD52HUQ      Z3, Z3, Z9
 	VPADDQ           Z11, Z11, Z11
 	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z9, Z6, Z0
-	VPMADD52LUQ      Z9, Z7, Z2
-	VPMADD52LUQ      Z9, Z8, Z4
-	VPMADD52LUQ      Z9, Z9, Z11
-	VPMADD52HUQ      Z8, Z5, Z14
-	VPMADD52HUQ      Z7, Z7, Z0
-	VPADDQ           Z2, Z2, Z2
-	VPADDQ           Z4, Z4, Z4
+	VPMADD52LUQ      Z4, Z1, Z5
+	VPMADD52LUQ      Z4, Z2, Z7
+	VPMADD52LUQ      Z4, Z3, Z9
+	VPMADD52LUQ      Z4, Z4, Z11
+	VPMADD52HUQ      Z3, Z0, Z14
+	VPMADD52HUQ      Z2, Z2, Z5
+	VPADDQ           Z7, Z7, Z7
+	VPADDQ           Z9, Z9, Z9
 	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z7, Z6, Z14
-	VPMADD52LUQ      Z8, Z7, Z0
-	VPMADD52LUQ      Z8, Z8, Z2
-	VPSLLQ           $0x02, Z4, Z10
-	VPMADD52HUQ      Z7, Z5, Z12
+	VPMADD52HUQ      Z2, Z1, Z14
+	VPMADD52LUQ      Z3, Z2, Z5
+	VPMADD52LUQ      Z3, Z3, Z7
+	VPSLLQ           $0x02, Z9, Z10
+	VPMADD52HUQ      Z2, Z0, Z12
 	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z0, Z0, Z0
-	VPSLLQ           $0x02, Z2, Z3
-	VPMADD52HUQ      Z6, Z5, Z10
+	VPADDQ           Z5, Z5, Z5
+	VPSLLQ           $0x02, Z7, Z8
+	VPMADD52HUQ      Z1, Z0, Z10
 	VPADDQ           Z12, Z12, Z12
 	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z0, Z1
-	VPADDQ           Z3, Z3, Z3
+	VPSLLQ           $0x02, Z5, Z6
+	VPADDQ           Z8, Z8, Z8
 	VPADDQ           Z10, Z10, Z10
 	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z9, Z5, Z14
-	VPADDQ           Z1, Z1, Z1
-	VPADDQ           Z2, Z3, Z3
-	VPADDQ           Z4, Z10, Z10
-	VPMADD52LUQ      Z8, Z5, Z12
-	VPMADD52LUQ      Z8, Z6, Z14
-	VPADDQ           Z0, Z1, Z1
-	VPMADD52HUQ      Z5, Z5, Z3
-	VPMADD52LUQ      Z7, Z5, Z10
-	VPMADD52HUQ      Z6, Z6, Z12
+	VPMADD52LUQ      Z4, Z0, Z14
+	VPADDQ           Z6, Z6, Z6
+	VPADDQ           Z7, Z8, Z8
+	VPADDQ           Z9, Z10, Z10
+	VPMADD52LUQ      Z3, Z0, Z12
+	VPMADD52LUQ      Z3, Z1, Z14
+	VPADDQ           Z5, Z6, Z6
+	VPMADD52HUQ      Z0, Z0, Z8
+	VPMADD52LUQ      Z2, Z0, Z10
+	VPMADD52HUQ      Z1, Z1, Z12
 	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z1, Z1, Z1
-	VPMADD52LUQ      Z6, Z5, Z3
+	VPADDQ           Z6, Z6, Z6
+	VPMADD52LUQ      Z1, Z0, Z8
 	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z7, Z6, Z12
+	VPMADD52LUQ      Z2, Z1, Z12
 	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z0, Z1, Z1
-	VPADDQ           Z3, Z3, Z3
-	VPADDQ           Z4, Z10, Z10
+	VPADDQ           Z5, Z6, Z6
+	VPADDQ           Z8, Z8, Z8
+	VPADDQ           Z9, Z10, Z10
 	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z7, Z7, Z14
-	VPMADD52LUQ      Z5, Z5, Z1
-	VPADDQ           Z2, Z3, Z3
-	VPMADD52LUQ      Z6, Z6, Z10
+	VPMADD52LUQ      Z2, Z2, Z14
+	VPMADD52LUQ      Z0, Z0, Z6
+	VPADDQ           Z7, Z8, Z8
+	VPMADD52LUQ      Z1, Z1, Z10
 	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z4
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z6
-	VPSRLQ           $0x33, Z14, Z7
-	VPMADD52LUQ.BCST word13<>+0(SB), Z7, Z0
-	VPSRLQ           $0x33, Z1, Z1
-	VPADDQ           Z1, Z2, Z2
-	VPSRLQ           $0x33, Z3, Z1
-	VPADDQ           Z1, Z4, Z4
-	VPSRLQ           $0x33, Z10, Z1
-	VPADDQ           Z1, Z5, Z5
-	VPSRLQ           $0x33, Z12, Z1
-	VPADDQ           Z1, Z6, Z6
-	VMOVDQU64        Z0, 1280(AX)
-	VMOVDQU64        Z2, 1344(AX)
-	VMOVDQU64        Z4, 1408(AX)
-	VMOVDQU64        Z5, 1472(AX)
-	VMOVDQU64        Z6, 1536(AX)
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
+	VPSRLQ           $0x33, Z14, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
+	VPSRLQ           $0x33, Z6, Z5
+	VPADDQ           Z5, Z1, Z1
+	VPSRLQ           $0x33, Z8, Z5
+	VPADDQ           Z5, Z2, Z2
+	VPSRLQ           $0x33, Z10, Z5
+	VPADDQ           Z5, Z3, Z3
+	VPSRLQ           $0x33, Z12, Z5
+	VPADDQ           Z5, Z4, Z4
+	VMOVDQU64        Z0, 960(CX)
+	VMOVDQU64        Z1, 1024(CX)
+	VMOVDQU64        Z2, 1088(CX)
+	VMOVDQU64        Z3, 1152(CX)
+	VMOVDQU64        Z4, 1216(CX)
 	VMOVDQU64        (CX), Z0
 	VMOVDQU64        64(CX), Z1
 	VMOVDQU64        128(CX), Z2
@@ -1320,16 +1290,16 @@ TEXT ·ladderStep(SB), $1344-16
 	VPADDQ           Z0, Z8, Z8
 	VPSRLQ           $0x33, Z3, Z0
 	VPADDQ           Z0, Z9, Z9
-	VMOVDQU64        Z5, 640(AX)
-	VMOVDQU64        Z6, 704(AX)
-	VMOVDQU64        Z7, 768(AX)
-	VMOVDQU64        Z8, 832(AX)
-	VMOVDQU64        Z9, 896(AX)
-	VMOVDQU64        1280(AX), Z0
-	VMOVDQU64        1344(AX), Z1
-	VMOVDQU64        1408(AX), Z2
-	VMOVDQU64        1472(AX), Z3
-	VMOVDQU64        1536(AX), Z4
+	VMOVDQU64        Z5, 640(CX)
+	VMOVDQU64        Z6, 704(CX)
+	VMOVDQU64        Z7, 768(CX)
+	VMOVDQU64        Z8, 832(CX)
+	VMOVDQU64        Z9, 896(CX)
+	VMOVDQU64        960(CX), Z0
+	VMOVDQU64        1024(CX), Z1
+	VMOVDQU64        1088(CX), Z2
+	VMOVDQU64        1152(CX), Z3
+	VMOVDQU64        1216(CX), Z4
 	VPXORQ           Z5, Z5, Z5
 	VPXORQ           Z7, Z7, Z7
 	VPXORQ           Z9, Z9, Z9
@@ -1430,11 +1400,11 @@ TEXT ·ladderStep(SB), $1344-16
 	VMOVDQU64        Z2, 1408(AX)
 	VMOVDQU64        Z3, 1472(AX)
 	VMOVDQU64        Z4, 1536(AX)
-	VMOVDQU64        640(AX), Z0
-	VMOVDQU64        704(AX), Z1
-	VMOVDQU64        768(AX), Z2
-	VMOVDQU64        832(AX), Z3
-	VMOVDQU64        896(AX), Z4
+	VMOVDQU64        640(CX), Z0
+	VMOVDQU64        704(CX), Z1
+	VMOVDQU64        768(CX), Z2
+	VMOVDQU64        832(CX), Z3
+	VMOVDQU64        896(CX), Z4
 	VPXORQ           Z5, Z5, Z5
 	VPXORQ           Z7, Z7, Z7
 	VPXORQ           Z9, Z9, Z9
@@ -1543,3 +1513,4119 @@ GLOBL word1fffffffffffb4<>(SB), RODATA|NOPTR, $8
 
 DATA word1ffffffffffffc<>+0(SB)/8, $0x001ffffffffffffc
 GLOBL word1ffffffffffffc<>(SB), RODATA|NOPTR, $8
+
+DATA word1fffffffffffb400<>+0(SB)/8, $0x1fffffffffffb400
+GLOBL word1fffffffffffb400<>(SB), RODATA|NOPTR, $8
+
+DATA word1ffffffffffffc00<>+0(SB)/8, $0x1ffffffffffffc00
+GLOBL word1ffffffffffffc00<>(SB), RODATA|NOPTR, $8
+
+// func mulAVX2(out *[5][8]uint64, a *[5][8]uint64, b *[5][8]uint64)
+// Requires: AVX, AVX2
+TEXT ·mulAVX2(SB), $1088-24
+	MOVQ $0x00000000, AX
+
+half:
+	MOVQ     out+0(FP), CX
+	ADDQ     AX, CX
+	MOVQ     a+8(FP), DX
+	ADDQ     AX, DX
+	MOVQ     b+16(FP), BX
+	ADDQ     AX, BX
+	LEAQ     63(SP), SI
+	ANDQ     $-64, SI
+	VMOVDQU  (BX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, (SI)
+	VMOVDQU  (BX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 32(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 352(SI)
+	VMOVDQU  64(BX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 64(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 384(SI)
+	VMOVDQU  64(BX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 96(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 416(SI)
+	VMOVDQU  128(BX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 128(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 448(SI)
+	VMOVDQU  128(BX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 160(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 480(SI)
+	VMOVDQU  192(BX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 192(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 512(SI)
+	VMOVDQU  192(BX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 224(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 544(SI)
+	VMOVDQU  256(BX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 256(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 576(SI)
+	VMOVDQU  256(BX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 288(SI)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 608(SI)
+	VMOVDQU  (DX), Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y10
+	VPMULUDQ (SI), Y10, Y0
+	VPMULUDQ 32(SI), Y10, Y1
+	VPMULUDQ 64(SI), Y10, Y2
+	VPMULUDQ 96(SI), Y10, Y3
+	VPMULUDQ 128(SI), Y10, Y4
+	VPMULUDQ 160(SI), Y10, Y5
+	VPMULUDQ 192(SI), Y10, Y6
+	VPMULUDQ 224(SI), Y10, Y7
+	VPMULUDQ 256(SI), Y10, Y8
+	VPMULUDQ 288(SI), Y10, Y9
+	VMOVDQU  (DX), Y10
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 128(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 192(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 256(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 160(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 224(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VMOVDQU  64(DX), Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 128(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 160(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 192(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 224(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VMOVDQU  64(DX), Y10
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 128(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 192(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 160(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VMOVDQU  128(DX), Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 128(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 160(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VMOVDQU  128(DX), Y10
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 128(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 480(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VMOVDQU  192(DX), Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 96(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 448(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 480(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VMOVDQU  192(DX), Y10
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 64(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 448(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 416(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 480(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VMOVDQU  256(DX), Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 32(SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 384(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 416(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 448(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 480(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VMOVDQU  256(DX), Y10
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ (SI), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 384(SI), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 448(SI), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 512(SI), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 576(SI), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 352(SI), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 416(SI), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 480(SI), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 544(SI), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 608(SI), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	LEAQ     767(SP), DX
+	ANDQ     $-64, DX
+	VMOVDQU  Y0, (DX)
+	VMOVDQU  Y1, 32(DX)
+	VMOVDQU  Y2, 64(DX)
+	VMOVDQU  Y3, 96(DX)
+	VMOVDQU  Y4, 128(DX)
+	VMOVDQU  Y5, 160(DX)
+	VMOVDQU  Y6, 192(DX)
+	VMOVDQU  Y7, 224(DX)
+	VMOVDQU  Y8, 256(DX)
+	VMOVDQU  Y9, 288(DX)
+	VMOVDQU  (DX), Y0
+	VMOVDQU  32(DX), Y1
+	VMOVDQU  64(DX), Y2
+	VMOVDQU  96(DX), Y3
+	VMOVDQU  128(DX), Y4
+	VMOVDQU  160(DX), Y5
+	VMOVDQU  192(DX), Y6
+	VMOVDQU  224(DX), Y7
+	VMOVDQU  256(DX), Y8
+	VMOVDQU  288(DX), Y9
+	VPSRLQ   $0x1a, Y0, Y11
+	VPAND    four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ   Y11, Y1, Y1
+	VPSRLQ   $0x19, Y5, Y11
+	VPAND    four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ   Y11, Y6, Y6
+	VPSRLQ   $0x19, Y1, Y11
+	VPAND    four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ   Y11, Y2, Y2
+	VPSRLQ   $0x1a, Y6, Y11
+	VPAND    four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ   Y11, Y7, Y7
+	VPSRLQ   $0x1a, Y2, Y11
+	VPAND    four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ   Y11, Y3, Y3
+	VPSRLQ   $0x19, Y7, Y11
+	VPAND    four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ   Y11, Y8, Y8
+	VPSRLQ   $0x19, Y3, Y11
+	VPAND    four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ   Y11, Y4, Y4
+	VPSRLQ   $0x1a, Y8, Y11
+	VPAND    four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ   Y11, Y9, Y9
+	VPSRLQ   $0x1a, Y4, Y11
+	VPAND    four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ   Y11, Y5, Y5
+	VPSRLQ   $0x19, Y9, Y11
+	VPAND    four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ   Y11, Y0, Y0
+	VPADDQ   Y11, Y11, Y10
+	VPSLLQ   $0x04, Y11, Y11
+	VPADDQ   Y10, Y0, Y0
+	VPADDQ   Y11, Y0, Y0
+	VPSRLQ   $0x19, Y5, Y11
+	VPAND    four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ   Y11, Y6, Y6
+	VPSRLQ   $0x1a, Y0, Y11
+	VPAND    four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ   Y11, Y1, Y1
+	VPSRLQ   $0x1a, Y6, Y11
+	VPAND    four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ   Y11, Y7, Y7
+	VPSLLQ   $0x1a, Y1, Y11
+	VPOR     Y0, Y11, Y11
+	VMOVDQU  Y11, (CX)
+	VPSLLQ   $0x1a, Y3, Y11
+	VPOR     Y2, Y11, Y11
+	VMOVDQU  Y11, 64(CX)
+	VPSLLQ   $0x1a, Y5, Y11
+	VPOR     Y4, Y11, Y11
+	VMOVDQU  Y11, 128(CX)
+	VPSLLQ   $0x1a, Y7, Y11
+	VPOR     Y6, Y11, Y11
+	VMOVDQU  Y11, 192(CX)
+	VPSLLQ   $0x1a, Y9, Y11
+	VPOR     Y8, Y11, Y11
+	VMOVDQU  Y11, 256(CX)
+	XORQ     $0x20, AX
+	JNZ      half
+	VZEROUPPER
+	RET
+
+DATA four3ffffff<>+0(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+8(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+16(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+24(SB)/8, $0x0000000003ffffff
+GLOBL four3ffffff<>(SB), RODATA|NOPTR, $32
+
+DATA four13<>+0(SB)/8, $0x0000000000000013
+DATA four13<>+8(SB)/8, $0x0000000000000013
+DATA four13<>+16(SB)/8, $0x0000000000000013
+DATA four13<>+24(SB)/8, $0x0000000000000013
+GLOBL four13<>(SB), RODATA|NOPTR, $32
+
+DATA four1ffffff<>+0(SB)/8, $0x0000000001ffffff
+DATA four1ffffff<>+8(SB)/8, $0x0000000001ffffff
+DATA four1ffffff<>+16(SB)/8, $0x0000000001ffffff
+DATA four1ffffff<>+24(SB)/8, $0x0000000001ffffff
+GLOBL four1ffffff<>(SB), RODATA|NOPTR, $32
+
+// func squareAVX2(out *[5][8]uint64, a *[5][8]uint64)
+// Requires: AVX, AVX2
+TEXT ·squareAVX2(SB), $1088-16
+	MOVQ $0x00000000, AX
+
+half:
+	MOVQ     out+0(FP), CX
+	ADDQ     AX, CX
+	MOVQ     a+8(FP), DX
+	ADDQ     AX, DX
+	LEAQ     63(SP), BX
+	ANDQ     $-64, BX
+	VMOVDQU  (DX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, (BX)
+	VMOVDQU  (DX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 32(BX)
+	VMOVDQU  64(DX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 64(BX)
+	VMOVDQU  64(DX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 96(BX)
+	VMOVDQU  128(DX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 128(BX)
+	VMOVDQU  128(DX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 160(BX)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 480(BX)
+	VMOVDQU  192(DX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 192(BX)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 512(BX)
+	VMOVDQU  192(DX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 224(BX)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 544(BX)
+	VMOVDQU  256(DX), Y12
+	VPAND    four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU  Y12, 256(BX)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 576(BX)
+	VMOVDQU  256(DX), Y12
+	VPSRLQ   $0x1a, Y12, Y12
+	VMOVDQU  Y12, 288(BX)
+	VPMULUDQ four13<>+0(SB), Y12, Y11
+	VMOVDQU  Y11, 608(BX)
+	VMOVDQU  (BX), Y10
+	VPMULUDQ (BX), Y10, Y0
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(BX), Y10, Y1
+	VPMULUDQ 64(BX), Y10, Y2
+	VPMULUDQ 96(BX), Y10, Y3
+	VPMULUDQ 128(BX), Y10, Y4
+	VPMULUDQ 160(BX), Y10, Y5
+	VPMULUDQ 192(BX), Y10, Y6
+	VPMULUDQ 224(BX), Y10, Y7
+	VPMULUDQ 256(BX), Y10, Y8
+	VPMULUDQ 288(BX), Y10, Y9
+	VMOVDQU  32(BX), Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 32(BX), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 64(BX), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 128(BX), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 192(BX), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 256(BX), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 96(BX), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 160(BX), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 224(BX), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VMOVDQU  64(BX), Y10
+	VPMULUDQ 64(BX), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 96(BX), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPMULUDQ 128(BX), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 160(BX), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 192(BX), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 224(BX), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VMOVDQU  96(BX), Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 96(BX), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPMULUDQ 128(BX), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VPMULUDQ 192(BX), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 160(BX), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPMULUDQ 544(BX), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VMOVDQU  128(BX), Y10
+	VPMULUDQ 128(BX), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 160(BX), Y10, Y11
+	VPADDQ   Y11, Y9, Y9
+	VPMULUDQ 512(BX), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 544(BX), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VMOVDQU  160(BX), Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 480(BX), Y10, Y11
+	VPADDQ   Y11, Y0, Y0
+	VPMULUDQ 512(BX), Y10, Y11
+	VPADDQ   Y11, Y1, Y1
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 544(BX), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VMOVDQU  192(BX), Y10
+	VPMULUDQ 512(BX), Y10, Y11
+	VPADDQ   Y11, Y2, Y2
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 544(BX), Y10, Y11
+	VPADDQ   Y11, Y3, Y3
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VMOVDQU  224(BX), Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 544(BX), Y10, Y11
+	VPADDQ   Y11, Y4, Y4
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y5, Y5
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VMOVDQU  256(BX), Y10
+	VPMULUDQ 576(BX), Y10, Y11
+	VPADDQ   Y11, Y6, Y6
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y7, Y7
+	VMOVDQU  288(BX), Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ 608(BX), Y10, Y11
+	VPADDQ   Y11, Y8, Y8
+	LEAQ     767(SP), DX
+	ANDQ     $-64, DX
+	VMOVDQU  Y0, (DX)
+	VMOVDQU  Y1, 32(DX)
+	VMOVDQU  Y2, 64(DX)
+	VMOVDQU  Y3, 96(DX)
+	VMOVDQU  Y4, 128(DX)
+	VMOVDQU  Y5, 160(DX)
+	VMOVDQU  Y6, 192(DX)
+	VMOVDQU  Y7, 224(DX)
+	VMOVDQU  Y8, 256(DX)
+	VMOVDQU  Y9, 288(DX)
+	VMOVDQU  (DX), Y0
+	VMOVDQU  32(DX), Y1
+	VMOVDQU  64(DX), Y2
+	VMOVDQU  96(DX), Y3
+	VMOVDQU  128(DX), Y4
+	VMOVDQU  160(DX), Y5
+	VMOVDQU  192(DX), Y6
+	VMOVDQU  224(DX), Y7
+	VMOVDQU  256(DX), Y8
+	VMOVDQU  288(DX), Y9
+	VPSRLQ   $0x1a, Y0, Y11
+	VPAND    four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ   Y11, Y1, Y1
+	VPSRLQ   $0x19, Y5, Y11
+	VPAND    four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ   Y11, Y6, Y6
+	VPSRLQ   $0x19, Y1, Y11
+	VPAND    four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ   Y11, Y2, Y2
+	VPSRLQ   $0x1a, Y6, Y11
+	VPAND    four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ   Y11, Y7, Y7
+	VPSRLQ   $0x1a, Y2, Y11
+	VPAND    four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ   Y11, Y3, Y3
+	VPSRLQ   $0x19, Y7, Y11
+	VPAND    four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ   Y11, Y8, Y8
+	VPSRLQ   $0x19, Y3, Y11
+	VPAND    four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ   Y11, Y4, Y4
+	VPSRLQ   $0x1a, Y8, Y11
+	VPAND    four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ   Y11, Y9, Y9
+	VPSRLQ   $0x1a, Y4, Y11
+	VPAND    four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ   Y11, Y5, Y5
+	VPSRLQ   $0x19, Y9, Y11
+	VPAND    four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ   Y11, Y0, Y0
+	VPADDQ   Y11, Y11, Y10
+	VPSLLQ   $0x04, Y11, Y11
+	VPADDQ   Y10, Y0, Y0
+	VPADDQ   Y11, Y0, Y0
+	VPSRLQ   $0x19, Y5, Y11
+	VPAND    four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ   Y11, Y6, Y6
+	VPSRLQ   $0x1a, Y0, Y11
+	VPAND    four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ   Y11, Y1, Y1
+	VPSRLQ   $0x1a, Y6, Y11
+	VPAND    four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ   Y11, Y7, Y7
+	VPSLLQ   $0x1a, Y1, Y11
+	VPOR     Y0, Y11, Y11
+	VMOVDQU  Y11, (CX)
+	VPSLLQ   $0x1a, Y3, Y11
+	VPOR     Y2, Y11, Y11
+	VMOVDQU  Y11, 64(CX)
+	VPSLLQ   $0x1a, Y5, Y11
+	VPOR     Y4, Y11, Y11
+	VMOVDQU  Y11, 128(CX)
+	VPSLLQ   $0x1a, Y7, Y11
+	VPOR     Y6, Y11, Y11
+	VMOVDQU  Y11, 192(CX)
+	VPSLLQ   $0x1a, Y9, Y11
+	VPOR     Y8, Y11, Y11
+	VMOVDQU  Y11, 256(CX)
+	XORQ     $0x20, AX
+	JNZ      half
+	VZEROUPPER
+	RET
+
+// func ladderStepAVX2(l *[6][5][8]uint64, swap uint64)
+// Requires: AVX, AVX2
+TEXT ·ladderStepAVX2(SB), $12224-16
+	MOVQ $0x00000000, AX
+
+half:
+	MOVQ         l+0(FP), CX
+	ADDQ         AX, CX
+	LEAQ         63(SP), DX
+	ANDQ         $-64, DX
+	MOVQ         swap+8(FP), BX
+	VMOVQ        BX, X2
+	VPBROADCASTQ X2, Y2
+	VMOVDQU      320(CX), Y0
+	VMOVDQU      960(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 320(CX)
+	VMOVDQU      Y1, 960(CX)
+	VMOVDQU      384(CX), Y0
+	VMOVDQU      1024(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 384(CX)
+	VMOVDQU      Y1, 1024(CX)
+	VMOVDQU      448(CX), Y0
+	VMOVDQU      1088(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 448(CX)
+	VMOVDQU      Y1, 1088(CX)
+	VMOVDQU      512(CX), Y0
+	VMOVDQU      1152(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 512(CX)
+	VMOVDQU      Y1, 1152(CX)
+	VMOVDQU      576(CX), Y0
+	VMOVDQU      1216(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 576(CX)
+	VMOVDQU      Y1, 1216(CX)
+	VMOVDQU      640(CX), Y0
+	VMOVDQU      1280(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 640(CX)
+	VMOVDQU      Y1, 1280(CX)
+	VMOVDQU      704(CX), Y0
+	VMOVDQU      1344(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 704(CX)
+	VMOVDQU      Y1, 1344(CX)
+	VMOVDQU      768(CX), Y0
+	VMOVDQU      1408(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 768(CX)
+	VMOVDQU      Y1, 1408(CX)
+	VMOVDQU      832(CX), Y0
+	VMOVDQU      1472(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 832(CX)
+	VMOVDQU      Y1, 1472(CX)
+	VMOVDQU      896(CX), Y0
+	VMOVDQU      1536(CX), Y1
+	VPXOR        Y0, Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPXOR        Y11, Y0, Y0
+	VPXOR        Y11, Y1, Y1
+	VMOVDQU      Y0, 896(CX)
+	VMOVDQU      Y1, 1536(CX)
+	VMOVDQU      320(CX), Y0
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VMOVDQU      640(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VMOVDQU      320(CX), Y1
+	VPSRLQ       $0x1a, Y1, Y1
+	VMOVDQU      640(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      384(CX), Y2
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VMOVDQU      704(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      384(CX), Y3
+	VPSRLQ       $0x1a, Y3, Y3
+	VMOVDQU      704(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      448(CX), Y4
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VMOVDQU      768(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      448(CX), Y5
+	VPSRLQ       $0x1a, Y5, Y5
+	VMOVDQU      768(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      512(CX), Y6
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VMOVDQU      832(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      512(CX), Y7
+	VPSRLQ       $0x1a, Y7, Y7
+	VMOVDQU      832(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VMOVDQU      576(CX), Y8
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VMOVDQU      896(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y8, Y8
+	VMOVDQU      576(CX), Y9
+	VPSRLQ       $0x1a, Y9, Y9
+	VMOVDQU      896(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, (DX)
+	VMOVDQU      Y1, 32(DX)
+	VMOVDQU      Y2, 64(DX)
+	VMOVDQU      Y3, 96(DX)
+	VMOVDQU      Y4, 128(DX)
+	VMOVDQU      Y5, 160(DX)
+	VMOVDQU      Y6, 192(DX)
+	VMOVDQU      Y7, 224(DX)
+	VMOVDQU      Y8, 256(DX)
+	VMOVDQU      Y9, 288(DX)
+	VMOVDQU      320(CX), Y0
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       fourfffffb4<>+0(SB), Y0, Y0
+	VMOVDQU      640(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y0, Y0
+	VMOVDQU      320(CX), Y1
+	VPSRLQ       $0x1a, Y1, Y1
+	VPADDQ       four7fffffc<>+0(SB), Y1, Y1
+	VMOVDQU      640(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y1, Y1
+	VMOVDQU      384(CX), Y2
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       fourffffffc<>+0(SB), Y2, Y2
+	VMOVDQU      704(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y2, Y2
+	VMOVDQU      384(CX), Y3
+	VPSRLQ       $0x1a, Y3, Y3
+	VPADDQ       four7fffffc<>+0(SB), Y3, Y3
+	VMOVDQU      704(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y3, Y3
+	VMOVDQU      448(CX), Y4
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       fourffffffc<>+0(SB), Y4, Y4
+	VMOVDQU      768(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y4, Y4
+	VMOVDQU      448(CX), Y5
+	VPSRLQ       $0x1a, Y5, Y5
+	VPADDQ       four7fffffc<>+0(SB), Y5, Y5
+	VMOVDQU      768(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y5, Y5
+	VMOVDQU      512(CX), Y6
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       fourffffffc<>+0(SB), Y6, Y6
+	VMOVDQU      832(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y6, Y6
+	VMOVDQU      512(CX), Y7
+	VPSRLQ       $0x1a, Y7, Y7
+	VPADDQ       four7fffffc<>+0(SB), Y7, Y7
+	VMOVDQU      832(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y7, Y7
+	VMOVDQU      576(CX), Y8
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       fourffffffc<>+0(SB), Y8, Y8
+	VMOVDQU      896(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y8, Y8
+	VMOVDQU      576(CX), Y9
+	VPSRLQ       $0x1a, Y9, Y9
+	VPADDQ       four7fffffc<>+0(SB), Y9, Y9
+	VMOVDQU      896(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 320(DX)
+	VMOVDQU      Y1, 352(DX)
+	VMOVDQU      Y2, 384(DX)
+	VMOVDQU      Y3, 416(DX)
+	VMOVDQU      Y4, 448(DX)
+	VMOVDQU      Y5, 480(DX)
+	VMOVDQU      Y6, 512(DX)
+	VMOVDQU      Y7, 544(DX)
+	VMOVDQU      Y8, 576(DX)
+	VMOVDQU      Y9, 608(DX)
+	VMOVDQU      960(CX), Y0
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VMOVDQU      1280(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y0, Y0
+	VMOVDQU      960(CX), Y1
+	VPSRLQ       $0x1a, Y1, Y1
+	VMOVDQU      1280(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y1, Y1
+	VMOVDQU      1024(CX), Y2
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VMOVDQU      1344(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y2, Y2
+	VMOVDQU      1024(CX), Y3
+	VPSRLQ       $0x1a, Y3, Y3
+	VMOVDQU      1344(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y3, Y3
+	VMOVDQU      1088(CX), Y4
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VMOVDQU      1408(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y4, Y4
+	VMOVDQU      1088(CX), Y5
+	VPSRLQ       $0x1a, Y5, Y5
+	VMOVDQU      1408(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y5, Y5
+	VMOVDQU      1152(CX), Y6
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VMOVDQU      1472(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y6, Y6
+	VMOVDQU      1152(CX), Y7
+	VPSRLQ       $0x1a, Y7, Y7
+	VMOVDQU      1472(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y7, Y7
+	VMOVDQU      1216(CX), Y8
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VMOVDQU      1536(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPADDQ       Y12, Y8, Y8
+	VMOVDQU      1216(CX), Y9
+	VPSRLQ       $0x1a, Y9, Y9
+	VMOVDQU      1536(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPADDQ       Y12, Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 640(DX)
+	VMOVDQU      Y1, 672(DX)
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y4, 768(DX)
+	VMOVDQU      Y5, 800(DX)
+	VMOVDQU      Y6, 832(DX)
+	VMOVDQU      Y7, 864(DX)
+	VMOVDQU      Y8, 896(DX)
+	VMOVDQU      Y9, 928(DX)
+	VMOVDQU      960(CX), Y0
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       fourfffffb4<>+0(SB), Y0, Y0
+	VMOVDQU      1280(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y0, Y0
+	VMOVDQU      960(CX), Y1
+	VPSRLQ       $0x1a, Y1, Y1
+	VPADDQ       four7fffffc<>+0(SB), Y1, Y1
+	VMOVDQU      1280(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y1, Y1
+	VMOVDQU      1024(CX), Y2
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       fourffffffc<>+0(SB), Y2, Y2
+	VMOVDQU      1344(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y2, Y2
+	VMOVDQU      1024(CX), Y3
+	VPSRLQ       $0x1a, Y3, Y3
+	VPADDQ       four7fffffc<>+0(SB), Y3, Y3
+	VMOVDQU      1344(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y3, Y3
+	VMOVDQU      1088(CX), Y4
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       fourffffffc<>+0(SB), Y4, Y4
+	VMOVDQU      1408(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y4, Y4
+	VMOVDQU      1088(CX), Y5
+	VPSRLQ       $0x1a, Y5, Y5
+	VPADDQ       four7fffffc<>+0(SB), Y5, Y5
+	VMOVDQU      1408(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y5, Y5
+	VMOVDQU      1152(CX), Y6
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       fourffffffc<>+0(SB), Y6, Y6
+	VMOVDQU      1472(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y6, Y6
+	VMOVDQU      1152(CX), Y7
+	VPSRLQ       $0x1a, Y7, Y7
+	VPADDQ       four7fffffc<>+0(SB), Y7, Y7
+	VMOVDQU      1472(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y7, Y7
+	VMOVDQU      1216(CX), Y8
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       fourffffffc<>+0(SB), Y8, Y8
+	VMOVDQU      1536(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VPSUBQ       Y12, Y8, Y8
+	VMOVDQU      1216(CX), Y9
+	VPSRLQ       $0x1a, Y9, Y9
+	VPADDQ       four7fffffc<>+0(SB), Y9, Y9
+	VMOVDQU      1536(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VPSUBQ       Y12, Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 960(DX)
+	VMOVDQU      Y1, 992(DX)
+	VMOVDQU      Y2, 1024(DX)
+	VMOVDQU      Y3, 1056(DX)
+	VMOVDQU      Y4, 1088(DX)
+	VMOVDQU      Y5, 1120(DX)
+	VMOVDQU      Y6, 1152(DX)
+	VMOVDQU      Y7, 1184(DX)
+	VMOVDQU      Y8, 1216(DX)
+	VMOVDQU      Y9, 1248(DX)
+	LEAQ         1407(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      32(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 352(BX)
+	VMOVDQU      64(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 384(BX)
+	VMOVDQU      96(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      128(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 448(BX)
+	VMOVDQU      160(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      192(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      224(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      256(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      288(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      960(DX), Y10
+	VPMULUDQ     (DX), Y10, Y0
+	VPMULUDQ     32(DX), Y10, Y1
+	VPMULUDQ     64(DX), Y10, Y2
+	VPMULUDQ     96(DX), Y10, Y3
+	VPMULUDQ     128(DX), Y10, Y4
+	VPMULUDQ     160(DX), Y10, Y5
+	VPMULUDQ     192(DX), Y10, Y6
+	VPMULUDQ     224(DX), Y10, Y7
+	VPMULUDQ     256(DX), Y10, Y8
+	VPMULUDQ     288(DX), Y10, Y9
+	VMOVDQU      992(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1024(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1056(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1088(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1120(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1152(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1184(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1216(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1248(DX), Y10
+	VPMULUDQ     (DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         2111(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	LEAQ         2495(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      352(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 352(SI)
+	VMOVDQU      384(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 384(SI)
+	VMOVDQU      416(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 416(SI)
+	VMOVDQU      448(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 448(SI)
+	VMOVDQU      480(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(SI)
+	VMOVDQU      512(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(SI)
+	VMOVDQU      544(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(SI)
+	VMOVDQU      576(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(SI)
+	VMOVDQU      608(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(SI)
+	VMOVDQU      640(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y0
+	VPMULUDQ     352(DX), Y10, Y1
+	VPMULUDQ     384(DX), Y10, Y2
+	VPMULUDQ     416(DX), Y10, Y3
+	VPMULUDQ     448(DX), Y10, Y4
+	VPMULUDQ     480(DX), Y10, Y5
+	VPMULUDQ     512(DX), Y10, Y6
+	VPMULUDQ     544(DX), Y10, Y7
+	VPMULUDQ     576(DX), Y10, Y8
+	VPMULUDQ     608(DX), Y10, Y9
+	VMOVDQU      672(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     576(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      704(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      736(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      768(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      800(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      832(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      864(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      896(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      928(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         3199(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      Y0, (SI)
+	VMOVDQU      Y1, 32(SI)
+	VMOVDQU      Y2, 64(SI)
+	VMOVDQU      Y3, 96(SI)
+	VMOVDQU      Y4, 128(SI)
+	VMOVDQU      Y5, 160(SI)
+	VMOVDQU      Y6, 192(SI)
+	VMOVDQU      Y7, 224(SI)
+	VMOVDQU      Y8, 256(SI)
+	VMOVDQU      Y9, 288(SI)
+	VMOVDQU      (BX), Y0
+	VPADDQ       four1fffff6800000000<>+0(SB), Y0, Y0
+	VPSUBQ       (SI), Y0, Y0
+	VMOVDQU      32(BX), Y1
+	VPADDQ       fourffffff800000000<>+0(SB), Y1, Y1
+	VPSUBQ       32(SI), Y1, Y1
+	VMOVDQU      64(BX), Y2
+	VPADDQ       four1ffffff800000000<>+0(SB), Y2, Y2
+	VPSUBQ       64(SI), Y2, Y2
+	VMOVDQU      96(BX), Y3
+	VPADDQ       fourffffff800000000<>+0(SB), Y3, Y3
+	VPSUBQ       96(SI), Y3, Y3
+	VMOVDQU      128(BX), Y4
+	VPADDQ       four1ffffff800000000<>+0(SB), Y4, Y4
+	VPSUBQ       128(SI), Y4, Y4
+	VMOVDQU      160(BX), Y5
+	VPADDQ       fourffffff800000000<>+0(SB), Y5, Y5
+	VPSUBQ       160(SI), Y5, Y5
+	VMOVDQU      192(BX), Y6
+	VPADDQ       four1ffffff800000000<>+0(SB), Y6, Y6
+	VPSUBQ       192(SI), Y6, Y6
+	VMOVDQU      224(BX), Y7
+	VPADDQ       fourffffff800000000<>+0(SB), Y7, Y7
+	VPSUBQ       224(SI), Y7, Y7
+	VMOVDQU      256(BX), Y8
+	VPADDQ       four1ffffff800000000<>+0(SB), Y8, Y8
+	VPSUBQ       256(SI), Y8, Y8
+	VMOVDQU      288(BX), Y9
+	VPADDQ       fourffffff800000000<>+0(SB), Y9, Y9
+	VPSUBQ       288(SI), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 960(DX)
+	VMOVDQU      Y1, 992(DX)
+	VMOVDQU      Y2, 1024(DX)
+	VMOVDQU      Y3, 1056(DX)
+	VMOVDQU      Y4, 1088(DX)
+	VMOVDQU      Y5, 1120(DX)
+	VMOVDQU      Y6, 1152(DX)
+	VMOVDQU      Y7, 1184(DX)
+	VMOVDQU      Y8, 1216(DX)
+	VMOVDQU      Y9, 1248(DX)
+	VMOVDQU      (BX), Y0
+	VPADDQ       (SI), Y0, Y0
+	VMOVDQU      32(BX), Y1
+	VPADDQ       32(SI), Y1, Y1
+	VMOVDQU      64(BX), Y2
+	VPADDQ       64(SI), Y2, Y2
+	VMOVDQU      96(BX), Y3
+	VPADDQ       96(SI), Y3, Y3
+	VMOVDQU      128(BX), Y4
+	VPADDQ       128(SI), Y4, Y4
+	VMOVDQU      160(BX), Y5
+	VPADDQ       160(SI), Y5, Y5
+	VMOVDQU      192(BX), Y6
+	VPADDQ       192(SI), Y6, Y6
+	VMOVDQU      224(BX), Y7
+	VPADDQ       224(SI), Y7, Y7
+	VMOVDQU      256(BX), Y8
+	VPADDQ       256(SI), Y8, Y8
+	VMOVDQU      288(BX), Y9
+	VPADDQ       288(SI), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 640(DX)
+	VMOVDQU      Y1, 672(DX)
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y4, 768(DX)
+	VMOVDQU      Y5, 800(DX)
+	VMOVDQU      Y6, 832(DX)
+	VMOVDQU      Y7, 864(DX)
+	VMOVDQU      Y8, 896(DX)
+	VMOVDQU      Y9, 928(DX)
+	LEAQ         3583(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      160(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      192(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      224(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      256(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      288(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      (DX), Y10
+	VPMULUDQ     (DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y1
+	VPMULUDQ     64(DX), Y10, Y2
+	VPMULUDQ     96(DX), Y10, Y3
+	VPMULUDQ     128(DX), Y10, Y4
+	VPMULUDQ     160(DX), Y10, Y5
+	VPMULUDQ     192(DX), Y10, Y6
+	VPMULUDQ     224(DX), Y10, Y7
+	VPMULUDQ     256(DX), Y10, Y8
+	VPMULUDQ     288(DX), Y10, Y9
+	VMOVDQU      32(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     256(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      64(DX), Y10
+	VPMULUDQ     64(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     224(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      96(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     96(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      128(DX), Y10
+	VPMULUDQ     128(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     160(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      160(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      192(DX), Y10
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      224(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      256(DX), Y10
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      288(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         4287(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, (DX)
+	VMOVDQU      Y1, 32(DX)
+	VMOVDQU      Y2, 64(DX)
+	VMOVDQU      Y3, 96(DX)
+	VMOVDQU      Y4, 128(DX)
+	VMOVDQU      Y5, 160(DX)
+	VMOVDQU      Y6, 192(DX)
+	VMOVDQU      Y7, 224(DX)
+	VMOVDQU      Y8, 256(DX)
+	VMOVDQU      Y9, 288(DX)
+	LEAQ         4671(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      480(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      512(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      544(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      576(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      608(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      320(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y1
+	VPMULUDQ     384(DX), Y10, Y2
+	VPMULUDQ     416(DX), Y10, Y3
+	VPMULUDQ     448(DX), Y10, Y4
+	VPMULUDQ     480(DX), Y10, Y5
+	VPMULUDQ     512(DX), Y10, Y6
+	VPMULUDQ     544(DX), Y10, Y7
+	VPMULUDQ     576(DX), Y10, Y8
+	VPMULUDQ     608(DX), Y10, Y9
+	VMOVDQU      352(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     576(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      384(DX), Y10
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      416(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      448(DX), Y10
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      480(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      512(DX), Y10
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      544(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      576(DX), Y10
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      608(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         5375(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 320(DX)
+	VMOVDQU      Y1, 352(DX)
+	VMOVDQU      Y2, 384(DX)
+	VMOVDQU      Y3, 416(DX)
+	VMOVDQU      Y4, 448(DX)
+	VMOVDQU      Y5, 480(DX)
+	VMOVDQU      Y6, 512(DX)
+	VMOVDQU      Y7, 544(DX)
+	VMOVDQU      Y8, 576(DX)
+	VMOVDQU      Y9, 608(DX)
+	LEAQ         5759(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      800(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      832(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      864(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      896(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      928(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      640(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y1
+	VPMULUDQ     704(DX), Y10, Y2
+	VPMULUDQ     736(DX), Y10, Y3
+	VPMULUDQ     768(DX), Y10, Y4
+	VPMULUDQ     800(DX), Y10, Y5
+	VPMULUDQ     832(DX), Y10, Y6
+	VPMULUDQ     864(DX), Y10, Y7
+	VPMULUDQ     896(DX), Y10, Y8
+	VPMULUDQ     928(DX), Y10, Y9
+	VMOVDQU      672(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     896(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     864(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      704(DX), Y10
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     864(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      736(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      768(DX), Y10
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      800(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      832(DX), Y10
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      864(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      896(DX), Y10
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      928(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         6463(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSLLQ       $0x1a, Y1, Y11
+	VPOR         Y0, Y11, Y11
+	VMOVDQU      Y11, 960(CX)
+	VPSLLQ       $0x1a, Y3, Y11
+	VPOR         Y2, Y11, Y11
+	VMOVDQU      Y11, 1024(CX)
+	VPSLLQ       $0x1a, Y5, Y11
+	VPOR         Y4, Y11, Y11
+	VMOVDQU      Y11, 1088(CX)
+	VPSLLQ       $0x1a, Y7, Y11
+	VPOR         Y6, Y11, Y11
+	VMOVDQU      Y11, 1152(CX)
+	VPSLLQ       $0x1a, Y9, Y11
+	VPOR         Y8, Y11, Y11
+	VMOVDQU      Y11, 1216(CX)
+	LEAQ         6847(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      1120(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      1152(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      1184(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      1216(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      1248(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      960(DX), Y10
+	VPMULUDQ     960(DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     992(DX), Y10, Y1
+	VPMULUDQ     1024(DX), Y10, Y2
+	VPMULUDQ     1056(DX), Y10, Y3
+	VPMULUDQ     1088(DX), Y10, Y4
+	VPMULUDQ     1120(DX), Y10, Y5
+	VPMULUDQ     1152(DX), Y10, Y6
+	VPMULUDQ     1184(DX), Y10, Y7
+	VPMULUDQ     1216(DX), Y10, Y8
+	VPMULUDQ     1248(DX), Y10, Y9
+	VMOVDQU      992(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     992(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     1024(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1216(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1184(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1024(DX), Y10
+	VPMULUDQ     1024(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     1184(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1056(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1088(DX), Y10
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1120(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1152(DX), Y10
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1184(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1216(DX), Y10
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1248(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         7551(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 960(DX)
+	VMOVDQU      Y1, 992(DX)
+	VMOVDQU      Y2, 1024(DX)
+	VMOVDQU      Y3, 1056(DX)
+	VMOVDQU      Y4, 1088(DX)
+	VMOVDQU      Y5, 1120(DX)
+	VMOVDQU      Y6, 1152(DX)
+	VMOVDQU      Y7, 1184(DX)
+	VMOVDQU      Y8, 1216(DX)
+	VMOVDQU      Y9, 1248(DX)
+	LEAQ         7935(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      352(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 352(BX)
+	VMOVDQU      384(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 384(BX)
+	VMOVDQU      416(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      448(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 448(BX)
+	VMOVDQU      480(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      512(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      544(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      576(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      608(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      (DX), Y10
+	VPMULUDQ     320(DX), Y10, Y0
+	VPMULUDQ     352(DX), Y10, Y1
+	VPMULUDQ     384(DX), Y10, Y2
+	VPMULUDQ     416(DX), Y10, Y3
+	VPMULUDQ     448(DX), Y10, Y4
+	VPMULUDQ     480(DX), Y10, Y5
+	VPMULUDQ     512(DX), Y10, Y6
+	VPMULUDQ     544(DX), Y10, Y7
+	VPMULUDQ     576(DX), Y10, Y8
+	VPMULUDQ     608(DX), Y10, Y9
+	VMOVDQU      32(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     576(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      64(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      96(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      128(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      160(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      192(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      224(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      256(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      288(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         8639(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSLLQ       $0x1a, Y1, Y11
+	VPOR         Y0, Y11, Y11
+	VMOVDQU      Y11, 320(CX)
+	VPSLLQ       $0x1a, Y3, Y11
+	VPOR         Y2, Y11, Y11
+	VMOVDQU      Y11, 384(CX)
+	VPSLLQ       $0x1a, Y5, Y11
+	VPOR         Y4, Y11, Y11
+	VMOVDQU      Y11, 448(CX)
+	VPSLLQ       $0x1a, Y7, Y11
+	VPOR         Y6, Y11, Y11
+	VMOVDQU      Y11, 512(CX)
+	VPSLLQ       $0x1a, Y9, Y11
+	VPOR         Y8, Y11, Y11
+	VMOVDQU      Y11, 576(CX)
+	VMOVDQU      (DX), Y0
+	VPADDQ       fourfffffb4<>+0(SB), Y0, Y0
+	VPSUBQ       320(DX), Y0, Y0
+	VMOVDQU      32(DX), Y1
+	VPADDQ       four7fffffc<>+0(SB), Y1, Y1
+	VPSUBQ       352(DX), Y1, Y1
+	VMOVDQU      64(DX), Y2
+	VPADDQ       fourffffffc<>+0(SB), Y2, Y2
+	VPSUBQ       384(DX), Y2, Y2
+	VMOVDQU      96(DX), Y3
+	VPADDQ       four7fffffc<>+0(SB), Y3, Y3
+	VPSUBQ       416(DX), Y3, Y3
+	VMOVDQU      128(DX), Y4
+	VPADDQ       fourffffffc<>+0(SB), Y4, Y4
+	VPSUBQ       448(DX), Y4, Y4
+	VMOVDQU      160(DX), Y5
+	VPADDQ       four7fffffc<>+0(SB), Y5, Y5
+	VPSUBQ       480(DX), Y5, Y5
+	VMOVDQU      192(DX), Y6
+	VPADDQ       fourffffffc<>+0(SB), Y6, Y6
+	VPSUBQ       512(DX), Y6, Y6
+	VMOVDQU      224(DX), Y7
+	VPADDQ       four7fffffc<>+0(SB), Y7, Y7
+	VPSUBQ       544(DX), Y7, Y7
+	VMOVDQU      256(DX), Y8
+	VPADDQ       fourffffffc<>+0(SB), Y8, Y8
+	VPSUBQ       576(DX), Y8, Y8
+	VMOVDQU      288(DX), Y9
+	VPADDQ       four7fffffc<>+0(SB), Y9, Y9
+	VPSUBQ       608(DX), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 320(DX)
+	VMOVDQU      Y1, 352(DX)
+	VMOVDQU      Y2, 384(DX)
+	VMOVDQU      Y3, 416(DX)
+	VMOVDQU      Y4, 448(DX)
+	VMOVDQU      Y5, 480(DX)
+	VMOVDQU      Y6, 512(DX)
+	VMOVDQU      Y7, 544(DX)
+	VMOVDQU      Y8, 576(DX)
+	VMOVDQU      Y9, 608(DX)
+	LEAQ         9023(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      1600(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, (BX)
+	VMOVDQU      1600(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 32(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 352(BX)
+	VMOVDQU      1664(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 64(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 384(BX)
+	VMOVDQU      1664(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 96(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      1728(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 128(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 448(BX)
+	VMOVDQU      1728(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 160(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      1792(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 192(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      1792(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 224(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      1856(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 256(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      1856(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 288(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      320(DX), Y10
+	VPMULUDQ     (BX), Y10, Y0
+	VPMULUDQ     32(BX), Y10, Y1
+	VPMULUDQ     64(BX), Y10, Y2
+	VPMULUDQ     96(BX), Y10, Y3
+	VPMULUDQ     128(BX), Y10, Y4
+	VPMULUDQ     160(BX), Y10, Y5
+	VPMULUDQ     192(BX), Y10, Y6
+	VPMULUDQ     224(BX), Y10, Y7
+	VPMULUDQ     256(BX), Y10, Y8
+	VPMULUDQ     288(BX), Y10, Y9
+	VMOVDQU      352(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     256(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     224(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      384(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     224(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      416(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      448(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      480(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      512(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      544(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      576(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      608(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         9727(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VPADDQ       (DX), Y0, Y0
+	VMOVDQU      32(BX), Y1
+	VPADDQ       32(DX), Y1, Y1
+	VMOVDQU      64(BX), Y2
+	VPADDQ       64(DX), Y2, Y2
+	VMOVDQU      96(BX), Y3
+	VPADDQ       96(DX), Y3, Y3
+	VMOVDQU      128(BX), Y4
+	VPADDQ       128(DX), Y4, Y4
+	VMOVDQU      160(BX), Y5
+	VPADDQ       160(DX), Y5, Y5
+	VMOVDQU      192(BX), Y6
+	VPADDQ       192(DX), Y6, Y6
+	VMOVDQU      224(BX), Y7
+	VPADDQ       224(DX), Y7, Y7
+	VMOVDQU      256(BX), Y8
+	VPADDQ       256(DX), Y8, Y8
+	VMOVDQU      288(BX), Y9
+	VPADDQ       288(DX), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 640(DX)
+	VMOVDQU      Y1, 672(DX)
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y4, 768(DX)
+	VMOVDQU      Y5, 800(DX)
+	VMOVDQU      Y6, 832(DX)
+	VMOVDQU      Y7, 864(DX)
+	VMOVDQU      Y8, 896(DX)
+	VMOVDQU      Y9, 928(DX)
+	LEAQ         10111(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      (CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, (BX)
+	VMOVDQU      (CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 32(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 352(BX)
+	VMOVDQU      64(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 64(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 384(BX)
+	VMOVDQU      64(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 96(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      128(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 128(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 448(BX)
+	VMOVDQU      128(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 160(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      192(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 192(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      192(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 224(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      256(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 256(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      256(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 288(BX)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      960(DX), Y10
+	VPMULUDQ     (BX), Y10, Y0
+	VPMULUDQ     32(BX), Y10, Y1
+	VPMULUDQ     64(BX), Y10, Y2
+	VPMULUDQ     96(BX), Y10, Y3
+	VPMULUDQ     128(BX), Y10, Y4
+	VPMULUDQ     160(BX), Y10, Y5
+	VPMULUDQ     192(BX), Y10, Y6
+	VPMULUDQ     224(BX), Y10, Y7
+	VPMULUDQ     256(BX), Y10, Y8
+	VPMULUDQ     288(BX), Y10, Y9
+	VMOVDQU      992(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     256(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     224(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1024(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     224(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1056(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1088(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     160(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1120(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1152(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     96(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1184(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1216(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     32(BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1248(DX), Y10
+	VPMULUDQ     (BX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         10815(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      Y0, (BX)
+	VMOVDQU      Y1, 32(BX)
+	VMOVDQU      Y2, 64(BX)
+	VMOVDQU      Y3, 96(BX)
+	VMOVDQU      Y4, 128(BX)
+	VMOVDQU      Y5, 160(BX)
+	VMOVDQU      Y6, 192(BX)
+	VMOVDQU      Y7, 224(BX)
+	VMOVDQU      Y8, 256(BX)
+	VMOVDQU      Y9, 288(BX)
+	VMOVDQU      (BX), Y0
+	VMOVDQU      32(BX), Y1
+	VMOVDQU      64(BX), Y2
+	VMOVDQU      96(BX), Y3
+	VMOVDQU      128(BX), Y4
+	VMOVDQU      160(BX), Y5
+	VMOVDQU      192(BX), Y6
+	VMOVDQU      224(BX), Y7
+	VMOVDQU      256(BX), Y8
+	VMOVDQU      288(BX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSLLQ       $0x1a, Y1, Y11
+	VPOR         Y0, Y11, Y11
+	VMOVDQU      Y11, 1280(CX)
+	VPSLLQ       $0x1a, Y3, Y11
+	VPOR         Y2, Y11, Y11
+	VMOVDQU      Y11, 1344(CX)
+	VPSLLQ       $0x1a, Y5, Y11
+	VPOR         Y4, Y11, Y11
+	VMOVDQU      Y11, 1408(CX)
+	VPSLLQ       $0x1a, Y7, Y11
+	VPOR         Y6, Y11, Y11
+	VMOVDQU      Y11, 1472(CX)
+	VPSLLQ       $0x1a, Y9, Y11
+	VPOR         Y8, Y11, Y11
+	VMOVDQU      Y11, 1536(CX)
+	LEAQ         11199(SP), BX
+	ANDQ         $-64, BX
+	VMOVDQU      352(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 352(BX)
+	VMOVDQU      384(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 384(BX)
+	VMOVDQU      416(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 416(BX)
+	VMOVDQU      448(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 448(BX)
+	VMOVDQU      480(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(BX)
+	VMOVDQU      512(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(BX)
+	VMOVDQU      544(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(BX)
+	VMOVDQU      576(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(BX)
+	VMOVDQU      608(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(BX)
+	VMOVDQU      640(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y0
+	VPMULUDQ     352(DX), Y10, Y1
+	VPMULUDQ     384(DX), Y10, Y2
+	VPMULUDQ     416(DX), Y10, Y3
+	VPMULUDQ     448(DX), Y10, Y4
+	VPMULUDQ     480(DX), Y10, Y5
+	VPMULUDQ     512(DX), Y10, Y6
+	VPMULUDQ     544(DX), Y10, Y7
+	VPMULUDQ     576(DX), Y10, Y8
+	VPMULUDQ     608(DX), Y10, Y9
+	VMOVDQU      672(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     576(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      704(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      736(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      768(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      800(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      832(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      864(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      896(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      928(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(BX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(BX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(BX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(BX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(BX), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(BX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(BX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(BX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(BX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         11903(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU      Y0, (DX)
+	VMOVDQU      Y1, 32(DX)
+	VMOVDQU      Y2, 64(DX)
+	VMOVDQU      Y3, 96(DX)
+	VMOVDQU      Y4, 128(DX)
+	VMOVDQU      Y5, 160(DX)
+	VMOVDQU      Y6, 192(DX)
+	VMOVDQU      Y7, 224(DX)
+	VMOVDQU      Y8, 256(DX)
+	VMOVDQU      Y9, 288(DX)
+	VMOVDQU      (DX), Y0
+	VMOVDQU      32(DX), Y1
+	VMOVDQU      64(DX), Y2
+	VMOVDQU      96(DX), Y3
+	VMOVDQU      128(DX), Y4
+	VMOVDQU      160(DX), Y5
+	VMOVDQU      192(DX), Y6
+	VMOVDQU      224(DX), Y7
+	VMOVDQU      256(DX), Y8
+	VMOVDQU      288(DX), Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSLLQ       $0x1a, Y1, Y11
+	VPOR         Y0, Y11, Y11
+	VMOVDQU      Y11, 640(CX)
+	VPSLLQ       $0x1a, Y3, Y11
+	VPOR         Y2, Y11, Y11
+	VMOVDQU      Y11, 704(CX)
+	VPSLLQ       $0x1a, Y5, Y11
+	VPOR         Y4, Y11, Y11
+	VMOVDQU      Y11, 768(CX)
+	VPSLLQ       $0x1a, Y7, Y11
+	VPOR         Y6, Y11, Y11
+	VMOVDQU      Y11, 832(CX)
+	VPSLLQ       $0x1a, Y9, Y11
+	VPOR         Y8, Y11, Y11
+	VMOVDQU      Y11, 896(CX)
+	XORQ         $0x20, AX
+	JNZ          half
+	VZEROUPPER
+	RET
+
+DATA fourfffffb4<>+0(SB)/8, $0x000000000fffffb4
+DATA fourfffffb4<>+8(SB)/8, $0x000000000fffffb4
+DATA fourfffffb4<>+16(SB)/8, $0x000000000fffffb4
+DATA fourfffffb4<>+24(SB)/8, $0x000000000fffffb4
+GLOBL fourfffffb4<>(SB), RODATA|NOPTR, $32
+
+DATA four7fffffc<>+0(SB)/8, $0x0000000007fffffc
+DATA four7fffffc<>+8(SB)/8, $0x0000000007fffffc
+DATA four7fffffc<>+16(SB)/8, $0x0000000007fffffc
+DATA four7fffffc<>+24(SB)/8, $0x0000000007fffffc
+GLOBL four7fffffc<>(SB), RODATA|NOPTR, $32
+
+DATA fourffffffc<>+0(SB)/8, $0x000000000ffffffc
+DATA fourffffffc<>+8(SB)/8, $0x000000000ffffffc
+DATA fourffffffc<>+16(SB)/8, $0x000000000ffffffc
+DATA fourffffffc<>+24(SB)/8, $0x000000000ffffffc
+GLOBL fourffffffc<>(SB), RODATA|NOPTR, $32
+
+DATA four1fffff6800000000<>+0(SB)/8, $0x1fffff6800000000
+DATA four1fffff6800000000<>+8(SB)/8, $0x1fffff6800000000
+DATA four1fffff6800000000<>+16(SB)/8, $0x1fffff6800000000
+DATA four1fffff6800000000<>+24(SB)/8, $0x1fffff6800000000
+GLOBL four1fffff6800000000<>(SB), RODATA|NOPTR, $32
+
+DATA fourffffff800000000<>+0(SB)/8, $0x0ffffff800000000
+DATA fourffffff800000000<>+8(SB)/8, $0x0ffffff800000000
+DATA fourffffff800000000<>+16(SB)/8, $0x0ffffff800000000
+DATA fourffffff800000000<>+24(SB)/8, $0x0ffffff800000000
+GLOBL fourffffff800000000<>(SB), RODATA|NOPTR, $32
+
+DATA four1ffffff800000000<>+0(SB)/8, $0x1ffffff800000000
+DATA four1ffffff800000000<>+8(SB)/8, $0x1ffffff800000000
+DATA four1ffffff800000000<>+16(SB)/8, $0x1ffffff800000000
+DATA four1ffffff800000000<>+24(SB)/8, $0x1ffffff800000000
+GLOBL four1ffffff800000000<>(SB), RODATA|NOPTR, $32

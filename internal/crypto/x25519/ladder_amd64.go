@@ -11,7 +11,7 @@ import (
 )
 
 func init() {
-	if edwards.IFMA {
+	if edwards.Supported {
 		exchange = exchangeInLanes
 	}
 }
@@ -29,23 +29,62 @@ type element [5][lanes]uint64
 // ladder has the variables of RFC 7748, section 5, in the order that ladderStep expects.
 type ladder struct{ x1, x2, z2, x3, z3, a24 element }
 
-//go:noescape
-func mul(out, a, b *element)
+func mul(out, a, b *element) {
+	if edwards.IFMA {
+		mulIFMA(out, a, b)
+	} else {
+		mulAVX2(out, a, b)
+	}
+}
 
 //go:noescape
-func square(out, a *element)
+func mulIFMA(out, a, b *element)
+
+//go:noescape
+func mulAVX2(out, a, b *element)
+
+func square(out, a *element) {
+	if edwards.IFMA {
+		squareIFMA(out, a)
+	} else {
+		squareAVX2(out, a)
+	}
+}
+
+//go:noescape
+func squareIFMA(out, a *element)
+
+//go:noescape
+func squareAVX2(out, a *element)
 
 // ladderStep first swaps the two points if swap is all ones. Otherwise swap is zero.
-//
+func ladderStep(l *ladder, swap uint64) {
+	if edwards.IFMA {
+		ladderStepIFMA(l, swap)
+	} else {
+		ladderStepAVX2(l, swap)
+	}
+}
+
 //go:noescape
-func ladderStep(l *ladder, swap uint64)
+func ladderStepIFMA(l *ladder, swap uint64)
+
+//go:noescape
+func ladderStepAVX2(l *ladder, swap uint64)
+
+// minAVX2Group is the fewest points for which AVX2's lanes beat the library.
+const minAVX2Group = 4
 
 func exchangeInLanes(key *ecdh.PrivateKey, points []Point) {
 	scalar := Point(key.Bytes())
 	scalar[0] &= 248
 	scalar[31] = scalar[31]&127 | 64
 	for group := range slices.Chunk(points, lanes) {
-		multiply(&scalar, group)
+		if edwards.IFMA || len(group) >= minAVX2Group {
+			multiply(&scalar, group)
+		} else {
+			exchangeSingly(key, group)
+		}
 	}
 }
 

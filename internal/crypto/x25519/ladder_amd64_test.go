@@ -3,10 +3,25 @@
 package x25519
 
 import (
+	"fmt"
 	"math/big"
+	"os"
 	"slices"
 	"testing"
+
+	"keelstone.example/keelstone/internal/crypto/sigcheck/edwards"
 )
+
+// TestMain runs everything on each set of kernels that this processor has.
+func TestMain(m *testing.M) {
+	code := m.Run()
+	if code == 0 && edwards.IFMA {
+		fmt.Println("again with AVX2")
+		edwards.IFMA = false
+		code = m.Run()
+	}
+	os.Exit(code)
+}
 
 // Random exchanges almost never end near p or 2^255, where the last reduction could go wrong.
 func TestBytesIsTheLeastResidue(t *testing.T) {

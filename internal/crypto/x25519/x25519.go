@@ -1,6 +1,7 @@
 // Package x25519 does many key exchanges (RFC 7748) with one private key. With
 // AVX-512 IFMA it does eight in about the time that crypto/ecdh takes for one,
-// and elsewhere it calls crypto/ecdh. Its time does not depend on the key.
+// and with AVX2 for three or four. Elsewhere it calls crypto/ecdh. Its time does not
+// depend on the key.
 package x25519
 
 import "crypto/ecdh"

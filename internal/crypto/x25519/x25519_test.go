@@ -71,7 +71,7 @@ func FuzzAgreesWithTheLibrary(f *testing.F) {
 		var scalar, p Point
 		copy(scalar[:], a)
 		copy(p[:], b)
-		agree(t, scalar, []Point{p, {}, scalar})
+		agree(t, scalar, []Point{p, {}, scalar, {9}, p})
 	})
 }
 

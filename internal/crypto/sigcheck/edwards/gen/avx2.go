@@ -335,3 +335,19 @@ func (v *avx2) gatherRows(out Mem) {
 	}
 	prefetchRows(rows, v.halfOfPicks("next"), len(entries))
 }
+
+func (*avx2) exchange(a, b Mem, vectors int) {
+	x, y, mask := Y0, Y1, Y2
+	VMOVQ(Load(Param("swap"), GP64()), mask.AsX())
+	VPBROADCASTQ(mask.AsX(), mask)
+	for offset := 0; offset < vectors*vectorSize; offset += vectorSize {
+		VMOVDQU(a.Offset(offset), x)
+		VMOVDQU(b.Offset(offset), y)
+		VPXOR(x, y, term)
+		VPAND(mask, term, term)
+		VPXOR(term, x, x)
+		VPXOR(term, y, y)
+		VMOVDQU(x, a.Offset(offset))
+		VMOVDQU(y, b.Offset(offset))
+	}
+}

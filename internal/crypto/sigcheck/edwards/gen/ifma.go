@@ -59,13 +59,12 @@ func load(e element) element {
 	return e
 }
 
-// store writes e, which is in registers, over dst and returns dst.
-func store(dst, e element) element {
+// store writes e, which is in registers, over dst.
+func store(dst, e element) {
 	require(e.max <= maxFactor, "a stored limb may pass 52 bits; carry first")
 	for i := range limbs {
 		VMOVDQU64(e.limb[i], dst.limb[i])
 	}
-	return dst
 }
 
 func add(a, b element) element {

@@ -119,3 +119,14 @@ func pickPoints() {
 		VMOVDQU64(v, out.Offset(offset))
 	}
 }
+
+func (ifma) exchange(a, b Mem, vectors int) {
+	mask := ZMM()
+	VPBROADCASTQ(Load(Param("swap"), GP64()), mask)
+	for offset := 0; offset < vectors*vectorSize; offset += vectorSize {
+		x, y := loadVector(a.Offset(offset)), loadVector(b.Offset(offset))
+		difference := apply(VPANDQ, mask, apply(VPXORQ, x, y))
+		VMOVDQU64(apply(VPXORQ, difference, x), a.Offset(offset))
+		VMOVDQU64(apply(VPXORQ, difference, y), b.Offset(offset))
+	}
+}

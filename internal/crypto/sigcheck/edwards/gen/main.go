@@ -33,7 +33,8 @@ func main() {
 		p256FieldKernels()
 		p256PointKernels()
 	case "x25519":
-		x25519Kernels()
+		x25519Kernels(ifma{})
+		x25519Kernels(new(avx2))
 	default:
 		log.Fatalf("no kernels for the curve %q", *curve)
 	}

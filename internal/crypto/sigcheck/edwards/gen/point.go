@@ -20,7 +20,9 @@ const (
 var twiceD = [limbs]uint64{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff}
 
 // arithmetic emits one instruction set's code for numbers mod 2^255-19. E is
-// one such number in each lane. Only a carry's result can be stored or multiplied.
+// one such number in each lane. Only a carry's result can be stored, at once,
+// and only what is stored can be multiplied. A sum may read its terms as late as
+// its own use, so they must not be overwritten before.
 type arithmetic[E any] interface {
 	// kernel emits a function that does body's work in all eight lanes.
 	kernel(name, signature string, body func())
@@ -42,6 +44,9 @@ type arithmetic[E any] interface {
 	gatherRows(out Mem)
 	// squarePair is the body of that kernel.
 	squarePair()
+	// exchange swaps two runs of vectors if the parameter "swap" is all ones, and
+	// rewrites them as they are if it is zero.
+	exchange(a, b Mem, vectors int)
 }
 
 // curve emits the formulas in some arithmetic.
