@@ -68,11 +68,12 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	if c.gauges.Flooded(now) { // the window's rate is the best of many steps, and no more than a hope
 		capacity = usual
 	}
+	marking := c.gauges.Distance().Seconds() // no step can take a spend until it is marked
 	stages := []stage{
 		{ScreeningBehind, load.Screening.Seconds(), flightTime.Seconds(), ScreeningLimit.Seconds()},
 		{LogBehind, load.Log.Seconds(), inTime, stalled},
 		{SlicesBehind, c.window.age(now).Seconds(), inTime, stalled},
-		{SlicesBehind, float64(load.Queued) / capacity, 0.75 * round, 2.5 * round},
+		{SlicesBehind, float64(load.Queued) / capacity, marking + 0.75*round, marking + 2.5*round},
 		{RoundsBehind, float64(load.RoundsUsed), 5, 7}, // of DeadlineRounds, so that what is logged still has time
 		{ProofsBehind, load.Proofs.Seconds(), 0.5 * round, 1.5 * round},
 		{MemoryShort, load.Memory, 0.9, 1},
