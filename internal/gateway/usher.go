@@ -59,8 +59,8 @@ func (u *usher) awaitTurn(now instant) {
 	<-mine
 }
 
-// newcomerGroups is about a tenth of a second of handshakes.
-const newcomerGroups = 4
+// newcomerGroups is about 50 ms of handshakes.
+const newcomerGroups = 2
 
 // letIn counts a new connection until the line has moved past it, unless too many are
 // counted. The line's age would tell too late: it takes a wait to show one, and in that

@@ -13,7 +13,7 @@ func (a *air) flood(gateway string) (stop func()) {
 	p := a.gateways[gateway]
 	p.junk.Store(true)
 	a.send(p.address, gateway, nil) // wakes its reader
-	time.Sleep(200 * time.Millisecond)
+	time.Sleep(400 * time.Millisecond)
 	return func() { p.junk.Store(false) }
 }
 

@@ -12,8 +12,9 @@ const (
 	// gatherFor is the pause after a read that emptied the socket. It fills the
 	// next batch, and a batch costs far less than its datagrams one by one.
 	gatherFor = 4 * time.Millisecond
-	// The readers are backlogged once the socket has not been empty for backloggedAfter.
-	backloggedAfter = 50 * time.Millisecond
+	// The readers are backlogged once the socket has not been empty for backloggedAfter,
+	// which is longer than a round's proofs hold them up on a gateway that has room.
+	backloggedAfter = 150 * time.Millisecond
 )
 
 // turn lets one reader at a time at the socket.
@@ -124,8 +125,9 @@ func (r *reader) sort(d udp.Datagram) fate {
 
 // greet is where an overload is shed. A Hello costs little, and so does its refusal,
 // which needs no seal and no memory: the phone has yet to send its request.
+// A shunned sender is told here too, as silence would make it send dozens of copies.
 func (r *reader) greet(a arrival) fate {
-	if r.backlogged || !r.backend.Greets() {
+	if r.backlogged || r.guard.shuns(a.path.Remote, r.behind) || !r.backend.Greets() {
 		r.out.message(a.path, datagram.Message{Kind: datagram.Busy, ID: a.ID})
 		return busy
 	}
