@@ -131,6 +131,7 @@ func (f *Filler) install(pieces []piece) error {
 func (s *Store) catchUp(t *subtree, fill *staged) error {
 	s.abandonMerge() // it may be of a partition that is replaced here
 	s.absorb(t)
+	replaced := false
 	for _, p := range slices.Clone(t.parts) {
 		if p.round >= fill.round {
 			continue
@@ -141,6 +142,7 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 			if err := merge.do(s); err != nil {
 				return err
 			}
+			replaced = true
 			continue
 		}
 		s.mu.Lock()
@@ -150,6 +152,9 @@ func (s *Store) catchUp(t *subtree, fill *staged) error {
 	s.mu.Lock()
 	t.head = max(t.head, fill.round)
 	s.mu.Unlock()
+	if !replaced {
+		return nil
+	}
 	// Committing now frees the replaced runs for the next subtree.
 	return s.commit()
 }
