@@ -31,7 +31,7 @@ The design did not mention rounds. Shard 0 archives them, so if every shard is l
 
 The command reads every leaf once before it changes anything. That doubles the reading, but it is the only way to say "this object is damaged" while the old keys are still in force.
 
-Three seats that agree on a slice include an honest one. With fewer, the versions are tried against the roots, leaving out each pair of seats in turn. A first draft tried each single seat's word, and failed when each round had a different honest witness. Signatures are checked apart, since no root covers them: a liar could otherwise put right leaves with wrong signatures in the archive, and stop every mirror.
+Three seats that agree on a slice include an honest one. With fewer, or if any differs, the versions are tried against the roots, leaving out each set of seats in turn. A first draft tried each single seat's word, and failed when each round had a different honest witness. Signatures are checked apart, since no root covers them: a liar could otherwise put right leaves with wrong signatures in the archive, and stop every mirror.
 
 A locked round's spends cannot be archived before it is certified. They are saved in the operator's folder, so that the checkers' memory is not needed once the roster has changed.
 
@@ -49,6 +49,8 @@ About 20 s of each is the silence that certifiers require. Ten times the rest gi
 
 ## What failed
 
+- The command looked once, checked leaves for minutes, and then published. Replicas that came back meanwhile were shut out while serving. It now looks again, which costs a shard other than 0 eight more rounds.
+- It believed a seat's count of spends, so one liar could feed it 8M for each slice. The header's count now bounds that.
 - New replicas first wrote their generated genesis, as any empty replica does. They then wanted every run since round 1, while the command had checked the bases. Tests passed, because their archives began at round 1. A restarted shard now skips the genesis, and the genesis stands in only for a base that is not written yet.
 - `status` called the archive current before any shard had reported. The first timing run trusted that, and destroyed a shard with nothing archived.
 - The fault scenario allowed expiries only until the network had healed. While shard 0 is lost no round passes, so the lost log's deadlines fall after that.

@@ -13,6 +13,11 @@ import (
 func (n *network) change(args ...string) answer {
 	n.t.Helper()
 	job := n.Go(append(args, "--dir", n.Folder(), "--json")...)
+	n.t.Cleanup(func() {
+		if n.t.Failed() {
+			n.t.Logf("%s said:\n%s", args[0], job.Stderr.String())
+		}
+	})
 	n.Await(args[0]+" to end", func() bool {
 		n.Adopt()
 		return job.Done()

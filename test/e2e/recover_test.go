@@ -26,7 +26,14 @@ type archived struct {
 
 func startArchived(t *testing.T, initFlags ...string) *archived {
 	place := filepath.Join(t.TempDir(), "archive")
-	return &archived{network: start(t, append(initFlags, "--round", "250ms", "--archive", place)...), place: place}
+	return &archived{network: startPatient(t, append(initFlags, "--archive", place)...), place: place}
+}
+
+// startPatient allows for a recovery's fixed waits, and for the hundreds of syncs that bases take on a busy disk.
+func startPatient(t *testing.T, initFlags ...string) *network {
+	n := start(t, append(initFlags, "--round", "250ms")...)
+	n.Patience *= 4
+	return n
 }
 
 func (n *network) must(err error) {
@@ -36,18 +43,18 @@ func (n *network) must(err error) {
 	}
 }
 
-// awaitArchive waits until the archive can give back all that is certified now.
-func (n *archived) awaitArchive() {
+// awaitArchive waits until the archive has all that is certified now, and is in one of some states.
+func (n *archived) awaitArchive(states ...string) {
 	round := n.client("status").number("round")
 	n.Await("the archive", func() bool {
 		status := answer{n.t, n.client("status").keys["archive"].(map[string]any)}
-		return status.text("state") == "current" && status.number("round") >= round
+		return slices.Contains(states, status.text("state")) && status.number("round") >= round
 	})
 }
 
 // unarchived runs work, and then destroys shards, while the archive is out of reach.
 func (n *archived) unarchived(work func(), shards ...int) {
-	n.awaitArchive()
+	n.awaitArchive("copying", "current")
 	n.must(os.Rename(n.place, n.place+".away"))
 	work()
 	n.destroy(shards...)
@@ -189,7 +196,7 @@ func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
 	if refusal := n.ask(exitError, "recover", "--dir", n.Folder(), "--shard", "0").text("error"); !strings.Contains(refusal, "not lost") {
 		t.Errorf("a shard that is running is refused with %q", refusal)
 	}
-	n.awaitArchive()
+	n.awaitArchive("current")
 	for i := range 3 {
 		n.spend(exitDone, i, "bob")
 	}
@@ -228,7 +235,7 @@ func (n *network) backUp(name string) string {
 }
 
 func TestABackupServesOnlyIfItReachesTheCertifiedRoots(t *testing.T) {
-	n := start(t, "--round", "250ms", "--leaves", "5000")
+	n := startPatient(t, "--leaves", "5000")
 	n.spend(exitDone, "first", "bob")
 	stale := n.backUp("stale")
 	n.spend(exitDone, "second", "bob")
@@ -252,6 +259,7 @@ func TestABackupServesOnlyIfItReachesTheCertifiedRoots(t *testing.T) {
 func TestABackupStandsInForADamagedBase(t *testing.T) {
 	n := startArchived(t, "--leaves", "5000")
 	old := n.backUp("old")
+	n.awaitArchive("current")
 	n.spend(exitDone, "archived", "bob")
 	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
 	n.must(os.Truncate(filepath.Join(n.place, n.objects("bases")[3]), 10))
@@ -273,10 +281,10 @@ func TestAShardComesBackBeforeItsFirstBasesAreWritten(t *testing.T) {
 
 // The new replicas must start from the bases, as the command's check does.
 func TestAShardComesBackWithoutTheRunsThatItsBasesCover(t *testing.T) {
-	n := &archived{network: start(t, "--round", "250ms"), place: filepath.Join(t.TempDir(), "archive")}
+	n := &archived{network: startPatient(t), place: filepath.Join(t.TempDir(), "archive")}
 	n.spend(exitDone, "early", "bob")
 	n.change("archive", "set", "--archive", n.place)
-	n.awaitArchive()
+	n.awaitArchive("current")
 	covered := n.objects("leaves")[0]
 	n.spend(exitDone, "late", "bob")
 	n.unarchived(func() {}, 0)

@@ -45,6 +45,8 @@ type Change struct {
 	Leaving *roster.Node  `json:"leaving,omitzero"`
 	// Lost are the replicas that a recovery replaces, in the order of Joining.
 	Lost []roster.Node `json:"lost,omitzero"`
+	// Silent are the shards that had no leader when it began.
+	Silent []uint16 `json:"silent,omitzero"`
 }
 
 // draft is a change that is still being planned.

@@ -47,7 +47,8 @@ type Recovered struct {
 type recovery struct {
 	*Operator
 	Loss
-	request string // see Change.Request
+	request string                // see Change.Request
+	placed  map[string]setup.Host // by replica
 	rescue  *rescue.Rescue
 	client  restart.Client
 	// silent are other shards that have no leader, and whose leaves may be lost too.
@@ -128,7 +129,7 @@ func (r *recovery) open(ctx context.Context, s *Survey, pending *Change) error {
 	}
 	switch {
 	case r.resumes(pending):
-		r.Shards = nil
+		r.Shards, r.silent = nil, pending.Silent
 		for _, n := range pending.Lost {
 			r.Shards = append(r.Shards, n.Shard)
 		}
@@ -203,28 +204,23 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if r.Roster.Archive == "" && len(r.Backups) < len(r.Shards) {
 		return errors.New("the network has no archive, so give a backup of each lost shard with --backup")
 	}
-	archived, err := r.rescue.NewestArchived(ctx)
-	if err != nil {
+	if err := r.place(); err != nil {
 		return err
 	}
-	look, err := r.client.Look(ctx, r.Shards)
+	look, err := r.look(ctx)
 	if errors.Is(err, restart.ErrAlive) && resumes { // they came back after the last run stopped waiting, and were not lost again
 		return nil
 	}
-	if err == nil {
-		err = errors.Join(r.verifier.Learn(look.Handovers...), rescue.CheckForward(archived, look.Latest, look.Locked))
-	}
 	if err != nil {
 		return err
 	}
-	r.silent = append(r.silent, look.Silent...)
+	look, err = r.prepare(ctx, look)
+	if err != nil {
+		return fmt.Errorf("the network was not changed: %w", err)
+	}
 	d, err := r.plan(look.Restarts)
 	if err != nil {
 		return err
-	}
-	d.data, err = r.prepare(ctx, look)
-	if err != nil {
-		return fmt.Errorf("the network was not changed: %w", err)
 	}
 	crashPoint("prepared")
 	if err := r.commit(d); err != nil {
@@ -232,6 +228,20 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	}
 	_, err = r.Resume(ctx)
 	return err
+}
+
+// look is the first step.
+func (r *recovery) look(ctx context.Context) (*restart.Outlook, error) {
+	archived, err := r.rescue.NewestArchived(ctx)
+	if err != nil {
+		return nil, err
+	}
+	look, err := r.client.Look(ctx, r.Shards)
+	if err != nil {
+		return nil, err
+	}
+	r.silent = append(r.silent, look.Silent...)
+	return look, errors.Join(r.verifier.Learn(look.Handovers...), rescue.CheckForward(archived, look.Latest, look.Locked))
 }
 
 // resumes reports whether the pending change is this same command's, and its replicas
@@ -251,25 +261,31 @@ func (r *recovery) hasWorked(shard uint16, cut proof.Cut) bool {
 	return span.Index > last.At.Index
 }
 
-// plan drafts the roster that restarts the lost shards on new replicas.
+// place chooses the new replicas' machines, if the command names any.
+func (r *recovery) place() (err error) {
+	if r.Hosts == nil {
+		return nil
+	}
+	staying := slices.DeleteFunc(r.Roster.Servers(), func(n roster.Node) bool { return n.Role == roster.Aggregator && slices.Contains(r.Shards, n.Shard) })
+	r.placed, err = setup.Place(r.replicas(), staying, r.Hosts)
+	return err
+}
+
+// plan drafts the roster that restarts the lost shards on new replicas. The first of each gets the shard's backup, if it has one.
 func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
+	data, err := r.rescue.TakeData()
+	if err != nil {
+		return nil, err
+	}
 	d := r.newDraft(r.request)
-	d.Lost = r.replicas()
+	d.Lost, d.Silent, d.data = r.replicas(), r.silent, map[string]string{}
 	for _, s := range restarts {
 		d.roster.SetRestart(s)
-	}
-	var placed map[string]setup.Host
-	if r.Hosts != nil {
-		staying := slices.DeleteFunc(r.Roster.Servers(), func(n roster.Node) bool { return n.Role == roster.Aggregator && slices.Contains(r.Shards, n.Shard) })
-		var err error
-		placed, err = setup.Place(d.Lost, staying, r.Hosts)
-		if err != nil {
-			return nil, err
-		}
+		d.data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]
 	}
 	for _, old := range d.Lost {
 		n := d.roster.Rekey(old.Name, d.site.NewKey(old.Name))
-		if host := cmp.Or(placed[old.Name].Name, setup.HostOf(old)); host != setup.HostOf(old) {
+		if host := cmp.Or(r.placed[old.Name].Name, setup.HostOf(old)); host != setup.HostOf(old) {
 			if err := d.site.Locate(n, host); err != nil {
 				return nil, err
 			}
@@ -279,27 +295,37 @@ func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
 	return d, nil
 }
 
-// prepare is the second step. It returns the data that backups give to each shard's first replica, by name.
-func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) (map[string]string, error) {
+// prepare is the second step. It may take minutes, in which the old replicas may
+// come back. So it ends with another look, which it returns, and starts again if they have added leaves.
+func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) (*restart.Outlook, error) {
 	for _, file := range r.Backups {
 		if err := r.rescue.AddBackup(ctx, file); err != nil {
 			return nil, err
 		}
 	}
-	if err := r.rescue.Prepare(ctx, look.Latest); err != nil {
-		return nil, err
-	}
-	byShard, err := r.rescue.TakeData()
-	data := map[string]string{}
-	for shard, dir := range byShard {
-		data[roster.AggregatorName(shard, 0)] = dir
-	}
-	for _, block := range look.Locked {
-		if err := r.secure(ctx, block); err != nil {
-			r.Say(fmt.Sprintf("round %d is locked, and can be passed over only if at most two certifiers have locked it: %v", block.Header.Round, err))
+	for {
+		if err := r.rescue.Prepare(ctx, look.Latest); err != nil {
+			return nil, err
+		}
+		for _, block := range look.Locked {
+			if err := r.secure(ctx, block); err != nil {
+				r.Say(fmt.Sprintf("round %d is locked, and can be passed over only if at most two certifiers have locked it: %v", block.Header.Round, err))
+			}
+		}
+		checked := look.Latest
+		var err error
+		look, err = r.look(ctx)
+		if err != nil {
+			return nil, err
+		}
+		grew := func(shard uint16) bool {
+			span, _ := checked.Cut.Of(shard)
+			return !look.Latest.AddsNothing(checked.Block, span.First, span.Last)
+		}
+		if !slices.ContainsFunc(r.Shards, grew) {
+			return look, nil
 		}
 	}
-	return data, err
 }
 
 // secure is the restart.Rebuildable of the lost shards, and of any other that may be lost.

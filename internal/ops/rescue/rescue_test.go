@@ -169,6 +169,12 @@ func TestALockedRoundsSpendsOutlastTheCheckersAndWaitForItsCertificate(t *testin
 	w.wantArchived()
 }
 
+func TestThreeSeatsAreNotBelievedAgainstAFourth(t *testing.T) {
+	w := newWorld(t, 2, [roster.Seats]seat{omits, omits, omits, honest})
+	w.must(w.rescue.Complete(t.Context(), w.Rounds[1:]))
+	w.wantArchived()
+}
+
 func TestALockedRoundWhoseSpendsAreGoneIsNotBuiltOn(t *testing.T) {
 	w := newWorld(t, 2, [roster.Seats]seat{honest})
 	w.must(w.rescue.Prepare(t.Context(), w.Rounds[1]))

@@ -24,24 +24,21 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const (
-	// maxSliceSpends is over twice what a checker has room for in one slice.
-	maxSliceSpends = 8 << 20
-	// A saved slice is a version byte, and then its spends.
-	savedVersion = 1
-)
+// A saved slice is a version byte, and then its spends.
+const savedVersion = 1
 
 // version is what some seats say that a slice holds. Each spend is signed by its owner.
 type version struct {
 	leaves []proof.Leaf // in ID order
 	spends []spendbatch.Spend
 	seats  ballot.Seats
-	// sure is set once an honest seat must be among them, or it has given a certified root.
+	// sure is set if three seats give it and none another, or once it has given the roots.
 	sure bool
 }
 
 // fetchSlice returns the versions of a slice that can be had, the likeliest first.
-func (r *Rescue) fetchSlice(ctx context.Context, name kept.Request) []*version {
+func (r *Rescue) fetchSlice(ctx context.Context, c change) []*version {
+	name := c.Request
 	versions := r.copies[name]
 	if len(versions) > 0 && versions[0].sure {
 		return versions
@@ -51,7 +48,7 @@ func (r *Rescue) fetchSlice(ctx context.Context, name kept.Request) []*version {
 	}
 	versions = nil
 	for _, node := range r.Roster().Attesters() {
-		v := newVersion(r.download(ctx, node, name), name.Round)
+		v := newVersion(r.download(ctx, node, c), name.Round)
 		i := slices.IndexFunc(versions, func(other *version) bool { return slices.Equal(other.leaves, v.leaves) })
 		switch {
 		case i >= 0:
@@ -62,10 +59,10 @@ func (r *Rescue) fetchSlice(ctx context.Context, name kept.Request) []*version {
 			continue
 		}
 		v.seats.Add(node.Seat())
-		if v.seats.Blocking() {
-			v.sure, versions = true, []*version{v}
-			break
-		}
+	}
+	// Three seats include an honest one, unless the roster lists a checker that its seat has disowned. So none may differ.
+	if len(versions) == 1 && versions[0].seats.Blocking() {
+		versions[0].sure = true
 	}
 	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(b.seats.Len(), a.seats.Len()) })
 	r.copies[name] = versions
@@ -73,10 +70,11 @@ func (r *Rescue) fetchSlice(ctx context.Context, name kept.Request) []*version {
 }
 
 // download returns all the spends that a node has of a slice, or none.
-func (r *Rescue) download(ctx context.Context, node roster.Node, request kept.Request) (spends spendbatch.Batch) {
+func (r *Rescue) download(ctx context.Context, node roster.Node, c change) (spends spendbatch.Batch) {
+	request := c.Request
 	for {
 		page := ask(ctx, r, node, &request, func(p *kept.Page) bool { return p.Request == request })
-		if page == nil || page.Total > maxSliceSpends {
+		if page == nil || page.Total > c.most {
 			return nil
 		}
 		count, whole := page.Spends.Count()

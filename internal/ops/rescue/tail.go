@@ -36,7 +36,7 @@ func (t *tail) doubtful() bool {
 // findTail fetches a shard's tail, up to a certified round and then through any blocks above it.
 func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round, above []chain.Block) (*tail, error) {
 	t := &tail{shard: shard, end: archive.Link{Last: latest.Header.Round}}
-	var changes []kept.Request
+	var changes []change
 	if r.Archive != nil {
 		var err error
 		t.end, err = r.chainEnd(ctx, shard, latest)
@@ -50,22 +50,22 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	}
 	parent := latest.Block
 	for _, block := range above {
-		if change, changed := changeOf(shard, parent, block); changed && change.Round > t.end.Last {
-			changes = append(changes, change)
+		if c, changed := changeOf(shard, parent, block); changed && c.Round > t.end.Last {
+			changes = append(changes, c)
 		}
 		parent = block
 	}
 	// Checkers forget the oldest first. And whatever stands in for one round has all before it.
-	for _, change := range slices.Backward(changes) {
+	for _, c := range slices.Backward(changes) {
 		var versions []*version
 		if len(t.missing) == 0 {
-			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", change.Round, shard))
-			versions = r.fetchSlice(ctx, change)
+			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, shard))
+			versions = r.fetchSlice(ctx, c)
 		}
 		if len(versions) == 0 {
-			t.missing = append(t.missing, change.Round)
+			t.missing = append(t.missing, c.Round)
 		} else {
-			t.slices = append(t.slices, slice{change, versions})
+			t.slices = append(t.slices, slice{c.Request, versions})
 		}
 	}
 	slices.Reverse(t.missing)
@@ -89,7 +89,7 @@ func (r *Rescue) chainEnd(ctx context.Context, shard uint16, latest chain.Round)
 }
 
 // changesAfter lists the rounds after one, up to latest, in which a shard may have added leaves.
-func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, latest chain.Round) (changes []kept.Request, err error) {
+func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, latest chain.Round) (changes []change, err error) {
 	if after >= latest.Header.Round {
 		return nil, nil
 	}
@@ -101,8 +101,8 @@ func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, l
 		if _, moreToCome := changeOf(shard, parent.Block, latest.Block); !moreToCome {
 			return errEnough
 		}
-		if change, changed := changeOf(shard, parent.Block, round.Block); changed {
-			changes = append(changes, change)
+		if c, changed := changeOf(shard, parent.Block, round.Block); changed {
+			changes = append(changes, c)
 		}
 		return nil
 	})
@@ -112,19 +112,25 @@ func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, l
 	return changes, err
 }
 
+// change is a slice to look for.
+type change struct {
+	kept.Request
+	most uint64 // the leaves that its round added to all shards
+}
+
 // changeOf returns the name by which checkers know what a block adds to a shard's
 // range. If a block is thin, that is a name which none of them has.
-func changeOf(shard uint16, parent, block chain.Block) (change kept.Request, changed bool) {
+func changeOf(shard uint16, parent, block chain.Block) (c change, changed bool) {
 	span, born := parent.Cut.Of(shard)
 	if !born || block.AddsNothing(parent, span.First, span.Last) {
-		return change, false
+		return c, false
 	}
-	change = kept.Request{Shard: shard, Round: block.Header.Round}
+	c = change{kept.Request{Shard: shard, Round: block.Header.Round}, block.Header.Leaves - parent.Header.Leaves}
 	if !parent.Thin() && !block.Thin() {
-		change.Before = attest.Digest(parent.Roots[span.First : int(span.Last)+1])
-		change.After = attest.Digest(block.Roots[span.First : int(span.Last)+1])
+		c.Before = attest.Digest(parent.Roots[span.First : int(span.Last)+1])
+		c.After = attest.Digest(block.Roots[span.First : int(span.Last)+1])
 	}
-	return change, true
+	return c, true
 }
 
 func (r *Rescue) explainMissing(t *tail) error {

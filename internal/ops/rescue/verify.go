@@ -50,13 +50,10 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block) (err er
 }
 
 // choices lists the ways to take one version of each slice that are worth a try: the
-// likeliest, and then the likeliest if any two seats are lying. Usually they are all one.
+// likeliest, and then the likeliest without each set of seats. Usually they are all one.
 func (t *tail) choices() [][]*version {
 	choices := [][]*version{t.choiceWithout(0)}
 	for liars := range ballot.Seats(1 << roster.Seats) {
-		if liars.Blocking() {
-			continue
-		}
 		choice := t.choiceWithout(liars)
 		if !slices.ContainsFunc(choices, func(other []*version) bool { return slices.Equal(other, choice) }) {
 			choices = append(choices, choice)
