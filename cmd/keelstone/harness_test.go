@@ -39,7 +39,21 @@ type user struct {
 
 func newUser(t *testing.T) *user {
 	t.Parallel()
-	return &user{T: t, dir: t.TempDir()}
+	u := &user{T: t, dir: t.TempDir()}
+	t.Cleanup(u.showLogs)
+	return u
+}
+
+// showLogs gives a test that failed the end of each node's log.
+func (u *user) showLogs() {
+	if !u.Failed() {
+		return
+	}
+	logs, _ := filepath.Glob(u.path("net/*/" + config.LogFile))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path)
+		u.Logf("%s ends:\n%s", path, text[max(0, len(text)-2000):])
+	}
 }
 
 func (u *user) path(name string) string { return filepath.Join(u.dir, name) }
