@@ -32,9 +32,6 @@ const (
 	listenPatience = 2 * time.Second
 )
 
-// ErrRetired means that the roster has given the node's name to another key.
-var ErrRetired = errors.New("this node was moved, replaced or removed, and its folder is retired")
-
 // Options say how to run a node.
 type Options struct {
 	// Settings override those in the folder.

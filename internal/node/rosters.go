@@ -44,7 +44,7 @@ func newRosters(n *node) (*rosters, error) {
 	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
-		return nil, ErrRetired
+		return nil, config.ErrRetired
 	}
 	return r, nil
 }
@@ -140,7 +140,7 @@ func (r *rosters) rereadTrust() error {
 func (n *node) retire() {
 	if !n.stopping.Load() {
 		n.stop()
-		n.fail(ErrRetired)
+		n.fail(config.ErrRetired)
 	}
 }
 

@@ -196,6 +196,9 @@ func (f *Folder) OpenRoster(signed []byte) (*roster.Roster, error) {
 	return roster.Open(signed, f.Network.ID, f.OperatorKey[:])
 }
 
+// ErrRetired means that the roster has given the node's name to another key.
+var ErrRetired = errors.New("this node was moved, replaced or removed, and its folder is retired")
+
 // Retired reports whether the roster that is now at the folder's path has given
 // this node's name to another key, or to none.
 func (f *Folder) Retired() bool {

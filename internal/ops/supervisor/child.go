@@ -113,7 +113,8 @@ func (s *Supervisor) watch(c *child) {
 		how += ": " + strings.TrimPrefix(string(words), "keelstone: "+c.name+": ")
 	}
 	pidfile.Sweep(c.folder.Path(config.PIDFile))
-	c.retired = c.folder.Retired()
+	// Its last words count too, as the operator may have moved the folder away already.
+	c.retired = strings.Contains(how, config.ErrRetired.Error()) || c.folder.Retired()
 	switch {
 	case !sleep(s.stopping, reportDelay):
 	case c.retired:
