@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -103,4 +104,21 @@ func TestOutNeverReplacesTheNetworkFile(t *testing.T) {
 	u.run(0, "init --dir net")
 	u.want(u.run(1, "consistency NET --from 0 --to 0 --out net/network.json"),
 		"error", "net/network.json is a network file, which --out would destroy: choose another file")
+}
+
+func TestAChangeWaitsForRunningNodesToBeReady(t *testing.T) {
+	u := newUser(t)
+	u.up("")
+	for _, name := range []string{"certifier-0", "certifier-1", "certifier-2"} {
+		u.halt(name, syscall.SIGTERM)
+	}
+	u.eventually("the pause to show", func() bool {
+		return u.node("aggregator-0-1")["ready"] == false && u.node("aggregator-0-2")["ready"] == false
+	})
+	move := u.start("move --dir net --node aggregator-0-0")
+	u.eventually("it to wait", func() bool { return move.Done() || strings.Contains(move.Stderr.String(), "nodes to be ready") })
+	u.start("node net/certifier-0")
+	if code := move.wait(); code != 0 {
+		t.Fatalf("it exited with %d", code)
+	}
 }

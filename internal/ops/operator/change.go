@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -33,6 +34,8 @@ const (
 	yieldTime = 500 * time.Millisecond
 	// exitPatience is how long a leaving node on this machine may take to stop.
 	exitPatience = 15 * time.Second
+	// readyPatience is how long a change waits for nodes that are running but not ready.
+	readyPatience = 30 * time.Second
 )
 
 // Change is the record of one change.
@@ -90,21 +93,38 @@ func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, 
 	if err != nil || pending != nil && pending.Request == request {
 		return pending, err
 	}
-	survey, err := o.Survey(ctx)
+	d, err := o.planWhenReady(ctx, request, plan)
 	if err != nil {
-		return nil, err
-	}
-	if err := o.listAllGateways(o.Roster); err != nil {
-		return nil, err
-	}
-	d := o.newDraft(request)
-	if err := plan(d, survey); err != nil {
 		return nil, err
 	}
 	if err := o.commit(d); err != nil {
 		return nil, err
 	}
 	return o.Resume(ctx)
+}
+
+// errTooFewReady ends a plan's complaint that the change would stop rounds or endanger data.
+var errTooFewReady = errors.New("bring them back first")
+
+// planWhenReady gives running nodes a while to become ready, if the plan needs more that are.
+// On a busy machine they lag for a moment, most of all just after another change.
+func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(*draft, *Survey) error) (*draft, error) {
+	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(pollEvery) {
+		survey, err := o.Survey(ctx)
+		if err != nil {
+			return nil, err
+		}
+		if err := o.listAllGateways(o.Roster); err != nil {
+			return nil, err
+		}
+		d := o.newDraft(request)
+		err = plan(d, survey)
+		catchingUp := slices.ContainsFunc(o.Roster.Servers(), func(n roster.Node) bool { return !survey.Ready[n.Name] && !survey.down[n.Name] })
+		if !errors.Is(err, errTooFewReady) || !catchingUp || time.Now().After(giveUp) {
+			return d, err
+		}
+		o.Waiting("waiting for the running nodes to be ready")
+	}
 }
 
 // commit signs the draft and makes it the pending change.
@@ -182,6 +202,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	o.show(ctx, c.Lost) // one that runs on an empty disk stops when it sees its successor
 	crashPoint("adopted")
 	survey, err := o.Survey(ctx)
+	if errors.Is(err, errUnreachable) { // each stores the roster before it answers, which a busy disk can make late
+		survey, err = o.Survey(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}

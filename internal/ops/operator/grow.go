@@ -49,7 +49,7 @@ func planGrowth(d *draft, s *Survey, shard uint16, want int, hosts []setup.Host)
 	case have < majority:
 		return fmt.Errorf("shard %d would pause while so many new replicas caught up: grow it to %d first", shard, have+2)
 	case ready < majority:
-		return fmt.Errorf("shard %d needs %d replicas to be ready, and has %d: bring them back first", shard, majority, ready)
+		return fmt.Errorf("shard %d needs %d replicas to be ready, and has %d: %w", shard, majority, ready, errTooFewReady)
 	}
 	d.Joining = roster.NewReplicas(shard, have, want)
 	return d.enlist(hosts)

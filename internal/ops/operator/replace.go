@@ -35,7 +35,7 @@ func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, er
 		case len(replicas) < 3:
 			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
 		case born && ready < need: // before its split ends, a shard holds nothing of its own
-			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: bring them back first", old.Shard, need, ready)
+			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, errTooFewReady)
 		}
 		return d.replace(old, d.site.NewKey(name), host)
 	})
@@ -148,7 +148,7 @@ func (o *Operator) checkVacancy(s *Survey, seat int) error {
 		}
 	}
 	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {
-		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: bring them back first", proof.Quorum, ready)
+		return fmt.Errorf("%d other certifiers must be ready to hand over, and %d are: %w", proof.Quorum, ready, errTooFewReady)
 	}
 	return nil
 }
