@@ -5,18 +5,31 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 )
 
 // honoured lists the restarts that have yet to happen, and that this certifier agrees to.
 func (c *Certifier) honoured() []roster.Restart {
 	awaited := c.env.Roster().Awaited(c.latestRound().Cut)
-	return slices.DeleteFunc(awaited, func(s roster.Restart) bool { return !c.registry.Honours(s) })
+	return slices.DeleteFunc(awaited, func(s roster.Restart) bool { return !c.honours(s) })
+}
+
+// maxRestartLeap is how far one restart may move a shard's index: 256 times what `recover` asks for.
+const maxRestartLeap = 1 << 40
+
+// honours reports whether this certifier agrees to a restart. It must leave terms and indexes
+// for the new log: cuts never go back, so a thief of the operator's key could end a shard for good.
+func (c *Certifier) honours(s roster.Restart) bool {
+	span, _ := c.latestRound().Cut.Of(s.Shard)
+	leap := s.At.Index - min(s.At.Index, span.Index)
+	leavesRoom := s.At.Term <= fence.Ceiling(c.env.Now(), span.Term) && leap <= maxRestartLeap
+	return leavesRoom && c.registry.Honours(s)
 }
 
 // mayOpen keeps the operator from being the sequencer while shard 0 has one of its own.
 func (c *Certifier) mayOpen(open *ballot.Open) bool {
 	restart, _ := c.env.Roster().RestartOf(0)
-	return open.Owner() != roster.OperatorName || c.registry.Honours(restart)
+	return open.Owner() != roster.OperatorName || c.honours(restart)
 }
 
 // shardsThat lists the roster's shards of which is holds.

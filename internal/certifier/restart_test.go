@@ -1,6 +1,7 @@
 package certifier
 
 import (
+	"math"
 	"slices"
 	"testing"
 
@@ -30,5 +31,20 @@ func TestTheOperatorSequencesOnlyARestartThatIsHonoured(t *testing.T) {
 	open(9)
 	if honours := want[ballot.Promised](r).Honours; !slices.Equal(honours, []roster.Restart{restart}) {
 		t.Fatalf("it honours %+v", honours)
+	}
+}
+
+// Cuts never go back, so a thief of the operator's key could otherwise end a shard for good.
+func TestARestartThatLeavesNoRoomIsNotHonoured(t *testing.T) {
+	for _, at := range []proof.Position{{Term: math.MaxUint64, Index: 99}, {Term: 9, Index: math.MaxInt64}} {
+		r := newRig(t, Config{})
+		r.Roster = r.Roster.Next()
+		r.Roster.SetRestart(roster.Restart{Shard: 1, Replaces: 1, At: at})
+		r.Run(fence.Silence(r.Network.RoundLength))
+		m := ballot.SignOpen(r.epoch, proof.Ballot{Term: 1, Attempt: 2}, r.open.Claim, r.Keys["aggregator-0-0"])
+		r.send("aggregator-0-0", &m)
+		if honours := want[ballot.Promised](r).Honours; len(honours) > 0 {
+			t.Errorf("it honours %+v", honours)
+		}
 	}
 }
