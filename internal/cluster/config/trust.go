@@ -57,9 +57,12 @@ func (f *Folder) OpenAnyRoster(signed []byte) (r *roster.Roster, age int, err er
 	return nil, 0, err
 }
 
-// UnderTrust returns a copy of the folder that obeys t. It fails unless one of t's
-// keys signed the folder's roster, as when t is out of date or another network's.
+// UnderTrust returns a copy of the folder that obeys t. It fails if t is out of date,
+// or if none of its keys signed the folder's roster, as when it is another network's.
 func (f *Folder) UnderTrust(t Trust) (*Folder, error) {
+	if slices.Contains(f.Trust.FormerKeys, t.Key) {
+		return nil, fmt.Errorf("%s names a key that has since been replaced", f.Path(TrustFile))
+	}
 	next := *f
 	next.obey(t)
 	if err := next.loadRoster(); err != nil {
@@ -87,6 +90,9 @@ func (f *Folder) standIn(stored *roster.Roster) *roster.Roster {
 	}
 	operator := roster.NewNode(roster.Operator, 0, 0)
 	operator.Key = ed25519.PublicKey(f.OperatorKey[:])
+	if squatter, listed := r.ByKey(operator.Key); listed { // the new key is no secret
+		r.Rekey(squatter.Name, NewKey().Public().(ed25519.PublicKey))
+	}
 	r.Reinstate(operator)
 	return r
 }

@@ -1,12 +1,14 @@
 package config_test
 
 import (
+	"crypto/ed25519"
 	"math"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -56,4 +58,52 @@ func TestARosterOfTheNewKeyOutranksAnyOfTheOld(t *testing.T) {
 	if _, err := f.UnderTrust(operator.Trust.Next(config.PublicKey(config.NewKey()))); err == nil {
 		t.Error("the folder took a trust that knows nothing of its roster")
 	}
+}
+
+func TestAnEarlierTrustDoesNotComeBack(t *testing.T) {
+	f, _ := newCertifier(t)
+	first := f.Trust.Next(config.PublicKey(config.NewKey()))
+	f, err := f.UnderTrust(first.Next(config.PublicKey(config.NewKey())))
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := f.UnderTrust(first); err == nil {
+		t.Error("the folder obeys a key that it knows to be replaced")
+	}
+}
+
+// The new key is no secret, so a thief can list it before every node has been given it.
+func TestAThiefCannotGiveTheNewKeyAnotherRole(t *testing.T) {
+	f, oldKey := newCertifier(t)
+	newKey := config.PublicKey(config.NewKey())
+	forged := f.Roster.Next()
+	forged.Rekey("aggregator-0-0", newKey[:])
+	signed, err := forged.Sign(f.Network.ID, oldKey)
+	if err == nil {
+		err = os.WriteFile(f.Path(config.RosterFile), signed, 0o644)
+	}
+	if err == nil {
+		f, err = f.UnderTrust(f.Trust.Next(newKey))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n, _ := f.Roster.ByKey(newKey[:]); n.Role != roster.Operator {
+		t.Errorf("the new key is taken for %s", n.Name)
+	}
+}
+
+func newCertifier(t *testing.T) (f *config.Folder, operatorKey ed25519.PrivateKey) {
+	root := t.TempDir()
+	operator, err := setup.Init(t.Context(), setup.Options{Dir: root, Shards: 1, Round: setup.MinRound})
+	if err == nil {
+		operatorKey, err = operator.Key()
+	}
+	if err == nil {
+		f, err = config.Load(filepath.Join(root, "certifier-0"))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return f, operatorKey
 }
