@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -37,11 +38,16 @@ type rosters struct {
 	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
 	folder   *config.Folder
 	complain rate.Sometimes
+	// disownedBy has the certifiers that say that the folder's operator key was replaced. adopting guards it.
+	disownedBy map[string]bool
+	// canvassed is closed once the certifiers have been asked about that.
+	canvassed chan struct{}
 }
 
 func newRosters(n *node) (*rosters, error) {
 	folder := *n.folder
 	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
+	r.disownedBy, r.canvassed = map[string]bool{}, make(chan struct{})
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
 		return nil, config.ErrRetired
@@ -66,12 +72,18 @@ func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
 }
 
 // offer adopts signed if it is a valid successor.
-func (r *rosters) offer(from string, signed []byte) {
+func (r *rosters) offer(from roster.Node, signed []byte) {
 	if bytes.Equal(signed, r.newest.Load().signed) {
 		return
 	}
-	if err := r.adopt(signed); err != nil {
-		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from, "error", err) })
+	r.heed(from, signed)
+	err := r.adopt(signed)
+	if errors.Is(err, errNotCanvassed) {
+		<-r.canvassed
+		err = r.adopt(signed)
+	}
+	if err != nil {
+		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
 	}
 }
 
@@ -93,6 +105,9 @@ func (r *rosters) adopt(signed []byte) error {
 		if err := r.current().CheckSuccessor(next); err != nil {
 			return err
 		}
+	}
+	if err := r.checkKeyStands(); err != nil {
+		return err
 	}
 	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
 		return err
@@ -130,6 +145,7 @@ func (r *rosters) rereadTrust() error {
 		return err
 	}
 	r.folder = folder
+	clear(r.disownedBy)
 	r.use(folder.Roster, folder.SignedRoster)
 	r.node.log.Warn("the operator's key was replaced", "key", trust.Key)
 	return nil
@@ -147,12 +163,13 @@ func (n *node) retire() {
 // gossip compares rosters with one peer after another until ctx ends, so that
 // a node that was down when one was published still gets it.
 func (r *rosters) gossip(ctx context.Context) {
+	r.canvass(ctx)
 	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
 		mine := r.newest.Load()
 		peers := mine.roster.Servers()
 		peer := peers[rand.IntN(len(peers))]
 		if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
-			r.offer(peer.Name, reply.Roster)
+			r.offer(peer, reply.Roster)
 		}
 	}
 }
@@ -173,7 +190,7 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 }
 
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
-	n.rosters.offer(from.Name, signed)
+	n.rosters.offer(from, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)

@@ -71,6 +71,19 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 	return r, nil
 }
 
+// Disowns reports whether a signed roster says that an operator's key has been replaced.
+// Nothing is verified, so that is only the word of whoever holds the roster.
+func Disowns(signed []byte, operator ed25519.PublicKey) bool {
+	var file struct {
+		Roster Roster `json:"roster"`
+	}
+	if len(signed) > MaxSignedSize || json.Unmarshal(signed, &file) != nil {
+		return false
+	}
+	n, _ := file.Roster.Node(OperatorName)
+	return n.Had(operator) && !n.Key.Equal(operator)
+}
+
 // verifies is proof.PublicKey.Verify for a key and a signature of any length.
 func verifies(key ed25519.PublicKey, message, signature []byte) bool {
 	if len(key) != ed25519.PublicKeySize || len(signature) != ed25519.SignatureSize {
