@@ -32,7 +32,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.IntVar(&f.Shards, "shards", 1, "number of shards, from 1 to 256")
 	flags.IntVar(&f.Replicas, "replicas", 0, "number of replicas of each shard: 1, 3, 5 or 7 (default: 3, and 5 for shard 0 if --hosts has machines for them)")
 	flags.IntVar(&f.SequencerReplicas, "sequencer-replicas", 0, "number of replicas of shard 0 alone, without which no round is made")
-	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, from 1 to 200 (default: 1, or 3 if --hosts has machines for them)")
+	flags.IntVar(&f.Gateways, "gateways", 0, "number of gateways, from 1 to 200 (default: 1, or 3 if --hosts has machines for them, and no fewer than its gateway-only machines)")
 	flags.IntVar(&f.Checkers, "checkers", 0, "number of checker processes for each seat, up to 64 (default: each certifier checks for itself)")
 	flags.DurationVar(&f.Round, "round", time.Second, "length of a round, from 50ms to 1m")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -44,7 +45,7 @@ type Options struct {
 
 // withDefaults chooses the sizes that were left open. Every round needs shard 0
 // and every spend a gateway, so where there are machines enough, each gets as
-// many as outlast the loss of any two.
+// many as outlast the loss of any two. A machine that may run only gateways gets one.
 func (o Options) withDefaults() Options {
 	sturdyShard := roster.NewReplicas(0, 0, sturdyReplicas)
 	if o.Replicas == 0 && o.SequencerReplicas == 0 && fitApart(sturdyShard, o.Hosts) {
@@ -54,10 +55,14 @@ func (o Options) withDefaults() Options {
 	for i := range sturdyGateways {
 		gateways = append(gateways, roster.NewNode(roster.Gateway, 0, i))
 	}
-	if o.Gateways == 0 && fitApart(gateways, o.Hosts) {
-		o.Gateways = sturdyGateways
+	usualGateways := 1
+	if fitApart(gateways, o.Hosts) {
+		usualGateways = sturdyGateways
 	}
-	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, 1)
+	edges := slices.DeleteFunc(slices.Clone(o.Hosts), func(h Host) bool {
+		return len(h.Nodes) > 0 || !slices.Equal(h.Roles, []roster.Role{roster.Gateway})
+	})
+	o.Replicas, o.Gateways = cmp.Or(o.Replicas, defaultReplicas), cmp.Or(o.Gateways, max(usualGateways, len(edges)))
 	o.SequencerReplicas = cmp.Or(o.SequencerReplicas, o.Replicas)
 	return o
 }

@@ -32,6 +32,8 @@ func TestDefaultSizesSuitTheMachines(t *testing.T) {
 		{"five machines", machines("m", 5, ""), Options{}, [3]int{5, 3, 3}},
 		{"sizes given", machines("m", 9, ""), Options{Replicas: 3, Gateways: 1}, [3]int{3, 3, 1}},
 		{"four for replicas", machines("m", 4, "aggregator") + others, Options{}, [3]int{3, 3, 1}},
+		{"two for gateways", machines("m", 7, "aggregator certifier") + machines("e", 2, "gateway"), Options{}, [3]int{5, 3, 2}},
+		{"four for gateways", machines("m", 7, "") + machines("e", 4, "gateway"), Options{}, [3]int{5, 3, 4}},
 		{"three named and one", pinned + machines("m", 1, "aggregator") + others, Options{}, [3]int{3, 3, 1}},
 		{"three named and two", pinned + machines("m", 2, "aggregator") + others, Options{}, [3]int{5, 3, 1}},
 	} {
