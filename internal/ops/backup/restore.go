@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
@@ -78,10 +79,14 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, err
 	}
 	f, err := config.Load(dir)
-	if err == nil {
-		result.MissingKeys = missingKeys(f)
+	if err != nil {
+		return result, err
 	}
-	return result, err
+	result.MissingKeys = missingKeys(f)
+	if f.Self().Role == roster.Operator { // a node's roster is copied in next, and may be a thief's
+		return result, setup.StartOwn(f)
+	}
+	return result, nil
 }
 
 // place is where a restore goes.

@@ -33,6 +33,8 @@ type findings struct {
 	certifiers []*roster.Roster
 	// latest is the newest certified round that any of them knows.
 	latest chain.Block
+	// genesis has the shards that no split made.
+	genesis proof.Cut
 	// answered and down are by name. A node that is neither still obeys the old key, or is stuck.
 	answered, down map[string]bool
 }
@@ -65,7 +67,7 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 }
 
 func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
-	f := &findings{own: own, latest: o.Genesis, answered: map[string]bool{}, down: map[string]bool{}}
+	f := &findings{own: own, latest: o.Genesis, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
 	nodes := own.Servers()
 	replies, errs := o.show(ctx, nodes)
 	for i, n := range nodes {

@@ -24,6 +24,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
@@ -172,7 +173,7 @@ func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte) er
 		return fmt.Errorf("%s holds a roster that was signed from another copy of %s: use only that copy, or if it is not yours, run `keelstone operator rotate` (%w)", from, o.Dir, err)
 	}
 	o.Say(fmt.Sprintf("took roster version %d from %s; if you did not make it, run `keelstone operator rotate`", theirs.Version, from))
-	if err := o.startOwn(); err != nil {
+	if err := setup.StartOwn(o.Folder); err != nil {
 		return err
 	}
 	return o.adopt(theirs, signed)

@@ -1,8 +1,6 @@
 package operator
 
 import (
-	"errors"
-	"io/fs"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -14,34 +12,10 @@ import (
 // been restored from a backup. But that roster may be a thief's, so from then on the
 // folder keeps apart what it made itself. Rotate shuts out the rest.
 
-// ownFile is setup.OwnFile. Its roster may have gaps, and its version and splits do not count.
-type ownFile struct {
-	Version int            `json:"version"`
-	Own     *roster.Roster `json:"own"`
-}
-
 // own returns the part of the roster that this folder made.
-func (o *Operator) own() (*roster.Roster, error) {
-	file := ownFile{Own: new(roster.Roster)}
-	err := config.ReadJSON(o.Path(setup.OwnFile), &file)
-	if errors.Is(err, fs.ErrNotExist) {
-		return o.Roster.Next(), nil
-	}
-	return file.Own, err
-}
+func (o *Operator) own() (*roster.Roster, error) { return setup.ReadOwn(o.Folder) }
 
-func (o *Operator) keepOwn(own *roster.Roster) error {
-	return config.WriteJSON(o.Path(setup.OwnFile), ownFile{config.Version, own})
-}
-
-// startOwn is called before the roster takes in anything from elsewhere.
-func (o *Operator) startOwn() error {
-	own, err := o.own()
-	if err != nil {
-		return err
-	}
-	return o.keepOwn(own)
-}
+func (o *Operator) keepOwn(own *roster.Roster) error { return setup.KeepOwn(o.Folder, own) }
 
 // noteOwn records what next, which this folder signed, changes.
 func (o *Operator) noteOwn(next *roster.Roster) error {

@@ -18,12 +18,15 @@ const (
 	maxKeptKeys      = roster.MaxFormerKeys * 3 / 4
 )
 
+// nowhere is the address of a replica that cannot be dialled.
+const nowhere = "invalid:0"
+
 // reclaim returns the new key's first roster. It is the operator's own, with what
 // stored data may depend on from the others: their splits, the restarts that have happened,
 // their keys as former ones, and for now their replicas, which may hold spends that no others do.
 func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	m := merger{next: f.own.Next(), used: map[string]bool{}}
-	m.next.Version, m.next.Splits = 1, nil
+	m.next.Version, m.next.Splits = 1, f.splits()
 	operator := roster.NewNode(roster.Operator, 0, 0)
 	operator.Key = trust.Key[:]
 	for _, key := range trust.FormerKeys[:min(len(trust.FormerKeys), roster.MaxFormerKeys)] {
@@ -39,7 +42,6 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 		if held.Version < maxHonestVersion {
 			m.next.Version = max(m.next.Version, held.Version+1)
 		}
-		m.addSplits(held)
 		for _, n := range held.Aggregators() {
 			usurper, usurped := f.usurper(n.Name)
 			if usurped {
@@ -49,11 +51,56 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 		}
 		m.addGateways(held)
 	}
+	m.fillShards()
 	for _, held := range f.rosters {
 		m.addFormerKeys(held)
 		m.addRestarts(held, f.latest.Cut)
 	}
 	return m.next
+}
+
+// splits returns one for each shard that a split has made, whatever the rosters say of it,
+// and those that may still happen, since their entries may be in a log already.
+func (f *findings) splits() []roster.Split {
+	var asked, kept []roster.Split
+	for _, held := range f.rosters {
+		asked = append(asked, held.Splits...)
+	}
+	cut := f.latest.Cut
+	for _, span := range cut {
+		if _, original := f.genesis.Of(span.Shard); !original {
+			kept = append(kept, originOf(span, asked, cut))
+		}
+	}
+	awaited := awaitedSplits(asked, cut)
+	kept = append(kept, awaited[:min(len(awaited), roster.MaxShards-len(cut))]...)
+	// The operator's own replicas need their split, even if a thief's has overtaken it.
+	for _, shard := range f.own.Shards() {
+		_, original := f.genesis.Of(shard)
+		ofShard := func(s roster.Split) bool { return s.Shard == shard }
+		if at := slices.IndexFunc(asked, ofShard); at >= 0 && !original && !slices.ContainsFunc(kept, ofShard) {
+			kept = append(kept, roster.Split{Shard: shard, Parent: bornOrZero(asked[at].Parent, cut), First: asked[at].First})
+		}
+	}
+	return inOrder(kept)
+}
+
+// originOf returns the split that made a shard. If none was asked for, the shard
+// below it is the likeliest to hold the leaves that it inherited.
+func originOf(span proof.ShardCut, asked []roster.Split, cut proof.Cut) roster.Split {
+	origin := roster.Split{Shard: span.Shard, First: span.First}
+	if below := cut.Owner(span.First - 1).Shard; below < span.Shard {
+		origin.Parent = below
+	}
+	if at := slices.IndexFunc(asked, func(s roster.Split) bool { return s.Shard == span.Shard && s.First == span.First }); at >= 0 {
+		origin.Parent = bornOrZero(asked[at].Parent, cut)
+	}
+	return origin
+}
+
+func bornOrZero(shard uint16, cut proof.Cut) uint16 {
+	span, _ := cut.Of(shard)
+	return span.Shard
 }
 
 // merger builds a roster that is well formed, whatever the rosters that go into it say.
@@ -74,11 +121,13 @@ func (m *merger) hasShard(shard uint16) bool {
 	return split || len(m.next.Replicas(shard)) > 0
 }
 
-func (m *merger) addSplits(held *roster.Roster) {
-	for _, s := range held.Splits {
-		_, known := m.next.Origin(s.Shard)
-		if !known && m.hasShard(s.Parent) && s.Shard < roster.MaxShards {
-			m.next.Splits = append(m.next.Splits, s)
+// fillShards gives a replica that nobody runs to each shard that no roster listed, so that it can be replaced.
+func (m *merger) fillShards() {
+	for _, s := range m.next.Splits {
+		if len(m.next.Replicas(s.Shard)) == 0 {
+			n := roster.NewNode(roster.Aggregator, s.Shard, 0)
+			n.Key, n.Address = unheldKey(), nowhere
+			m.next.Put(n)
 		}
 	}
 }
@@ -97,7 +146,7 @@ func (m *merger) addReplica(n roster.Node, usurped bool) {
 	}
 	n.FormerKeys = nil
 	if setup.CheckHostName(setup.HostOf(n)) != nil {
-		n.Address = "invalid:0" // a host also names a folder
+		n.Address = nowhere // a host also names a folder
 	}
 	if setup.PortOf(n.Admin) > maxKeptPort {
 		n.Admin = "" // the ports of later nodes follow the highest admin port

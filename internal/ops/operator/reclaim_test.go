@@ -63,7 +63,7 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 	for seed := range uint64(300) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
-		f := &findings{own: own}
+		f := &findings{own: own, genesis: proof.EvenCut(2)}
 		f.latest.Cut = proof.EvenCut(2)
 		f.latest.Cut[1].Term = 50
 		chains := [2]*roster.Roster{own, own}
@@ -102,7 +102,11 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 			t.Fatalf("seed %d: a stranger is left in %+v", seed, last)
 		}
 		for _, held := range f.rosters {
-			for _, shard := range held.Shards() {
+			shards := []uint16{0, 1}
+			for _, split := range awaitedSplits(held.Splits, f.latest.Cut) {
+				shards = append(shards, split.Shard)
+			}
+			for _, shard := range shards {
 				theirs, _ := held.RestartOf(shard)
 				kept, _ := last.RestartOf(shard)
 				if len(last.Replicas(shard)) < len(held.Replicas(shard)) || !theirs.Awaits(f.latest.Cut) && kept.At.Term < theirs.At.Term {
@@ -110,5 +114,37 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// A thief's leader can split its shard into any number, and need not list the result.
+func TestEveryCertifiedShardKeepsAPlace(t *testing.T) {
+	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
+	held := own.Next()
+	held.Splits = []roster.Split{{Shard: 1000, First: 128}}
+	held.Nodes = append(held.Nodes, withKeys(roster.NewReplicas(1000, 0, 3))...)
+	f := &findings{own: own, rosters: []*roster.Roster{held, own}, genesis: proof.EvenCut(1)}
+	f.latest.Cut = proof.Cut{{Shard: 0, Last: 63}, {Shard: 7, First: 64, Last: 127}, {Shard: 1000, First: 128, Last: 255}}
+
+	first := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
+	if err := first.Check(); err != nil {
+		t.Fatal(err)
+	}
+	for _, span := range f.latest.Cut[1:] {
+		if origin, _ := first.Origin(span.Shard); origin.First != span.First || len(first.Replicas(span.Shard)) == 0 {
+			t.Errorf("shard %d has the origin %+v and the replicas %v", span.Shard, origin, first.Replicas(span.Shard))
+		}
+	}
+}
+
+func TestASplitThatAnotherOvertookIsNotWaitedFor(t *testing.T) {
+	cut := proof.Cut{{Shard: 0, Last: 63}, {Shard: 1, First: 64, Last: 255}}
+	r := &roster.Roster{Splits: []roster.Split{{Shard: 1, First: 64}, {Shard: 2, First: 128}, {Parent: 2, Shard: 3, First: 200}}}
+	if awaited := awaitedSplits(r.Splits, cut); len(awaited) > 0 {
+		t.Errorf("it waits for %+v", awaited)
+	}
+	possible := []roster.Split{{Parent: 1, Shard: 4, First: 100}, {Parent: 4, Shard: 5, First: 255}}
+	if awaited := awaitedSplits(slices.Concat(r.Splits, possible), cut); !slices.Equal(awaited, possible) {
+		t.Errorf("it waits for %+v", awaited)
 	}
 }

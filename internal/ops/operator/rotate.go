@@ -102,7 +102,7 @@ func (o *Operator) stageKeys() error {
 		}
 	}
 	scratch := o.Path(rotationDir + disk.TempSuffix)
-	if err := errors.Join(o.startOwn(), o.discard(rotationDir), os.Mkdir(scratch, 0o700)); err != nil {
+	if err := errors.Join(setup.StartOwn(o.Folder), o.discard(rotationDir), os.Mkdir(scratch, 0o700)); err != nil {
 		return err
 	}
 	key, network := config.NewKey(), *o.Network
@@ -114,13 +114,25 @@ func (o *Operator) stageKeys() error {
 		config.WriteKey(filepath.Join(scratch, config.KeyFile), key),
 		config.WriteKey(filepath.Join(scratch, formerKeyFile), o.key),
 		config.WriteFile(filepath.Join(scratch, config.NetworkFile), network.Encode(), 0o644),
-		config.WriteJSON(filepath.Join(scratch, config.TrustFile), o.Trust.Next(config.PublicKey(key))),
+		config.WriteJSON(filepath.Join(scratch, config.TrustFile), o.newestTrust().Next(config.PublicKey(key))),
 	)
 	if err != nil {
 		return err
 	}
 	crashPoint("keys-staged")
 	return config.Rename(scratch, o.Path(rotationDir))
+}
+
+// newestTrust is the operator's own, unless its folder came from a backup that missed a
+// rotation. The next must name that rotation's key, or no node could open its stored roster.
+func (o *Operator) newestTrust() config.Trust {
+	newest := o.Trust
+	for _, f := range o.localNodes() {
+		if slices.Contains(f.Trust.FormerKeys, newest.Key) {
+			newest = f.Trust
+		}
+	}
+	return newest
 }
 
 // switchKeys moves the staged files into the operator's folder, and reads that again.
@@ -182,6 +194,7 @@ func (o *Operator) explainHandOut() {
 	o.Say(fmt.Sprintf("copy %s into every node's folder on its machine, and start any node that has stopped as retired", o.Path(config.TrustFile)))
 	o.Say(fmt.Sprintf("unless gateways have public certificates, copy each one's %s, %s and %s from its folder here, and give clients %s",
 		config.TLSCertFile, config.TLSKeyFile, config.NetworkFile, o.publicPath()))
+	o.Say("a proxy in front of them needs the new ca from that file first, or it will take them for down")
 }
 
 // localNodes lists the nodes' folders under the network's, and those of a pending change.
@@ -195,7 +208,7 @@ func (o *Operator) localNodes() []config.Folder {
 			continue
 		}
 		if trust, err := f.ReadTrust(); err == nil {
-			f.OperatorKey = trust.Key
+			f.Trust, f.OperatorKey = trust, trust.Key
 		}
 		nodes = append(nodes, f)
 	}

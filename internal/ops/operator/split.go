@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -54,11 +55,9 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 }
 
 func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
-	for _, earlier := range d.roster.Splits {
-		if _, born := s.Latest.Cut.Of(earlier.Shard); !born {
-			return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
-				earlier.Parent, earlier.First)
-		}
+	if awaited := awaitedSplits(d.roster.Splits, s.Latest.Cut); len(awaited) > 0 {
+		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
+			awaited[0].Parent, awaited[0].First)
 	}
 	span, ok := s.Latest.Cut.Of(parent)
 	if first == 0 {
@@ -72,18 +71,40 @@ func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, ho
 	case first <= span.First || first > span.Last:
 		return fmt.Errorf("shard %d holds subtrees %d to %d, so --at must be from %d to %d", parent, span.First, span.Last, span.First+1, span.Last)
 	}
-	shards := d.roster.Shards()
-	split := roster.Split{Parent: parent, Shard: shards[len(shards)-1] + 1, First: first}
+	split := roster.Split{Parent: parent, Shard: parent + 1, First: first}
+	for shards := d.roster.Shards(); slices.Contains(shards, split.Shard); {
+		split.Shard++
+	}
 	d.Joining = roster.NewReplicas(split.Shard, 0, cmp.Or(replicas, usualReplicas(d.roster, parent)))
 	d.roster.Splits = append(d.roster.Splits, split)
 	return d.enlist(hosts)
 }
 
+// awaitedSplits lists, one for each shard, the splits that have not happened and still
+// can. Ranges only shrink, so one that is outside its parent's range never will.
+func awaitedSplits(splits []roster.Split, cut proof.Cut) (awaited []roster.Split) {
+	spans := slices.Clone(cut)
+	for _, s := range inOrder(splits) {
+		_, taken := spans.Of(s.Shard)
+		parent, _ := spans.Of(s.Parent)
+		if !taken && parent.First < s.First && s.First <= parent.Last {
+			awaited = append(awaited, s)
+			spans = append(spans, proof.ShardCut{Shard: s.Shard, First: s.First, Last: parent.Last})
+		}
+	}
+	return awaited
+}
+
+// inOrder sorts splits by their new shards, which puts each after the one that made its parent.
+func inOrder(splits []roster.Split) []roster.Split {
+	return slices.SortedStableFunc(slices.Values(splits), func(a, b roster.Split) int { return cmp.Compare(a.Shard, b.Shard) })
+}
+
 // usualReplicas is the size of a shard that is split from parent. Shard 0 may be
 // larger than the rest for the sequencer's sake, which stays behind.
 func usualReplicas(r *roster.Roster, parent uint16) int {
-	if parent == 0 && len(r.Shards()) > 1 {
-		return len(r.Replicas(1))
+	if shards := r.Shards(); parent == 0 && len(shards) > 1 {
+		return len(r.Replicas(shards[1]))
 	}
 	return len(r.Replicas(parent))
 }

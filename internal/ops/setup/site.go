@@ -16,10 +16,6 @@ import (
 // RetiredDir holds the folders of nodes that were moved, replaced or removed.
 const RetiredDir = "retired"
 
-// OwnFile, in the operator's folder, lists the nodes that this copy of it made, once
-// its roster has others too.
-const OwnFile = "own.json"
-
 // Site gives addresses and folders to nodes that join a network, at its start
 // or later.
 type Site struct {
