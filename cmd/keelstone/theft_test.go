@@ -123,24 +123,20 @@ func TestForgedSplitsDoNotBlockLaterOnes(t *testing.T) {
 	u.wantReclaimed("net")
 }
 
+// The shard has one replica, so the thief's holds the only copy of the later spends.
 func TestRotationTakesBackAShardThatAThiefRestarted(t *testing.T) {
 	u := newUser(t)
-	u.up("--shards 2 --archive " + u.path("archive"))
+	u.up("--shards 2 --replicas 1 --archive " + u.path("archive"))
 	u.steal()
 	wantEarlier := u.spendSome(0)
 	u.awaitArchive("current")
 	thief := u.newForger("thief/operator")
-	forged, site := thief.Roster.Next(), setup.NewSite(thief.Folder)
-	for _, n := range forged.Replicas(1) {
-		u.check(site.Locate(forged.Rekey(n.Name, newPublicKey()), ""))
-	}
+	forged := thief.Roster.Next()
+	u.check(setup.NewSite(thief.Folder).Locate(forged.Rekey("aggregator-1-0", newPublicKey()), ""))
 	thief.publish(forged)
 	recovery := u.start("recover --dir thief --shard 1")
-	var strangers []*process
-	for _, n := range forged.Replicas(1) {
-		u.eventually("the thief's "+n.Name, func() bool { return config.Exists(u.path("thief/" + n.Name)) })
-		strangers = append(strangers, u.start("node thief/%s", n.Name))
-	}
+	u.eventually("the thief's replica", func() bool { return config.Exists(u.path("thief/aggregator-1-0")) })
+	stranger := u.start("node thief/aggregator-1-0")
 	if code := recovery.wait(); code != 0 {
 		t.Fatalf("the thief's recover exited with %d", code)
 	}
@@ -148,9 +144,7 @@ func TestRotationTakesBackAShardThatAThiefRestarted(t *testing.T) {
 	wantLater := u.spendSome(8)
 
 	u.run(0, "operator rotate --dir net")
-	for _, stranger := range strangers {
-		stranger.Signal(syscall.SIGKILL)
-	}
+	stranger.Signal(syscall.SIGKILL)
 	u.wantReclaimed("net")
 	wantEarlier()
 	wantLater()

@@ -53,7 +53,7 @@ func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
 			break
 		}
 		step := e.evict
-		if shard := strangers[0].Shard; len(o.Roster.Replicas(shard)) == 1 && len(own.Replicas(shard)) == 0 {
+		if holdsOnlyCopy(strangers[0], o.Roster, own) {
 			step = e.accompany
 		}
 		if err := step(ctx, strangers[0], own); err != nil {
@@ -84,6 +84,14 @@ func strangersIn(replicas []roster.Node, own *roster.Roster) []roster.Node {
 		}
 	}
 	return append(usurpers, others...)
+}
+
+// holdsOnlyCopy reports whether a stranger is alone in its shard, and may have served it.
+// One that only took the name of the operator's replica has had no log to serve.
+func holdsOnlyCopy(stranger roster.Node, now, own *roster.Roster) bool {
+	restart, _ := now.RestartOf(stranger.Shard)
+	ownRestart, _ := own.RestartOf(stranger.Shard)
+	return len(now.Replicas(stranger.Shard)) == 1 && (len(own.Replicas(stranger.Shard)) == 0 || restart != ownRestart)
 }
 
 // caughtUp reports whether every node of a group is ready, or down.
