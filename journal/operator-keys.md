@@ -75,7 +75,8 @@ operator's keys. Those three were read, not tested.
 No message may give a node a new key, but one may safely take the old key away. Three certifiers include an honest one, so if their rosters
 list the key as a former one, the node takes no more rosters. A thief who waits at its port would replace those certifiers first, so the
 node asks them as it starts, and holds any newer roster until then. Requiring their answers would make every start depend on a quorum.
-So it only waits until the outcome is settled, and a node that starts while fewer than three can be reached obeys the old key meanwhile.
+So it only waits until the outcome is settled, and a node that starts while fewer than three can be reached obeys the old key. The first
+version also listened in later gossip. That stalled the eviction of a thief's replicas, which needs them to take the old key's rosters.
 
 ## Left as it is
 

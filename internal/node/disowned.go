@@ -13,6 +13,9 @@ import (
 // A node that was down during `operator rotate`, or comes from an earlier backup, still
 // has the old key, which a thief may hold. No message can give it the new one. But the
 // certifiers can tell it that the old one is gone, and it then keeps the roster that it has.
+//
+// It asks only as it starts. A thief's replica that runs through a rotation must go on
+// taking the old key's rosters, by which the operator's replicas get to copy from it.
 
 // enoughToDisown is enough certifiers to include an honest one.
 const enoughToDisown = roster.Seats - proof.Quorum + 1
@@ -26,50 +29,43 @@ var (
 // It needs none to answer, and ends once the rest could not change the outcome.
 func (r *rosters) canvass(ctx context.Context) {
 	defer close(r.canvassed)
-	mine := r.newest.Load()
-	certifiers := roster.Except(mine.roster.Certifiers(), r.node.folder.Name)
+	mine, folder := r.newest.Load(), r.node.folder
+	certifiers := roster.Except(mine.roster.Certifiers(), folder.Name)
 	verdicts := make(chan bool, len(certifiers))
 	for _, peer := range certifiers {
 		go func() {
 			reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed)
-			verdicts <- err == nil && r.heed(peer, reply.Roster)
+			verdicts <- err == nil && disowns(reply.Roster, folder)
 		}()
 	}
 	disowning := 0
-	for unheard := len(certifiers); disowning < enoughToDisown && disowning+unheard >= enoughToDisown; unheard-- {
+	for unheard := len(certifiers); disowning+unheard >= enoughToDisown; unheard-- {
 		if <-verdicts {
 			disowning++
+		}
+		if disowning == enoughToDisown {
+			r.disowned = folder.OperatorKey
+			r.node.log.Error(errDisowned.Error())
+			return
 		}
 	}
 }
 
-// heed notes, and reports, whether a peer is a certifier whose roster disowns the key that this node obeys.
-func (r *rosters) heed(from roster.Node, signed []byte) bool {
-	r.adopting.Lock()
-	defer r.adopting.Unlock()
-	if from.Role != roster.Certifier || !roster.Disowns(signed, r.folder.OperatorKey[:]) {
-		return false
-	}
-	if _, err := r.folder.OpenRoster(signed); err == nil {
-		return false // that key signed it
-	}
-	before := len(r.disownedBy)
-	r.disownedBy[from.Name] = true
-	if before < enoughToDisown && len(r.disownedBy) == enoughToDisown {
-		r.node.log.Error(errDisowned.Error())
-	}
-	return true
+// disowns reports whether a roster that the folder's operator key did not sign calls that key a former one.
+func disowns(signed []byte, f *config.Folder) bool {
+	_, err := f.OpenRoster(signed)
+	return err != nil && roster.Disowns(signed, f.OperatorKey[:])
 }
 
 // checkKeyStands reports why the operator's key cannot be obeyed now. adopting must be held.
 func (r *rosters) checkKeyStands() error {
-	if len(r.disownedBy) >= enoughToDisown {
-		return errDisowned
-	}
 	select {
 	case <-r.canvassed:
-		return nil
 	default:
 		return errNotCanvassed
 	}
+	if r.disowned == r.folder.OperatorKey {
+		return errDisowned
+	}
+	return nil
 }

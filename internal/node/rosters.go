@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -38,16 +39,15 @@ type rosters struct {
 	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
 	folder   *config.Folder
 	complain rate.Sometimes
-	// disownedBy has the certifiers that say that the folder's operator key was replaced. adopting guards it.
-	disownedBy map[string]bool
-	// canvassed is closed once the certifiers have been asked about that.
+	// canvassed is closed once the certifiers have been asked whether the operator's key stands.
 	canvassed chan struct{}
+	// disowned is the key that they said was replaced, if any. It is set before canvassed is closed.
+	disowned proof.PublicKey
 }
 
 func newRosters(n *node) (*rosters, error) {
 	folder := *n.folder
-	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
-	r.disownedBy, r.canvassed = map[string]bool{}, make(chan struct{})
+	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}, canvassed: make(chan struct{})}
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
 		return nil, config.ErrRetired
@@ -72,18 +72,17 @@ func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
 }
 
 // offer adopts signed if it is a valid successor.
-func (r *rosters) offer(from roster.Node, signed []byte) {
+func (r *rosters) offer(from string, signed []byte) {
 	if bytes.Equal(signed, r.newest.Load().signed) {
 		return
 	}
-	r.heed(from, signed)
 	err := r.adopt(signed)
 	if errors.Is(err, errNotCanvassed) {
 		<-r.canvassed
 		err = r.adopt(signed)
 	}
 	if err != nil {
-		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
+		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from, "error", err) })
 	}
 }
 
@@ -145,7 +144,6 @@ func (r *rosters) rereadTrust() error {
 		return err
 	}
 	r.folder = folder
-	clear(r.disownedBy)
 	r.use(folder.Roster, folder.SignedRoster)
 	r.node.log.Warn("the operator's key was replaced", "key", trust.Key)
 	return nil
@@ -169,7 +167,7 @@ func (r *rosters) gossip(ctx context.Context) {
 		peers := mine.roster.Servers()
 		peer := peers[rand.IntN(len(peers))]
 		if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
-			r.offer(peer, reply.Roster)
+			r.offer(peer.Name, reply.Roster)
 		}
 	}
 }
@@ -190,7 +188,7 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 }
 
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
-	n.rosters.offer(from, signed)
+	n.rosters.offer(from.Name, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
