@@ -49,7 +49,7 @@ var attestationBugs = []bug{
 		offersFile, `o.Round < open || `, ``).by("internal/sequencer", "TestALateOfferIsNotTakenInTheNextRound"),
 	plant("window-opened-by-unverified-attestations",
 		"internal/shard/propose/slice.go", `	flight *flow.Flight //`, "	heard uint8\n	flight *flow.Flight //",
-		"internal/shard/propose/slice.go", `"cmp"`, `"cmp"; "math/bits"`,
+		"internal/shard/propose/slice.go", `"slices"`, `"math/bits"; "slices"`,
 		"internal/shard/propose/slice.go", "	st := s.steps[m.Step]\n", `	st := s.steps[m.Step]
 	if st.heard |= 1 << seat; bits.OnesCount8(st.heard) >= 5 && st.flight != nil {
 		s.p.flow.Land(st.flight, s.p.env.Elapsed())

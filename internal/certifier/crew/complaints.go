@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"keelstone.example/keelstone/proof"
 )
 
 // A checker may report in as usual and still be of no use: a starved machine, a bad link
@@ -73,4 +75,21 @@ func (p *post) choices(fit []*member, now time.Duration) []*member {
 		return welcome
 	}
 	return []*member{slices.MinFunc(fit, func(a, b *member) int { return cmp.Compare(p.shuns[a.name].ends, p.shuns[b.name].ends) })}
+}
+
+// hasSlack reports whether a shard may leave a checker that is only somewhat slow. Near
+// the seat's limit they all are, and moves would only unbalance it. So the shards that
+// shun a checker come to at most a quarter of one's even share, unless some stand by.
+func (c *Crew) hasSlack(shard uint16) bool {
+	now, cut, away := c.env.Elapsed(), c.cut(), 0
+	for _, span := range cut {
+		shunning := false
+		for _, s := range c.postOf(span.Shard).shuns {
+			shunning = shunning || s.runs(now)
+		}
+		if shunning || span.Shard == shard {
+			away += int(span.Last-span.First) + 1
+		}
+	}
+	return len(cut) < len(c.members) || 4*away*len(c.members) <= proof.Subtrees
 }

@@ -106,6 +106,9 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 }
 
 func (c *Crew) takeComplaint(shard uint16, m *wire.Echo) {
+	if m.Lag < stuckLag && !c.hasSlack(shard) {
+		return
+	}
 	life := max(c.env.Network.RoundLength*3/2, time.Second) // it bridges the gap between two rounds' steps
 	shunned := c.postOf(shard).complain(m.Lag, c.env.Elapsed(), life)
 	if shunned {

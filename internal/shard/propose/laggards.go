@@ -6,8 +6,25 @@ import (
 )
 
 // A checker that reports to its voter as usual may still be of no use to a leader, who
-// alone can tell. Each seat is measured against the quickest, so that a leader's own
+// alone can tell. Each seat is measured against the others, so that a leader's own
 // slowness blames nobody.
+
+const (
+	// Two liars may skip the work and be first, so the third seat sets the pace.
+	paceSetter = 3
+	// headStart is how long after the first the third is waited for: five may be down or failing.
+	headStart = 300 * time.Millisecond
+)
+
+// noteVote follows each attestation that is counted, and sets when the other seats' are due.
+func (st *step) noteVote(now time.Duration) {
+	switch st.votes.Count() {
+	case 1:
+		st.dueAt = cmp.Or(st.dueAt, now+headStart)
+	case paceSetter:
+		st.dueAt = min(st.dueAt, now)
+	}
+}
 
 // NoteLaggards tells the routes which seats are behind with their attestations.
 func (p *Proposer) NoteLaggards() {
@@ -21,11 +38,12 @@ func (p *Proposer) NoteLaggards() {
 	}
 }
 
-// owedSince returns when another seat attested the oldest step, from a number on, that this one has not. It is zero if there is none.
+// owedSince returns when the oldest step was due that a seat has not attested, from a
+// number on. It is zero if there is none.
 func (s *slice) owedSince(seat, from int) time.Duration {
 	for _, st := range s.steps[max(from, s.reached[seat]):] {
-		if st.firstVote != 0 {
-			return st.firstVote
+		if st.dueAt != 0 {
+			return st.dueAt
 		}
 	}
 	return 0

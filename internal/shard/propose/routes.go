@@ -12,7 +12,7 @@ import (
 const (
 	// voterSilence is how long a seat counts as working with no answer from its voter.
 	voterSilence = 1500 * time.Millisecond
-	// mostLag is how far behind the quickest seat a checker may be before its voter is told.
+	// mostLag is how far behind the other seats a checker may be before its voter is told.
 	mostLag = 150 * time.Millisecond
 	// catchUpTime is allowed to a checker that has just been given the shard, with a round's work at once.
 	catchUpTime = 300 * time.Millisecond
@@ -117,7 +117,7 @@ func (r *Routes) all() []string {
 // leadsTo reports whether a node is the one that checks this shard for its seat.
 func (r *Routes) leadsTo(n roster.Node) bool { return n.Seat() >= 0 && r.seats[n.Seat()].to == n.Name }
 
-// noteOwing takes a seat that has yet to attest a step which another attested at a time.
+// noteOwing takes a seat that has yet to attest a step that was due at a time.
 // If it is well behind, its voter hears of that, and may give the shard to another checker.
 func (r *Routes) noteOwing(seat int, since time.Duration) {
 	route := &r.seats[seat]

@@ -1,7 +1,6 @@
 package propose
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -47,10 +46,10 @@ type step struct {
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
-	offer     wire.Offer
-	votes     *attest.Tally
-	early     map[int]*wire.Attestation // by seat
-	firstVote time.Duration             // when one seat had attested it
+	offer wire.Offer
+	votes *attest.Tally
+	early map[int]*wire.Attestation // by seat
+	dueAt time.Duration             // see noteVote; zero until one seat has attested it
 }
 
 // newSlice starts a slice on the top overlay.
@@ -141,7 +140,7 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 		return
 	}
 	s.reached[seat], s.p.missedBy[seat] = max(s.reached[seat], number+1), 0
-	st.firstVote = cmp.Or(st.firstVote, s.p.env.Elapsed())
+	st.noteVote(s.p.env.Elapsed())
 	if st.votes.Count() >= proof.Quorum {
 		evidence := st.votes.Evidence()
 		st.offer.Votes, st.offer.Licences = evidence.Votes, evidence.Licences
