@@ -23,7 +23,7 @@ first was not measured apart: checkers divide both.
 
 ## Slow checkers: four drafts
 
-Each failure is a seed of theme 15 or a test in `crew`.
+The storm of theme 15 found the first three failures, and a review the rest.
 
 | Draft | What happened |
 |---|---|
