@@ -95,7 +95,11 @@ func TestABadCallGetsAClearErrorAndIsNeverLogged(t *testing.T) {
 
 func (n *network) requireLogged(spends int) {
 	n.t.Helper()
-	if logged := n.Leader(0).Metric("keelstone_aggregator_admitted_total"); int(logged) != spends {
+	var logged float64
+	for _, replica := range n.Replicas(0) { // the lead may have moved
+		logged += replica.Metric("keelstone_aggregator_admitted_total")
+	}
+	if int(logged) != spends {
 		n.t.Errorf("%v spends were logged, want %d", logged, spends)
 	}
 	n.client("status").is("leaves", spends)
