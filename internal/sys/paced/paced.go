@@ -8,9 +8,11 @@
 package paced
 
 import (
+	"errors"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -51,6 +53,15 @@ func (c *Conn) Pace() {
 	}
 	c.paced.Store(s)
 	tcp.Close() // s has a descriptor of its own, which Go does not watch
+}
+
+// SyscallConn lets a gateway peek at a socket that is not paced yet.
+func (c *Conn) SyscallConn() (syscall.RawConn, error) {
+	socket, ok := c.Conn.(syscall.Conn)
+	if !ok {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
 }
 
 func (c *Conn) stream() stream {
