@@ -173,3 +173,24 @@ func TestProofsThatWaitForAWriterAreCounted(t *testing.T) {
 		}
 	})
 }
+
+// brimming is a socket whose every read is full.
+type brimming struct{ udp.Conn }
+
+func (brimming) Read(batch []udp.Datagram) (int, error) { return len(batch), nil }
+
+func TestAStallIsNoBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig()
+		after := func(gaps int, gap time.Duration) (backlogged bool) {
+			for range gaps {
+				time.Sleep(gap)
+				_, backlogged, _ = r.turn.read(brimming{}, r.in)
+			}
+			return backlogged
+		}
+		if after(2, time.Second) || !after(15, 10*time.Millisecond) {
+			t.Fatal("want a backlog only after many full reads")
+		}
+	})
+}

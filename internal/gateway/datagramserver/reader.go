@@ -15,31 +15,33 @@ const (
 	// The readers are backlogged once the socket has not been empty for backloggedAfter,
 	// which is longer than a round's proofs hold them up on a gateway that has room.
 	backloggedAfter = 150 * time.Millisecond
+	// A gap between reads counts up to stallAfter. A longer one says nothing of the load.
+	stallAfter = 25 * time.Millisecond
 )
 
 // turn lets one reader at a time at the socket.
 type turn struct {
 	taken chan struct{} // holds a token during a turn
-	// emptiedAt is when a read last left nothing in the socket.
-	emptiedAt time.Time
-	// backlogSince is when reads began to come back full; zero if the last did not.
-	backlogSince time.Time
+	// readAt is when the last read ended.
+	readAt time.Time
+	// backlog is how long reads have been coming back full; zero if the last did not.
+	backlog time.Duration
 }
 
 func (t *turn) read(conn udp.Conn, into []udp.Datagram) (n int, backlogged bool, err error) {
 	t.taken <- struct{}{}
 	defer func() { <-t.taken }()
-	time.Sleep(time.Until(t.emptiedAt.Add(gatherFor)))
+	if t.backlog == 0 {
+		time.Sleep(time.Until(t.readAt.Add(gatherFor)))
+	}
 	n, err = conn.Read(into)
 	now := time.Now()
+	t.backlog += min(now.Sub(t.readAt), stallAfter) + time.Nanosecond // never zero
+	t.readAt = now
 	if n < len(into) {
-		t.emptiedAt, t.backlogSince = now, time.Time{}
-		return n, false, err
+		t.backlog = 0
 	}
-	if t.backlogSince.IsZero() {
-		t.backlogSince = now
-	}
-	return n, now.Sub(t.backlogSince) > backloggedAfter, err
+	return n, t.backlog > backloggedAfter, err
 }
 
 // arrival is a Hello or a Request.
