@@ -214,6 +214,11 @@ func FuzzSpends(f *testing.F) {
 		for ; len(raw) >= proof.SpendSize; raw = raw[proof.SpendSize:] {
 			spends = append(spends, proof.Spend(raw))
 		}
+		for i := range spends {
+			if spends[i][0] == proof.SpendVersion2 { // it would be longer, and leave the batch cut short
+				spends[i][0]++
+			}
+		}
 		onEachPath(t, func(t *testing.T) { expectReference(t, spends) })
 	})
 }
