@@ -4,7 +4,7 @@ Each spend's signature is checked eight times: by its shard's leader and by seve
 second on one machine, each microsecond a check takes costs 1.2 cores.
 
 **Decision.** An AVX-512 IFMA batch verifier, with curve25519-voi on other processors, and all seven certifiers check
-every spend. A check takes 2.9 µs where the library takes 17.7.
+every spend. A check takes 2.9 µs where the library takes 17.7. It later gained [AVX2 kernels](less-work.md#signatures-with-avx2).
 
 Figures are from a 32-core Emerald Rapids virtual machine (2.3 GHz, Go 1.26) that was also running other builds and
 tests, at a load average of up to 8. Unless stated they are the best of three to five runs on one core. They cover
@@ -32,7 +32,7 @@ makes it redo. It was later raised to 1,024: see [the other paths](other-paths.m
 
 ## How it is built
 
-The package comment of `internal/crypto/sigcheck/ifma` gives the rule and the soundness bound. These are the choices behind it.
+The package comment of `internal/crypto/sigcheck/edwards` gives the rule and the soundness bound. These are the choices behind it.
 
 - **Lanes are digits, not points.** The multi-scalar multiplication is Pippenger's. With eight points in the lanes, two
   can want the same bucket, and every addition gathers and scatters 20 limbs. With eight digit positions in the lanes,

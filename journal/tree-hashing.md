@@ -25,4 +25,4 @@ Both paths stay in the code, and the tests compare each with the plain hash func
 
 ## Not done
 
-One bucket's chain is serial, so checking a single bucket read gains only on its leaves: about 14 µs a bucket in the profile. Offers from the leader are checked 32 buckets to a plan for that reason. Most of a node's second block is constant, and folding that into the kernel would save about 3% of its instructions; we left it. There is no kernel for AVX2 or arm64.
+One bucket's chain is serial, so checking a single bucket read gains only on its leaves: about 14 µs a bucket in the profile. Offers from the leader are checked 32 buckets to a plan for that reason. Most of a node's second block is constant, and folding that into the kernel would save about 3% of its instructions; we left it. There is no kernel for arm64. One for the SHA extensions [came later](less-work.md#hashing).
