@@ -20,9 +20,13 @@ type position struct {
 
 // entry is what acceptances say about one position in a shard's log.
 type entry struct {
-	term   uint64
-	round  uint64 // that took its spends; 0 if none is known to have
-	logEnd int64  // see Options.logEnd
+	term  uint64
+	round uint64 // that took its spends; 0 if none is known to have
+	// certifiedIn is the rounds that results name. After a loss, a result may
+	// have the old log's position beside the new log's round.
+	certifiedIn []uint64
+	sentAgain   bool  // one of its spends was certified from a later log
+	logEnd      int64 // see Options.logEnd
 }
 
 // acceptedLog is the shards' logs, as far as acceptances reveal them.
@@ -56,8 +60,8 @@ func (c *Checker) noteAcceptance(q *request) {
 		c.broke(Lost, "position %d of shard %d was accepted in terms %d and %d", at.index, at.shard, e.term, a.Term)
 	}
 	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
-	if r.Outcome == certified && r.Round <= a.Deadline && r.At < c.log.entries[at].logEnd {
-		c.noteTaken(at, r.Round)
+	if e := c.log.entries[at]; r.Outcome == certified && r.Round <= a.Deadline {
+		e.noteCertified(r.Round)
 	} else {
 		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, r.Outcome, r.At})
 	}
@@ -68,8 +72,17 @@ func (c *Checker) noteAcceptance(q *request) {
 	}
 }
 
+func (e *entry) noteCertified(round uint64) {
+	if !slices.Contains(e.certifiedIn, round) {
+		e.certifiedIn = append(e.certifiedIn, round)
+	}
+}
+
+// noteTaken takes a round that has one of an entry's spends.
 func (c *Checker) noteTaken(at position, round uint64) {
-	if e := c.log.entries[at]; e.round == 0 {
+	if e := c.log.entries[at]; c.outlivedLog(at, round) {
+		e.sentAgain = true
+	} else if e.round == 0 {
 		e.round = round
 	} else if e.round != round {
 		c.broke(Lost, "the spends at position %d of shard %d are in rounds %d and %d", at.index, at.shard, e.round, round)
@@ -105,10 +118,17 @@ func (c *Checker) checkAccepted() {
 			c.broke(Deadline, "the deadline %d was named %d ms before round %d closed", deadline, h.Time-at/1000, h.Round)
 		}
 	}
+	c.log.endLogsByTerm()
+	for at, e := range c.log.entries {
+		for _, round := range e.certifiedIn {
+			c.noteTaken(at, round)
+		}
+	}
 	var missed []doubt
 	for _, d := range c.log.doubts {
 		switch s := c.parts[d.id[0]].states[d.id]; {
 		case s.bound && s.round <= d.deadline && d.outcome != expired && c.outlivedLog(d.position, s.round):
+			c.noteTaken(d.position, s.round) // from the new log, where a rival may come first
 		case s.bound && s.round <= d.deadline && s.payload != d.payload:
 			c.broke(Lost, "state %v was accepted with payload %v, and a rival took it in round %d", d.id, d.payload, s.round)
 		case s.bound && s.round <= d.deadline && d.outcome == expired:
@@ -145,8 +165,11 @@ func (c *Checker) checkLogOrder() map[position]uint64 {
 			c.broke(Lost, "position %d of shard %d has term %d and round %d, and a later one has term %d and round %d",
 				at.index, at.shard, e.term, e.round, later.term, later.round)
 		}
-		later = entry{e.term, cmp.Or(e.round, later.round), e.logEnd}
+		later = entry{term: e.term, round: cmp.Or(e.round, later.round), logEnd: e.logEnd}
 		covered[at] = later.round
+		if e.sentAgain && later.round != 0 {
+			c.broke(Lost, "round %d passed by a spend at position %d of shard %d before that log was lost", later.round, at.index, at.shard)
+		}
 	}
 	return covered
 }
@@ -156,7 +179,9 @@ func (c *Checker) checkMissed(d doubt, coveredBy uint64) {
 	notice, known := c.headers[d.deadline+noticeRounds]
 	late := known && d.endedAt > notice.Time*1000+c.options.ClockSkew.Microseconds()
 	readmitted := d.outcome == certified || d.outcome == conflict
-	c.report.Missed[d.deadline]++
+	if !c.lostBefore(d.position, d.deadline) {
+		c.report.Missed[d.deadline]++
+	}
 	switch {
 	case coveredBy != 0 && coveredBy <= d.deadline:
 		c.broke(Lost, "state %v was accepted at position %d of shard %d with deadline %d, and round %d passed it by",

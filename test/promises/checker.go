@@ -108,8 +108,8 @@ func each(n int, work func(i int)) {
 	wg.Wait()
 }
 
-func keepEarliest(times map[uint64]int64, round uint64, at int64) {
-	if known, ok := times[round]; !ok || at < known {
-		times[round] = at
+func keepEarliest[K comparable](times map[K]int64, key K, at int64) {
+	if known, ok := times[key]; !ok || at < known {
+		times[key] = at
 	}
 }

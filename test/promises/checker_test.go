@@ -227,16 +227,46 @@ func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
 		clean  bool
 	}{
 		{"the lost spend expires", 1, 4300, passedBy, true},
+		{"a single call shows its acceptance long after the loss", 1, 4300, func(s *story) {
+			passedBy(s)
+			s.requests["call"] = &exchange{spend: signSpend(11, 1), sent: 4.2, ended: 14.1, outcome: unknown,
+				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
+		}, true},
+		{"a retry shows the old log's position and the new log's round", 1, 4300, func(s *story) {
+			s.requests["call"] = &exchange{spend: signSpend(11, 1), sent: 12.5, ended: 13.1, outcome: certified, asOf: 13,
+				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
+			s.bind("call", 13)
+		}, true},
 		{"another shard was lost", 0, 4300, passedBy, false},
 		{"the log was lost later", 1, 15000, passedBy, false},
 		{"a spend vanished before the loss", 0, 5500, func(s *story) { s.bind("timed out", 0) }, false},
 		{"the lost spend is certified late", 1, 4300, certifiedIn("expired", 15), false},
+		{"a spend that the old log passed by lands in the new one", 0, 3500, func(s *story) { s.bind("timed out", 12) }, false},
 	} {
 		s := honestStory()
 		s.options.Losses = []Loss{{c.shard, time.UnixMilli(startMs + c.at)}}
 		c.doctor(s)
 		if r := s.judge(t, true); r.Clean() != c.clean {
 			t.Errorf("%s: %v", c.name, r)
+		}
+	}
+}
+
+func TestALossExplainsOnlyTheExpiriesOfItsOwnLog(t *testing.T) {
+	for name, c := range map[string]struct {
+		shard  uint16
+		at     int64
+		missed int
+	}{
+		"its log was lost":             {1, 4300, 0},
+		"another shard's was":          {0, 4300, 1},
+		"it had expired by then":       {1, 14500, 1},
+		"it was accepted by a new log": {1, -5000, 1},
+	} {
+		s := honestStory()
+		s.options.Losses = []Loss{{c.shard, time.UnixMilli(startMs + c.at)}}
+		if got := s.judge(t, true).Missed[14]; got != c.missed {
+			t.Errorf("%s: %d missed, want %d", name, got, c.missed)
 		}
 	}
 }

@@ -35,3 +35,27 @@ func (o Options) logEnd(shard uint16, acceptedAt int64) int64 {
 func (c *Checker) outlivedLog(at position, round uint64) bool {
 	return c.headers[round].Time*1000 > c.log.entries[at].logEnd
 }
+
+// lostBefore reports whether the log that accepted a spend was lost before a round closed.
+// A round that is past the record has not closed.
+func (c *Checker) lostBefore(at position, round uint64) bool {
+	end := c.log.entries[at].logEnd
+	h, closed := c.headers[round]
+	return end != math.MaxInt64 && (!closed || h.Time*1000 > end-lossMargin.Microseconds())
+}
+
+// endLogsByTerm puts all of a term's entries in one log. A single call shows its
+// acceptance only with its result, which may come long after the loss.
+func (l *acceptedLog) endLogsByTerm() {
+	type term struct {
+		shard  uint16
+		number uint64
+	}
+	ends := map[term]int64{}
+	for at, e := range l.entries {
+		keepEarliest(ends, term{at.shard, e.term}, e.logEnd)
+	}
+	for at, e := range l.entries {
+		e.logEnd = ends[term{at.shard, e.term}]
+	}
+}

@@ -52,7 +52,8 @@ type Report struct {
 	Accepted int            `json:"accepted"`
 	Outcomes map[string]int `json:"outcomes"` // of the spends
 	Proofs   int            `json:"proofs"`
-	// Missed counts, by deadline, the accepted spends that no round up to it took.
+	// Missed counts, by deadline, the accepted spends that no round up to it took,
+	// but for those that were lost with their log.
 	Missed map[uint64]int `json:"missed"`
 
 	// What the read-back checked.
