@@ -26,7 +26,6 @@ type shardLog struct {
 	last   proof.Position              // the highest entry that a leader has sent
 	synced map[*machine]proof.Position // acknowledged, with the leader's term
 	downAt time.Duration
-	paidAt time.Duration // when the configured rate will have paid for all that was accepted
 }
 
 // face is the spends of marked entries, by index.

@@ -12,8 +12,6 @@ const (
 	costlyWeight = 9
 	// lastSpendTime is for the last spend that is admitted to get its proof.
 	lastSpendTime = deadlineRounds * time.Second
-	// burstTime is how much of its rate a shard may save up.
-	burstTime = 2 * time.Second
 )
 
 // drain is the last wait of a run: since when, and the weight that each shard has accepted in it.
@@ -23,12 +21,8 @@ type drain struct {
 }
 
 func (r *run) noteAccepted(shard uint16, id proof.Hash) {
-	weight := either(r.rounds.model.costly(id), costlyWeight, 1)
 	if r.drain.accepted != nil {
-		r.drain.accepted[shard] += weight
-	}
-	if log := r.logOf(shard); r.plan.maxRate > 0 {
-		log.paidAt = max(log.paidAt, r.Elapsed()-burstTime) + time.Duration(weight)*time.Second/time.Duration(r.plan.maxRate)
+		r.drain.accepted[shard] += either(r.rounds.model.costly(id), costlyWeight, 1)
 	}
 }
 
@@ -44,9 +38,6 @@ func (r *run) atItsRate(shard uint16) bool {
 // may still wait is the spends of a shard that is at its rate.
 func (r *run) requireAnswers(round uint64) {
 	r.drain = drain{r.Elapsed(), map[uint16]int{}}
-	for shard, log := range r.logs { // a burst of costly spends just before is still being paid for
-		r.drain.accepted[shard] = int(max(log.paidAt-r.Elapsed(), 0) * time.Duration(r.plan.maxRate) / time.Second)
-	}
 	for !r.failed() && r.unanswered(round, func(uint16) bool { return false }) != "" {
 		if waited := r.Elapsed() - r.drain.since; waited > answerLimit {
 			if what := r.unanswered(round, r.atItsRate); what != "" {

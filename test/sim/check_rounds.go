@@ -36,6 +36,7 @@ type rounds struct {
 // proposal is a header that a sequencer has proposed.
 type proposal struct {
 	chain.Block
+	ballot  proof.Ballot // that first proposed it
 	closed  time.Duration
 	working map[uint16]bool // the shards that had no excuse for missing it
 }
@@ -71,7 +72,7 @@ func (c *rounds) latest() chain.Block { return c.chain[c.number()].Block }
 func (c *rounds) closing(m *wire.Agenda) {
 	if key := (ballot.Rank{Ballot: m.Ballot, Round: m.Round()}); m.Closed && c.closed[key] == 0 {
 		c.closed[key] = c.run.Elapsed()
-		c.run.noteClose(m.Round())
+		c.run.noteClose(m.Ballot, m.Round())
 	}
 }
 
@@ -81,7 +82,7 @@ func (c *rounds) proposed(in proof.Ballot, b chain.Block) {
 	if _, seen := c.blocks[hash]; seen {
 		return
 	}
-	p := proposal{b, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
+	p := proposal{b, in, cmp.Or(c.closed[ballot.Rank{Ballot: in, Round: b.Header.Round}], c.run.Elapsed()), map[uint16]bool{}}
 	for _, span := range b.Cut {
 		p.working[span.Shard] = p.closed-c.run.logOf(span.Shard).downAt > settleTime
 	}

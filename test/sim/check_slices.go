@@ -20,6 +20,12 @@ type shardRound struct {
 	round uint64
 }
 
+// excuse names a shard's part in one ballot's try at a round. It says nothing of a later try.
+type excuse struct {
+	shardRound
+	ballot proof.Ballot
+}
+
 // offers follows each step of a calm run to the sequencer. One that never gets
 // there breaks no promise, as its spends go in a later round, so no other check
 // would miss it.
@@ -31,13 +37,13 @@ type offers struct {
 	newest  wire.Agenda
 
 	madeUp  map[proof.Signature]bool // liars' attestations of nothing
-	excused map[shardRound]bool      // see noteQuery
+	excused map[excuse]bool          // see noteQuery
 }
 
 func newOffers() offers {
 	return offers{
 		sent: map[wire.StepID]uint64{}, parts: map[wire.StepID]int{}, offered: map[shardRound]uint64{},
-		skipped: map[shardRound]bool{}, madeUp: map[proof.Signature]bool{}, excused: map[shardRound]bool{},
+		skipped: map[shardRound]bool{}, madeUp: map[proof.Signature]bool{}, excused: map[excuse]bool{},
 	}
 }
 
@@ -110,13 +116,13 @@ func (r *run) noteQuery(from *life, step wire.StepID) {
 		if back > 0 && !r.offers.skipped[key] {
 			return
 		}
-		r.offers.excused[key] = true
+		r.offers.excused[excuse{key, r.offers.newest.Ballot}] = true
 	}
 }
 
 // noteClose excuses every shard from a round that closes while only liars could make up a
 // quorum. They may vote for it and attest nothing, and it may be sealed before a leader asks them.
-func (r *run) noteClose(round uint64) {
+func (r *run) noteClose(in proof.Ballot, round uint64) {
 	sound, liars := 0, false
 	for _, m := range r.certifiers() {
 		liars = liars || m.lie != honest
@@ -126,7 +132,7 @@ func (r *run) noteClose(round uint64) {
 	}
 	if liars && sound < quorum {
 		for _, shard := range r.Roster.Shards() {
-			r.offers.excused[shardRound{shard, round}] = true
+			r.offers.excused[excuse{shardRound{shard, round}, in}] = true
 		}
 	}
 }

@@ -270,7 +270,7 @@ func (c *spends) ended(a acceptance) bool {
 			}
 			return true
 		}
-		excused := r.offers.excused[shardRound{a.shard, n}]
+		excused := r.offers.excused[excuse{shardRound{a.shard, n}, round.ballot}]
 		threeFaulty = threeFaulty || excused
 		if round.working[a.shard] && !excused && round.closed > c.accepted[a] {
 			chances++

@@ -38,6 +38,22 @@ func (r *run) heal() {
 	r.require("never-ready", readyLimit, r.unready)
 	r.lastErrands()
 	r.requireAnswers(r.rounds.issued)
+	r.requireAudit()
+}
+
+// requireAudit has the audit that the storm left open finish, however many pages it has to go.
+func (r *run) requireAudit() {
+	d := &r.gateway.readers
+	for d.auditor != nil && !r.failed() {
+		cursor := d.auditor.Cursor()
+		r.require("audit-stalled", answerLimit, func() string {
+			if d.auditor == nil || d.auditor.Cursor() != cursor {
+				return ""
+			}
+			d.askForPage(r.gateway)
+			return fmt.Sprintf("no replica gives subtree %d of the audit from round %d to %d", cursor[0], d.audit.From, d.audit.To)
+		})
+	}
 }
 
 // require waits until lacking has nothing to report.

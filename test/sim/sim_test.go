@@ -47,13 +47,14 @@ var regressions = map[uint64]string{
 	2024747: "a certifier cleared a past leader's bad spends one refusal at a time",
 	2030299: "a read that began before a split found its range dropped",
 
-	Sick + 2:        "a follower with a slow disk took its own lag for a sick leader's, and took over",
-	Sick + 798:      "a sequencer that sickened while both followers rested kept the lead",
-	Restarts + 1129: "a restarted shard came back without the range that it had just given away",
-	Restarts + 2138: "the whole committee lost power, and forgot the round that restarted shard 0",
-	30039652:        "a leader that was catching up made a proof from a round without roots",
-	1000011239:      "a shard was booked rounds ahead because the committee was short",
-	5000001871:      "liars kept rounds going without a shard, beside a certifier that was cut off",
+	Sick + 2:          "a follower with a slow disk took its own lag for a sick leader's, and took over",
+	Sick + 798:        "a sequencer that sickened while both followers rested kept the lead",
+	Restarts + 1129:   "a restarted shard came back without the range that it had just given away",
+	Restarts + 920004: "a burst of costly spends shut the door for many seconds",
+	Restarts + 2138:   "the whole committee lost power, and forgot the round that restarted shard 0",
+	30039652:          "a leader that was catching up made a proof from a round without roots",
+	1000011239:        "a shard was booked rounds ahead because the committee was short",
+	5000001871:        "liars kept rounds going without a shard, beside a certifier that was cut off",
 }
 
 func pass(t *testing.T, seed uint64) Result {

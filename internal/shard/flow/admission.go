@@ -136,7 +136,9 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	if d.verdict.Bottleneck != NoBottleneck || rate < float64(c.limits.MaxRate) {
 		burst = behindBurst
 	}
-	earned := d.credit + rate*(now-d.asOf).Seconds()
+	// A burst of costly spends weighs nine times what the door asked. All of that debt would keep
+	// everyone out long after the work was done, which the stages above see to anyway.
+	earned := max(d.credit, -rate*calmBurst.Seconds()) + rate*(now-d.asOf).Seconds()
 	d.credit, d.asOf = min(earned, rate*burst.Seconds()), now
 	return d.verdict
 }

@@ -144,3 +144,19 @@ func TestOneSlowAnswerAReplayedOneAndOneFromTheFutureShowNoDistance(t *testing.T
 		t.Fatalf("distance %v, unanswered for %v", distance, unanswered)
 	}
 }
+
+func TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly(t *testing.T) {
+	c := busy()
+	c.Review(Load{}, start)
+	n, _ := c.Admit(1<<30, start)
+	c.Charge(n * CostlyWeight)
+	c.Review(Load{}, start)
+	c.Review(Load{}, start+calmBurst)
+	if n, _ := c.Admit(1, start+calmBurst); n != 0 {
+		t.Fatal("none of the debt was paid")
+	}
+	c.Review(Load{}, start+calmBurst+Tick)
+	if n, _ := c.Admit(1, start+calmBurst+Tick); n != 1 {
+		t.Fatal("the door is still shut")
+	}
+}
