@@ -5,9 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -103,5 +106,23 @@ func TestAPauseIsNoFlood(t *testing.T) {
 		if n.replica(node.Name).flooded() {
 			t.Errorf("%s counts the shard as flooded", node.Name)
 		}
+	}
+}
+
+func TestALeaderThatIsYieldingRefusesNothing(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(1, 1)
+	leader := n.replica(n.leader(0))
+	leader.cfg.Strained = func() bool { return true }
+	n.expectRefusal(wire.Overloaded)
+	n.Hook = func(p *simloop.Packet) { // so that it goes on yielding
+		signal, ok := p.Message.(*shardlog.Signal)
+		p.Drop = ok && signal.Type == raftpb.MsgTimeoutNow
+	}
+	leader.log.Yield()
+	sent := n.submit(n.fresh(5)...)
+	n.Run(100 * time.Millisecond)
+	if again := count(sent, wire.Again); again != len(sent) {
+		t.Fatalf("%d of %d spends were left to its successor", again, len(sent))
 	}
 }

@@ -167,3 +167,16 @@ func TestALeaderThatCannotWorkIsRelieved(t *testing.T) {
 		})
 	}
 }
+
+func TestAStarvedLeaderYieldsAtItsFirstTry(t *testing.T) {
+	s, a, _, c := settled(t)
+	// It hears no follower for longer than their word counts.
+	s.Hook = func(p *simloop.Packet) {
+		_, signal := p.Message.(*Signal)
+		p.Drop = signal && p.To == a.Node
+	}
+	s.Run(fitTime + tick)
+	s.Hook = nil
+	a.log.Yield(2)
+	s.await("the named follower to lead", 300*time.Millisecond, func() bool { return c.term != 0 && a.term == 0 })
+}

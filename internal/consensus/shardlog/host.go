@@ -15,7 +15,7 @@ import (
 // nothing and returns false outside a Leading, while it yields, when too much
 // is unmarked or unsynced, or if data is empty or over MaxEntry.
 func (l *Log) Propose(data []byte) (proof.Position, bool) {
-	leads := l.told.term != 0 && l.told.term == l.establishedTerm() && !l.yielding()
+	leads := l.told.term != 0 && l.told.term == l.establishedTerm() && !l.Yielding()
 	if !leads || len(data) == 0 || len(data) > MaxEntry {
 		return proof.Position{}, false
 	}

@@ -164,7 +164,7 @@ func (l *Log) forgetProgress(peer int) {
 // there are none. Proposals are refused for a second, by when Following has
 // normally been called.
 func (l *Log) Yield(candidates ...int) {
-	if l.leading == nil || l.yielding() {
+	if l.leading == nil || l.Yielding() {
 		return
 	}
 	l.leading.candidates = candidates
@@ -174,12 +174,13 @@ func (l *Log) Yield(candidates ...int) {
 	}
 }
 
-func (l *Log) yielding() bool { return l.leading != nil && l.env.Elapsed() < l.leading.yieldEnd }
+// Yielding reports whether the lead is being passed on.
+func (l *Log) Yielding() bool { return l.leading != nil && l.env.Elapsed() < l.leading.yieldEnd }
 
 // continueYield invites the successor once it has the whole log, and all is
 // marked. A sick leader may never get that far, and then the marked log will do.
 func (l *Log) continueYield() {
-	if !l.yielding() {
+	if !l.Yielding() {
 		return
 	}
 	s, peer := l.leading, l.successor()
@@ -196,15 +197,18 @@ func (l *Log) continueYield() {
 }
 
 // successor is the fit candidate with the longest log, or nobody. The first wins among equals.
+//
+// The host knows that those it names are alive, so their word may be of any age.
+// A starved leader, which most needs to yield, sends too few heartbeats to have it fresh.
 func (l *Log) successor() int {
-	candidates := l.leading.candidates
+	candidates, fitAfter := l.leading.candidates, time.Duration(0)
 	if len(candidates) == 0 {
-		candidates = l.peers()
+		candidates, fitAfter = l.peers(), l.env.Elapsed()
 	}
 	best, longest := nobody, uint64(0)
 	for _, peer := range candidates {
 		held := l.progress(peer).Match
-		if l.env.Elapsed() < l.leading.followers[peer].fitUntil && held > longest {
+		if l.leading.followers[peer].fitUntil > fitAfter && held > longest {
 			best, longest = peer, held
 		}
 	}

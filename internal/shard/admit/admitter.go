@@ -39,6 +39,7 @@ type Prover interface {
 type Log interface {
 	Witnessed() bool
 	Trouble() error
+	Yielding() bool
 }
 
 // Config is what an Admitter stands on.

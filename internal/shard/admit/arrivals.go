@@ -76,17 +76,21 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	}
 	a.Review()
 	logsNone := a.ReviewHealth() != 0 // and still answers those of spent states
+	yielding := a.cfg.Log.Yielding()  // and its successor may have room
 	asked := len(m.Tags)
-	if logsNone { // so that a pause or a full disk does not count as a flood
+	if logsNone || yielding { // so that neither counts as a flood
 		asked = 0
 	}
 	allowed, bottleneck := a.flow.Admit(asked, now)
 	refusals := a.cfg.Outlet.UrgentReplies()
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
-		if s.paid || logsNone || a.isPending(s.raw) {
+		switch {
+		case s.paid || logsNone || a.isPending(s.raw):
 			q.spends = append(q.spends, s)
-		} else {
+		case yielding:
+			refusals.Add(s.Origin, wire.Again, nil)
+		default:
 			refusals.Shed(s.Origin, bottleneck)
 		}
 	}

@@ -95,7 +95,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 // second or more later, so with less when all is well a backlog would not get it all.
 const (
 	calmBurst   = 2 * time.Second
-	behindBurst = 250 * time.Millisecond
+	behindBurst = 500 * time.Millisecond
 	// doubleEvery is how fast the rate climbs once no stage is behind.
 	doubleEvery = 250 * time.Millisecond
 	// strainPatience is how long memory may stay short with nothing in flight

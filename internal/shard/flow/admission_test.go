@@ -78,7 +78,7 @@ func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	}
 	c.Charge(-2 * defaultMaxRate)
 	c.Review(Load{RoundsUsed: 6}, start)
-	if n, why := c.Admit(1<<30, start); n != 2500 || why != RoundsBehind {
+	if n, why := c.Admit(1<<30, start); n != 5000 || why != RoundsBehind {
 		t.Fatalf("%d, %q", n, why)
 	}
 }
@@ -158,5 +158,16 @@ func TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly(t *testing.T) {
 	c.Review(Load{}, start+calmBurst+Tick)
 	if n, _ := c.Admit(1, start+calmBurst+Tick); n != 1 {
 		t.Fatal("the door is still shut")
+	}
+}
+
+func TestTheUsualTrafficIsLetInWhenItComesInBunches(t *testing.T) {
+	c := busy()
+	for i := range 3 {
+		now := start + time.Duration(i)*400*ms
+		c.Review(Load{Log: 1200 * ms}, now)
+		if allowed, _ := c.Admit(4000, now); allowed != 4000 {
+			t.Fatalf("%d of bunch %d were let in", allowed, i)
+		}
 	}
 }

@@ -15,7 +15,7 @@ func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
 		after time.Duration
 		rate  float64
 		saved int
-	}{{250 * ms, 40_000, 10_000}, {500 * ms, 80_000, 20_000}} {
+	}{{250 * ms, 40_000, 15_000}, {500 * ms, 80_000, 35_000}} {
 		v := c.Review(Load{}, start+want.after)
 		if saved := int(c.door.credit); v.Rate != want.rate || saved != want.saved {
 			t.Errorf("after %v: %+v, and %d saved up", want.after, v, saved)
