@@ -31,8 +31,8 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	}
 }
 
-// After a batch of busyBatch requests, the next is gathered for longer. Each costs
-// a message to every shard, and wakes several threads at both ends.
+// After a batch of busyBatch requests, one that follows closely is gathered for longer.
+// Each costs a message to every shard, and wakes several threads at both ends.
 const busyBatch = 16
 
 // dispatcher is the goroutine that runs one dispatch.Dispatcher. Others call only submit and post.
@@ -48,8 +48,8 @@ type dispatcher struct {
 
 	inboxMu    sync.Mutex
 	inbox      []dispatch.Submission
-	inboxTimer *time.Timer   // runs while the inbox is not empty
-	inboxWait  time.Duration // from its first request
+	inboxTimer *time.Timer // runs while the inbox is not empty
+	busyUntil  instant     // a batch that begins before then is gathered for longer
 
 	// The rest belongs to run.
 	logic *dispatch.Dispatcher
@@ -63,7 +63,7 @@ func newDispatcher(g *Gateway, number, serial uint32, stopped <-chan struct{}) *
 		batches:    make(chan postedBatch, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
-		inboxWait:  batchWait,
+		busyUntil:  already,
 		inboxTimer: time.NewTimer(batchWait),
 		logic:      dispatch.New(dispatch.Config{View: g.view, Meter: meter{&g.shards}, Timing: g.timing, Number: number, Serial: serial}),
 	}
@@ -74,11 +74,16 @@ func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) {
 	d.pending.Add(1)
 	d.inboxMu.Lock()
 	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to})
-	first, wait := len(d.inbox) == 1, d.inboxWait
+	first, busyUntil := len(d.inbox) == 1, d.busyUntil
 	d.inboxMu.Unlock()
-	if first {
-		d.inboxTimer.Reset(wait)
+	if !first {
+		return
 	}
+	wait := batchWait
+	if clock() < busyUntil {
+		wait = max(batchWait, d.timing.BusyBatchWait)
+	}
+	d.inboxTimer.Reset(wait)
 }
 
 type postedBatch struct {
@@ -131,9 +136,9 @@ func (d *dispatcher) takeAnswers(b postedBatch) {
 func (d *dispatcher) takeInbox() {
 	d.inboxMu.Lock()
 	d.taken, d.inbox = d.inbox, d.taken[:0]
-	d.inboxWait = batchWait
+	d.busyUntil = already
 	if len(d.taken) >= busyBatch {
-		d.inboxWait = max(batchWait, d.timing.BusyBatchWait)
+		d.busyUntil = clock() + d.timing.BusyBatchWait
 	}
 	d.inboxMu.Unlock()
 	d.held += len(d.taken)
