@@ -65,10 +65,15 @@ func (e *episode) corruptTwoCertifiers() {
 func (e *episode) lieInSlices(control string) {
 	e.mayExpire(false)
 	e.corruptTwoCertifiers()
-	liar := targets["leader"](e)[0]
-	e.logf("%s", liar.Name)
-	liar.Set(control, fault{})
-	liar.AwaitFired(control)
+	shard := e.anyShard()
+	e.Await("a leader to lie", func() bool { // the lead may move before it has a slice to lie in
+		liar := e.Leader(shard)
+		if _, armed := liar.Faults()[control]; !armed {
+			e.logf("%s", liar.Name)
+			liar.Set(control, fault{})
+		}
+		return liar.Faults()[control].Fired > 0
+	})
 	time.Sleep(time.Second)
 	e.linger(2 * time.Second)
 }

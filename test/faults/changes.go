@@ -21,6 +21,8 @@ func init() {
 		"grow":              func(e *episode) { e.grow(func([]*node) {}) },
 		"grow-and-kill":     func(e *episode) { e.grow(e.killDuringChange) },
 		"replace-certifier": replaceCertifier,
+		"rotate-operator":   func(e *episode) { e.rotate(nil) },
+		"rotate-and-kill":   func(e *episode) { e.rotate(append(e.pick(2, e.Nodes("certifier")), e.Leader(e.anyShard()))) },
 	})
 }
 
@@ -94,4 +96,16 @@ func replaceCertifier(e *episode) {
 			e.approveCheckers(joined[0], e.checkersOf(joined[0])...)
 		}
 	}, "certifier", "replace", "--seat", seat)
+}
+
+// rotate replaces the operator's keys, while victims crash and miss it. The new keys must then move a replica.
+func (e *episode) rotate(victims []*node) {
+	e.change(0, func([]*node) {
+		e.linger(200 * time.Millisecond)
+		e.logf("killing %s", names(victims))
+		testnet.Kill(victims...)
+	}, "operator", "rotate")
+	e.progress()
+	e.healNodes(victims)
+	e.move(func([]*node) {})
 }
