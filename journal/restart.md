@@ -43,7 +43,7 @@ The certifiers' own check only makes sure that the old log has stopped, and that
   A replica at the start of a new log now loads only with its ceded ranges.
 - The whole committee lost power just after the command had finished. A certifier stores its newest round only with its next vote, so all forgot
   the restart, and there was no sequencer to certify it again. A certifier now syncs before it tells the operator what it knows.
-- One failure was the check's: after a minute's pause a burst of costly spends leaves a rate-limited shard in debt, and the last wait did not count that.
+- After a minute's pause a burst of costly spends left a rate-limited shard in debt for up to 16 s. That was first taken for the check's mistake. The door now [bounds its debt](promise-check.md#checks-that-their-authors-had-changed).
 
 ## What a review found
 

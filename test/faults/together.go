@@ -32,6 +32,7 @@ func twoAtOnce(e *episode) {
 	e.logf("and %s", other)
 	scenarios[other](e)
 
-	e.healNodes(without(e.Nodes(""), faulty...))
+	faultySeats := append(e.checkersOf(faulty...), faulty...) // a checker is not ready without its certifier
+	e.healNodes(without(e.Nodes(""), faultySeats...))
 	e.progress()
 }
