@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -80,7 +81,7 @@ func (f *Filler) Commit() error {
 // FillFrom brings the subtrees first to last to a round, as Fill does, several
 // at a time and with one commit. Scan visits a subtree's leaves in ID order.
 func (s *Store) FillFrom(first, last uint8, round uint64, scan func(subtree uint8, visit func([]proof.Leaf) error) error) error {
-	err := inParallel(s.options.Fillers, int(last)-int(first)+1, func(i int) error {
+	err := parallel.Run(int(last)-int(first)+1, s.options.Fillers, func(i int) error {
 		f := s.Fill(first+uint8(i), round)
 		if err := scan(f.subtree, f.Add); err != nil {
 			return f.abort(err)

@@ -1,13 +1,12 @@
 package leafstore
 
 import (
-	"context"
 	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/parallel"
 )
 
 const (
@@ -66,7 +65,7 @@ func (s *Store) step(inserted int, paid float64) error {
 // carryOut does a step's tasks. Damage stops only the subtree that has it.
 func (s *Store) carryOut(tasks []task) error {
 	errs := make([]error, len(tasks))
-	err := inParallel(s.options.Workers, len(tasks), func(i int) error {
+	err := parallel.Run(len(tasks), s.options.Workers, func(i int) error {
 		errs[i] = tasks[i].do(s)
 		if errors.Is(errs[i], disk.ErrCorrupt) {
 			return nil
@@ -106,23 +105,4 @@ func (s *Store) Flush() error {
 	}
 	s.absorbAll()
 	return errors.Join(s.writeJournal(0, 1), s.commit())
-}
-
-// inParallel runs tasks 0 to n-1, and returns the first error. With one worker
-// they run in order on the calling goroutine.
-func inParallel(workers, n int, task func(i int) error) error {
-	if workers == 1 {
-		for i := range n {
-			if err := task(i); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	group, failed := errgroup.WithContext(context.Background())
-	group.SetLimit(workers)
-	for i := 0; i < n && failed.Err() == nil; i++ {
-		group.Go(func() error { return task(i) })
-	}
-	return group.Wait()
 }

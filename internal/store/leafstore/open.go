@@ -6,6 +6,7 @@ import (
 	iofs "io/fs"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/parallel"
 )
 
 const (
@@ -86,7 +87,7 @@ func (s *Store) readManifest() (*manifest, error) {
 // loadSubtrees takes the subtrees whose runs are sound, and notes the others as damaged.
 func (s *Store) loadSubtrees(m *manifest) error {
 	errs := make([]error, len(m.parts))
-	_ = inParallel(s.options.Fillers, len(m.parts), func(i int) error {
+	_ = parallel.Run(len(m.parts), s.options.Fillers, func(i int) error {
 		errs[i] = s.loadRuns(m.parts[i])
 		return nil
 	})

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/store/tree/treetest"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
 )
@@ -156,7 +157,7 @@ func (s *benchStep) run(b *testing.B, t *Tree, draft *Overlay, checked *witness.
 		leaves[i], s.witnessBytes = picked(p, candidates, round), s.witnessBytes+len(p.Witness)
 	}
 	s.check.run(b, func() error {
-		return inParallel(len(parts), runtime.GOMAXPROCS(0), func(i int) error {
+		return parallel.Run(len(parts), runtime.GOMAXPROCS(0), func(i int) error {
 			return checked.Step(parts[i].First, parts[i].Last, leaves[i], parts[i].Witness, more)
 		})
 	})
@@ -186,7 +187,7 @@ func BenchmarkRound(b *testing.B) {
 	store, rng, steps := &synthetic{leaves: *benchLeaves}, rand.New(rand.NewPCG(1, 1)), newBenchSteps(b)
 	t, roots := New(proof.Standard, store), new(proof.Roots)
 	defer t.Close()
-	if err := inParallel(proof.Subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
+	if err := parallel.Run(proof.Subtrees, runtime.GOMAXPROCS(0), func(i int) (err error) {
 		roots[i], err = t.Load(uint8(i), syntheticRounds, store.scan(i))
 		return err
 	}); err != nil {

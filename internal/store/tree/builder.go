@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/internal/sys/spare"
 	"keelstone.example/keelstone/proof"
 )
@@ -117,7 +118,7 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 			}
 		}
 	}
-	err = inParallel(len(unread), maxReads, func(i int) error {
+	err = parallel.Run(len(unread), maxReads, func(i int) error {
 		b.reads <- struct{}{}
 		defer func() { <-b.reads }()
 		return b.parent.openFromDisk(unread[i], forkReads)

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -109,7 +108,7 @@ func (f *fork) run(speculative []*round, opened []*bucket, candidates []proof.Le
 	f.candidates, f.emit = candidates, emit
 	f.group()
 	shares := f.shares()
-	err := inParallel(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0), len(f.order)/minBuilderCandidates), func(i int) error {
+	err := parallel.Run(len(shares), min(maxBuilders, 2*runtime.GOMAXPROCS(0), len(f.order)/minBuilderCandidates), func(i int) error {
 		return f.buildShare(shares[i][0], shares[i][1])
 	})
 	if err != nil {
@@ -210,26 +209,4 @@ func (f *fork) buildShare(first, last int) error {
 		}
 	}
 	return nil
-}
-
-// inParallel runs jobs 0 to n-1 on up to workers goroutines, the caller's among
-// them, and returns the error of the first that failed.
-func inParallel(n, workers int, job func(i int) error) error {
-	var next atomic.Int64
-	errs := make([]error, n)
-	work := func() {
-		for i := int(next.Add(1)) - 1; i < n; i = int(next.Add(1)) - 1 {
-			errs[i] = job(i)
-			if errs[i] != nil {
-				next.Store(int64(n))
-			}
-		}
-	}
-	var wg sync.WaitGroup
-	for range min(n, workers) - 1 {
-		wg.Go(work)
-	}
-	work()
-	wg.Wait()
-	return cmp.Or(errs...)
 }
