@@ -50,25 +50,14 @@ until it is ready. Older copies of network.json keep working.` + rerunHelp,
 }
 
 func newRemoveGatewayCommand() *cobra.Command {
-	var f operatorFlags
-	var name string
-	cmd := &cobra.Command{
+	return removalCommand("gateway", (*operator.Operator).RemoveGateway, &cobra.Command{
 		Use:   "remove --dir D --node NAME",
 		Short: "Remove a gateway, while the network runs",
 		Long: `Shuts the gateway's key out for good, which stops it, and takes its URL out of
 every network.json under D. Another gateway must be running, and clients' copies of
 that file should already list it. Only "operator rotate" ends its TLS certificate.` + rerunHelp,
 		Example: `  keelstone gateway remove --dir net --node gateway-1`,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
-				return map[string]string{"removed": name}, name + " is removed", o.RemoveGateway(ctx, name)
-			})
-		},
-	}
-	f.add(cmd)
-	cmd.Flags().StringVar(&name, "node", "", "the gateway's `name`")
-	require(cmd, "node")
-	return cmd
+	})
 }
 
 func newGatewayURLCommand() *cobra.Command {

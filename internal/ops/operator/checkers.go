@@ -2,7 +2,6 @@ package operator
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -29,20 +28,13 @@ func (o *Operator) AddChecker(ctx context.Context, seat int, host string) (roste
 
 // RemoveChecker shuts a checker out, which stops it. It need not be running. Its name is never used again.
 func (o *Operator) RemoveChecker(ctx context.Context, name string) error {
-	_, err := o.begin(ctx, "remove "+name, func(d *draft, _ *Survey) error {
-		old, _ := d.roster.Node(name)
+	return o.remove(ctx, name, func(old roster.Node, _ *Survey) error {
 		switch {
 		case old.Role != roster.Checker:
 			return fmt.Errorf("%q is not a checker of this network; `keelstone roster show` lists them", name)
 		case old.Removed():
 			return errDone
 		}
-		d.roster.Remove(name)
-		d.Leaving = &old
 		return nil
 	})
-	if err != nil && !errors.Is(err, errDone) {
-		return err
-	}
-	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
 }

@@ -49,15 +49,14 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 // RemoveGateway shuts a gateway's key out, and takes its URL out of the network
 // file. The gateway need not be running. Its name is never used again.
 func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
-	_, err := o.begin(ctx, "remove "+name, func(d *draft, s *Survey) error {
-		if n, _ := d.roster.Node(name); n.Removed() {
+	return o.remove(ctx, name, func(old roster.Node, s *Survey) error {
+		if old.Removed() {
 			return errDone
 		}
-		old, err := o.gatewayNamed(name)
-		if err != nil {
+		if _, err := o.gatewayNamed(name); err != nil {
 			return err
 		}
-		others := roster.Except(d.roster.ServingGateways(), name)
+		others := roster.Except(o.Roster.ServingGateways(), name)
 		if !slices.ContainsFunc(others, func(n roster.Node) bool { return s.Current[n.Name] }) {
 			return errors.New("no other gateway is running: start or add one first")
 		}
@@ -65,14 +64,8 @@ func (o *Operator) RemoveGateway(ctx context.Context, name string) error {
 			return err
 		}
 		o.explainRemoval(old, others)
-		d.roster.Remove(name)
-		d.Leaving = &old
 		return nil
 	})
-	if err != nil && !errors.Is(err, errDone) {
-		return err
-	}
-	return o.await(ctx, "the nodes to answer", func(*Survey) bool { return true })
 }
 
 // explainRemoval says what removing a gateway cannot do by itself.
