@@ -1,0 +1,101 @@
+package operator
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/ops/restart"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/proof"
+)
+
+// chooseShards settles which shards are lost. A run that resumes another takes that one's word.
+func (r *recovery) chooseShards(s *Survey, pending *Change) error {
+	if r.Shards == nil {
+		r.silent = r.Roster.Shards()
+	}
+	switch {
+	case r.resumes(pending):
+		r.Shards, r.silent = nil, pending.Silent
+		for _, n := range pending.Lost {
+			r.Shards = append(r.Shards, n.Shard)
+		}
+	case r.Shards == nil:
+		r.Shards = shardsIn(s.Latest.Cut)
+	}
+	r.Shards = slices.Compact(slices.Sorted(slices.Values(r.Shards)))
+	for _, shard := range r.Shards {
+		if len(r.Roster.Replicas(shard)) == 0 {
+			return fmt.Errorf("there is no shard %d", shard)
+		}
+	}
+	return nil
+}
+
+// resumes reports whether the pending change is this same command's, and its replicas
+// can still serve. Any other command starts over, with newer keys and a later restart.
+func (r *recovery) resumes(pending *Change) bool {
+	if pending == nil || pending.Request != r.request {
+		return false
+	}
+	hasFolder := func(n roster.Node) bool { return config.Exists(filepath.Join(r.FolderOf(n), config.KeyFile)) }
+	return r.Spread() || slices.ContainsFunc(pending.Joining, hasFolder)
+}
+
+func shardsIn(cut proof.Cut) (shards []uint16) {
+	for _, span := range cut {
+		shards = append(shards, span.Shard)
+	}
+	return shards
+}
+
+// open readies the search for the shards' data, and the calls to the certifiers.
+func (r *recovery) open(ctx context.Context) error {
+	a, err := r.openArchive(ctx)
+	if err != nil && r.Backups == nil {
+		return err
+	}
+	if err != nil {
+		r.Say(fmt.Sprintf("going on with backups alone: %v", err))
+	}
+	current := func() *roster.Roster { return r.Roster }
+	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.key, Roster: current, Consult: r.consult, Waiting: r.Waiting}
+	r.rescue = rescue.New(rescue.Config{
+		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Consult: r.consult,
+		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
+	})
+	return os.MkdirAll(r.Path(recoveryDir), 0o700)
+}
+
+// openArchive returns nil if the network has none.
+func (r *recovery) openArchive(ctx context.Context) (a *archive.Archive, err error) {
+	if r.Roster.Archive == "" {
+		return nil, nil
+	}
+	b, err := bucket.Open(r.Roster.Archive)
+	if err == nil {
+		a, err = archive.Open(ctx, b, r.Network.ID)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("cannot read the archive at %s: %w", r.Roster.Archive, err)
+	}
+	return a, nil
+}
+
+// consult is gossip.Consult, after any other call to that node has ended.
+func (r *recovery) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
+	stored, _ := r.turns.LoadOrStore(to.Name, new(sync.Mutex))
+	turn := stored.(*sync.Mutex)
+	turn.Lock()
+	defer turn.Unlock()
+	return gossip.Consult(ctx, r.transport, to, m)
+}

@@ -1,0 +1,46 @@
+package operator
+
+import (
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+// A run that resumes another takes no look. If it forgot the other silent shards, it
+// could have a locked round certified without having found their leaves.
+func TestAResumedRecoveryRemembersWhichShardsWereSilent(t *testing.T) {
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	root := t.TempDir()
+	_, err := setup.Init(t.Context(), setup.Options{Dir: root, BasePort: 9000, Shards: 2, Replicas: 1, Gateways: 1, Round: time.Second})
+	must(err)
+	o, err := Open(root)
+	must(err)
+	defer func() { must(o.Close()) }()
+	newRun := func() *recovery { return &recovery{Operator: o, Loss: Loss{Shards: []uint16{0}}, request: "recover 0"} }
+
+	first := newRun()
+	must(first.open(t.Context()))
+	first.silent = []uint16{0, 1}
+	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
+	must(err)
+	must(o.commit(d))
+
+	var pending Change
+	must(config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &pending))
+	second := newRun()
+	must(second.chooseShards(&Survey{Latest: o.Genesis}, &pending))
+	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
+		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
+	}
+}
