@@ -15,9 +15,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -49,19 +47,17 @@ type Rescue struct {
 	Config
 	backups map[uint16]*backupCopy
 
-	told        map[uint64]chain.Round // what nodes last gave, verified
-	copies      map[kept.Request][]*version
-	uncertified map[proof.Hash]chain.Block // by their headers' hashes
-
-	mu     sync.Mutex
-	silent map[string]bool // nodes that have failed to answer, and are not waited for again
+	told        map[uint64]chain.Round      // what nodes last gave, verified
+	variants    map[kept.Request][]*variant // of each slice that was fetched and is not archived yet
+	uncertified map[proof.Hash]chain.Block  // by their headers' hashes
+	unreachable unreachable
 }
 
 // New returns a Rescue that has found nothing yet. The caller must call Close.
 func New(cfg Config) *Rescue {
 	return &Rescue{
 		Config: cfg, backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
-		copies: map[kept.Request][]*version{}, uncertified: map[proof.Hash]chain.Block{}, silent: map[string]bool{},
+		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{},
 	}
 }
 
@@ -69,7 +65,7 @@ func New(cfg Config) *Rescue {
 // their leaves give its roots, and that every round before it can be had. Only then
 // does it complete the archive. Otherwise it says, for each shard, what is missing.
 func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
-	clear(r.silent)
+	r.unreachable.forgive()
 	r.told[latest.Header.Round] = latest
 	// The last seconds are fetched first, as they are only in memory.
 	var tails []*tail
@@ -97,7 +93,7 @@ func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
 // Complete is for the rounds that have been certified since Prepare. It adds to the
 // archive whatever it lacks of the lost shards, up to the last of them. They need not be known to any node.
 func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
-	clear(r.silent)
+	r.unreachable.forgive()
 	for _, round := range rounds {
 		r.told[round.Header.Round] = round
 	}
@@ -116,27 +112,11 @@ func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
 	return r.archive(ctx, tails, latest)
 }
 
-// archive writes what the lost replicas would have.
-func (r *Rescue) archive(ctx context.Context, tails []*tail, latest chain.Round) error {
-	if r.Archive == nil {
-		return nil
-	}
-	for _, t := range tails {
-		if err := r.archiveTail(ctx, t); err != nil {
-			return err
-		}
-	}
-	if !slices.Contains(r.Shards, 0) {
-		return nil
-	}
-	return r.archiveRounds(ctx, latest)
-}
-
 // Secure returns nil if some shards' leaves can be had up to a round that is locked
 // and not certified, and stores those that only checkers have. A round's uncertified
 // ancestors must have been passed to it before.
 func (r *Rescue) Secure(ctx context.Context, block chain.Block, shards []uint16) error {
-	clear(r.silent)
+	r.unreachable.forgive()
 	r.uncertified[block.Header.Hash()] = block
 	var above []chain.Block
 	for b, known := block, true; known; b, known = r.uncertified[b.Header.Previous] {
@@ -166,34 +146,4 @@ func (r *Rescue) Secure(ctx context.Context, block chain.Block, shards []uint16)
 		}
 	}
 	return nil
-}
-
-// ask gives a node a message, and returns the first of its replies that is wanted, or nil.
-func ask[T any](ctx context.Context, r *Rescue, node roster.Node, m any, wanted func(*T) bool) *T {
-	r.mu.Lock()
-	silent := r.silent[node.Name]
-	r.mu.Unlock()
-	if silent {
-		return nil
-	}
-	for range 2 { // the reply to the first try may come with the second
-		replies, _ := r.Consult(ctx, node, m) // a node that is down has none
-		for _, reply := range replies {
-			if answer, ok := reply.(*T); ok && wanted(answer) {
-				return answer
-			}
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.silent[node.Name] = true
-	return nil
-}
-
-// unanswered ends a message about something that no node had.
-func (r *Rescue) unanswered() string {
-	if len(r.silent) == 0 {
-		return ""
-	}
-	return fmt.Sprintf(" (these did not answer: %v)", slices.Sorted(maps.Keys(r.silent)))
 }

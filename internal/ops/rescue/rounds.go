@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
 	"sync"
@@ -26,19 +25,12 @@ func (r *Rescue) survivors() []roster.Node {
 // askForRounds keeps what the certifiers and the survivors have from a round on.
 // It returns the newest round of any survivor's history.
 func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) {
-	nodes, request := append(r.survivors(), r.Roster().Certifiers()...), &wire.RoundsRequest{ID: from, From: from, Count: wire.MaxRecent}
+	nodes := append(r.survivors(), r.Roster().Certifiers()...)
+	request := &wire.RoundsRequest{ID: from, From: from, Count: wire.MaxRecent}
 	replies := make([]wire.Rounds, len(nodes))
 	var calls sync.WaitGroup
 	for i, node := range nodes {
-		calls.Go(func() {
-			if node.Role == roster.Certifier {
-				if m := ask(ctx, r, node, request, func(*wire.Recent) bool { return true }); m != nil {
-					replies[i].Rounds = m.Rounds
-				}
-			} else if m := ask(ctx, r, node, request, func(m *wire.Rounds) bool { return m.ID == from }); m != nil {
-				replies[i] = *m
-			}
-		})
+		calls.Go(func() { replies[i] = r.roundsOf(ctx, node, request) })
 	}
 	calls.Wait()
 	maps.DeleteFunc(r.told, func(number uint64, _ chain.Round) bool { return number+wire.MaxRecent < from })
@@ -55,6 +47,23 @@ func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) 
 	return newest
 }
 
+// roundsOf returns one node's answer, unverified, and empty if it gives none.
+// A certifier has only recent rounds and no history, so its answer names no Latest.
+func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.RoundsRequest) wire.Rounds {
+	if node.Role == roster.Certifier {
+		recent := ask(ctx, r, node, request, func(*wire.Recent) bool { return true })
+		if recent == nil {
+			return wire.Rounds{}
+		}
+		return wire.Rounds{Rounds: recent.Rounds}
+	}
+	rounds := ask(ctx, r, node, request, func(m *wire.Rounds) bool { return m.ID == request.ID })
+	if rounds == nil {
+		return wire.Rounds{}
+	}
+	return *rounds
+}
+
 // fromNodes returns a round that the archive does not have. why is its reason, if there is an archive.
 func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain.Round, error) {
 	// What is wrong in the archive is passed over only if a backup stands in for it.
@@ -66,7 +75,7 @@ func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain
 	}
 	round, known := r.told[number]
 	if !known {
-		return round, errors.Join(fmt.Errorf("round %d is missing: no replica or certifier has it%s", number, r.unanswered()), why, ctx.Err())
+		return round, errors.Join(fmt.Errorf("round %d is missing: no replica or certifier has it%s", number, r.unreachable.explain()), why, ctx.Err())
 	}
 	return round, nil
 }
@@ -168,59 +177,4 @@ func (r *Rescue) checkHistory(ctx context.Context, latest chain.Round) error {
 		return err
 	}
 	return r.walkBatches(ctx, parent, latest, func(chain.Round, []chain.Round) error { return nil })
-}
-
-// NewestArchived returns the number of the last round that the archive has, or has leaves of.
-func (r *Rescue) NewestArchived(ctx context.Context) (newest uint64, err error) {
-	if r.Archive == nil {
-		return 0, nil
-	}
-	chains := []archive.Chain{r.Archive.RoundsChain()}
-	for _, shard := range r.Shards {
-		chains = append(chains, r.Archive.LeavesChain(shard))
-	}
-	for _, c := range chains {
-		end, err := c.Find(ctx, archive.Newest)
-		if err != nil {
-			return 0, err
-		}
-		newest = max(newest, end.Last)
-	}
-	return newest, nil
-}
-
-// CheckForward refuses a committee that is behind the archive. newest is from
-// NewestArchived, before the committee was asked. A round that it has locked will do,
-// since that is certified again.
-func CheckForward(newest uint64, latest chain.Round, locked []chain.Block) error {
-	reaches := func(b chain.Block) bool { return b.Header.Round >= newest }
-	if reaches(latest.Block) || slices.ContainsFunc(locked, reaches) {
-		return nil
-	}
-	return goingBack("the archive", newest, latest)
-}
-
-func goingBack(what string, round uint64, latest chain.Round) error {
-	return fmt.Errorf("%s has round %d, but the certifiers know only round %d, and to go back would fork the record: start them on their newest data",
-		what, round, latest.Header.Round)
-}
-
-// archiveRounds does shard 0's work of archiving the rounds, up to latest.
-func (r *Rescue) archiveRounds(ctx context.Context, latest chain.Round) error {
-	end, err := r.Archive.RoundsChain().Find(ctx, archive.Newest)
-	if err != nil || end.Last >= latest.Header.Round {
-		return err
-	}
-	parent, err := r.round(ctx, end.Last)
-	if err != nil {
-		return err
-	}
-	err = r.walkBatches(ctx, parent, latest, func(parent chain.Round, rounds []chain.Round) error {
-		_, err := r.Archive.PutRounds(ctx, parent.Header, rounds)
-		return err
-	})
-	if errors.Is(err, fs.ErrExist) { // a new replica has them, and has taken over
-		return nil
-	}
-	return err
 }

@@ -3,11 +3,6 @@ package rescue
 import (
 	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -15,20 +10,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
-// A saved slice is a version byte, and then its spends.
-const savedVersion = 1
-
-// version is what some seats say that a slice holds. Each spend is signed by its owner.
-type version struct {
+// variant is what some seats say that a slice holds. Each spend is signed by its owner.
+type variant struct {
 	leaves []proof.Leaf // in ID order
 	spends []spendbatch.Spend
 	seats  ballot.Seats
@@ -36,37 +26,37 @@ type version struct {
 	sure bool
 }
 
-// fetchSlice returns the versions of a slice that can be had, the likeliest first.
-func (r *Rescue) fetchSlice(ctx context.Context, c change) []*version {
+// fetchSlice returns the variants of a slice that can be had, the likeliest first.
+func (r *Rescue) fetchSlice(ctx context.Context, c change) []*variant {
 	name := c.Request
-	versions := r.copies[name]
-	if len(versions) > 0 && versions[0].sure {
-		return versions
+	variants := r.variants[name]
+	if len(variants) > 0 && variants[0].sure {
+		return variants
 	}
 	if saved := r.load(name); saved != nil {
-		return []*version{saved}
+		return []*variant{saved}
 	}
-	versions = nil
+	variants = nil
 	for _, node := range r.Roster().Attesters() {
-		v := newVersion(r.download(ctx, node, c), name.Round)
-		i := slices.IndexFunc(versions, func(other *version) bool { return slices.Equal(other.leaves, v.leaves) })
+		v := newVariant(r.download(ctx, node, c), name.Round)
+		i := slices.IndexFunc(variants, func(other *variant) bool { return slices.Equal(other.leaves, v.leaves) })
 		switch {
 		case i >= 0:
-			v = versions[i]
+			v = variants[i]
 		case len(v.leaves) > 0 && r.signed(v.spends):
-			versions = append(versions, v)
+			variants = append(variants, v)
 		default:
 			continue
 		}
 		v.seats.Add(node.Seat())
 	}
 	// Three seats include an honest one, unless the roster lists a checker that its seat has disowned. So none may differ.
-	if len(versions) == 1 && versions[0].seats.Blocking() {
-		versions[0].sure = true
+	if len(variants) == 1 && variants[0].seats.Blocking() {
+		variants[0].sure = true
 	}
-	slices.SortStableFunc(versions, func(a, b *version) int { return cmp.Compare(b.seats.Len(), a.seats.Len()) })
-	r.copies[name] = versions
-	return versions
+	slices.SortStableFunc(variants, func(a, b *variant) int { return cmp.Compare(b.seats.Len(), a.seats.Len()) })
+	r.variants[name] = variants
+	return variants
 }
 
 // download returns all the spends that a node has of a slice, or none.
@@ -88,8 +78,8 @@ func (r *Rescue) download(ctx context.Context, node roster.Node, c change) (spen
 	}
 }
 
-// newVersion sorts a slice's spends, and derives their leaves.
-func newVersion(batch spendbatch.Batch, round uint64) *version {
+// newVariant sorts a slice's spends, and derives their leaves.
+func newVariant(batch spendbatch.Batch, round uint64) *variant {
 	type pair struct {
 		id    proof.Hash
 		spend spendbatch.Spend
@@ -99,10 +89,10 @@ func newVersion(batch spendbatch.Batch, round uint64) *version {
 		pairs = append(pairs, pair{spend.StateID(), spend})
 	}
 	slices.SortFunc(pairs, func(a, b pair) int { return a.id.Compare(b.id) })
-	v := &version{leaves: make([]proof.Leaf, len(pairs)), spends: make([]spendbatch.Spend, len(pairs))}
+	v := &variant{leaves: make([]proof.Leaf, len(pairs)), spends: make([]spendbatch.Spend, len(pairs))}
 	for i, p := range pairs {
 		if p.spend.LastRound() < round {
-			return new(version)
+			return new(variant)
 		}
 		v.leaves[i], v.spends[i] = proof.Leaf{ID: p.id, Payload: p.spend.Payload(), Round: round}, p.spend
 	}
@@ -126,46 +116,4 @@ func (r *Rescue) signed(spends []spendbatch.Spend) bool {
 	}
 	_ = group.Wait() // it has no errors
 	return !forged.Load()
-}
-
-func savedPrefix(shard uint16) string { return fmt.Sprintf("slice-%d-", shard) }
-
-func (r *Rescue) savedPath(name kept.Request) string {
-	return filepath.Join(r.Dir, fmt.Sprintf("%s%d-%x-%x", savedPrefix(name.Shard), name.Round, name.Before[:16], name.After[:16]))
-}
-
-// save stores a tail's slices, which are sure, so that they outlast the checkers' memory.
-func (r *Rescue) save(t *tail) error {
-	for _, s := range t.slices {
-		record := disk.AppendRecord(nil, []byte{savedVersion}, slices.Concat(s.versions[0].spends...))
-		if err := config.WriteFile(r.savedPath(s.Request), record, 0o600); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// load returns nil unless a slice was saved, and is intact.
-func (r *Rescue) load(name kept.Request) *version {
-	data, err := os.ReadFile(r.savedPath(name))
-	if err == nil {
-		data, _, err = disk.ReadRecord(data)
-	}
-	if err != nil || len(data) < 2 || data[0] != savedVersion {
-		return nil
-	}
-	v := newVersion(data[1:], name.Round)
-	v.sure = true
-	return v
-}
-
-// Forget removes what was saved of the lost shards. Call it once the archive has their restart.
-func (r *Rescue) Forget() (err error) {
-	for _, shard := range r.Shards {
-		names, _ := fs.Glob(os.DirFS(r.Dir), savedPrefix(shard)+"*") // the pattern is well formed
-		for _, name := range names {
-			err = errors.Join(err, os.Remove(filepath.Join(r.Dir, name)))
-		}
-	}
-	return err
 }

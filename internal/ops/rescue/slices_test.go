@@ -39,7 +39,7 @@ func TestALyingSeatCannotDrawOutTheSearchForASlice(t *testing.T) {
 		Consult: consult, Shards: []uint16{0}, Dir: t.TempDir(), Say: func(string) {}, Waiting: func(string) {},
 	})
 	found, err := r.findTail(t.Context(), 0, chain.Round{Block: cast.Genesis}, []chain.Block{locked})
-	if err != nil || found.doubtful() || len(found.slices[0].versions[0].leaves) != spends {
+	if err != nil || found.doubtful() || len(found.slices[0].variants[0].leaves) != spends {
 		t.Fatalf("the slice was not found: %v", err)
 	}
 	if liarsPages > 3 {

@@ -25,12 +25,12 @@ type tail struct {
 // slice is one round's part of a tail.
 type slice struct {
 	kept.Request
-	versions []*version // there is more than one only if a seat lies
+	variants []*variant // there is more than one only if a seat lies
 }
 
 // doubtful reports whether only the certified roots can show that the tail is right.
 func (t *tail) doubtful() bool {
-	return len(t.missing) > 0 || slices.ContainsFunc(t.slices, func(s slice) bool { return !s.versions[0].sure })
+	return len(t.missing) > 0 || slices.ContainsFunc(t.slices, func(s slice) bool { return !s.variants[0].sure })
 }
 
 // findTail fetches a shard's tail, up to a certified round and then through any blocks above it.
@@ -57,15 +57,15 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	}
 	// Checkers forget the oldest first. And whatever stands in for one round has all before it.
 	for _, c := range slices.Backward(changes) {
-		var versions []*version
+		var variants []*variant
 		if len(t.missing) == 0 {
 			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, shard))
-			versions = r.fetchSlice(ctx, c)
+			variants = r.fetchSlice(ctx, c)
 		}
-		if len(versions) == 0 {
+		if len(variants) == 0 {
 			t.missing = append(t.missing, c.Round)
 		} else {
-			t.slices = append(t.slices, slice{c.Request, versions})
+			t.slices = append(t.slices, slice{c.Request, variants})
 		}
 	}
 	slices.Reverse(t.missing)
@@ -142,32 +142,5 @@ func (r *Rescue) explainMissing(t *tail) error {
 		return fmt.Errorf("shard %d added leaves in %s, and with no archive the checkers keep none", t.shard, rounds)
 	}
 	next := archive.Run{Link: archive.Link{First: t.end.Last + 1}, Shard: t.shard}
-	return fmt.Errorf("shard %d added leaves in %s, but the archive has no %s, and no checker has kept them%s", t.shard, rounds, next.Name(), r.unanswered())
-}
-
-// archiveTail continues the shard's chain with a tail that is known to be right.
-func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
-	end := t.end
-	if len(t.missing) > 0 {
-		last := t.missing[len(t.missing)-1]
-		end = archive.Link{First: end.Last + 1, Last: last, NeedsBase: last}
-		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Gap: true}, nil); err != nil {
-			return err
-		}
-		r.Say(fmt.Sprintf("shard %d: the leaves of rounds %d to %d were found, but not their signed spends, so the archive has a gap there", t.shard, end.First, last))
-	}
-	spends := 0
-	for _, s := range t.slices {
-		end = archive.Link{First: end.Last + 1, Last: s.Round, NeedsBase: end.NeedsBase}
-		v := s.versions[0]
-		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Leaves: v.leaves}, v.spends); err != nil {
-			return err
-		}
-		spends += len(v.spends)
-		delete(r.copies, s.Request)
-	}
-	if spends > 0 {
-		r.Say(fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which only the checkers had", t.shard, spends, t.slices[0].Round, end.Last))
-	}
-	return nil
+	return fmt.Errorf("shard %d added leaves in %s, but the archive has no %s, and no checker has kept them%s", t.shard, rounds, next.Name(), r.unreachable.explain())
 }

@@ -29,15 +29,15 @@ const (
 )
 
 // verify reads every leaf of a shard, and compares each subtree's root with a
-// block's. If they agree, it leaves the tail with the versions that gave them.
+// block's. If they agree, it leaves the tail with the variants that gave them.
 func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block) (err error) {
 	for _, choice := range t.choices() {
 		err = r.scan(ctx, t.shard, block, choice)
 		if err == nil {
 			for i, v := range choice {
 				s := &t.slices[i]
-				v.sure, s.versions = true, []*version{v}
-				r.copies[s.Request] = s.versions
+				v.sure, s.variants = true, []*variant{v}
+				r.variants[s.Request] = s.variants
 			}
 			return nil
 		}
@@ -49,30 +49,30 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block) (err er
 	return err
 }
 
-// choices lists the ways to take one version of each slice that are worth a try: the
+// choices lists the ways to take one variant of each slice that are worth a try: the
 // likeliest, and then the likeliest without each set of seats. Usually they are all one.
-func (t *tail) choices() [][]*version {
-	choices := [][]*version{t.choiceWithout(0)}
+func (t *tail) choices() [][]*variant {
+	choices := [][]*variant{t.choiceWithout(0)}
 	for liars := range ballot.Seats(1 << roster.Seats) {
 		choice := t.choiceWithout(liars)
-		if !slices.ContainsFunc(choices, func(other []*version) bool { return slices.Equal(other, choice) }) {
+		if !slices.ContainsFunc(choices, func(other []*variant) bool { return slices.Equal(other, choice) }) {
 			choices = append(choices, choice)
 		}
 	}
 	return choices
 }
 
-// choiceWithout takes the first version of each slice that another seat vouches for, if there is one.
-func (t *tail) choiceWithout(liars ballot.Seats) (choice []*version) {
+// choiceWithout takes the first variant of each slice that another seat vouches for, if there is one.
+func (t *tail) choiceWithout(liars ballot.Seats) (choice []*variant) {
 	for _, s := range t.slices {
-		first := slices.IndexFunc(s.versions, func(v *version) bool { return v.seats&^liars != 0 })
-		choice = append(choice, s.versions[max(first, 0)])
+		first := slices.IndexFunc(s.variants, func(v *variant) bool { return v.seats&^liars != 0 })
+		choice = append(choice, s.variants[max(first, 0)])
 	}
 	return choice
 }
 
 // scan is one pass over a shard's leaves. If they start from a backup, its copy is given the rest.
-func (r *Rescue) scan(ctx context.Context, shard uint16, block chain.Block, choice []*version) (err error) {
+func (r *Rescue) scan(ctx context.Context, shard uint16, block chain.Block, choice []*variant) (err error) {
 	scratch := filepath.Join(r.Dir, scratchDir)
 	if err := os.MkdirAll(scratch, 0o700); err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -15,9 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/sequencer"
 	"keelstone.example/keelstone/proof"
 )
-
-// recheckAfter is how long leaves that could not be found count as lost.
-const recheckAfter = 5 * time.Second
 
 // ErrSuperseded says that the certifiers do not honour a restart, and that only a new one will do.
 var ErrSuperseded = errors.New("its old replicas got further than was known when the restart was drawn up")
@@ -35,11 +31,6 @@ type enactor struct {
 	sequencer *sequencer.Sequencer // nil unless it runs one
 	verdicts  map[proof.Hash]verdict
 	obstacle  error // why a locked round was last passed over
-}
-
-type verdict struct {
-	err error
-	at  time.Duration
 }
 
 // StartEnact calls done once five certifiers know a round that has all the roster's restarts,
@@ -75,7 +66,7 @@ func (e *enactor) review() {
 	}
 	latest := e.survey.latest
 	awaited := e.env.Roster().Awaited(latest.Cut)
-	e.keepSequencing(latest, len(awaited) > 0)
+	e.keepSequencing(latest, awaited)
 	e.tellLaggards()
 	if len(awaited) == 0 {
 		e.finishOnceKnown()
@@ -95,37 +86,7 @@ func (e *enactor) review() {
 	e.waitFor("a certified round to restart shard %d", awaited[0].Shard)
 }
 
-// keepSequencing runs a sequencer on the newest round, until shard 0's new log has one of its own.
-func (e *enactor) keepSequencing(latest chain.Round, wanted bool) {
-	restart, lost := e.env.Roster().RestartOf(0)
-	span, _ := latest.Cut.Of(0)
-	wanted = wanted && lost && span.Term <= restart.At.Term
-	overtaken := latest.Header.Round > e.journal.newest()
-	if e.sequencer != nil && (!wanted || overtaken) {
-		e.sequencer.Stop()
-		e.sequencer = nil
-	}
-	if e.sequencer != nil || !wanted {
-		return
-	}
-	e.keep(latest)
-	claim := fence.SignClaim(e.env.Network.ID, e.env.Key, 0, restart.At.Term, fence.ByOperator, 0)
-	env := e.env
-	env.Loop = toCertifiers{e.env}
-	e.sequencer = sequencer.Start(env, &standIn{e, claim, latest}, sequencer.Config{LeavesLost: e.leavesLost})
-}
-
-func (e *enactor) leavesLost(block chain.Block) bool {
-	hash := block.Header.Hash()
-	v, asked := e.verdicts[hash]
-	if !asked || v.err != nil && e.env.Elapsed()-v.at > recheckAfter {
-		v.err = e.rebuildable(block)
-		v.at = e.env.Elapsed()
-		e.verdicts[hash], e.obstacle = v, v.err
-	}
-	return v.err != nil
-}
-
+// keep stores a certified round, or fails the task.
 func (e *enactor) keep(round chain.Round) {
 	if err := e.journal.add(round); err != nil {
 		e.fail(fmt.Errorf("store round %d: %w", round.Header.Round, err))
@@ -161,34 +122,4 @@ func (e *enactor) finishOnceKnown() {
 		e.ended = true
 		e.done(e.journal.rounds)
 	}
-}
-
-// toCertifiers is the loop of the operator's sequencer, which talks to nobody else.
-// So no shard offers it anything, and its only rounds are restarts.
-type toCertifiers struct{ loop.Env }
-
-func (l toCertifiers) Send(to string, m any) {
-	if n, _ := l.Roster().Node(to); n.Role == roster.Certifier {
-		l.Env.Send(to, m)
-	}
-}
-
-// standIn takes the place of shard 0's log. It keeps certificates and no records. The
-// log's prepare certificates only guard against a third certifier that has lost state.
-type standIn struct {
-	e      *enactor
-	claim  fence.Claim
-	latest chain.Round
-}
-
-func (l *standIn) Claim() fence.Claim          { return l.claim }
-func (l *standIn) Latest() chain.Round         { return l.latest }
-func (l *standIn) Handovers() []proof.Handover { return l.e.survey.verifier.Handovers() }
-func (l *standIn) Records() [][]byte           { return nil }
-func (l *standIn) Learn(round chain.Round)     { l.e.keep(round) }
-
-func (l *standIn) Append(_ []byte, marked func()) { l.e.env.After(0, marked) }
-
-func (l *standIn) Round(uint64) (chain.Round, error) {
-	return chain.Round{}, errors.New("the operator keeps no history")
 }

@@ -71,7 +71,9 @@ func (s *survey) plan(span proof.ShardCut) (roster.Restart, error) {
 		}
 	}
 	index := max(span.Index, previous.At.Index)
-	if above-min(above, ceiling) > 2*termMargin || above > math.MaxUint64-2*termMargin || index > math.MaxInt64 {
+	overCeiling := above-min(above, ceiling) > 2*termMargin
+	mayOverflow := above > math.MaxUint64-2*termMargin || index > math.MaxInt64
+	if overCeiling || mayOverflow {
 		return roster.Restart{}, fmt.Errorf("shard %d has got to term %d and index %d, which no new log can follow: "+
 			"check this machine's clock, and if that is right, one of its replicas has lied", span.Shard, above, index)
 	}
@@ -82,5 +84,7 @@ func (s *survey) plan(span proof.ShardCut) (roster.Restart, error) {
 // later mark than it replaces, or a claim whose ballots the operator's cannot outbid.
 func (s *survey) outdates(restart roster.Restart) bool {
 	t := s.terms(restart.Shard)
-	return slices.Max(t.marked[:]) > restart.Replaces || restart.Shard == 0 && slices.Max(t.claimed[:]) > restart.At.Term
+	markedLater := slices.Max(t.marked[:]) > restart.Replaces
+	outbid := restart.Shard == 0 && slices.Max(t.claimed[:]) > restart.At.Term
+	return markedLater || outbid
 }
