@@ -15,8 +15,8 @@ import (
 // rereadEvery is how soon a node sees that its operator has approved a checker, or withdrawn one.
 const rereadEvery = 250 * time.Millisecond
 
-// follow keeps calling read, off the loop, and returns a way to get what it last gave.
-func follow[T any](life context.Context, n *node, read func() (T, error)) func() T {
+// keepReading calls read again and again, off the loop, and returns a way to get what it last gave.
+func keepReading[T any](life context.Context, n *node, read func() (T, error)) func() T {
 	var newest atomic.Pointer[T]
 	complain := rate.Sometimes{Interval: time.Minute}
 	reread := func() {
@@ -42,5 +42,11 @@ func (u ungated) Logic() vouch.Logic { return u.Remote }
 func (u ungated) Waiting() string    { return "" }
 
 func (n *node) startChecker(life context.Context, env loop.Env) gate {
-	return ungated{check.StartRemote(env, check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())}, follow(life, n, n.folder.AttestKey))}
+	key := keepReading(life, n, n.folder.AttestKey)
+	return ungated{check.StartRemote(env, n.checkConfig(), key)}
+}
+
+// checkConfig is the same for a checker and for a certifier that checks for itself.
+func (n *node) checkConfig() check.Config {
+	return check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())}
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
-	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -37,7 +36,8 @@ type leader interface {
 	Yield()
 }
 
-// gate is a vouch.Gate.
+// gate passes messages to the logic, once that may run. It is a vouch.Gate, which holds
+// back a node that was restored from a backup, or a checker that is ungated.
 type gate interface {
 	loop.Handler
 	Logic() vouch.Logic
@@ -116,8 +116,8 @@ func withRelease(m any) any {
 func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {
 	c, err := certifier.Start(env, certifier.Config{
 		Approved: startConsent(life, n).approves,
-		Checkers: follow(life, n, n.folder.ApprovedCheckers),
-		Check:    check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())},
+		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
+		Check:    n.checkConfig(),
 	})
 	if err == nil && vouched != nil {
 		err = c.Learn(vouched)
@@ -208,36 +208,6 @@ func (l *looped) stop(ctx context.Context) {
 	for leading {
 		time.Sleep(5 * time.Millisecond)
 		leading, _ = l.ask(ctx, replica.Leader)
-	}
-}
-
-// consult gives the logic a message in the operator's name, and waits for a reply. It
-// returns that after any others, which came too late for the questions that they answer.
-func (l *looped) consult(ctx context.Context, operator roster.Node, m any) []any {
-	replies := l.waitingForOperator()
-	running, _ := l.ask(ctx, func() bool {
-		l.gate.Handle(operator, m)
-		return l.gate.Logic() != nil
-	})
-	if _, announcement := m.(*wire.Certified); announcement || !running {
-		return replies
-	}
-	select {
-	case reply := <-l.toOperator:
-		replies = append(replies, reply)
-	case <-ctx.Done():
-	}
-	return append(replies, l.waitingForOperator()...)
-}
-
-func (l *looped) waitingForOperator() (messages []any) {
-	for {
-		select {
-		case m := <-l.toOperator:
-			messages = append(messages, m)
-		default:
-			return messages
-		}
 	}
 }
 

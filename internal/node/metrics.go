@@ -52,7 +52,8 @@ var owners = map[string]roster.Role{
 func reports(role roster.Role, name string) bool {
 	family, _, _ := strings.Cut(strings.TrimPrefix(name, "keelstone_"), "_")
 	owner, owned := owners[family]
-	return !owned || owner == role || role == roster.Checker && check.Measures(name)
+	aboutChecking := role == roster.Checker && check.Measures(name)
+	return !owned || owner == role || aboutChecking
 }
 
 // metrics serves those of the node's own role.

@@ -14,7 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -170,38 +169,4 @@ func (r *rosters) gossip(ctx context.Context) {
 			r.offer(peer.Name, reply.Roster)
 		}
 	}
-}
-
-// answer is the other end of gossip.Call and gossip.Consult.
-func (n *node) answer(from roster.Node, request []byte) []byte {
-	question, consulted := gossip.Question(from, request)
-	if !consulted {
-		return n.compareRosters(from, request)
-	}
-	l, ok := n.service.(*looped)
-	if !ok {
-		return gossip.EncodeAnswers(nil)
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-	defer cancel()
-	return gossip.EncodeAnswers(l.consult(ctx, from, question))
-}
-
-func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
-	n.rosters.offer(from.Name, signed)
-	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
-	if from.Role == roster.Operator {
-		ctx, cancel := context.WithTimeout(context.Background(), time.Second)
-		defer cancel()
-		reply.Ready, _ = n.ready(ctx)
-		reply.Consents = n.consents()
-		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
-			for _, m := range l.consult(ctx, from, &wire.LatestRequest{}) {
-				if latest, ok := m.(*wire.Latest); ok {
-					reply.Latest = latest
-				}
-			}
-		}
-	}
-	return reply.Encode()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -39,8 +40,8 @@ func (s spell) again(now, shortest, longest time.Duration) spell {
 
 // post is one shard's place in the seat.
 type post struct {
-	checker *member // nil if none is fit
-	shuns   map[string]spell
+	checker *member          // nil if none is fit
+	shuns   map[string]spell // how long the shard keeps away from each checker, by name
 	// pause follows each verdict. If every checker seems slow, the shard then seldom moves.
 	pause                         spell
 	firstComplaint, complaintsEnd time.Duration // of a run of them
@@ -67,6 +68,15 @@ func (p *post) complain(lag, now, life time.Duration) bool {
 	return true
 }
 
+func (p *post) shunsAny(now time.Duration) bool {
+	for _, s := range p.shuns {
+		if s.runs(now) {
+			return true
+		}
+	}
+	return false
+}
+
 // choices returns those of the fit members that the shard may go to. If it shuns them all,
 // that is the one it will forgive first.
 func (p *post) choices(fit []*member, now time.Duration) []*member {
@@ -83,13 +93,24 @@ func (p *post) choices(fit []*member, now time.Duration) []*member {
 func (c *Crew) hasSlack(shard uint16) bool {
 	now, cut, away := c.env.Elapsed(), c.cut(), 0
 	for _, span := range cut {
-		shunning := false
-		for _, s := range c.postOf(span.Shard).shuns {
-			shunning = shunning || s.runs(now)
-		}
-		if shunning || span.Shard == shard {
-			away += int(span.Last-span.First) + 1
+		if c.postOf(span.Shard).shunsAny(now) || span.Shard == shard {
+			away += width(span)
 		}
 	}
-	return len(cut) < len(c.members) || 4*away*len(c.members) <= proof.Subtrees
+	someStandBy := len(cut) < len(c.members)
+	return someStandBy || 4*away*len(c.members) <= proof.Subtrees
+}
+
+// takeComplaint takes a leader's Echo that names its own checker as a laggard.
+func (c *Crew) takeComplaint(shard uint16, m *wire.Echo) {
+	if m.Lag < stuckLag && !c.hasSlack(shard) {
+		return
+	}
+	life := max(c.env.Network.RoundLength*3/2, time.Second) // it bridges the gap between two rounds' steps
+	shunned := c.postOf(shard).complain(m.Lag, c.env.Elapsed(), life)
+	if shunned {
+		slowVerdicts.WithLabelValues(m.Laggard).Inc()
+		c.env.Log.Warn("a shard's leader keeps waiting for its checker", "shard", shard, "checker", m.Laggard, "lag", m.Lag)
+		c.review()
+	}
 }

@@ -105,19 +105,6 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 	return answer
 }
 
-func (c *Crew) takeComplaint(shard uint16, m *wire.Echo) {
-	if m.Lag < stuckLag && !c.hasSlack(shard) {
-		return
-	}
-	life := max(c.env.Network.RoundLength*3/2, time.Second) // it bridges the gap between two rounds' steps
-	shunned := c.postOf(shard).complain(m.Lag, c.env.Elapsed(), life)
-	if shunned {
-		slowVerdicts.WithLabelValues(m.Laggard).Inc()
-		c.env.Log.Warn("a shard's leader keeps waiting for its checker", "shard", shard, "checker", m.Laggard, "lag", m.Lag)
-		c.review()
-	}
-}
-
 func (c *Crew) member(name string) *member {
 	if i := slices.IndexFunc(c.members, func(m *member) bool { return m.name == name }); i >= 0 {
 		return c.members[i]

@@ -19,12 +19,12 @@ func (c *Crew) share(now time.Duration) (moved int) {
 			p.checker = m
 			moved++
 		}
-		load[m] += int(span.Last-span.First) + 1
+		load[m] += width(span)
 	}
 	var homeless proof.Cut
 	for _, span := range c.spans() {
 		p := c.postOf(span.Shard)
-		home, choices := c.members[((int(span.First)+1)*len(c.members)-1)/proof.Subtrees], p.choices(fit, now)
+		home, choices := c.homeOf(span), p.choices(fit, now)
 		switch {
 		case len(choices) == 0:
 			give(span, nil)
@@ -43,6 +43,15 @@ func (c *Crew) share(now time.Duration) (moved int) {
 	return moved
 }
 
+// homeOf returns the member whose even share of the subtrees has a shard's first one.
+func (c *Crew) homeOf(span proof.ShardCut) *member {
+	return c.members[((int(span.First)+1)*len(c.members)-1)/proof.Subtrees]
+}
+
+// width counts a shard's subtrees, which stands for its load.
+func width(span proof.ShardCut) int { return int(span.Last-span.First) + 1 }
+
+// postOf returns a shard's post, and makes it if the shard is new.
 func (c *Crew) postOf(shard uint16) *post {
 	if c.posts[shard] == nil {
 		c.posts[shard] = &post{shuns: map[string]spell{}}

@@ -1,0 +1,87 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// answerPatience is how long the loop may take over a question of the operator's.
+const answerPatience = time.Second
+
+// answer is the other end of gossip.Call and gossip.Consult.
+func (n *node) answer(from roster.Node, request []byte) []byte {
+	question, consulted := gossip.Question(from, request)
+	if !consulted {
+		return n.compareRosters(from, request)
+	}
+	l, ok := n.service.(*looped)
+	if !ok {
+		return gossip.EncodeAnswers(nil)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
+	defer cancel()
+	return gossip.EncodeAnswers(l.consult(ctx, from, question))
+}
+
+// compareRosters takes a peer's roster if it is newer, and replies with this node's.
+// The operator is also told how the node stands.
+func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
+	n.rosters.offer(from.Name, signed)
+	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
+	if from.Role == roster.Operator {
+		ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
+		defer cancel()
+		reply.Ready, _ = n.ready(ctx)
+		reply.Consents = n.consents()
+		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
+			reply.Latest = l.latest(ctx, from)
+		}
+	}
+	return reply.Encode()
+}
+
+// latest asks the logic, in the operator's name, for its newest certified round. It is nil if there is no answer.
+func (l *looped) latest(ctx context.Context, operator roster.Node) (latest *wire.Latest) {
+	replies := l.consult(ctx, operator, &wire.LatestRequest{})
+	for _, reply := range replies {
+		if m, ok := reply.(*wire.Latest); ok {
+			latest = m
+		}
+	}
+	return latest
+}
+
+// consult gives the logic a message in the operator's name, and waits for a reply. It
+// returns that after any others, which came too late for the questions that they answer.
+func (l *looped) consult(ctx context.Context, operator roster.Node, m any) []any {
+	replies := l.takeReplies()
+	running, _ := l.ask(ctx, func() bool {
+		l.gate.Handle(operator, m)
+		return l.gate.Logic() != nil
+	})
+	if _, announcement := m.(*wire.Certified); announcement || !running {
+		return replies
+	}
+	select {
+	case reply := <-l.toOperator:
+		replies = append(replies, reply)
+	case <-ctx.Done():
+	}
+	return append(replies, l.takeReplies()...)
+}
+
+// takeReplies empties toOperator.
+func (l *looped) takeReplies() (messages []any) {
+	for {
+		select {
+		case m := <-l.toOperator:
+			messages = append(messages, m)
+		default:
+			return messages
+		}
+	}
+}
