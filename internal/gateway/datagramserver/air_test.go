@@ -212,6 +212,8 @@ type port struct {
 	closed  chan struct{}
 	// junk, while it is set, fills the rest of every batch, which takes a millisecond to read.
 	junk atomic.Bool
+	// slow, while it is set, makes each write take seconds.
+	slow atomic.Bool
 }
 
 func (p *port) Address() netip.AddrPort { return p.address }
@@ -236,6 +238,9 @@ func (p *port) Read(batch []udp.Datagram) (n int, _ error) {
 }
 
 func (p *port) Write(batch []udp.Datagram) {
+	if p.slow.Load() {
+		time.Sleep(3 * time.Second)
+	}
 	for _, d := range batch {
 		p.air.carry(d.Remote, p.address.String(), d.Data, func(raw []byte) {
 			p.air.with(func() {

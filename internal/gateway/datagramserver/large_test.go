@@ -20,7 +20,10 @@ import (
 )
 
 // giant has a long certificate chain, and answers everything with the largest proof that a tree can have.
-type giant struct{ certificate *tls.Certificate }
+type giant struct {
+	certificate *tls.Certificate
+	full        bool
+}
 
 const largestProof = 14_157
 
@@ -29,7 +32,7 @@ func (g giant) Submit(requests []Request) {
 		r.To.Deliver(dispatch.Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Proof: make([]byte, largestProof+proof.MaxCheckpointSize)})
 	}
 }
-func (g giant) Greets() bool                  { return true }
+func (g giant) Greets() bool                  { return !g.full }
 func (g giant) Strained() bool                { return false }
 func (g giant) Certificate() *tls.Certificate { return g.certificate }
 
@@ -38,7 +41,7 @@ type rig struct{ *reader }
 
 func newRig() rig {
 	key, _ := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	backend := giant{&tls.Certificate{Certificate: [][]byte{make([]byte, 3000)}, PrivateKey: key}}
+	backend := giant{certificate: &tls.Certificate{Certificate: [][]byte{make([]byte, 3000)}, PrivateKey: key}}
 	s := New(nil, backend, &proof.Network{RoundLength: time.Second}, slog.New(slog.DiscardHandler))
 	s.keepHouse(time.Now())
 	return rig{newReader(s)}
@@ -193,4 +196,17 @@ func TestAStallIsNoBacklog(t *testing.T) {
 			t.Fatal("want a backlog only after many full reads")
 		}
 	})
+}
+
+func TestAHelloDrawsBusyIfTheGatewayIsFullOrShunsItsSender(t *testing.T) {
+	full, flooded := newRig(), newRig()
+	full.backend = giant{full: true}
+	for range wasteBeforeCookies {
+		flooded.guard.waste(netip.MustParseAddrPort("192.0.2.1:9"), true)
+	}
+	for name, r := range map[string]rig{"full": full, "flooded": flooded} {
+		if replies, _ := r.send(datagram.NewHello(datagram.ID{})); len(replies) != 1 || replies[0].Kind != datagram.Busy {
+			t.Errorf("%s: got %v", name, replies)
+		}
+	}
 }

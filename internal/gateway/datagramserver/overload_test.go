@@ -1,8 +1,13 @@
 package datagramserver_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	dto "github.com/prometheus/client_model/go"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/datagram"
@@ -52,5 +57,26 @@ func TestBusyDoesNotSpeakForARequestThatHasLeft(t *testing.T) {
 			return f.Kind == datagram.Answer
 		})
 		a.spend(a.client(client.Options{Calls: client.Datagrams, Timeout: 3 * time.Second}), 1, client.Unknown)
+	})
+}
+
+func TestAGatewayThatCannotSendItsProofsAdmitsLess(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		var phones sync.WaitGroup
+		for i := range 300 { // more than its writers take at once
+			phones.Go(func() { _, _ = a.client(client.Options{}).Submit(t.Context(), a.Spend(i, "payload")) })
+		}
+		phones.Wait()
+		p := a.gateways["127.0.0.1:7400"]
+		p.slow.Store(true)
+		a.Certify()
+		time.Sleep(2 * time.Second)
+		families, _ := prometheus.DefaultGatherer.Gather()
+		at := slices.IndexFunc(families, func(f *dto.MetricFamily) bool { return f.GetName() == "keelstone_gateway_admitted_rate" })
+		if rate := families[at].Metric[0].Gauge.GetValue(); rate > 500 {
+			t.Errorf("it admits %v a second", rate)
+		}
+		p.slow.Store(false)
+		time.Sleep(3 * time.Second)
 	})
 }
