@@ -14,6 +14,9 @@ connection cost five times the rest of its spend. Behind a proxy, the health che
 
 A JWT library checks one signature at a time, so the gateway parses the three parts itself. It knows one algorithm, and takes the key only from its own list.
 
+`aud` must name the network, or a token for a test network would be good wherever its key is listed. It has 16 digits of the ID, as all 64 would take a token past the
+175 bytes that the vectors check. Claims are read with `gjson`, since `encoding/json` let a claim named `SUB` replace `sub`.
+
 | Batch | 1 | 16 | 64 | 256 |
 |---|---|---|---|---|
 | µs for a new device, with a load average over 100 | 310 | 43 | 25 to 27 | 19 |
@@ -35,7 +38,8 @@ A gateway on one core of a machine with a load average near 100, with 660 new co
 
 That is 8% less, but the gain did not last. On a quiet 32-core EPYC without IFMA, with four cores for the gateway and 1,500 spends a second,
 the second release took 1,190, 1,095 and 1,006 µs a request. This one, with a token and the hybrid key exchange, took 1,178, 1,178 and 1,134.
-So the aim of 400 is missed, and HTTPS is no cheaper than it was.
+So the aim of 400 is missed, and HTTPS is no cheaper than it was. Later runs there gave 1,069, 1,056 and 1,080 against 1,078, 1,171 and 1,115, and a busy machine
+with IFMA 896 and 966 against 966 to 1,028. The hybrid key exchange alone is 31% of the profile, and `crypto/tls` has no hook for a faster one.
 
 - No tickets, no keep-alive options and no Multipath TCP.
 - **The hybrid key exchange stays.** "Now" was measured without it. It was put back, since a saving of under 8% does not pay for a weaker default.

@@ -3,10 +3,11 @@
 **The problem.** One core offered 40,000 single calls a second certified under 1% of them, refused almost none, took gigabytes and
 lost its links to healthy replicas. Its only bounds were two million pending requests and 8 GiB. A gateway with a narrow link kept its clients.
 
-**Decision.** A pure controller gives a rate (`admission`). Clients' work reaches the cores in turns (`usher.go`). The SDKs hold back from a
+**Decision.** A pure controller gives a rate (`admission`): none until the gateway falls behind, and then the pace that it showed. Newcomers are refused at their first packet.
+ Clients' work reaches the cores in turns (`usher.go`). The SDKs hold back from a
 gateway that says it is busy, and leave one that is slower than another. [The manual](../docs/api.md#busy-slow-and-silent-gateways) has the rules.
 
-## What was tried
+## The first controller
 
 All runs had the gateway on one core of a shared 32-core virtual machine whose load average was 40 to 200, so the core served 5,000 to
 7,000 calls a second where a quiet one serves 11,000. Each ran once, for 8 s on 400 connections. They show shapes and not small differences.
@@ -35,29 +36,53 @@ All runs had the gateway on one core of a shared 32-core virtual machine whose l
 Wrong guess: that `runtime.Gosched` waits for one pass of the run queue. Go looks at its global queue once in 61 turns, so the usher
 reads the number of runnable goroutines.
 
+It started at 11,000 calls for each of `GOMAXPROCS`, and fell by at most a factor of e in a round. On the busy machine it certified 5,000 to 7,100 calls a second
+of 16,000 to 40,000, and 114,000 to 126,000 streamed spends of 250,000 to 480,000. On a quiet one it collapsed at four times capacity, with 23 to 70% unknown.
+
+## The second
+
+- **Why it collapsed.** The guess was a core slower than assumed. But that gateway had been pinned after its start, and still had eight threads, so it began at
+  88,000 calls a second and served 6,000. A noisy neighbour does the same. So the table of costs and the count of cores are gone.
+- **Datagrams queued where no sign looked:** in a goroutine each, waiting for its token's check, and in the writers' list. One core offered 10,000 a second had a p99 of 7.4 s, and refused 28.
+  Readers now check tokens themselves, so the queue is the socket, and the writers' list is a sign.
+- **A new phone cannot be asked to hold back,** so only a cheap refusal helps. A Hello draws Busy. A TLS connection gets its alert straight from the accepting loop.
+
+| Tried, on the busy machine | What went wrong |
+|---|---|
+| What was finished, over the strain, and no limit when calm | Clients held back, the gateway looked calm, the limit went, and they all came back. 2,200 to 4,800 of about 7,000 |
+| The same, smoothed | The rate drifted to twice capacity in the calm. Without a direct refusal for waiting, 60,000 unread calls piled up and pings timed out |
+| Half the time each for readers and answers | Refusals reached clients later, and so the backlog was larger |
+| **The pace while behind, held for four rounds** | Chosen. Judging and finishing count half a request each, so it is known before any round has ended |
+| Refusing handshakes by the age of the line | It let 2,000 in before it showed, and their calls were then refused. So they are counted: 128 a core left 385 of 750 a second at four times, and 64 leaves about 700 |
+
+| Compared on the quiet machine, certified a second | Result |
+|---|---|
+| The Go client sends nothing for as long as a refusal took | 4,800 to 6,100 of 24,000 and none unknown, against 3,800 to 4,500 and up to 489 unknown. Four runs each |
+| Turns of 4 or 8 KiB; the pace of the last two rounds or the best two | No difference beyond the noise in 36 runs: 3,300 to 5,300 of 24,000, with three gateways on a disturbed host. Short turns refused a little sooner |
+| A backlog of datagrams after 50 ms, and then after 150 ms by the clock | Gateways with idle cores turned away 1 to 7% of phones, behind a round's proofs or a stall. It is 150 ms, and a gap counts for 25 at most |
+
 ## Figures
 
-One run each of 10 s, on the same busy machine, with the gateway on one core. That core certified at most about 7,000 calls or
-120,000 streamed spends a second. No answer was wrong.
+One core of a quiet EPYC without IFMA, for 8 or 10 s. Certified spends a second are counted from the fourth second. The refusals' p99, in ms and in brackets, is a light client's.
+No spend was unknown or wrong, the gateway stayed under 1.3 GiB, and half its capacity lost nothing 3 s after.
 
-| Offered a second | Certified a second | Unknown | Refusals' p99, ms | Peak MiB |
-|---|---|---|---|---|
-| 14,000 calls, the second release | 2,600, nearly all in the first 4 s | 115,000 | 8,250 | 2,733 |
-| 8,000 calls | 6,600 | 0 | 525 | 776 |
-| 16,000 calls | 7,100 | 0 | 351 | 657 |
-| 32,000 calls | 5,000 | 0 | 876 | 730 |
-| 40,000 calls | 5,300 | 0 | 1,521 | 699 |
-| 250,000 on streams | 126,000 | 0 | 294 | 1,198 |
-| 480,000 on streams, with `bench` 0.4 s behind | 114,000 | 0 | 1,142 | 840 |
+| Carrier | Capacity | Twice that | Four times |
+|---|---|---|---|
+| Calls, after a ramp | 5,951; 6,843 | 7,105 (93); 7,342 (148) | 7,375 (342); 6,761 (303) |
+| Calls, 21,000 at a fresh gateway | | | 4,802 (452); 5,352 (348) |
+| Streams, one run, of 87,000 and 174,000 | Not found: a fresh gateway refused a tenth of 50,000 | 58,048 (160) | 45,231 (317) |
+| Datagrams, of 12,000 and 24,000 | Of 6,000: 5,493; 5,436; 5,248 | 5,810 (158); 5,105 (174); 5,283 (130) | 4,879 (755); 4,107 (868); 4,333 (753) |
+| New HTTPS connections, of 1,500 and 3,000 | Of 750: 776; 689; 725 | 871 (21); 742 (24); 762 (19) | 740 (22); 669 (22); 684 (19) |
 
-A second after the 40,000, all of 4,000 a second were certified, with a p99 of 1,029 ms. At four times capacity in calls it misses both
-90% of capacity and 0.5 s, and the rate swings between 30% and 100%. Earlier runs of that case, with slightly other constants, gave from
-2,000 to 5,200 a second, and up to 28,000 unknown. The first and the last two rows ran with real-time priority, which may have cost the gateway some of
-its core. Figures from a quiet machine are in [One controller](lead-and-admission.md).
+So 90% is missed at four times by datagrams, streams and a fresh gateway's calls, and 0.5 s by datagrams. The flooding clients' own refusals took up to 1.7 s.
 
 ## Left
 
-- The rate rises by a quarter each round. A gateway whose cores are faster than assumed, and whose load jumps past 11,000 calls a core, refuses some for a few rounds.
+- The first second of a flood admits two to four seconds' work, as nothing yet shows what its answers will cost. The next two or three are spent catching up.
+- Refusing a call still costs half of serving it. Dropping its frames before `net/http` would cure that, but needs a second parser of HTTP/2.
+- A phone with a kept key sends no Hello, so its refusal costs a key exchange and a token's check. No flood of those was measured.
+- A stall of 170 ms at 1,500 connections a second turns away those beyond the count, though the gateway has cores to spare.
+- The code is no shorter: 722 lines, from 715. The TypeScript client does not rest after a late refusal.
 - Waste is known by caller. On an open network everyone is one caller, and a maker's devices are not judged together.
 - Passes are for the gateway that admitted the spend. Another busy gateway may refuse the question.
 - The window to each shard in `dispatch`, and the bound on one stream's pending requests, are still rules of their own.

@@ -94,7 +94,7 @@ The same machine, without a flood of the shard:
 | 50 ms rounds, 20,000/s: p99, ms | 140, 95, 100 | 100, 96, 96 |
 | A tenth hostile, 200M leaves, 50,000/s; one run, on a disturbed host | Not run | No ordinary spend refused; p99 1,428 ms, where the aim is 1,300 |
 
-**A gateway on one core there holds at twice its capacity in calls, and collapses at four times.** Its ramp gave 5,187, 6,743 and 5,915 a second.
+**A gateway on one core there held at twice its capacity in calls, and collapsed at four times,** until [its own controller](gateway-admission.md) was replaced. Its ramp gave 5,187, 6,743 and 5,915 a second.
 The ×4 runs began on a fresh gateway and took 5,915. Three tries straight after ×2 gave no figure, as bench could not get ready in time.
 
 | | ×2 | ×4 |

@@ -56,6 +56,23 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
 | The same, while bench itself sent 177 ms late | 4,000 | 1,592 ms |
 | One device, at the same address, offering ten times the load | 1,000 | 1,226 ms |
 
+## Making it cheaper
+
+Readers now check a batch's tokens themselves, where each request had a goroutine. They gather for 4 ms in place of 1 and 3, and keep their core through a system call.
+Tokens are parsed without reflection, and X25519 has AVX2 lanes. The gateway had four cores, and 10,000 spends a second:
+
+| Machine | µs with a token |
+|---|---|
+| With IFMA, at a load average of 50 | 80, 86, 81, 84 |
+| The same, at a load average of 120 to 170 | 72, 85, 112, 113 |
+| Quiet, without IFMA, before the AVX2 lanes | 193, 199, of which X25519 was 39% |
+| The same, with them | 153, 161, 139 |
+
+So 100 µs is met only with IFMA. On the quiet machine, with no added delay, 4,000 phones a second beside a flood of ten datagrams a request had a p99 of
+1,052, 1,047 and 1,042 ms. 2,000 beside one device that offered 20,000 had 1,032, 1,034 and 1,029. None was refused.
+
+That device at first got half of the honest phones refused: silence made its SDK send 37 datagrams for each request. A shunned sender's Hello now draws Busy.
+
 ## Choices
 
 | Question | Chosen | Set aside |
@@ -67,7 +84,7 @@ TCP's losses are modelled there and not real. Its tail is the second that a lost
 | A reply over three times the request | Retry, then all its parts | Referring it to HTTPS, as first designed: three more round trips, and a second mechanism |
 | A lost part of a proof | A proof is always two parts or more, so that either shows the other's loss after 20 ms | Sending it twice: 3.3 KB a spend, and a request padded to 1,200 B to pay for it |
 | When to expect the proof | A round and 120 ms after the request came | Predicting the next round: a tenth of spends miss it and ask again, and only a wholly lost proof gains |
-| A shunned sender, or a full table | Silence | A refusal would have to be remembered, or a copy could be taken after it |
+| A shunned sender's Request, or a full table | Silence | A refusal would have to be remembered, or a copy could be taken after it |
 | X25519 | Eight IFMA lanes, 6.7 µs, handed to `crypto/hpke` through `ecdh.KeyExchanger` | The library alone: 40 µs |
 | Calls that overlap | HTTPS. A socket and a key exchange for each would cost a busy server more than its standing connection | |
 
