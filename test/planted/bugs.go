@@ -192,6 +192,11 @@ var bugs = append([]bug{
 	}
 	return false`, `	}
 	return false`).in(sim.CutLeaders),
+	plant("last-audit-page-never-served",
+		"internal/shard/prove/pages.go", `if !p.owns(m.Start[0]) || m.To >`, `if m.Start[0] == 255 || !p.owns(m.Start[0]) || m.To >`),
+	plant("debt-without-bound",
+		"internal/shard/flow/admission.go", `max(d.credit, -rate*calmBurst.Seconds())`, `d.credit`).
+		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),
 }, slices.Concat(attestationBugs, checkerBugs, restartBugs)...)

@@ -236,6 +236,9 @@ func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
 			s.requests["call"] = &exchange{spend: signSpend(11, 1), sent: 12.5, ended: 13.1, outcome: certified, asOf: 13,
 				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
 			s.bind("call", 13)
+			s.options.Losses = append(s.options.Losses, Loss{1, time.UnixMilli(startMs + 19000)})
+			s.requests["earlier"] = &exchange{spend: signSpend(12, 1), sent: 4.2, ended: 14.1, outcome: unknown,
+				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
 		}, true},
 		{"another shard was lost", 0, 4300, passedBy, false},
 		{"the log was lost later", 1, 15000, passedBy, false},
