@@ -22,8 +22,9 @@ var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSi
 type outbox struct {
 	owed   atomic.Int32 // requests without a final answer
 	closed atomic.Bool  // written under mu
-	// timer wakes the writer.
-	timer *time.Timer
+	// The writer wakes when timer fires, or urgent gets a token.
+	timer  *time.Timer
+	urgent chan struct{}
 	// allBacklog counts the bytes of every stream's chunks.
 	allBacklog *atomic.Int64
 	// caller pays for them.
@@ -33,15 +34,16 @@ type outbox struct {
 	abort      func() // makes the stream's reads and writes fail
 	chunks     []*pb.Batch
 	backlog    int     // bytes of chunks, and of those being written
-	due        instant // when timer fires
+	due        instant // when the writer wakes
 	sentRounds [pb.KeptCheckpoints]*dispatch.Round
 	answer     pb.StreamAnswer
 	acceptance pb.Acceptance
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
-	// The first message is a heartbeat, which tells the client that the stream is open.
-	return &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(0), due: already}
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(idleHeartbeatEvery), urgent: make(chan struct{}, 1)}
+	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
+	return o
 }
 
 func (o *outbox) Gone() bool { return o.closed.Load() }
@@ -117,6 +119,10 @@ const wakeEvery = 1 << 22 * time.Nanosecond // about 4 ms
 
 // wakeBy makes the writer run within wait. The caller holds mu.
 func (o *outbox) wakeBy(now instant, wait time.Duration) {
+	if wait <= 0 {
+		o.wakeNow()
+		return
+	}
 	due := now + wait
 	if wait >= wakeEvery {
 		due &^= wakeEvery - 1
@@ -124,6 +130,23 @@ func (o *outbox) wakeBy(now instant, wait time.Duration) {
 	if due < o.due {
 		o.due = due
 		o.timer.Reset(due - clock())
+	}
+}
+
+// wakeNow spares the timer, which is dearer to move than a token is to send. The caller holds mu.
+func (o *outbox) wakeNow() {
+	o.due = already
+	select {
+	case o.urgent <- struct{}{}:
+	default:
+	}
+}
+
+// await returns when the writer is to run.
+func (o *outbox) await() {
+	select {
+	case <-o.timer.C:
+	case <-o.urgent:
 	}
 }
 
@@ -139,6 +162,10 @@ func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 		wait = idleHeartbeatEvery
 	}
 	if !o.closed.Load() {
+		select {
+		case <-o.urgent: // what it was for is in chunks
+		default:
+		}
 		o.due = never
 		o.wakeBy(clock(), wait)
 	}
@@ -163,7 +190,7 @@ func (o *outbox) release(chunks []*pb.Batch) {
 func (o *outbox) flush() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.wakeBy(clock(), 0)
+	o.wakeNow()
 }
 
 // close cuts the stream off. It never blocks.
@@ -178,8 +205,7 @@ func (o *outbox) close() {
 func (o *outbox) closeLocked() {
 	o.abort()
 	if !o.closed.Swap(true) {
-		o.due = already
-		o.timer.Reset(0)
+		o.wakeNow()
 	}
 }
 

@@ -154,7 +154,7 @@ var heartbeat = []*pb.Batch{new(pb.Batch)}
 func (s *session) write() error {
 	var chunks []*pb.Batch
 	for {
-		<-s.timer.C
+		s.await()
 		if s.Gone() {
 			return errCutOff
 		}
