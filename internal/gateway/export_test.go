@@ -38,7 +38,9 @@ func (g *Gateway) Admitted() float64 {
 func (g *Gateway) UseUpRate() {
 	g.intake.mu.Lock()
 	defer g.intake.mu.Unlock()
-	g.intake.controller.Observe(clock(), admission.Signs{Link: time.Hour})
+	for range 20 {
+		g.intake.controller.Observe(clock(), admission.Signs{Link: time.Hour})
+	}
 	for range 1000 {
 		g.intake.controller.Charge(clock())
 	}

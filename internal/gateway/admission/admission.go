@@ -53,6 +53,8 @@ const (
 	minRate = 500
 	// samples is how many signs cover a round.
 	samples = 20
+	// stallSigns is how long a gateway with no limit may be behind before it gets one.
+	stallSigns = samples / 2
 )
 
 // Controller gives the rate, and holds requests to it. It is not safe for concurrent use.
@@ -95,6 +97,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 		worst, limited = max(worst, s.strain), limited || s.limited
 	}
 	switch {
+	case math.IsInf(c.rate, 1) && c.behindFor() < stallSigns: // it may only have stalled, which says nothing of its pace
 	case newest.strain > 1:
 		c.rate = max(usedShare*c.pace(), minRate)
 	case worst > 1: // clients are still holding back, so calm shows nothing
@@ -108,11 +111,15 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 // pace is the requests a second that the gateway can serve, going by what it has done
 // since it fell behind, or in two rounds if that is more: a collection slows it for less.
 func (c *Controller) pace() float64 {
-	behindFor := 2
-	for behindFor < 2*samples && c.recent[behindFor].strain > 1 {
-		behindFor++
+	return max(c.paceOver(max(c.behindFor(), 2)), c.paceOver(2*samples))
+}
+
+// behindFor counts the latest signs that show the gateway behind, up to two rounds'.
+func (c *Controller) behindFor() (signs int) {
+	for signs < 2*samples && c.recent[signs].strain > 1 {
+		signs++
 	}
-	return max(c.paceOver(behindFor), c.paceOver(2*samples))
+	return signs
 }
 
 // paceOver counts judging a request as half of its cost, and finishing it as the other half.

@@ -168,12 +168,13 @@ func TestTheRateFollowsTheSigns(t *testing.T) {
 		spells []spell
 		want   float64
 	}{
-		"requests wait":             {[]spell{{unread, 10_000, 2 * tick}}, 9500},
+		"requests wait":             {[]spell{{unread, 10_000, 11 * tick}}, 9500},
+		"they wait only briefly":    {[]spell{{unread, 10_000, 10 * tick}}, unlimited},
 		"answers are late":          {[]spell{{admission.Signs{Answers: 4 * time.Second}, 10_000, time.Second}}, 2375},
 		"the link is full":          {[]spell{{admission.Signs{Link: 2 * time.Second}, 10_000, time.Second}}, 2375},
 		"a stall":                   {[]spell{{admission.Signs{Requests: time.Second, Answers: 3 * time.Second}, 10_000, tick}}, unlimited},
 		"a distant shard":           {[]spell{{admission.Signs{Link: 400 * time.Millisecond}, 10_000, time.Second}}, unlimited},
-		"a collection":              {[]spell{{calm, 10_000, 2 * time.Second}, {unread, 0, 4 * tick}}, 8550},
+		"a collection":              {[]spell{{unread, 10_000, time.Second}, {calm, 10_000, 2 * time.Second}, {unread, 0, 4 * tick}}, 8550},
 		"a collection at the onset": {[]spell{{unread, 10_000, time.Second}, {unread, 0, 2 * tick}}, 8595},
 		"the rate is not reached":   {[]spell{{unread, 10_000, time.Second}, {calm, 20_000, 3500 * time.Millisecond}, {calm, 1000, 2 * time.Second}}, 9500},
 		"nothing gets done":         {[]spell{{unread, 0, 3 * time.Second}}, 500},
