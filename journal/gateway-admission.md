@@ -74,7 +74,18 @@ No spend was unknown or wrong, the gateway stayed under 1.3 GiB, and half its ca
 | Datagrams, of 12,000 and 24,000 | Of 6,000: 5,493; 5,436; 5,248 | 5,810 (158); 5,105 (174); 5,283 (130) | 4,879 (755); 4,107 (868); 4,333 (753) |
 | New HTTPS connections, of 1,500 and 3,000 | Of 750: 776; 689; 725 | 871 (21); 742 (24); 762 (19) | 740 (22); 669 (22); 684 (19) |
 
-So 90% is missed at four times by datagrams, streams and a fresh gateway's calls, and 0.5 s by datagrams. The flooding clients' own refusals took up to 1.7 s.
+Then a stall at the start of 70,000 streamed spends a second, on the busy machine, left a rate that refused 30% with half the core idle. So no rate is set until the gateway
+has been behind for half a round. Only these were run again:
+
+| Offered | Certified a second |
+|---|---|
+| 24,000 calls, at a fresh gateway | 3,105 (914), with `bench` 0.3 s late; 5,066 (424); 6,636 (648) |
+| 12,000 calls, after that | 5,929 (311); 4,882 (564); 5,346 (399) |
+| 50,000 on streams, at a fresh gateway, which is about its capacity | A quarter refused; none, with p99 1.5 s; none, with p99 2.1 s |
+| 240,000 on streams | 44,010; 44,397; 39,562 |
+
+So 90% is missed in most runs at four times by datagrams, streams and a fresh gateway's calls, and 0.5 s by datagrams and in some runs of calls.
+The flooding clients' own refusals had a p99 of up to 3.8 s in calls, and 9.9 s on streams.
 
 ## Left
 
@@ -82,7 +93,7 @@ So 90% is missed at four times by datagrams, streams and a fresh gateway's calls
 - Refusing a call still costs half of serving it. Dropping its frames before `net/http` would cure that, but needs a second parser of HTTP/2.
 - A phone with a kept key sends no Hello, so its refusal costs a key exchange and a token's check. No flood of those was measured.
 - A stall of 170 ms at 1,500 connections a second turns away those beyond the count, though the gateway has cores to spare.
-- The code is no shorter: 722 lines, from 715. The TypeScript client does not rest after a late refusal.
+- The code is no shorter: about 730 lines, from 715. The TypeScript client does not rest after a late refusal.
 - Waste is known by caller. On an open network everyone is one caller, and a maker's devices are not judged together.
 - Passes are for the gateway that admitted the spend. Another busy gateway may refuse the question.
 - The window to each shard in `dispatch`, and the bound on one stream's pending requests, are still rules of their own.
