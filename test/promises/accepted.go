@@ -54,13 +54,17 @@ type doubt struct {
 func (c *Checker) noteAcceptance(q *request) {
 	a, r := q.accepted, q.result
 	at := position{a.Shard, a.Index}
-	if e := c.log.entries[at]; e == nil {
-		c.log.entries[at] = &entry{term: a.Term, logEnd: c.options.logEnd(a.Shard, a.At)}
-	} else if e.term != a.Term {
+	e, logEnd := c.log.entries[at], c.options.logEnd(a.Shard, a.At)
+	if e == nil {
+		e = &entry{term: a.Term, logEnd: logEnd}
+		c.log.entries[at] = e
+	}
+	e.logEnd = min(e.logEnd, logEnd) // the earliest sight of it counts, whichever request ends first
+	if e.term != a.Term {
 		c.broke(Lost, "position %d of shard %d was accepted in terms %d and %d", at.index, at.shard, e.term, a.Term)
 	}
 	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
-	if e := c.log.entries[at]; r.Outcome == certified && r.Round <= a.Deadline {
+	if r.Outcome == certified && r.Round <= a.Deadline {
 		e.noteCertified(r.Round)
 	} else {
 		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, r.Outcome, r.At})

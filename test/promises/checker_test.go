@@ -324,3 +324,15 @@ func FuzzRead(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEntryIsInTheLogOfItsEarliestAcceptance(t *testing.T) {
+	loss := time.UnixMilli(startMs)
+	c := &Checker{options: Options{Losses: []Loss{{0, loss}}}, log: acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}}}
+	for _, seen := range []time.Time{loss.Add(time.Minute), loss} { // by a single call that ends first, and by a stream
+		l := &line{At: seen.UnixMicro(), Term: 1, Index: 1, Deadline: 11, Outcome: certified, Round: 2}
+		c.noteAcceptance(&request{accepted: l, result: l})
+	}
+	if got, want := c.log.entries[position{0, 1}].logEnd, loss.Add(lossMargin).UnixMicro(); got != want {
+		t.Fatalf("its log ends at %d, want %d", got, want)
+	}
+}
