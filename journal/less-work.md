@@ -10,7 +10,9 @@ Unless stated, runs are on a 32-core AMD EPYC (Zen 3, no AVX-512) virtual machin
 | With AVX2 signatures alone (eb42fc9) | 53 to 55 | 32 to 34 | 124 to 128 | 66 to 69 | 287, 280, 275 | 1,047 to 1,052 |
 | With all that follows (316abae) | 39 to 42 | 21 to 23 | 96 to 102 | 43 to 46 | 210, 200, 212 | 1,060 to 1,068 |
 
-That is 0.58 to 0.60. The middle row alternated with runs of its own, which gave 356, 349 and 351. The only machine with IFMA was too busy to time the result. Before this work it took 103 µs at 150,000/s, and no function but the system call had over 7% of that.
+That is 0.58 to 0.60. The middle row alternated with runs of its own, which gave 356, 349 and 351.
+
+**With IFMA the aim was missed.** The only such machine (Zen 5) was never quiet: its load average was 41 to 108. At 150,000/s, six alternating pairs gave the second release 68, 70, 75, 91, 55 and 75 µs, and f379573 70, 76, 66, 88, 74 and 83. Two of the new build's runs refused spends (1.5% and 11%), and one of the old (0.1%). The two pairs in which both kept p99 under 1.2 s give 0.97 and 1.11: the leader saved about 4 µs, the followers cost 4.5 more, and the certifiers 1 more. I had estimated 0.8 to 0.9. Busy cores need no waking, which may hide that gain, but this was not shown. Before this work no function but the system call had over 7% of the time.
 
 ## Signatures with AVX2
 
