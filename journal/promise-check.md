@@ -2,11 +2,11 @@
 
 The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the others on 32.
 
-**Result, at f4fcec2 and 3d43e45.** No record held a wrong proof, a second binding, a fork or a lost spend. **One phone was told *unknown* and not *expired*,** which breaks the first promise's rule `unanswered`; the Go SDK now finds such an expiry itself. **No `--sick` run passed whole.** Most failures came with a starved machine, but one did not: a starved sequencer refuses up to 1.2% of a spell's spends, against a limit of 0.1%. That is not fixed. No run had a quiet machine.
+**Result, from bd240d8 to 7e35e90.** No record held a wrong proof, a second binding, a fork or a lost spend. **Once, 65 accepted spends expired with no shard down,** while every sync on the machine took about a second; their clients were told. **A burst of costly spends could shut a shard's door for 16 s,** which is fixed. The promise checker itself raised false alarms about recovered shards, and is fixed too. No run had a quiet machine, none passed 10,000 spends a second, and `--sick` was left out.
 
 ## The promises, and what checks each
 
-A name in `code` is a rule of the promise checker, and one in *italics* a scenario. "New" marks what no recorded run covered before the fifth check.
+A name in `code` is a rule of the promise checker, and one in *italics* a scenario. "New" marks what no recorded run covered before the fifth check, and "Sixth" before the sixth.
 
 | Promise | Checked here by |
 |---|---|
@@ -26,12 +26,71 @@ A name in `code` is a rule of the promise checker, and one in *italics* a scenar
 | A slow disk, link or processor loses the lead, and costs nobody their spend | `--sick`: at most 0.1% refused or unknown |
 | The archive holds every round, leaf and signed spend | New: `--archive`. The product's own mirror must reach the last root that the checker read, with no gap |
 | A restart from an outline gives the certified root | New: seed 81006, whose logs show 11 such starts. The usual trees are too small to keep one |
+| A lost shard keeps all that was certified, and the archive gets no gap | Sixth: *lose-…* with `--archive`, and with `--wallets`, `--checkers` or `--upgrade-from`. Only what the lost log had accepted may expire |
+| One attesting seat's memory is enough for the last seconds | Sixth: *lose-shard-and-four-memories* |
+| All five hold with checker processes; a failed one costs no spend; a planted one attests nothing | Sixth: the whole deck with `--checkers` |
+| Replacing the operator's keys costs no spend, even if nodes miss it | Sixth: *rotate-operator*, *rotate-and-kill* |
+| The AVX2 verifier takes every good signature and no forged one | Sixth: seed 92009. The checker verifies with Go's library |
+| An overloaded gateway's refusal logged nothing | Sixth: seed 92010 |
+| Data of the last release opens, and is then recovered or rotated | Sixth: `--upgrade-from` |
+| A thief of the operator's keys; a new TLS authority as clients see it; a withdrawn checker's key; `recover --backup` and `--hosts` | Not checked here: only by their authors' tests |
 | A lookup's `pending`; how soon a refusal comes; overload; latency; disk writes a round; 200M leaves under a cap | Not checked here |
-| Tokens, TLS, the datagram's secrecy, audits, backups, S3 and archive outages, upgrades, the TypeScript SDK | Not checked here |
+| Tokens, TLS, the datagram's secrecy, audits, backups, S3 and long archive outages, the TypeScript SDK | Not checked here |
 
 The checker sees an acceptance by datagram or single call only with its result, so `paused` and `deadline` are looser for those than for streams.
 
+## The sixth check
+
+Each is `go run ./test/faults` with these flags, and was run once. Counts are of the clean episodes. W stands for `--archive` and 20 or 30 `--wallets`, and U for `--upgrade-from` the last release. The machine's load was 25 to 660.
+
+| Commit | Flags | Faults passed | Spends | Failed episodes |
+|---|---|---|---|---|
+| bd240d8 | `--seed 92001 --rate 500` W: every scenario | 86 | 331,126 | **4 of 15** |
+| bd240d8 | `--seed 92002 --rate 500 --checkers` W: losses | 0 | | **3 of 3** |
+| bd240d8 | `--seed 92003 --rate 500 --checkers` W: checkers and lies | 15 | 42,311 | 0 of 3 |
+| bd240d8 | `--seed 92004 --rate 400` W: losses and rotations | 20 | 251,330 | **1 of 6** |
+| bd240d8 | `--seed 92005 --rate 400` U: losses, rotations, splits and power | 16 | 272,422 | 0 of 4 |
+| d2029a4 | `--seed 92007 --rate 500 --checkers` W: every scenario | 125 | 430,805 | **1 of 22** |
+| d2029a4 | `--seed 92008 --rate 500 --checkers` W: losses and rotations | 12 | 137,689 | 0 of 4 |
+| d2029a4 | `--seed 92009 --rate 2000` W, with `GODEBUG=cpu.avx512f=off`: lies and crashes | 8 | 74,542 | 0 of 2 |
+| d333e71 | `--seed 92012 --rate 500 --checkers`: *two-at-once* | 6 | 18,159 | 0 of 3 |
+| d333e71 | `--seed 92013 --rate 1000` W: every scenario | 121 | 813,545 | 0 of 16 |
+| 7e35e90 | `--seed 92014 --rate 10000 --light --checkers` W: losses and rotations | 3 | 476,824 | **1 of 2** |
+| 7e35e90 | `--seed 92015 --rate 500 --faults 24` U | 24 | 196,895 | 0 of 4 |
+| 7e35e90 | `--seed 92016 --rate 5000 --light --checkers` W: losses | 4 | 621,278 | 0 of 2 |
+
+Seed 92010 was run by hand, at d2029a4. Two gateways shared one core under 5,000 spends a second, four in five from phones, and one was killed for 3 s. Of 126,257 spends, 26,485 were refused, within 1.1 s. None expired or ended unknown, and the record was clean.
+
+The tightened simulation passed 2,670 seeds, over every theme.
+
+### Why episodes failed
+
+| Where | What | Cause |
+|---|---|---|
+| 92001 twice, 92002, 92014 | `lost`, after a recovery | **The promise checker's, fixed.** It told the two logs apart by when a client saw an acceptance. But a single call sees that only with its result, and a retry may show the old position beside the new round. It now goes by each term's earliest acceptance. The same six records, of 1.26 million spends, are clean when judged again; their archives were not checked. A term that only slow single calls saw would still raise a false alarm |
+| 92001, *slow-committee* and the next | 65 accepted spends of one shard expired. The record was clean, and bench on time | **The machine's disk, as far as could be told.** In those seconds a sync took 0.4 to 1.1 s, by the dates of the files in the next row. Rounds took that shard only every third to sixth time, and its lead did not move though both followers tried. Four tries with injected syncs of 0.3 to 1.2 s, steady and changing, let nothing expire. Not fixed; the guarantee now names the case |
+| 92004, *lose-shard* | `recover` had not written its folders after a minute | The same stall: it was writing them, at 0.4 to 1.1 s a file |
+| 92001, *lie-slice-delete* | The liar never lied | The harness's, fixed: the lead moved 0.2 s after it had picked the leader. The kill points can miss in the same way |
+| 92007, *two-at-once* | A checker was not ready | The harness's, fixed: it waited for the checkers of a certifier that it had cut off |
+
+The last three stopped before their records were judged.
+
+### Checks that their authors had changed
+
+| Check | Finding |
+|---|---|
+| The simulation's last wait counted a shard's debt to its rate | **Looser, and it hid a fault.** The door lets in two seconds' spends, and costly ones then weigh nine times as much. Its debt is now at most two seconds, and the wait is as it was. Seed 13000920004 fails without that. The price is that such a burst is partly forgiven; the stages that fall behind still slow the door |
+| `--lost` | **Looser than it said.** A spend that the old log had passed by was excused if the new log certified it. It is now reported |
+| The 13 rounds of expiries in *lose-…* | **Looser than needed:** they excused every shard, and the new log. They are gone, with the usual excuse until healing |
+| The recovery tests' fourfold patience | It bounds only a hang, and no verdict rests on it. *lose-…* keep the one minute |
+| Three planted bugs, aimed at moved code | Each is still the same bug, and is caught |
+| The excuses for three faulty certifiers | Each now ends with its ballot. *Sound* still rests on a certifier's word that it is ready |
+| Simulated audits | One that is open at the end must now finish. A new planted bug, which withholds the last page, is caught |
+| The forger's flipped bit | Sound. It is in the last spend's S, after the roots are built, and tampering flips only another bit. A checker that takes unsigned spends is caught by the theme's first seed |
+
 ## The fifth check
+
+**Result, at f4fcec2 and 3d43e45.** No record held a wrong proof, a second binding, a fork or a lost spend. **One phone was told *unknown* and not *expired*,** which breaks the first promise's rule `unanswered`; the Go SDK now finds such an expiry itself. **No `--sick` run passed whole.** Most failures came with a starved machine, but one did not: a starved sequencer refuses up to 1.2% of a spell's spends, against a limit of 0.1%. That is not fixed. No run had a quiet machine.
 
 Each is `go run ./test/faults` with these flags, and was run once. Counts are of the clean episodes. W stands for `--archive --wallets N`, with N after it.
 
