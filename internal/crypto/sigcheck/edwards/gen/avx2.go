@@ -95,11 +95,11 @@ func (v *avx2) vectors(parameter string) Mem {
 	return m
 }
 
-func storedBounds() (max [digits]uint64) {
-	for i := range max {
-		max[i] = maxDigit
+func storedBounds() (bounds [digits]uint64) {
+	for i := range bounds {
+		bounds[i] = maxDigit
 	}
-	return max
+	return bounds
 }
 
 func (*avx2) at(m Mem) number {
