@@ -108,8 +108,8 @@ func TestAnOverloadIsServedAtCapacityWhateverTheMachine(t *testing.T) {
 			if min(next.served, later.served) < 0.9*capacity || onset.request > 500*time.Millisecond || later.answer > 1200*time.Millisecond {
 				t.Errorf("%v times %v: %+v, then %+v, then %+v", times, capacity, onset, next, later)
 			}
-			m.offer(capacity/2, 3)
-			if after := m.offer(capacity/2, 10); after.refused > 0 || !math.IsInf(m.Rate(), 1) {
+			m.offer(capacity*2/3, 3)
+			if after := m.offer(capacity*2/3, 10); after.refused > 0 || !math.IsInf(m.Rate(), 1) {
 				t.Errorf("3 s after %v times %v, it refused %d, and its rate is %v", times, capacity, after.refused, m.Rate())
 			}
 		}

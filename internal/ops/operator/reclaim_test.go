@@ -58,6 +58,18 @@ func mischief(random *rand.Rand, r *roster.Roster) *roster.Roster {
 	return next
 }
 
+// possibleShards returns the first and last subtree of each shard that a roster of mischief
+// could bring about. It does not ask the code under test, which could then drop any shard.
+func possibleShards(r *roster.Roster) map[uint16][2]uint8 {
+	shards := map[uint16][2]uint8{0: {0, 127}, 1: {128, 255}}
+	for _, s := range r.Splits {
+		if parent := shards[s.Parent]; parent[0] < s.First && s.First <= parent[1] {
+			shards[s.Shard] = [2]uint8{s.First, parent[1]}
+		}
+	}
+	return shards
+}
+
 // Each certifier is left somewhere on one of two chains of a thief's rosters.
 func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 	for seed := range uint64(300) {
@@ -102,11 +114,7 @@ func TestWhateverAThiefSignedTheOperatorGetsItsNodesBack(t *testing.T) {
 			t.Fatalf("seed %d: a stranger is left in %+v", seed, last)
 		}
 		for _, held := range f.rosters {
-			shards := []uint16{0, 1}
-			for _, split := range awaitedSplits(held.Splits, f.latest.Cut) {
-				shards = append(shards, split.Shard)
-			}
-			for _, shard := range shards {
+			for shard := range possibleShards(held) {
 				theirs, _ := held.RestartOf(shard)
 				kept, _ := last.RestartOf(shard)
 				if len(last.Replicas(shard)) < len(held.Replicas(shard)) || !theirs.Awaits(f.latest.Cut) && kept.At.Term < theirs.At.Term {

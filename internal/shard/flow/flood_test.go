@@ -15,7 +15,11 @@ func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
 		after time.Duration
 		rate  float64
 		saved int
-	}{{250 * ms, 40_000, 15_000}, {500 * ms, 80_000, 35_000}} {
+	}{
+		{250 * ms, 40_000, 15_000},
+		{500 * ms, 80_000, 35_000},
+		{time.Second, 320_000, 160_000}, // it has earned 195,000, but saves little until the rate is whole
+	} {
 		v := c.Review(Load{}, start+want.after)
 		if saved := int(c.door.credit); v.Rate != want.rate || saved != want.saved {
 			t.Errorf("after %v: %+v, and %d saved up", want.after, v, saved)
