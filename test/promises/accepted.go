@@ -27,6 +27,7 @@ type entry struct {
 	certifiedIn []uint64
 	sentAgain   bool  // one of its spends was certified from a later log
 	logEnd      int64 // see Options.logEnd
+	freshAt     int64 // when the last of its fresh spends was sent
 }
 
 // acceptedLog is the shards' logs, as far as acceptances reveal them.
@@ -60,6 +61,9 @@ func (c *Checker) noteAcceptance(q *request) {
 		c.log.entries[at] = e
 	}
 	e.logEnd = min(e.logEnd, logEnd) // the earliest sight of it counts, whichever request ends first
+	if q.sent.Kind == "fresh" {
+		e.freshAt = max(e.freshAt, q.sent.At)
+	}
 	if e.term != a.Term {
 		c.broke(Lost, "position %d of shard %d was accepted in terms %d and %d", at.index, at.shard, e.term, a.Term)
 	}
@@ -124,6 +128,9 @@ func (c *Checker) checkAccepted() {
 	}
 	c.log.endLogsByTerm()
 	for at, e := range c.log.entries {
+		if e.freshAt > e.logEnd { // a term that goes on would have all its spends excused
+			c.broke(Lost, "term %d of shard %d took a new spend at position %d after that log was lost", e.term, at.shard, at.index)
+		}
 		for _, round := range e.certifiedIn {
 			c.noteTaken(at, round)
 		}

@@ -233,13 +233,17 @@ func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
 				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
 		}, true},
 		{"a retry shows the old log's position and the new log's round", 1, 4300, func(s *story) {
-			s.requests["call"] = &exchange{spend: signSpend(11, 1), sent: 12.5, ended: 13.1, outcome: certified, asOf: 13,
+			s.requests["call"] = &exchange{spend: signSpend(11, 1), retry: true, sent: 12.5, ended: 13.1, outcome: certified, asOf: 13,
 				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
 			s.bind("call", 13)
 			s.options.Losses = append(s.options.Losses, Loss{1, time.UnixMilli(startMs + 19000)})
 			s.requests["earlier"] = &exchange{spend: signSpend(12, 1), sent: 4.2, ended: 14.1, outcome: unknown,
 				says: object{"shard": 1, "term": 1, "index": 2, "deadline": 14}}
 		}, true},
+		{"the lost log's term takes a new spend", 1, 4300, func(s *story) {
+			passedBy(s)
+			s.requests["new"].term = 1
+		}, false},
 		{"another shard was lost", 0, 4300, passedBy, false},
 		{"the log was lost later", 1, 15000, passedBy, false},
 		{"a spend vanished before the loss", 0, 5500, func(s *story) { s.bind("timed out", 0) }, false},
@@ -330,7 +334,7 @@ func TestAnEntryIsInTheLogOfItsEarliestAcceptance(t *testing.T) {
 	c := &Checker{options: Options{Losses: []Loss{{0, loss}}}, log: acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}}}
 	for _, seen := range []time.Time{loss.Add(time.Minute), loss} { // by a single call that ends first, and by a stream
 		l := &line{At: seen.UnixMicro(), Term: 1, Index: 1, Deadline: 11, Outcome: certified, Round: 2}
-		c.noteAcceptance(&request{accepted: l, result: l})
+		c.noteAcceptance(&request{sent: l, accepted: l, result: l})
 	}
 	if got, want := c.log.entries[position{0, 1}].logEnd, loss.Add(lossMargin).UnixMicro(); got != want {
 		t.Fatalf("its log ends at %d, want %d", got, want)

@@ -39,6 +39,7 @@ type object = map[string]any
 // exchange is one request. Times are in seconds from the genesis.
 type exchange struct {
 	spend                 spend // nil for a lookup
+	retry                 bool  // or else it is recorded as fresh
 	id                    Hash
 	sent, ended           float64
 	shard                 uint16
@@ -205,6 +206,9 @@ func (s *story) lines(x *exchange, proofs bool) []object {
 	send := object{"event": "send", "t_us": int64(x.sent * 1e6), "kind": "lookup", "min_round": x.minRound}
 	if x.spend != nil {
 		x.id, send["kind"], send["spend"] = x.spend.stateID(), "fresh", hex.EncodeToString(x.spend)
+		if x.retry {
+			send["kind"] = "retry"
+		}
 	}
 	send["state_id"] = x.id.String()
 	lines := []object{send}
