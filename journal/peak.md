@@ -74,7 +74,7 @@ During a load, six readers for lookups of old leaves were too few, and 162,000 w
 
 ### 5. Hostile traffic on a grown tree
 
-A tenth of the traffic forged, replayed or ground left p99 at 1,572 ms on a new tree, and I took the mark as met. On trees of 228M to 244M that had been merged into, about 1% of ordinary spends were refused from the ninth second on. A profile of the leader's 8.5 cores had 29% in signatures, most of it finding the forgeries, and 18% in bucket reads. I guessed that the queue of reads was the limit, but 64 readers in place of 24 refused 9%, so that was reverted. Not tried: a bucket cache larger than 32 MiB, since a round then opens about 46 MB, and putting replays behind ordinary spends in the queue.
+A tenth of the traffic forged, replayed or ground left p99 at 1,572 ms on a new tree, and I took the goal as met. On trees of 228M to 244M that had been merged into, about 1% of ordinary spends were refused from the ninth second on. A profile of the leader's 8.5 cores had 29% in signatures, most of it finding the forgeries, and 18% in bucket reads. I guessed that the queue of reads was the limit, but 64 readers in place of 24 refused 9%, so that was reverted. Not tried: a bucket cache larger than 32 MiB, since a round then opens about 46 MB, and putting replays behind ordinary spends in the queue.
 
 ## Measurements that misled
 

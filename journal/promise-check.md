@@ -88,6 +88,24 @@ The last three stopped before their records were judged.
 | Simulated audits | One that is open at the end must now finish. A new planted bug, which withholds the last page, is caught |
 | The forger's flipped bit | Sound. It is in the last spend's S, after the roots are built, and tampering flips only another bit. A checker that takes unsigned spends is caught by the theme's first seed |
 
+### A second reading
+
+Another model read the tests that changed after d590bae, those of the sixth check included. It ran only the unit tests that it tightened.
+
+| Check | Finding |
+|---|---|
+| `--lost` | **Looser than it said.** It goes by terms, so a term that went on after the loss had all its spends excused, as did a shard that was named as lost and was not. A doctored record showed it. A fresh spend that is sent over 8 s after the loss, and accepted in the lost term, is now reported. No real record has been judged by that rule |
+| The door's saving, once it may save 500 ms | **Looser.** With the new numbers the cap no longer bound while the rate climbs. A third step reaches it, and fails without it. The other test is exact, as before |
+| The gateway's admission model | **Looser in one place:** it recovered under half its capacity, and now under two thirds again. The onset, the waits and the idle gateway are stricter. It plays only newcomers, so the model no longer has an overload on open connections, nor a late round in which nothing finishes |
+| `TestWhateverAThiefSigned…` | **Looser:** it asked the code under test which splits are possible. It now works that out itself |
+| The simulation at a restart round | It excuses only entries that no earlier round reached, and the restart has its own checks. It would also excuse an acceptance that the old log gave *after* the restart. Left |
+| The slow link and `UseUpRate` | As strict: the rate must be at its floor, and the same refusal follows |
+| The SDKs' liars, expiries and outcomes | The same assertions, on simulated clocks. The TypeScript case whose deadline moved has a new twin with the old one |
+| `requireLogged`; `TestATimeoutIsUnknown…` | As strict: the same exact count, and the same outcomes |
+| `FuzzSpends` | It drops only batches that were cut short. `FuzzMixedBatch` has the longer spends |
+
+The reading found no way for 4f481b4 or 316abae to lose, double or strand a spend. A yielding leader answers *Again* only for spends that it has not queued, and still queues those whose state is in its log. A yield ends in a second, and a named successor must have reported its health lately. The price is that gateways try those spends every 50 ms meanwhile. The allowance for distance moves only one stage's limits, and the door still shuts when seven of a spend's ten rounds are used.
+
 ## The fifth check
 
 **Result, at f4fcec2 and 3d43e45.** No record held a wrong proof, a second binding, a fork or a lost spend. **One phone was told *unknown* and not *expired*,** which breaks the first promise's rule `unanswered`; the Go SDK now finds such an expiry itself. **No `--sick` run passed whole.** Most failures came with a starved machine, but one did not: a starved sequencer refuses up to 1.2% of a spell's spends, against a limit of 0.1%. That is not fixed. No run had a quiet machine.
@@ -180,7 +198,7 @@ In the third row no leader stepped down, and the gateways resent 40,000 to 50,00
 - The new test shows only that 256 messages are taken in. It does not check that the next one waits. The commit adds no test that a waking leader skips `shedLate`.
 - The harness has no bound on unknowns or on the time to refuse. Only these runs check the fix as a client sees it.
 - The README's limits now say that a refusal can take seconds on starved nodes. They no longer contradict the guarantee that a leader sheds what its link cannot carry. That guarantee is still not checked here.
-- The list of promises covers the brief's five. Disk writes a round, and 200M leaves under a memory cap, are still not checked here.
+- The list of promises covers the main five. Disk writes a round, and 200M leaves under a memory cap, are still not checked here.
 
 Not repeated at this commit: seed 50114, the simulation, upgrades, *requeue* at peak load, records with every proof and the planted bugs.
 
@@ -277,9 +295,9 @@ The first check's list omitted these.
 
 | Promise | Checked by |
 |---|---|
-| The brief: dropping 300,000 speculative spends loses and duplicates none | *requeue* with seed 61208, which re-queued 454,032 |
-| The brief: a crash between signing and storing lands on the certified root | *die-sequencer-certified* and the other kill points |
-| The brief: disk writes a round do not grow | Not checked here |
+| Dropping 300,000 speculative spends loses and duplicates none | *requeue* with seed 61208, which re-queued 454,032 |
+| A crash between signing and storing lands on the certified root | *die-sequencer-certified* and the other kill points |
+| Disk writes a round do not grow | Not checked here |
 | A dead shard delays only its own spends; a failed sync stops the node; flipped bits are repaired | The scenarios, though none bounds the delay |
 | A leader cut off from the sequencer misses no round | The simulation's theme from 2000000000 |
 | A leader sheds what its link cannot carry | Not checked here. The guarantees promise it, and the README's limits say that it does not |

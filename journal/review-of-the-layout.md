@@ -1,6 +1,6 @@
 # Review of the layout
 
-A model review, by a session that wrote none of the code. It compared the tree with the style guide's examples, layout, boundaries and words, and with what
+A review by a model that wrote none of the code. It compared the tree with the project's rules for layout, boundaries and words, and with what
 [taking the replica apart](taking-the-replica-apart.md) set out to do. It read `shard`'s wiring, `admit`, `flow`, `ledger`, `propose`, `sequencer` and `certifier` whole, and parts of
 the log, the gateway and the Go client. The rest was covered by searches, a count over the syntax tree, the import graph and a search for repeated lines.
 

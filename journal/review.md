@@ -52,7 +52,7 @@ lists would still multiply a message by about 65 (calculated, not run). So a 30-
 
 | Change | Verdict |
 |---|---|
-| `TestANewSequencerCarriesOnAtOnceFromEachStep`: 150 ms plus *two* delays | The reason is right, and the bound was too wide. Only 3 of its 12 cases have a full pipeline, and they take 4.53 s at a delay of 2.5 s; the others take one delay, and had 2.5 s of slack. Those three now get 2 s more, the rest none, and the brief's 1.5 s is added, where a failover costs 1.51 s |
+| `TestANewSequencerCarriesOnAtOnceFromEachStep`: 150 ms plus *two* delays | The reason is right, and the bound was too wide. Only 3 of its 12 cases have a full pipeline, and they take 4.53 s at a delay of 2.5 s; the others take one delay, and had 2.5 s of slack. Those three now get 2 s more, the rest none, and the required 1.5 s is added, where a failover costs 1.51 s |
 | The slow-shard test: 30 rounds in 33 s, up from 31 | Not needed: it takes 29.04 s. Back to 31. The rest of that change is stricter |
 | The simulation's `needless-expiry` counts only rounds that closed after the spend was accepted | Right: an earlier round cannot hold it. But once slow shards were asked rounds ahead, their request dated the round for every shard, which excused too much. It is now dated by shard 0's request, or else by its proposal |
 | `TestReplicaCatchesUpBeforeItAnswers` ignores `FlipBit`'s error | No weaker than before, but it could have flipped nothing. It now requires a flip in each folder |

@@ -31,7 +31,7 @@ tenth. More gateways were the cheaper answer.
 
 ## The first result, and what replaced it
 
-That build (f17eb45 to fc66d87) met the marks narrowly or not at all. Each gap became its own entry.
+That build (f17eb45 to fc66d87) met the goals narrowly or not at all. Each gap became its own entry.
 
 | | Then | Now | Entry |
 |---|---|---|---|

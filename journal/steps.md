@@ -16,7 +16,7 @@ patience lost all of it, and had a larger one to send next time.
 
 | Option | Saves | Why not |
 |---|---|---|
-| Shorter rounds | All of it: 324 ms at `--round 250ms` | The brief fixes one second |
+| Shorter rounds | All of it: 324 ms at `--round 250ms` | Rounds must be one second |
 | Send each slice to only five certifiers | Two sevenths of the leader's bytes | A slow or lying one among the five then costs time. Not built |
 | Send an early witness, and the final one as a difference from it | Most of the bytes after the close, with no change to the verifier | The leader builds twice, and all the hashing stays after the close. Not built |
 | Send a missed slice's witness once, and date it again: the old tree does not depend on the round | The waste in overload | Nothing in ordinary rounds. Not built |
