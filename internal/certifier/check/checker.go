@@ -75,8 +75,7 @@ type Checker struct {
 
 // shard is all that is kept for one shard.
 type shard struct {
-	id     uint16
-	leader string // the replica to ask for entries
+	id uint16
 	spendBuffer
 
 	builds       []*build // the oldest is first

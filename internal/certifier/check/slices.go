@@ -91,7 +91,6 @@ func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
 		b.kept = c.kept.Begin(s.id, m.Round)
 	}
-	s.leader = from.Name
 	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
 	}

@@ -10,6 +10,7 @@ import (
 	dto "github.com/prometheus/client_model/go"
 
 	"keelstone.example/keelstone/internal/certifier/slicetest"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
@@ -260,5 +261,26 @@ func TestAFloodFromOneShardIsBoundedAndLeavesNothingBehind(t *testing.T) {
 		if s.spendBytes != 0 || s.witnessBytes != 0 || s.queued != 0 || len(s.entries)+len(s.builds) != 0 {
 			t.Fatalf("shard %d still books %d and %d bytes", s.id, s.spendBytes, s.witnessBytes)
 		}
+	}
+}
+
+func TestAFormerLeadersLatePartsDivertNoAsk(t *testing.T) {
+	r := newRig(t, Config{})
+	s := r.slice(1, r.entry(1, 1, 60))
+	former, asked := roster.AggregatorName(1, 1), map[string]bool{}
+	r.Hook = func(p *simloop.Packet) {
+		if _, need := p.Message.(*wire.SliceNeed); need {
+			asked[p.To.Name] = true
+		}
+	}
+	r.send(shard1, messages(s.Parts)...)
+	late := *s.Parts[0]
+	late.Build++
+	r.send(former, &late)
+	r.Run(2 * askAgain)
+	clear(asked)
+	r.Run(2 * askAgain)
+	if !asked[shard1] {
+		t.Fatalf("it asked only %v", asked)
 	}
 }

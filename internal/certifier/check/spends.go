@@ -62,13 +62,19 @@ type spendBuffer struct {
 
 	highest   uint64 // index received
 	lastEntry time.Duration
-	asked     map[uint64]bool
+	asked     map[ask]bool
 	askedAt   time.Duration // or last answered
 	nextAsk   time.Duration
 }
 
+// ask is an entry that a replica has been asked for.
+type ask struct {
+	of    string
+	index uint64
+}
+
 func newSpendBuffer() spendBuffer {
-	return spendBuffer{entries: map[uint64]*entry{}, asked: map[uint64]bool{}}
+	return spendBuffer{entries: map[uint64]*entry{}, asked: map[ask]bool{}}
 }
 
 func (b *spendBuffer) flush() { b.flushed = b.queued }
@@ -123,8 +129,8 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	s.spendBytes += e.size()
 	s.queued += count
 	s.highest, s.lastEntry = max(s.highest, e.index), c.env.Elapsed()
-	if s.asked[e.index] {
-		delete(s.asked, e.index)
+	if answered := (ask{from.Name, e.index}); s.asked[answered] {
+		delete(s.asked, answered)
 		s.askedAt = s.lastEntry
 	}
 	if len(s.builds) > 0 && s.waitsFor(e.index) {
@@ -133,9 +139,8 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	c.pump()
 }
 
-// askForEntries asks the leader for the entries that waiting parts refer to and
-// that seem lost. Entries come in order, so that is one below the highest, or
-// any once the stream has paused.
+// askForEntries asks for the entries that waiting parts refer to and that seem lost.
+// Each slice's own leader is asked: a former one's parts may still be trickling in.
 func (c *Checker) askForEntries(s *shard) {
 	now := c.env.Elapsed()
 	if now < s.nextAsk {
@@ -144,27 +149,38 @@ func (c *Checker) askForEntries(s *shard) {
 	if now-s.askedAt >= askAgain || len(s.asked) > wire.MaxSliceEntries {
 		clear(s.asked)
 	}
+	lost := map[string][]uint64{}
+	for _, b := range s.builds {
+		lost[b.leader] = s.appendLost(lost[b.leader], b, now)
+	}
+	for _, leader := range slices.Sorted(maps.Keys(lost)) {
+		if lost[leader] == nil {
+			continue
+		}
+		if s.overflowed {
+			s.overflowed = false
+			s.discard(func(index uint64) bool { return !s.waitsFor(index) })
+		}
+		slices.Sort(lost[leader])
+		s.askedAt, s.nextAsk = now, now+askSpacing
+		asks.WithLabelValues("entries").Inc()
+		c.env.Send(leader, &wire.SliceNeed{Entries: lost[leader]})
+	}
+}
+
+// appendLost adds the entries to ask a build's leader for, and notes them as asked. Entries
+// come in order, so one seems lost if it is below the highest, or once the stream has paused.
+func (s *shard) appendLost(lost []uint64, b *build, now time.Duration) []uint64 {
 	quiet := now-s.lastEntry >= entryQuiet
-	var lost []uint64
-	for p := range s.waitingParts() {
+	for _, p := range b.waiting {
 		for _, offset := range p.waits {
-			index := p.Base + uint64(offset)
+			index := p.index(offset)
 			missing := s.entries[index] == nil && index > s.floor
 			seemsLost := missing && (quiet || index < s.highest)
-			if seemsLost && !s.asked[index] && len(lost) < maxAsk {
-				lost, s.asked[index] = append(lost, index), true
+			if seemsLost && !s.asked[ask{b.leader, index}] && len(lost) < maxAsk {
+				lost, s.asked[ask{b.leader, index}] = append(lost, index), true
 			}
 		}
 	}
-	if lost == nil {
-		return
-	}
-	if s.overflowed {
-		s.overflowed = false
-		s.discard(func(index uint64) bool { return !s.waitsFor(index) })
-	}
-	slices.Sort(lost)
-	s.askedAt, s.nextAsk = now, now+askSpacing
-	asks.WithLabelValues("entries").Inc()
-	c.env.Send(s.leader, &wire.SliceNeed{Entries: lost})
+	return lost
 }
