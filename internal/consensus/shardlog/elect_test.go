@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"keelstone.example/keelstone/internal/cluster/simloop"
 )
 
@@ -179,4 +181,25 @@ func TestAStarvedLeaderYieldsAtItsFirstTry(t *testing.T) {
 	s.Hook = nil
 	a.log.Yield(2)
 	s.await("the named follower to lead", 300*time.Millisecond, func() bool { return c.term != 0 && a.term == 0 })
+}
+
+func TestALeaderThatYieldedLeavesAFailedElectionToItsPeers(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newShard(t, seed, 3)
+		s.commit(3)
+		s.converge()
+		a := s.leader()
+		s.Run(fitTime)
+		s.Hook = func(p *simloop.Packet) { // its successor gets no votes
+			signal, ok := p.Message.(*Signal)
+			p.Drop = ok && signal.Type == pb.MsgVoteResp && signal.Term == 2
+		}
+		a.log.Yield()
+		s.await("it to step down", time.Second, func() bool { return a.term == 0 })
+		s.Run(restTime - tick)
+		if a.log.election.campaign != nil || a.term != 0 {
+			t.Fatalf("seed %d: it stands again\n%s", seed, s.describe())
+		}
+		s.awaitLeader()
+	}
 }

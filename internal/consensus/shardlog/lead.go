@@ -61,9 +61,15 @@ func (l *Log) stopLeading() {
 
 func (l *Log) stepDown(why string) {
 	l.env.Log.Info("no longer leading the shard", "term", l.Claim().Term, "why", why)
+	// One that yielded has the longest log, so it would win any election that its
+	// successor fails, and might then be too sick even to start its term.
+	wait := asideTime
+	if l.Yielding() {
+		wait = restTime
+	}
 	l.rebuild()
 	l.election.leaderless = l.env.Elapsed()
-	l.campaignAfter(l.jittered(asideTime))
+	l.campaignAfter(l.jittered(wait))
 }
 
 // establishedTerm is the term that this replica leads and has marked an entry of, or zero.
