@@ -72,6 +72,9 @@ func (m *Marker) Commit(index uint64) {
 	m.send()
 }
 
+// Requested is the highest index that Commit has been given.
+func (m *Marker) Requested() uint64 { return m.committed }
+
 // Tick sends the last mark again if it is unanswered or old. Call it every 100 ms or less.
 func (m *Marker) Tick() {
 	age := m.env.Elapsed() - m.sent

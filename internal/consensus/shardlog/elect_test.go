@@ -203,3 +203,27 @@ func TestALeaderThatYieldedLeavesAFailedElectionToItsPeers(t *testing.T) {
 		s.awaitLeader()
 	}
 }
+
+func TestASuccessorIsNotOvertakenByItsLeadersLastMarks(t *testing.T) {
+	s, a, _, c := settled(t)
+	s.Hook = func(p *simloop.Packet) { // the leader's link is slow, and slower to its successor
+		switch m := p.Message.(type) {
+		case *Append:
+			p.Delay = 100 * time.Millisecond
+			p.Drop = p.From == a.Node && p.To == c.Node
+		case *Signal:
+			if m.Type == pb.MsgTimeoutNow {
+				p.Delay = 200 * time.Millisecond
+			}
+		}
+	}
+	marked := a.log.Marked().Index
+	s.propose(a)
+	a.log.Yield(2)
+	s.await("it to step down", time.Second, func() bool { return a.term == 0 })
+	if a.log.Marked().Index != marked {
+		t.Fatalf("it had an entry marked that its successor lacks\n%s", s.describe())
+	}
+	s.Hook = nil
+	s.awaitLeader()
+}

@@ -87,6 +87,7 @@ func (l *Log) tickLeader() {
 	if l.leading != s {
 		return
 	}
+	l.requestMark() // a yield may have lapsed
 	s.marker.Tick()
 	s.ticks++
 	if s.ticks%heartbeatTicks == 0 {
@@ -102,9 +103,10 @@ func (l *Log) tickLeader() {
 	l.continueYield()
 }
 
-// requestMark passes Raft's commit index to the marker, once it is of this term.
+// requestMark passes Raft's commit index to the marker, once it is of this term. A yield
+// that is overdue holds the marks still, or they could pass its successor's log.
 func (l *Log) requestMark() {
-	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term {
+	if p, _ := l.wal.At(l.commit); p.Term == l.Claim().Term && !l.yieldOverdue() {
 		l.leading.marker.Commit(l.commit)
 	}
 }
@@ -183,8 +185,12 @@ func (l *Log) Yield(candidates ...int) {
 // Yielding reports whether the lead is being passed on.
 func (l *Log) Yielding() bool { return l.leading != nil && l.env.Elapsed() < l.leading.yieldEnd }
 
+func (l *Log) yieldOverdue() bool {
+	return l.Yielding() && l.env.Elapsed() >= l.leading.yieldEnd-yieldTime+drainTime
+}
+
 // continueYield invites the successor once it has the whole log, and all is
-// marked. A sick leader may never get that far, and then the marked log will do.
+// marked. A sick leader may never get that far, and then all that seats may have noted will do.
 func (l *Log) continueYield() {
 	if !l.Yielding() {
 		return
@@ -195,8 +201,7 @@ func (l *Log) continueYield() {
 	}
 	held := l.progress(peer).Match
 	drained := len(s.proposed) == 0 && held == l.wal.Last().Index
-	overdue := l.env.Elapsed() >= s.yieldEnd-yieldTime+drainTime
-	if drained || overdue && held >= l.Marked().Index {
+	if drained || l.yieldOverdue() && held >= max(s.marker.Requested(), l.Marked().Index) {
 		l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term()})
 		s.candidates = []int{peer} // two that were both invited would spoil each other's claims
 	}
