@@ -227,3 +227,19 @@ func TestASuccessorIsNotOvertakenByItsLeadersLastMarks(t *testing.T) {
 	s.Hook = nil
 	s.awaitLeader()
 }
+
+func TestASuccessorThatCannotWinDoesNotHoldUpThePeerThatCan(t *testing.T) {
+	s, a, b, c := settled(t)
+	s.Hook = func(p *simloop.Packet) { // of the leader's link, only a trickle is left
+		switch m := p.Message.(type) {
+		case *Append:
+			p.Drop = p.From == a.Node && p.To == c.Node
+		case *Signal:
+			p.Drop = p.From == a.Node && m.Type != pb.MsgTimeoutNow || p.To == a.Node && m.Type == pb.MsgAppResp
+		}
+	}
+	s.propose(a)
+	s.Run(tick)
+	a.log.Yield(2)
+	s.await("the follower with the longer log to lead", time.Second, func() bool { return b.term != 0 })
+}

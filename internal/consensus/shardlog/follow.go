@@ -69,8 +69,10 @@ func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
 		l.loseLeader("campaigning")
 	}
 	// A replica that is claiming is ahead of its rival, and of two equal rivals the preferred one carries on.
+	// But one that has asked for votes will not get that of a rival with a longer log.
 	if c := l.election.campaign; c != nil {
-		claiming := c.candidacy != nil
+		outdone := c.mandate != nil && s.position().Compare(l.wal.Last()) > 0
+		claiming := c.candidacy != nil && !outdone
 		winsTie := s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)
 		if claiming || winsTie {
 			return
