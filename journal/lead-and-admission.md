@@ -109,6 +109,45 @@ Even at ×2 it admitted too much for three seconds, and some of those spends wai
 
 Not built: a throttle in the gateway that learns each shard's share of refusals. It would make refusals instant, where now they wait for a starved leader's loop.
 
+## On real machines
+
+Twelve machines with 64 cores were all that could be had, so the runs were at 60,000 a second on four shards: 15,000 a shard, against 18,750 in the plan. [The manual](../docs/performance.md#sick-machines) has the new figures.
+Those runs came before the fixes in the next section, but for the second with a delayed sequencer. c481835 ran once on the same machines, under the newer client.
+
+| For 25 s | c481835: expired, refused, p99 | Now: nothing lost, p99 in ms |
+|---|---|---|
+| The sequencer's disk | 61,512; 287,258; endless | 1,157 |
+| A leader's disk | 726; 117,198; endless | 1,236 |
+| 200 ms of delay on the sequencer | 0; 63,773; endless | 1,638 and 1,124 |
+| 200 ms of delay on a leader | 0; 1,611; 4,526 ms | 1,224 |
+| A gateway's link | 0; 0; 1,119 ms. The client leaves that gateway | 1,134 |
+| The certifiers 30 ms from the sequencer | 0; 0; 1,247 ms | 1,236 |
+
+The 1,638 ms was a fault that came just as a round closed: 0.3 s to notice, 0.3 s for the invitation to cross the slow link, and 0.2 s to start.
+
+## A sick leader's way out
+
+The harness's `--sick` theme failed now and then, and a busy machine had been blamed for some of that. Twelve quiet machines could play one scenario 24 to 64 times in two minutes, which showed six causes. Only one was in admission.
+
+| Cause | Change | Spells that failed |
+|---|---|---|
+| | *A starved sequencer, at first* | 16 of 24 |
+| A starved leader sent too few heartbeats to know a follower fit, so its yield did nothing, up to three times | A follower that the host names needs no fresh word | 13 of 24 |
+| Its spends came in bunches, and the door saved up only 250 ms | 500 ms | 1 of 24 |
+| It refused spends while yielding | It sends them back, for its successor | Not timed apart |
+| | *A narrow link on two sequencers in turn, at first* | 19 of 64 |
+| Checkers asked for lost entries whoever had last sent a part. The old leader's parts were still trickling in, so the new one got no attestation for 4 s | Each slice's own leader is asked. A leader that yielded also waits 1 to 2 s before it stands | 1 of 64 |
+| Marks could pass the successor's log | They stand still once a yield is overdue | 0 of 64 |
+| A successor with a shorter log than its peer's waited for the sick leader's vote, and ignored that peer. The sick one then won, and took 10 s to start its term | A candidate that has asked for votes backs a longer log | See below |
+
+The wrong guess was that the last 10 s stall came from the marks. That change is sound, but the stall came back in a wider run, where 4 of 128 spells failed. LASTRUN
+
+Two other ways were weighed, and not built. A gateway could hold refused spends for 1.5 s when a shard begins to refuse, which makes a flood's first refusals slow.
+Or its window could shrink on each refusal, so that it refuses for the shard. That would also turn away retries of accepted spends.
+
+One was built and dropped: heavy jobs taking turns at the cores, steps before proofs before screening. On a one-core leader that could serve 25,000 a second, it certified 14,400 of 35,000 and 20,900 of 120,000,
+against 17,500 and 18,000 without. Its refusals were twice as slow. In an overload that leader used only 0.74 of its core, so it waits on its own small steps more than on its jobs.
+
 ## What is left
 
 - On one queue that carries both the log and the steps, admission at nearly twice the usual rate starves the steps, and the two oscillate with a period of about 7 s. Nothing expired.

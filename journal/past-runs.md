@@ -1,10 +1,10 @@
 # Past runs
 
-The full tables behind figures that the manual gives in short. All are of the first or second release.
+Runs that the manual no longer gives, or gives in short. Unless they say otherwise, they are of the first or second release.
 
 ## On many machines
 
-Figures are from 08e3658 unless they name another commit. [The manual](../docs/scaling.md#measurements) describes the machines.
+Figures are from 08e3658 unless they name another commit. The machines are those of [the second release](#the-second-release-on-many-machines).
 
 ### Two billion leaves
 
@@ -428,3 +428,78 @@ Steps `load` and `grpc`, at 40,000 spends a second for 8 to 10 s.
 The replica's resident memory peaked at 1,977 MiB, and it was never killed.
 
 These trees were freshly loaded. One that has grown carries about 3% of garbage, so expect it to be full at about 430M. A restart clears the garbage, and makes room for a little while. From about 355M leaves the store keeps fewer leaves in memory, and writes more for each insert; how much more has not been measured.
+
+## The second release on many machines
+
+There were 64 virtual machines with 4 GiB a core, on AMD EPYC (Zen 5) with AVX-512 IFMA: 7 certifiers, 12 first leaders, 11 gateways and 10 for `bench` at 8 cores each, and 24 followers at 4. Tunnels between them added 50 to 100% to a busy node's CPU, and carried 300 MB/s a pair, with round trips of 1 to 2 ms. The hosts were shared, so speeds can differ twofold.
+
+    keelstone init --dir net --hosts hosts.txt --shards 12 --gateways 11 --leaves 2000000000 --seed 27
+    keelstone token add --dir net bench --rate 2e6 --quota 20000000000 --streams 20000
+
+Each `bench` sent an equal share of the default mix, and `bench merge` gave the figures. A refusal counts as an endless wait. No answer was wrong. 
+
+### 150,000 a second, mostly single calls
+
+This run had 62 smaller machines, with 330 cores in all. Eight each ran:
+
+    keelstone bench --network network.json --rate 18750 --duration 20m --call-share 0.8 --connections 625 --start T --report r.json
+
+All 180,000,000 spends were certified, at p50 641 ms and p99 **1,083 ms**. The worst minute's p99 was 1,155 ms, and the longest wait 1.95 s. Each replica's leaf store wrote 746 to 759 B an insert in every minute, and its largest second was 1.23 times the median.
+
+| Node | Cores, without tunnels | Memory | MB/s in, out |
+|---|---|---|---|
+| Gateway | 1.9 to 2.5 | 1.3 to 1.7 GiB | 27 to 33, 28 to 37 |
+| Leader | 0.8 to 1.7 | 1.4 to 1.7 GiB | 4, 91 |
+| Follower | 0.2 to 0.4 | 1.4 to 1.7 GiB | 3, 0 |
+| Certifier | 1.2 to 1.5 | 0.4 GiB | 107, 0 |
+
+That table covers a second such run too, on the 64 machines, which [refused 13,031 spends](overload.md#a-stall-is-not-a-flood).
+
+### Losing a machine
+
+At that load, each fault once, over the 15 s around it. Nothing was refused, expired or unanswered.
+
+| Machine | Goes silent: p99, longest wait, ms | Loses power |
+|---|---|---|
+| The sequencer's | **1,367**, 2,085 | **1,439**, 1,797 |
+| Another leader's | 1,149, 2,020 | 1,060, 1,407 |
+| A gateway's | 1,052, 1,345 | 1,052, 1,684 |
+| Two certifiers' | 1,080, 1,399 | |
+
+With two certifiers 500 ms late at 100 Mbit/s, p99 was 1,070 ms. With the certifiers in three sites 30 ms apart, it was **1,198 ms**.
+
+### The highest rate
+
+On 4,000 streams (`bench --rate R/10 --connections 400`), one run of 15 to 45 s each, so the table is rough. Up to 8 shards had 100M leaves each. None expired or left a spend unknown.
+
+| Shards | Thousands offered a second: p99 in s, or the share refused | What binds, inferred from the bytes sent |
+|---|---|---|
+| 1 | **150: 1.32**; 180: 10%; 210: 21% | The leader's link: it sends everything seven times |
+| 2 | **240: 1.44**; 280: 6%; 320: 10% | The slower leader's link |
+| 4 | **340: 1.21**; 420: 4%; 540: 15% | A leader on a 4-core machine |
+| 8 | 520: 1.24; **600: 1.51**; 660: 2.72; 720: 4% | The same, then the certifiers' links |
+| 12 | 400: 1.08; **600: 1.44**; 700: 3.2%; 900: 19% | The certifiers' links, at about 430 MB/s each |
+
+Past its limit, that last network certified 630,000 to 680,000 a second. Refusals had a p99 of 0.4 s at 700,000 and 2.2 s at 900,000, and waits were normal 4 s afterwards.
+
+## Three builds side by side, on 2027-01-05
+
+One machine, 10M leaves, 150,000 a second for 10 s after a warm-up, alternately. The host slowed by a quarter between the two sets.
+
+| Build | p99, ms | µs a spend | p99, slower host | µs a spend, slower host |
+|---|---|---|---|---|
+| b192316 | | | 2,084; 3,830; 1,761 | 132, 126, 134 |
+| c481835 | 1,037; 1,042 | 104, 110 | 1,103; 1,224 | 126, 121 |
+| f3b5037, then 8797b61 | 1,060; 1,055 | 101, 100 | 1,211; 1,114; 1,157 | 127, 123, 125 |
+
+So with IFMA a spend costs 0.91 to 1.02 of what it did, where the aim was 0.75. The leader saves 5 to 8 µs and the gateways up to 4, and followers take 5 to 6 more for lookups and the outline. The profiles are flat.
+The 2.1 s at 200M leaves, above, did not come back: the same code gave 1,055 ms an hour later, on a faster host.
+
+At 200M leaves the machine has too little to spare for a fault. These runs were not alternated, and the host's speed varied between them.
+
+| `kill -9` of the leader, over 15 s | c481835 | This release |
+|---|---|---|
+| It stays down | p99 1,961 ms | p99 2,074 ms; in a traced build, 8.8% refused |
+| It starts again at once | 6.6% refused; ready in 18.8 s | 2.6% and 20% refused; ready in 6.9 and 9.8 s |
+
+In the bad runs proofs fell a second behind, and the lead then moved for that, which helps nobody on one machine. Before the outline's last changes, at a load average of 50 to 225, all replicas killed took 9.6 and 13.2 s, and one 14.5 and 11.0 s.
