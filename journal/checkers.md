@@ -39,6 +39,11 @@ The same review found that unused licences could pad an offer until no Prepare c
 One shared 32-core machine. Four shards and two checkers a seat at 5,000 a second, losing two whole seats and then a checker in each of three others: p99 1,085 ms, longest 1,298, none refused (one run).
 With 48 shards of three replicas and 42 checkers, idle, a voter and the sequencer each used 0.2 cores, mostly in system calls. Two loaded runs of 48 shards there starved every process, and show nothing.
 
+## On real machines
+
+Twelve machines, eight shards, two checkers a seat, 50,000 a second. Two whole seats were frozen at 15 s, and a checker in each of three others at 35 s. The first showed in no second's p99, and the second made one 1,490 ms. Nothing was refused.
+Only those three seats moved shards. A voter used 0.24 to 0.37 cores, and a checker 0.22 to 0.31. The 2,000,000 a second that checkers were built for is untried, for want of machines.
+
 ## What is left
 
 - A bad checker is tried again by giving it work. If its seat is one of only five, each try holds a round up for about 0.7 s, and may move a lead.

@@ -140,7 +140,8 @@ The harness's `--sick` theme failed now and then, and a busy machine had been bl
 | Marks could pass the successor's log | They stand still once a yield is overdue | 0 of 64 |
 | A successor with a shorter log than its peer's waited for the sick leader's vote, and ignored that peer. The sick one then won, and took 10 s to start its term | A candidate that has asked for votes backs a longer log | See below |
 
-The wrong guess was that the last 10 s stall came from the marks. That change is sound, but the stall came back in a wider run, where 4 of 128 spells failed. LASTRUN
+The wrong guess was that the last 10 s stall came from the marks. That change is sound, but the stall came back in a wider run, where 4 of 128 spells failed. With the last change, 1 of those 128 did:
+a leader whose link was 1.6 Mbit/s took 2 s to get its invitation across, and 3.5% of that spell's spends were refused. The two starved sequencers that had failed did not, which may be luck.
 
 Two other ways were weighed, and not built. A gateway could hold refused spends for 1.5 s when a shard begins to refuse, which makes a flood's first refusals slow.
 Or its window could shrink on each refusal, so that it refuses for the shard. That would also turn away retries of accepted spends.
@@ -152,3 +153,5 @@ against 17,500 and 18,000 without. Its refusals were twice as slow. In an overlo
 
 - On one queue that carries both the log and the steps, admission at nearly twice the usual rate starves the steps, and the two oscillate with a period of about 7 s. Nothing expired.
 - A follower cannot tell that its link or its processors would be too little to lead with. It finds out by leading for 625 ms.
+- A leader that has won a term, and is too sick to start it, is not replaced until it has.
+- While a shard is down, clients retry each of its spends twice a second for 15 s. That starved `bench`, and would load the gateways too.

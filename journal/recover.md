@@ -47,6 +47,19 @@ One shard of 20M leaves, three replicas, a folder archive, all on one 32-core ma
 
 About 20 s of each is the silence that certifiers require. Ten times the rest gives 2 to 3.5 minutes for 200M leaves, which is a projection, and leaves out the link to an S3 server.
 
+## On real machines
+
+Twelve machines, with MinIO frozen for the last 4 s before each loss. The replicas were frozen, then killed and wiped: no machine could have been had in place of a destroyed one.
+
+| Load | Lost | Spends that only the checkers had | Takes spends again after |
+|---|---|---|---|
+| 50,000 a second, four shards | Shard 1 | 49,926 | 35.1 s |
+| The same run | Shard 0, 3.2M leaves | 50,474 | 30.9 s |
+| 35,000 a second, one shard | Shard 0, 200.7M leaves | 139,541 | 213 s |
+
+In the first run the promise checker passed a record of 875,774 spends and 977,504 proofs, a tenth of the load, and a mirror found no gap. The last run's record was not checked.
+Of its 213 s, 20 were silence, 32 the command's check, and most of the rest three replicas reading 13 GB each from one server. Its first bases had taken 9 minutes to write.
+
 ## What failed
 
 - The command looked once, checked leaves for minutes, and then published. Replicas that came back meanwhile were shut out while serving. It now looks again, which costs a shard other than 0 eight more rounds.

@@ -99,6 +99,12 @@ That device at first got half of the honest phones refused: silence made its SDK
 - Bench's phones first cost 370 µs each, a third of it their two multiplications on the curve. Stepping the one-time keys,
   as bench does for owners, brought that to about 200 µs on the busy machine, with a token's signature.
 
+## On real machines
+
+[The figures](../docs/performance.md#phones) missed the aim of 1.25 s, and did not show the lead over HTTPS that the simulated link had. At 20,000 a second, phones had p50 870 ms and p99 1,439. On HTTPS alone, at an eighth of that load,
+they had 789 and 1,434. Their lookups took 140 ms against 200 (p99 339 against 603). My guess is that a round's proofs queue in the tunnels between the machines, which pass each packet through a process; it was not tested.
+The datagram stays the default, for a seventh of the gateways' time a spend in those runs.
+
 ## Not done
 
 - Segmentation offload would send a proof's two parts in one pass through the kernel.
