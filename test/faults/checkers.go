@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -126,12 +127,17 @@ func loseThreeSeatsCheckers(e *episode) {
 	e.requireNoAttesting()
 }
 
-// requireNoAttesting needs new spends to be refused.
+// requireNoAttesting needs new spends to be refused. No replica is ready during
+// an election either, so the probed shard's leader must also say why.
 func (e *episode) requireNoAttesting() {
 	e.Await("every replica to see that it has no quorum", func() bool {
-		return !slices.ContainsFunc(e.Nodes("aggregator"), (*node).Ready)
+		return slices.ContainsFunc(e.Replicas(0), lacksQuorum) && !slices.ContainsFunc(e.Nodes("aggregator"), (*node).Ready)
 	})
 	e.probes.refused(client.NoQuorum)
+}
+
+func lacksQuorum(replica *node) bool {
+	return replica.Metric("keelstone_aggregator_refusing") == float64(wire.NoQuorum)
 }
 
 // plantChecker has the network's operator try to fill a fifth seat, whose own checkers
