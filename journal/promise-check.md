@@ -39,6 +39,38 @@ A name in `code` is a rule of the promise checker, and one in *italics* a scenar
 
 The checker sees an acceptance by datagram or single call only with its result, so `paused` and `deadline` are looser for those than for streams.
 
+## The seventh check, at 645d4ea
+
+Another model ran each once, with the sixth check's shorthand. The first five overlapped, at a load of up to 165. No record broke a promise.
+
+| Flags | Faults passed | Spends | Failed episodes |
+|---|---|---|---|
+| `--seed 93001 --rate 1000` W: every scenario | 121 | 899,363 | 0 of 16 |
+| `--seed 93002 --rate 500 --checkers` W: checkers and lies | 17 | 54,236 | **1 of 4** |
+| `--seed 93003 --rate 500 --checkers` W: losses and rotations | 12 | 148,866 | 0 of 4 |
+| `--seed 93004 --rate 400` U: losses, rotations, splits and power | 8 | 117,559 | 0 of 2 |
+| `--seed 93005 --rate 2000` W, with `GODEBUG=cpu.avx512f=off`: lies and crashes | 8 | 124,131 | 0 of 2 |
+| `--seed 93007 --rate 500 --checkers` W: the two scenarios whose wait was mended | 8 | 41,635 | 0 of 4 |
+| `--seed 93008 --rate 500` W, in a trial build with the election fix below: every scenario | 121 | 446,597 | 0 of 21 |
+
+The newest rule of `--lost` raised no alarm in these 20 losses.
+
+**The failed episode was the harness's fault, and is fixed.** *checkers-of-three-seats* took "no replica is ready" to mean "no quorum", but none is ready during an election either. The lead moved 1.5 s after the kill, so the probe went 0.5 s before refusals began, while spends were still being accepted. The wait now needs the leader's own word too. The kept record was clean when judged afterwards.
+
+Seed 93006 repeated the overload of two gateways on one core. Of 131,148 spends, 115,164 were refused and **4,584 ended unknown**, against none in seed 92010. The record was clean. The other runs shared that core, which is the likely cause; it was not tried alone.
+
+### Trying to break the last changes to elections
+
+These ran in the log's simulated shard, with three and five replicas, against f00739a too. A leader yielded every 4 s beside slow disks, a dead or lagging replica, a successor that dies, or two lying seats. No marked entry was lost, and no term had two leaders.
+
+| Finding | Evidence |
+|---|---|
+| **Elections livelock when every replica's sync takes 0.5 s or more.** It is older than those changes | At 0.7 s, most seeds had no leader 30 s after a yield, nor after a kill with five replicas. A vote waits for its sync, but the voter stands again after 0.3 to 0.6 s, and its claim deposes the winner. In a trial build a replica does not stand while its vote is unsynced. Each case up to 1 s then took two syncs, and 420 simulation seeds passed |
+| Holding the marks made one extreme case worse | Of three replicas one was dead and one 700 ms behind, with slow disks and two liars. Over 100 seeds the longest pause had the same median, 2 s, but its worst rose from 9.9 to 19.3 s; without the hold it was 8.7 s. In that seed the liars' rumours three times deposed a leader that had no first mark after 2 s |
+| Marks resume when a yield lapses | Within 1.1 s, even if the host yields again every millisecond |
+| A failed successor costs a little more | When it dies, the median pause rose from 1.0 to 1.2 s |
+| A checker has one retry timer for all leaders | While a former leader's parts caused a new ask every 300 ms, the present leader was asked once in 5 s, against 11 times at 500 ms. Asks stayed bounded |
+
 ## The sixth check
 
 Each is `go run ./test/faults` with these flags, and was run once. Counts are of the clean episodes. W stands for `--archive` and 20 or 30 `--wallets`, and U for `--upgrade-from` the last release. The machine's load was 25 to 660.
@@ -94,7 +126,7 @@ Another model read the tests that changed after d590bae, those of the sixth chec
 
 | Check | Finding |
 |---|---|
-| `--lost` | **Looser than it said.** It goes by terms, so a term that went on after the loss had all its spends excused, as did a shard that was named as lost and was not. A doctored record showed it. A fresh spend that is sent over 8 s after the loss, and accepted in the lost term, is now reported. No real record has been judged by that rule |
+| `--lost` | **Looser than it said.** It goes by terms, so a term that went on after the loss had all its spends excused, as did a shard that was named as lost and was not. A doctored record showed it. A fresh spend that is sent over 8 s after the loss, and accepted in the lost term, is now reported. The seventh check met it with real records |
 | The door's saving, once it may save 500 ms | **Looser.** With the new numbers the cap no longer bound while the rate climbs. A third step reaches it, and fails without it. The other test is exact, as before |
 | The gateway's admission model | **Looser in one place:** it recovered under half its capacity, and now under two thirds again. The onset, the waits and the idle gateway are stricter. It plays only newcomers, so the model no longer has an overload on open connections, nor a late round in which nothing finishes |
 | `TestWhateverAThiefSigned…` | **Looser:** it asked the code under test which splits are possible. It now works that out itself |
