@@ -2,6 +2,7 @@ package shardlog
 
 import (
 	"math/bits"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -109,7 +110,7 @@ func (l *Log) maybeCampaign() {
 	e, now := &l.election, l.env.Elapsed()
 	holdsBack := e.reluctant && now < e.leaderless+reluctance
 	due := e.campaign == nil && l.leader == nobody && now >= e.notBefore
-	if due && !holdsBack && l.fit() {
+	if due && !holdsBack && !l.voteUnsynced() && l.fit() {
 		e.campaign = &campaign{deadline: now + pollTime}
 		l.canvass()
 		l.support(l.self, len(l.names)/2+1)
@@ -220,4 +221,10 @@ func (l *Log) tryMandate(c *campaign) {
 	c.mandate, c.deadline = mandate, l.env.Elapsed()+claimTime
 	l.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	l.drain()
+}
+
+// voteUnsynced reports whether this replica's vote still waits for its disk. Were it to
+// stand meanwhile, slow disks would have each winner deposed before it was elected.
+func (l *Log) voteUnsynced() bool {
+	return slices.ContainsFunc(l.disk.held, func(a heldAnswer) bool { return a.m.GetType() == pb.MsgVoteResp })
 }

@@ -243,3 +243,18 @@ func TestASuccessorThatCannotWinDoesNotHoldUpThePeerThatCan(t *testing.T) {
 	a.log.Yield(2)
 	s.await("the follower with the longer log to lead", time.Second, func() bool { return b.term != 0 })
 }
+
+func TestSlowDisksEverywhereStillElectALeader(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newShard(t, seed, 3+2*int(seed%2))
+		s.commit(2)
+		s.converge()
+		for _, r := range s.replicas {
+			r.jobDelay = 700 * time.Millisecond
+		}
+		s.Run(time.Second)
+		old := s.leader()
+		old.log.Yield()
+		s.await("another leader", 3*time.Second, func() bool { return s.leader() != nil && s.leader() != old })
+	}
+}
