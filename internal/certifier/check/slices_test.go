@@ -279,7 +279,10 @@ func TestAFormerLeadersLatePartsDivertNoAsk(t *testing.T) {
 	r.send(former, &late)
 	r.Run(2 * askAgain)
 	clear(asked)
-	r.Run(2 * askAgain)
+	for index := range uint64(4) { // each of these draws an ask of its own
+		r.send(former, messages(r.slice(1, r.entry(1, 2+index, 1)).Parts)...)
+		r.Run(askAgain / 2)
+	}
 	if !asked[shard1] {
 		t.Fatalf("it asked only %v", asked)
 	}

@@ -63,7 +63,7 @@ type spendBuffer struct {
 	highest   uint64 // index received
 	lastEntry time.Duration
 	asked     map[ask]bool
-	askedAt   time.Duration // or last answered
+	askedAt   map[string]time.Duration // when each replica was last asked, or last answered
 	nextAsk   time.Duration
 }
 
@@ -74,7 +74,7 @@ type ask struct {
 }
 
 func newSpendBuffer() spendBuffer {
-	return spendBuffer{entries: map[uint64]*entry{}, asked: map[ask]bool{}}
+	return spendBuffer{entries: map[uint64]*entry{}, asked: map[ask]bool{}, askedAt: map[string]time.Duration{}}
 }
 
 func (b *spendBuffer) flush() { b.flushed = b.queued }
@@ -131,7 +131,7 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	s.highest, s.lastEntry = max(s.highest, e.index), c.env.Elapsed()
 	if answered := (ask{from.Name, e.index}); s.asked[answered] {
 		delete(s.asked, answered)
-		s.askedAt = s.lastEntry
+		s.askedAt[from.Name] = s.lastEntry
 	}
 	if len(s.builds) > 0 && s.waitsFor(e.index) {
 		s.flush()
@@ -146,8 +146,11 @@ func (c *Checker) askForEntries(s *shard) {
 	if now < s.nextAsk {
 		return
 	}
-	if now-s.askedAt >= askAgain || len(s.asked) > wire.MaxSliceEntries {
-		clear(s.asked)
+	for replica, at := range s.askedAt {
+		if now-at >= askAgain || len(s.asked) > wire.MaxSliceEntries {
+			delete(s.askedAt, replica)
+			maps.DeleteFunc(s.asked, func(a ask, _ bool) bool { return a.of == replica })
+		}
 	}
 	lost := map[string][]uint64{}
 	for _, b := range s.builds {
@@ -162,7 +165,7 @@ func (c *Checker) askForEntries(s *shard) {
 			s.discard(func(index uint64) bool { return !s.waitsFor(index) })
 		}
 		slices.Sort(lost[leader])
-		s.askedAt, s.nextAsk = now, now+askSpacing
+		s.askedAt[leader], s.nextAsk = now, now+askSpacing
 		asks.WithLabelValues("entries").Inc()
 		c.env.Send(leader, &wire.SliceNeed{Entries: lost[leader]})
 	}
