@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -20,7 +21,8 @@ func (r *run) trouble(d time.Duration) *checker {
 		r.raise(d, &r.storm.widespread)
 		return oneOf(r.Rand(), crew...)
 	}
-	if len(crew) < 2 || r.crews.troubled[seat] > 0 || r.rounds.number() < 2 {
+	starting := slices.ContainsFunc(crew, func(c *checker) bool { return c.heldDown > 0 })
+	if len(crew) < 2 || starting || r.crews.troubled[seat] > 0 || r.rounds.number() < 2 {
 		return nil
 	}
 	r.storm.sickened = true
