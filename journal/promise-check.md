@@ -51,7 +51,7 @@ Another model ran each once, with the sixth check's shorthand. The first five ov
 | `--seed 93004 --rate 400` U: losses, rotations, splits and power | 8 | 117,559 | 0 of 2 |
 | `--seed 93005 --rate 2000` W, with `GODEBUG=cpu.avx512f=off`: lies and crashes | 8 | 124,131 | 0 of 2 |
 | `--seed 93007 --rate 500 --checkers` W: the two scenarios whose wait was mended | 8 | 41,635 | 0 of 4 |
-| `--seed 93008 --rate 500` W, in a trial build with the election fix below: every scenario | 121 | 446,597 | 0 of 21 |
+| `--seed 93008 --rate 500` W, with the election fix below: every scenario | 121 | 446,597 | 0 of 21 |
 
 The newest rule of `--lost` raised no alarm in these 20 losses.
 
@@ -65,11 +65,11 @@ These ran in the log's simulated shard, with three and five replicas, against f0
 
 | Finding | Evidence |
 |---|---|
-| **Elections livelock when every replica's sync takes 0.5 s or more.** It is older than those changes | At 0.7 s, most seeds had no leader 30 s after a yield, nor after a kill with five replicas. A vote waits for its sync, but the voter stands again after 0.3 to 0.6 s, and its claim deposes the winner. In a trial build a replica does not stand while its vote is unsynced. Each case up to 1 s then took two syncs, and 420 simulation seeds passed |
+| **Elections livelock when every replica's sync takes 0.5 s or more.** It is older than those changes | At 0.7 s, most seeds had no leader 30 s after a yield, nor after a kill with five replicas. A vote waits for its sync, but the voter stands again after 0.3 to 0.6 s, and its claim deposes the winner. Fixed: a replica does not stand while its vote is unsynced. Each case up to 1 s then took two syncs, and 420 simulation seeds passed |
 | Holding the marks made one extreme case worse | Of three replicas one was dead and one 700 ms behind, with slow disks and two liars. Over 100 seeds the longest pause had the same median, 2 s, but its worst rose from 9.9 to 19.3 s; without the hold it was 8.7 s. In that seed the liars' rumours three times deposed a leader that had no first mark after 2 s |
 | Marks resume when a yield lapses | Within 1.1 s, even if the host yields again every millisecond |
 | A failed successor costs a little more | When it dies, the median pause rose from 1.0 to 1.2 s |
-| A checker has one retry timer for all leaders | While a former leader's parts caused a new ask every 300 ms, the present leader was asked once in 5 s, against 11 times at 500 ms. Asks stayed bounded |
+| A checker had one retry timer for all leaders. Fixed: each has its own | While a former leader's parts caused a new ask every 300 ms, the present leader was asked once in 5 s, against 11 times at 500 ms. Asks stayed bounded |
 
 ## The sixth check
 
