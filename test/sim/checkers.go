@@ -35,6 +35,7 @@ type checker struct {
 	status      wire.Status
 	licence     *wire.Licence
 	heldDown    int
+	starting    int // it has been listed, and has yet to run
 	removed     bool
 	withdrawnAt time.Duration
 

@@ -21,8 +21,8 @@ func (r *run) trouble(d time.Duration) *checker {
 		r.raise(d, &r.storm.widespread)
 		return oneOf(r.Rand(), crew...)
 	}
-	starting := slices.ContainsFunc(crew, func(c *checker) bool { return c.heldDown > 0 })
-	if len(crew) < 2 || starting || r.crews.troubled[seat] > 0 || r.rounds.number() < 2 {
+	started := slices.DeleteFunc(slices.Clone(crew), func(c *checker) bool { return c.starting > 0 })
+	if len(started) < 2 || r.crews.troubled[seat] > 0 || r.rounds.number() < 2 {
 		return nil
 	}
 	r.storm.sickened = true
@@ -108,7 +108,7 @@ func (r *run) addChecker() {
 	}
 	c := r.listChecker(seat)
 	r.injected("checker-added", c)
-	r.raise(r.spell()/2, &c.heldDown)
+	r.raise(r.spell()/2, &c.heldDown, &c.starting)
 	r.later(r.spell()/2, c.approve)
 	if !r.inTheme(SickCheckers) {
 		r.raise(6*time.Second, &r.storm.widespread) // it may be the seat's first

@@ -146,8 +146,9 @@ func (c *Checker) askForEntries(s *shard) {
 	if now < s.nextAsk {
 		return
 	}
+	tooMany := len(s.asked) > wire.MaxSliceEntries
 	for replica, at := range s.askedAt {
-		if now-at >= askAgain || len(s.asked) > wire.MaxSliceEntries {
+		if now-at >= askAgain || tooMany {
 			delete(s.askedAt, replica)
 			maps.DeleteFunc(s.asked, func(a ask, _ bool) bool { return a.of == replica })
 		}
