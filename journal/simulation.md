@@ -179,3 +179,16 @@ The other nine were the checks':
 A second sweep, on other seeds, failed once, at 30039652. A leader that was catching up answered a waiting spend from a thin round, with a proof that reached no root. A comment said that such a ledger never proves, and nothing enforced it. Now the one function that makes proofs does.
 
 They show two real costs, which stand. Rounds go on when liars vote and do not attest, so with three faulty certifiers spends expire where a full stop would have kept them. And nothing is built on a split until it is certified.
+
+## A sweep with checkers and restarts
+
+At 022a723, 100,032 new seeds ran, 36,864 of them in the sixteen themes. None showed a fork, a wrong answer, a lost spend or a lasting stall. **Three failed, and still do.** No check was changed for them.
+
+| Seed | Failure | What is known |
+|---|---|---|
+| 15070000020 | 2 of 64 spends refused beside a healthy quorum | Two seats were down, rounds were 0.5 s, and a needed seat had a checker 154 ms away. That is too near for its shard to be moved, and a shard fell seven rounds behind. Probably the system's fault |
+| 70000006 | A spend expired though its shard worked for three of its rounds | Its last round was sealed during a partition, and certified after it. The check may count that round wrongly |
+| 9070300062 | The same | Two liars, and a third certifier cut off or killed for most of the time. Not traced |
+
+An earlier sweep, stopped at about 43,000, failed at 15060200114. There the theme removed a seat's only running checker while two seats were down. It now counts no checker that has yet to start.
+A second reader confirmed the cause, and found that the first mend spared too many seats.
