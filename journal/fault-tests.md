@@ -90,3 +90,8 @@ The harness passed c481835, which a slow disk or link made refuse and expire spe
 | 8745c92 | 864 faults at 300 spends a second, on eight 8-core machines, seeds 31 to 38, `--faults 108 --parallel 8` | All clean: 112 episodes, 2,515,731 spends, each of the 108 scenarios eight times. Load averages reached 170 |
 
 At peak load, only those two scenarios have been through the checker.
+
+## On two cores
+
+At 022a723, `go test ./...` on two cores of a machine that was running the whole of CI took about 20 minutes, and **two end-to-end tests failed**. `TestCheckersDoTheCheckingAndCoverForEachOther` saw 2 spends expire, with rounds of 250 ms.
+`TestShardsThatLoseEveryDiskUnderLoadComeBackWithEveryProof` told 175 clients of their expiry late. Two such networks and another package's tests share those cores, which is the likely cause. Neither test was changed, or run again.
