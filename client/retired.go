@@ -21,17 +21,10 @@ func (e *OffHistoryError) Error() string {
 	return fmt.Sprintf("round %d is not shown to lead to the handover that ended epoch %d", e.Checkpoint.Round, e.Checkpoint.Epoch)
 }
 
-// needsPath reports whether a round's certificate is all that speaks for it, and
-// is a finished epoch's. It returns the round that ended that epoch.
-func (s *shared) needsPath(h proof.Header) (handover uint64, needed bool) {
-	last, finished := s.rounds.verifier.Handover(h.Epoch)
-	return last.Round, finished && h.Round != 0 && h != last.Header
-}
-
 // historyPath fetches from g, and verifies, the path from a round to the
 // handover that ended its epoch. It returns nil for a round that needs none.
 func (s *shared) historyPath(ctx context.Context, g *gateway, c proof.Checkpoint) ([]proof.Hash, error) {
-	handover, needed := s.needsPath(c.Header)
+	handover, needed := s.rounds.verifier.NeedsPath(c.Header)
 	if !needed {
 		return nil, nil
 	}

@@ -205,7 +205,7 @@ func (w *roundWatch) follow(ctx context.Context, g *gateway, progress func()) er
 		}
 		want, parent = want+1, r.checkpoint.Hash()
 		held = append(held, r.checkpoint)
-		if _, needed := c.needsPath(r.Header()); needed && len(held) < batch {
+		if _, needed := c.rounds.verifier.NeedsPath(r.Header()); needed && len(held) < batch {
 			continue
 		}
 		if _, err := c.historyPath(ctx, g, r.checkpoint); err != nil {

@@ -225,7 +225,7 @@ func (v *Verifier) VerifyBundle(b *Bundle, fresh Freshness) ([]Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := v.checkTrusted(b.Checkpoint, nil); err != nil {
+	if err := v.CheckTrusted(b.Checkpoint, nil); err != nil {
 		return nil, err
 	}
 	if slices.ContainsFunc(answers, func(a Answer) bool { return !a.Spent }) {

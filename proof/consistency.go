@@ -94,7 +94,7 @@ func (v *Verifier) VerifyConsistency(c Consistency) error {
 	if err := v.checkConsistency(c); err != nil {
 		return err
 	}
-	return v.checkTrusted(c.To, c.HistoryPath)
+	return v.CheckTrusted(c.To, c.HistoryPath)
 }
 
 // checkConsistency checks all but whether To's signers are still to be trusted.

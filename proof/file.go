@@ -122,7 +122,7 @@ func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := v.checkTrusted(found.Checkpoint, f.HistoryPath); err != nil {
+	if err := v.CheckTrusted(found.Checkpoint, f.HistoryPath); err != nil {
 		return nil, err
 	}
 	if found.Kind == KindState && !found.Answer.Spent {

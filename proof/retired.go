@@ -7,16 +7,21 @@ import (
 
 // At most two members of the sitting committee lie. Nothing is assumed of a key
 // that has left it: it may have been sold, or found on an old disk. So a
-// finished epoch's certificate shows nothing by itself, and this file holds the
-// rules for when such a round is believed all the same.
+// finished epoch's certificate shows nothing by itself. This file holds the one
+// rule for when such a round is believed all the same: see CheckTrusted.
 
-// SittingSigners is how many of a finished epoch's votes must come from keys of
-// the newest committee, so that one of them is honest.
-const SittingSigners = CommitteeSize - Quorum + 1
+// SittingSigners is how many of a finished epoch's votes must come from keys that
+// still sit. It is a whole quorum, as a vote by a retired key counts for nothing.
+//
+// One honest vote is not enough: honest certifiers also sign rounds that get too
+// few votes and are abandoned. Five sitting signers include three honest ones.
+// Those locked the header before they signed, and every later quorum included one
+// of them, so the header was never abandoned.
+const SittingSigners = Quorum
 
 // Verify checks a checkpoint that comes alone. One from a finished epoch passes
-// only while three of its signers still sit, and is otherwise ErrNeedsRefresh.
-// It costs five signature checks, so keep the result for the round's proofs.
+// only while five of its signers still sit, and is otherwise ErrNeedsRefresh.
+// It costs a signature check for each vote, so keep the result for the round's proofs.
 //
 // A gateway can always answer from the newest epoch, so hold its answers to
 // CheckCurrent too.
@@ -30,22 +35,32 @@ func (v *Verifier) VerifyWithPath(c Checkpoint, historyPath []Hash) (*Certified,
 	if err != nil {
 		return nil, err
 	}
-	if err := v.checkTrusted(c, historyPath); err != nil {
+	if err := v.CheckTrusted(c, historyPath); err != nil {
 		return nil, err
 	}
 	return round, nil
 }
 
-// checkTrusted applies the offline rule to a checkpoint whose votes are valid.
-func (v *Verifier) checkTrusted(c Checkpoint, historyPath []Hash) error {
+// CheckTrusted says whether to believe a checkpoint whose votes the caller has
+// verified. It passes the genesis, a known handover and a round of the newest
+// epoch. Any other round needs a history path, or five signers who still sit.
+// With neither it is ErrNeedsRefresh, and with a wrong path ErrInvalid.
+func (v *Verifier) CheckTrusted(c Checkpoint, historyPath []Hash) error {
 	if len(historyPath) > 0 {
 		return v.CheckHistoryPath(c.Header, historyPath)
 	}
-	handover, finished := v.Handover(c.Epoch)
-	if !finished || c.Round == 0 || c.Header == handover.Header {
+	if _, needed := v.NeedsPath(c.Header); !needed {
 		return nil
 	}
 	return v.CheckSigners(c)
+}
+
+// NeedsPath reports whether h is an ordinary round of a finished epoch: neither
+// the genesis nor the known handover. If so, a history path leads to the round
+// whose number it returns.
+func (v *Verifier) NeedsPath(h Header) (handover uint64, needed bool) {
+	last, finished := v.Handover(h.Epoch)
+	return last.Round, finished && h != v.genesis && h != last.Header
 }
 
 // CheckHistoryPath checks that h is the handover that ended its epoch, or an ancestor of it.
@@ -57,14 +72,22 @@ func (v *Verifier) CheckHistoryPath(h Header, path []Hash) error {
 	return descends(handover.Header, h, path)
 }
 
-// CheckSigners returns ErrNeedsRefresh unless three of a checkpoint's votes are
-// from keys of the newest committee. It does not verify the votes.
+// CheckSigners returns ErrNeedsRefresh unless five of a checkpoint's votes are
+// from keys that still sit. It does not verify the votes.
+//
+// A key still sits if it has been in every committee since it signed, in whichever
+// seat. One that left and came back does not count: nobody guarded it meanwhile.
 func (v *Verifier) CheckSigners(c Checkpoint) error {
-	then, _ := v.Committee(c.Epoch)
-	now, _ := v.Committee(v.Epoch())
+	handovers := v.Handovers()
+	then, known := v.committee(handovers, c.Epoch)
+	if !known {
+		return fmt.Errorf("round %d is %w (%d)", c.Round, ErrUnknownEpoch, c.Epoch)
+	}
 	sitting := 0
-	for _, vote := range c.Votes {
-		if vote.Signer < CommitteeSize && slices.Contains(now[:], then[vote.Signer]) {
+	for seat, key := range then {
+		signed := slices.ContainsFunc(c.Votes, func(vote Vote) bool { return int(vote.Signer) == seat })
+		left := slices.ContainsFunc(handovers[c.Epoch:], func(h Handover) bool { return !slices.Contains(h.Next[:], key) })
+		if signed && !left {
 			sitting++
 		}
 	}

@@ -11,7 +11,7 @@
 //
 // Retired keys can sign anything, so they are no evidence. A side from an epoch
 // that the network file shows finished needs a "history_path", as in a proof
-// file, or three signers who still sit.
+// file, or five signers who still sit.
 package evidence
 
 import (
@@ -95,7 +95,11 @@ func (f *Fork) Verify(network *proof.Network) (rounds [2]proof.Checkpoint, err e
 	}
 	trusted := proof.NewVerifier(network)
 	for i, side := range f.Sides {
-		if err := checkTrusted(trusted, rounds[i], handovers[i], side.HistoryPath); err != nil {
+		judged := rounds[i]
+		if len(side.HistoryPath) == 0 {
+			judged = firstUnknown(trusted, handovers[i], judged)
+		}
+		if err := trusted.CheckTrusted(judged, side.HistoryPath); err != nil {
 			return rounds, err
 		}
 	}
@@ -125,23 +129,16 @@ func (s Side) verifyVotes(network proof.Network) (proof.Checkpoint, []proof.Hand
 	return c, verifier.Handovers()[:c.Epoch], nil
 }
 
-// checkTrusted judges a side at the first of its certificates that is not one of
-// the trusted handovers. Whoever could forge that one could forge all after it.
-func checkTrusted(trusted *proof.Verifier, c proof.Checkpoint, handovers []proof.Handover, historyPath []proof.Hash) error {
-	if len(historyPath) > 0 {
-		return trusted.CheckHistoryPath(c.Header, historyPath)
-	}
+// firstUnknown returns the first of a side's certificates that is not one of the
+// trusted handovers. The side is judged by that one: whoever could forge it could
+// forge all after it.
+func firstUnknown(trusted *proof.Verifier, handovers []proof.Handover, last proof.Checkpoint) proof.Checkpoint {
 	for _, h := range handovers {
-		known, finished := trusted.Handover(h.Epoch)
-		if finished && known.Header != h.Header {
-			return trusted.CheckSigners(h.Checkpoint)
+		if known, _ := trusted.Handover(h.Epoch); known.Header != h.Header {
+			return h.Checkpoint
 		}
 	}
-	known, finished := trusted.Handover(c.Epoch)
-	if !finished || c.Round == 0 || c.Header == known.Header {
-		return nil
-	}
-	return trusted.CheckSigners(c)
+	return last
 }
 
 // SignedBoth lists the seats whose votes are in both rounds' certificates, if

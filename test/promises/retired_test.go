@@ -13,7 +13,7 @@ import (
 	"testing"
 )
 
-var errNeedsRefresh = errors.New("fewer than three of its signers still sit")
+var errNeedsRefresh = errors.New("fewer than five of its signers still sit")
 
 // trusted is the offline rule, for a checkpoint that has passed verify.
 func (e *epochs) trusted(p checkpoint, historyPath []Hash) error {
@@ -28,11 +28,15 @@ func (e *epochs) trusted(p checkpoint, historyPath []Hash) error {
 	}
 	sitting := 0
 	for vote := range slices.Chunk(p.votes, voteSize) {
-		if slices.Contains(e.committees[len(e.ends)], e.committees[p.Epoch][vote[0]]) {
+		stayed := true
+		for _, later := range e.committees[p.Epoch:] {
+			stayed = stayed && slices.Contains(later, e.committees[p.Epoch][vote[0]])
+		}
+		if stayed {
 			sitting++
 		}
 	}
-	if sitting < 3 {
+	if sitting < 5 {
 		return errNeedsRefresh
 	}
 	return nil

@@ -81,12 +81,29 @@ func retiredCases(t *testing.T) []retiredCase {
 	badVote.Checkpoint, badProof.Proof, pathAlone.HistoryPath = changed(badVote.Checkpoint, -20), changed(badProof.Proof, 9), path
 	span := v.ConsistencyFile(c.Consistency(1, 2))
 
+	everyone := []uint8{0, 1, 2, 3, 4, 5, 6}
+	signedBy := func(seats ...uint8) *proof.File { return state(first.Sign(c.Rounds[2].Header, seats...)) }
+	spanByAll := c.Consistency(1, 2)
+	spanByAll.To = first.Sign(spanByAll.To.Header, everyone...)
+	fourth := first // the keys of epoch 3
+	for seat := range 3 {
+		fourth[seat] = chaintest.Key("successor", seat)
+	}
+
 	// A history whose one handover gives every key another seat.
 	moved, reversed := chaintest.New("vectors", proof.EmptyRoots(), 0), first
 	moved.Idle()
 	moved.Add(aliceTree(c.Network.ID).Roots(), 1)
 	slices.Reverse(reversed[:])
 	reseating, _ := moved.HandOver(reversed).Handover()
+
+	// A history in which seat 0's key retires, and is then seated again.
+	back, without := chaintest.New("vectors", proof.EmptyRoots(), 0), first
+	back.Idle()
+	back.Add(aliceTree(c.Network.ID).Roots(), 1)
+	without[0] = chaintest.Key("successor", 0)
+	leaving, _ := back.HandOver(without).Handover()
+	returning, _ := back.HandOver(first).Handover()
 
 	add := func(v verdict, replaced int, f *proof.File, online bool) retiredCase {
 		return retiredCase{v, all[:replaced], f.Encode(), online}
@@ -100,25 +117,28 @@ func retiredCases(t *testing.T) []retiredCase {
 		add(valid("the handover to the newest epoch"), 5, round(12), true),
 		add(valid("an earlier handover"), 5, round(4), false),
 		add(valid("the genesis"), 5, v.StateFile(c.Rounds[0].Checkpoint(), alice.ID, chaintest.NewTree(proof.Standard, nil).Prove(alice.ID), nil), false),
-		add(valid("four signers still sit"), 1, round(2), false),
-		add(valid("three signers still sit"), 2, round(2), false),
+		add(refresh("four signers still sit"), 1, round(2), false),
 		add(refresh("two signers still sit"), 3, round(2), false),
-		add(valid("three of seven signers still sit"), 4, state(first.Sign(c.Rounds[2].Header, 0, 1, 2, 3, 4, 5, 6)), false),
-		add(refresh("three of the committee still sit, but only one signed"), 4, round(2), false),
-		add(valid("a later finished epoch, three of whose signers still sit"), 5, round(9), false),
+		add(valid("five signers still sit, and the key that retired did not sign"), 1, signedBy(2, 3, 4, 5, 6), false),
+		add(valid("five of six signers still sit"), 1, signedBy(0, 1, 2, 3, 4, 5), false),
+		add(valid("five of seven signers still sit"), 2, signedBy(everyone...), false),
+		add(refresh("four of seven signers still sit"), 3, signedBy(everyone...), false),
+		add(refresh("five of the committee still sit, but only three signed"), 2, round(2), false),
+		add(valid("a later finished epoch, five of whose signers still sit"), 5, state(fourth.Sign(c.Rounds[9].Header, everyone...)), false),
+		{refresh("a signer left and came back"), []proof.HexBytes{leaving.Append(nil), returning.Append(nil)}, round(2).Encode(), false},
 		{valid("the signers still sit, in other seats"), []proof.HexBytes{reseating.Append(nil)}, round(2).Encode(), false},
 		add(refresh("no signer still sits"), 5, round(2), false),
 		add(refresh("forged by five retired keys"), 5, forged, false),
 		add(valid("a history path"), 5, withPath(round(2), path), false),
 		add(valid("a history path, whose handover only the file has"), 0, withPath(round(2), path), false),
 		add(invalid("forged, with the true round's history path"), 5, withPath(forged, path), false),
-		add(invalid("another round's history path, though four signers still sit"), 1, withPath(round(2), c.Consistency(3, 4).Path), false),
+		add(invalid("another round's history path, though six signers still sit"), 1, withPath(signedBy(everyone...), c.Consistency(3, 4).Path), false),
 		add(invalid("a short history path"), 5, withPath(round(2), path[:1]), false),
 		add(invalid("a history path to a later handover"), 5, withPath(round(2), c.Consistency(2, 12).Path), false),
 		add(invalid("a history path without its handover"), 0, pathAlone, true),
 		add(invalid("retired signers, and a bad vote"), 5, badVote, false),
 		add(invalid("retired signers, and a bad state proof"), 5, badProof, false),
-		add(valid("consistency, while three signers still sit"), 2, span, false),
+		add(valid("consistency, while five signers still sit"), 2, v.ConsistencyFile(spanByAll), false),
 		add(refresh("consistency, once two signers still sit"), 3, span, false),
 		add(valid("consistency, with a history path"), 5, withPath(span, path), false),
 		add(valid("consistency, from a retired epoch to the newest"), 5, v.ConsistencyFile(c.Consistency(2, 13)), true),

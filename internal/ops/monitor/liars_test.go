@@ -190,6 +190,15 @@ func TestRetiredKeysRaiseNoAlarm(t *testing.T) {
 			}
 		})
 	})
+	// Honest certifiers also sign rounds that are abandoned, and one retired key can complete such a certificate.
+	t.Run("four of the signers still sit", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			truth := puppet.NewHistory("bob").Wait(3).Replace(1)
+			if last, err := followHeaders(t, truth.Network, puppet.New(forged), puppet.New(truth)); err != nil || last != truth.Latest().Header {
+				t.Fatalf("it ended at round %d: %v", last.Round, err)
+			}
+		})
+	})
 	t.Run("only the honest gateway has told of them", func(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			beginning := puppet.NewHistory("eve")
@@ -205,10 +214,14 @@ func TestRetiredKeysRaiseNoAlarm(t *testing.T) {
 
 func TestATrueForkStillRaisesIt(t *testing.T) {
 	current, finished := puppet.NewHistory("bob").Wait(3), puppet.NewHistory("bob").Wait(3).Replace(2)
+	bySitting := puppet.NewHistory("eve").Wait(10)
+	for i, round := range bySitting.Rounds[1:] {
+		bySitting.Rounds[1+i].Certificate = bySitting.Keys.Sign(round.Header, 2, 3, 4, 5, 6).Certificate
+	}
 	for name, c := range map[string]struct{ truth, fork *puppet.History }{
-		"in the newest epoch":                     {current, puppet.NewHistory("eve")},
-		"which retires its own signers":           {current, puppet.NewHistory("eve").Replace(5)},
-		"in an epoch whose signers mostly remain": {finished, puppet.NewHistory("eve").Wait(10)},
+		"in the newest epoch":                        {current, puppet.NewHistory("eve")},
+		"which retires its own signers":              {current, puppet.NewHistory("eve").Replace(5)},
+		"in a finished epoch, by five who still sit": {finished, bySitting},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

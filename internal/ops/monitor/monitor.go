@@ -123,7 +123,7 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 
 // examine takes a gateway that could not tie a round to the handover that ended
 // its epoch. If it has forked, its last round before that handover is false.
-// Retired keys can sign any number of those, so that is evidence only if three
+// Retired keys can sign any number of those, so that is evidence only if five
 // of its signers still sit.
 func (m *monitor) examine(ctx context.Context, epoch uint32, source Source) {
 	handover, _ := source.Verifier().Handover(epoch)

@@ -156,8 +156,11 @@ export class Verifier {
   }
 
   /**
-   * The offline rule. A finished epoch's round passes with a history path to that epoch's handover, or while three of
+   * The offline rule. A finished epoch's round passes with a history path to that epoch's handover, or while five of
    * its signers still sit. Otherwise it throws NeedsRefreshError.
+   *
+   * A key still sits if it has been in every committee since it signed, in whichever seat. One that left and came back
+   * does not count: nobody guarded it meanwhile.
    */
   trusted(round: CertifiedRound, historyPath: readonly Hash[] = []): CertifiedRound {
     const { header } = round;
@@ -169,9 +172,9 @@ export class Verifier {
       return new CertifiedRound(checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
     }
     if (!this.needsPath(round)) return round;
-    const then = this.#keysOf(header.epoch);
-    const now = this.#keysOf(this.epoch);
-    const sitting = then.filter((key, seat) => round.signers.includes(seat) && now.includes(key));
+    const signers = this.#keysOf(header.epoch).filter((_, seat) => round.signers.includes(seat));
+    const since = this.#handovers.slice(header.epoch);
+    const sitting = signers.filter((key) => since.every(({ next }) => next.includes(key)));
     if (sitting.length >= SITTING_SIGNERS) return round;
     throw new NeedsRefreshError(
       `round ${header.round} was signed in epoch ${header.epoch}, and fewer than ${SITTING_SIGNERS} of its signers still sit`,
