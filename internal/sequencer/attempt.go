@@ -40,10 +40,12 @@ type attempt struct {
 }
 
 // after runs f once d has passed, unless the present attempt has ended by then.
+// Any step can end the attempt before its caller sets a timer. That timer never
+// runs, so f can always count on s.attempt.
 func (s *Sequencer) after(d time.Duration, f func()) {
 	a := s.attempt
 	s.env.After(d, func() {
-		if s.attempt == a && !s.stopped {
+		if a != nil && s.attempt == a {
 			f()
 		}
 	})
@@ -57,7 +59,11 @@ func (s *Sequencer) persist(wanted func() bool, send func()) {
 	}
 }
 
+// open starts the next ballot, unless the sequencer has stopped.
 func (s *Sequencer) open() {
+	if s.stopped {
+		return
+	}
 	s.ballot.Attempt++
 	a := &attempt{
 		open:    ballot.SignOpen(s.epoch, s.ballot, s.log.Claim(), s.env.Key),
@@ -217,5 +223,5 @@ func (s *Sequencer) fail(reason string) {
 	}
 	s.attempt = nil
 	s.failures++
-	s.after(pause, s.open)
+	s.env.After(pause, s.open)
 }

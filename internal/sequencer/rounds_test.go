@@ -231,3 +231,18 @@ func TestAStoppedSequencerSendsNothing(t *testing.T) {
 	}
 	n.wantPause(10 * time.Second)
 }
+
+// Each ballot takes up the prepared round, and fails while it is still choosing its base.
+func TestRoundsResumeAfterALongRunOfFailedAttempts(t *testing.T) {
+	failing := false
+	n := newNet(t, 1, 2, Config{CertifyDelay: 1500 * time.Millisecond, FailAttempt: func() bool { return failing }})
+	n.wantRounds(3, 10*time.Second)
+	failing = true
+	n.Run(2 * time.Second)
+	n.wantPause(30 * time.Second)
+	if attempt := n.sequencer.ballot.Attempt; attempt < 20 {
+		t.Fatalf("only %d attempts were made", attempt)
+	}
+	failing = false
+	n.wantAllIn(10 * time.Second)
+}

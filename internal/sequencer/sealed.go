@@ -73,7 +73,7 @@ func (s *Sequencer) launch(r *sealedRound) {
 
 func (s *Sequencer) propose(r *sealedRound) {
 	a := s.attempt
-	if fault.Active("sequencer.fail") {
+	if s.cfg.FailAttempt() {
 		s.fail("fault")
 		return
 	}
@@ -192,8 +192,6 @@ func (s *Sequencer) certify(round chain.Round) {
 		}
 		s.env.Log.Info("the committee has handed over", "round", round.Header.Round, "epoch", s.epoch.Number)
 		s.announce(round)
-		if !s.stopped {
-			s.open()
-		}
+		s.open()
 	})
 }

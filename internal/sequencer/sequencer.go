@@ -28,6 +28,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -70,6 +71,9 @@ type Config struct {
 	// LeavesLost, if set, reports an uncertified round that must not be built on, because
 	// nobody could supply its leaves. Only a sequencer that has no log to go by needs it.
 	LeavesLost func(chain.Block) bool
+	// FailAttempt is asked before each Prepare, and ends the attempt if it says so. It lets
+	// a test make certification fail outright. The default is the fault control sequencer.fail.
+	FailAttempt func() bool
 }
 
 // Sequencer is one term's sequencer. Its methods are called on the loop.
@@ -100,6 +104,9 @@ type Sequencer struct {
 func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 	cfg.RoundLength = cmp.Or(cfg.RoundLength, env.Network.RoundLength)
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
+	if cfg.FailAttempt == nil {
+		cfg.FailAttempt = func() bool { return fault.Active("sequencer.fail") }
+	}
 	s := &Sequencer{env: env, log: log, cfg: cfg, pulses: pulses{}, ballot: proof.Ballot{Term: log.Claim().Term}}
 	known := log.Latest()
 	recovered, unlogged, err := s.replay(known)
@@ -118,10 +125,8 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 				s.announce(round)
 			}
 		}
-		if !s.stopped {
-			s.tick(env.Elapsed())
-			s.open()
-		}
+		s.tick(env.Elapsed())
+		s.open()
 	})
 	return s
 }

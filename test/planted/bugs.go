@@ -53,6 +53,8 @@ var bugs = append([]bug{
 		"internal/consensus/shardlog/wal/read.go", `n < end || disk.Checksum(0, buf[start:end]) != r.sum`, `n < end`),
 
 	// Certification.
+	plant("timer-outlives-its-attempt",
+		"internal/sequencer/attempt.go", `if a != nil && s.attempt == a {`, `if s.attempt == a && !s.stopped {`).in(sim.FailedAttempts),
 	plant("quorum-of-four",
 		"proof/certificate.go", `Quorum        = 5`, `Quorum        = 4`),
 	plant("locks-ignored",

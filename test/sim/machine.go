@@ -101,7 +101,7 @@ func (m *machine) boot(env loop.Env) (loop.Handler, error) {
 			Genesis: m.run.Genesis, Leaves: m.leaves, Store: p.store, MinOutline: p.minOutline, Log: p.log, Flow: flow.Limits{MaxRate: p.maxRate, MinStep: p.minStep},
 			OpenBucket: m.run.openBucket,
 			StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
-				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout})
+				return sequencer.Start(env, log, sequencer.Config{CertifyDelay: p.certifyDelay, Timeout: p.certifyTimeout, FailAttempt: m.run.attemptFails})
 			},
 		})
 		l.node = replica

@@ -51,6 +51,7 @@ type storm struct {
 	undo       []*func()
 	filters    []*func(*simloop.Packet)
 	widespread int // faults that may keep any shard out of a round
+	failing    int // faults that make the sequencer give up its attempts
 	committees map[proof.Hash]proof.Committee
 
 	sickness *sickness // nil between them

@@ -18,6 +18,7 @@ const (
 	Checkers
 	SickCheckers
 	ForgedLicences
+	FailedAttempts
 
 	themeSeeds = 1_000_000_000
 )
@@ -36,6 +37,10 @@ var themes = map[uint64][]func(*run){
 		(*run).loseShards, (*run).replayRestart, (*run).replayRestart, (*run).stopArchive, (*run).stopOne, (*run).stopMidStep, (*run).isolate,
 		(*run).loseMessages, (*run).reorderMessages, (*run).starveOneKind, (*run).loseCertifierDisk, (*run).replaceCertifier,
 		(*run).splitShard, (*run).loseReplicaDisk, (*run).jumpClock,
+	},
+	FailedAttempts: {
+		(*run).failAttempts, (*run).failAttempts, (*run).starveCertification, (*run).starveCertification,
+		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).replaceCertifier,
 	},
 	Checkers: {
 		(*run).loseChecker, (*run).loseChecker, (*run).failChecker, (*run).addChecker, (*run).dismissChecker, (*run).plantChecker,
