@@ -19,6 +19,7 @@ var releases = []struct {
 }{
 	{"release-1.tar.bz2", 9600},
 	{"release-2.tar.bz2", 9700},
+	{"release-3.tar.bz2", 9800},
 }
 
 // storedSpends names the source and the payload of each spend that store.sh made.

@@ -22,7 +22,7 @@ spend() {
 
 keelstone keygen --out owner.key
 printf 'state_id,payload\n%s,%s\n' "$(hash imported)" "$(hash 'payload imported')" >list.csv
-keelstone init --dir net --base-port "$port" --round 250ms --import list.csv
+keelstone init --dir net --base-port "$port" --round 250ms --import list.csv --archive archive
 "$program" up --dir net >up.log &
 up=$!
 trap 'kill $up 2>/dev/null || true; wait; rm -rf "$work"' EXIT
@@ -49,6 +49,11 @@ keelstone consistency --network net/network.json --from 1 --to "$round" --out pr
 keelstone backup net/aggregator-0-1 --out backups/running-aggregator-0-1
 spend last
 
+# The roster names the archive by its full path, which the test will not have.
+round=$(keelstone status --network net/network.json --json | jq .round)
+until keelstone status --network net/network.json --json | jq -e ".archive | .state == \"current\" and .round >= $round"; do sleep 1; done
+keelstone archive stop --dir net
+
 kill $up
 wait $up
 for node in aggregator-1-1 certifier-1 gateway-0 operator; do
@@ -56,4 +61,4 @@ for node in aggregator-1-1 certifier-1 gateway-0 operator; do
 done
 rm -r net/retired net/*/log
 # Like files compress best side by side.
-find net proofs backups owner.key token -type f -printf '%f %p\n' | sort | cut -d ' ' -f 2 | tar cjf "$archive" -T -
+find archive net proofs backups owner.key token -type f -printf '%f %p\n' | sort | cut -d ' ' -f 2 | tar cjf "$archive" -T -
