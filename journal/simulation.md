@@ -182,7 +182,7 @@ They show two real costs, which stand. Rounds go on when liars vote and do not a
 
 ## A sweep with checkers and restarts
 
-At 022a723, 100,032 new seeds ran, 36,864 of them in the sixteen themes. None showed a fork, a wrong answer, a lost spend or a lasting stall. **Three failed, and still do.** No check was changed for them.
+At 022a723, 100,032 new seeds ran, 36,864 of them in the sixteen themes. None showed a fork, a wrong answer, a lost spend or a lasting stall. **Three failed.** No check was changed for them. The table has what we thought then, and [skipped-rounds.md](skipped-rounds.md) what they were.
 
 | Seed | Failure | What is known |
 |---|---|---|

@@ -123,3 +123,29 @@ func TestNoRoundIsSkippedThatIsASpendsLastChance(t *testing.T) {
 	n.Node(n.leader(0)).Restart() // a new ballot, so that it builds afresh
 	n.expect(wire.Bound, spends)
 }
+
+func TestASliceThatIsKeptForANewBallotIsOfferedAtItsFirstAgenda(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
+	next, leader := n.afterRound()+1, n.leader(1)
+	for range 2 { // so it finishes its slice early, and skips the rounds after that
+		n.replica(leader).term.flow.NoteLastStep(600 * time.Millisecond)
+	}
+	spends := n.submit(n.freshIn(1, 5)...)
+	n.Run(500 * time.Millisecond)
+	for range 2 {
+		n.replica(leader).term.flow.NoteLastStep(time.Minute)
+	}
+	n.submit(n.freshIn(1, 5)...)
+	n.Run(300 * time.Millisecond)
+
+	heard := false
+	n.Hook = func(p *simloop.Packet) {
+		if a, ok := p.Message.(*wire.Agenda); ok && p.To.Name == leader && a.Round() == next {
+			p.Drop, heard = heard, true
+		}
+	}
+	n.Node(n.leader(0)).Restart()
+	if q := n.expect(wire.Bound, spends)[0]; q.answer.Round != next {
+		t.Fatalf("they are in round %d, want %d", q.answer.Round, next)
+	}
+}

@@ -53,6 +53,9 @@ var regressions = map[uint64]string{
 	Restarts + 920004: "a burst of costly spends shut the door for many seconds",
 	Restarts + 2138:   "the whole committee lost power, and forgot the round that restarted shard 0",
 	30039652:          "a leader that was catching up made a proof from a round without roots",
+	70000006:          "steps lost while the committee was down had rounds skipped once it was back",
+	9070300062:        "a slice that was kept for a new ballot was not offered in it",
+	15070000020:       "a leader skipped round after round while certification was slow",
 	1000011239:        "a shard was booked rounds ahead because the committee was short",
 	5000001871:        "liars kept rounds going without a shard, beside a certifier that was cut off",
 }

@@ -124,6 +124,7 @@ func (d *door) recovery(now time.Duration) float64 {
 // Review takes the load just now, and sets the rate.
 func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.window.review(c.distance(), now)
+	c.forgetOutage(now)
 	d, burst := &c.door, calmBurst
 	wasShut := d.verdict.Rate == 0
 	d.verdict = c.judge(load, now)

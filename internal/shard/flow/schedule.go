@@ -61,6 +61,14 @@ func (c *Controller) NoteLastStep(took time.Duration) {
 	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
 }
 
+// forgetOutage drops the times of the last steps while five seats cannot be reached. They
+// say nothing of how long the next will take, and would have rounds skipped once the seats are back.
+func (c *Controller) forgetOutage(now time.Duration) {
+	if c.gauges.Unanswered(now) > c.distance()+maxDoubt {
+		clear(c.schedule.lastSteps[:])
+	}
+}
+
 // reach is how long a last step of this weight would take to come before the
 // sequencer: what the window says, or more if the last two both took more. The
 // trip to the sequencer counts both ways, since word of the close came by it.
@@ -85,6 +93,9 @@ func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.D
 	wanted := due || w.Full || c.schedule.hurry
 	switch {
 	case w.MaySkip && now+reach > slot.Close+slot.Patience:
+		// The next round's step starts at once. While certification is slow, no close can
+		// be foreseen, and a step that waited for its time would be too late for every round.
+		c.schedule.hurry = true
 		return Skip, 0
 	case now >= lastBy, slot.Closed && !w.Full:
 		return LastStep, 0

@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/proof"
 )
 
 func TestTheWindowIsWhatGetsThroughInTime(t *testing.T) {
@@ -144,5 +146,34 @@ func TestADistantLeaderIsWokenForItsLastStep(t *testing.T) {
 	move, at := c.Next(Slot{Close: start + time.Second, Patience: 100 * ms}, Waiting{}, start)
 	if move != Wait || at != start+750*ms {
 		t.Fatalf("move %d, until %v", move, at-start)
+	}
+}
+
+func TestAStepFollowsASkippedRoundAtOnce(t *testing.T) {
+	c := busy()
+	c.schedule = schedule{stepped: start}
+	c.NoteLastStep(400 * ms)
+	c.NoteLastStep(400 * ms)
+	few := Waiting{Weight: 1, MaySkip: true}
+	for i, want := range []Move{Skip, Step} {
+		slot := Slot{Close: start + time.Duration(i)*time.Second, Patience: 100 * ms}
+		if got, _ := c.Next(slot, few, start); got != want {
+			t.Fatalf("round %d: move %d, want %d", i, got, want)
+		}
+	}
+}
+
+func TestStepsLostWhileTheCommitteeWasAwayCauseNoSkip(t *testing.T) {
+	for away, want := range map[time.Duration]Move{0: Skip, 2 * time.Second: Step} {
+		c := busy()
+		for seat := range proof.Quorum {
+			c.gauges.NoteEcho(seat, start-away-ms, start-away)
+		}
+		loseTwice(c)
+		c.Review(Load{}, start)
+		slot := Slot{Close: start + 300*ms, Patience: 100 * ms}
+		if got, _ := c.Next(slot, Waiting{Weight: 1, MaySkip: true}, start); got != want {
+			t.Errorf("away for %v: move %d, want %d", away, got, want)
+		}
 	}
 }

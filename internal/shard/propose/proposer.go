@@ -173,6 +173,9 @@ func (p *Proposer) enterBallot(b proof.Ballot, sealed int) {
 	}
 	l.KeepOverlays(keep)
 	p.ballot, p.epoch, p.missed = b, epoch, 0
+	for _, s := range p.slices { // its round may have closed already, and offers of the old ballot are gone
+		s.offer()
+	}
 }
 
 // keepThroughBallot decides whether a slice that no round has taken gets another ballot. A
