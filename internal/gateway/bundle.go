@@ -2,10 +2,8 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"connectrpc.com/connect"
 
@@ -70,17 +68,23 @@ func parseStateIDs(texts []string) ([]proof.Hash, error) {
 
 // lookUpThoseBehind replaces each answer that is missing, or is from before round.
 func (g *Gateway) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
-	errs := make([]error, len(ids))
-	var wg sync.WaitGroup
+	calls := make([]*call, len(ids))
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
-			wg.Go(func() {
-				answers[i], errs[i] = g.lookup(ctx, from, &pb.LookupRequest{StateId: id.String(), MinRound: round})
-			})
+			calls[i] = g.startCall(ctx, from, &dispatch.Order{Lookup: true, ID: id, MinRound: round}, false)
 		}
 	}
-	wg.Wait()
-	return errors.Join(errs...)
+	for i, c := range calls {
+		if c == nil {
+			continue
+		}
+		answer, err := c.await(ids[i])
+		if err != nil {
+			return err
+		}
+		answers[i] = answer
+	}
+	return nil
 }
 
 // bundle packs answers that are all from one round.

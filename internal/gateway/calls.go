@@ -39,7 +39,7 @@ func (g *Gateway) spend(ctx context.Context, from *access.Caller, r *pb.SpendReq
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
 	o.ID = o.Spend.StateID()
-	return g.call(ctx, from, &o, r.ReturnAccepted)
+	return g.startCall(ctx, from, &o, r.ReturnAccepted).await(o.ID)
 }
 
 // parseSpend has a frame of its own, so that a waiting call's stack fits in 4 KiB.
@@ -59,7 +59,7 @@ func (g *Gateway) lookup(ctx context.Context, from *access.Caller, r *pb.LookupR
 	if err := parseField("state_id", r.StateId, &o.ID); err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	return g.call(ctx, from, &o, false)
+	return g.startCall(ctx, from, &o, false).await(o.ID)
 }
 
 func parseField(name, text string, into encoding.TextUnmarshaler) error {
@@ -110,23 +110,30 @@ func (c *call) send(r dispatch.Reply) {
 	}
 }
 
-func (g *Gateway) call(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) (*pb.Answer, error) {
+// startCall submits an order without waiting for it. It may hang up on the caller, so
+// only the request's own handler may run it.
+func (g *Gateway) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) *call {
 	c := &call{ctx: ctx, from: from, usher: g.connections.usher, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
 	why := g.Submit(from, o, c)
-	if why != nil {
-		switch why {
-		case access.Flooding:
-			connectionOf(ctx).hangUpOn(from)
-		case busy:
-			connectionOf(ctx).noteBusy(o.Born)
-		}
-		return spellOut(o.ID, dispatch.Refused(why))
+	switch why {
+	case nil:
+		return c
+	case access.Flooding:
+		connectionOf(ctx).hangUpOn(from)
+	case busy:
+		connectionOf(ctx).noteBusy(o.Born)
 	}
+	c.send(dispatch.Refused(why))
+	return c
+}
+
+// await returns the answer to a call about the state id.
+func (c *call) await(id proof.Hash) (*pb.Answer, error) {
 	select {
 	case r := <-c.replies:
-		return spellOut(o.ID, r)
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		return spellOut(id, r)
+	case <-c.ctx.Done():
+		return nil, c.ctx.Err()
 	}
 }
 

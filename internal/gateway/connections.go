@@ -238,6 +238,7 @@ func (c *connection) overdraw(bytes int64) bool {
 
 // hangUpOn ends the handler that calls it, with no answer. It drops the connection
 // too, unless that carries another token's calls, as a proxy's does.
+// It panics, and the HTTP server recovers that only on the handler's own goroutine.
 func (c *connection) hangUpOn(offender *access.Caller) {
 	owner := c.owner.Load()
 	alone := owner == nil || (owner == offender && !c.shared.Load())

@@ -408,3 +408,23 @@ func TestAConnectionThatMakesNoCallIsClosed(t *testing.T) {
 		term.after(moment, outcomes{1: proved})
 	})
 }
+
+// Prove makes many lookups in one call. To hang up from any goroutine but the handler's would end the process.
+func TestAFloodOfProveIsHungUpOnAndTheGatewayGoesOn(t *testing.T) {
+	withGuarded(t, func(g guarded) {
+		request := new(pb.ProveRequest)
+		for i := range proof.MaxBundleStates {
+			request.StateIds = append(request.StateIds, proof.Hash{byte(i)}.String())
+		}
+		flooder, unanswered := rpcClient(overHTTP2(g.Dial), ""), 0
+		for range 60 {
+			if _, err := flooder.Prove(g.Context(), request); err != nil && connect.CodeOf(err) != connect.CodeResourceExhausted {
+				unanswered++
+			}
+		}
+		response, err := rpcClient(overHTTP2(g.Dial), g.shop).Prove(g.Context(), request)
+		if unanswered == 0 || len(response.GetBundle()) == 0 {
+			g.Errorf("%d calls got no answer; then the shop got %v, %v", unanswered, response.GetFailure(), err)
+		}
+	})
+}
