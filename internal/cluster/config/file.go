@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -13,6 +12,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/exactjson"
 )
 
 // Version is the format of the JSON files in a folder.
@@ -73,7 +73,7 @@ func ReadText(path string) ([]byte, error) {
 	return PlainText(data)
 }
 
-// ReadJSON reads what WriteJSON wrote. A misspelt setting is an error.
+// ReadJSON reads what WriteJSON wrote. A setting that is misspelt, given twice or missing is an error.
 func ReadJSON(path string, v any) error {
 	data, err := ReadText(path)
 	if err != nil {
@@ -93,7 +93,5 @@ func decodeJSON(data []byte, v any) error {
 	if head.Version != Version {
 		return fmt.Errorf(`"version" is %d, and this release reads version %d`, head.Version, Version)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	return decoder.Decode(v)
+	return exactjson.Decode(data, v)
 }

@@ -1,7 +1,6 @@
 package access
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
@@ -16,6 +15,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/exactjson"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -82,13 +82,9 @@ func parsePolicy(data []byte) (*policy, error) {
 		return nil, err
 	}
 	var p policy
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&p); err != nil {
+	// Version 1 has no "audit".
+	if err := exactjson.Decode(data, &p, "audit"); err != nil {
 		return nil, err
-	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return nil, errors.New("there is text after the closing brace")
 	}
 	return &p, p.check()
 }

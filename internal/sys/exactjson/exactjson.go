@@ -1,5 +1,5 @@
-// Package exactjson reads JSON lists of a fixed length. Into an array,
-// encoding/json silently drops spare items and leaves missing ones zero.
+// Package exactjson refuses JSON that encoding/json would change in silence: a member
+// that is given twice or left out, and a list that does not fit its array.
 package exactjson
 
 import (
