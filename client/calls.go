@@ -91,20 +91,20 @@ func (s *shared) newLookupCall(id proof.Hash, minRound uint64) *singleCall {
 func (c *Client) call(ctx context.Context, call *singleCall, result *Result) {
 	call.byDatagram = c.startsByDatagram(c.waitingCalls.Add(1))
 	defer c.waitingCalls.Add(-1)
+	c.sent.begin(&call.request)
 	if call.refusal == Invalid || !c.pursue(ctx, call, result) {
 		*result = call.standing()
 	}
 	c.allowance.earn(1)
-	if !call.lookup {
-		c.unsettled.note(result)
-	}
+	c.sent.end(&call.request, result)
 }
 
 // pursue tries one gateway after another, and waits each time that all have had
 // a turn. It reports whether it has filled in the result.
 func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) bool {
 	r := &call.request
-	r.giveUp = time.Now().Add(c.options.Timeout)
+	r.began = time.Now()
+	r.giveUp = r.began.Add(c.options.Timeout)
 	if deadline, ok := ctx.Deadline(); ok && deadline.Before(r.giveUp) {
 		r.giveUp = deadline
 	}
@@ -122,6 +122,9 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 				continue
 			}
 			v = c.afterRefusal(r, result)
+		}
+		if v == final && result.Unproven {
+			c.move(turn, turn+1) // if this gateway lied, the next can show it
 		}
 		if v == final || (v == interim && call.returnAccepted) {
 			return true
@@ -145,7 +148,7 @@ func (c *Client) pursue(ctx context.Context, call *singleCall, result *Result) b
 // heldBack returns the refusal to give in the name of a busy gateway, or nil if r may be sent there.
 func (s *shared) heldBack(r *request, g *gateway) *pb.Failure {
 	refusal := g.throttle.draw()
-	if refusal == nil || r.deadline != 0 || s.unsettled.has(r.id) {
+	if refusal == nil || r.deadline != 0 || s.sent.isUnsettled(r.id) {
 		return nil
 	}
 	return refusal

@@ -6,19 +6,20 @@
 //
 // The invariants:
 //
-//   - Certified, Conflict, Spent, Unspent and a proven Expired come from a proof
-//     for the caller's own state ID, checked against a committee certificate.
-//     What the gateway calls the outcome plays no part.
+//   - Certified, Conflict, Spent, Unspent and Expired come from a proof for the
+//     caller's own state ID, checked against a committee certificate.
 //   - An answer is taken only from the newest epoch that the client knows. An
 //     older round is read only with a history path to its epoch's handover.
 //   - Unspent and Expired are never older than Options.MaxAge, nor than a round
-//     that this client had verified before it asked.
+//     that this client had verified before it asked. Expired is also from a round
+//     dated after the request began, unless the result is Dead.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
-//     reported Refused if one of its tries may have been logged.
+//     reported Refused if one of its tries may have been logged, or another of this
+//     client's requests may have. See sentSpends for how much it remembers.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
-//     proved, and are the gateway's word.
+//     proved, and are the gateway's word. A refusal that the spend itself disproves is a wrong answer.
 package client
 
 import (
@@ -97,15 +98,15 @@ type Client struct {
 
 // shared is what a client has in common with its forks.
 type shared struct {
-	network   *proof.Network
-	options   Options
-	proxy     func(*http.Request) (*url.URL, error) // nil with Options.Dial
-	token     atomic.Pointer[string]                // replaces options.Token
-	tls       *tls.Config
-	rounds    *checkpoints
-	unsettled unsettled
-	wrong     atomic.Uint64
-	spread    atomic.Uint32 // deals forks and streams out among the gateways
+	network *proof.Network
+	options Options
+	proxy   func(*http.Request) (*url.URL, error) // nil with Options.Dial
+	token   atomic.Pointer[string]                // replaces options.Token
+	tls     *tls.Config
+	rounds  *checkpoints
+	sent    sentSpends
+	wrong   atomic.Uint64
+	spread  atomic.Uint32 // deals forks and streams out among the gateways
 
 	trust            *datagram.Trust
 	datagramGateways []datagram.Gateway
@@ -207,6 +208,9 @@ func (c *Client) Close() {
 // Verifier returns the client's verifier, which knows every committee that the
 // client has met. Use it to pack a Result into a proof file.
 func (c *Client) Verifier() *proof.Verifier { return c.rounds.verifier }
+
+// Network returns the network that the client was made for. Do not modify it.
+func (c *Client) Network() *proof.Network { return c.network }
 
 // Handovers returns the changes of committee that the client has verified.
 func (c *Client) Handovers() []proof.Handover { return c.rounds.verifier.Handovers() }

@@ -192,6 +192,47 @@ func TestNeverRefusedAfterATryThatMayHaveGotThrough(t *testing.T) {
 	}
 }
 
+func TestASpendThatMayBeLoggedIsNotRefusedWhenSentAgain(t *testing.T) {
+	for name, send := range map[string]func(*world, proof.Spend){
+		"accepted by a call": func(w *world, spend proof.Spend) {
+			r, _ := w.client.Fork().Submit(w.t.Context(), spend)
+			w.want(r, client.Accepted, 0)
+		},
+		"still waiting on a stream": func(w *world, spend proof.Spend) {
+			stream, results := w.openStream(client.StreamOptions{Interim: true})
+			w.must(stream.Spend(0, &spend))
+			w.want(<-results, client.Accepted, 0)
+		},
+		"left unknown by a stream": func(w *world, spend proof.Spend) {
+			stream, results := w.openStream(client.StreamOptions{})
+			w.must(stream.Spend(0, &spend))
+			time.Sleep(moment)
+			stream.Close()
+			w.want(<-results, client.Unknown, 0)
+		},
+		"certified": func(w *world, spend proof.Spend) {
+			time.AfterFunc(moment, w.Certify)
+			w.want(w.spend(spend), client.Certified, 0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			everyWay(t, func(t *testing.T, w *world) {
+				spend := w.Spend("voucher", "bob")
+				send(w, spend)
+				for i := range 2 { // they come back with no tokens.json, and so refuse every spend
+					w.Stop(i)
+					w.Start(i, gateway.Config{TokensFile: t.TempDir() + "/tokens.json"})
+				}
+				time.Sleep(time.Second)
+				if r := w.want(w.spend(spend), client.Unknown, 0); !strings.Contains(r.Reason, "an earlier request") {
+					t.Errorf("the reason is %q", r.Reason)
+				}
+				w.want(w.spend(w.Spend("another", "bob")), client.Refused, client.Unauthorized)
+			})
+		})
+	}
+}
+
 func TestExpiry(t *testing.T) {
 	for _, down := range []bool{false, true} {
 		everyWay(t, func(t *testing.T, w *world) {
@@ -199,7 +240,11 @@ func TestExpiry(t *testing.T) {
 				w.Do(func() { w.Shards[1].Stalled, w.Shards[1].Down = true, [3]bool{down, down, down} })
 			})
 			w.Every(time.Second, w.Certify)
-			r := w.want(w.spend(w.SpendIn(128, 255, "voucher")), client.Expired, 0)
+			outcome := client.Expired
+			if down {
+				outcome = client.Unknown // nobody can prove that the state is unspent
+			}
+			r := w.want(w.spend(w.SpendIn(128, 255, "voucher")), outcome, 0)
 			if r.Unproven != down || (len(r.Proof) == 0) != down || r.Deadline != 11 || r.AsOfRound < r.Deadline {
 				t.Fatalf("expired as %+v", r)
 			}

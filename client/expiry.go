@@ -8,6 +8,7 @@ import (
 
 // Only the gateway that took a spend tells of its expiry, and only once. While the shard is
 // down, any other just refuses it. A caller that knows the deadline looks in the rounds instead.
+// That proves nothing, but ends the wait at the deadline: the result is Unknown and Unproven.
 
 // mayHaveExpired reports whether r was accepted, and its shard is now out of reach.
 func (r *request) mayHaveExpired() bool { return r.deadline != 0 && r.refusal == NoQuorum }

@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -14,11 +15,11 @@ func TestAnUnprovenExpiryIsRecentAndOfTheStatesShard(t *testing.T) {
 	for name, c := range map[string]struct {
 		shard  uint32
 		maxAge time.Duration
-		want   Outcome
+		told   bool
 	}{
-		"recent":        {0, century, Expired},
-		"too old":       {0, -century, Unknown},
-		"no such shard": {999, century, Unknown},
+		"recent":        {0, century, true},
+		"too old":       {0, -century, false},
+		"no such shard": {999, century, false},
 	} {
 		bubble.Run(t, name, func(t *testing.T) {
 			client := s.client(t, &pb.Answer{
@@ -26,9 +27,44 @@ func TestAnUnprovenExpiryIsRecentAndOfTheStatesShard(t *testing.T) {
 				Acceptance: &pb.Acceptance{Shard: c.shard, Index: 5, Deadline: 1}, Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[1].Cut)},
 			})
 			client.options.MaxAge = c.maxAge
-			if r, _ := client.Spend(t.Context(), s.mine); r.Outcome != c.want {
+			if r, _ := client.Spend(t.Context(), s.mine); r.Outcome != Unknown || r.Unproven != c.told {
 				t.Fatalf("got %v: %s", r.Outcome, r.Reason)
 			}
 		})
 	}
+}
+
+// The story's rival is certified in round 2. A new client has seen no round, so only proofs can protect it.
+func TestACertifiedSpendIsNeverCalledExpired(t *testing.T) {
+	s := newStory()
+	for name, lie := range map[string]*pb.Answer{
+		"a made-up place in the log": {
+			Outcome: pb.Outcome_OUTCOME_EXPIRED, Checkpoint: s.Rounds[2].Checkpoint().Append(nil),
+			Acceptance: &pb.Acceptance{Index: 1 << 60, Deadline: 1}, Failure: &pb.Failure{Cut: pb.EncodeCut(s.Rounds[2].Cut)},
+		},
+		"the round before it was certified": s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival),
+	} {
+		synctest.Test(t, func(t *testing.T) { // a bubble would take this long a sleep for a hang
+			time.Sleep(time.Until(time.UnixMilli(s.Rounds[2].Header.Time)))
+			c := s.client(t, lie, s.answer(pb.Outcome_OUTCOME_CERTIFIED, 2, s.rival))
+			first, _ := c.Spend(t.Context(), s.rival)
+			again, _ := c.Spend(t.Context(), s.rival)
+			if first.Outcome != Unknown || !first.Unproven || again.Outcome != Certified {
+				t.Errorf("%s: the spend was %v, and then %v", name, first.Outcome, again.Outcome)
+			}
+		})
+	}
+}
+
+func TestAnExpiryIsNotBeforeTheDeadlineOfAnEarlierCall(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newStory()
+		accepted := &pb.Answer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 10}}
+		c := s.client(t, accepted, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival))
+		first, _ := c.Submit(t.Context(), s.rival)
+		c.current.Store(1)
+		if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Accepted || again.Outcome != Unknown {
+			t.Errorf("the spend was %v, and then %v as of round %d", first.Outcome, again.Outcome, again.AsOfRound)
+		}
+	})
 }

@@ -100,15 +100,17 @@ func TestLiesAboutASpendAreCaught(t *testing.T) {
 		Failure: &pb.Failure{Cut: pb.EncodeCut(proof.EvenCut(2))},
 	}
 	for name, lie := range map[string]*pb.Answer{
-		"no proof":              {Outcome: certified},
-		"no checkpoint":         {Outcome: certified, Proof: s.answer(0, 2, s.mine).Proof},
-		"an absence proof":      s.answer(certified, 1, s.mine),
-		"another state's proof": s.answer(certified, 2, s.other),
-		"another round's root":  withCheckpoint(s.Rounds[1].Checkpoint()),
-		"four votes":            withCheckpoint(s.Keys.Sign(s.Rounds[2].Header, 0, 1, 2, 3)),
-		"another committee":     withCheckpoint(chaintest.NewKeys("impostors").Sign(s.Rounds[2].Header)),
-		"a bare expiry":         {Outcome: expired},
-		"a made-up cut":         otherCut,
+		"no proof":                     {Outcome: certified},
+		"no checkpoint":                {Outcome: certified, Proof: s.answer(0, 2, s.mine).Proof},
+		"an absence proof":             s.answer(certified, 1, s.mine),
+		"another state's proof":        s.answer(certified, 2, s.other),
+		"another round's root":         withCheckpoint(s.Rounds[1].Checkpoint()),
+		"four votes":                   withCheckpoint(s.Keys.Sign(s.Rounds[2].Header, 0, 1, 2, 3)),
+		"another committee":            withCheckpoint(chaintest.NewKeys("impostors").Sign(s.Rounds[2].Header)),
+		"a bare expiry":                {Outcome: expired},
+		"a sound spend called invalid": {Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: &pb.Failure{Refusal: pb.Refusal_REFUSAL_INVALID}},
+		"too late, with no last round": {Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: &pb.Failure{Refusal: pb.Refusal_REFUSAL_TOO_LATE}},
+		"a made-up cut":                otherCut,
 	} {
 		bubble.Run(t, name, func(t *testing.T) {
 			c := s.client(t, lie)
@@ -205,13 +207,14 @@ func FuzzStreamAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		stream := &Stream{client: c, options: StreamOptions{OnResult: func(r *Result) {
 			bound := r.Outcome == Conflict && r.Payload == s.rival.Payload() && r.Round == 2
-			absent := r.Outcome == Expired && (r.Unproven || r.AsOfRound < 2) && r.AsOfRound >= r.Deadline
+			absent := r.Outcome == Expired && r.AsOfRound < 2 && r.AsOfRound >= r.Deadline
 			if !bound && !absent && r.Outcome != Refused && r.Outcome != Unknown {
 				t.Fatalf("believed %+v", r)
 			}
 		}}}
 		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil, new(caution))}
 		stream.slots = []*slot{{request: request{spend: s.mine.Signed(), id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
+		c.sent.begin(&stream.slots[0].request)
 		_ = l.readAnswers(offline, message, stream.take) // most messages are errors
 	})
 }

@@ -29,6 +29,7 @@ type request struct {
 	spend    proof.SignedSpend
 	id       proof.Hash
 	minRound uint64 // no earlier round can show the state unspent, or the spend expired
+	began    time.Time
 	giveUp   time.Time
 
 	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
@@ -59,7 +60,7 @@ const (
 
 // answered reports whether a try got what the caller asked for, rather than a refusal or nothing.
 func answered(v verdict, result *Result) bool {
-	return v != retry && result.Outcome != Refused && result.Outcome != Unknown
+	return v != retry && result.Outcome != Refused && (result.Outcome != Unknown || result.Unproven)
 }
 
 // judge takes one answer from g. evidence is the verified round that it refers to, if any.
@@ -75,6 +76,8 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 	case a.Outcome == pb.Outcome_OUTCOME_ACCEPTED && r.deadline != 0:
 		*result = r.result(Accepted)
 		return interim
+	case a.Outcome == pb.Outcome_OUTCOME_REFUSED && s.disproves(r, Refusal(a.Failure.GetRefusal())):
+		err = fmt.Errorf("the spend is refused as %v, which it is not", Refusal(a.Failure.GetRefusal()))
 	case a.Outcome == pb.Outcome_OUTCOME_REFUSED:
 		v := s.judgeRefusal(r, a.Failure, result)
 		if r.busy {
@@ -123,10 +126,14 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 		outcome = Certified
 	case answer.Spent:
 		outcome = Conflict
-	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
-		outcome = Expired
-	default:
+	case a.Outcome != pb.Outcome_OUTCOME_EXPIRED:
 		return fmt.Errorf("%v comes with a proof that the state is unspent", a.Outcome)
+	case evidence.checkpoint.Time < r.began.UnixMilli() && !r.spend.Dead(answer):
+		// The spend may have been sent before, and certified just after that round.
+		*result = r.unprovenExpiry(evidence, "its proof is dated before this request")
+		return nil
+	default:
+		outcome = Expired
 	}
 	*result = r.result(outcome)
 	result.Payload, result.Round, result.AsOfRound = answer.Payload, answer.Round, answer.AsOf
@@ -142,7 +149,8 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 	return nil
 }
 
-// readCut checks an expiry that has no absence proof.
+// readCut checks the report of an expiry that has no absence proof. That is never Expired:
+// the cut is certified, but the spend's place in the log is only the gateway's word.
 func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, result *Result) error {
 	if evidence == nil || r.deadline == 0 {
 		return errors.New("an expiry comes without its checkpoint or its deadline")
@@ -164,10 +172,25 @@ func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, res
 	if owner.Shard != r.shard || owner.Index >= r.position.Index {
 		return fmt.Errorf("%w: round %d does not show that the spend expired", proof.ErrStale, evidence.Round())
 	}
-	*result = r.result(Expired)
-	result.Unproven, result.AsOfRound, result.Checkpoint = true, evidence.Round(), &evidence.checkpoint
-	result.Reason = "its shard is down, and the certified cut stops short of it; this is unproven, so send it again"
+	*result = r.unprovenExpiry(evidence, "its shard is down")
 	return nil
+}
+
+func (r *request) unprovenExpiry(evidence *round, why string) Result {
+	r.maybeLogged = true
+	result := r.result(Unknown)
+	result.Unproven, result.AsOfRound, result.Checkpoint = true, evidence.Round(), &evidence.checkpoint
+	result.Reason = "by the gateway's word it missed its deadline, which cannot be proved as " + why + "; send it again"
+	return result
+}
+
+// disproves reports whether the spend itself shows a refusal to be false. These two
+// tell a wallet to give the spend up, while the gateway could still have it certified.
+func (s *shared) disproves(r *request, refusal Refusal) bool {
+	if r.lookup {
+		return false
+	}
+	return refusal == Invalid && r.spend.Verify(s.network.ID) == nil || refusal == TooLate && r.spend.LastRound == 0
 }
 
 func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict {
@@ -178,8 +201,8 @@ func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict
 // afterRefusal says whether the latest refusal ends the request.
 func (s *shared) afterRefusal(r *request, result *Result) verdict {
 	inDoubt := r.maybeLogged && !r.lookup
-	if inDoubt && r.refusal == Invalid && r.spend.Verify(s.network.ID) != nil {
-		r.maybeLogged, inDoubt = false, false // no shard logs a forged spend
+	if inDoubt && r.refusal == Invalid {
+		r.maybeLogged, inDoubt = false, false // judge has checked that it is forged, so no shard logs it
 	}
 	busy := r.refusal == Overloaded || r.refusal == RateLimited
 	waitsOut := r.refusal == NoQuorum || (busy && s.options.RetryOverloaded)

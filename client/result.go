@@ -23,8 +23,8 @@ const (
 	Accepted                 // interim: stored, and to be certified or expired by its Deadline
 	Certified                // the state is bound to this spend's payload
 	Conflict                 // the state is bound to another payload
-	Expired                  // the Deadline round was certified without the spend
-	Refused                  // nothing was logged
+	Expired                  // the state was proved unspent at the Deadline round or later
+	Refused                  // by the gateways' word, nothing that this client sent was logged
 	Spent                    // of a lookup
 	Unspent                  // of a lookup, as of AsOfRound
 )
@@ -82,8 +82,8 @@ type Result struct {
 	// It is only the gateway's word, and false promises nothing.
 	Pending bool
 
-	// Unproven marks an Expired that has no absence proof, because the shard is
-	// down. The client has checked only that the certified cut stops short of Position.
+	// Unproven marks an Unknown whose gateway says that the spend missed its deadline,
+	// but cannot prove it, as while the shard is down. Send the spend again.
 	Unproven bool
 	// Dead marks an Expired whose proof is from the spend's last round or later.
 	// This signature can never be certified, and the proof shows that to anyone.

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/proof"
 )
 
 // lateBy is how much longer than it must an answer may take, beyond the way there
@@ -18,7 +17,7 @@ const lateBy = 250 * time.Millisecond
 // overdueAfter is how long a try may wait before it is worth asking another gateway.
 func (s *shared) overdueAfter(r *request, roundTrip time.Duration) time.Duration {
 	wait := lateBy + roundTrip
-	if !r.lookup || s.unsettled.has(r.id) { // a lookup waits for a spend that its gateway holds
+	if !r.lookup || s.sent.isUnsettled(r.id) { // a lookup waits for a spend that its gateway holds
 		wait += s.network.RoundLength
 	}
 	return wait
@@ -120,33 +119,4 @@ func (t *throttle) draw() *pb.Failure {
 		return nil
 	}
 	return t.refusal
-}
-
-// unsettled holds the states of spends that were left Accepted or Unknown. A
-// gateway answers for those even when it is busy, so no throttle holds them back.
-type unsettled struct {
-	mu     sync.Mutex
-	states map[proof.Hash]struct{}
-}
-
-const maxUnsettled = 1 << 14
-
-func (u *unsettled) note(result *Result) {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	if result.Outcome != Accepted && result.Outcome != Unknown {
-		delete(u.states, result.StateID)
-		return
-	}
-	if u.states == nil || len(u.states) == maxUnsettled {
-		u.states = map[proof.Hash]struct{}{}
-	}
-	u.states[result.StateID] = struct{}{}
-}
-
-func (u *unsettled) has(id proof.Hash) bool {
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	_, found := u.states[id]
-	return found
 }

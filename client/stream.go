@@ -110,7 +110,8 @@ func (s *Stream) Lookup(tag uint64, id proof.Hash, minRound uint64) error {
 }
 
 func (s *Stream) add(tag uint64, r *request) error {
-	r.streamed, r.giveUp = true, time.Now().Add(s.client.options.Timeout)
+	r.streamed, r.began = true, time.Now()
+	r.giveUp = r.began.Add(s.client.options.Timeout)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.closed {
@@ -126,6 +127,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 	p := s.free[len(s.free)-1]
 	s.free = s.free[:len(s.free)-1]
 	p.request, p.tag, p.inUse, p.retryAt = *r, tag, true, time.Time{}
+	s.client.sent.begin(&p.request)
 	if !s.holdBack(p) {
 		s.send(p)
 	}
@@ -208,6 +210,7 @@ func (s *Stream) report(p *slot) {
 
 // finish reports s.result and frees the slot. The caller holds judging.
 func (s *Stream) finish(p *slot) {
+	s.client.sent.end(&p.request, &s.result)
 	s.report(p)
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -218,7 +218,7 @@ func TestAStreamThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
 			w.restartGateways() // which forget the spends
 			w.Every(time.Second, w.Certify)
 			for range spends {
-				if r := w.want(<-results, client.Expired, 0); !r.Unproven || r.Deadline != 11 || r.AsOfRound < r.Deadline {
+				if r := w.want(<-results, client.Unknown, 0); !r.Unproven || r.Deadline != 11 || r.AsOfRound < r.Deadline {
 					t.Fatalf("expired as %+v", r)
 				}
 			}

@@ -66,8 +66,6 @@ func reason(r client.Result) string {
 		return "the state is bound to another payload"
 	case r.Dead:
 		return "the state was unspent after the spend's last round, so this signature is dead for good"
-	case r.Outcome == client.Expired && r.Unproven:
-		return fmt.Sprintf("round %d was certified without it; this is unproven while its shard is down", r.Deadline)
 	case r.Outcome == client.Expired:
 		return fmt.Sprintf("round %d was certified without it", r.Deadline)
 	}

@@ -192,7 +192,7 @@ func (e *episode) checkExpiries() {
 		for deadline := o.first; deadline <= o.last; deadline++ {
 			explained[deadline], missed = true, missed+e.report.Missed[deadline]
 		}
-		if o.long && (missed == 0 || e.report.Outcomes["expired"] == 0) {
+		if o.long && (missed == 0 || e.report.Expiries == 0) {
 			e.Fatalf("a shard was down from round %d to %d, and no client was told of an expiry", o.first, o.last)
 		}
 	}

@@ -71,7 +71,11 @@ func (c *Checker) noteAcceptance(q *request) {
 	if r.Outcome == certified && r.Round <= a.Deadline {
 		e.noteCertified(r.Round)
 	} else {
-		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, r.Outcome, r.At})
+		outcome := r.Outcome
+		if q.toldOfExpiry() {
+			outcome = expired
+		}
+		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, outcome, r.At})
 	}
 	for _, pause := range c.options.Pauses {
 		if q.sent.Kind == "fresh" && pause.holds(q.sent.At, a.At, c.options.ClockSkew) {

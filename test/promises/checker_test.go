@@ -125,7 +125,12 @@ var doctorings = []struct {
 	{"an expiry before the deadline", FalseExpiry, func(s *story) { s.requests["expired"].asOf = 13 }},
 	{"an unproven expiry of a certified spend", FalseExpiry, func(s *story) {
 		s.bind("expired", 14)
-		s.requests["expired"].says = object{"unproven": true}
+		s.requests["expired"].says = object{"outcome": unknown, "unproven": true}
+	}},
+	{"an unproven expiry is called expired", FalseExpiry, says("expired", object{"unproven": true})},
+	{"an unproven expiry before the deadline", FalseExpiry, func(s *story) {
+		x := s.requests["expired"]
+		x.asOf, x.says = 13, object{"outcome": unknown, "unproven": true}
 	}},
 
 	{"a binding is rewritten", Rebound, fromRound10("first", func(leaves []leaf, i int) []leaf { leaves[i].payload = Hash{2}; return leaves })},

@@ -51,6 +51,7 @@ type Report struct {
 	Lookups  int            `json:"lookups"`
 	Accepted int            `json:"accepted"`
 	Outcomes map[string]int `json:"outcomes"` // of the spends
+	Expiries int            `json:"expiries"` // spends whose client was told of one, with a proof or without
 	Proofs   int            `json:"proofs"`
 	// Missed counts, by deadline, the accepted spends that no round up to it took,
 	// but for those that were lost with their log.

@@ -27,10 +27,14 @@ func (q *request) claim() (l *leaf, proven bool) {
 	switch r := q.result; r.Outcome {
 	case certified, conflict, spent:
 		return &leaf{q.sent.StateID, r.Payload, r.Round}, true
-	case expired:
-		return nil, !r.Unproven
 	}
-	return nil, q.result.Outcome == unspent
+	return nil, q.result.Outcome == unspent || q.result.Outcome == expired
+}
+
+// toldOfExpiry reports whether the client heard that the spend missed its deadline. Without
+// a proof its outcome is unknown, but an honest gateway's word must be as true and as timely.
+func (q *request) toldOfExpiry() bool {
+	return q.result.Outcome == expired || q.result.Outcome == unknown && q.result.Unproven
 }
 
 // judge checks one request by itself, and records what it says about its state.
@@ -82,7 +86,7 @@ func (c *Checker) judgeSpend(q *request) {
 	switch {
 	case s.stateID() != q.sent.StateID:
 		c.broke(Verdict, "%v is a spend of another state", q)
-	case !valid && (q.accepted != nil || !turnedAway && r.Outcome != unknown && r.Outcome != unfinished):
+	case !valid && (q.accepted != nil || q.toldOfExpiry() || !turnedAway && r.Outcome != unknown && r.Outcome != unfinished):
 		c.broke(Unsigned, "%v is forged, and was taken", q)
 	case valid && r.Refusal == "invalid":
 		c.broke(Verdict, "%v is valid, and was refused as invalid", q)
@@ -95,7 +99,9 @@ func (c *Checker) judgeSpend(q *request) {
 	case r.Outcome == certified && r.Payload != s.payload(), r.Outcome == conflict && r.Payload == s.payload(),
 		r.Outcome == spent, r.Outcome == unspent:
 		c.broke(Verdict, "%v with payload %v is %s, bound to %v", q, s.payload(), r.Outcome, r.Payload)
-	case r.Outcome == expired && (q.evidence == nil || q.accepted != nil && q.evidence.Round < q.accepted.Deadline):
+	case r.Outcome == expired && r.Unproven:
+		c.broke(FalseExpiry, "%v is called expired with no proof", q)
+	case q.toldOfExpiry() && (q.evidence == nil || q.accepted != nil && q.evidence.Round < q.accepted.Deadline):
 		c.broke(FalseExpiry, "%v expired before its deadline", q)
 	}
 	// A state that was bound later is another signature's doing, if anyone's.
@@ -120,6 +126,9 @@ func (c *Checker) tally(requests []*request) {
 		}
 		c.report.Spends++
 		c.report.Outcomes[q.result.Outcome]++
+		if q.toldOfExpiry() {
+			c.report.Expiries++
+		}
 		if last := q.spend().lastRound(); last != noLastRound {
 			c.report.Limited++
 			if q.result.Refusal == "too late" {

@@ -59,10 +59,15 @@ func TestFlagsOverrideUpWhichOverridesConfig(t *testing.T) {
 
 func TestConfigIsReadStrictly(t *testing.T) {
 	var c Config
-	if err := decodeJSON([]byte(`{"version": 1, "certify_delay": "1.5s"}`), &c); err != nil || time.Duration(c.CertifyDelay) != 1500*time.Millisecond {
+	key := `"` + strings.Repeat("ab", 32) + `"`
+	start := `{"version": 1, "name": "gateway-0", "public_key": ` + key + `, "operator_key": ` + key
+	if err := decodeJSON([]byte(start+`, "certify_delay": "1.5s"}`), &c); err != nil || time.Duration(c.CertifyDelay) != 1500*time.Millisecond {
 		t.Fatalf("got %+v, %v", c, err)
 	}
-	for _, text := range []string{`{}`, `{"version": 2}`, `{"version": 1, "memory_capp": "2G"}`, `{"version": 1, "certify_delay": "-1s"}`, `{"version": 1} x`} {
+	for _, text := range []string{
+		`{}`, `{"version": 1}`, strings.Replace(start, "1", "2", 1) + `}`, start + `} x`, start + `, "memory_capp": "2G"}`,
+		start + `, "certify_delay": "-1s"}`, start + `, "memory_cap": "2G", "memory_cap": "4G"}`,
+	} {
 		if decodeJSON([]byte(text), new(Config)) == nil {
 			t.Errorf("%s was read", text)
 		}

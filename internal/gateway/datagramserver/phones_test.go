@@ -281,6 +281,21 @@ func TestASecondGatewayIsTriedBesideASlowOne(t *testing.T) {
 	})
 }
 
+func TestAPhoneThatSawItsSpendAcceptedIsNotToldRefused(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c, spend := a.client(client.Options{Calls: client.Datagrams}), a.Spend(1, "bob")
+		first, _ := c.Submit(t.Context(), spend)
+		if err := c.SetToken("wrong"); err != nil {
+			t.Fatal(err)
+		}
+		again, _ := c.Spend(t.Context(), spend)
+		other, _ := c.Spend(t.Context(), a.Spend(2, "bob"))
+		if first.Outcome != client.Accepted || again.Outcome != client.Unknown || other.Outcome != client.Refused {
+			t.Errorf("the spend was %v and then %v, and another was %v", first.Outcome, again.Outcome, other.Outcome)
+		}
+	})
+}
+
 func TestAPhoneThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
 		c := a.client(client.Options{})
@@ -290,7 +305,7 @@ func TestAPhoneThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
 		})
 		time.AfterFunc(time.Second, func() { a.Every(500*time.Millisecond, a.Certify) })
 		r, _ := c.Spend(t.Context(), a.Spend(1, "bob"))
-		if r.Outcome != client.Expired || !r.Unproven || r.AsOfRound < r.Deadline {
+		if r.Outcome != client.Unknown || !r.Unproven || r.AsOfRound < r.Deadline {
 			t.Fatalf("%v: %s", r.Outcome, r.Reason)
 		}
 	})

@@ -2,7 +2,7 @@
 // on a simulated clock.
 
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { describe, mock, test } from "node:test";
 import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
@@ -43,6 +43,17 @@ const status = { latest: { checkpoint: certified.asOf.checkpoint }, cut: [{ shar
 
 function respond<T extends DescMessage>(schema: T, message: MessageInitShape<T>): Response {
   return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
+}
+
+/** Runs with the wall clock stopped at a time. */
+async function at<T>(timeMs: number, run: () => Promise<T>): Promise<T> {
+  const now = mock.method(Date, "now", () => timeMs);
+  return run().finally(() => now.mock.restore());
+}
+
+/** The spend is unknown, and the client has not even passed on a report that it expired. */
+function assertUntold(result: sdk.SpendResult): void {
+  assert(result.outcome === "unknown" && !result.unproven);
 }
 
 function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
@@ -265,16 +276,63 @@ for (const carrier of ["single calls", "a stream"]) {
     };
     const expiries = [{ ...absent, acceptance }, absent].map((answer) => ({ ...answer, outcome: pb.Outcome.EXPIRED }));
     scenario("an expiry rests on an absence proof", expiries.slice(1), {}, async (via) => {
-      const result = await via.spend(spend);
+      const result = await at(network.genesis.time, () => via.spend(spend));
       assert(result.outcome === "expired" && result.proven);
     });
+    const overtakenProof = [...expiries.slice(1), certified.answer];
+    scenario("an absence proof from before the request is no expiry", overtakenProof, {}, async (via, tried) => {
+      const result = await at(network.genesis.time + 1, () => via.spend(spend));
+      assert(result.outcome === "unknown" && result.unproven);
+      assert.equal((await via.spend(spend)).outcome, "certified");
+      assert.deepEqual(tried.toSorted(), ["1", "2"]);
+    });
+    const promised = [{ outcome: pb.Outcome.ACCEPTED, acceptance }, ...expiries.slice(1)];
+    scenario(
+      "an expiry from before an earlier call's deadline is not taken",
+      promised,
+      brief,
+      async (via, _, client) => {
+        assert.equal((await client.submit(spend)).outcome, "accepted");
+        assert.equal((await at(network.genesis.time, () => via.spend(spend))).outcome, "unknown");
+      },
+    );
+
+    const earlier: Record<string, Step> = {
+      accepted: { outcome: pb.Outcome.ACCEPTED, acceptance },
+      certified: certified.answer,
+    };
+    for (const [outcome, first] of Object.entries(earlier)) {
+      const steps = [first, refused(pb.Refusal.UNAUTHORIZED)];
+      scenario(`a spend that was ${outcome} is not refused later`, steps, {}, async (via, _, client) => {
+        assert.equal((await client.submit(spend)).outcome, outcome);
+        assert.equal((await via.spend(spend)).outcome, "unknown");
+        assert.equal((await via.spend({ ...spend, source: sdk.hashOf("another state") })).outcome, "refused");
+      });
+    }
+    const slowly = [{ afterMs: 500, silent: false, answer: certified.answer }, refused(pb.Refusal.OVERLOADED)];
+    scenario("a spend that is under way in another call is not refused", slowly, {}, async (via, _, client) => {
+      const first = client.spend(spend);
+      await sleep(100);
+      assert.deepEqual([(await via.spend(spend)).outcome, (await first).outcome], ["unknown", "certified"]);
+    });
+    for (const refusal of [pb.Refusal.INVALID, pb.Refusal.TOO_LATE]) {
+      const steps = [refused(refusal), certified.answer];
+      scenario(
+        `a refusal as ${pb.Refusal[refusal]} that the spend disproves is a lie`,
+        steps,
+        {},
+        async (via, _, c) => {
+          assert.deepEqual([(await via.spend(spend)).outcome, c.wrongAnswers], ["certified", 1]);
+        },
+      );
+    }
     scenario("an expiry from before a known deadline is not taken", expiries, brief, async (via) => {
-      assert.equal((await via.spend(spend)).outcome, "unknown");
+      assertUntold(await via.spend(spend));
     });
     const replay = [certified.answer, ...expiries.slice(1)];
     scenario("an expiry from before a round already seen is not taken", replay, brief, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "certified");
-      assert.equal((await via.spend(spend)).outcome, "unknown");
+      assertUntold(await via.spend(spend));
     });
 
     const cutShort = (shard: number): Answer => ({
@@ -284,16 +342,16 @@ for (const carrier of ["single calls", "a stream"]) {
       acceptance: { ...acceptance, shard },
       failure: { cut: status.cut },
     });
-    scenario("an unproven expiry rests on the cut", [cutShort(0)], {}, async (via) => {
+    scenario("an expiry that rests only on the cut is unknown", [cutShort(0)], {}, async (via) => {
       const result = await via.spend(spend);
-      assert(result.outcome === "expired" && !result.proven);
+      assert(result.outcome === "unknown" && result.unproven);
     });
     const strict = { ...brief, maxAgeMs: Number.MIN_SAFE_INTEGER };
     scenario("an unproven expiry from an old round is not taken", [cutShort(0)], strict, async (via) => {
-      assert.equal((await via.spend(spend)).outcome, "unknown");
+      assertUntold(await via.spend(spend));
     });
     scenario("an unproven expiry in a shard that does not exist is not taken", [cutShort(999)], brief, async (via) => {
-      assert.equal((await via.spend(spend)).outcome, "unknown");
+      assertUntold(await via.spend(spend));
     });
 
     const missed = (deadline: bigint): Step[] => [
@@ -302,10 +360,11 @@ for (const carrier of ["single calls", "a stream"]) {
     ];
     scenario("an expiry that was missed is found in the rounds", missed(1n), {}, async (via) => {
       const result = await via.spend(spend);
-      assert(result.outcome === "expired" && !result.proven);
+      assert(result.outcome === "unknown" && result.unproven);
     });
     scenario("a round before the deadline shows no expiry", missed(1000n), {}, async (via, _, client) => {
-      assert.deepEqual([(await via.spend(spend)).outcome, client.wrongAnswers], ["unknown", 0]);
+      assertUntold(await via.spend(spend));
+      assert.equal(client.wrongAnswers, 0);
     });
 
     const nextEpoch = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED);

@@ -12,6 +12,7 @@ import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
+import { SentSpends } from "./sent.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Trust } from "./trust.js";
 
@@ -35,13 +36,14 @@ export interface ClientOptions {
 /**
  * Talks to one network, and trusts the network file and nothing else.
  *
- * - "certified", "conflict", "spent", "unspent" and a proven "expired" come from a proof for the caller's own state ID,
+ * - "certified", "conflict", "spent", "unspent" and "expired" come from a proof for the caller's own state ID,
  *   checked against a committee certificate.
  * - An answer is taken only from the newest epoch that the client knows. An older round is read only with a history
  *   path to its epoch's handover.
  * - "unspent" and "expired" are never older than maxAgeMs, nor than a round that this client had verified before it
- *   asked.
- * - A spend is never reported "refused" if one of its tries may have been logged.
+ *   asked. "expired" is also from a round dated after the request began, unless it is `dead`.
+ * - A spend is never reported "refused" if one of its tries may have been logged, or another of this client's requests
+ *   may have.
  * - "accepted", "refused", "unknown" and the deadline behind "expired" cannot be proved, and are the gateway's word.
  */
 export class Client {
@@ -52,6 +54,7 @@ export class Client {
   readonly #gateways: readonly Gateway[];
   readonly #courier: Courier;
   readonly #rounds: Rounds;
+  readonly #sent = new SentSpends();
   #streams: Stream[] = [];
 
   /** Connects when first used. */
@@ -73,7 +76,7 @@ export class Client {
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
     const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, rotation);
-    this.#courier = new Courier(this.#settings, this.#trust, rotation, carrier);
+    this.#courier = new Courier(this.#settings, this.#trust, this.#sent, rotation, carrier);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
   }
 
@@ -128,7 +131,7 @@ export class Client {
 
   /** Opens a stream, for a terminal or server with many requests. */
   stream(options: StreamOptions = {}): Stream {
-    const stream = new Stream(this.#settings, this.#trust, this.#gateways, options);
+    const stream = new Stream(this.#settings, this.#trust, this.#sent, this.#gateways, options);
     this.#streams = [...this.#streams.filter((other) => !other.closed), stream];
     return stream;
   }

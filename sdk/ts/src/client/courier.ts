@@ -6,9 +6,10 @@ import type { Freshness } from "../verify/verifier.js";
 import { Expiries } from "./expiry.js";
 import { type Gateway, NeverSentError } from "./gateway.js";
 import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
-import { type Accepted, type LookupResult, messageOf, type SpendResult } from "./result.js";
+import { type Accepted, type LookupResult, messageOf, type SpendResult, type Unknown } from "./result.js";
 import type { Rotation } from "./rotation.js";
-import { Allowance, LATE_BY_MS, MAX_BUSY_ANSWERS, Unsettled } from "./steering.js";
+import type { SentSpends } from "./sent.js";
+import { Allowance, LATE_BY_MS, MAX_BUSY_ANSWERS } from "./steering.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
@@ -74,9 +75,10 @@ export class Courier {
   readonly #carrier: Carrier;
   readonly #expiries: Expiries;
   readonly #allowance = new Allowance();
-  readonly #unsettled = new Unsettled();
+  readonly #sent: SentSpends;
 
-  constructor(settings: Settings, trust: Trust, rotation: Rotation, carrier: Carrier) {
+  constructor(settings: Settings, trust: Trust, sent: SentSpends, rotation: Rotation, carrier: Carrier) {
+    this.#sent = sent;
     this.#settings = settings;
     this.#trust = trust;
     this.#rotation = rotation;
@@ -85,12 +87,11 @@ export class Courier {
   }
 
   async spend(spend: Spend, options: CallOptions, onAccepted?: (accepted: Accepted) => void): Promise<SpendResult> {
-    const request = new SpendRequest(spend, this.#trust.newest, this.#settings, false, onAccepted);
-    return (await this.#pursueSpend(request, options)) as SpendResult; // acceptance does not end this request
+    return (await this.#pursueSpend(spend, options, false, onAccepted)) as SpendResult; // acceptance does not end it
   }
 
   async submit(spend: Spend, options: CallOptions): Promise<SpendResult | Accepted> {
-    return this.#pursueSpend(new SpendRequest(spend, this.#trust.newest, this.#settings, true), options);
+    return this.#pursueSpend(spend, options, true);
   }
 
   async lookup(stateId: Hash, options: LookupOptions): Promise<LookupResult> {
@@ -103,10 +104,10 @@ export class Courier {
     });
   }
 
-  async #pursueSpend(request: SpendRequest, options: CallOptions): Promise<SpendResult | Accepted> {
-    const result = await this.#pursue(request, options);
-    this.#unsettled.note(result);
-    return result;
+  #pursueSpend(spend: Spend, options: CallOptions, untilAccepted: boolean, onAccepted?: (accepted: Accepted) => void) {
+    const minRound = Math.max(this.#trust.newest, this.#sent.deadlineOf(spend));
+    const request = new SpendRequest(spend, minRound, this.#settings, untilAccepted, onAccepted);
+    return this.#sent.track(request, () => this.#pursue(request, options));
   }
 
   /** Tries one gateway after another, and waits after a refusal and each time that all have had a turn. */
@@ -122,6 +123,8 @@ export class Courier {
       result ??= await within(left(), signal, (s) => this.#expiries.find(request, gateway, s));
       if (result) {
         this.#allowance.earn();
+        // If this gateway lied, the next can show it.
+        if ((result as Partial<Unknown>).unproven) this.#rotation.after(gateway);
         return result;
       }
       const untried = tries % this.#rotation.gateways.length !== 0 && left() > 0;
@@ -161,7 +164,7 @@ export class Courier {
         });
       };
       const roundMs =
-        request instanceof SpendRequest || this.#unsettled.has(request.stateId) ? this.#settings.roundMs : 0;
+        request instanceof SpendRequest || this.#sent.isUnsettled(request.stateId) ? this.#settings.roundMs : 0;
       const overdue = setTimeout(onOverdue, roundMs + LATE_BY_MS + gateway.pulse.distanceMs);
       const onSilence = () => hedge((other) => this.#rotation.move(gateway, other));
       void this.#try(request, gateway, signal, onSilence).then((result) => {
@@ -183,7 +186,7 @@ export class Courier {
 
   async #try<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal, silent: () => void) {
     const heldBack = gateway.throttle.draw();
-    if (heldBack && !request.accepted && !this.#unsettled.has(request.stateId))
+    if (heldBack && !request.accepted && !this.#sent.isUnsettled(request.stateId))
       return request.judge(heldBack, undefined);
     try {
       const interim = (reply: Reply) => void request.judge(reply, undefined);

@@ -1,5 +1,6 @@
 // Only the gateway that took a spend tells of its expiry, and only once. While the shard is down, any other just
-// refuses it. A caller that knows the deadline looks in the rounds instead.
+// refuses it. A caller that knows the deadline looks in the rounds instead. That proves nothing, but ends the wait at
+// the deadline: the result is "unknown" and `unproven`.
 
 import { check } from "../verify/errors.js";
 import type { Gateway } from "./gateway.js";

@@ -11,13 +11,13 @@ import {
   type Acceptance,
   type Accepted,
   BadAnswerError,
-  type Expired,
   type LookupResult,
   messageOf,
   printable,
   type Refusal,
   type SpendResult,
   UnavailableError,
+  type Unknown,
 } from "./result.js";
 
 /** A gateway's answer. Nothing in it is trusted yet. */
@@ -75,7 +75,7 @@ export abstract class Request<T> {
   protected readonly rules: Rules;
   protected reason = "cancelled before it was sent";
   /** Set once a try has ended without the gateway's word that it logged nothing. */
-  protected maybeLogged = false;
+  maybeLogged = false;
   protected wrong: BadAnswerError | undefined;
 
   constructor(id: Hash, rules: Rules) {
@@ -124,7 +124,7 @@ export abstract class Request<T> {
     if (!this.refusal) this.reason = `no gateway can be reached: ${messageOf(error)}`;
   }
 
-  /** Returns the result if the round shows that the request has expired, and throws otherwise. */
+  /** Returns the result if the round bears out that the request missed its deadline, and throws otherwise. */
   abstract expiredIn(newest: CutRound): T;
 
   /** Makes one try as a single call. */
@@ -181,6 +181,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   readonly #onAccepted: ((accepted: Accepted) => void) | undefined;
   /** No earlier round can show that the spend expired. */
   readonly #minRound: number;
+  readonly #beganMs = Date.now();
   #acceptance: Acceptance | undefined;
 
   constructor(
@@ -215,11 +216,20 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       const accepted = this.#accepted();
       if (reply.outcome === pb.Outcome.ACCEPTED) queueMicrotask(() => this.#onAccepted?.(accepted));
     }
+    const refusal = reply.outcome === pb.Outcome.REFUSED && refusalOf(reply.failure);
+    // These two tell a wallet to give the spend up, while the gateway could still have it certified.
+    const disproved =
+      (refusal === "invalid" && verifySpend(this.rules.network, this.spend)) ||
+      (refusal === "too late" && this.spend.lastRound === undefined);
+    check(!disproved, `the spend is refused as ${refusal}, which it is not`);
     const result = super.judge(reply, evidence);
-    if (this.refusal === "invalid" && this.maybeLogged && !verifySpend(this.rules.network, this.spend)) {
-      this.maybeLogged = false; // no shard logs a forged spend
-    }
+    if (this.refusal === "invalid") this.maybeLogged = false; // no shard logs a forged spend
     return result;
+  }
+
+  /** The deadline that it was promised, or 0. */
+  get deadline(): number {
+    return this.#acceptance?.deadline ?? 0;
   }
 
   override get accepted(): boolean {
@@ -256,11 +266,15 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       return { ...state, ...this.#about(), outcome: state.payload === this.spend.payload ? "certified" : "conflict" };
     }
     check(reply.outcome === pb.Outcome.EXPIRED, "the outcome comes with a proof that the state is unspent");
-    return { ...state, ...this.#about(), outcome: "expired", proven: true, dead: isDead(this.spend, state) };
+    const dead = isDead(this.spend, state);
+    // The spend may have been sent before, and certified just after that round.
+    if (state.asOf.header.time < this.#beganMs && !dead)
+      return this.#unproven("its proof is dated before this request");
+    return { ...state, ...this.#about(), outcome: "expired", proven: true, dead };
   }
 
-  /** While a shard is down, all that can be shown is that the certified cut stops short of the spend. */
-  expiredIn({ round: evidence, cut }: CutRound): Expired {
+  /** Never "expired": the cut is certified, but the spend's place in the log is only the gateway's word. */
+  expiredIn({ round: evidence, cut }: CutRound): Unknown {
     const at = this.#acceptance;
     check(at, "an expiry comes without its deadline");
     check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
@@ -271,7 +285,13 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       // Not a lie: this gateway may know only of another acceptance, or the state may have moved to another shard.
       throw new StaleError(`round ${evidence.header.round} does not show that the spend expired`);
     }
-    return { ...this.#about(), outcome: "expired", proven: false, dead: false, asOf: evidence };
+    return this.#unproven("its shard is down");
+  }
+
+  #unproven(why: string): Unknown {
+    this.maybeLogged = true;
+    const reason = `by the gateway's word it missed its deadline, which cannot be proved as ${why}; send it again`;
+    return { ...this.#about(), outcome: "unknown", unproven: true, reason, retryAfterMs: 0 };
   }
 
   #accepted(): Accepted {

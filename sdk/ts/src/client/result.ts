@@ -1,6 +1,6 @@
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import type { Binding, CertifiedRound, State, StateProof } from "../verify/verifier.js";
+import type { Binding, State, StateProof } from "../verify/verifier.js";
 
 /** Why a request was refused. */
 export type Refusal =
@@ -38,19 +38,22 @@ export type Certified = About & StateProof & Binding & { readonly outcome: "cert
 export type Conflict = About & StateProof & Binding & { readonly outcome: "conflict" };
 
 /**
- * The deadline passed without the spend. It is unproven if its shard is down. The signature still stands unless it is
- * `dead`: then the proof is from its last round or later, and shows anyone that it can never be certified.
+ * The state was proved unspent at the deadline or later. The signature still stands unless it is `dead`: then the proof
+ * is from its last round or later, and shows anyone that it can never be certified.
  */
-export type Expired = About & { readonly outcome: "expired"; readonly dead: boolean } & (
-    | (StateProof & { readonly proven: true })
-    | { readonly proven: false; readonly asOf: CertifiedRound }
-  );
+export type Expired = About &
+  StateProof & { readonly outcome: "expired"; readonly dead: boolean; readonly proven: true };
 
-/** No try of this call logged anything. The signature still stands. */
+/** By the gateways' word, nothing that this client sent was logged. The signature still stands. */
 export type Refused = About & Setback & { readonly outcome: "refused"; readonly refusal: Refusal };
 
 /** The spend may have been logged. Send the same one again. */
-export type Unknown = About & Setback & { readonly outcome: "unknown" };
+export type Unknown = About &
+  Setback & {
+    readonly outcome: "unknown";
+    /** The gateway says that the spend missed its deadline, but cannot prove it, as while the shard is down. */
+    readonly unproven?: true;
+  };
 
 export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;
 

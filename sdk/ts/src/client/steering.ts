@@ -67,20 +67,3 @@ export class Throttle<Refusal> {
     return this.#halvings * (1 - passed ** 2);
   }
 }
-
-const MAX_UNSETTLED = 1 << 14;
-
-/** The states of spends that were left "accepted" or "unknown". A gateway answers for those even when it is busy. */
-export class Unsettled {
-  readonly #states = new Set<string>();
-
-  note({ stateId, outcome }: { stateId: string; outcome: string }): void {
-    if (this.#states.size === MAX_UNSETTLED) this.#states.clear();
-    if (outcome === "accepted" || outcome === "unknown") this.#states.add(stateId);
-    else this.#states.delete(stateId);
-  }
-
-  has(stateId: string): boolean {
-    return this.#states.has(stateId);
-  }
-}

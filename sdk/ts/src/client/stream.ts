@@ -6,6 +6,7 @@ import type { Gateway } from "./gateway.js";
 import { Link } from "./link.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
+import type { SentSpends } from "./sent.js";
 import type { Trust } from "./trust.js";
 
 /** The most that a gateway holds for one stream. */
@@ -34,11 +35,17 @@ export class Stream {
   readonly #maxPending: number;
   #closed = false;
 
-  constructor(settings: Settings, trust: Trust, gateways: readonly Gateway[], options: StreamOptions) {
+  constructor(
+    settings: Settings,
+    trust: Trust,
+    sent: SentSpends,
+    gateways: readonly Gateway[],
+    options: StreamOptions,
+  ) {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
     const caution = new Caution();
-    this.#courier = new Courier(settings, trust, rotation, (gateway, request, signal, progress) => {
+    this.#courier = new Courier(settings, trust, sent, rotation, (gateway, request, signal, progress) => {
       let link = this.#links.get(gateway);
       if (!link || link.closed) {
         link = new Link(gateway, caution, () => rotation.current === gateway);
