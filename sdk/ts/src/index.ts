@@ -19,6 +19,7 @@ export type {
 export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/result.js";
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
+export { type Decision, Gate, type Scans, type TicketKey } from "./gate.js";
 export { type Bundle, encodeBundle, isBundle, MAX_BUNDLE_STATES, verifyBundle } from "./verify/bundle.js";
 export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";

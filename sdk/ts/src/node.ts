@@ -6,6 +6,7 @@ import type { Platform, Socket } from "./client/gateway.js";
 import { Phone } from "./datagram/phone.js";
 import type { Network } from "./verify/network.js";
 
+export { scansInFolder } from "./folder.js";
 export * from "./index.js";
 
 const CONNECT_TIMEOUT_MS = 3000;

@@ -20,7 +20,7 @@ test("the packed SDK, installed in an empty project, runs the README's program",
   assert(program);
   await writeFile(join(project, "wallet.js"), program);
   await writeFile(join(project, "network.json"), await readFile(local.file));
-  assert.match((await within(process.execPath, "wallet.js")).stdout, /^certified in round \d+\nspent\n$/);
+  assert.match((await within(process.execPath, "wallet.js")).stdout, /^admit\nused\nspent\n$/);
   assert.equal(
     (await local.command("verify", "--network", local.file, join(project, "proof.json"))).outcome,
     "certified",

@@ -1,0 +1,169 @@
+package gate_test
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/client/gate"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/testnet"
+)
+
+const tickets = 100
+
+var holder = chaintest.Key("holder")
+
+// venue has the tickets of one test.
+type venue struct {
+	*testing.T
+	network *proof.Network
+	dir     string
+}
+
+// start returns a gate as a new process would have it: with nothing but its folder.
+func (v venue) start(name, folder string) gate.Gate {
+	c, err := client.New(v.network, client.Options{Calls: client.HTTPS})
+	if err != nil {
+		v.Fatal(err)
+	}
+	v.Cleanup(c.Close)
+	return gate.Gate{Client: c, Name: name, Scans: gate.Folder(filepath.Join(v.dir, folder))}
+}
+
+func (v venue) each(scan func(source proof.Hash)) {
+	var scans sync.WaitGroup
+	for i := range tickets {
+		scans.Go(func() { scan(chaintest.Hash(v.Name(), i)) })
+	}
+	scans.Wait()
+}
+
+func (v venue) scanAll(g gate.Gate, want gate.Verdict, boundAt string) {
+	v.each(func(source proof.Hash) {
+		if d, err := g.Admit(v.Context(), holder, source); d.Verdict != want || d.Gate != boundAt || err != nil {
+			v.Errorf("%s says %v at %q (%v, %v), want %v at %q", g.Name, d.Verdict, d.Gate, d.Result.Reason, err, want, boundAt)
+		}
+	})
+}
+
+// crashAll gets every ticket certified at a gate that dies before it acts on the proof.
+func (v venue) crashAll(g gate.Gate) {
+	g.Scans = crashing{g.Scans}
+	v.each(func(source proof.Hash) {
+		if d, err := g.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || d.Result.Outcome != client.Certified {
+			v.Errorf("the crashing gate says %v after %v: %v", d.Verdict, d.Result.Outcome, err)
+		}
+	})
+}
+
+type crashing struct{ gate.Scans }
+
+func (crashing) Take(string) (bool, error) { return false, errors.New("the power failed") }
+
+// impostor shows the holder's public key, and signs with another.
+type impostor struct{ crypto.Signer }
+
+func (impostor) Sign(random io.Reader, message []byte, o crypto.SignerOpts) ([]byte, error) {
+	return chaintest.Key("impostor").Sign(random, message, o)
+}
+
+func TestEachTicketIsAdmittedOnce(t *testing.T) {
+	binary, err := testnet.Build(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	local := testnet.Start(t, testnet.Config{Binary: binary, Dir: t.TempDir(), Init: []string{"--round", "250ms", "--replicas", "1"}})
+	network, err := proof.LoadNetwork(local.File())
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, test := range map[string]func(venue){
+		"when it is scanned again":         rescans,
+		"when copies are scanned together": copies,
+		"after a timeout":                  timeouts,
+		"after a crash":                    crashes,
+		"at a gate that shares its scans":  sharedScans,
+	} {
+		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
+	}
+}
+
+func rescans(v venue) {
+	north := v.start("north", "north")
+	v.scanAll(north, gate.Admit, "north")
+	v.scanAll(north, gate.Used, "north")
+	v.scanAll(v.start("north", "north"), gate.Used, "north")
+	v.scanAll(v.start("south", "south"), gate.Used, "north")
+	if left, err := os.ReadDir(filepath.Join(v.dir, "north")); len(left) != 0 || err != nil {
+		v.Errorf("%d scans are left: %v", len(left), err)
+	}
+}
+
+func copies(v venue) {
+	north := v.start("north", "north")
+	gates := []gate.Gate{north, north, v.start("north-2", "north"), v.start("south", "south")}
+	v.each(func(source proof.Hash) {
+		var verdicts [3]atomic.Int32
+		var scans sync.WaitGroup
+		for _, g := range gates {
+			scans.Go(func() {
+				d, _ := g.Admit(v.Context(), holder, source) // an error is Undecided
+				verdicts[d.Verdict].Add(1)
+			})
+		}
+		scans.Wait()
+		if verdicts[gate.Admit].Load() != 1 || verdicts[gate.Used].Load() != 3 {
+			v.Errorf("of four copies, %d were admitted and %d were used", verdicts[gate.Admit].Load(), verdicts[gate.Used].Load())
+		}
+	})
+}
+
+// timeouts gives up at times from before the spend is sent until its round is about to close.
+func timeouts(v venue) {
+	north := v.start("north", "north")
+	var finishedLater atomic.Int32
+	v.each(func(source proof.Hash) {
+		ctx, cancel := context.WithTimeout(v.Context(), time.Duration(source[0])*time.Millisecond)
+		defer cancel()
+		first, _ := north.Admit(ctx, holder, source)
+		again, err := north.Admit(v.Context(), holder, source)
+		want := map[gate.Verdict]gate.Verdict{gate.Undecided: gate.Admit, gate.Admit: gate.Used}
+		if first.Verdict == gate.Used || again.Verdict != want[first.Verdict] {
+			v.Errorf("a ticket was %v, and then %v: %v", first.Verdict, again.Verdict, err)
+		}
+		if again.Verdict == gate.Admit && again.Result.Outcome == client.Conflict {
+			finishedLater.Add(1)
+		}
+	})
+	v.Logf("%d scans that timed out were certified all the same", finishedLater.Load())
+	v.scanAll(north, gate.Used, "north")
+}
+
+func crashes(v venue) {
+	v.crashAll(v.start("north", "north"))
+	north := v.start("north", "north")
+	v.each(func(source proof.Hash) {
+		if d, err := north.Admit(v.Context(), impostor{holder}, source); d.Verdict != gate.Undecided || err == nil {
+			v.Errorf("an impostor got %v", d.Verdict)
+		}
+	})
+	v.scanAll(v.start("south", "south"), gate.Used, "north")
+	v.scanAll(north, gate.Admit, "north")
+	v.scanAll(north, gate.Used, "north")
+}
+
+func sharedScans(v venue) {
+	v.crashAll(v.start("north", "shared"))
+	v.scanAll(v.start("south", "shared"), gate.Admit, "north")
+	v.scanAll(v.start("north", "shared"), gate.Used, "north")
+}
