@@ -64,7 +64,7 @@ func (s *Share) damaged() error {
 func (s *Share) readRecord(offset int64, size int) ([]byte, error) {
 	payload, err := disk.ReadRecordAt(s.file, offset, size)
 	tooShort := err == nil && len(payload) != size
-	if tooShort || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) {
+	if tooShort || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) || disk.IsMediaError(err) {
 		return nil, s.damaged()
 	}
 	return payload, err

@@ -14,9 +14,11 @@
 //
 //   - The stored rounds are consecutive, and each follows its parent.
 //   - A round is visible only once it is synced.
-//   - An index page names only synced records, and is durably gone before they are cut.
+//   - An index page names only synced records.
 //   - A record's size depends on the chain alone, not on which votes a copy has,
 //     so a damaged one can be replaced in place with a peer's.
+//   - Nothing is ever cut off, since nobody else may have it. Sound records that lie
+//     beyond the latest round come back as soon as Append has reached them.
 //
 // The store checks links and checksums. The caller verifies certificates.
 package history
@@ -36,19 +38,6 @@ import (
 // ErrNotYet means that a round is later than the latest stored.
 var ErrNotYet = errors.New("not certified yet")
 
-// DamageError names a stored round that cannot be read back. It matches
-// disk.ErrCorrupt. Fetch that round from a peer and pass it to Repair.
-type DamageError struct {
-	Round uint64
-	cause error
-}
-
-func (e *DamageError) Error() string {
-	return fmt.Sprintf("history: round %d is damaged (%v): repair it from a peer", e.Round, e.cause)
-}
-
-func (e *DamageError) Unwrap() error { return disk.ErrCorrupt }
-
 // Store is safe for concurrent use. Reads never wait for writes.
 type Store struct {
 	genesis chain.Round
@@ -56,6 +45,8 @@ type Store struct {
 	index   disk.File
 	roots   disk.File // see ring
 	view    atomic.Pointer[view]
+	damage  damageSet
+	found   int64 // the size of rounds at Open
 
 	writing sync.Mutex
 	broken  error // guarded by writing. Set once a sync has failed
@@ -74,6 +65,7 @@ type view struct {
 func (s *Store) Latest() chain.Round { return s.view.Load().latest.Round }
 
 // Handovers returns the last round of each finished epoch, oldest first.
+// While one of them is damaged, it returns only those before that one.
 func (s *Store) Handovers() []proof.Handover { return slices.Clip(s.view.Load().handovers) }
 
 // Get returns a stored round, which is thin if its roots are not kept. It fails
@@ -110,24 +102,30 @@ func (s *Store) readStored(v *view, round uint64) (record, error) {
 	if round == 0 {
 		return record{Round: s.genesis}, nil
 	}
+	rec, err := s.readRecord(v, round)
+	if isDamage(err) {
+		s.noteDamage(v, round)
+		return record{}, &DamageError{round, err}
+	} else if err != nil {
+		return record{}, err
+	}
 	start, err := s.readStored(v, anchor(round))
+	if isDamage(err) { // an anchor's frontier also follows from the round before it
+		if before, beforeErr := s.readStored(v, anchor(round)-1); beforeErr == nil {
+			start.Frontier, err = proof.ExtendHistory(before.Frontier, before.Header), nil
+		}
+	}
+	copy(rec.Frontier, start.Frontier)
+	return rec, err
+}
+
+// readRecord returns a record as it is parsed.
+func (s *Store) readRecord(v *view, round uint64) (record, error) {
+	offset, err := s.offset(v, round)
 	if err != nil {
 		return record{}, err
 	}
-	offset, err := s.offset(v, round)
-	if err != nil {
-		return record{}, asDamage(round, err)
-	}
-	rec, _, err := readAt(s.rounds, offset, round)
-	copy(rec.Frontier, start.Frontier)
-	return rec, asDamage(round, err)
-}
-
-func asDamage(round uint64, err error) error {
-	if isDamage(err) {
-		return &DamageError{round, err}
-	}
-	return err
+	return readAt(s.rounds, offset, round)
 }
 
 // Append stores the rounds that follow Latest, which may be thin, and syncs them.
@@ -170,6 +168,9 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	if err := s.write(data, old.end); err != nil {
 		return err
 	}
+	if ahead := v; v.end < s.found && s.extend(&ahead) == nil && ahead.count() > v.count() {
+		v = ahead
+	}
 	s.writePages(&v)
 	s.view.Store(&v)
 	return nil
@@ -179,7 +180,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 func (v *view) advance(rec record, end int64) {
 	v.latest = rec
 	v.tail, v.end = append(v.tail, v.end), end
-	if handover, ok := rec.Handover(); ok {
+	if handover, ok := rec.Handover(); ok && len(v.handovers) == int(rec.Header.Epoch) {
 		v.handovers = append(v.handovers, handover)
 	}
 }
@@ -213,7 +214,7 @@ func (s *Store) write(data []byte, offset int64) error {
 
 func (s *Store) sync(f disk.File) error {
 	if err := f.Sync(); err != nil {
-		s.broken = fmt.Errorf("history: a sync failed, so restart this node: %w", err)
+		s.broken = fmt.Errorf("history: %w", err)
 	}
 	return s.broken
 }

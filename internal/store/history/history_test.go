@@ -148,7 +148,7 @@ func TestConsistency(t *testing.T) {
 }
 
 // Power fails at a random operation, again and again, while rounds are
-// appended and sometimes cut. What was acknowledged must be there.
+// appended. What was acknowledged must be there.
 func TestPowerLoss(t *testing.T) {
 	rounds := sample().Rounds
 	for seed := range uint64(8) {
@@ -171,10 +171,8 @@ func TestPowerLoss(t *testing.T) {
 			})
 			for err := error(nil); err == nil && acknowledged < last(); {
 				next := s.Latest().Header.Round + 1
-				if rng.IntN(10) == 0 {
-					acknowledged = next - 1 - rng.Uint64N(min(next, 30))
-					err = s.load(acknowledged) // as Repair does, where it can only cut
-				} else if err = s.Append(rounds[next:min(next+1+rng.Uint64N(30), last()+1)]...); err == nil {
+				err = s.Append(rounds[next:min(next+1+rng.Uint64N(30), last()+1)]...)
+				if err == nil {
 					acknowledged = s.Latest().Header.Round
 				}
 			}

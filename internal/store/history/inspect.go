@@ -17,9 +17,6 @@ const (
 	RootsFile  = "roots"
 )
 
-// maxSkip bounds the search for the next good record after a bad one.
-const maxSkip = 4 << 20
-
 // Inspect reads every stored round up to limit, and checks its checksum and its
 // link to the one before. It changes nothing, and carries on past damage. visit
 // gets each good round, which may be thin.
@@ -43,7 +40,7 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 	start := record{Round: chain.Round{Block: genesis}} // the last anchor that was read
 	parent, end := record{Round: chain.Round{Block: genesis}}, int64(0)
 	for parent.Header.Round < limit {
-		rec, next, err := nextRecord(file, end, parent.Header.Round, report)
+		rec, err := inspectNext(file, end, parent.Header.Round, report)
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -75,41 +72,29 @@ func Inspect(files disk.FS, genesis chain.Block, limit uint64, visit func(chain.
 		if err := visit(rec.Round); err != nil {
 			return end, err
 		}
-		parent, end = rec, next
+		parent, end = rec, rec.end
 	}
 	return end, nil
 }
 
-// nextRecord returns the first good record from offset on, or io.EOF. A last
-// record that is cut short is no damage: a kill leaves one.
-func nextRecord(file disk.File, offset int64, after uint64, report disk.Report) (record, int64, error) {
+// inspectNext is nextRecord, and reports what that passes over. A last record
+// that is cut short is no damage: a kill leaves one.
+func inspectNext(file disk.File, offset int64, after uint64, report disk.Report) (record, error) {
+	rec, start, err := nextRecord(file, offset, after)
+	if err == nil && (start > offset || rec.Header.Round > after+1) {
+		report(roundsFile, lostRounds(after+1, rec.Header.Round-1, offset))
+	}
+	if !errors.Is(err, io.EOF) {
+		return rec, err
+	}
 	size, err := file.Size()
 	if err != nil {
-		return record{}, 0, err
+		return record{}, err
 	}
-	torn := false
-	for at := offset; at < min(size, offset+maxSkip); at++ {
-		payload, err := disk.ReadRecordAt(file, at, maxRecord)
-		var rec record
-		if err == nil {
-			rec, err = parseRecord(payload)
-		}
-		switch {
-		case err == nil && rec.Header.Round > after:
-			if at > offset || rec.Header.Round > after+1 {
-				report(roundsFile, lostRounds(after+1, rec.Header.Round-1, offset))
-			}
-			return rec, at + disk.RecordHeader + int64(len(payload)), nil
-		case err != nil && !isDamage(err):
-			return record{}, 0, err
-		case at == offset:
-			torn = errors.Is(err, disk.ErrTorn)
-		}
-	}
-	if offset < size && !torn {
+	if _, err := readAt(file, offset, after+1); offset < size && err != nil && !errors.Is(err, disk.ErrTorn) {
 		report(roundsFile, fmt.Errorf("nothing after round %d can be read, from byte %d on: %w", after, offset, disk.ErrCorrupt))
 	}
-	return record{}, 0, io.EOF
+	return record{}, io.EOF
 }
 
 func lostRounds(first, last uint64, offset int64) error {

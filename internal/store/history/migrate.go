@@ -36,7 +36,7 @@ func migrate(files disk.FS, genesis chain.Block) error {
 		return err
 	}
 	defer old.Close()
-	first, _, err := nextRecord(old, 0, 0, func(string, error) {})
+	first, _, err := nextRecord(old, 0, 0)
 	if err != nil || first.version != firstVersion {
 		return unlessEOF(err)
 	}
@@ -72,15 +72,15 @@ func (s *Store) copyFrom(old disk.File) (whole bool, err error) {
 	var batch []chain.Round
 	var offset int64
 	for round := uint64(1); ; round++ {
-		rec, end, err := readAt(old, offset, round)
+		rec, err := readAt(old, offset, round)
 		if isDamage(err) {
-			_, _, err = nextRecord(old, offset, round-1, func(string, error) {})
+			_, _, err = nextRecord(old, offset, round-1)
 			return errors.Is(err, io.EOF), errors.Join(unlessEOF(err), s.Append(batch...))
 		}
 		if err != nil {
 			return false, err
 		}
-		batch, offset = append(batch, rec.Round), end
+		batch, offset = append(batch, rec.Round), rec.end
 		if len(batch) < migrateBatch {
 			continue
 		}

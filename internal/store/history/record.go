@@ -50,11 +50,12 @@ type record struct {
 	chain.Round
 	links
 	version uint8
+	end     int64 // in the file, if it was read from there
 }
 
 // child returns the record of the round after rec.
 func (rec record) child(r chain.Round) record {
-	next := record{r, rec.links, recordVersion}
+	next := record{Round: r, links: rec.links, version: recordVersion}
 	switch {
 	case r.Header.Root != rec.Header.Root:
 		next.changes++
@@ -148,17 +149,18 @@ func (rec *record) parseHashes(b []byte) error {
 	return nil
 }
 
-// readAt returns the record of round, which starts at offset, and its end.
-func readAt(file disk.File, offset int64, round uint64) (record, int64, error) {
+// readAt returns the record of round, which starts at offset.
+func readAt(file disk.File, offset int64, round uint64) (record, error) {
 	payload, err := disk.ReadRecordAt(file, offset, maxRecord)
 	if err != nil {
-		return record{}, 0, err
+		return record{}, err
 	}
 	rec, err := parseRecord(payload)
 	if err == nil && rec.Header.Round != round {
 		err = fmt.Errorf("found round %d in its place: %w", rec.Header.Round, disk.ErrCorrupt)
 	}
-	return rec, offset + disk.RecordHeader + int64(len(payload)), err
+	rec.end = offset + disk.RecordHeader + int64(len(payload))
+	return rec, err
 }
 
 // isDamage tells bytes that are wrong or missing from a disk that failed to read.

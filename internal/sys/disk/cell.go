@@ -37,8 +37,8 @@ const (
 
 // OpenCell opens the named cell and returns its value, which is empty at first.
 // A cell that does not exist is made with room for capacity bytes; one with
-// less room than that is enlarged. If no copy is intact the error matches
-// ErrCorrupt, and removing the file starts afresh.
+// less room than that is enlarged. If the newest value may be lost the error
+// matches ErrCorrupt, and removing the file starts afresh.
 func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	c, value, err := openCell(fs, name)
 	switch {
@@ -62,8 +62,8 @@ func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	return openCell(fs, name)
 }
 
-// OpenCellOrReset is OpenCell for a value that peers can supply again. If no copy
-// is intact it passes the error to lost, and starts afresh.
+// OpenCellOrReset is OpenCell for a value that peers can supply again. If that
+// is lost it passes the error to lost, and starts afresh.
 func OpenCellOrReset(fs FS, name string, capacity int, lost func(error)) (*Cell, []byte, error) {
 	c, value, err := OpenCell(fs, name, capacity)
 	if !errors.Is(err, ErrCorrupt) {
@@ -102,11 +102,13 @@ func (c *Cell) load() (value []byte, err error) {
 	}
 	c.copySize = len(contents) / (cellSlots * CellCopies)
 	found := false
+	var legible [cellSlots]bool
 	for i := range cellSlots * CellCopies {
-		payload, _, err := readCopy(contents[i*c.copySize:][:c.copySize])
+		payload, intact, err := readCopy(contents[i*c.copySize:][:c.copySize])
 		if err != nil {
 			return nil, err
 		}
+		legible[i/CellCopies] = legible[i/CellCopies] || intact || payload != nil
 		if len(payload) < cellPrefix {
 			continue
 		}
@@ -116,6 +118,11 @@ func (c *Cell) load() (value []byte, err error) {
 	}
 	if !found {
 		return nil, ErrCorrupt
+	}
+	for slot, size := 0, CellCopies*c.copySize; slot < cellSlots; slot++ {
+		if !legible[slot] && HasUnreadable(contents[slot*size:][:size]) {
+			return nil, fmt.Errorf("what may be the newest value cannot be read: %w", ErrCorrupt)
+		}
 	}
 	return bytes.Clone(value), nil
 }

@@ -2,7 +2,8 @@
 // systems, the real one ([OS]) and one in memory that can crash ([Mem]), and
 // the three checksummed formats built on them: log records ([AppendRecord]),
 // files replaced whole ([WriteFile]) and records replaced in place ([Cell]).
-// The last two carry parity, which corrects any 16 wrong bytes in each 255.
+// The last two carry parity, which corrects any 16 wrong bytes in each 255, and
+// are stored twice, against a bad sector. [Guard] says what each failure of a disk means.
 //
 // Callers may assume only this about a power loss:
 //   - Bytes and sizes are durable once File.Sync returns nil. Until then each

@@ -13,10 +13,17 @@ import (
 // leave one behind; the next write of the same name replaces it.
 const TempSuffix = ".tmp"
 
-// WriteFile durably replaces the named file with a protected record holding
-// data. After a crash or an error the file has its old contents or its new ones.
+// WriteFile durably replaces the named file with two copies of a protected record
+// holding data. After a crash or an error the file has its old contents or its new ones.
 func WriteFile(fs FS, name string, data []byte) error {
-	return replace(fs, name, appendProtected(nil, data))
+	return replace(fs, name, fileContents(data))
+}
+
+// fileContents gives each copy blocks of its own. A reader that knows of only one
+// copy finds the first, so the second needs no new version.
+func fileContents(data []byte) []byte {
+	one := appendProtected(nil, data)
+	return bytes.Repeat(padded(one, int(blockOf(int64(len(one))+Align-1))), 2)
 }
 
 func replace(fs FS, name string, contents []byte) error {
@@ -60,10 +67,10 @@ func ReadFile(fs FS, name string) ([]byte, error) {
 }
 
 // MendFile is ReadFile, and also writes the file again if it had to be corrected
-// or is in the earlier format. On a full disk that is left for the next time.
+// or is in an earlier format. On a full disk that is left for the next time.
 func MendFile(fs FS, name string) ([]byte, error) {
 	data, contents, err := readFile(fs, name)
-	if err != nil || bytes.Equal(contents, appendProtected(nil, data)) {
+	if err != nil || bytes.Equal(contents, fileContents(data)) {
 		return data, err
 	}
 	if err := WriteFile(fs, name, data); err != nil && !errors.Is(err, ErrFull) {
@@ -85,8 +92,10 @@ func readFile(fs FS, name string) (data, contents []byte, err error) {
 	if data, rest, err := ReadRecord(contents); err == nil && len(rest) == 0 {
 		return data, contents, nil // version 1
 	}
-	if data, ok := readProtected(contents); ok {
-		return data, contents, nil
+	for _, start := range []int{0, len(contents) / 2} {
+		if data, ok := readProtected(contents[start:]); ok {
+			return data, contents, nil
+		}
 	}
 	return nil, nil, fmt.Errorf("%s: %w", name, cmp.Or(checkVersion(contents), ErrCorrupt))
 }

@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -13,7 +14,9 @@ var errFrozen = errors.New("the file is open only for reading")
 // Frozen returns the files under root in a form that recovery code can open
 // without changing them. What it makes, renames or removes is kept in memory,
 // and a write to a real file fails. It needs no permission to write.
-func Frozen(root string) FS { return &frozenFS{Mem: NewMem(), root: root} }
+func Frozen(root string) FS {
+	return Guard(&frozenFS{Mem: NewMem(), root: root}, slog.New(slog.DiscardHandler)) // the reader reports damage
+}
 
 type frozenFS struct {
 	*Mem

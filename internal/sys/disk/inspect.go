@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 )
 
 // Report takes what an offline inspection finds wrong with the named file.
@@ -42,7 +43,9 @@ func InspectFile(files FS, name string, report Report) []byte {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		report(name, err)
-	case !bytes.Equal(contents, appendProtected(nil, data)) && !bytes.Equal(contents, AppendRecord(nil, data)):
+	case !slices.ContainsFunc([][]byte{fileContents(data), appendProtected(nil, data), AppendRecord(nil, data)}, func(sound []byte) bool {
+		return bytes.Equal(contents, sound)
+	}):
 		report(name, fmt.Errorf("some bytes are bad, and the node will correct them: %w", ErrCorrupt))
 	}
 	return data

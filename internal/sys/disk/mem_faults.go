@@ -219,16 +219,47 @@ func (m *Mem) FlipRandomBit(name string, rng *rand.Rand) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	n := m.files[path.Clean(name)]
+	bit, ok := n.randomBit(rng)
+	if ok {
+		n.flip(bit)
+	}
+	return ok
+}
+
+// SpoilSector makes reads of the sector at an offset in a file fail with EIO, until
+// its page is written whole. A Clone does not have the fault.
+func (m *Mem) SpoilSector(name string, offset int64) error {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	n := m.files[path.Clean(name)]
 	if n == nil {
-		return false
+		return pathError("spoil", name, fs.ErrNotExist)
+	}
+	if offset < 0 || offset >= n.size {
+		return pathError("spoil", name, fs.ErrInvalid)
+	}
+	n.bad = append(n.bad, offset/sectorSize*sectorSize)
+	return nil
+}
+
+// SpoilRandomSector is SpoilSector for one that FlipRandomBit might choose. It reports whether there was one.
+func (m *Mem) SpoilRandomSector(name string, rng *rand.Rand) bool {
+	m.mu.Lock()
+	bit, ok := m.files[path.Clean(name)].randomBit(rng)
+	m.mu.Unlock()
+	return ok && m.SpoilSector(name, bit/8) == nil
+}
+
+func (n *inode) randomBit(rng *rand.Rand) (bit int64, ok bool) {
+	if n == nil {
+		return 0, false
 	}
 	written := slices.DeleteFunc(slices.Sorted(maps.Keys(n.pages)), func(i int64) bool { return len(n.pages[i]) == 0 })
 	if len(written) == 0 {
-		return false
+		return 0, false
 	}
 	i := written[rng.IntN(len(written))]
-	n.flip(8*i*pageSize + rng.Int64N(8*int64(len(n.pages[i]))))
-	return true
+	return 8*i*pageSize + rng.Int64N(8*int64(len(n.pages[i]))), true
 }
 
 func (n *inode) flip(bit int64) {

@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"syscall"
 )
 
 const pageSize = 4096
@@ -15,6 +16,24 @@ type inode struct {
 	size       int64
 	synced     map[int64][]byte // the durable contents of pages changed since the last sync
 	syncedSize int64
+	bad        []int64 // the offsets of sectors that cannot be read
+}
+
+// hasBad reports whether a sector from start up to end cannot be read.
+func (n *inode) hasBad(start, end int64) bool {
+	return slices.ContainsFunc(n.bad, func(at int64) bool { return start < at+sectorSize && at < end })
+}
+
+// mendByWriting is what Linux does with a write from start up to end. It must read
+// a page to change a part of it, and a page that is written whole is sound again.
+func (n *inode) mendByWriting(start, end int64) error {
+	for _, edge := range []int64{start, end} {
+		if page := edge / pageSize * pageSize; page != edge && n.hasBad(page, page+pageSize) {
+			return syscall.EIO
+		}
+	}
+	n.bad = slices.DeleteFunc(n.bad, func(at int64) bool { return start <= at && at < end })
+	return nil
 }
 
 // dirty returns page i, ready to be changed.
@@ -64,7 +83,7 @@ func (n *inode) truncate(size int64) {
 			n.pages[i] = n.dirty(i)[:keep]
 		}
 	}
-	n.size = size
+	n.size, n.bad = size, slices.DeleteFunc(n.bad, func(at int64) bool { return at >= size })
 }
 
 func (n *inode) sync() {
@@ -112,6 +131,9 @@ func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		if !f.accepts(p, offset) {
 			return fs.ErrInvalid
 		}
+		if f.node.hasBad(offset, offset+int64(len(p))) {
+			return syscall.EIO
+		}
 		n = int(min(int64(len(p)), max(0, f.node.size-offset)))
 		f.node.read(p[:n], offset)
 		return nil
@@ -126,6 +148,9 @@ func (f *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpWrite, func() error {
 		if !f.accepts(p, offset) {
 			return fs.ErrInvalid
+		}
+		if err := f.node.mendByWriting(offset, offset+int64(len(p))); err != nil {
+			return err
 		}
 		n = len(p)
 		if f.fs.free == 0 {

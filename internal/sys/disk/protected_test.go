@@ -48,7 +48,7 @@ func TestAFileDamagedBeyondItsParityIsCorrupt(t *testing.T) {
 	fs := NewMem()
 	must(t, WriteFile(fs, "f", []byte("value")))
 	for i := range int64(2 * maxErrors) {
-		must(t, fs.FlipBit("f", 8*i))
+		must(t, errors.Join(fs.FlipBit("f", 8*i), fs.FlipBit("f", 8*(Align+i))))
 	}
 	if got, err := ReadFile(fs, "f"); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("read %q, %v", got, err)

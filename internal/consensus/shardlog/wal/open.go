@@ -53,7 +53,7 @@ func (l *Log) recover() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	var newest []*record
+	var newest, unread []*record
 	all := l.segments
 	l.segments = nil
 	for i, s := range all {
@@ -61,9 +61,17 @@ func (l *Log) recover() error {
 			l.retired = append(l.retired, s)
 			continue
 		}
-		l.segments, newest = append(l.segments, s), found[i]
-		for _, r := range newest {
+		l.segments = append(l.segments, s)
+		for _, r := range found[i] {
+			if r.headless {
+				unread = append(unread, r)
+				continue
+			}
+			if len(unread) == 1 {
+				l.bridge(unread[0], r)
+			}
 			l.replay(r)
+			newest, unread = found[i], nil
 		}
 	}
 	l.term = l.Term()
@@ -96,23 +104,41 @@ func (l *Log) openSegments() error {
 	return nil
 }
 
-// scan returns the segment's records, up to the first block that starts none.
+// scan returns the segment's records, up to the first block that starts none. An
+// unreadable block may have started one, so it gives a headless record and looks on.
 func (s *segment) scan() ([]*record, error) {
 	var records []*record
 	block := disk.AlignedBuffer(disk.Align)
-	for s.used < s.size {
-		n, err := s.file.ReadAt(block, s.used)
+	for at, lookUpTo := s.used, s.used; at < s.size && at <= lookUpTo; {
+		n, err := s.file.ReadAt(block, at)
 		if err != nil && !errors.Is(err, io.EOF) {
 			return nil, fmt.Errorf("read %s: %w", s.name, err)
 		}
-		h, ok := parseHeader(block[:n], s.salt)
-		if !ok {
-			break
+		if h, ok := parseHeader(block[:n], s.salt); ok {
+			records = append(records, &record{header: h, segment: s, offset: at})
+			s.used, s.highest = at+h.stored(), max(s.highest, h.Index)
+			at, lookUpTo = s.used, s.used
+			continue
 		}
-		records = append(records, &record{header: h, segment: s, offset: s.used})
-		s.used, s.highest = s.used+h.stored(), max(s.highest, h.Index)
+		if disk.HasUnreadable(block[:n]) {
+			records = append(records, &record{headless: true, segment: s, offset: at})
+			lookUpTo = at + (&header{size: MaxEntry}).stored()
+		}
+		at += disk.Align
 	}
 	return records, nil
+}
+
+// bridge puts a headless record in the log, if it lies between the log's end and a next
+// record that is two entries on. It is then the entry that next names, and is damaged.
+func (l *Log) bridge(headless, next *record) {
+	last := l.Last()
+	if next.Index != last.Index+2 || next.previousTerm < last.Term {
+		return
+	}
+	headless.header = header{Position: proof.Position{Term: next.previousTerm, Index: next.Index - 1}, previousTerm: last.Term, marked: l.marked}
+	headless.segment.highest = max(headless.segment.highest, headless.Index)
+	l.link(headless)
 }
 
 func (l *Log) replay(r *record) {
@@ -138,6 +164,9 @@ func (l *Log) cutTornBatch(newest []*record) error {
 	}
 	for i := len(newest) - 1; i >= 0; i-- {
 		r := newest[i]
+		if r.headless { // it was not torn, and may have opened the batch
+			break
+		}
 		switch _, err := load([]record{*r}); {
 		case err != nil && !errors.Is(err, disk.ErrCorrupt):
 			return err

@@ -81,7 +81,7 @@ func (l *Log) Cached(index uint64) (Entry, bool) {
 	return r.entry(), true
 }
 
-func (r *record) onlyOnDisk() bool { return r.data == nil && r.size > 0 }
+func (r *record) onlyOnDisk() bool { return r.data == nil && (r.size > 0 || r.headless) }
 
 // adjacent counts the first records that one read can load.
 func adjacent(records []record) int {
@@ -108,6 +108,9 @@ func load(records []record) (int, error) {
 		r := &records[i]
 		start := int(r.offset-first.offset) + dataOffset
 		end := start + int(r.size)
+		if r.headless {
+			return i, disk.ErrCorrupt
+		}
 		if n < end || disk.Checksum(0, buf[start:end]) != r.sum {
 			return i, disk.ErrCorrupt
 		}
@@ -154,6 +157,9 @@ func (l *Log) Mend(p proof.Position, data []byte) bool {
 	r := l.record(p.Index)
 	onlyOnDisk := r != nil && r.Position == p && r.data == nil
 	wanted := onlyOnDisk && slices.Contains(l.damaged, r)
+	if wanted && r.headless { // the peer has checked its copy, and a position names one entry
+		r.size, r.sum, r.headless, data = uint32(len(data)), disk.Checksum(0, data), false, append([]byte{}, data...)
+	}
 	if !wanted || len(data) != int(r.size) || disk.Checksum(0, data) != r.sum {
 		return false
 	}

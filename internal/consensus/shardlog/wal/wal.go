@@ -19,8 +19,8 @@
 //
 // Recovery checks the data of the last batch only, and ends the log at the first bad
 // record there. Other data is checked whenever it is read. So a flipped bit in the last
-// batch looks like a torn write, and costs the good entries after it, as does a lost
-// header block.
+// batch looks like a torn write, and costs the good entries after it. An unreadable
+// header costs only its own entry, which the records on either side identify.
 package wal
 
 import (
@@ -78,6 +78,8 @@ type record struct {
 	data    []byte // nil if empty, or only on disk
 	segment *segment
 	offset  int64 // meaningless while segment is nil, which it is until the record is synced
+	// headless says that the stored header cannot be read. The size and the sum are then unknown.
+	headless bool
 }
 
 func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum} }

@@ -1,0 +1,202 @@
+package disk
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync"
+	"syscall"
+)
+
+// ErrSyncFailed marks a failed sync under Guard. The file may have lost writes, so
+// it cannot be waited out, and it never matches ErrFull, whatever its cause.
+var ErrSyncFailed = errors.New("a sync failed, so check the disk and restart the node")
+
+// Guard sorts a real disk's failures into the three kinds that a node can act on:
+//
+//   - Damage. A block that cannot be read, on a disk that otherwise works, reads as
+//     bytes that fail every checksum. So each store mends it as it would a flipped bit.
+//   - No room. A full disk and a spent quota both match ErrFull, and can be waited out.
+//   - Anything else stops the node. That includes every failed sync, and failed reads
+//     when the rest of the file cannot be read either: an outage is not damage, and
+//     "mending" it would throw sound data away.
+//
+// Guard never writes over an unreadable block by itself, in case it comes back.
+func Guard(fs FS, log *slog.Logger) FS { return guardedFS{fs, log} }
+
+// unreadable is what Guard gives in place of a block. It is not zeros, which mean "never written".
+var unreadable = bytes.Repeat([]byte("\xffunread\xff"), Align/8)
+
+// HasUnreadable reports whether bytes that were read under Guard, from a block
+// boundary on, include a block that the disk could not give.
+func HasUnreadable(read []byte) bool {
+	for ; len(read) >= Align; read = read[Align:] {
+		if bytes.HasPrefix(read, unreadable) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsMediaError reports whether err is how a system reports a bad sector. Linux gives
+// ENODATA or EILSEQ to a direct read, and EIO to one through the page cache.
+func IsMediaError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENODATA) || errors.Is(err, syscall.EILSEQ)
+}
+
+func quotaAsFull(err error) error {
+	if errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", err, ErrFull)
+	}
+	return err
+}
+
+func syncError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %s", ErrSyncFailed, err.Error())
+}
+
+type guardedFS struct {
+	FS
+	log *slog.Logger
+}
+
+func (g guardedFS) open(open func(string) (File, error), name string) (File, error) {
+	f, err := open(name)
+	if err != nil {
+		return nil, quotaAsFull(err)
+	}
+	return &guardedFile{File: f, name: name, log: g.log}, nil
+}
+
+func (g guardedFS) Create(name string) (File, error)       { return g.open(g.FS.Create, name) }
+func (g guardedFS) Open(name string) (File, error)         { return g.open(g.FS.Open, name) }
+func (g guardedFS) CreateDirect(name string) (File, error) { return g.open(g.FS.CreateDirect, name) }
+func (g guardedFS) OpenDirect(name string) (File, error)   { return g.open(g.FS.OpenDirect, name) }
+func (g guardedFS) Rename(from, to string) error           { return quotaAsFull(g.FS.Rename(from, to)) }
+func (g guardedFS) MkdirAll(dir string) error              { return quotaAsFull(g.FS.MkdirAll(dir)) }
+func (g guardedFS) SyncDir(dir string) error               { return syncError(g.FS.SyncDir(dir)) }
+
+type guardedFile struct {
+	File
+	name string
+	log  *slog.Logger
+	bad  sync.Map // the offsets of blocks that were found unreadable
+}
+
+func (f *guardedFile) Sync() error                  { return syncError(f.File.Sync()) }
+func (f *guardedFile) Truncate(size int64) error    { return quotaAsFull(f.File.Truncate(size)) }
+func (f *guardedFile) Preallocate(size int64) error { return quotaAsFull(f.File.Preallocate(size)) }
+
+func blockOf(offset int64) int64 { return offset / Align * Align }
+
+func (f *guardedFile) ReadAt(p []byte, offset int64) (int, error) {
+	if n, err := f.File.ReadAt(p, offset); !IsMediaError(err) {
+		return n, err
+	}
+	size, err := f.Size()
+	if err != nil {
+		return 0, err
+	}
+	block, n := AlignedBuffer(Align), 0
+	for at := offset; at < min(offset+int64(len(p)), size); at = offset + int64(n) {
+		if _, err := f.readBlock(block, blockOf(at), size); err != nil {
+			return n, err
+		}
+		n += copy(p[n:], block[at%Align:min(Align, size-blockOf(at))])
+	}
+	if n < len(p) {
+		return n, io.EOF
+	}
+	return n, nil
+}
+
+// readBlock fills block from a file of this size, and reports whether it is a bad one. It is bad only
+// if it fails before and after another block was read, so a passing outage is not taken for damage.
+func (f *guardedFile) readBlock(block []byte, at, size int64) (bad bool, err error) {
+	err = f.tryBlock(block, at)
+	if !IsMediaError(err) || !f.readsElsewhere(block, at, size) {
+		return false, err
+	}
+	if err := f.tryBlock(block, at); !IsMediaError(err) {
+		return false, err
+	}
+	if _, known := f.bad.LoadOrStore(at, true); !known {
+		f.log.Warn("a block cannot be read, and counts as damaged; replace the disk if there are more", "file", f.name, "offset", at, "error", err)
+	}
+	copy(block, unreadable)
+	return true, nil
+}
+
+func (f *guardedFile) tryBlock(block []byte, at int64) error {
+	n, err := f.File.ReadAt(block, at)
+	if errors.Is(err, io.EOF) {
+		clear(block[n:])
+		return nil
+	}
+	return err
+}
+
+// readsElsewhere reports whether the disk gives some other block of the file, if there is one.
+func (f *guardedFile) readsElsewhere(scratch []byte, failed, size int64) bool {
+	f.DropCache() // the page cache would answer for a dead disk
+	for _, at := range []int64{0, blockOf(size / 2), blockOf(size - 1)} {
+		if at != failed && f.tryBlock(scratch, at) == nil {
+			return true
+		}
+	}
+	return size <= Align
+}
+
+// WriteAt also mends a bad block that it touches. The kernel must read a block to change a
+// part of it, and a disk replaces a bad sector only when all of it is written.
+func (f *guardedFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	mended := false
+	for _, edge := range []int64{offset, offset + int64(len(p))} {
+		if edge%Align == 0 {
+			continue
+		}
+		if _, known := f.bad.Load(blockOf(edge)); !known && !IsMediaError(err) {
+			continue
+		}
+		blanked, blankErr := f.blankIfBad(blockOf(edge))
+		if blankErr != nil {
+			return 0, quotaAsFull(blankErr)
+		}
+		mended = mended || blanked
+	}
+	if mended {
+		n, err = f.File.WriteAt(p, offset)
+	}
+	return n, quotaAsFull(err)
+}
+
+// blankIfBad makes an unreadable block an ordinary damaged one, by writing all of it.
+// It keeps the sectors that can still be read.
+func (f *guardedFile) blankIfBad(at int64) (blanked bool, err error) {
+	size, err := f.Size()
+	if err != nil {
+		return false, err
+	}
+	if bad, err := f.readBlock(AlignedBuffer(Align), at, size); err != nil || !bad {
+		return false, err
+	}
+	var block []byte
+	for sector := make([]byte, sectorSize); len(block) < Align; block = append(block, sector...) {
+		if f.tryBlock(sector, at+int64(len(block))) != nil {
+			sector = bytes.Repeat([]byte{0xff}, sectorSize)
+		}
+	}
+	if _, err := f.File.WriteAt(block, at); err != nil {
+		return false, err
+	}
+	if size < at+Align {
+		err = f.File.Truncate(size)
+	}
+	return true, err
+}
