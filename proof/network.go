@@ -65,6 +65,10 @@ func (n *Network) Check() error {
 	if g.Round != 0 || g.Epoch != 0 || !g.Previous.IsZero() || !g.NextCommittee.IsZero() || g.History != HistoryRoot(nil) {
 		return invalid("network file: its genesis is not a first round")
 	}
+	const exactInJSON = 1 << 53 // other languages hold no larger whole number
+	if g.Time < 0 || g.Time >= exactInJSON || g.Leaves >= exactInJSON {
+		return invalid("network file: its genesis has a time or a count of leaves that is out of range")
+	}
 	if err := n.Committee.Check(); err != nil {
 		return err
 	}

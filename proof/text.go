@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"os"
-	"strings"
 	"unicode/utf16"
+
+	"keelstone.example/keelstone/internal/sys/exactjson"
 )
 
 // MaxFileSize bounds a network file and a proof file. It leaves room for
@@ -37,28 +38,14 @@ func decodeJSON(what string, data []byte, into any) error {
 	if len(data) > MaxFileSize {
 		return invalid("%s: larger than %d bytes", what, MaxFileSize)
 	}
-	data, err := exactKeys(plainUTF8(data))
+	text, err := plainUTF8(data)
 	if err == nil {
-		err = json.Unmarshal(data, into)
+		err = exactjson.DecodePublic(text, into, "gateways")
 	}
 	if err != nil {
 		return invalid("%s: %v", what, err)
 	}
 	return nil
-}
-
-// exactKeys drops an object's keys that are not in lower-case ASCII, as all of
-// ours are. encoding/json would take "PROOF" for "proof", and so find another
-// proof in a file than other languages do.
-func exactKeys(data []byte) ([]byte, error) {
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(data, &fields); err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(fields, func(key string, _ json.RawMessage) bool {
-		return strings.ContainsFunc(key, func(c rune) bool { return c != '_' && (c < 'a' || c > 'z') && (c < '0' || c > '9') })
-	})
-	return json.Marshal(fields)
 }
 
 func encodeJSON(value any) []byte {
@@ -71,7 +58,7 @@ func encodeJSON(value any) []byte {
 
 // plainUTF8 undoes what Windows editors and shells do to a text file: a byte
 // order mark, with or without UTF-16.
-func plainUTF8(data []byte) []byte {
+func plainUTF8(data []byte) ([]byte, error) {
 	var order binary.ByteOrder
 	switch {
 	case bytes.HasPrefix(data, []byte{0xff, 0xfe}):
@@ -79,11 +66,14 @@ func plainUTF8(data []byte) []byte {
 	case bytes.HasPrefix(data, []byte{0xfe, 0xff}):
 		order = binary.BigEndian
 	default:
-		return bytes.TrimPrefix(data, []byte{0xef, 0xbb, 0xbf})
+		return bytes.TrimPrefix(data, []byte{0xef, 0xbb, 0xbf}), nil
+	}
+	if len(data)%2 != 0 {
+		return nil, errors.New("its UTF-16 ends in half a character")
 	}
 	units := make([]uint16, len(data)/2-1)
 	for i := range units {
 		units[i] = order.Uint16(data[2+2*i:])
 	}
-	return []byte(string(utf16.Decode(units)))
+	return []byte(string(utf16.Decode(units))), nil
 }

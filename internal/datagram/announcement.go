@@ -6,9 +6,12 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -149,12 +152,27 @@ func (t *Trust) check(encoded []byte, name string, now time.Time) (Announcement,
 	}
 	own := chain[0]
 	if name != "" {
-		if _, err := own.Verify(options); err != nil {
+		chains, err := own.Verify(options)
+		if err != nil {
 			return a, fmt.Errorf("the gateway's certificate: %w", err)
+		}
+		if !slices.ContainsFunc(chains, func(chain []*x509.Certificate) bool { return !slices.ContainsFunc(chain, hasRareConstraint) }) {
+			return a, errors.New("the gateway's chain has constraints on policies, email addresses or URIs, which only TLS may check")
 		}
 	}
 	if err := own.CheckSignature(signatureAlgorithms[own.PublicKeyAlgorithm], a.Message(t.Network), a.Signature); err != nil {
 		return a, fmt.Errorf("the signature on the gateway's key: %w", err)
 	}
 	return a, nil
+}
+
+var policyMappings, policyConstraints = asn1.ObjectIdentifier{2, 5, 29, 33}, asn1.ObjectIdentifier{2, 5, 29, 36}
+
+// hasRareConstraint reports what the protocol leaves out, so that a client whose platform
+// checks chains only within TLS has a short list of rules to write. It then uses HTTPS.
+func hasRareConstraint(c *x509.Certificate) bool {
+	otherNames := len(c.PermittedEmailAddresses) + len(c.ExcludedEmailAddresses) + len(c.PermittedURIDomains) + len(c.ExcludedURIDomains)
+	return otherNames > 0 || slices.ContainsFunc(c.Extensions, func(e pkix.Extension) bool {
+		return e.Id.Equal(policyMappings) || e.Id.Equal(policyConstraints)
+	})
 }

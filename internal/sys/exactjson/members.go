@@ -15,9 +15,9 @@ import (
 // unknown or given twice. It also refuses a file that lacks a member which v would
 // be written with, or has null for it, unless optional names that member.
 func Decode(data []byte, v any, optional ...string) error {
-	var given, written any
-	if err := json.Unmarshal(data, &given); err != nil {
-		return withLine(data, err)
+	given, err := parse(data)
+	if err != nil {
+		return err
 	}
 	// encoding/json takes "Quota" for "quota", so those count as one member.
 	if err := checkUnique(data, foldCase); err != nil {
@@ -26,21 +26,70 @@ func Decode(data []byte, v any, optional ...string) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(v); err != nil {
-		return withLine(data, err)
+		return err
 	}
-	again, err := json.Marshal(v)
+	return checkWritten(given, v, optional)
+}
+
+// DecodePublic is Decode for a format that other languages and later releases write too.
+// It ignores unknown members, and a name in another case is unknown, as it is to other readers.
+// Every name that v knows must be in lower-case ASCII.
+func DecodePublic(data []byte, v any, optional ...string) error {
+	given, err := parse(data)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(again, &written); err != nil {
+	if err := checkUnique(data, func(name string) string { return name }); err != nil {
+		return err
+	}
+	dropOtherCases(given)
+	data, err = json.Marshal(given)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(data, v); err != nil {
+		return err
+	}
+	return checkWritten(given, v, optional)
+}
+
+// parse keeps each number as it was written.
+func parse(data []byte) (value any, err error) {
+	if err := json.Unmarshal(data, new(json.RawMessage)); err != nil {
+		return nil, withLine(data, err)
+	}
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	err = decoder.Decode(&value)
+	return value, err
+}
+
+func dropOtherCases(value any) {
+	switch value := value.(type) {
+	case []any:
+		for _, item := range value {
+			dropOtherCases(item)
+		}
+	case map[string]any:
+		for name, member := range value {
+			if name != foldCase(name) {
+				delete(value, name)
+			}
+			dropOtherCases(member)
+		}
+	}
+}
+
+func checkWritten(given, v any, optional []string) error {
+	data, err := json.Marshal(v)
+	if err != nil {
+		return err
+	}
+	written, err := parse(data)
+	if err != nil {
 		return err
 	}
 	return checkComplete("", given, written, optional)
-}
-
-// CheckUnique refuses valid JSON in which an object has two members of one name.
-func CheckUnique(data []byte) error {
-	return checkUnique(data, func(name string) string { return name })
 }
 
 func foldCase(name string) string { return strings.ToLower(strings.ToUpper(name)) }

@@ -1,9 +1,9 @@
-import type { X509Certificate } from "node:crypto";
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import type { DatagramOutcome, DatagramRequest, Datagrams } from "../client/datagrams.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import type { Network } from "../verify/network.js";
 import { type Announcement, keyInDate, parseAuthorities, verifyAnnouncement } from "./announcement.js";
+import type { Certificate } from "./certificate.js";
 import {
   contents,
   hello,
@@ -52,13 +52,13 @@ interface KeptKey extends Announcement {
 export class Phone implements Datagrams {
   readonly network: Network;
   readonly kept = new Map<string, KeptKey>();
-  #authorities: X509Certificate[] | undefined;
+  #authorities: Certificate[] | undefined;
 
   constructor(network: Network) {
     this.network = network;
   }
 
-  get authorities(): X509Certificate[] {
+  get authorities(): Certificate[] {
     this.#authorities ??= parseAuthorities(this.network.ca);
     return this.#authorities;
   }

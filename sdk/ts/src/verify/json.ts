@@ -1,3 +1,4 @@
+import { utf8ToBytes } from "@noble/hashes/utils.js";
 import { check, InvalidError } from "./errors.js";
 
 export const MAX_FILE_BYTES = 8 << 20;
@@ -15,13 +16,42 @@ export function parseFile(file: Json, what: string): Fields {
 }
 
 function decode(file: string | Uint8Array, what: string): unknown {
-  check(file.length <= MAX_FILE_BYTES, `${what} is over 8 MiB`);
-  const text = typeof file === "string" ? file : new TextDecoder(encodingOf(file)).decode(file);
+  const size = typeof file === "string" && file.length <= MAX_FILE_BYTES ? utf8ToBytes(file).length : file.length;
+  check(size <= MAX_FILE_BYTES, `${what} is over 8 MiB`);
+  const marked = typeof file === "string" ? file : new TextDecoder(encodingOf(file), { ignoreBOM: true }).decode(file);
+  const text = marked.replace(/^\uFEFF/, "");
   try {
-    return JSON.parse(text.replace(/^\uFEFF/, ""));
+    JSON.parse(text);
   } catch {
     throw new InvalidError(`${what} is not JSON`);
   }
+  return parseExactly(text, what);
+}
+
+/** In valid JSON: a string and the colon that makes it a name, a number, or a bracket. */
+const TOKEN = /("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?|(-?\d[\d.eE+-]*)|[[\]{}]/g;
+/** As deep as Go reads. */
+const MAX_DEPTH = 10_000;
+
+/**
+ * JSON.parse hides two things that other languages' readers do not. It keeps the last of two members with one name,
+ * which this refuses. And it reads 1.0 as 1: here a number that is not written as a 64-bit integer becomes one that no
+ * check takes.
+ */
+function parseExactly(json: string, what: string): unknown {
+  const enclosing: Set<string>[] = [];
+  const exact = json.replace(TOKEN, (token, quoted?: string, colon?: string, number?: string) => {
+    if (number) return /^-?\d{1,20}$/.test(number) && BigInt(number) < 2n ** 64n ? number : "0.5";
+    if (quoted && colon) {
+      const [name, names] = [JSON.parse(quoted), enclosing.at(-1)];
+      check(names && !names.has(name), `${what} gives ${quoted.slice(0, 40)} twice`);
+      names.add(name);
+    }
+    if (token === "{" || token === "[") check(enclosing.push(new Set()) <= MAX_DEPTH, `${what} is nested too deeply`);
+    if (token === "}" || token === "]") enclosing.pop();
+    return token;
+  });
+  return JSON.parse(exact);
 }
 
 /** Some Windows tools save text as UTF-16, with a byte order mark. */
@@ -48,6 +78,11 @@ export function text(value: unknown, what: string): string {
 }
 
 export function whole(value: unknown, what: string): number {
-  check(typeof value === "number" && Number.isSafeInteger(value) && value >= 0, `${what} must be a whole number`);
+  check(isUnsigned(value) && Number.isSafeInteger(value), `${what} must be a whole number`);
   return value;
+}
+
+/** It may be too large to be exact. */
+export function isUnsigned(value: unknown): value is number {
+  return typeof value === "number" && Number.isInteger(value) && value >= 0 && !Object.is(value, -0);
 }

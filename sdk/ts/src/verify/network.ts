@@ -1,7 +1,7 @@
-import { fromHex, type Hash, parseHash, toHex } from "./bytes.js";
+import { fromHex, type Hash, hashOf, parseHash, toHex, ZERO_HASH } from "./bytes.js";
 import { checkCommittee, type Handover, type Header } from "./checkpoint.js";
 import { check } from "./errors.js";
-import { type Json, list, object, parseFile, text, whole } from "./json.js";
+import { isUnsigned, type Json, list, object, parseFile, text, whole } from "./json.js";
 
 /** The root of trust. Get it from the operator, not from a gateway. */
 export interface Network {
@@ -25,13 +25,23 @@ export function parseNetwork(file: Json): Network {
     committee: keys(f.committee),
     handovers: list(f.handovers, "handovers").map(handover),
     gateways: list(f.gateways, "gateways").map((url) => text(url, "a gateway")),
-    ca: f.ca ? text(f.ca, "ca") : undefined,
+    ca: text(f.ca ?? "", "ca") || undefined,
     roundMs: milliseconds(text(f.round_length, "round_length")),
   };
   const { genesis } = network;
   check(genesis.network === network.id, "the network file's genesis is from another network");
   check(genesis.round === 0 && genesis.epoch === 0, "the network file's genesis is not round 0 of epoch 0");
+  const first = genesis.previous === ZERO_HASH && genesis.nextCommittee === ZERO_HASH && genesis.history === hashOf();
+  check(first, "the network file's genesis is not a first round");
+  checkGenerated(f.generated ?? {});
   return network;
+}
+
+/** Only nodes use this member, but a file that they would refuse is refused here too. */
+function checkGenerated(value: unknown): void {
+  const { leaves, seed } = object(value, "generated");
+  const unset = [leaves, seed].every((number) => Object.is(number ?? 0, 0));
+  check(unset || (isUnsigned(leaves) && isUnsigned(seed)), "generated must have whole numbers of leaves and seed");
 }
 
 function header(value: unknown): Header {
@@ -40,7 +50,7 @@ function header(value: unknown): Header {
     network: parseHash(f.network, "a header's network"),
     epoch: whole(f.epoch, "a header's epoch"),
     round: whole(f.round, "a header's round"),
-    time: whole(f.time_ms, "a header's time_ms"),
+    time: whole(f.time_ms === 0 ? 0 : f.time_ms, "a header's time_ms"), // it is signed, so -0 is allowed
     previous: parseHash(f.previous, "a header's previous"),
     root: parseHash(f.root, "a header's root"),
     leaves: whole(f.leaves, "a header's leaves"),
@@ -70,14 +80,18 @@ function handover(value: unknown): Handover {
   return { checkpoint: { header: header(checkpoint.header), term, attempt, votes }, next: keys(f.next) };
 }
 
-const UNITS: Readonly<Record<string, number>> = { h: 3_600_000, m: 60_000, s: 1000, ms: 1 };
+const MICRO = 1e-3;
+const UNITS = { h: 3_600_000, m: 60_000, s: 1000, ms: 1, us: MICRO, "\u00b5s": MICRO, "\u03bcs": MICRO, ns: 1e-6 };
 
+/** Reads a duration as Go writes it, which is from a nanosecond to 2^63 of them. */
 function milliseconds(duration: string): number {
   let total = 0;
-  const rest = duration.replace(/(\d{1,9}(?:\.\d{1,9})?)(ms|s|m|h)/gy, (_, amount: string, unit: string) => {
-    total += Number(amount) * (UNITS[unit] ?? 0);
+  const part = /(\d+(?:\.\d*)?|\.\d+)([mun\u00b5\u03bc]?s|m|h)/gy;
+  const rest = duration.replace(/^\+/, "").replace(part, (_, amount: string, unit: keyof typeof UNITS) => {
+    total += Number(amount) * UNITS[unit];
     return "";
   });
-  check(rest === "" && total > 0, 'round_length must be a time such as "1s" or "250ms"');
+  const inRange = total >= UNITS.ns && total < 2 ** 63 * UNITS.ns;
+  check(rest === "" && inRange, 'round_length must be a time such as "1s" or "250ms"');
   return total;
 }
