@@ -46,7 +46,7 @@ func newStateResult(r client.Result) stateResult {
 	case client.Certified, client.Conflict, client.Spent:
 		result.Payload, result.Round = &r.Payload, &r.Round
 	}
-	if r.Checkpoint != nil {
+	if r.Checkpoint != nil && !r.Unproven {
 		result.AsOfRound = &r.AsOfRound
 	}
 	if why := reason(r); why != "" {

@@ -29,7 +29,8 @@ func newSpendCommand() *cobra.Command {
 		Use:   "spend --network F --key KEY --source HASH --payload HASH",
 		Short: "Spend a state, wait for its round, and verify the proof",
 		Long: `Binds the state (KEY's owner, source) to the payload, for ever. Running the same
-command again is always safe, and gives the same binding.
+command again is always safe, and gives the same binding. So to admit a ticket only
+once, give each scan a new random payload: a ticket that was used is then a conflict.
 
 With --last-round N, no round after N can certify the spend, and it is taken only
 while N is at least ten rounds away. Run it again once N has passed: if the spend
@@ -74,7 +75,7 @@ func (f *spendFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	if r.Checkpoint != nil {
+	if len(r.Proof) > 0 {
 		if err := f.out.write(c.Verifier().SpendFile(*r.Checkpoint, r.Proof, spend)); err != nil {
 			return fmt.Errorf("the outcome is %v, but its proof was not saved (run the command again to get it): %w", r.Outcome, err)
 		}
