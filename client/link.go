@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -224,7 +225,7 @@ func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (*round, error)
 		copy(l.kept[:], l.kept[1:])
 		l.kept[len(l.kept)-1] = r
 	}
-	for _, r := range l.kept {
+	for _, r := range slices.Backward(l.kept[:]) { // a round may come again, with more votes
 		if r != nil && r.checkpoint.Round == a.AsOfRound {
 			return r, nil
 		}

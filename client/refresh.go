@@ -13,8 +13,9 @@ import (
 var ErrAnswerDiffers = errors.New("the network does not give this file's answer")
 
 // Refresh proves a file's answer again under the newest committee, for a file
-// that is proof.ErrNeedsRefresh or soon may be. A state is looked up again. A
-// consistency proof keeps its rounds, and gains a history path.
+// that is proof.ErrNeedsRefresh or soon may be. A state is proved again, with the
+// vote of every certifier that is up, so that the new file outlasts two replacements.
+// A consistency proof keeps its rounds, and gains a history path.
 func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {
 	// A verifier of its own, so that a stranger's file teaches the client nothing.
 	claim, err := proof.NewVerifier(c.network).Claim(file)
@@ -31,19 +32,15 @@ func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, er
 }
 
 func (c *Client) refreshState(ctx context.Context, claim *proof.Finding) (*proof.File, error) {
-	was := claim.Answer
-	now, err := c.Lookup(ctx, was.ID, 0)
+	bundle, err := c.proveAgain(ctx, []proof.Answer{claim.Answer})
 	if err != nil {
 		return nil, err
 	}
-	err = sameAnswer(was, proof.Answer{ID: was.ID, Spent: now.Outcome == Spent, Payload: now.Payload, Round: now.Round, AsOf: now.AsOfRound})
-	if err != nil {
-		return nil, err
-	}
+	state := bundle.States[0]
 	if claim.Signed != nil {
-		return c.Verifier().SpendFile(*now.Checkpoint, now.Proof, *claim.Signed), nil
+		return c.Verifier().SpendFile(bundle.Checkpoint, state.Proof, *claim.Signed), nil
 	}
-	return c.Verifier().StateFile(*now.Checkpoint, was.ID, now.Proof, nil), nil
+	return c.Verifier().StateFile(bundle.Checkpoint, state.ID, state.Proof, nil), nil
 }
 
 // RefreshBundle is Refresh for a bundle. Every state must have the same answer as before.
@@ -60,6 +57,12 @@ func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.B
 	if err != nil {
 		return nil, err
 	}
+	return c.proveAgain(ctx, claims)
+}
+
+// proveAgain gets a new bundle, which must show all that the claims did. It asks
+// for a bundle even of one state, as only a bundle waits for a round's late votes.
+func (c *Client) proveAgain(ctx context.Context, claims []proof.Answer) (*proof.Bundle, error) {
 	ids := make([]proof.Hash, len(claims))
 	for i, claim := range claims {
 		ids[i] = claim.ID

@@ -160,7 +160,7 @@ func sampleTree(rng *rand.Rand, ids []proof.Hash, leaves int, later float64) *ch
 	return chaintest.NewTree(proof.Standard, sample)
 }
 
-// BenchmarkBundleSize reports the mean size of a bundle with five votes and no
+// BenchmarkBundleSize reports the mean size of a bundle with seven votes and no
 // handover, and of the proof files that it replaces.
 func BenchmarkBundleSize(b *testing.B) {
 	for _, c := range []struct {
@@ -177,7 +177,7 @@ func BenchmarkBundleSize(b *testing.B) {
 						ids[i] = chaintest.Hash(rng.Uint64())
 					}
 					tree := sampleTree(rng, ids, c.leaves, c.later)
-					bundle := v.Bundle(chaintest.NewKeys("sizes").Sign(proof.Header{Round: 2, Root: tree.Root()}), nil)
+					bundle := v.Bundle(chaintest.NewKeys("sizes").Sign(proof.Header{Round: 2, Root: tree.Root()}, 0, 1, 2, 3, 4, 5, 6), nil)
 					for _, id := range ids {
 						bundle.States = append(bundle.States, proof.ProvedState{ID: id, Proof: tree.Prove(id)})
 						files += len(v.StateFile(bundle.Checkpoint, id, tree.Prove(id), nil).Encode())

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -39,10 +40,26 @@ func TestSplitMoveAndAddAGateway(t *testing.T) {
 	u.want(u.run(0, "bench NET --rate 50 --duration 1s"), "wrong", 0, "unknown", 0, "refused", 0)
 }
 
+// signers lists the seats whose votes a proof file has.
+func (u *user) signers(name string) (seats []uint8) {
+	file, err := proof.LoadFile(u.path(name))
+	u.check(err)
+	checkpoint, err := proof.ParseCheckpoint(file.Checkpoint)
+	u.check(err)
+	for _, vote := range checkpoint.Votes {
+		seats = append(seats, vote.Signer)
+	}
+	return seats
+}
+
 func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u := newUser(t)
 	u.up("")
 	u.spend(0, 1, 2, "--out old-proof")
+	u.eventually("a refreshed proof with seven votes", func() bool {
+		u.run(0, "refresh NET old-proof --out kept-proof")
+		return len(u.signers("kept-proof")) == proof.CommitteeSize
+	})
 	u.check(os.Link(u.path("net/network.json"), u.path("old.json")))
 	key := u.run(0, "keygen --out newcomer")["public_key"]
 	approve := func(seats ...int) {
@@ -73,8 +90,15 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 	u.check(syscall.Kill(u.pid("certifier-0"), syscall.SIGKILL))
 	u.check(syscall.Kill(u.pid("certifier-1"), syscall.SIGKILL))
 	u.spend(0, 3, 4, "--out new-proof")
-	u.run(0, "verify NET old-proof")
+	u.run(0, "verify NET kept-proof")
 	u.run(0, "verify NET new-proof")
+	if signers := u.signers("old-proof"); len(signers) != proof.Quorum {
+		t.Errorf("a spend's proof has the votes of seats %v", signers)
+	} else if slices.Contains(signers, 3) {
+		u.want(u.run(int(exitNeedsRefresh), "verify NET old-proof"), "outcome", "needs_refresh")
+		u.run(0, "refresh NET old-proof --out old-proof")
+	}
+	u.run(0, "verify NET old-proof")
 
 	// The public file lists the handover, and a copy from before it still works.
 	for file, want := range map[string]int{"net/network.json": 1, "old.json": 0} {

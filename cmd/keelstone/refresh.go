@@ -19,10 +19,14 @@ func newRefreshCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "refresh --network F PROOF --out PROOF",
 		Short: "Prove a file's answer again, under the newest committee",
-		Long: `Once fewer than three of a proof's signers still sit, "keelstone verify" asks for
+		Long: `Once fewer than five of a proof's signers still sit, "keelstone verify" asks for
 this. It gets a new proof of the same answer from the network, and prints what
 verify will print. If the network's answer is another, it writes nothing and
-exits with 1. --out may name the same file.`,
+exits with 1. --out may name the same file.
+
+The proof of a spend has five votes, so one replacement of a certifier may be
+enough. A refreshed proof has the vote of every certifier that is up. With all
+seven it outlasts two replacements, so refresh a proof that you mean to keep.`,
 		Example: `  keelstone refresh --network net/network.json spent.json --out spent.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

@@ -47,7 +47,7 @@ func (s service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespon
 			round = max(round, a.GetAsOfRound())
 		}
 		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < round }) {
-			return s.bundle(ids, answers, r.FromEpoch)
+			return s.bundle(ctx, ids, answers, r.FromEpoch)
 		}
 	}
 	return &pb.ProveResponse{Failure: roundsKeepPassing}, nil
@@ -88,12 +88,12 @@ func (g *Gateway) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 }
 
 // bundle packs answers that are all from one round.
-func (g *Gateway) bundle(ids []proof.Hash, answers []*pb.Answer, fromEpoch uint32) (*pb.ProveResponse, error) {
+func (g *Gateway) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.Answer, fromEpoch uint32) (*pb.ProveResponse, error) {
 	checkpoint, err := proof.ParseCheckpoint(answers[0].Checkpoint)
 	if err != nil {
 		return nil, err
 	}
-	b := proof.Bundle{Checkpoint: checkpoint}
+	b := proof.Bundle{Checkpoint: g.view.Chain.AwaitVotes(ctx, checkpoint)}
 	for _, h := range g.view.Chain.Handovers() {
 		if fromEpoch <= h.Epoch && h.Epoch < checkpoint.Epoch {
 			b.Handovers = append(b.Handovers, h)

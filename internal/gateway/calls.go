@@ -139,6 +139,7 @@ func (c *call) await(id proof.Hash) (*pb.Answer, error) {
 
 // spellOut makes the answer to a single call, with what its proof shows in readable form.
 func spellOut(id proof.Hash, r dispatch.Reply) (*pb.Answer, error) {
+	r = r.WithLateVotes()
 	a := &pb.Answer{Outcome: r.Outcome, StateId: id.String(), Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Proof: r.Proof, Pending: r.Pending}
 	if r.Evidence != nil {
 		a.AsOfRound, a.Checkpoint = new(r.Evidence.Round()), r.Evidence.Encoded

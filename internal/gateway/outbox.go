@@ -65,6 +65,7 @@ func (o *outbox) expect(now instant) int32 {
 
 func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now instant, hold time.Duration) {
 	o.caller.Note(r)
+	r = r.WithLateVotes()
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.closed.Load() {

@@ -83,7 +83,8 @@ type Sequencer struct {
 	cfg Config
 
 	latest   chain.Round
-	recent   []chain.Round // up to latest: as many as one Commit can certify
+	recent   []chain.Round    // up to latest: as many as one Commit can certify
+	fullest  proof.Checkpoint // latest with its late votes, once any have come
 	epoch    ballot.Epoch
 	best     *ballot.Prepared // the highest-ranked known in this epoch
 	ballot   proof.Ballot     // the last one opened
@@ -143,7 +144,11 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 	case *ballot.PrepareVote:
 		s.onReply(from, m.Reply, func() { s.onPrepareVote(from, m) })
 	case *ballot.CommitVote:
-		s.onReply(from, m.Reply, func() { s.onCommitVote(from, m) })
+		count := s.onCommitVote
+		if m.Round == s.latest.Header.Round {
+			count = s.onLateVote
+		}
+		s.onReply(from, m.Reply, func() { count(from, m) })
 	case *ballot.Refusal:
 		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
 	case *wire.Offer:

@@ -126,6 +126,21 @@ func (g *Gateway) Lookup(_ context.Context, r *pb.LookupRequest) (*pb.Answer, er
 	return g.answer(id), err
 }
 
+// Prove implements the API.
+func (g *Gateway) Prove(_ context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
+	h := g.history.Load()
+	bundle := proof.NewVerifier(h.Network).Bundle(h.Latest().Checkpoint(), nil)
+	for _, text := range r.StateIds {
+		id, err := proof.ParseHash(text)
+		if err != nil {
+			return nil, err
+		}
+		bundle.States = append(bundle.States, proof.ProvedState{ID: id, Proof: h.Tree.Prove(id)})
+	}
+	encoded, err := bundle.Encode()
+	return &pb.ProveResponse{Bundle: encoded}, err
+}
+
 // Status has only the newest round.
 func (g *Gateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
 	return &pb.StatusResponse{Latest: pb.EncodeRound(g.history.Load().Latest().Checkpoint())}, nil

@@ -72,6 +72,7 @@ var messages = []listing{
 
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},
+	{160, "wire.LateVotes", Control, from{aggregator, operator}},
 	{7, "wire.LatestRequest", Control, from{aggregator, gateway, operator}},
 	{8, "wire.Latest", Control, from{certifier, aggregator}},
 	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},

@@ -7,6 +7,7 @@ import (
 
 func init() {
 	Register[Certified]()
+	Register[LateVotes]()
 	Register[LatestRequest]()
 	Register[Latest]()
 	Register[RoundsRequest]()
@@ -24,6 +25,11 @@ const MaxRounds = 128
 // Certified announces a round. Receivers verify it.
 type Certified struct {
 	Round chain.Round
+}
+
+// LateVotes gives gateways a round that was announced, with more than its first five votes.
+type LateVotes struct {
+	Checkpoint proof.Checkpoint
 }
 
 // LatestRequest asks a certifier or a replica for its newest certified round.

@@ -16,6 +16,7 @@ import (
 type Round struct {
 	*proof.Certified
 	Encoded []byte
+	fuller  atomic.Pointer[Round] // the same round with late votes, once any have come
 }
 
 // Tip is the newest that a gateway knows. It is immutable.
@@ -89,7 +90,7 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 	if err != nil {
 		return nil, err
 	}
-	r := &Round{certified, c.Append(nil)}
+	r := &Round{Certified: certified, Encoded: c.Append(nil)}
 
 	ch.mu.Lock()
 	defer ch.mu.Unlock()

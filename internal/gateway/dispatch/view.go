@@ -37,6 +37,8 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.Nodes.lose(from.Name)
 	case *wire.Certified:
 		v.noteFailure(from, v.Chain.learn(m.Round, nil))
+	case *wire.LateVotes:
+		v.noteFailure(from, v.Chain.takeLateVotes(m.Checkpoint))
 	case *wire.Latest:
 		v.noteFailure(from, v.Chain.learn(m.Round, m.Handovers))
 	}

@@ -186,6 +186,15 @@ describe("a network with two shards and two gateways", () => {
   });
 
   test("an old network file follows a handover, and proof files cross languages", async () => {
+    const early = await client.spend(local.fresh());
+    assert(early.outcome === "certified");
+    assert.equal(early.asOf.signers.length, 5);
+    let kept = sdk.toProofFile(early);
+    await until("a refreshed proof with seven votes", async () => {
+      kept = await client.refresh(kept);
+      return client.verifier.checkpoint(sdk.fromHex(kept.checkpoint ?? "")).signers.length === 7;
+    });
+
     await local.command("keygen", "--out", join(local.scratch, "new.key"));
     const newcomer = sdk.OwnerKey.fromPem(await readFile(join(local.scratch, "new.key"), "utf8"));
     for (const seat of [0, 1, 2, 4, 5, 6]) {
@@ -208,6 +217,7 @@ describe("a network with two shards and two gateways", () => {
     await replace(); // which adds the handover to the network file
     const updated = sdk.parseNetwork(await readFile(local.file));
     assert.equal(updated.handovers.length, 1);
+    assert.equal(sdk.verifyProofFile(new sdk.Verifier(updated), kept).kind, "state");
 
     const result = await client.spend(local.fresh());
     assert(result.outcome === "certified");

@@ -6,6 +6,7 @@ import { create, type DescMessage, fromBinary, type MessageInitShape, toBinary }
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { fromHex } from "../src/index.js";
+import { claimOf } from "../src/verify/file.js";
 import { network, vector } from "./vectors.js";
 
 const fileOf = (name: string) => vector("retired", name).file as unknown as Required<sdk.ProofFile>;
@@ -37,6 +38,11 @@ function clientOf(latest: typeof old, second: typeof old): sdk.Client {
   const checkpoint = fromHex(latest.checkpoint);
   const serve: Record<string, (request: Uint8Array) => Response> = {
     Lookup: () => reply(pb.AnswerSchema, { outcome: pb.Outcome.SPENT, checkpoint, proof: fromHex(latest.proof) }),
+    Prove() {
+      const { claim } = claimOf(new sdk.Verifier(network), latest);
+      assert(claim.kind === "state");
+      return reply(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states: [claim] }) });
+    },
     Status: () => reply(pb.StatusResponseSchema, { latest: { checkpoint } }),
     WatchRounds: () => streamOf(fromHex(second.checkpoint)),
     GetRound(request) {

@@ -1,4 +1,5 @@
 import { type Bundle, bundleClaims } from "../verify/bundle.js";
+import { check } from "../verify/errors.js";
 import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import { type State, Verifier } from "../verify/verifier.js";
@@ -6,7 +7,10 @@ import type { Client } from "./client.js";
 import type { CallOptions } from "./courier.js";
 import { AnswerDiffersError } from "./result.js";
 
-/** Proves a file's answer again. A state is looked up. A consistency proof keeps its rounds, and gains a history path. */
+/**
+ * Proves a file's answer again. A state gets the vote of every certifier that is up: it is asked for as a bundle, as
+ * only a bundle waits for a round's late votes. A consistency proof keeps its rounds, and gains a history path.
+ */
 export async function refresh(client: Client, file: Json, options: CallOptions): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
   const { claim } = claimOf(new Verifier(client.network), file);
@@ -17,7 +21,8 @@ export async function refresh(client: Client, file: Json, options: CallOptions):
       throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
     return toProofFile(now);
   }
-  const now = await client.lookup(claim.stateId, options);
+  const [now] = (await client.prove([claim.stateId], options)).states;
+  check(now, "the bundle is empty");
   requireSameAnswer(claim, now);
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
 }
