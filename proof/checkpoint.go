@@ -60,8 +60,7 @@ func (r *reader) checkpoint() (Checkpoint, error) {
 // Handover is an epoch's last round, with the committee that its header names.
 type Handover struct {
 	Checkpoint `json:"checkpoint"`
-	Next       Committee  `json:"next"`
-	Ends       BallotEnds `json:"ballot_ends,omitzero"` // in network.json only: the binary form lacks it
+	Next       Committee `json:"next"`
 }
 
 // Append appends the binary form.

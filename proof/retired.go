@@ -91,9 +91,6 @@ func (v *Verifier) CheckSigners(c Checkpoint) error {
 			sitting++
 		}
 	}
-	if int(c.Epoch) < len(handovers) && handovers[c.Epoch].Ends.cover(c) && sitting >= listedSigners {
-		return nil
-	}
 	if sitting < SittingSigners {
 		return fmt.Errorf("%w: round %d was signed in epoch %d, and fewer than %d of its signers still sit",
 			ErrNeedsRefresh, c.Round, c.Epoch, SittingSigners)

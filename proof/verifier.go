@@ -71,7 +71,7 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 	checked := -1 // the newest epoch whose handover this call has verified
 	for _, h := range handovers {
 		known := *v.handovers.Load()
-		if h.NextCommittee != h.Ends.Commitment(h.Next) {
+		if h.NextCommittee != h.Next.Hash() {
 			return invalid("handover: round %d does not name this committee", h.Round)
 		}
 		if int64(h.Epoch) <= int64(checked) && h.Header == known[h.Epoch].Header {
