@@ -14,16 +14,11 @@ func (c *Certifier) honoured() []roster.Restart {
 	return slices.DeleteFunc(awaited, func(s roster.Restart) bool { return !c.honours(s) })
 }
 
-// maxRestartLeap is how far one restart may move a shard's index: 256 times what `recover` asks for.
-const maxRestartLeap = 1 << 40
-
-// honours reports whether this certifier agrees to a restart. It must leave terms and indexes
-// for the new log: cuts never go back, so a thief of the operator's key could end a shard for good.
+// honours reports whether this certifier agrees to a restart. It checks the
+// position too, which a thief of the operator's key may have chosen.
 func (c *Certifier) honours(s roster.Restart) bool {
 	span, _ := c.latestRound().Cut.Of(s.Shard)
-	leap := s.At.Index - min(s.At.Index, span.Index)
-	leavesRoom := s.At.Term <= fence.Ceiling(c.env.Now(), span.Term) && leap <= maxRestartLeap
-	return leavesRoom && c.registry.Honours(s)
+	return fence.LeavesRoom(span.Position, s.At, fence.MaxRestartLeap, c.env.Now()) && c.registry.Honours(s)
 }
 
 // mayOpen keeps the operator from being the sequencer while shard 0 has one of its own.

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -145,7 +146,17 @@ func (r *rig) child(extra uint64, slices ...slice) chain.Block {
 }
 
 func (r *rig) prepareOf(block chain.Block) *ballot.Prepare {
-	return &ballot.Prepare{Open: r.open, Proposal: ballot.Proposal{Base: r.base, Statuses: r.statuses, Block: block}}
+	return &ballot.Prepare{Open: r.open, Proposal: ballot.Proposal{Base: r.base, Statuses: r.statuses, Block: block, Moves: r.moves(block)}}
+}
+
+// moves has each shard's first replica sign what a child of the base does to it.
+func (r *rig) moves(child chain.Block) (moves []wire.MoveSignature) {
+	for _, span := range r.base.Block.Cut {
+		if m := attest.MoveOf(r.base.Block, child, span); m.NeedsSignature(r.Roster) {
+			moves = append(moves, m.Sign(r.Network.ID, 0, r.Keys[roster.AggregatorName(span.Shard, 0)]))
+		}
+	}
+	return moves
 }
 
 func (r *rig) prepare(block chain.Block) { r.send(sequencer, r.prepareOf(block)) }

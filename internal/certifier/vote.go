@@ -118,7 +118,7 @@ func (c *Certifier) voteOnHeld() {
 }
 
 // judge is the ballot.Judge: it accepts a child only if attestations account
-// for every changed subtree and every new leaf.
+// for every changed subtree and every new leaf, and each shard has asked for its cut.
 func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	h := p.Block.Header
 	if h.Time > max(c.env.Now().Add(ballot.MaxClockLead).UnixMilli(), parent.Header.Time) {
@@ -131,6 +131,9 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		if !c.cfg.Approved(c.voter.Epoch.Number, *p.Next) {
 			return fmt.Errorf("round %d hands over to a committee that this certifier's operator has not approved", h.Round)
 		}
+	}
+	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves); err != nil {
+		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)
 	}
 	return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)
 }

@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"strconv"
 	"time"
@@ -93,6 +94,7 @@ func (s *Sequencer) sendAgendas() {
 			then, _ := r.block.Cut.Of(span.Shard)
 			m.Cuts = append(m.Cuts, then.Position)
 		}
+		m.Signature = proof.Signature(ed25519.Sign(s.env.Key, m.Statement(s.env.Network.ID, span.Shard)))
 		loop.Broadcast(s.env, s.env.Roster().Replicas(span.Shard), m)
 	}
 }
@@ -138,14 +140,19 @@ func (s *Sequencer) sealIfDone() {
 func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	a := s.attempt
 	roots, leaves := *parent.Roots, parent.Header.Leaves
+	nodes, date := s.env.Roster(), s.date()
 	var cut proof.Cut
 	var evidence []attest.Evidence
+	var moves []wire.MoveSignature
 	for _, span := range parent.Cut {
 		o := s.offerOn(parent, span)
-		if o == nil || splitsInto(o, parent.Cut) || splitsInto(o, cut) {
+		if o == nil || splitsInto(o, parent.Cut) || splitsInto(o, cut) || !s.allowed(span.Shard, o, date) {
 			leftOut.WithLabelValues(strconv.Itoa(int(span.Shard))).Inc()
 			cut = append(cut, span)
 			continue
+		}
+		if attest.OfferedMove(span.Shard, o).NeedsSignature(nodes) {
+			moves = append(moves, o.Move)
 		}
 		if o.Added > 0 {
 			copy(roots[span.First:], o.Roots)
@@ -163,13 +170,19 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	a.gather, a.sealedAny = nil, true
 	a.offers.forget(parent.Header.Round + 1)
 	s.launch(&sealedRound{
-		parent: parent, block: parent.Child(s.date(), cut, &roots, leaves, next), next: next,
-		evidence: evidence, closed: g.closed, release: g.closed + s.cfg.CertifyDelay,
+		parent: parent, block: parent.Child(date, cut, &roots, leaves, next), next: next,
+		evidence: evidence, moves: moves, closed: g.closed, release: g.closed + s.cfg.CertifyDelay,
 	})
 	if s.attempt == a {
 		s.sendAgendas()
 		s.closeIfDue()
 	}
+}
+
+// allowed reports whether the voters would take an offer's cut in a header of this date.
+// An offer was checked when it came, but the date can fall, and a restart comes as none.
+func (s *Sequencer) allowed(shard uint16, o *wire.Offer, date int64) bool {
+	return attest.OfferedMove(shard, o).Check(s.env.Roster(), date) == nil
 }
 
 // splitsInto reports whether an offer would make a shard that a cut has already.

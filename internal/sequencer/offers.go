@@ -91,17 +91,19 @@ func (s *Sequencer) onOffer(from roster.Node, o *wire.Offer) {
 
 // checkOffer keeps one shard's bad offer from spoiling everyone's header.
 func (s *Sequencer) checkOffer(shard uint16, o *wire.Offer) error {
+	move, nodes := attest.OfferedMove(shard, o), s.env.Roster()
+	if err := errors.Join(move.Check(nodes, s.date()), move.Verify(s.env.Network.ID, nodes, o.Move)); err != nil {
+		return err
+	}
 	switch {
-	case o.Cut.Term < o.Parent.Term || o.Cut.Index < o.Parent.Index:
-		return errors.New("the slice goes back in the log")
-	case o.Split != nil && (o.Split.First <= o.First || o.Split.First > o.Last):
-		return errors.New("the split is outside the shard's range")
+	case o.Split != nil && *o.Split == wire.Split{}:
+		return errors.New("the split is blank")
 	case o.Added == 0 && len(o.Roots)+len(o.Votes)+len(o.Licences) > 0:
 		return errors.New("the slice has new roots or attestations, and no leaves")
 	case o.Added == 0:
 		return nil
 	}
-	fact := attest.Fact{Round: o.Round, Shard: shard, First: o.First, Last: o.Last, Before: o.Before, After: attest.Digest(o.Roots), Added: o.Added}
+	fact := attest.Fact{Round: o.Round, Shard: shard, First: o.First, Last: o.Last, Before: o.Before, After: move.After, Added: o.Added}
 	return s.epoch.Panel().Verify(fact, evidenceOf(o))
 }
 

@@ -26,10 +26,10 @@ func (s *Sequencer) offerOn(parent chain.Block, span proof.ShardCut) *wire.Offer
 			honouring.Add(seat)
 		}
 	}
-	if !honouring.Quorum() || restart.At.Index < span.Index {
+	if !honouring.Quorum() {
 		return nil
 	}
-	return &wire.Offer{Cut: restart.At, Final: true}
+	return &wire.Offer{First: span.First, Last: span.Last, Parent: span.Position, Cut: restart.At, Final: true}
 }
 
 // cannotRebuild reports whether a lock holds an uncertified round whose leaves are lost.

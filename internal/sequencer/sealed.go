@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -18,10 +19,11 @@ type sealedRound struct {
 	parent   chain.Block
 	block    chain.Block
 	next     *proof.Committee
-	evidence []attest.Evidence // none if it is from an earlier ballot
-	closed   time.Duration     // or when this ballot took it up
-	release  time.Duration     // no Commit before this
-	since    time.Duration     // when its present phase began
+	evidence []attest.Evidence    // none if it is from an earlier ballot
+	moves    []wire.MoveSignature // the same
+	closed   time.Duration        // or when this ballot took it up
+	release  time.Duration        // no Commit before this
+	since    time.Duration        // when its present phase began
 
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
@@ -88,7 +90,7 @@ func (s *Sequencer) propose(r *sealedRound) {
 
 func (s *Sequencer) prepareMessage(r *sealedRound) *ballot.Prepare {
 	a := s.attempt
-	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: r.block, Evidence: r.evidence, Next: r.next}
+	p := ballot.Proposal{Base: *a.base, Statuses: a.statuses, Block: r.block, Evidence: r.evidence, Moves: r.moves, Next: r.next}
 	p.Base.Ancestors, p.Base.Endorsement = nil, nil // they matter only to a lock
 	if r.round() > a.base.Block.Header.Round+1 {
 		p.Parent = &r.parent

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/proof"
 )
@@ -100,8 +101,14 @@ func (s *shard) Handle(from roster.Node, m any) {
 func (s *shard) offer(step int) {
 	if o := *s.offers[step]; o.Added == 0 || s.votes[step].Voted.Quorum() {
 		o.Votes = s.votes[step].Votes(0)
-		s.env.Send(s.sequencer, &o)
+		s.env.Send(s.sequencer, s.sign(&o))
 	}
+}
+
+func (s *shard) sign(o *wire.Offer) *wire.Offer {
+	self, _ := s.n.Roster.Node(s.env.Name)
+	o.Move = attest.OfferedMove(s.id, o).Sign(s.n.Network.ID, self.Index, s.env.Key)
+	return o
 }
 
 func (s *shard) answer(m *wire.Agenda) {

@@ -198,6 +198,10 @@ func TestABadAnswerFromOneShardSpoilsNoHeader(t *testing.T) {
 		"another parent":    func(m *wire.Offer) { m.Parent.Index-- },
 		"another ballot":    func(m *wire.Offer) { m.Ballot.Attempt++ },
 		"split elsewhere":   func(m *wire.Offer) { m.Split = &wire.Split{Shard: 2, First: 7} },
+		"split not listed":  func(m *wire.Offer) { m.Split = &wire.Split{Shard: 2, First: 200} },
+		"blank split":       func(m *wire.Offer) { m.Split = &wire.Split{} },
+		"last index":        func(m *wire.Offer) { m.Cut.Index = 1 << 63 },
+		"last term":         func(m *wire.Offer) { m.Cut.Term = 1 << 63 },
 		"split onto shard0": func(m *wire.Offer) { m.Split = &wire.Split{First: 200} },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -206,7 +210,7 @@ func TestABadAnswerFromOneShardSpoilsNoHeader(t *testing.T) {
 			n.hook = func(p *simloop.Packet) {
 				if m, ok := p.Clone().(*wire.Offer); ok && p.From == n.shards[1].node {
 					spoil(m)
-					p.Message = m
+					p.Message = n.shards[1].sign(m)
 				}
 			}
 			n.wantRounds(1, 2*time.Second)
@@ -260,7 +264,7 @@ func TestARoundWhoseOffersCameEarlyIsSealedAsItCloses(t *testing.T) {
 	early := *s.offers[0]
 	early.Round, early.Parent = 3, early.Cut
 	s.buildTime = func(int) time.Duration { return time.Hour }
-	s.env.Send(s.sequencer, &early)
+	s.env.Send(s.sequencer, s.sign(&early))
 	n.wantRounds(1, 2*time.Second)
 	if n.wait(3) > 30*ms {
 		t.Fatalf("it took %v", n.wait(3))

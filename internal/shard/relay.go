@@ -40,24 +40,27 @@ func (l *relay) passOn(from roster.Node, m any, leader string) {
 	}
 }
 
-// takeRelay sends a message on its second hop, or takes it as its first sender's.
+// takeRelay sends a message on its second hop, or takes it. Nobody is believed about
+// who sent it first: an agenda counts as the sequencer's only under its signature. An offer or
+// a round is taken as its carrier's own, and carries the signatures that make it count.
 func (r *Replica) takeRelay(via roster.Node, wrapped *wire.Relay) {
 	if wrapped.To != r.env.Name {
-		if via.Name == wrapped.From {
+		if via.Name == wrapped.From && via.Shard == r.shard {
 			r.env.Send(wrapped.To, wrapped)
 		}
-		return
-	}
-	from, known := r.env.Roster().Node(wrapped.From)
-	if !known || from.Role != roster.Aggregator {
 		return
 	}
 	m, err := wrapped.Open()
 	if err != nil || !relayed(m) {
 		return
 	}
-	// Only a replica of one end's shard carries it. Any other could certify a cut in that shard's name.
-	if via.Shard == from.Shard || via.Shard == r.shard {
+	agenda, isAgenda := m.(*wire.Agenda)
+	if !isAgenda {
+		r.route(via, m)
+		return
+	}
+	from, _ := r.env.Roster().Node(wrapped.From)
+	if from.Role == roster.Aggregator && from.SignedNow(agenda.Statement(r.env.Network.ID, r.shard), agenda.Signature[:]) {
 		r.route(from, m)
 	}
 }

@@ -71,3 +71,40 @@ func TestARelayGoesOnlyOneHopAndCarriesOnlyItsKinds(t *testing.T) {
 		t.Fatalf("another's relay took %d hops, and the leader heard of %v", passed, released)
 	}
 }
+
+func TestNoRelayMovesAnotherShardsCut(t *testing.T) {
+	for name, liarsShard := range map[string]uint16{"the sequencer's follower": 0, "a third shard's follower": 1} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 3)
+			liar, sequencer, carrier := n.Node(n.follower(liarsShard)), n.leader(0), n.follower(2)
+			n.Hook = func(p *simloop.Packet) {
+				if m, ok := p.Clone().(*wire.Offer); ok && p.From.Name == n.leader(2) {
+					m.Cut.Index += 100 // a step that an honest log could take
+					liar.Env.Send(sequencer, wire.NewRelay(p.From.Name, sequencer, m))
+					liar.Env.Send(carrier, wire.NewRelay(liar.Name, sequencer, m))
+					p.Delay = 20 * time.Millisecond
+				}
+			}
+			n.certify(3, 30)
+			if span, _ := n.cut.Of(2); span.Index > n.replica(n.leader(2)).log.Marked().Index {
+				t.Fatalf("the certified cut of shard 2 is %+v", span)
+			}
+		})
+	}
+}
+
+func TestAFollowerCannotInventAnAgenda(t *testing.T) {
+	n := newNetwork(t, 2)
+	liar, leader, sequencer := n.Node(n.follower(1)), n.leader(1), n.leader(0)
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*wire.Agenda); ok && p.To == liar {
+			m.Ballot.Attempt++ // it would outrank every true agenda, and no offer would count
+			liar.Env.Send(leader, wire.NewRelay(sequencer, leader, m))
+		}
+	}
+	sent := n.round
+	n.certify(3, 20)
+	if n.leader(1) != leader || n.round > sent+4 {
+		t.Fatalf("%s leads, and three rounds' spends took %d rounds", n.leader(1), n.round-sent)
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
@@ -213,6 +214,8 @@ func (r *run) tamperWithSlices() {
 		case *wire.Offer:
 			if lie := *m; how == 2 && m.Added > 0 {
 				lie.Roots = slices.Repeat([]proof.Hash{proof.BucketHash(nil, proof.Hash{})}, len(m.Roots))
+				from, _ := r.Roster.Node(p.From.Name)
+				lie.Move = attest.OfferedMove(from.Shard, &lie).Sign(r.Network.ID, from.Index, p.From.Key)
 				p.Message = rewrap(p.Message, &lie)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -39,7 +40,7 @@ type rogueBallot struct {
 type bid struct {
 	block chain.Block
 	votes *ballot.Tally
-	// Its roots are the rogue's own. Then it is never committed, and if it is forged, one honest vote is a fault.
+	// Its roots or its cut are the rogue's own. Then it is never committed, and if it is forged, one honest vote is a fault.
 	ownRoots, forged bool
 }
 
@@ -82,6 +83,11 @@ func (g *rogue) act() {
 		if len(g.exhibits) > 0 && r.Chance(either(r.forging(), 0.7, 0.2)) {
 			var honest bool
 			p.Block, p.Evidence, honest = either(r.inTheme(ForgedLicences), g.forgeLicences, g.forge)(parent)
+			p.Moves = g.signMove(attest.MoveOf(parent, p.Block, parent.Cut[0]))
+			offered.ownRoots, offered.forged = true, !honest
+		} else if r.inTheme(Forgeries) && r.Chance(0.5) {
+			var honest bool
+			p.Block, p.Moves, honest = g.forgeCut(parent)
 			offered.ownRoots, offered.forged = true, !honest
 		}
 	}
@@ -153,7 +159,7 @@ func (g *rogue) receive(from roster.Node, message any) {
 			}
 			switch {
 			case bid.forged && !g.run.plan.suspects.Has(from.Index):
-				g.run.failf("forged-evidence", "%s votes for round %d, which five seats have not attested", from.Name, m.Round)
+				g.run.failf("forged-evidence", "%s votes for round %d, whose roots or cut lack their evidence", from.Name, m.Round)
 			case bid.votes.Voted.Quorum() && bid.ownRoots:
 				g.run.saw("rogue-roots-prepared")
 			case bid.votes.Voted.Quorum():

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/proof"
@@ -38,6 +39,14 @@ type Agenda struct {
 	// ClosesIn is the time to the next close: Round's, or if that is Closed, the one
 	// after. It is negative while a close is held up.
 	ClosesIn time.Duration
+	// Signature is the sequencer's, of Statement. With it a follower can pass the agenda on, and cannot invent one.
+	Signature proof.Signature
+}
+
+// Statement is what the sequencer signs of an agenda for a shard.
+func (a Agenda) Statement(network proof.Hash, shard uint16) []byte {
+	a.Signature = proof.Signature{}
+	return slices.Concat([]byte("keelstone/agenda"), Pack(1, []any{network, shard, a}))
 }
 
 // Round is the oldest round that is not sealed.
@@ -80,6 +89,14 @@ type Offer struct {
 	Licences []Licence
 	// Final says that no further step will come, so the round need not wait for one.
 	Final bool
+	// Move covers the round, what the slice stands on, and the cut and roots that it leads to.
+	Move MoveSignature
+}
+
+// MoveSignature is a replica's word that a round may take its shard to a cut. See attest.Move.
+type MoveSignature struct {
+	Replica   uint8
+	Signature proof.Signature
 }
 
 // Pulse tells the sequencer whether a leader's work is late. The answer shows

@@ -1,4 +1,5 @@
-// Package attest is what a certifier signs once it has checked a slice.
+// Package attest is the evidence that a voter needs for a header: what certifiers
+// sign once they have checked a slice, and what its shard signs of its cut (see [Move]).
 //
 // An attestation is a fact about the tree and not a vote: these roots become
 // those by adding so many leaves of this round, each signed by its owner. A fact

@@ -99,12 +99,20 @@ func (b *batch) expect(from origin, key proof.PublicKey, message []byte, signatu
 }
 
 func (b *batch) verify() error {
-	for start := 0; start < len(b.signed); start += sigcheck.Batch {
-		valid := sigcheck.Messages(b.signed[start:min(start+sigcheck.Batch, len(b.signed))])
-		if bad := slices.Index(valid, false); bad >= 0 {
-			from := b.origins[start+bad]
-			return fmt.Errorf("shard %d, seat %d: the attestation or its licence does not verify", from.shard, from.seat)
-		}
+	if bad := firstInvalid(b.signed); bad >= 0 {
+		from := b.origins[bad]
+		return fmt.Errorf("shard %d, seat %d: the attestation or its licence does not verify", from.shard, from.seat)
 	}
 	return nil
+}
+
+// firstInvalid returns the index of the first signature that does not verify, or -1.
+func firstInvalid(signed []sigcheck.Signed) int {
+	for start := 0; start < len(signed); start += sigcheck.Batch {
+		valid := sigcheck.Messages(signed[start:min(start+sigcheck.Batch, len(signed))])
+		if bad := slices.Index(valid, false); bad >= 0 {
+			return start + bad
+		}
+	}
+	return -1
 }

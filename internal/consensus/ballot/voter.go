@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
@@ -83,8 +84,9 @@ type Proposal struct {
 	// Parent is set unless Block is Base's, or its child.
 	Parent *chain.Block
 	Block  chain.Block
-	// Evidence accounts for Block's changes, unless Block is Base's.
+	// Evidence accounts for Block's roots, and Moves for its cut, unless Block is Base's.
 	Evidence []attest.Evidence
+	Moves    []wire.MoveSignature
 	// Next is set if Block ends the epoch.
 	Next *proof.Committee
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
 )
 
 // ByOperator stands for the operator where a statement names a replica of shard 0.
@@ -18,6 +19,16 @@ func Signer(shard uint16, replica uint8) string {
 		return roster.OperatorName
 	}
 	return roster.AggregatorName(shard, int(replica))
+}
+
+// MaxRestartLeap is how far one restart may move a shard's index: 256 times what `recover` asks for.
+const MaxRestartLeap = 1 << 40
+
+// LeavesRoom reports whether a new log could still follow a cut that moves like this,
+// by at most leap entries. Cuts never go back, so one that used up the terms or the
+// indexes would end its shard for good.
+func LeavesRoom(from, to proof.Position, leap uint64, now time.Time) bool {
+	return to.Term <= max(from.Term, Ceiling(now, from.Term)) && to.Index-min(to.Index, from.Index) <= leap
 }
 
 // Silence is how long a shard must have sent no mark before it can be restarted.

@@ -175,7 +175,10 @@ func (s *slice) offer() {
 	offer.Ballot = s.p.ballot
 	offer.Final = s.state == finished && s.best == s.steps[len(s.steps)-1]
 	tamperOffer(&offer)
-	s.p.env.Send(s.p.cfg.Calendar.sequencer, &offer)
+	env := s.p.env
+	self, _ := env.Roster().Node(env.Name)
+	offer.Move = attest.OfferedMove(self.Shard, &offer).Sign(env.Network.ID, self.Index, env.Key)
+	env.Send(s.p.cfg.Calendar.sequencer, &offer)
 	if offer.Final {
 		fault.Point("kill.after-slice")
 	}

@@ -1,0 +1,170 @@
+package attest
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/sigcheck"
+	"keelstone.example/keelstone/proof"
+)
+
+const moveDomain = "keelstone/move1" // ends in the statement's version
+
+// Move is what a round does to one shard: how far it goes in the shard's log, and
+// to which roots. Attestations cover the roots alone, because a certifier sees no log.
+//
+// A cut never goes back, and replicas must reach a round's roots by replaying their
+// log up to its cut. So a wrong cut stops a shard, and two rules guard against one:
+//
+//   - A replica of the shard signs each move. An honest one offers only marked
+//     entries, so no other node, not even the sequencer, can choose the cut.
+//   - A lying replica signs what it likes. So a move must leave room for a new log,
+//     and may give subtrees only to a shard that the roster lists. The worst that
+//     it can do is then mended by restarting its shard's log.
+type Move struct {
+	Round         uint64
+	From          proof.ShardCut // the shard's entry in the parent's cut
+	To            proof.Position
+	Split         wire.Split // zero if there is none
+	Before, After proof.Hash // the Digest of the roots of From's range
+}
+
+// OfferedMove returns the move that a shard's offer asks for.
+func OfferedMove(shard uint16, o *wire.Offer) Move {
+	from := proof.ShardCut{Shard: shard, First: o.First, Last: o.Last, Position: o.Parent}
+	m := Move{Round: o.Round, From: from, To: o.Cut, Before: o.Before, After: o.Before}
+	if o.Split != nil {
+		m.Split = *o.Split
+	}
+	if o.Added > 0 {
+		m.After = Digest(o.Roots)
+	}
+	return m
+}
+
+// MoveOf returns what a child does to one entry of its parent's cut. The child must follow the parent.
+func MoveOf(parent, child chain.Block, span proof.ShardCut) Move {
+	now, _ := child.Cut.Of(span.Shard)
+	end := int(span.Last) + 1
+	m := Move{
+		Round: child.Header.Round, From: span, To: now.Position,
+		Before: Digest(parent.Roots[span.First:end]), After: Digest(child.Roots[span.First:end]),
+	}
+	if now.Last < span.Last {
+		m.Split = wire.Split{Shard: child.Cut.Owner(now.Last + 1).Shard, First: now.Last + 1}
+	}
+	return m
+}
+
+func (m Move) splits() bool { return m.Split != wire.Split{} }
+
+// keepsTree reports whether the move changes nothing but the position.
+func (m Move) keepsTree() bool { return m.After == m.Before && !m.splits() }
+
+// NeedsSignature is false for a shard that stays as it was, and for a restart that
+// the roster asks for: that shard has no replica with a log.
+func (m Move) NeedsSignature(nodes *roster.Roster) bool {
+	stays := m.To == m.From.Position && m.keepsTree()
+	return !stays && !m.restarts(nodes)
+}
+
+func (m Move) restarts(nodes *roster.Roster) bool {
+	restart, _ := nodes.RestartOf(m.From.Shard)
+	return m.From.Term < restart.At.Term && m.To == restart.At && m.keepsTree()
+}
+
+func (m Move) statement(network proof.Hash) []byte {
+	b := append([]byte(moveDomain), network[:]...)
+	for _, n := range []uint64{m.Round, m.From.Term, m.From.Index, m.To.Term, m.To.Index} {
+		b = binary.BigEndian.AppendUint64(b, n)
+	}
+	b = append(binary.BigEndian.AppendUint16(b, m.From.Shard), m.From.First, m.From.Last)
+	b = append(binary.BigEndian.AppendUint16(b, m.Split.Shard), m.Split.First)
+	return slices.Concat(b, m.Before[:], m.After[:])
+}
+
+// Sign returns the signature of the shard's replica that has this number and key.
+func (m Move) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire.MoveSignature {
+	return wire.MoveSignature{Replica: uint8(replica), Signature: proof.Signature(ed25519.Sign(key, m.statement(network)))}
+}
+
+// Verify checks that a replica of the shard signed the move with its present key.
+func (m Move) Verify(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature) error {
+	signed, listed := m.signedBy(network, nodes, s)
+	if !listed || firstInvalid([]sigcheck.Signed{signed}) >= 0 {
+		return errUnsigned(m.From.Shard)
+	}
+	return nil
+}
+
+func (m Move) signedBy(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature) (_ sigcheck.Signed, listed bool) {
+	replica, listed := nodes.Node(roster.AggregatorName(m.From.Shard, int(s.Replica)))
+	if !listed {
+		return sigcheck.Signed{}, false
+	}
+	return sigcheck.Signed{Key: proof.PublicKey(replica.Key), Message: m.statement(network), Signature: s.Signature}, true
+}
+
+func errUnsigned(shard uint16) error {
+	return fmt.Errorf("no replica of shard %d signed its cut", shard)
+}
+
+// Check applies the rules that hold whoever signed the move. date is the header's, in
+// Unix milliseconds. No clock is read, so the sequencer can tell what the voters will say.
+func (m Move) Check(nodes *roster.Roster, date int64) error {
+	leap := uint64(wire.MaxSliceEntries)
+	if m.restarts(nodes) {
+		leap = fence.MaxRestartLeap
+	}
+	switch {
+	case m.To.Term < m.From.Term || m.To.Index < m.From.Index:
+		return errors.New("the cut goes back in the log")
+	case !fence.LeavesRoom(m.From.Position, m.To, leap, time.UnixMilli(date)):
+		return fmt.Errorf("a cut at term %d, index %d goes further than any log can have", m.To.Term, m.To.Index)
+	case m.splits() && (m.Split.First <= m.From.First || m.Split.First > m.From.Last):
+		return errors.New("the split is outside the shard's range")
+	case m.splits() && !slices.Contains(nodes.Splits, roster.Split{Parent: m.From.Shard, Shard: m.Split.Shard, First: m.Split.First}):
+		return errors.New("the roster has no such split")
+	}
+	return nil
+}
+
+// CheckMoves checks all that a child does to its parent's cut. It must follow the
+// parent. There is one signature for each move that needs one, in the order of the parent's cut.
+func CheckMoves(nodes *roster.Roster, parent, child chain.Block, signatures []wire.MoveSignature) error {
+	var signed []sigcheck.Signed
+	var shards []uint16 // of each of those
+	for _, span := range parent.Cut {
+		m := MoveOf(parent, child, span)
+		if err := m.Check(nodes, child.Header.Time); err != nil {
+			return fmt.Errorf("shard %d: %w", span.Shard, err)
+		}
+		born, _ := child.Cut.Of(m.Split.Shard)
+		if m.splits() && born != (proof.ShardCut{Shard: m.Split.Shard, First: m.Split.First, Last: span.Last}) {
+			return fmt.Errorf("the new shard %d must start with an empty log, and all that shard %d gives up", m.Split.Shard, span.Shard)
+		}
+		if !m.NeedsSignature(nodes) {
+			continue
+		}
+		if len(signed) == len(signatures) {
+			return errUnsigned(span.Shard)
+		}
+		next, listed := m.signedBy(child.Header.Network, nodes, signatures[len(signed)])
+		if !listed {
+			return errUnsigned(span.Shard)
+		}
+		signed, shards = append(signed, next), append(shards, span.Shard)
+	}
+	if bad := firstInvalid(signed); bad >= 0 {
+		return errUnsigned(shards[bad])
+	}
+	return nil
+}
