@@ -270,3 +270,18 @@ func TestARoundWhoseOffersCameEarlyIsSealedAsItCloses(t *testing.T) {
 		t.Fatalf("it took %v", n.wait(3))
 	}
 }
+
+func TestAnOfferThatItsShardDidNotSignSpoilsNoHeader(t *testing.T) {
+	n := newNet(t, 25, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*wire.Offer); ok && p.From == n.shards[1].node {
+			m.Cut.Index++
+			p.Message = m
+		}
+	}
+	n.wantRounds(1, 2*time.Second)
+	if n.includes(3, 1) || !n.includes(3, 0) || n.sequencer.ballot.Attempt != 1 {
+		t.Fatalf("cut %v in attempt %d", n.latest().Cut, n.sequencer.ballot.Attempt)
+	}
+}

@@ -1,0 +1,17 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const moveFile = "internal/consensus/attest/move.go"
+
+var cutBugs = []bug{
+	plant("cut-needs-no-signature", moveFile, `return !stays && !m.restarts(nodes)`, `return !stays && false`).in(sim.Forgeries),
+	plant("cut-signature-unchecked", moveFile, `bad := firstInvalid(signed); bad >= 0`, `bad := firstInvalid(signed); false`).in(sim.Forgeries),
+	plant("cut-uses-up-the-terms", fenceFile, `to.Term <= max(from.Term, Ceiling(now, from.Term)) && `, ``).in(sim.Forgeries),
+	plant("cut-uses-up-the-indexes", fenceFile, ` && to.Index-min(to.Index, from.Index) <= leap`, ``).in(sim.Forgeries),
+	plant("split-not-in-the-roster", moveFile, `m.splits() && !slices.Contains(`, `false && !slices.Contains(`).in(sim.Forgeries),
+	plant("relayed-agenda-unchecked", "internal/shard/relay.go", `&& from.SignedNow(`, `|| from.SignedNow(`).
+		by("internal/shard", "TestAFollowerCannotInventAnAgenda"),
+	plant("offer-signature-unchecked", offersFile, `, move.Verify(s.env.Network.ID, nodes, o.Move))`, `)`).
+		by("internal/sequencer", "TestAnOfferThatItsShardDidNotSignSpoilsNoHeader"),
+}
