@@ -46,12 +46,13 @@ func (f *seatFlags) check(cmd *cobra.Command) error {
 
 func newReplaceCommand() *cobra.Command {
 	var (
-		f    operatorFlags
-		seat seatFlags
-		host string
+		f      operatorFlags
+		seat   seatFlags
+		host   string
+		cancel bool
 	)
 	cmd := &cobra.Command{
-		Use:   "replace --dir D --seat N [--public-key KEY] [--host HOST]",
+		Use:   "replace --dir D --seat N [--public-key KEY] [--host HOST] [--cancel]",
 		Short: "Give a seat to a new key (run by the network's operator)",
 		Long: `Shuts a certifier's key out, writes a folder for its successor, and waits until the
 old committee has certified the new one. That happens once five certifiers'
@@ -62,8 +63,13 @@ six. Give clients the new network.json, so that they stop trusting the old key.
 If only the start of a newcomer with its own key is missing, the command says so
 and ends after 10 s. The seat passes when the newcomer starts.
 
-Without --public-key, the new key is made here.` + rerunHelp,
-		Example: `  keelstone certifier replace --dir net --seat 3 --public-key $NEW_KEY`,
+Without --public-key, the new key is made here.
+
+With --cancel it calls off a replacement that has not been certified: the sitting
+key gets its name and its folder back. Use it if rounds stop while the committee is
+one short. If the handover is certified first, the newcomer stays, and it exits with 1.` + rerunHelp,
+		Example: `  keelstone certifier replace --dir net --seat 3 --public-key $NEW_KEY
+  keelstone certifier replace --dir net --seat 3 --cancel`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := seat.check(cmd); err != nil {
 				return err
@@ -71,13 +77,18 @@ Without --public-key, the new key is made here.` + rerunHelp,
 			if err := checkHostNames(host); err != nil {
 				return err
 			}
+			if cancel && (host != "" || cmd.Flags().Changed("public-key")) {
+				return usagef("--cancel brings back the sitting key on its own machine, so it takes no --public-key or --host")
+			}
+			if cancel {
+				return cancelReplacement(cmd, &f, seat.seat)
+			}
 			return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
 				r, err := o.ReplaceCertifier(ctx, seat.seat, seat.key, host)
 				if err != nil {
 					return nil, "", err
 				}
-				n := r.Node
-				result := map[string]any{"name": n.Name, "public_key": proof.HexBytes(n.Key), "epoch": r.Epoch, "seated": r.Seated, "folder": o.FolderOf(n)}
+				n, result := r.Node, replacementResult(o, r)
 				if !r.Seated {
 					return result, fmt.Sprintf("approved, but NOT YET SEATED: epoch %d begins when the new %s starts with its key\n"+
 						"then run this command again, to add the handover to network.json", r.Epoch, n.Name), nil
@@ -89,7 +100,23 @@ Without --public-key, the new key is made here.` + rerunHelp,
 	f.add(cmd)
 	seat.add(cmd)
 	cmd.Flags().StringVar(&host, "host", "", "the new certifier's `machine` (default: the old one's)")
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "call off the seat's replacement, and bring its sitting key back")
 	return cmd
+}
+
+func cancelReplacement(cmd *cobra.Command, f *operatorFlags, seat int) error {
+	return f.run(cmd, func(ctx context.Context, o *operator.Operator) (any, string, error) {
+		r, err := o.CancelReplacement(ctx, seat)
+		if err != nil {
+			return nil, "", err
+		}
+		return replacementResult(o, r), fmt.Sprintf("the replacement is called off: %s keeps the key %x", r.Node.Name, []byte(r.Node.Key)), nil
+	})
+}
+
+func replacementResult(o *operator.Operator, r operator.Replacement) map[string]any {
+	n := r.Node
+	return map[string]any{"name": n.Name, "public_key": proof.HexBytes(n.Key), "epoch": r.Epoch, "seated": r.Seated, "folder": o.FolderOf(n)}
 }
 
 func newApproveCommand() *cobra.Command {

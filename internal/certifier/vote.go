@@ -131,6 +131,9 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		if !c.cfg.Approved(c.voter.Epoch.Number, *p.Next) {
 			return fmt.Errorf("round %d hands over to a committee that this certifier's operator has not approved", h.Round)
 		}
+		if *p.Next != c.env.Roster().Committee() { // consent outlasts a replacement that is called off
+			return fmt.Errorf("round %d hands over to a committee that the roster does not ask for", h.Round)
+		}
 	}
 	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves); err != nil {
 		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)

@@ -86,6 +86,19 @@ func TestAnUnapprovedCommitteeIsRefused(t *testing.T) {
 	}
 }
 
+func TestAHandoverThatWasCalledOffGetsNoVoteThoughItIsApproved(t *testing.T) {
+	r := newRig(t, Config{Approved: func(uint32, proof.Committee) bool { return true }})
+	sitting, _ := r.Roster.Node("certifier-6")
+	r.Rekey(sitting.Name)
+	next := r.Roster.Committee()
+	r.Roster = r.Roster.Next()
+	r.Roster.Reinstate(sitting)
+	m := r.prepareOf(r.Genesis.Child(0, r.Genesis.Cut, r.Genesis.Roots, 0, &next))
+	m.Proposal.Next = &next
+	r.send(sequencer, m)
+	r.wantRefusal("the roster does not ask for")
+}
+
 func TestAKeyThatNobodyCanSignForGetsNoSeat(t *testing.T) {
 	r := newRig(t, Config{Approved: func(uint32, proof.Committee) bool { return true }})
 	next := r.epoch.Committee

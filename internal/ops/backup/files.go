@@ -24,7 +24,7 @@ var (
 	// config.json is last: until it is restored, a folder is not a node's.
 	settingFiles = []string{
 		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, config.RosterFile, config.TLSCertFile,
-		config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
+		setup.DisplacedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
 	}
 )
 

@@ -46,6 +46,8 @@ type Change struct {
 	// Joining are the nodes that get new folders, and Leaving the one that is replaced or removed.
 	Joining []roster.Node `json:"joining"`
 	Leaving *roster.Node  `json:"leaving,omitzero"`
+	// Returning is a certifier that gets its name back from Leaving, with the folder that it had.
+	Returning *roster.Node `json:"returning,omitzero"`
 	// Lost are the replicas that a recovery replaces, in the order of Joining.
 	Lost []roster.Node `json:"lost,omitzero"`
 	// Silent are the shards that had no leader when it began.
@@ -191,6 +193,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 		return nil, err
 	}
 	crashPoint("committed")
+	if err := o.noteDisplaced(c.Leaving); err != nil {
+		return nil, err
+	}
 	if err := o.adoptPending(); err != nil {
 		return nil, err
 	}
@@ -210,6 +215,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	}
 	o.Say(fmt.Sprintf("published roster version %d to %d nodes, which pass it on", o.Roster.Version, len(survey.Current)))
 	crashPoint("published")
+	if c.Returning != nil {
+		return c, o.bringBack(ctx, *c.Returning, *c.Leaving)
+	}
 	if c.Leaving != nil && len(c.Joining) == 0 {
 		return c, o.retire(ctx, *c.Leaving)
 	}

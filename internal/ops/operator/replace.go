@@ -77,7 +77,18 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 		if old.Key.Equal(public) && (host == "" || host == setup.HostOf(old)) {
 			return errDone
 		}
+		returns := old.Had(public) && !old.Key.Equal(public)
+		if returns && key == o.committee()[seat] {
+			return fmt.Errorf("that key is still in office: `keelstone certifier replace --cancel --seat %d` gives it its name back", seat)
+		}
 		if err := o.checkVacancy(s, seat); err != nil {
+			return err
+		}
+		if returns && !o.everSat(seat, key) { // a newcomer whose first try was called off
+			err := o.planReturn(d, name, public)
+			if err == nil && host != "" && host != setup.HostOf(*d.Returning) {
+				return fmt.Errorf("that key has a folder for %s already: leave out --host, or use a new key", setup.HostOf(*d.Returning))
+			}
 			return err
 		}
 		if key == (proof.PublicKey{}) {
@@ -94,6 +105,7 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	}
 	o.Say(fmt.Sprintf("five of the other certifiers' operators must run, if they have not yet:\n"+
 		"  keelstone certifier approve --seat %d --public-key %x THEIR-FOLDER", seat, []byte(n.Key)))
+	o.Say(fmt.Sprintf("if rounds stop before the handover, `keelstone certifier replace --cancel --seat %d` resumes them", seat))
 	seated := func() bool { return o.committee() == o.Roster.Committee() }
 	giveUp := time.Now().Add(newcomerPatience)
 	err = o.await(ctx, "five certifiers to approve the new committee, and the new "+name+" to start", func(s *Survey) bool {
@@ -144,7 +156,7 @@ func (o *Operator) checkVacancy(s *Survey, seat int) error {
 	inForce, asked := o.committee(), o.Roster.Committee()
 	for other := range inForce {
 		if other != seat && inForce[other] != asked[other] {
-			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first", roster.CertifierName(other))
+			return fmt.Errorf("the replacement of %s is still waiting for approval, or for its newcomer to start: finish that first, or call it off with --cancel", roster.CertifierName(other))
 		}
 	}
 	if ready := s.countReady(o.Roster.Certifiers(), roster.CertifierName(seat)); ready < proof.Quorum {

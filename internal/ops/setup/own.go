@@ -12,6 +12,10 @@ import (
 // its roster may have others too.
 const OwnFile = "own.json"
 
+// DisplacedFile, in the operator's folder, keeps the roster entry of each certifier
+// that it has shut out, so that a replacement can be called off.
+const DisplacedFile = "displaced.json"
+
 // ownFile is OwnFile. Its roster may have gaps, and its version and splits do not count.
 type ownFile struct {
 	Version int            `json:"version"`

@@ -150,13 +150,20 @@ func (s *Supervisor) end(c *child) {
 	}
 }
 
-// reprieved reports whether the node was retired under an operator's key that has since been replaced.
+// reprieved reports whether a retired node has been given its name back, or was
+// retired under an operator's key that has since been replaced.
 func (c *child) reprieved() bool {
 	if !c.done() || !c.retired {
 		return false
 	}
 	now, err := config.Load(c.folder.Dir)
-	return err == nil && now.Superseded && now.OperatorKey != c.folder.OperatorKey
+	switch {
+	case err != nil:
+		return false
+	case now.Superseded:
+		return now.OperatorKey != c.folder.OperatorKey
+	}
+	return now.Roster.Lists(now.Name, now.PublicKey[:])
 }
 
 func (c *child) done() bool {
