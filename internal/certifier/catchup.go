@@ -45,12 +45,13 @@ type Knowledge struct {
 }
 
 type catchUp struct {
-	nonce    uint64
-	owing    [proof.CommitteeSize]bool // asked since it last answered
-	answered ballot.Seats
-	done     bool
-	nextAsk  time.Duration
-	answers  *loop.Spacer // to peers' inquiries
+	nonce      uint64
+	owing      [proof.CommitteeSize]bool // asked since it last answered
+	questioned ballot.Seats              // the same, for the judge's question
+	answered   ballot.Seats
+	done       bool
+	nextAsk    time.Duration
+	answers    *loop.Spacer // to peers' inquiries
 }
 
 // askPeers is how a certifier catches up at its start, and later if it finds
@@ -77,7 +78,7 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	if !due {
 		return
 	}
-	handovers := c.verifier.Handovers()
+	handovers := c.trust.Handovers()
 	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
 		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
@@ -100,7 +101,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 		return
 	}
 	c.catchUp.owing[from.Index] = false
-	err := c.merge(from.Index, m)
+	err := c.merge(from, m)
 	c.store.sync()
 	if err != nil {
 		// It may be honest, with a newer roster. It is asked again.
@@ -118,15 +119,15 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	}
 }
 
-func (c *Certifier) merge(seat int, m *Knowledge) error {
-	err := c.verifier.Learn(m.Handovers...)
-	c.followEpoch() // those before a bad one are good
-	if err != nil {
+func (c *Certifier) merge(from roster.Node, m *Knowledge) error {
+	c.trust.Hear(from, 0, m.Handovers)
+	c.followEpoch()
+	if err := c.trust.Knows(m.Handovers); err != nil {
 		return err
 	}
 	if err := c.learnRound(m.Latest); err != nil {
 		return err
 	}
-	c.registry.Merge(seat, m.Fence)
+	c.registry.Merge(from.Index, m.Fence)
 	return c.adoptBallot(m.Open, m.Lock)
 }

@@ -29,6 +29,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -53,19 +54,20 @@ type Certifier struct {
 	env      loop.Env
 	cfg      Config
 	registry *fence.Registry
-	verifier *proof.Verifier
+	trust    *trust.Judge
 	store    *store
 	checker  *check.Checker
 	crew     *crew.Crew
 	catchUp  catchUp
 	recent   kept.Rounds
 
-	latest  *chain.Round // nil until a round after the genesis is known
-	settled chain.Block  // the newest that is certified, or prepared in the promised ballot
-	voter   ballot.Voter
-	seated  bool              // its key is in the epoch's committee
-	open    *ballot.Open      // proves the voter's promise; nil if no Open of it is known
-	held    []*ballot.Prepare // of the promised ballot, by round: they wait for a parent
+	latest    *chain.Round  // nil until a round after the genesis is known
+	undecided []chain.Round // later ones, which wait for something to vouch for them
+	settled   chain.Block   // the newest that is certified, or prepared in the promised ballot
+	voter     ballot.Voter
+	seated    bool              // its key is in the epoch's committee
+	open      *ballot.Open      // proves the voter's promise; nil if no Open of it is known
+	held      []*ballot.Prepare // of the promised ballot, by round: they wait for a parent
 }
 
 // Start loads the certifier's state and starts catching up from its peers.
@@ -74,7 +76,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 		cfg.Approved = func(_ uint32, next proof.Committee) bool { return next == env.Roster().Committee() }
 	}
 	env.Loop = withLies(env.Loop)
-	c := &Certifier{env: env, cfg: cfg, verifier: proof.NewShapedVerifier(env.Network, env.Shape)}
+	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env)}
 	c.checker, c.crew = check.Start(env, cfg.Check), crew.Start(env, cfg.Checkers)
 	if err := c.load(); err != nil {
 		return nil, err
@@ -93,7 +95,10 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 			c.askPeers()
 		}
 	})
-	loop.Every(env, statusEvery, c.sendStatus)
+	loop.Every(env, statusEvery, func() {
+		c.sendStatus()
+		c.askSeats()
+	})
 	return c, nil
 }
 
@@ -124,7 +129,9 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 			c.askPeers()
 		}
 	case *wire.LatestRequest:
-		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.verifier.Handovers()})
+		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.trust.Handovers()})
+	case *wire.Latest:
+		c.onLatest(from, m)
 	case *wire.RoundsRequest:
 		c.recent.Serve(c.env, from, m)
 	case *Inquiry:
@@ -163,38 +170,8 @@ func (c *Certifier) latestRound() chain.Round {
 	return *c.latest
 }
 
-// learnRound takes a certified round from anyone, if it is new.
-func (c *Certifier) learnRound(round *chain.Round) error {
-	if round == nil || round.Header.Round <= c.latestRound().Header.Round {
-		return nil
-	}
-	if err := round.Verify(c.verifier); err != nil {
-		return err
-	}
-	c.latest = round
-	c.recent.Add(c.env.Roster(), *round)
-	latestRound.Set(float64(round.Header.Round))
-	c.settle(round.Block)
-	c.followEpoch()
-	c.briefChecker()
-	return nil
-}
-
-// followEpoch moves on to the newest epoch that the verifier knows, if that is
-// a new one. The old epoch's promise and lock then no longer matter: its last
-// round is certified, and this certifier will never vote in it again.
-func (c *Certifier) followEpoch() {
-	if c.verifier.Epoch() == c.voter.Epoch.Number {
-		return
-	}
-	c.enterEpoch()
-	c.store.handovers = c.verifier.Handovers()
-	c.store.changed()
-	c.env.Log.Info("a new committee is in office", "epoch", c.voter.Epoch.Number, "seated", c.seated)
-}
-
 func (c *Certifier) enterEpoch() {
-	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.verifier.Handovers())}
+	c.voter = ballot.Voter{Epoch: ballot.CurrentEpoch(c.env.Network, c.trust.Handovers())}
 	c.open, c.held = nil, nil
 	self, _ := c.env.Roster().Node(c.env.Name)
 	c.seated = c.voter.Epoch.Committee[self.Index] == proof.PublicKey(c.env.Key[32:])

@@ -1,11 +1,13 @@
 package certifier
 
 import (
+	"errors"
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -14,8 +16,8 @@ import (
 // returns the header of the newest certified round that they hold.
 func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report disk.Report) proof.Header {
 	fence.Inspect(files, network.ID, nodes, report)
-	verifier := proof.NewVerifier(network)
-	if err := learnHandovers(disk.InspectFile(files, handoversFile, report), verifier); err != nil {
+	judge := trust.Offline(network)
+	if err := judge.Load(disk.InspectFile(files, handoversFile, report)); err != nil {
 		report(handoversFile, err)
 	}
 	var state saved
@@ -23,7 +25,7 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(ballotFile, err)
 		return network.Genesis
 	}
-	epoch := ballot.CurrentEpoch(network, verifier.Handovers())
+	epoch := ballot.CurrentEpoch(network, judge.Handovers())
 	if state.Epoch > epoch.Number {
 		report(handoversFile, fmt.Errorf("it ends at epoch %d, but the ballot state is of epoch %d", epoch.Number, state.Epoch))
 	}
@@ -40,7 +42,8 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 	if state.Latest == nil {
 		return network.Genesis
 	}
-	if err := state.Latest.Verify(verifier); err != nil {
+	_, err := judge.Votes(state.Latest.Checkpoint())
+	if err := errors.Join(err, state.Latest.Check()); err != nil {
 		report(ballotFile, fmt.Errorf("round %d: %w", state.Latest.Header.Round, err))
 	}
 	return state.Latest.Header

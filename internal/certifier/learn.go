@@ -3,21 +3,95 @@ package certifier
 import (
 	"errors"
 	"io/fs"
+	"slices"
 
+	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
-// Learn takes a certified round and the handovers that lead to it. If the whole
-// committee was restored, no peer can tell a certifier of these.
+// Learn takes a certified round and the handovers that lead to it, which this process has
+// judged already. If the whole committee was restored, no peer can tell a certifier of these.
 func (c *Certifier) Learn(latest *wire.Latest) error {
-	err := c.verifier.Learn(latest.Handovers...)
+	err := c.trust.Adopt(latest.Handovers, latest.Round.Header)
 	c.followEpoch()
 	if err != nil {
 		return err
 	}
 	return c.learnRound(&latest.Round)
+}
+
+// learnRound takes a round from anyone, if it is new, and reports why it is not believed.
+func (c *Certifier) learnRound(round *chain.Round) error {
+	if round == nil || round.Header.Round <= c.latestRound().Header.Round {
+		return nil
+	}
+	if round.Thin() {
+		return round.Check()
+	}
+	errs := c.sift(append(c.undecided, *round))
+	return errs[len(errs)-1]
+}
+
+// sift takes the rounds that are believed, and keeps those that may still be.
+func (c *Certifier) sift(rounds []chain.Round) []error {
+	errs := c.trust.Sift(rounds, nil)
+	c.followEpoch()
+	for i, round := range rounds {
+		if errs[i] == nil && round.Header.Round > c.latestRound().Header.Round {
+			c.latest = &round
+			c.recent.Add(c.env.Roster(), round)
+			latestRound.Set(float64(round.Header.Round))
+			c.settle(round.Block)
+			c.briefChecker()
+		}
+	}
+	c.undecided = slices.DeleteFunc(trust.Undecided(rounds, errs, maxHeld), func(r chain.Round) bool {
+		return r.Header.Round <= c.latestRound().Header.Round
+	})
+	return errs
+}
+
+// askSeats puts the judge's question, if it has one, to every seat. That includes this one.
+func (c *Certifier) askSeats() {
+	if question := c.trust.Ask(); question != nil && !c.store.closed {
+		c.catchUp.questioned = 0
+		for _, seat := range c.env.Roster().Certifiers() {
+			c.catchUp.questioned.Add(seat.Index)
+			c.env.Send(seat.Name, question)
+		}
+	}
+}
+
+// onLatest takes one answer for each question, as onKnowledge does.
+func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
+	if from.Role != roster.Certifier || !c.catchUp.questioned.Has(from.Index) {
+		return
+	}
+	c.catchUp.questioned &^= 1 << from.Index
+	c.trust.Hear(from, m.ID, m.Handovers)
+	c.sift(c.undecided)
+}
+
+// followEpoch moves on to the newest known epoch, if that is a new one. The old
+// epoch's promise and lock then no longer matter: its last round is certified,
+// and this certifier will never vote in it again.
+func (c *Certifier) followEpoch() {
+	if c.trust.Epoch() == c.voter.Epoch.Number {
+		return
+	}
+	if _, err := c.trust.Votes(c.latestRound().Checkpoint()); err != nil {
+		// Retired keys signed it, while even this certifier's roster was too old to show that.
+		c.latest, c.settled, c.recent = nil, chain.Block{}, kept.Rounds{}
+	}
+	c.enterEpoch()
+	c.store.newEpoch = true
+	c.store.changed()
+	c.env.Log.Info("a new committee is in office", "epoch", c.voter.Epoch.Number, "seated", c.seated)
 }
 
 // StoredHandovers returns the handovers that the network file and a certifier's
@@ -27,7 +101,7 @@ func StoredHandovers(files disk.FS, network *proof.Network) ([]proof.Handover, e
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	verifier := proof.NewVerifier(network)
-	err = learnHandovers(data, verifier)
-	return verifier.Handovers(), err
+	judge := trust.Offline(network)
+	err = judge.Load(data)
+	return judge.Handovers(), err
 }

@@ -7,7 +7,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/disk"
-	"keelstone.example/keelstone/proof"
 )
 
 // load restores what the disk holds. What is damaged beyond correction is left
@@ -26,14 +25,17 @@ func (c *Certifier) load() error {
 	if err := state.decode(data); err != nil {
 		return errors.Join(fmt.Errorf("%s: %w", ballotFile, err), cell.Close())
 	}
-	c.store = &store{env: c.env, cell: cell, snapshot: func() saved {
+	c.store = &store{env: c.env, trust: c.trust, cell: cell, snapshot: func() saved {
 		return saved{c.voter.Epoch.Number, c.voter.State, c.open, c.latest, c.seal()}
 	}}
 	if state.Epoch == c.voter.Epoch.Number {
 		c.voter.State, c.open = state.State, state.Open
 		c.checkSeal(state.Seal)
 	}
-	if err := c.learnRound(state.Latest); err != nil {
+	if state.Latest == nil {
+		return nil
+	}
+	if err := c.Learn(&wire.Latest{Round: *state.Latest}); err != nil {
 		c.lost(err)
 	}
 	return nil
@@ -50,18 +52,7 @@ func (c *Certifier) loadHandovers() error {
 	case err != nil:
 		return err
 	}
-	return learnHandovers(data, c.verifier)
-}
-
-func learnHandovers(data []byte, verifier *proof.Verifier) error {
-	if len(data) == 0 {
-		return nil
-	}
-	var handovers []proof.Handover
-	if err := wire.Unpack(handoversVersion, data, &handovers); err != nil {
-		return err
-	}
-	return verifier.Learn(handovers...)
+	return c.trust.Load(data)
 }
 
 func (c *Certifier) lost(err error) {

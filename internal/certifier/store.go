@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/fault"
@@ -16,9 +17,8 @@ import (
 
 const (
 	ballotFile    = "ballot"
-	handoversFile = "handovers"
+	handoversFile = trust.File
 
-	handoversVersion = 1
 	// ballotVersion 2 added the lock's endorsement, the floor and the seal. Version 1
 	// reads as version 2 without them.
 	ballotVersion = 2
@@ -48,8 +48,9 @@ type store struct {
 	env      loop.Env
 	cell     *disk.Cell
 	snapshot func() saved
-	// handovers, if set, is written first: the ballot file's epoch depends on it.
-	handovers []proof.Handover
+	trust    *trust.Judge
+	// newEpoch has the handovers written first: the ballot file's epoch depends on them.
+	newEpoch bool
 
 	dirty, syncing, closed bool
 	covered                []func() // wait for the sync in progress
@@ -78,29 +79,29 @@ func (s *store) sync() {
 	if !s.dirty || s.syncing || s.closed {
 		return
 	}
-	state, handovers, start := s.snapshot(), s.handovers, s.env.Elapsed()
-	s.covered, s.waiting, s.handovers = s.waiting, nil, nil
+	state, newEpoch, start := s.snapshot(), s.newEpoch, s.env.Elapsed()
+	s.covered, s.waiting, s.newEpoch = s.waiting, nil, false
 	s.dirty, s.syncing = false, true
-	s.save(state, handovers, start)
+	s.save(state, newEpoch, start)
 }
 
 // save waits out a full disk, which only the handovers file can meet.
-func (s *store) save(state saved, handovers []proof.Handover, start time.Duration) {
+func (s *store) save(state saved, newEpoch bool, start time.Duration) {
 	var err error
-	s.env.Go(func() { err = s.write(state, handovers) }, func() {
+	s.env.Go(func() { err = s.write(state, newEpoch) }, func() {
 		if !errors.Is(err, errNoRoom) || s.closed {
 			s.synced(err, s.env.Elapsed()-start)
 			return
 		}
 		s.env.Log.Error("the disk is full; this certifier signs nothing until there is room")
-		s.env.After(retryFull, func() { s.save(state, handovers, start) })
+		s.env.After(retryFull, func() { s.save(state, newEpoch, start) })
 	})
 }
 
-func (s *store) write(state saved, handovers []proof.Handover) error {
+func (s *store) write(state saved, newEpoch bool) error {
 	fault.Point("certifier.kill.before-sync")
-	if handovers != nil {
-		if err := disk.WriteFile(s.env.FS, handoversFile, wire.Pack(handoversVersion, handovers)); errors.Is(err, disk.ErrFull) {
+	if newEpoch {
+		if err := s.trust.Save(s.env.FS); errors.Is(err, disk.ErrFull) {
 			return errNoRoom // each try writes and syncs a new file
 		} else if err != nil {
 			return err

@@ -39,6 +39,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
 )
@@ -56,6 +57,8 @@ type Config struct {
 	// TokensFile holds the access policy, and is reloaded when it changes.
 	// Without it nobody can spend or audit.
 	TokensFile string
+	// Files, if not nil, is where the gateway keeps the handovers that it learns.
+	Files disk.FS
 	// Memory is how many bytes the process may use, or 0 if that is not known.
 	Memory int64
 	// TrustedProxies are believed when they name a client in X-Forwarded-For. With any, the gateway is never open.
@@ -75,6 +78,7 @@ type Gateway struct {
 	sender      Sender
 	timing      dispatch.Timing
 	view        *dispatch.View
+	savedEpoch  uint32 // the newest whose handovers are on disk, or in the network file
 	replies     *replies
 	access      *access.Gate
 	keyPair     *keyPair // nil without TLS
@@ -129,6 +133,8 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	if problem := g.outOfDate(); problem != "" {
 		config.Log.Error("this gateway is not ready: " + problem)
 	}
+	g.loadHandovers()
+	g.view.CatchUp(config.Roster(), 0)
 	g.closing, g.beginClose = context.WithCancel(context.Background())
 	g.server = g.newServer()
 	life, stop := context.WithCancel(context.Background())
@@ -227,6 +233,7 @@ func (g *Gateway) keepHouse(ctx context.Context) {
 		if tick%int(time.Second/statusEvery) == 0 {
 			g.sessions.closeStuck()
 			g.reloadFiles()
+			g.saveHandovers()
 		}
 		select {
 		case <-ticker.C:

@@ -53,12 +53,15 @@ func (s service) rounds(ctx context.Context, from uint64, count int) (rounds []*
 	}
 	request := func(id uint64) any { return &wire.RoundsRequest{ID: id, From: from, Count: count} }
 	err = fetch(ctx, s.Gateway, from, anyShard, fetchTimeout, request, func(reply *wire.Rounds) error {
-		for i, announced := range reply.Rounds {
-			r, err := s.view.Chain.Verify(announced.Checkpoint())
-			if err != nil || r.Round() != from+uint64(i) {
+		var ties []proof.Consistency
+		if reply.Tie != nil {
+			ties = append(ties, *reply.Tie)
+		}
+		for i, err := range s.view.Judge.Sift(reply.Rounds, ties) {
+			if err != nil || reply.Rounds[i].Header.Round != from+uint64(i) {
 				break
 			}
-			rounds = append(rounds, pb.EncodeRound(r.Checkpoint()))
+			rounds = append(rounds, pb.EncodeRound(reply.Rounds[i].Checkpoint()))
 		}
 		if len(rounds) == 0 {
 			return fmt.Errorf("it lacks round %d", from)
@@ -132,11 +135,10 @@ func (s service) Consistency(ctx context.Context, r *pb.ConsistencyRequest) (*pb
 		if c.From.Round != r.From || c.To.Round != r.To {
 			return errors.New("its proof is about other rounds")
 		}
-		to, err := s.view.Chain.Verify(c.To)
+		to, err := s.view.Judge.Tied(c.To, reply.Tie)
 		if err != nil {
 			return err
 		}
-		c.To = to.Checkpoint()
 		return to.Descends(c.From, c.Path)
 	})
 	if err != nil {

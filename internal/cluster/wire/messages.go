@@ -73,7 +73,7 @@ var messages = []listing{
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},
 	{160, "wire.LateVotes", Control, from{aggregator, operator}},
-	{7, "wire.LatestRequest", Control, from{aggregator, gateway, operator}},
+	{7, "wire.LatestRequest", Control, from{certifier, aggregator, gateway, operator}},
 	{8, "wire.Latest", Control, from{certifier, aggregator}},
 	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},
 	{10, "wire.Rounds", Background, from{aggregator}},

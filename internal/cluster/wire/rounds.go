@@ -56,6 +56,8 @@ type Rounds struct {
 	ID     uint64
 	Rounds []chain.Round
 	Latest uint64
+	// Tie leads from the last of Rounds to round Latest, if its own votes would not be believed.
+	Tie *proof.Consistency `cbor:",omitempty"`
 }
 
 // MaxRecent bounds the rounds in one Recent message.
@@ -76,6 +78,8 @@ type ConsistencyRequest struct {
 type Consistency struct {
 	ID    uint64
 	Proof proof.Consistency
+	// Tie leads from the proof's later round to the replica's newest, if its own votes would not be believed.
+	Tie   *proof.Consistency `cbor:",omitempty"`
 	Error string
 }
 

@@ -1,5 +1,5 @@
 // Package rounds follows the certified rounds for one replica. It learns them
-// from anyone, verifies them, stores them in order, and serves them to others.
+// from anyone, stores in order those that package trust believes, and serves them to others.
 //
 // It also knows whether those are all the rounds that there are. A disk may be
 // old and a process may have been held up, so only the committee can say that:
@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -40,10 +41,10 @@ type Config struct {
 
 // Keeper is one replica's certified rounds. It lives on the loop.
 type Keeper struct {
-	env      loop.Env
-	cfg      Config
-	history  *history.Store
-	verifier *proof.Verifier
+	env     loop.Env
+	cfg     Config
+	history *history.Store
+	judge   *trust.Judge
 
 	latest    chain.Round   // the newest stored
 	heardOf   uint64        // the newest verified, stored or not
@@ -52,8 +53,9 @@ type Keeper struct {
 	poll     poll
 	tickedAt time.Duration
 
-	unverified   []candidate
-	unsaved      []candidate // verified, but after a gap or a full disk; nobody else may have them
+	inbox
+	undecided    []chain.Round // have valid votes, and wait for something to vouch for them
+	unsaved      []candidate   // verified, but after a gap or a full disk; nobody else may have them
 	storing      bool
 	storingSince time.Duration
 	damaged      uint64 // a stored round to fetch again; 0 if none
@@ -72,13 +74,16 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 		return nil, err
 	}
 	k := &Keeper{
-		env: env, cfg: cfg, history: stored, verifier: proof.NewShapedVerifier(env.Network, env.Shape),
+		env: env, cfg: cfg, history: stored, judge: trust.ForNode(env),
 		latest: stored.Latest(), tickedAt: env.Elapsed(),
+	}
+	if err := k.judge.Adopt(stored.Handovers()); err != nil {
+		return nil, errors.Join(err, stored.Close())
 	}
 	k.heardOf = k.Number()
 	k.startPoll()
 	k.Tick()
-	return k, k.verifier.Learn(stored.Handovers()...)
+	return k, nil
 }
 
 // Latest returns the newest stored round.
@@ -124,6 +129,9 @@ func (k *Keeper) First(low uint64, high chain.Round, reached func(chain.Round) b
 // Handovers returns the last round of each finished epoch.
 func (k *Keeper) Handovers() []proof.Handover { return k.history.Handovers() }
 
+// Judge returns what decides which rounds this replica believes.
+func (k *Keeper) Judge() *trust.Judge { return k.judge }
+
 // Complete reports whether the stored rounds are all that the committee knew
 // of, but for those that are still arriving.
 func (k *Keeper) Complete() bool { return k.Polled() && k.Number()+MaxLag >= k.heardOf }
@@ -152,6 +160,7 @@ func (k *Keeper) Tick() {
 	if quiet || !k.Polled() {
 		loop.Broadcast(k.env, k.env.Roster().Certifiers(), &wire.LatestRequest{ID: k.poll.nonce})
 	}
+	k.judge.AskSeats(k.env)
 	if quiet || k.heardOf > k.Number() {
 		k.turn++
 		k.fetchNext()
@@ -184,9 +193,7 @@ func (k *Keeper) Handle(from roster.Node, m any) {
 			k.take(candidate{Round: m.Round, seat: noSeat})
 		}
 	case *wire.Rounds:
-		for _, round := range m.Rounds {
-			k.take(candidate{Round: round, seat: noSeat})
-		}
+		k.takeRounds(m)
 	case *wire.Latest:
 		k.takeLatest(from, m)
 	default:

@@ -1,8 +1,14 @@
 package rounds
 
 import (
+	"cmp"
+
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/proof"
 )
 
 // maxServing bounds the reads that run for others, which must not slow the replica's own rounds.
@@ -14,25 +20,59 @@ func (k *Keeper) serve(from roster.Node, m any) {
 	case *wire.LatestRequest:
 		k.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: k.latest, Handovers: k.Handovers()})
 	case *wire.RoundsRequest:
-		reply := &wire.Rounds{ID: m.ID, Latest: k.Number()}
-		k.reply(from, reply, func() error {
-			for n := m.From; n <= reply.Latest && len(reply.Rounds) < min(m.Count, wire.MaxRounds); n++ {
-				round, err := k.history.Get(n)
-				if err != nil {
-					return err
-				}
-				reply.Rounds = append(reply.Rounds, round)
-			}
-			return nil
-		})
+		reply, reader := &wire.Rounds{ID: m.ID, Latest: k.Number()}, k.reader()
+		k.reply(from, reply, func() error { return reader.Rounds(reply, m) })
 	case *wire.ConsistencyRequest:
-		reply := &wire.Consistency{ID: m.ID, Error: wire.Busy}
-		k.reply(from, reply, func() error {
-			c, err := k.history.Consistency(m.From, m.To)
-			reply.Proof, reply.Error = c, wire.ErrorText(err)
-			return err
-		})
+		reply, reader := &wire.Consistency{ID: m.ID, Error: wire.Busy}, k.reader()
+		k.reply(from, reply, func() error { return reader.Consistency(reply, m) })
 	}
+}
+
+func (k *Keeper) reader() Reader { return Reader{k.history, k.judge, k.Number()} }
+
+// Reader answers from a history. It ties to round Latest what would not be believed alone.
+type Reader struct {
+	History *history.Store
+	Judge   *trust.Judge
+	Latest  uint64
+}
+
+// Rounds fills in the answer to m. After an error, that has what could be read.
+func (r Reader) Rounds(reply *wire.Rounds, m *wire.RoundsRequest) (err error) {
+	for n := m.From; err == nil && n <= r.Latest && len(reply.Rounds) < min(m.Count, wire.MaxRounds); n++ {
+		var round chain.Round
+		round, err = r.History.Get(n)
+		if err == nil {
+			reply.Rounds = append(reply.Rounds, round)
+		}
+	}
+	if len(reply.Rounds) == 0 {
+		return err
+	}
+	tie, tieErr := r.tie(reply.Rounds[len(reply.Rounds)-1].Checkpoint())
+	reply.Tie = tie
+	return cmp.Or(err, tieErr)
+}
+
+// Consistency fills in the answer to m.
+func (r Reader) Consistency(reply *wire.Consistency, m *wire.ConsistencyRequest) (err error) {
+	reply.Proof, err = r.History.Consistency(m.From, m.To)
+	if err == nil {
+		reply.Tie, err = r.tie(reply.Proof.To)
+	}
+	reply.Error = wire.ErrorText(err)
+	return err
+}
+
+func (r Reader) tie(c proof.Checkpoint) (*proof.Consistency, error) {
+	if c.Round >= r.Latest || !r.Judge.NeedsTie(c) {
+		return nil, nil
+	}
+	tie, err := r.History.Consistency(c.Round, r.Latest)
+	if err != nil {
+		return nil, err
+	}
+	return &tie, nil
 }
 
 // reply sends m once fill has completed it, or as it is if too many reads run.

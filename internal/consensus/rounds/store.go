@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/fault"
@@ -19,16 +17,28 @@ import (
 
 const (
 	maxUnverified = 4 * wire.MaxRounds
-	maxVerifiers  = 8
+	maxReports    = 2 // from one node: it may answer the poll and the judge
 	noSeat        = -1
 )
 
 // candidate is a round that someone says is certified.
 type candidate struct {
 	chain.Round
-	handovers []proof.Handover
-	seat      int    // of the certifier that gave it in answer to a poll, or noSeat
-	nonce     uint64 // of that poll
+	seat  int    // of the certifier that gave it in answer to a poll, or noSeat
+	nonce uint64 // of that poll
+}
+
+// inbox is what has arrived since the last job began.
+type inbox struct {
+	unverified []candidate
+	ties       []proof.Consistency
+	reports    []report
+}
+
+// report is a node's newest round, for the sake of the handovers that come with it.
+type report struct {
+	from roster.Node
+	*wire.Latest
 }
 
 func byRound(a, b candidate) int { return cmp.Compare(a.Header.Round, b.Header.Round) }
@@ -47,12 +57,13 @@ func byRoundThenFullest(a, b candidate) int {
 // takeLatest takes a node's newest round. Once a few are waiting it takes only
 // one from each certifier, so that a liar cannot fill the queue.
 func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
+	k.takeReport(from, m)
 	// Only a replica that is catching up has no better. But a certifier that knows
 	// of no round gives round 0 without its roots, and that answers a poll.
 	if m.Round.Thin() && m.Round.Header.Round != 0 {
 		return
 	}
-	c := candidate{Round: m.Round, handovers: m.Handovers, seat: noSeat, nonce: m.ID}
+	c := candidate{Round: m.Round, seat: noSeat, nonce: m.ID}
 	answersPoll := from.Role == roster.Certifier && m.ID == k.poll.nonce && !k.poll.answered.Has(from.Index)
 	if answersPoll {
 		c.seat = from.Index
@@ -60,6 +71,38 @@ func (k *Keeper) takeLatest(from roster.Node, m *wire.Latest) {
 	repeated := slices.ContainsFunc(k.unverified, func(other candidate) bool { return other.seat == c.seat })
 	if len(k.unverified) < proof.CommitteeSize || answersPoll && !repeated {
 		k.take(c)
+	}
+}
+
+// takeReport keeps an answer that has news for the judge. One from this process itself has been judged already.
+func (k *Keeper) takeReport(from roster.Node, m *wire.Latest) {
+	if from.Name == k.env.Name {
+		if err := k.judge.Adopt(m.Handovers, m.Round.Header); err != nil {
+			k.env.Fail(fmt.Errorf("the handovers that this replica was started with: %w", err))
+		}
+		return
+	}
+	if m.ID == k.poll.nonce && len(m.Handovers) <= int(k.judge.Epoch()) {
+		return
+	}
+	waiting := 0
+	for _, r := range k.reports {
+		if r.from.Name == from.Name {
+			waiting++
+		}
+	}
+	if waiting < maxReports {
+		k.reports = append(k.reports, report{from, m})
+	}
+}
+
+func (k *Keeper) takeRounds(m *wire.Rounds) {
+	before := len(k.unverified)
+	for _, round := range m.Rounds {
+		k.take(candidate{Round: round, seat: noSeat})
+	}
+	if m.Tie != nil && len(k.unverified) > before {
+		k.ties = append(k.ties, *m.Tie)
 	}
 }
 
@@ -76,19 +119,24 @@ func (k *Keeper) take(c candidate) {
 
 // store verifies the waiting candidates, and stores those that come next.
 func (k *Keeper) store() {
-	if k.storing || len(k.unverified) == 0 {
+	if k.storing || len(k.unverified)+len(k.reports) == 0 {
 		return
 	}
-	candidates, unsaved, damaged, before := k.unverified, k.unsaved, k.damaged, k.Number()
-	k.unverified, k.storing, k.storingSince = nil, true, k.env.Elapsed()
+	for _, round := range k.undecided {
+		k.take(candidate{Round: round, seat: noSeat})
+	}
+	arrived, unsaved, damaged, before := k.inbox, k.unsaved, k.damaged, k.Number()
+	k.inbox, k.storing, k.storingSince = inbox{}, true, k.env.Elapsed()
+	var candidates []candidate
+	var undecided []chain.Round
 	var err error
 	k.env.Go(func() {
-		candidates = k.verified(candidates)
+		candidates, undecided = k.sift(arrived, k.vouchedFor(unsaved, damaged))
 		candidates = append(candidates, unsaved...)
 		slices.SortStableFunc(candidates, byRoundThenFullest)
 		err = k.write(candidates, damaged)
 	}, func() {
-		k.storing, k.latest = false, k.history.Latest()
+		k.storing, k.latest, k.undecided = false, k.history.Latest(), undecided
 		for _, c := range candidates {
 			k.heardOf = max(k.heardOf, c.Header.Round)
 			k.count(c)
@@ -113,42 +161,36 @@ func (k *Keeper) store() {
 	})
 }
 
-// verified runs in a job. It returns the candidates that are certified. A replica
-// that is rebuilt checks millions, so they share the cores, once those that
-// bring a new committee have been checked in order.
-func (k *Keeper) verified(candidates []candidate) (good []candidate) {
-	bringsCommittee := func(c candidate) bool { return c.Next != nil || len(c.handovers) > 0 }
-	errs := make([]error, len(candidates))
-	for i, c := range candidates {
-		if bringsCommittee(c) {
-			errs[i] = k.verify(c)
-		}
+// vouchedFor runs in a job. It names the missing rounds whose children this replica believes already.
+func (k *Keeper) vouchedFor(unsaved []candidate, damaged uint64) (hashes []proof.Hash) {
+	for _, c := range unsaved {
+		hashes = append(hashes, c.Header.Previous)
 	}
-	var group errgroup.Group
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxVerifiers))
-	for i, c := range candidates {
-		if !bringsCommittee(c) {
-			group.Go(func() error {
-				errs[i] = k.verify(c)
-				return nil
-			})
-		}
+	if damaged == 0 {
+		return hashes
 	}
-	_ = group.Wait() // the errors are in errs
-	for i, c := range candidates {
-		if errs[i] == nil {
-			good = append(good, c)
-		}
+	if child, err := k.history.Checkpoint(damaged + 1); err == nil {
+		hashes = append(hashes, child.Previous)
 	}
-	return good
+	return append(hashes, k.history.Latest().Header.Hash())
 }
 
-// verify runs in a job.
-func (k *Keeper) verify(c candidate) error {
-	if err := k.verifier.Learn(c.handovers...); err != nil {
-		return err
+// sift runs in a job. It returns the candidates that are believed, and those that may still be.
+func (k *Keeper) sift(arrived inbox, vouchedFor []proof.Hash) (believed []candidate, undecided []chain.Round) {
+	for _, r := range arrived.reports {
+		k.judge.Hear(r.from, r.ID, r.Handovers)
 	}
-	return c.VerifyThin(k.verifier)
+	rounds := make([]chain.Round, len(arrived.unverified))
+	for i, c := range arrived.unverified {
+		rounds[i] = c.Round
+	}
+	errs := k.judge.Sift(rounds, arrived.ties, vouchedFor...)
+	for i, c := range arrived.unverified {
+		if errs[i] == nil {
+			believed = append(believed, c)
+		}
+	}
+	return believed, trust.Undecided(rounds, errs, wire.MaxRounds)
 }
 
 // keep holds on to the oldest of the verified, sorted rounds that were not stored.

@@ -1,13 +1,13 @@
 package dispatch
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -42,18 +42,23 @@ func (t *Tip) CutRound() uint64 {
 // Chain verifies certified rounds and keeps the latest few. It is safe for concurrent use.
 type Chain struct {
 	clock       Clock
-	verifier    *proof.Verifier
+	judge       *trust.Judge
 	pausedAfter time.Duration
 	current     atomic.Pointer[Tip] // replaced under mu
 
+	genesis *Round
+
 	mu     sync.Mutex
+	epoch  uint32             // the newest against which the tip has been checked
 	recent [keptRounds]*Round // by round number, modulo the size
 }
 
-func newChain(network *proof.Network, verifier *proof.Verifier, clock Clock) (*Chain, error) {
-	ch := &Chain{clock: clock, verifier: verifier, pausedAfter: rounds.PausedAfter(network.RoundLength)}
+func newChain(network *proof.Network, judge *trust.Judge, clock Clock) (*Chain, error) {
+	ch := &Chain{clock: clock, judge: judge, pausedAfter: rounds.PausedAfter(network.RoundLength)}
 	ch.current.Store(&Tip{Replaced: make(chan struct{})})
-	if _, err := ch.Verify(proof.Checkpoint{Header: network.Genesis}); err != nil {
+	var err error
+	ch.genesis, err = ch.Verify(proof.Checkpoint{Header: network.Genesis})
+	if err != nil {
 		return nil, fmt.Errorf("the network's genesis: %w", err)
 	}
 	return ch, nil
@@ -63,7 +68,7 @@ func newChain(network *proof.Network, verifier *proof.Verifier, clock Clock) (*C
 func (ch *Chain) Tip() *Tip { return ch.current.Load() }
 
 // Handovers returns the last round of each finished epoch.
-func (ch *Chain) Handovers() []proof.Handover { return ch.verifier.Handovers() }
+func (ch *Chain) Handovers() []proof.Handover { return ch.judge.Handovers() }
 
 // Paused reports whether no round has arrived for a while.
 func (ch *Chain) Paused() bool {
@@ -81,12 +86,13 @@ func (ch *Chain) Kept(number uint64) *Round {
 	return nil
 }
 
-// Verify checks a checkpoint, unless its header is known, and remembers it.
+// Verify has a checkpoint judged, unless its header is known, and remembers it.
 func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 	if r := ch.Kept(c.Round); r != nil && r.Header() == c.Header {
 		return r, nil
 	}
-	certified, err := ch.verifier.VerifyVotes(c)
+	epoch := ch.judge.Epoch()
+	certified, err := ch.judge.Checkpoint(c)
 	if err != nil {
 		return nil, err
 	}
@@ -94,6 +100,11 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 
 	ch.mu.Lock()
 	defer ch.mu.Unlock()
+	if ch.judge.Epoch() != epoch { // followEpoch may have run meanwhile
+		if _, err := ch.judge.Checkpoint(c); err != nil {
+			return nil, err
+		}
+	}
 	if kept := &ch.recent[c.Round%keptRounds]; *kept == nil || (*kept).Round() < c.Round {
 		*kept = r
 	}
@@ -109,25 +120,40 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 	return r, nil
 }
 
-// learn takes an announced round, and the handovers that lead to it.
-func (ch *Chain) learn(announced chain.Round, handovers []proof.Handover) error {
-	if t := ch.Tip(); t.Cut != nil && announced.Header.Round <= t.CutRound() {
+// followEpoch starts again from the genesis if a new handover shows that retired keys signed the tip.
+// They can get that far only while the gateway's roster is as old as its handovers.
+func (ch *Chain) followEpoch() {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	if ch.epoch == ch.judge.Epoch() {
+		return
+	}
+	ch.epoch = ch.judge.Epoch()
+	if _, err := ch.judge.Votes(ch.Tip().Newest.Checkpoint()); err != nil {
+		ch.recent = [keptRounds]*Round{}
+		ch.replace(Tip{Newest: ch.genesis})
+	}
+}
+
+// learn takes an announced round.
+func (ch *Chain) learn(announced chain.Round) error {
+	if t := ch.Tip(); t.Cut != nil && announced.Header.Round <= t.CutRound() && announced.Header.Epoch <= ch.judge.Epoch() {
 		return nil
 	}
 	if announced.Header.Round == 0 && len(announced.Cut) == 0 {
 		return nil // from a certifier that has seen no round yet
 	}
-	if err := errors.Join(announced.Check(), ch.verifier.Learn(handovers...)); err != nil {
+	err := announced.Check()
+	if err == nil && announced.Next != nil {
+		err = ch.judge.Round(announced)
+		ch.followEpoch()
+	}
+	if err != nil {
 		return err
 	}
 	r, err := ch.Verify(announced.Checkpoint())
 	if err != nil {
 		return err
-	}
-	if handover, ok := announced.Handover(); ok {
-		if err := ch.verifier.Learn(handover); err != nil {
-			return err
-		}
 	}
 	ch.mu.Lock()
 	defer ch.mu.Unlock()

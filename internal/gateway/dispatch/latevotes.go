@@ -41,7 +41,7 @@ func (ch *Chain) takeLateVotes(c proof.Checkpoint) error {
 	if r == nil || r.Header() != c.Header || len(c.Votes) <= r.votes() {
 		return nil
 	}
-	certified, err := ch.verifier.VerifyVotes(c)
+	certified, err := ch.judge.Votes(c)
 	if err != nil {
 		return err
 	}

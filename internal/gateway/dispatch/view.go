@@ -3,9 +3,11 @@ package dispatch
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -14,18 +16,24 @@ import (
 type View struct {
 	Chain *Chain
 	Nodes *Nodes
+	Judge *trust.Judge
 
-	host Host
-	log  *slog.Logger
+	roster atomic.Pointer[roster.Roster] // as CatchUp last gave it
+	host   Host
+	log    *slog.Logger
 }
 
 // NewView returns a view that knows only the network's genesis.
 func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Logger) (*View, error) {
-	chain, err := newChain(network, proof.NewShapedVerifier(network, shape), host)
+	v := &View{Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}
+	v.roster.Store(new(roster.Roster))
+	v.Judge = trust.New(proof.NewShapedVerifier(network, shape), v.roster.Load)
+	var err error
+	v.Chain, err = newChain(network, v.Judge, host)
 	if err != nil {
 		return nil, err
 	}
-	return &View{Chain: chain, Nodes: &Nodes{clock: host, reports: map[string]*Report{}}, host: host, log: log}, nil
+	return v, nil
 }
 
 // Handle takes the messages that announce a round or tell of a node, and ignores others.
@@ -36,26 +44,33 @@ func (v *View) Handle(from roster.Node, m any) {
 	case *wire.Disconnected:
 		v.Nodes.lose(from.Name)
 	case *wire.Certified:
-		v.noteFailure(from, v.Chain.learn(m.Round, nil))
+		v.noteFailure(from, v.Chain.learn(m.Round))
 	case *wire.LateVotes:
 		v.noteFailure(from, v.Chain.takeLateVotes(m.Checkpoint))
 	case *wire.Latest:
-		v.noteFailure(from, v.Chain.learn(m.Round, m.Handovers))
+		v.Judge.Hear(from, m.ID, m.Handovers)
+		v.Chain.followEpoch()
+		v.noteFailure(from, v.Chain.learn(m.Round))
 	}
 }
 
-// noteFailure deals with a round that did not verify, if err is not nil.
+// noteFailure logs a false round. One that only lacks the seats' word is left to CatchUp.
 func (v *View) noteFailure(from roster.Node, err error) {
-	if errors.Is(err, proof.ErrUnknownEpoch) {
-		v.host.Send(from.Name, &wire.LatestRequest{})
-	} else if err != nil {
+	early := errors.Is(err, proof.ErrUnknownEpoch) || errors.Is(err, trust.ErrUnconfirmed)
+	if err != nil && !early {
 		v.log.Warn("ignored a round that does not verify", "from", from.Name, "error", err)
 	}
 }
 
-// CatchUp fetches the newest round if its announcement was missed. The host calls
-// it a few times a second, and turn counts the calls.
+// CatchUp fetches the newest round if its announcement was missed, and whatever the judge
+// lacks. The host calls it before any message, then a few times a second, and turn counts the calls.
 func (v *View) CatchUp(nodes *roster.Roster, turn int) {
+	v.roster.Store(nodes)
+	if question := v.Judge.Ask(); question != nil {
+		for _, certifier := range nodes.Certifiers() {
+			v.host.Send(certifier.Name, question)
+		}
+	}
 	tip := v.Chain.Tip()
 	if ahead := v.Nodes.ahead(tip.CutRound()); len(ahead) > 0 {
 		v.host.Send(ahead[turn%len(ahead)], &wire.LatestRequest{})

@@ -74,19 +74,29 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
 	case *wire.RoundsRequest:
 		rounds := n.Chain.Rounds[m.From:]
-		reply(&wire.Rounds{ID: m.ID, Rounds: rounds[:min(len(rounds), m.Count)]})
+		rounds = rounds[:min(len(rounds), m.Count)]
+		reply(&wire.Rounds{ID: m.ID, Rounds: rounds, Tie: n.tie(m.From + uint64(len(rounds)) - 1)})
 	case *wire.ConsistencyRequest:
 		if m.To+n.Shards[to.Shard].Behind[to.Index] > n.Chain.Latest().Header.Round {
 			reply(&wire.Consistency{ID: m.ID, Error: "no such round"})
 			return
 		}
-		reply(&wire.Consistency{ID: m.ID, Proof: n.Chain.Consistency(m.From, m.To)})
+		reply(&wire.Consistency{ID: m.ID, Proof: n.Chain.Consistency(m.From, m.To), Tie: n.tie(m.To)})
 	case *wire.AuditRequest:
 		reply(n.auditPage(to.Shard, m))
 	case *wire.Status:
 		from, _ := n.roster.Node(gateway)
 		n.deliver(from, to.Name, m)
 	}
+}
+
+// tie leads from a round to the newest, if its epoch is finished.
+func (n *Network) tie(from uint64) *proof.Consistency {
+	latest := n.Chain.Latest().Header.Round
+	if from >= latest || int(n.Chain.Rounds[from].Header.Epoch) == len(n.handovers) {
+		return nil
+	}
+	return new(n.Chain.Consistency(from, latest))
 }
 
 func (n *Network) answers(data []byte) *wire.Answers {

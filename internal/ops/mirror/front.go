@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -119,7 +120,10 @@ func (f *Front) announce() {
 	for _, n := range replicas {
 		f.gateway.Handle(n, status)
 	}
-	f.gateway.Handle(replicas[0], &wire.Latest{Round: v.Round, Handovers: f.mirror.history.Handovers()})
+	if err := f.gateway.Judge().Adopt(f.mirror.history.Handovers(), v.Header); err != nil {
+		f.mirror.Log.Error("the mirror's handovers do not verify", "error", err)
+	}
+	f.gateway.Handle(replicas[0], &wire.Certified{Round: v.Round})
 }
 
 // Send implements gateway.Sender. A question that finds no room is lost, and the gateway asks again.
@@ -145,7 +149,7 @@ func (f *Front) work(ctx context.Context) {
 }
 
 func (f *Front) answer(m any) any {
-	stored := f.mirror.history
+	stored := rounds.Reader{History: f.mirror.history, Judge: f.gateway.Judge(), Latest: f.mirror.Latest().Round}
 	switch m := m.(type) {
 	case *wire.Submit:
 		reply := new(wire.Answers)
@@ -156,18 +160,13 @@ func (f *Front) answer(m any) any {
 	case *wire.Lookup:
 		return f.lookUp(m)
 	case *wire.RoundsRequest:
-		reply := &wire.Rounds{ID: m.ID, Latest: f.mirror.Latest().Round}
-		for n := m.From; n <= reply.Latest && len(reply.Rounds) < min(m.Count, wire.MaxRounds); n++ {
-			round, err := stored.Get(n)
-			if err != nil {
-				break
-			}
-			reply.Rounds = append(reply.Rounds, round)
-		}
+		reply := &wire.Rounds{ID: m.ID, Latest: stored.Latest}
+		_ = stored.Rounds(reply, m) // the gateway reports a round that is missing
 		return reply
 	case *wire.ConsistencyRequest:
-		c, err := stored.Consistency(m.From, m.To)
-		return &wire.Consistency{ID: m.ID, Proof: c, Error: wire.ErrorText(err)}
+		reply := &wire.Consistency{ID: m.ID}
+		_ = stored.Consistency(reply, m) // the reply has the error
+		return reply
 	case *wire.AuditRequest:
 		return f.audit(m)
 	}
