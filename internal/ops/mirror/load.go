@@ -83,7 +83,7 @@ func (m *Mirror) fill(ctx context.Context, round chain.Block, scan func(*archive
 // skipTo goes to a later round in one step, with no spends. It still checks every
 // certificate and link on the way, and that no leaf has changed or gone.
 func (m *Mirror) skipTo(ctx context.Context, number uint64) error {
-	rounds, round := m.archive.RoundsAfter(m.latest.Block, m.verifier), m.latest
+	rounds, round := m.archive.TiedRoundsAfter(m.latest.Block, m.verifier), m.latest
 	for round.Header.Round < number {
 		var batch []chain.Round
 		for len(batch) < maxBatchRounds && round.Header.Round < number {

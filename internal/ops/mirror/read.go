@@ -38,7 +38,7 @@ func (e *GapError) Error() string {
 
 // read sends the rounds after parent, up to the last that is wanted.
 func (m *Mirror) read(ctx context.Context, parent chain.Round, out chan<- signedRound) error {
-	rounds, feeds := m.archive.RoundsAfter(parent.Block, m.verifier), map[uint16]*feed{}
+	rounds, feeds := m.archive.TiedRoundsAfter(parent.Block, m.verifier), map[uint16]*feed{}
 	for parent.Header.Round < m.To {
 		var next signedRound
 		err := m.await(ctx, func() (err error) {

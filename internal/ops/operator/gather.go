@@ -28,9 +28,12 @@ type findings struct {
 	// own has the nodes that are the operator's, whatever any roster says.
 	own *roster.Roster
 	// rosters has every roster that a node holds, newest first, and then the operator's.
+	// Of one that a former key signed, it has only what three certifiers bear out.
 	rosters []*roster.Roster
-	// certifiers has the roster of each certifier that answered.
-	certifiers []*roster.Roster
+	// certifiers has the same for each certifier that answered.
+	certifiers testimony
+	// claimed has the nodes' rosters whole. Their keys are kept as former ones, which can do nothing.
+	claimed []*roster.Roster
 	// latest is the newest certified round that any of them knows.
 	latest chain.Block
 	// genesis has the shards that no split made.
@@ -67,27 +70,51 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 }
 
 func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
-	f := &findings{own: own, latest: o.Genesis, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
+	f := &findings{own: own, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
 	nodes := own.Servers()
-	replies, errs := o.show(ctx, nodes)
+	replies, errs, latest := o.canvass(ctx, nodes)
+	f.latest = latest
+	var answers []heldRoster
 	for i, n := range nodes {
 		f.down[n.Name] = isDown(errs[i]) && ctx.Err() == nil
 		if replies[i] == nil {
 			continue
 		}
-		held, _, err := o.OpenAnyRoster(replies[i].Roster)
-		if err != nil {
-			continue
+		if held, age, err := o.OpenAnyRoster(replies[i].Roster); err == nil {
+			f.answered[n.Name], answers = true, append(answers, heldRoster{held, n, age > 0})
 		}
-		f.answered[n.Name], f.rosters = true, append(f.rosters, held)
-		if n.Role == roster.Certifier {
-			f.certifiers = append(f.certifiers, held)
-		}
-		f.latest = o.later(f.latest, replies[i].Latest)
 	}
-	slices.SortStableFunc(f.rosters, func(a, b *roster.Roster) int { return cmp.Compare(b.Version, a.Version) })
+	f.weigh(answers)
 	f.rosters = append(f.rosters, o.Roster)
 	return f
+}
+
+// heldRoster is one node's answer.
+type heldRoster struct {
+	*roster.Roster
+	holder    roster.Node
+	formerKey bool // signed it
+}
+
+// weigh takes of each answer what can be believed.
+func (f *findings) weigh(answers []heldRoster) {
+	var said testimony
+	for _, a := range answers {
+		if a.holder.Role == roster.Certifier {
+			said = append(said, a.Roster)
+		}
+	}
+	for _, a := range answers {
+		held := a.Roster
+		if a.formerKey {
+			held = said.corroborated(held, a.holder, f.own)
+		}
+		f.rosters, f.claimed = append(f.rosters, held), append(f.claimed, a.Roster)
+		if a.holder.Role == roster.Certifier {
+			f.certifiers = append(f.certifiers, held)
+		}
+	}
+	slices.SortStableFunc(f.rosters, func(a, b *roster.Roster) int { return cmp.Compare(b.Version, a.Version) })
 }
 
 // isDown reports whether a call found nothing listening, as opposed to a node that refused it.
@@ -142,16 +169,9 @@ func (f *findings) isStranger(n roster.Node) bool {
 	return n.Role != roster.Operator && !mine.Had(n.Key)
 }
 
-// inForce reports whether n can have had any effect. That takes five certifiers,
-// of which at least three are among any five that answer.
+// inForce reports whether n can have had any effect.
 func (f *findings) inForce(n roster.Node) bool {
-	listing := 0
-	for _, held := range f.certifiers {
-		if held.Lists(n.Name, n.Key) {
-			listing++
-		}
-	}
-	return listing >= 2*proof.Quorum-roster.Seats
+	return f.certifiers.agree(func(held *roster.Roster) bool { return held.Lists(n.Name, n.Key) })
 }
 
 // usurper returns the stranger's entry that is in force under a name.

@@ -10,6 +10,7 @@ package operator
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,6 +24,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
@@ -42,7 +44,8 @@ type Operator struct {
 	noKey     error // why key is only a placeholder
 	lock      *pidfile.File
 	transport *transport.Transport
-	verifier  *proof.Verifier
+	verifier  *proof.Verifier // only judge teaches it
+	judge     *trust.Judge
 }
 
 // Open opens the operator's folder within root, the folder that init wrote.
@@ -70,6 +73,7 @@ func (o *Operator) load() error {
 		return err
 	}
 	o.Folder, o.verifier = folder, proof.NewVerifier(folder.Network)
+	o.judge = trust.New(o.verifier, func() *roster.Roster { return o.Roster })
 	o.key, o.noKey = o.Key()
 	if o.noKey != nil {
 		o.key = config.NewKey()
@@ -105,7 +109,7 @@ type Survey struct {
 	Current, Ready map[string]bool
 	// Consenting counts the certifiers that have approved that roster's committee.
 	Consenting int
-	// Latest is the newest certified round that any of them knows, verified.
+	// Latest is the newest certified round that any of them knows, and that is believed.
 	Latest chain.Block
 	down   map[string]bool
 }
@@ -117,11 +121,11 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		return nil, err
 	}
 	nodes := o.Roster.Servers()
-	replies, errs := o.show(ctx, nodes)
+	replies, errs, latest := o.canvass(ctx, nodes)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: o.Genesis, down: map[string]bool{}}
+	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: latest, down: map[string]bool{}}
 	for i, reply := range replies {
 		if reply == nil {
 			s.down[nodes[i].Name] = isDown(errs[i])
@@ -138,7 +142,6 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 			}
 			return o.Survey(ctx)
 		}
-		s.Latest = o.later(s.Latest, reply.Latest)
 	}
 	if len(s.Current) == 0 {
 		return nil, errUnreachable
@@ -157,15 +160,35 @@ func (o *Operator) show(ctx context.Context, nodes []roster.Node) ([]*gossip.Rep
 	return replies, errs
 }
 
-// later returns the round that a node claims, if that is later than known and verifies.
-func (o *Operator) later(known chain.Block, claimed *wire.Latest) chain.Block {
-	if claimed == nil || claimed.Round.Header.Round <= known.Header.Round {
-		return known
+// canvass is show, and also returns the newest round that any node has and the judge believes.
+func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, latest chain.Block) {
+	latest = o.Genesis
+	for again := false; ; again = true {
+		// These calls begin after the judge's question arose, so their replies answer it.
+		question := cmp.Or(o.judge.Ask(), new(wire.LatestRequest))
+		replies, errs = o.show(ctx, nodes)
+		var claims []chain.Round
+		for i, reply := range replies {
+			if reply != nil && reply.Latest != nil {
+				o.judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
+				claims = append(claims, reply.Latest.Round)
+			}
+		}
+		unconfirmed := false
+		for _, round := range claims {
+			if round.Header.Round <= latest.Header.Round || round.Thin() {
+				continue
+			}
+			err := o.judge.Round(round)
+			if err == nil {
+				latest = round.Block
+			}
+			unconfirmed = unconfirmed || errors.Is(err, trust.ErrUnconfirmed)
+		}
+		if again || !unconfirmed {
+			return replies, errs, latest
+		}
 	}
-	if o.verifier.Learn(claimed.Handovers...) != nil || claimed.Round.Verify(o.verifier) != nil {
-		return known
-	}
-	return claimed.Round.Block
 }
 
 func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte) error {

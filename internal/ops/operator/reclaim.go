@@ -53,8 +53,10 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 	}
 	m.fillShards()
 	for _, held := range f.rosters {
-		m.addFormerKeys(held)
 		m.addRestarts(held, f.latest.Cut)
+	}
+	for _, held := range slices.Concat(f.rosters, f.claimed) { // a liar's keys must not use up the room
+		m.addFormerKeys(held)
 	}
 	return m.next
 }

@@ -83,7 +83,7 @@ func (r *recovery) look(ctx context.Context) (*restart.Outlook, error) {
 		return nil, err
 	}
 	r.silent = append(r.silent, look.Silent...)
-	return look, errors.Join(r.verifier.Learn(look.Handovers...), rescue.CheckForward(archived, look.Latest, look.Locked))
+	return look, errors.Join(r.judge.Adopt(look.Handovers, look.Latest.Header), rescue.CheckForward(archived, look.Latest, look.Locked))
 }
 
 // prepare is the second step. It may take minutes, in which the old replicas may

@@ -49,9 +49,7 @@ func StartEnact(env loop.Env, cfg Config, rebuildable Rebuildable, done func([]c
 
 // Handle implements loop.Handler.
 func (e *enactor) Handle(from roster.Node, m any) {
-	if k, ok := m.(*certifier.Knowledge); ok {
-		e.survey.take(from, k)
-	} else if e.sequencer != nil {
+	if !e.survey.handle(from, m) && e.sequencer != nil {
 		e.sequencer.Handle(from, m)
 	}
 }

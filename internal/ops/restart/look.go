@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -61,11 +60,7 @@ func StartLook(env loop.Env, cfg Config, shards []uint16, done func(*Outlook)) l
 }
 
 // Handle implements loop.Handler.
-func (l *looker) Handle(from roster.Node, m any) {
-	if k, ok := m.(*certifier.Knowledge); ok {
-		l.survey.take(from, k)
-	}
-}
+func (l *looker) Handle(from roster.Node, m any) { l.survey.handle(from, m) }
 
 func (l *looker) review() {
 	if answering := l.survey.answering(); !answering.Quorum() {
@@ -120,7 +115,7 @@ func (l *looker) refusal() error {
 }
 
 func (l *looker) outlook() (*Outlook, error) {
-	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.verifier.Handovers()}
+	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.judge.Handovers()}
 	if slices.Contains(l.shards, 0) {
 		o.Locked = l.survey.locked()
 	}

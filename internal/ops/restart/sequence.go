@@ -75,7 +75,7 @@ type operatorLog struct {
 
 func (l *operatorLog) Claim() fence.Claim          { return l.claim }
 func (l *operatorLog) Latest() chain.Round         { return l.latest }
-func (l *operatorLog) Handovers() []proof.Handover { return l.e.survey.verifier.Handovers() }
+func (l *operatorLog) Handovers() []proof.Handover { return l.e.survey.judge.Handovers() }
 func (l *operatorLog) Records() [][]byte           { return nil }
 func (l *operatorLog) Learn(round chain.Round)     { l.e.keep(round) }
 

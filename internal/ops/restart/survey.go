@@ -7,9 +7,10 @@ import (
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -20,11 +21,11 @@ const (
 
 // survey keeps asking the certifiers what they know.
 type survey struct {
-	env      loop.Env
-	nonce    uint64
-	verifier *proof.Verifier
-	latest   chain.Round // the newest that anyone has shown
-	reports  [roster.Seats]report
+	env     loop.Env
+	nonce   uint64
+	judge   *trust.Judge
+	latest  chain.Round // the newest that anyone has shown
+	reports [roster.Seats]report
 }
 
 type report struct {
@@ -35,20 +36,35 @@ type report struct {
 func newSurvey(env loop.Env, genesis chain.Block) *survey {
 	return &survey{
 		env: env, nonce: env.Rand().Uint64(),
-		verifier: proof.NewShapedVerifier(env.Network, env.Shape), latest: chain.Round{Block: genesis},
+		judge: trust.ForNode(env), latest: chain.Round{Block: genesis},
 	}
 }
 
 func (s *survey) ask() {
-	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.verifier.Epoch()})
+	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch()})
+	s.judge.AskSeats(s.env)
 }
 
-// take keeps an answer, unless it has a false round or handover.
+// handle takes the certifiers' answers, and reports whether m was one.
+func (s *survey) handle(from roster.Node, m any) bool {
+	switch m := m.(type) {
+	case *certifier.Knowledge:
+		s.take(from, m)
+	case *wire.Latest:
+		s.judge.Hear(from, m.ID, m.Handovers)
+	default:
+		return false
+	}
+	return true
+}
+
+// take keeps an answer, unless it has a round or handover that is not believed.
 func (s *survey) take(from roster.Node, m *certifier.Knowledge) {
 	if m.Nonce != s.nonce || from.Role != roster.Certifier {
 		return
 	}
-	err := s.verifier.Learn(m.Handovers...)
+	s.judge.Hear(from, 0, m.Handovers)
+	err := s.judge.Knows(m.Handovers)
 	if err == nil && m.Latest != nil {
 		err = s.learn(*m.Latest)
 	}
@@ -61,7 +77,10 @@ func (s *survey) learn(round chain.Round) error {
 	if round.Header.Round <= s.latest.Header.Round {
 		return nil
 	}
-	err := round.Verify(s.verifier)
+	err := round.Check()
+	if err == nil {
+		err = s.judge.Round(round)
+	}
 	if err == nil {
 		s.latest = round
 	}
@@ -101,7 +120,7 @@ func (s *survey) silent(shard uint16) ballot.Seats {
 
 // locked returns the blocks above the newest certified round that any seat has locked. Parents come first.
 func (s *survey) locked() (blocks []chain.Block) {
-	epoch := ballot.CurrentEpoch(s.env.Network, s.verifier.Handovers())
+	epoch := ballot.CurrentEpoch(s.env.Network, s.judge.Handovers())
 	for _, k := range s.fresh {
 		if k.Lock == nil || epoch.Verify(k.Lock) != nil {
 			continue
