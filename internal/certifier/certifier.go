@@ -31,6 +31,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -75,7 +76,7 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	if cfg.Approved == nil {
 		cfg.Approved = func(_ uint32, next proof.Committee) bool { return next == env.Roster().Committee() }
 	}
-	env.Loop = withLies(env.Loop)
+	env.Loop, env.FS = withLies(env.Loop), disk.Guard(env.FS, env.Log)
 	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env)}
 	c.checker, c.crew = check.Start(env, cfg.Check), crew.Start(env, cfg.Checkers)
 	if err := c.load(); err != nil {

@@ -66,6 +66,8 @@ const MaxRecent = 64
 // Recent is a certifier's answer to a RoundsRequest. It has only the newest rounds, and may have missed some.
 type Recent struct {
 	Rounds []chain.Round
+	// Tie leads from the last of Rounds to the certifier's newest, if that is later and it has those between.
+	Tie *proof.Consistency `cbor:",omitempty"`
 }
 
 // ConsistencyRequest asks any replica for the short proof between two rounds.

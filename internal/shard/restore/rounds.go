@@ -55,7 +55,7 @@ func (r *Restorer) Advance() {
 func (r *Restorer) TakeRecent(from roster.Node, m *wire.Recent) {
 	if r.feed.asked.Has(from.Index) && len(m.Rounds) <= wire.MaxRecent {
 		r.feed.asked &^= 1 << from.Index
-		r.cfg.Rounds.Handle(from, &wire.Rounds{Rounds: m.Rounds})
+		r.cfg.Rounds.Handle(from, &wire.Rounds{Rounds: m.Rounds, Tie: m.Tie})
 	}
 }
 
@@ -67,6 +67,7 @@ func (r *Restorer) readRounds() {
 	}
 	reader, parent, handovers := f.reader, known.Latest(), known.Handovers()
 	var batch []chain.Round
+	var tie *proof.Consistency
 	var err error
 	f.reading = true
 	r.env.Go(func() {
@@ -81,6 +82,9 @@ func (r *Restorer) readRounds() {
 				batch = append(batch, round)
 			}
 		}
+		if len(batch) > 0 {
+			tie = r.tie(ctx, place, batch[len(batch)-1])
+		}
 	}, func() {
 		f.reading, f.reader, f.given = false, reader, parent.Header.Round+uint64(len(batch))
 		if err != nil {
@@ -89,8 +93,27 @@ func (r *Restorer) readRounds() {
 		if err != nil && !errors.Is(err, archive.ErrNotYet) {
 			r.env.Log.Warn("cannot read rounds from the archive; trying again", "error", err)
 		}
-		known.Handle(roster.Node{}, &wire.Rounds{Rounds: batch})
+		known.Handle(roster.Node{}, &wire.Rounds{Rounds: batch, Tie: tie})
 	})
+}
+
+// tie runs in a job. If a round would not be believed alone, it leads from that to the handover
+// that ended its epoch. It is nil if the epoch goes on, as the seats can then confirm the round.
+func (r *Restorer) tie(ctx context.Context, place string, from chain.Round) *proof.Consistency {
+	judge := r.cfg.Rounds.Judge()
+	handovers := judge.Handovers()
+	if int(from.Header.Epoch) >= len(handovers) || !judge.NeedsTie(from.Checkpoint()) {
+		return nil
+	}
+	a, err := r.open(ctx, place)
+	if err != nil {
+		return nil
+	}
+	tie, err := a.Tie(ctx, from.Block, handovers[from.Header.Epoch].Checkpoint)
+	if err != nil {
+		return nil
+	}
+	return &tie
 }
 
 // roundsAfter runs in a job.

@@ -2,12 +2,14 @@ package kept
 
 import (
 	"cmp"
+	"io/fs"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
 )
 
 // maxRounds is over an hour's, and takes at most 40 MB.
@@ -43,7 +45,31 @@ func (k *Rounds) Serve(env loop.Env, from roster.Node, m *wire.RoundsRequest) {
 			return
 		}
 	}
-	first, _ := slices.BinarySearchFunc(k.list, m.From, func(r chain.Round, number uint64) int { return cmp.Compare(r.Header.Round, number) })
+	first, _ := k.find(m.From)
 	count := max(0, min(m.Count, wire.MaxRecent, len(k.list)-first))
-	env.Send(from.Name, &wire.Recent{Rounds: slices.Clone(k.list[first : first+count])})
+	reply := &wire.Recent{Rounds: slices.Clone(k.list[first : first+count])}
+	if count > 0 && first+count < len(k.list) {
+		reply.Tie = k.tie(reply.Rounds[count-1].Block)
+	}
+	env.Send(from.Name, reply)
+}
+
+func (k *Rounds) find(number uint64) (at int, found bool) {
+	return slices.BinarySearchFunc(k.list, number, func(r chain.Round, number uint64) int { return cmp.Compare(r.Header.Round, number) })
+}
+
+// tie leads from a round to the newest. It is nil if a round that it needs was missed.
+func (k *Rounds) tie(from chain.Block) *proof.Consistency {
+	newest := k.list[len(k.list)-1].Checkpoint()
+	path, err := chain.HistoryPath(from, newest.Round, func(number uint64) (chain.Block, error) {
+		at, found := k.find(number)
+		if !found {
+			return chain.Block{}, fs.ErrNotExist
+		}
+		return k.list[at].Block, nil
+	})
+	if err != nil {
+		return nil
+	}
+	return &proof.Consistency{From: from.Header, To: newest, Path: path}
 }
