@@ -1,12 +1,15 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
+	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/testnet"
 )
 
@@ -81,15 +84,46 @@ func (n *network) checkStoredFiles() {
 			n.ask(exitDone, "check", path).is("intact", true)
 		}
 	}
-	n.client("verify", n.Path("proofs/unspent.json")).is("outcome", "unspent")
+	n.verifyStored(n.Path("proofs/unspent.json")).is("outcome", "unspent")
 	n.client("verify", n.Path("proofs/consistency.json")).is("from", 1)
+}
+
+// verifyStored returns what a state's proof shows to a network file from before
+// store.sh replaced seat 3. With a file that lists that, it must need a refresh if
+// that seat's former key is one of its five signers, and verify otherwise.
+func (n *network) verifyStored(path string) answer {
+	n.t.Helper()
+	public, errNetwork := proof.LoadNetwork(n.File())
+	file, errFile := proof.LoadFile(path)
+	if err := errors.Join(errNetwork, errFile); err != nil {
+		n.t.Fatal(err)
+	}
+	c, err := proof.ParseCheckpoint(file.Checkpoint)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	const exitNeedsRefresh = 7
+	want := exitDone
+	if len(public.Handovers) > 0 && c.Epoch == 0 && slices.ContainsFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 }) {
+		want = exitNeedsRefresh
+	}
+	n.ask(want, "verify", "--network", n.File(), path)
+
+	public.Handovers = nil
+	if err := os.WriteFile(n.Path("before.json"), public.Encode(), 0o644); err != nil {
+		n.t.Fatal(err)
+	}
+	return n.ask(exitDone, "verify", "--network", n.Path("before.json"), path)
 }
 
 // checkStoredBindings requires that the network says what each stored proof says, and refuses a rival.
 func (n *network) checkStoredBindings() {
 	for _, name := range append(storedSpends(), "imported") {
 		payload := hash("payload " + name)
-		stored := n.client("verify", n.Path("proofs/spent-"+name+".json")).is("payload", payload)
+		path, refreshed := n.Path("proofs/spent-"+name+".json"), n.Path("refreshed.json")
+		stored := n.verifyStored(path).is("payload", payload)
+		n.client("refresh", path, "--out", refreshed)
+		n.client("verify", refreshed).is("payload", payload, "round", stored.text("round"))
 		n.client("lookup", "--state-id", stored.text("state_id")).is("outcome", "spent", "payload", payload, "round", stored.text("round"))
 		if name != "imported" {
 			n.spend(exitConflict, "source "+name, "rival").is("payload", payload)
