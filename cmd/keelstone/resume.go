@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -14,33 +16,48 @@ import (
 func init() { register(groupKeep, newResumeCommand) }
 
 func newResumeCommand() *cobra.Command {
-	var lastState bool
+	var lastState, releaseLock bool
 	cmd := &cobra.Command{
 		Use:   "resume --last-state FOLDER...",
-		Short: "Let restored nodes start when no peer is left to vouch for them",
-		Long: `A certifier or replica that was restored or wiped waits for intact peers. If there
-are none, only you can know whether the network ran on after the backups.
+		Short: "Let nodes go on that are held back for something only you can know",
+		Long: `A certifier or replica that was restored, wiped or copied waits for its peers, and
+after a full stop a replica waits for the archive. "keelstone status" says for what.
+If that cannot be had, only you can know whether the network ran on without these disks.
 
-With --last-state you state that it did not: the backups are of a stopped network
-that has not run since. If that is untrue, its later rounds are certified a second
-time, and the vouchers spent in them can be spent again.
+With --last-state you state that it did not: this data is of a stopped network that
+has not run since. If that is untrue, its later rounds are certified a second time,
+and the vouchers spent in them can be spent again.
 
 The nodes may be running. Five certifiers and most replicas of shard 0 are enough,
-and the rest follow. The statement ends with the next restore.`,
-		Example: `  keelstone resume --last-state net/certifier-* net/aggregator-*`,
-		Args:    cobra.MinimumNArgs(1),
+and the rest follow. The statement ends with the next certified round, or the next
+restore. A node that is shown a later round stops all the same.
+
+--release-lock is for a network that the second release left stuck with no_base. It
+lets each certifier, at its next start only, give up the lock that no round can be built
+on. With it you state that the replicas of shard 0 are honest. If one is not, up to
+three rounds can be certified a second time.`,
+		Example: `  keelstone resume --last-state net/certifier-* net/aggregator-*
+  keelstone resume --release-lock net/certifier-*`,
+		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, dirs []string) error {
-			if !lastState {
-				return usagef("--last-state is required: it states that the network has not run since these backups")
+			switch {
+			case lastState && releaseLock:
+				return usagef("--last-state and --release-lock are for different faults: give one")
+			case releaseLock:
+				return resume(cmd, dirs, allowRelease)
+			case lastState:
+				return resume(cmd, dirs, declareLastState)
 			}
-			return declareLastState(cmd, dirs)
+			return usagef("--last-state is required: it states that the network has not run since these nodes' data was written")
 		},
 	}
-	cmd.Flags().BoolVar(&lastState, "last-state", false, "state that the network has not run since these nodes' backups")
+	cmd.Flags().BoolVar(&lastState, "last-state", false, "state that the network has not run since these nodes' data was written")
+	cmd.Flags().BoolVar(&releaseLock, "release-lock", false, "let these certifiers give up a lock that the second release left stranded")
 	return cmd
 }
 
-func declareLastState(cmd *cobra.Command, dirs []string) error {
+// resume takes a step in each folder. The step reports whether it applied, and what to say of the node.
+func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, string, error)) error {
 	var folders []*config.Folder
 	for _, dir := range dirs {
 		f, err := config.Load(dir)
@@ -52,16 +69,29 @@ func declareLastState(cmd *cobra.Command, dirs []string) error {
 	resumed := []string{}
 	var text strings.Builder
 	for _, f := range folders {
-		restored, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)))
+		applied, outcome, err := step(f)
 		if err != nil {
 			return fmt.Errorf("%s: %w", f.Name, err)
 		}
-		if !restored {
-			fmt.Fprintf(&text, "%s is not waiting with restored data\n", f.Name)
-			continue
+		if applied {
+			resumed = append(resumed, f.Name)
 		}
-		resumed = append(resumed, f.Name)
-		fmt.Fprintf(&text, "%s takes its restored data as the network's last state\n", f.Name)
+		fmt.Fprintln(&text, f.Name, outcome)
 	}
 	return emit(cmd, map[string]any{"resumed": resumed}, text.String())
+}
+
+func declareLastState(f *config.Folder) (bool, string, error) {
+	waiting, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)))
+	if !waiting {
+		return false, "is not waiting for your word", err
+	}
+	return true, "takes its data as the network's last state", err
+}
+
+func allowRelease(f *config.Folder) (bool, string, error) {
+	if f.Self().Role != roster.Certifier {
+		return false, "is not a certifier", nil
+	}
+	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(disk.OS(f.Path(config.DataDir)))
 }

@@ -1,6 +1,9 @@
 package certifier
 
-import "keelstone.example/keelstone/internal/consensus/ballot"
+import (
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
 
 // adoptBallot raises the promise and the lock to a peer's. Either may be nil.
 //
@@ -32,13 +35,31 @@ func (c *Certifier) adoptBallot(open *ballot.Open, lock *ballot.Prepared) error 
 	return err
 }
 
+// releaseFile, an empty file in the data folder, is the operator's leave to release a stranded lock at the next start.
+const releaseFile = "release-lock"
+
+// AllowRelease lets the certifier's next start release a lock that the second release left stranded.
+//
+// That frees a network which is stuck with no_base. It is off because the lock may be of a round
+// that a lying sequencer had certified in secret: see ballot.Voter.Release. Use it only on a network
+// that is stuck, and whose shard 0 is trusted. The journal's entry is locks-and-clocks.md.
+func AllowRelease(data disk.FS) error { return disk.WriteFile(data, releaseFile, nil) }
+
 // releaseStrandedLock runs once the certifier has caught up, when it knows the
 // newest round that a quorum does, and before it signs anything.
 func (c *Certifier) releaseStrandedLock() {
-	lock := c.voter.State.Lock.Rank()
-	if out := c.voter.Release(c.latestRound()); out.Changed {
-		c.store.changed()
-		c.env.Log.Warn("released a lock, stored by an earlier release, that no sequencer could build on",
-			"locked", lock.Round, "certified", c.latestRound().Header.Round)
+	allowed := c.env.FS.Remove(releaseFile) == nil && c.env.FS.SyncDir(".") == nil
+	freed := c.voter
+	if !freed.Release(c.latestRound()).Changed {
+		return
 	}
+	log := c.env.Log.With("locked", c.voter.State.Lock.Rank().Round, "certified", c.latestRound().Header.Round)
+	if !allowed {
+		log.Warn("an earlier release stored a lock that no sequencer may be able to build on; " +
+			"if attempts fail with no_base, see `keelstone resume --release-lock`")
+		return
+	}
+	c.voter = freed
+	c.store.changed()
+	log.Warn("released a lock, as this certifier's operator allowed")
 }

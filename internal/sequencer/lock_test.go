@@ -59,7 +59,7 @@ func TestALiarCannotLockItsPeersOnAnUnmarkedRound(t *testing.T) {
 // The archive holds the certifiers' ballot files and shard 0's log as release 2
 // left them after offerUnmarkedLock, with no spends. It had then certified
 // nothing for 40 s, in two more terms and with every node restarted.
-func TestANetworkWithStrandedLocksResumesOnItsOwnChain(t *testing.T) {
+func TestStrandedLocksAreReleasedOnlyOnTheOperatorsWord(t *testing.T) {
 	archive, err := zip.OpenReader("testdata/stranded-v2.zip")
 	must(t, err)
 	defer archive.Close()
@@ -95,6 +95,16 @@ func TestANetworkWithStrandedLocksResumesOnItsOwnChain(t *testing.T) {
 		n.Node(c.Name).Restart()
 	}
 	n.term = 3
+	n.elect()
+	n.Run(20 * time.Second)
+	if n.round() != 2 {
+		t.Fatalf("round %d was certified, though nobody allowed a lock to be released", n.round())
+	}
+
+	for _, c := range n.Roster.Certifiers() {
+		must(t, certifier.AllowRelease(n.Node(c.Name).Disk))
+		n.Node(c.Name).Restart()
+	}
 	n.elect()
 	n.wantRounds(3, 3*time.Second)
 	n.wantAllIn(2 * time.Second)
