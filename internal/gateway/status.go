@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"strings"
+	"unicode"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -55,7 +56,7 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 	}
 	for _, n := range s.config.Roster().Servers() {
 		r, up := live[n.Name]
-		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round, Version: versionLabel(r.Release)}
+		node := &pb.Node{Name: n.Name, Role: n.Role.String(), Up: up, Ready: r.Ready, Round: r.Round, Version: printable(r.Release, longestVersion)}
 		if n.Name == s.config.Name {
 			node.Up, node.Ready, node.Round = true, s.Ready(), t.Newest.Round()
 			node.Version, node.Detail = release.Version(), s.outOfDate()
@@ -68,16 +69,22 @@ func (s service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRes
 		if up && n.Role == roster.Checker {
 			node.Detail = describeDuty(r.Status)
 		}
-		if r.Restored {
-			node.Detail = "restored or wiped; waits for intact peers, or for `keelstone resume --last-state`"
+		if r.Held != "" {
+			node.Detail = printable(r.Held, longestReason)
 		}
 		response.Nodes = append(response.Nodes, node)
 	}
 	return response, nil
 }
 
-// versionLabel bounds what a node, which may lie, says of its build.
-func versionLabel(said string) string {
-	const longest = 100
-	return strings.ToValidUTF8(said[:min(len(said), longest)], "")
+const longestVersion, longestReason = 100, 600
+
+// printable bounds what a node, which may lie, says of itself, and drops what could steer a terminal.
+func printable(said string, longest int) string {
+	return strings.Map(func(r rune) rune {
+		if !unicode.IsPrint(r) {
+			return -1
+		}
+		return r
+	}, strings.ToValidUTF8(said[:min(len(said), longest)], ""))
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"net/http"
 	"os"
 	"time"
@@ -155,7 +156,12 @@ func (n *node) startSequencer(env loop.Env, log *shard.GuestLog) shard.Guest {
 func (n *node) genesisLeaves() (genesis.Source, error) {
 	f := n.folder
 	if config.Exists(f.Path(config.ShareFile)) {
-		return genesis.OpenShare(f.Path(config.ShareFile))
+		share, err := genesis.OpenShare(f.Path(config.ShareFile))
+		if errors.Is(err, disk.ErrCorrupt) {
+			n.log.Warn("the imported leaves are damaged, so a peer must supply them", "error", err)
+			return nil, nil
+		}
+		return share, err
 	}
 	if _, founding := f.Genesis.Cut.Of(f.Self().Shard); !founding {
 		return nil, nil

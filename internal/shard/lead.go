@@ -129,7 +129,9 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 func (r *Replica) flooded() bool { return r.gauges.Flooded(r.env.Elapsed()) }
 
 // eligible reports whether a replica whose tree is loaded may stand for election.
-func (r *Replica) eligible() bool { return !r.leaving && !r.rounds.OutOfRoom() }
+func (r *Replica) eligible() bool {
+	return !r.leaving && !r.rounds.OutOfRoom() && r.log.Reaches(r.mustReach)
+}
 
 // Leader reports whether the replica leads its shard.
 func (r *Replica) Leader() bool { return r.elected != 0 }

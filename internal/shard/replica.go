@@ -28,6 +28,7 @@ import (
 	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -80,6 +81,8 @@ type Replica struct {
 	elected uint64 // the term in which the log says that we lead; 0 if we do not
 	term    *term  // set once an elected replica has read the whole log
 	leaving bool   // the process is shutting down, and must not lead again
+
+	mustReach proof.Position // a certified cut, which a log that leads must hold: see Learn
 }
 
 // Start opens the replica's data and starts to catch up.
@@ -89,6 +92,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 		return nil, fmt.Errorf("%s is not in the roster", env.Name)
 	}
 	cfg.Log.Shard = self.Shard
+	env.FS = disk.Guard(env.FS, env.Log)
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, outlet: answer.NewOutlet(env), relay: &relay{Env: env, shard: self.Shard}}
 	r.env.Loop, r.routes = r.relay, propose.NewRoutes(env)
 

@@ -117,8 +117,8 @@ func ParseAccepted(body []byte) (at proof.Position, deadline uint64, err error) 
 type Status struct {
 	Ready bool   // caught up and fresh
 	Round uint64 // the newest certified round applied
-	// Restored is set while a node whose data was restored or wiped waits for peers to vouch.
-	Restored bool
+	// Held says why a node that may have gone back in time is kept from its work. See package vouch.
+	Held string `cbor:",omitempty"`
 	// Release names the build that the node runs.
 	Release string
 	// The rest is about replicas. Of two that claim to lead, the higher Term does.

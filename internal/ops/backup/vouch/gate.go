@@ -179,7 +179,7 @@ func (g *Gate) keepWaiting() {
 		return
 	}
 	g.poll.ask()
-	loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Restored: true})
+	loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Held: g.Waiting()})
 	if g.env.Elapsed() >= g.nextReminder {
 		g.nextReminder = g.env.Elapsed() + remindEvery
 		g.env.Log.Warn(g.Waiting())
