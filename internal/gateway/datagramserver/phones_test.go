@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 )
 
 // slack covers the gateway's batching.
@@ -283,7 +284,14 @@ func TestASecondGatewayIsTriedBesideASlowOne(t *testing.T) {
 
 func TestAPhoneThatSawItsSpendAcceptedIsNotToldRefused(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		c, spend := a.client(client.Options{Calls: client.Datagrams}), a.Spend(1, "bob")
+		tokens := t.TempDir() + "/tokens.json"
+		secret, err := access.AddToken(tokens, access.Token{Name: "phone"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		a.Stop(0)
+		a.start(0, gateway.Config{TokensFile: tokens})
+		c, spend := a.client(client.Options{Calls: client.Datagrams, Token: secret}), a.Spend(1, "bob")
 		first, _ := c.Submit(t.Context(), spend)
 		if err := c.SetToken("wrong"); err != nil {
 			t.Fatal(err)

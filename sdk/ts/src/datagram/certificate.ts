@@ -40,6 +40,8 @@ const Extension = {
 } as const;
 /** Also revocation lists, policies and the inhibition of any policy, none of which limits a chain by itself. */
 const MAY_BE_CRITICAL = [...Object.values(Extension), "551d1f", "551d20", "551d36"];
+/** The two key identifiers, and where to find the issuer. RFC 5280 forbids marking these critical. */
+const NEVER_CRITICAL = ["551d0e", "551d23", "2b06010505070101"];
 /** Policy mappings and policy constraints. */
 const POLICY_RULES = ["551d21", "551d24"];
 /** A TLS server, and any use. */
@@ -129,6 +131,7 @@ function readExtensions(der: Buffer | undefined): { values: Map<string, Buffer>;
     values.set(id, value.body);
     if (withTag(parts, Tag.boolean).some(([byte]) => byte)) critical.push(id);
   }
+  check(!critical.some((id) => NEVER_CRITICAL.includes(id)), "a certificate is malformed");
   return { values, critical };
 }
 
