@@ -1,8 +1,10 @@
 package restart
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -97,6 +100,14 @@ func (r *rig) openBallot(term uint64, seats int) {
 	liar.Crash()
 }
 
+// votes are those of the first five certifiers.
+func (r *rig) votes(statement []byte) (votes []proof.Vote) {
+	for _, c := range r.Roster.Certifiers()[:proof.Quorum] {
+		votes = append(votes, proof.Vote{Signer: uint8(c.Index), Signature: proof.Signature(ed25519.Sign(r.Keys[c.Name], statement))})
+	}
+	return votes
+}
+
 // onlyFive stops the last two certifiers, so that each of the rest is needed.
 func (r *rig) onlyFive() {
 	r.Node(roster.CertifierName(5)).Kill()
@@ -130,7 +141,35 @@ func TestARestartThatWasOutbidGivesWayToOneThatIsNot(t *testing.T) {
 	}
 }
 
-// Certifiers do not judge a cut, so a lying leader can have any position certified.
+// The liar dates a round as far ahead as it may, moves its cut as far as that allows, and marks the last index.
+func TestARestartFollowsTheFurthestCutThatALiarCanHaveCertified(t *testing.T) {
+	r := newRig(t)
+	r.onlyFive()
+	liar, now := r.AddStub(roster.AggregatorName(0, 2), nil), simloop.Start.Add(r.Elapsed())
+	date, cut := now.Add(ballot.MaxClockLead).UnixMilli(), slices.Clone(r.Genesis.Cut)
+	cut[0].Position = proof.Position{Term: uint64(date), Index: wire.MaxSliceEntries}
+	block, epoch, first := r.Genesis.Child(date, cut, r.Genesis.Roots, 0, nil), ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: 1, Attempt: 1}
+	open := ballot.SignOpen(epoch, first, fence.SignClaim(r.Network.ID, liar.Key, 0, 1, 2, 0), liar.Key)
+	prepared := ballot.Prepared{Ballot: first, Block: block, Votes: r.votes(epoch.PrepareStatement(first, block.Header))}
+	loop.Broadcast(liar.Env, r.Roster.Certifiers(), ballot.SignCommit(epoch, open, prepared, liar.Key))
+	r.Run(100 * time.Millisecond)
+	round := chain.Round{Block: block, Certificate: proof.Certificate{Ballot: first, Votes: r.votes(epoch.CommitStatement(first, block.Header))}}
+	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, fence.Ceiling(now, 0), 2, 0)
+	loop.Broadcast(liar.Env, r.Roster.Certifiers(), &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, liar.Key, claim, math.MaxUint64)})
+	loop.Broadcast(liar.Env, r.Roster.Certifiers(), &wire.Certified{Round: round})
+	r.Run(time.Second)
+	liar.Crash()
+
+	restart := r.plan()
+	if restart.At.Term <= cut[0].Term || restart.At.Index <= cut[0].Index {
+		t.Fatalf("after a cut at %v it plans %+v", cut[0].Position, restart)
+	}
+	if err := r.enact(restart); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// The certifiers of an earlier release did not judge a cut, so a liar could have any position certified.
 func TestALookPlansNoRestartThatCannotHappen(t *testing.T) {
 	for _, at := range []proof.Position{{Term: 1, Index: math.MaxUint64 - 5}, {Term: math.MaxUint64 - 5, Index: 1}, {Term: 1 << 60, Index: 1}} {
 		r := newRig(t)
