@@ -37,6 +37,9 @@ type Exchange struct {
 
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) {
+	if fuller := r.WithLateVotes(); fuller.Evidence != r.Evidence && fitsTwoDatagrams(&fuller) {
+		r = fuller
+	}
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	x.mu.Lock()
 	x.reply = &r
@@ -137,11 +140,24 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 	return n
 }
 
-func encodeFinal(dst []byte, r *dispatch.Reply) []byte {
-	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
+// fitsTwoDatagrams reports whether r needs no more datagrams than the smallest proof.
+// A third is more than a new address may be sent, and costs the phone a round trip.
+func fitsTwoDatagrams(r *dispatch.Reply) bool {
+	var a pb.StreamAnswer
+	fillFinal(&a, r)
+	return a.SizeVT() <= 2*(datagram.MaxSize-datagram.Part{}.AnswerSize())
+}
+
+func fillFinal(a *pb.StreamAnswer, r *dispatch.Reply) {
+	*a = pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
 	if r.Evidence != nil {
 		a.AsOfRound, a.Checkpoint = r.Evidence.Round(), r.Evidence.Encoded
 	}
+}
+
+func encodeFinal(dst []byte, r *dispatch.Reply) []byte {
+	var a pb.StreamAnswer
+	fillFinal(&a, r)
 	dst = append(dst, make([]byte, a.SizeVT())...)
 	_, _ = a.MarshalToSizedBufferVT(dst) // fails only on a short buffer
 	return dst

@@ -16,10 +16,9 @@ import (
 const lateVotesWait = 500 * time.Millisecond
 
 // WithLateVotes gives a lookup's answer all the votes that have come for its round.
-// Datagrams go without: 130 bytes more can pass what a new address may be sent,
-// which costs the phone a round trip.
+// It leaves any other reply as it is.
 func (r Reply) WithLateVotes() Reply {
-	if r.Outcome == pb.Outcome_OUTCOME_PROOF {
+	if r.Outcome == pb.Outcome_OUTCOME_PROOF && r.Evidence != nil {
 		r.Evidence = r.Evidence.fullest()
 	}
 	return r
