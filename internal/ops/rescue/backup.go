@@ -83,8 +83,8 @@ func (r *Rescue) addBackup(ctx context.Context, file string) error {
 	return errors.Join(err, vouch.MarkRestored(disk.OS(b.data)))
 }
 
-// bringForward adds the leaves since the backup, and keeps nothing but the shard's present range.
-func (b *backupCopy) bringForward(ctx context.Context, a *archive.Archive, want archive.Want) error {
+// standIn gives read a want whose leaves start from the backup's.
+func (b *backupCopy) standIn(want archive.Want, read func(archive.Want) error) error {
 	span, oldest := ledger.Span{First: want.First, Last: want.Last}, uint64(math.MaxUint64)
 	for subtree := range span.Subtrees {
 		round, held := b.store.Round(subtree)
@@ -98,14 +98,19 @@ func (b *backupCopy) bringForward(ctx context.Context, a *archive.Archive, want 
 		return err
 	}
 	want.Held = &archive.Held{Round: then.Block, Store: b.store}
-	source, err := a.Source(ctx, want)
-	if err == nil {
-		err = b.store.FillFrom(want.First, want.Last, want.Round.Header.Round, source.Scan)
-	}
-	if err != nil {
+	if err := read(want); err != nil {
 		return fmt.Errorf("%s, of round %d, and what has been archived since, are not enough: %w", b.file, oldest, err)
 	}
-	for subtree := range span.Above {
+	return nil
+}
+
+// bringForward adds the leaves since the backup, and keeps nothing but the shard's present range.
+func (b *backupCopy) bringForward(source *archive.Source, want archive.Want) error {
+	if err := source.Fill(b.store); err != nil {
+		return err
+	}
+	var err error
+	for subtree := range (ledger.Span{First: want.First, Last: want.Last}).Above {
 		err = errors.Join(err, b.store.Drop(subtree))
 	}
 	return err

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -38,7 +39,7 @@ type Config struct {
 	Shards []uint16
 	// Dir is a folder of its own, which outlives the command.
 	Dir string
-	// Say gets a line for each step taken, and Waiting what is being done.
+	// Say gets a line for each step taken, and Waiting what is being done. Waiting may be called concurrently.
 	Say, Waiting func(string)
 }
 
@@ -51,13 +52,15 @@ type Rescue struct {
 	variants    map[kept.Request][]*variant // of each slice that was fetched and is not archived yet
 	uncertified map[proof.Hash]chain.Block  // by their headers' hashes
 	unreachable unreachable
+	patience    time.Duration
+	waited      [roster.Seats]time.Duration // in this step; see askAll
 }
 
 // New returns a Rescue that has found nothing yet. The caller must call Close.
 func New(cfg Config) *Rescue {
 	return &Rescue{
 		Config: cfg, backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
-		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{},
+		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{}, patience: firstPatience,
 	}
 }
 
@@ -65,7 +68,10 @@ func New(cfg Config) *Rescue {
 // their leaves give its roots, and that every round before it can be had. Only then
 // does it complete the archive. Otherwise it says, for each shard, what is missing.
 func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
-	r.unreachable.forgive()
+	return r.persist(ctx, func() error { return r.prepare(ctx, latest) })
+}
+
+func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	r.told[latest.Header.Round] = latest
 	// The last seconds are fetched first, as they are only in memory.
 	var tails []*tail
@@ -82,7 +88,7 @@ func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
 		return errors.Join(append(errs, err)...)
 	}
 	for _, t := range tails {
-		errs = append(errs, r.verify(ctx, t, latest.Block))
+		errs = append(errs, r.verify(ctx, t, latest.Block, true))
 	}
 	if err := errors.Join(errs...); err != nil {
 		return err
@@ -93,7 +99,10 @@ func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
 // Complete is for the rounds that have been certified since Prepare. It adds to the
 // archive whatever it lacks of the lost shards, up to the last of them. They need not be known to any node.
 func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
-	r.unreachable.forgive()
+	return r.persist(ctx, func() error { return r.complete(ctx, rounds) })
+}
+
+func (r *Rescue) complete(ctx context.Context, rounds []chain.Round) error {
 	for _, round := range rounds {
 		r.told[round.Header.Round] = round
 	}
@@ -102,7 +111,7 @@ func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
 	for _, shard := range r.Shards {
 		t, err := r.findTail(ctx, shard, latest, nil)
 		if err == nil && t.doubtful() {
-			err = r.verify(ctx, t, latest.Block)
+			err = r.verify(ctx, t, latest.Block, true)
 		}
 		if err != nil {
 			return err
@@ -116,7 +125,12 @@ func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
 // and not certified, and stores those that only checkers have. A round's uncertified
 // ancestors must have been passed to it before.
 func (r *Rescue) Secure(ctx context.Context, block chain.Block, shards []uint16) error {
-	r.unreachable.forgive()
+	// It tries once: a round that fails may be passed over, and if it cannot be, it is tried again.
+	_, err := r.attempt(func() error { return r.secure(ctx, block, shards) })
+	return err
+}
+
+func (r *Rescue) secure(ctx context.Context, block chain.Block, shards []uint16) error {
 	r.uncertified[block.Header.Hash()] = block
 	var above []chain.Block
 	for b, known := block, true; known; b, known = r.uncertified[b.Header.Previous] {
@@ -131,12 +145,11 @@ func (r *Rescue) Secure(ctx context.Context, block chain.Block, shards []uint16)
 	}
 	for _, shard := range shards {
 		t, err := r.findTail(ctx, shard, base, above)
-		switch {
-		case err != nil:
-		case len(t.missing) > 0:
+		if err == nil && len(t.missing) == 0 && t.doubtful() {
+			err = r.verify(ctx, t, block, false)
+		}
+		if err == nil && len(t.missing) > 0 {
 			err = r.explainMissing(t)
-		case t.doubtful():
-			err = r.verify(ctx, t, block)
 		}
 		if err == nil {
 			err = r.save(t)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -27,19 +26,16 @@ func (r *Rescue) survivors() []roster.Node {
 func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) {
 	nodes := append(r.survivors(), r.Roster().Certifiers()...)
 	request := &wire.RoundsRequest{ID: from, From: from, Count: wire.MaxRecent}
-	replies := make([]wire.Rounds, len(nodes))
-	var calls sync.WaitGroup
-	for i, node := range nodes {
-		calls.Go(func() { replies[i] = r.roundsOf(ctx, node, request) })
-	}
-	calls.Wait()
+	replies := askAll(ctx, r, nodes, func(ctx context.Context, node roster.Node) wire.Rounds { return r.roundsOf(ctx, node, request) })
 	maps.DeleteFunc(r.told, func(number uint64, _ chain.Round) bool { return number+wire.MaxRecent < from })
 	for _, reply := range replies {
 		newest = max(newest, reply.Latest)
 		for _, round := range reply.Rounds[:min(len(reply.Rounds), wire.MaxRecent)] {
 			have, known := r.told[round.Header.Round]
 			better := !known || have.Thin() && !round.Thin()
-			if better && round.VerifyThin(r.Verifier) == nil {
+			// A round that was not asked for would be taken on one node's word, which may leave out its roots.
+			asked := from <= round.Header.Round && round.Header.Round < from+wire.MaxRecent
+			if asked && better && round.VerifyThin(r.Verifier) == nil {
 				r.told[round.Header.Round] = round
 			}
 		}
@@ -51,7 +47,8 @@ func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) 
 // A certifier has only recent rounds and no history, so its answer names no Latest.
 func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.RoundsRequest) wire.Rounds {
 	if node.Role == roster.Certifier {
-		recent := ask(ctx, r, node, request, func(*wire.Recent) bool { return true })
+		notLate := func(m *wire.Recent) bool { return len(m.Rounds) == 0 || m.Rounds[0].Header.Round >= request.From } // for an earlier request
+		recent := ask(ctx, r, node, request, notLate)
 		if recent == nil {
 			return wire.Rounds{}
 		}
@@ -64,12 +61,8 @@ func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.R
 	return *rounds
 }
 
-// fromNodes returns a round that the archive does not have. why is its reason, if there is an archive.
+// fromNodes returns a round that the archive does not have, or has damaged. why is its reason, if there is an archive.
 func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain.Round, error) {
-	// What is wrong in the archive is passed over only if a backup stands in for it.
-	if why != nil && !errors.Is(why, archive.ErrNotYet) && len(r.backups) == 0 {
-		return chain.Round{}, why
-	}
 	if _, known := r.told[number]; !known {
 		r.askForRounds(ctx, number)
 	}
@@ -99,12 +92,15 @@ var errEnough = errors.New("enough rounds")
 
 // walk visits the rounds after parent, up to last, each verified and linked to the one before.
 func (r *Rescue) walk(ctx context.Context, parent, last chain.Round, visit func(parent, round chain.Round) error) error {
-	var archived *archive.Rounds // nil once it has no more
-	if r.Archive != nil {
-		archived = r.Archive.RoundsAfter(parent.Block, r.Verifier)
-	}
+	var archived *archive.Rounds // nil while the rounds come from nodes
 	var whyNotArchived error
 	for number := parent.Header.Round + 1; number <= last.Header.Round; number++ {
+		// After a damaged object the archive may go on, with rounds that no node has.
+		_, told := r.told[number]
+		resumes := whyNotArchived == nil || !told && !errors.Is(whyNotArchived, archive.ErrNotYet)
+		if archived == nil && r.Archive != nil && resumes {
+			archived = r.Archive.RoundsAfter(parent.Block, r.Verifier)
+		}
 		var round chain.Round
 		if archived != nil {
 			round, whyNotArchived = archived.Next(ctx)

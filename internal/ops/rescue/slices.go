@@ -22,7 +22,7 @@ type variant struct {
 	leaves []proof.Leaf // in ID order
 	spends []spendbatch.Spend
 	seats  ballot.Seats
-	// sure is set if three seats give it and none another, or once it has given the roots.
+	// sure is set if three seats give it and none another, or once the roots have shown it right.
 	sure bool
 }
 
@@ -37,8 +37,14 @@ func (r *Rescue) fetchSlice(ctx context.Context, c change) []*variant {
 		return []*variant{saved}
 	}
 	variants = nil
-	for _, node := range r.Roster().Attesters() {
-		v := newVariant(r.download(ctx, node, c), name.Round)
+	nodes := r.Roster().Attesters()
+	answers := askAll(ctx, r, nodes, func(ctx context.Context, node roster.Node) *variant {
+		return newVariant(r.download(ctx, node, c), name.Round)
+	})
+	for n, v := range answers {
+		if v == nil {
+			continue
+		}
 		i := slices.IndexFunc(variants, func(other *variant) bool { return slices.Equal(other.leaves, v.leaves) })
 		switch {
 		case i >= 0:
@@ -48,7 +54,7 @@ func (r *Rescue) fetchSlice(ctx context.Context, c change) []*variant {
 		default:
 			continue
 		}
-		v.seats.Add(node.Seat())
+		v.seats.Add(nodes[n].Seat())
 	}
 	// Three seats include an honest one, unless the roster lists a checker that its seat has disowned. So none may differ.
 	if len(variants) == 1 && variants[0].seats.Blocking() {

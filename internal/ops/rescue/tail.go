@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
 )
 
 // tail is what one shard added after the end of its chain in the archive.
@@ -24,7 +25,7 @@ type tail struct {
 
 // slice is one round's part of a tail.
 type slice struct {
-	kept.Request
+	change
 	variants []*variant // there is more than one only if a seat lies
 }
 
@@ -58,14 +59,14 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	// Checkers forget the oldest first. And whatever stands in for one round has all before it.
 	for _, c := range slices.Backward(changes) {
 		var variants []*variant
-		if len(t.missing) == 0 {
+		if len(t.missing) == 0 && !c.Before.IsZero() {
 			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, shard))
 			variants = r.fetchSlice(ctx, c)
 		}
 		if len(variants) == 0 {
 			t.missing = append(t.missing, c.Round)
 		} else {
-			t.slices = append(t.slices, slice{c.Request, variants})
+			t.slices = append(t.slices, slice{c, variants})
 		}
 	}
 	slices.Reverse(t.missing)
@@ -115,17 +116,25 @@ func (r *Rescue) changesAfter(ctx context.Context, shard uint16, after uint64, l
 // change is a slice to look for.
 type change struct {
 	kept.Request
-	most uint64 // the leaves that its round added to all shards
+	block chain.Block
+	span  proof.ShardCut // the shard's, in the round before
+	most  uint64         // the leaves that its round added to all shards
+}
+
+// cedes reports whether the shard has given away some of the change's range by a later block.
+func (c change) cedes(later chain.Block) bool {
+	now, _ := later.Cut.Of(c.Shard)
+	return now.Last < c.span.Last
 }
 
 // changeOf returns the name by which checkers know what a block adds to a shard's
-// range. If a block is thin, that is a name which none of them has.
+// range. If a block is thin, it has no digests, and is not worth asking for.
 func changeOf(shard uint16, parent, block chain.Block) (c change, changed bool) {
 	span, born := parent.Cut.Of(shard)
 	if !born || block.AddsNothing(parent, span.First, span.Last) {
 		return c, false
 	}
-	c = change{kept.Request{Shard: shard, Round: block.Header.Round}, block.Header.Leaves - parent.Header.Leaves}
+	c = change{kept.Request{Shard: shard, Round: block.Header.Round}, block, span, block.Header.Leaves - parent.Header.Leaves}
 	if !parent.Thin() && !block.Thin() {
 		c.Before = attest.Digest(parent.Roots[span.First : int(span.Last)+1])
 		c.After = attest.Digest(block.Roots[span.First : int(span.Last)+1])

@@ -1,17 +1,14 @@
 package rescue
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
+	"sort"
+	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
@@ -22,96 +19,171 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const (
-	scratchDir = "scratch"
-	// maxScanners bounds the subtrees that are read at once, and so the memory for it.
-	maxScanners = 16
-)
+const scratchDir = "scratch"
 
-// verify reads every leaf of a shard, and compares each subtree's root with a
-// block's. If they agree, it leaves the tail with the variants that gave them.
-func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block) (err error) {
-	for _, choice := range t.choices() {
-		err = r.scan(ctx, t.shard, block, choice)
-		if err == nil {
-			for i, v := range choice {
-				s := &t.slices[i]
-				v.sure, s.variants = true, []*variant{v}
-				r.variants[s.Request] = s.variants
+// verify reads every leaf of a shard, and compares each subtree's root with a block's.
+// If they agree, it leaves the tail with only the variants that are right. If the block
+// is certified, a backup's copy is brought up to it.
+//
+// That the roots agree does not make a variant right: its leaves in another range are
+// not read, nor those of a subtree whose base is later. So a variant must be exactly
+// its round's share of the leaves that gave the roots.
+func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block, certified bool) error {
+	for {
+		added, err := r.readShard(ctx, t, block, certified)
+		if err != nil {
+			err = fmt.Errorf("shard %d: %w", t.shard, err)
+			if len(t.missing) > 0 && ctx.Err() == nil {
+				err = errors.Join(r.explainMissing(t), err)
+			}
+			return err
+		}
+		lost := 0 // slices, up to the last that has no right variant
+		for i := range t.slices {
+			s := &t.slices[i]
+			right := slices.IndexFunc(s.variants, func(v *variant) bool {
+				return slices.Equal(v.leaves, added[s.Round]) || v.sure && s.cedes(block) // which was not all read
+			})
+			if right < 0 {
+				lost = i + 1
+				continue
+			}
+			s.variants = s.variants[right : right+1]
+			s.variants[0].sure, r.variants[s.Request] = true, s.variants
+		}
+		if lost == 0 {
+			return nil
+		}
+		// The archive will not get these slices, so it must give the roots without them.
+		for _, s := range t.slices[:lost] {
+			t.missing = append(t.missing, s.Round)
+		}
+		t.slices = t.slices[lost:]
+	}
+}
+
+// readShard checks a shard's leaves against a block's roots, and returns those of the
+// tail's slices, by round and in ID order. What the shard has given away in a split since
+// a doubtful slice is checked too, as of the shard's last slice there.
+func (r *Rescue) readShard(ctx context.Context, t *tail, block chain.Block, certified bool) (map[uint64][]proof.Leaf, error) {
+	span, _ := block.Cut.Of(t.shard)
+	added := map[uint64][]proof.Leaf{}
+	want := archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Genesis: genesis.Of(r.Network), Unarchived: t.accounts()}
+	var leaves int
+	var err error
+	if b := r.backups[t.shard]; b != nil {
+		err = b.standIn(want, func(want archive.Want) error {
+			leaves, err = r.readRange(ctx, t, want, added, func(s *archive.Source) error {
+				if !certified {
+					return nil
+				}
+				return b.bringForward(s, want)
+			})
+			return err
+		})
+	} else if leaves, err = r.readRange(ctx, t, want, added, nil); err == nil {
+		r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", t.shard, leaves, block.Header.Round))
+	}
+	if !slices.ContainsFunc(t.slices, func(s slice) bool { return s.cedes(block) && !s.variants[0].sure }) {
+		return added, err
+	}
+	for _, s := range slices.Backward(t.slices) {
+		if err == nil && s.span.Last > want.Last {
+			want.Round, want.First, want.Last = s.block, want.Last+1, s.span.Last
+			_, err = r.readRange(ctx, t, want, added, nil)
+		}
+	}
+	return added, err
+}
+
+// readRange checks the wanted subtrees, counts their leaves, and appends those of the
+// tail's slices to added. then, if set, gets the source once it has passed.
+func (r *Rescue) readRange(ctx context.Context, t *tail, want archive.Want, added map[uint64][]proof.Leaf, then func(*archive.Source) error) (count int, err error) {
+	scratch := filepath.Join(r.Dir, scratchDir)
+	if err := os.MkdirAll(scratch, 0o700); err != nil {
+		return 0, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	want.Scratch = disk.OS(scratch)
+	r.Waiting(fmt.Sprintf("reading the recent leaves of shard %d", t.shard))
+	source, err := r.Archive.Source(ctx, want)
+	if err != nil {
+		return 0, err
+	}
+	var counts [proof.Subtrees]int
+	var recent [proof.Subtrees][]proof.Leaf
+	var begun atomic.Int32
+	total := int32(want.Last-want.First) + 1
+	err = source.Check(func(subtree uint8) func([]proof.Leaf) error {
+		r.Waiting(fmt.Sprintf("checking shard %d: %d of %d subtrees", t.shard, min(begun.Add(1), total), total))
+		counts[subtree], recent[subtree] = 0, nil
+		return func(leaves []proof.Leaf) error {
+			counts[subtree] += len(leaves)
+			for _, leaf := range leaves {
+				if len(t.slices) > 0 && leaf.Round >= t.slices[0].Round {
+					recent[subtree] = append(recent[subtree], leaf)
+				}
 			}
 			return nil
 		}
+	})
+	if err != nil {
+		return 0, err
 	}
-	err = fmt.Errorf("shard %d: %w", t.shard, err)
-	if len(t.missing) > 0 && ctx.Err() == nil {
-		err = errors.Join(r.explainMissing(t), err)
+	for _, damage := range source.Damage() {
+		r.Say(fmt.Sprintf("shard %d: made do without %v", t.shard, damage))
 	}
-	return err
-}
-
-// choices lists the ways to take one variant of each slice that are worth a try: the
-// likeliest, and then the likeliest without each set of seats. Usually they are all one.
-func (t *tail) choices() [][]*variant {
-	choices := [][]*variant{t.choiceWithout(0)}
-	for liars := range ballot.Seats(1 << roster.Seats) {
-		choice := t.choiceWithout(liars)
-		if !slices.ContainsFunc(choices, func(other []*variant) bool { return slices.Equal(other, choice) }) {
-			choices = append(choices, choice)
+	for subtree, leaves := range recent {
+		count += counts[subtree]
+		for _, leaf := range leaves {
+			added[leaf.Round] = append(added[leaf.Round], leaf)
 		}
 	}
-	return choices
+	if then != nil {
+		err = then(source)
+	}
+	return count, err
 }
 
-// choiceWithout takes the first variant of each slice that another seat vouches for, if there is one.
+// accounts lists the ways to take one variant of each slice that are worth a try: the
+// likeliest, and then the likeliest without each few seats. Usually they are all one.
+// Three are left out too, in case the roster lists a checker that its seat has disowned.
+func (t *tail) accounts() (accounts []archive.Account) {
+	var choices [][]*variant
+	for size := 0; size <= 3 && len(t.slices) > 0; size++ {
+		for liars := range ballot.Seats(1 << roster.Seats) {
+			if liars.Len() != size {
+				continue
+			}
+			choice := t.choiceWithout(liars)
+			if !slices.ContainsFunc(choices, func(other []*variant) bool { return slices.Equal(other, choice) }) {
+				choices = append(choices, choice)
+				accounts = append(accounts, func(subtree uint8) []proof.Leaf { return leavesIn(subtree, choice) })
+			}
+		}
+	}
+	return accounts
+}
+
+// choiceWithout takes the first variant of each slice that another seat vouches for. It
+// leaves out a slice that only the liars have, since later bases may have its true leaves.
 func (t *tail) choiceWithout(liars ballot.Seats) (choice []*variant) {
 	for _, s := range t.slices {
-		first := slices.IndexFunc(s.variants, func(v *variant) bool { return v.seats&^liars != 0 })
-		choice = append(choice, s.variants[max(first, 0)])
+		first := slices.IndexFunc(s.variants, func(v *variant) bool { return v.sure || v.seats&^liars != 0 })
+		if first >= 0 {
+			choice = append(choice, s.variants[first])
+		}
 	}
 	return choice
 }
 
-// scan is one pass over a shard's leaves. If they start from a backup, its copy is given the rest.
-func (r *Rescue) scan(ctx context.Context, shard uint16, block chain.Block, choice []*variant) (err error) {
-	scratch := filepath.Join(r.Dir, scratchDir)
-	if err := os.MkdirAll(scratch, 0o700); err != nil {
-		return err
+// leavesIn returns some variants' leaves in a subtree, in ID order.
+func leavesIn(subtree uint8, variants []*variant) (leaves []proof.Leaf) {
+	for _, v := range variants {
+		start := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].ID[0] >= subtree })
+		end := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].ID[0] > subtree })
+		leaves = append(leaves, v.leaves[start:end]...)
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	span, _ := block.Cut.Of(shard)
-	want := archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Scratch: disk.OS(scratch), Genesis: genesis.Of(r.Network)}
-	for _, v := range choice {
-		want.Unarchived = append(want.Unarchived, v.leaves...)
-	}
-	r.Waiting(fmt.Sprintf("reading the recent leaves of shard %d", shard))
-	if b := r.backups[shard]; b != nil {
-		return b.bringForward(ctx, r.Archive, want)
-	}
-	source, err := r.Archive.Source(ctx, want)
-	if err != nil {
-		return err
-	}
-	var mu sync.Mutex
-	var subtrees, leaves int
-	group, failed := errgroup.WithContext(ctx)
-	group.SetLimit(min(runtime.GOMAXPROCS(0), maxScanners))
-	for subtree := int(span.First); subtree <= int(span.Last) && failed.Err() == nil; subtree++ {
-		group.Go(func() error {
-			count := 0
-			err := source.Scan(uint8(subtree), func(batch []proof.Leaf) error {
-				count += len(batch)
-				return ctx.Err()
-			})
-			mu.Lock()
-			defer mu.Unlock()
-			subtrees, leaves = subtrees+1, leaves+count
-			r.Waiting(fmt.Sprintf("checking shard %d: %d of %d subtrees", shard, subtrees, int(span.Last-span.First)+1))
-			return err
-		})
-	}
-	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
-		return err
-	}
-	r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", shard, leaves, block.Header.Round))
-	return nil
+	slices.SortFunc(leaves, func(a, b proof.Leaf) int { return a.ID.Compare(b.ID) })
+	return leaves
 }

@@ -101,7 +101,11 @@ func (r *Restorer) fill(store *leafstore.Store, place string, first *fetch.Want,
 	if err != nil {
 		return err
 	}
-	return store.FillFrom(want.First, want.Last, first.To, source.Scan)
+	err = source.Fill(store)
+	if damage := source.Damage(); err == nil && len(damage) > 0 {
+		r.env.Log.Warn("restored leaves past damage in the archive", "objects", len(damage), "first", damage[0])
+	}
+	return err
 }
 
 func empty(files disk.FS) error {

@@ -17,10 +17,11 @@ type series string
 const roundsSeries series = "rounds"
 
 func leavesOf(shard uint16) series { return series(fmt.Sprintf("leaves/%03d", shard)) }
+func spendsOf(shard uint16) series { return series(fmt.Sprintf("spends/%03d", shard)) }
 func basesOf(subtree uint8) series { return series(fmt.Sprintf("bases/%03d", subtree)) }
 
 func spendsName(shard uint16, first, last uint64) string {
-	return fmt.Sprintf("%s-%d", series(fmt.Sprintf("spends/%03d", shard)).name(first), last)
+	return fmt.Sprintf("%s-%d", spendsOf(shard).name(first), last)
 }
 
 func partName(subtree uint8, round, part uint64) string {
@@ -49,6 +50,7 @@ var roundsUnder = [levels]uint64{1, perFolder, perFolder * perFolder}
 // listed is an object or a folder, by the first round that it covers.
 type listed struct {
 	round uint64
+	last  uint64 // the round after the dash, in the name of a run's spends
 	size  int64
 }
 
@@ -65,10 +67,16 @@ func (a *Archive) siblings(ctx context.Context, s series, round uint64, level in
 	}
 	var found []listed
 	for _, e := range entries {
-		n, err := strconv.ParseUint(e.Name, 10, 32)
+		digits, suffix, _ := strings.Cut(e.Name, "-")
+		n, _ := strconv.ParseUint(digits, 10, 32)
+		last, _ := strconv.ParseUint(suffix, 10, 63)
 		first := start + n*roundsUnder[level]
-		if err == nil && s.path(first, level) == folder+"/"+e.Name { // anything else is not ours
-			found = append(found, listed{first, e.Size})
+		name := s.path(first, level)
+		if level == 0 && strings.HasPrefix(name, "spends/") {
+			name = fmt.Sprintf("%s-%d", name, last)
+		}
+		if name == folder+"/"+e.Name { // anything else is not ours, such as a copy that is under way
+			found = append(found, listed{first, last, e.Size})
 		}
 	}
 	return found, nil
@@ -107,4 +115,27 @@ func (a *Archive) floorAmong(ctx context.Context, s series, limit uint64, level 
 		}
 	}
 	return 0, false, nil
+}
+
+// above returns the lowest round over limit that names an object, or Newest if there is none.
+func (a *Archive) above(ctx context.Context, s series, limit uint64) (uint64, error) {
+	return a.lowestAmong(ctx, s, limit+1, levels-1)
+}
+
+// lowestAmong searches what is in the same folder as from at a level, from there up.
+func (a *Archive) lowestAmong(ctx context.Context, s series, from uint64, level int) (uint64, error) {
+	names, err := a.siblings(ctx, s, from, level)
+	for _, name := range names {
+		if name.round+roundsUnder[level] <= from {
+			continue
+		}
+		if level == 0 {
+			return name.round, nil
+		}
+		round, err := a.lowestAmong(ctx, s, max(from, name.round), level-1)
+		if round != Newest || err != nil {
+			return round, err
+		}
+	}
+	return Newest, err
 }

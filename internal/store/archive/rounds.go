@@ -140,16 +140,37 @@ func (r *Rounds) Next(ctx context.Context) (round chain.Round, err error) {
 
 // Round returns one round, without reading all those before it. The verifier
 // must know its committee, and only its own votes vouch for it.
-func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Verifier) (round chain.Round, err error) {
-	walker := a.RoundsChain().walk(max(1, number-number%rootsEvery))
+func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Verifier) (chain.Round, error) {
+	round, run, err := a.storedRound(ctx, number)
+	if err != nil {
+		return chain.Round{}, err
+	}
+	return round, run.blame(round.VerifyThin(verifier))
+}
+
+// storedRound returns one round, unverified, and the object that holds it.
+func (a *Archive) storedRound(ctx context.Context, number uint64) (round chain.Round, run object, err error) {
+	if number == 0 {
+		return round, run, errors.New("round 0 is in the network's own files, and not in its archive")
+	}
+	// An idle round's roots are in an earlier one. If that is damaged, the round may still be whole.
+	round, run, err = a.readUpTo(ctx, max(1, number-number%rootsEvery), number)
+	if err != nil && !Unreachable(err) && !errors.Is(err, ErrNotYet) {
+		return a.readUpTo(ctx, number, number)
+	}
+	return round, run, err
+}
+
+func (a *Archive) readUpTo(ctx context.Context, from, number uint64) (round chain.Round, run object, err error) {
+	walker := a.RoundsChain().walk(from)
 	for round.Header.Round < number {
-		run, err := walker.read(ctx)
+		run, err = walker.read(ctx)
 		if err != nil {
-			return chain.Round{}, err
+			return chain.Round{}, run, err
 		}
 		rounds, err := parseRounds(run)
 		if err != nil {
-			return chain.Round{}, err
+			return chain.Round{}, run, err
 		}
 		for _, next := range rounds[:min(run.Last, number)-run.First+1] {
 			if next.Thin() && next.Header.Root == round.Header.Root {
@@ -157,9 +178,11 @@ func (a *Archive) Round(ctx context.Context, number uint64, verifier *proof.Veri
 			}
 			round = next
 		}
-		if round.Header.Round == number {
-			return round, run.blame(round.VerifyThin(verifier))
-		}
 	}
-	return round, errors.New("round 0 is in the network's own files, and not in its archive")
+	return round, run, nil
+}
+
+// NextRounds returns the first round of the first object that starts after a round, or Newest if none does.
+func (a *Archive) NextRounds(ctx context.Context, after uint64) (uint64, error) {
+	return a.above(ctx, roundsSeries, after)
 }

@@ -1,79 +1,177 @@
 package archive
 
 import (
+	"bufio"
+	"cmp"
+	"container/heap"
 	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
-// spillBytes bounds the leaves that wait in memory.
-const spillBytes = 64 << 20
+const (
+	// spillLeaves bounds the leaves that wait in memory, to 64 MiB.
+	spillLeaves = 64 << 20 / proof.LeafSize
+	// mergeBytes is shared among the read buffers of one subtree's pieces.
+	mergeBytes = 8 << 20
+)
 
-// spill turns leaves that come by round into leaves by subtree, through one file
-// for each. The files are not synced, since every leaf is checked against a root later.
+// spill is an external sort. It takes leaves that come by round, and gives back each
+// subtree's in ID order. Every flush adds one sorted piece to a subtree's file, and
+// reading merges the pieces, so memory does not grow with the number of leaves.
+// The files are not synced, since every leaf is checked against a root later.
 type spill struct {
 	files   disk.FS
-	waiting [proof.Subtrees][]byte
-	bytes   int // in waiting
-	sizes   [proof.Subtrees]int64
+	waiting [proof.Subtrees][]proof.Leaf
+	count   int                     // in waiting
+	ends    [proof.Subtrees][]int64 // where each piece ends in its file
 }
 
 func spillName(subtree uint8) string { return fmt.Sprint("subtree-", subtree) }
 
+func byID(a, b proof.Leaf) int { return a.ID.Compare(b.ID) }
+
 func (s *spill) add(leaf proof.Leaf) {
-	s.waiting[leaf.ID[0]] = leaf.Append(s.waiting[leaf.ID[0]])
-	s.bytes += proof.LeafSize
+	s.waiting[leaf.ID[0]] = append(s.waiting[leaf.ID[0]], leaf)
+	s.count++
 }
 
 func (s *spill) flushIfFull() error {
-	if s.bytes < spillBytes {
+	if s.count < spillLeaves {
 		return nil
 	}
 	return s.flush()
 }
 
 func (s *spill) flush() error {
-	for subtree, data := range s.waiting {
-		if len(data) == 0 {
+	_ = parallel.Run(proof.Subtrees, runtime.GOMAXPROCS(0), func(subtree int) error { // it has no errors
+		slices.SortFunc(s.waiting[subtree], byID)
+		return nil
+	})
+	var data []byte
+	for subtree, leaves := range s.waiting {
+		if len(leaves) == 0 {
 			continue
 		}
-		open := s.files.Open
-		if s.sizes[subtree] == 0 {
-			open = s.files.Create
+		data = data[:0]
+		for i := range leaves {
+			data = leaves[i].Append(data)
 		}
-		file, err := open(spillName(uint8(subtree)))
-		if err != nil {
+		if err := s.addPiece(uint8(subtree), data); err != nil {
 			return err
 		}
-		_, err = file.WriteAt(data, s.sizes[subtree])
-		if err := errors.Join(err, file.Close()); err != nil {
-			return err
-		}
-		s.sizes[subtree] += int64(len(data))
 		s.waiting[subtree] = nil
 	}
-	s.bytes = 0
+	s.count = 0
 	return nil
 }
 
-// sorted returns a subtree's flushed leaves in ID order.
-func (s *spill) sorted(subtree uint8) ([]proof.Leaf, error) {
-	if s.sizes[subtree] == 0 {
-		return nil, nil
+func (s *spill) addPiece(subtree uint8, data []byte) error {
+	open, start := s.files.Create, int64(0)
+	if ends := s.ends[subtree]; len(ends) > 0 {
+		open, start = s.files.Open, ends[len(ends)-1]
 	}
-	file, err := s.files.Open(spillName(subtree))
+	file, err := open(spillName(subtree))
 	if err != nil {
-		return nil, err
+		return err
 	}
-	defer file.Close()
-	data, err := disk.ReadAll(file)
-	if err != nil {
-		return nil, err
+	_, err = file.WriteAt(data, start)
+	s.ends[subtree] = append(s.ends[subtree], start+int64(len(data)))
+	return errors.Join(err, file.Close())
+}
+
+// read lets use take a subtree's flushed leaves in ID order, with some more that are in that order.
+// A state comes only once, and from those if they have it: they may repeat a run that was half written.
+func (s *spill) read(subtree uint8, more []proof.Leaf, use func(*merger) error) error {
+	sources := []func(*proof.Leaf) error{func(leaf *proof.Leaf) error {
+		if len(more) == 0 {
+			return io.EOF
+		}
+		*leaf, more = more[0], more[1:]
+		return nil
+	}}
+	if ends := s.ends[subtree]; len(ends) > 0 {
+		file, err := s.files.Open(spillName(subtree))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		start, record := int64(0), make([]byte, proof.LeafSize)
+		for _, end := range ends {
+			piece := bufio.NewReaderSize(io.NewSectionReader(file, start, end-start), min(int(end-start), mergeBytes/len(ends)))
+			sources = append(sources, func(leaf *proof.Leaf) error {
+				_, err := io.ReadFull(piece, record)
+				*leaf = proof.DecodeLeaf(record)
+				return err
+			})
+			start = end
+		}
 	}
-	leaves, err := parseLeaves(data)
-	slices.SortFunc(leaves, func(a, b proof.Leaf) int { return a.ID.Compare(b.ID) })
-	return leaves, err
+	m := new(merger)
+	for rank, next := range sources {
+		c := &cursor{next: next, rank: rank}
+		switch err := next(&c.leaf); {
+		case err == nil:
+			heap.Push(m, c)
+		case !errors.Is(err, io.EOF):
+			return err
+		}
+	}
+	return use(m)
+}
+
+// cursor is the next leaf of a sorted sequence. next gives io.EOF at its end.
+type cursor struct {
+	leaf proof.Leaf
+	next func(*proof.Leaf) error
+	rank int // the lower goes first, if two have one ID
+}
+
+// merger is a heap of cursors, with the lowest ID on top.
+type merger struct {
+	cursors []*cursor
+	begun   bool
+	last    proof.Hash // the ID that was last taken
+}
+
+func (m *merger) Len() int      { return len(m.cursors) }
+func (m *merger) Swap(i, j int) { m.cursors[i], m.cursors[j] = m.cursors[j], m.cursors[i] }
+func (m *merger) Push(c any)    { m.cursors = append(m.cursors, c.(*cursor)) }
+
+func (m *merger) Less(i, j int) bool {
+	a, b := m.cursors[i], m.cursors[j]
+	return cmp.Or(a.leaf.ID.Compare(b.leaf.ID), a.rank-b.rank) < 0
+}
+
+func (m *merger) Pop() any {
+	m.cursors = m.cursors[:len(m.cursors)-1]
+	return nil
+}
+
+// takeBefore gives take the leaves whose IDs are below limit, or all that are left if that is nil.
+func (m *merger) takeBefore(limit *proof.Hash, take func(*proof.Leaf) error) error {
+	for len(m.cursors) > 0 && (limit == nil || m.cursors[0].leaf.ID.Compare(*limit) < 0) {
+		c := m.cursors[0]
+		if !m.begun || c.leaf.ID != m.last {
+			if err := take(&c.leaf); err != nil {
+				return err
+			}
+		}
+		m.begun, m.last = true, c.leaf.ID
+		switch err := c.next(&c.leaf); {
+		case err == nil:
+			heap.Fix(m, 0)
+		case errors.Is(err, io.EOF):
+			heap.Pop(m)
+		default:
+			return err
+		}
+	}
+	return nil
 }

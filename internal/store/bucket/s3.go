@@ -147,11 +147,15 @@ func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Patience)
 	defer cancel()
 	var entries []Entry
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.key(folder) + "/", FetchOwner: new(false)}) {
+	prefix := s.key(folder) + "/"
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, FetchOwner: new(false)}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}
-		entries = append(entries, Entry{path.Base(object.Key), object.Size})
+		// Tools that copy folders to S3 add an empty object under each folder's own name.
+		if name := strings.Trim(strings.TrimPrefix(object.Key, prefix), "/"); name != "" {
+			entries = append(entries, Entry{name, object.Size})
+		}
 	}
 	// Each page gives its folders after its objects, and some servers do not sort at all.
 	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })

@@ -78,6 +78,9 @@ func (f *Filler) Commit() error {
 	return f.store.Flush()
 }
 
+// Fillers returns how many subtrees FillFrom takes at a time.
+func (s *Store) Fillers() int { return s.options.Fillers }
+
 // FillFrom brings the subtrees first to last to a round, as Fill does, several
 // at a time and with one commit. Scan visits a subtree's leaves in ID order.
 func (s *Store) FillFrom(first, last uint8, round uint64, scan func(subtree uint8, visit func([]proof.Leaf) error) error) error {
