@@ -6,7 +6,7 @@ We had kept each committee to its own rounds, and thought that enough. A review 
 
 ## Which old rounds to believe
 
-The review proposed the rule, and we built it: online only the newest epoch, offline a history path or three signers who still sit. What we had to decide was around it.
+The review proposed the rule, and we built it: online only the newest epoch, offline a history path or three signers who still sit. What we had to decide was around it. Three later proved too few: see [Five sitting signers](five-sitting-signers.md).
 
 **The safe rule kept the old name.** `Verify` applies it, and nodes that replay old rounds now call `VerifyVotes`. A program written against the last release is therefore safe without a change. It cost three published vectors, whose handover replaces all seven keys at once: they now have no handover, or a later round.
 
