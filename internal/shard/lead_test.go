@@ -277,7 +277,7 @@ func lagging(name string, missed uint64) func(*simloop.Packet) {
 		switch m := p.Message.(type) {
 		case *wire.Certified:
 			p.Drop = p.To.Name == name && m.Round.Header.Round == missed
-		case *wire.Rounds, *wire.Latest:
+		case *wire.Recent, *wire.Rounds, *wire.Latest:
 			p.Drop = p.To.Name == name
 		}
 	}

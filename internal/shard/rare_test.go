@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/store/history"
 )
 
@@ -49,20 +49,21 @@ func TestClientsThatComeBackTogetherGetTheWholeRate(t *testing.T) {
 	}
 }
 
-func TestTheLowestDamagedRoundIsFetchedFirst(t *testing.T) {
+// A round's repair reads the one before, and a reader may meet the later one first.
+func TestDamagedRoundsAreMendedWhicheverIsFoundFirst(t *testing.T) {
 	n := newNetwork(t, 1)
-	name, fetched := n.follower(0), uint64(0)
-	n.Hook = func(p *simloop.Packet) {
-		if m, ok := p.Message.(*wire.RoundsRequest); ok && p.From.Name == name && m.Count == 1 {
-			fetched = m.From
-		}
+	n.certify(12, 1)
+	name := n.follower(0)
+	for at := int64(1500); at < 5000; at += 500 {
+		n.must(n.Node(name).Disk.FlipBit(rounds.Dir+"/"+history.RoundsFile, 8*at))
 	}
-	for _, round := range []uint64{5, 3, 5} {
-		n.replica(name).rounds.NoteDamage(&history.DamageError{Round: round})
+	r := n.replica(name)
+	if _, err := r.rounds.Get(5); !rounds.IsDamage(err) {
+		t.Fatalf("round 5 gave %v", err)
 	}
-	n.until("it fetches a round", func() bool { return fetched != 0 })
-	if fetched != 3 {
-		t.Fatalf("it fetches round %d, whose repair needs round 3", fetched)
+	n.Run(time.Second)
+	if !r.readsEveryRound() {
+		t.Fatal("some rounds are still damaged")
 	}
 }
 

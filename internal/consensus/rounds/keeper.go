@@ -9,6 +9,7 @@ package rounds
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sort"
 	"time"
 
@@ -58,9 +59,9 @@ type Keeper struct {
 	unsaved      []candidate   // verified, but after a gap or a full disk; nobody else may have them
 	storing      bool
 	storingSince time.Duration
-	damaged      uint64 // a stored round to fetch again; 0 if none
-	turn         int    // which peer to ask next
-	serving      int    // reads for others that are running
+	damaged      []uint64 // stored rounds to fetch again, in order
+	turn         int      // which peer to ask next
+	serving      int      // reads for others that are running
 }
 
 // Open reads the stored rounds, and asks the committee how many there are.
@@ -127,7 +128,14 @@ func (k *Keeper) First(low uint64, high chain.Round, reached func(chain.Round) b
 }
 
 // Handovers returns the last round of each finished epoch.
-func (k *Keeper) Handovers() []proof.Handover { return k.history.Handovers() }
+func (k *Keeper) Handovers() []proof.Handover {
+	handovers, epoch := k.history.Handovers(), int(k.latest.NextEpoch())
+	if len(handovers) < epoch { // a stored one is damaged, but the certifiers have them all
+		handovers = k.judge.Handovers()
+		handovers = slices.Clip(handovers[:min(len(handovers), epoch)])
+	}
+	return handovers
+}
 
 // Judge returns what decides which rounds this replica believes.
 func (k *Keeper) Judge() *trust.Judge { return k.judge }
@@ -161,19 +169,12 @@ func (k *Keeper) Tick() {
 		loop.Broadcast(k.env, k.env.Roster().Certifiers(), &wire.LatestRequest{ID: k.poll.nonce})
 	}
 	k.judge.AskSeats(k.env)
+	k.turn++
 	if quiet || k.heardOf > k.Number() {
-		k.turn++
 		k.fetchNext()
 	}
-	// Nothing can be built on a thin round. If no later one is coming, its roots
-	// were lost to damage, and peers or certifiers have them.
-	if k.latest.Thin() && k.damaged == 0 && k.heardOf == k.Number() {
-		k.damaged = k.Number()
-	}
-	if k.damaged != 0 {
-		k.turn++
-		k.fetch(k.damaged, 1)
-	}
+	k.reviewDamage()
+	k.fetchDamaged()
 }
 
 func (k *Keeper) fetchNext() { k.fetch(k.Number()+1, wire.MaxRounds) }
@@ -208,14 +209,5 @@ func (k *Keeper) Learn(round chain.Round) {
 	k.store()
 }
 
-// NoteDamage reports whether err names a damaged stored round, and if so has
-// it fetched again. The lowest goes first: a round's repair reads those before it.
-func (k *Keeper) NoteDamage(err error) bool {
-	damage, ok := errors.AsType[*history.DamageError](err)
-	if ok && (k.damaged == 0 || damage.Round < k.damaged) {
-		k.env.Log.Warn("a stored round is damaged; fetching it from a peer", "round", damage.Round)
-		k.cfg.Damaged()
-		k.damaged = damage.Round
-	}
-	return ok
-}
+// NoteDamage is IsDamage.
+func (k *Keeper) NoteDamage(err error) bool { return IsDamage(err) }

@@ -28,8 +28,11 @@ func (k *Keeper) count(c candidate) {
 }
 
 // Polled reports whether five certifiers have answered the present poll, so
-// that HeardOf is at least the newest round that was certified when it began.
-func (k *Keeper) Polled() bool { return k.poll.answered.Quorum() }
+// that HeardOf is at least the newest round that was certified when it began. If a stored
+// handover is damaged, they must also have supplied that.
+func (k *Keeper) Polled() bool {
+	return k.poll.answered.Quorum() && k.judge.Epoch() >= k.latest.NextEpoch()
+}
 
 // Poll returns the number of the present poll, and when it began.
 func (k *Keeper) Poll() (number int, began time.Duration) { return k.poll.number, k.poll.began }

@@ -82,10 +82,8 @@ func (k *Keeper) reply(to roster.Node, m any, fill func() error) {
 		return
 	}
 	k.serving++
-	var err error
-	k.env.Go(func() { err = fill() }, func() {
+	k.env.Go(func() { _ = fill() }, func() { // the history notes any damage, and m says what is missing
 		k.serving--
-		k.NoteDamage(err)
 		k.env.Send(to.Name, m)
 	})
 }

@@ -108,7 +108,7 @@ func (k *Keeper) takeRounds(m *wire.Rounds) {
 
 func (k *Keeper) take(c candidate) {
 	number := c.Header.Round
-	wanted := number > k.Number() || number == k.damaged && number != 0
+	wanted := number > k.Number() || k.isDamaged(number)
 	switch {
 	case !wanted:
 		k.count(c)
@@ -131,7 +131,7 @@ func (k *Keeper) store() {
 	var undecided []chain.Round
 	var err error
 	k.env.Go(func() {
-		candidates, undecided = k.sift(arrived, k.vouchedFor(unsaved, damaged))
+		candidates, undecided = k.sift(arrived, k.vouchedFor(unsaved, arrived.unverified))
 		candidates = append(candidates, unsaved...)
 		slices.SortStableFunc(candidates, byRoundThenFullest)
 		err = k.write(candidates, damaged)
@@ -140,12 +140,13 @@ func (k *Keeper) store() {
 		for _, c := range candidates {
 			k.heardOf = max(k.heardOf, c.Header.Round)
 			k.count(c)
-			if c.Header.Round == k.damaged && damaged == k.damaged {
-				k.damaged = 0
-			}
+		}
+		k.reviewDamage()
+		if len(k.damaged) < len(damaged) {
+			k.fetchDamaged()
 		}
 		k.keep(candidates)
-		passing := err == nil || errors.Is(err, disk.ErrFull) || k.NoteDamage(err)
+		passing := err == nil || errors.Is(err, disk.ErrFull)
 		if !passing {
 			k.env.Fail(fmt.Errorf("store certified rounds: %w", err))
 			return
@@ -162,17 +163,11 @@ func (k *Keeper) store() {
 }
 
 // vouchedFor runs in a job. It names the missing rounds whose children this replica believes already.
-func (k *Keeper) vouchedFor(unsaved []candidate, damaged uint64) (hashes []proof.Hash) {
+func (k *Keeper) vouchedFor(unsaved, arrived []candidate) (hashes []proof.Hash) {
 	for _, c := range unsaved {
 		hashes = append(hashes, c.Header.Previous)
 	}
-	if damaged == 0 {
-		return hashes
-	}
-	if child, err := k.history.Checkpoint(damaged + 1); err == nil {
-		hashes = append(hashes, child.Previous)
-	}
-	return append(hashes, k.history.Latest().Header.Hash())
+	return append(hashes, k.storedParents(arrived)...)
 }
 
 // sift runs in a job. It returns the candidates that are believed, and those that may still be.
@@ -201,12 +196,9 @@ func (k *Keeper) keep(verified []candidate) {
 }
 
 // write runs in a job. verified is sorted by round.
-func (k *Keeper) write(verified []candidate, damaged uint64) error {
-	repair := slices.IndexFunc(verified, func(c candidate) bool { return c.Header.Round == damaged })
-	if repair >= 0 && damaged != 0 {
-		if err := k.history.Repair(verified[repair].Round); err != nil {
-			return err
-		}
+func (k *Keeper) write(verified []candidate, damaged []uint64) error {
+	if err := k.repair(verified, damaged); err != nil {
+		return err
 	}
 	var run []chain.Round
 	next := k.history.Latest().Header.Round + 1

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -28,7 +29,7 @@ type Repairer interface {
 func (l *Ledger) NoteDamage(err error) bool {
 	subtree, ok := damagedSubtree(err)
 	if !ok {
-		return l.cfg.Rounds.NoteDamage(err)
+		return rounds.IsDamage(err)
 	}
 	l.cfg.Repairer.Distrust(subtree)
 	// Later on the loop, so that all the damage that one job found is dropped at once.
@@ -60,7 +61,7 @@ func (l *Ledger) Fail(err error) {
 // FailLoading is Fail for the work of loading, which starts again after an
 // error that time or a peer can mend.
 func (l *Ledger) FailLoading(err error) {
-	passing := errors.Is(err, disk.ErrFull) || errors.Is(err, history.ErrNotYet) || l.cfg.Rounds.NoteDamage(err)
+	passing := errors.Is(err, disk.ErrFull) || errors.Is(err, history.ErrNotYet) || rounds.IsDamage(err)
 	if passing {
 		l.After(reloadAfter, func() { l.cfg.Repairer.Reload(err.Error()) })
 		return

@@ -1,9 +1,12 @@
-// Package restore gives the new replicas of a restarted shard what no peer has:
-// the shard's leaves, and the certified rounds if every shard was lost. Both come
-// from the archive, which `keelstone recover` has completed and checked.
+// Package restore gives a replica what no peer has.
 //
-// It does nothing once the shard's new log has been certified past its restart.
-// A majority of the replicas have everything by then, and are the better source.
+// Any replica gets certified rounds that it lacks, or has found damaged, from the
+// certifiers and the archive.
+//
+// The new replicas of a restarted shard also get its leaves from the archive, which
+// `keelstone recover` has completed and checked. That ends once the new log has been
+// certified past its restart. A majority of the replicas have everything by then, and
+// are the better source.
 package restore
 
 import (
@@ -26,9 +29,10 @@ type Config struct {
 
 // Restorer lives on the loop, for as long as the process.
 type Restorer struct {
-	env  loop.Env
-	cfg  Config
-	feed feed
+	env     loop.Env
+	cfg     Config
+	feed    feed
+	mending mending
 }
 
 // New returns a replica's restorer.

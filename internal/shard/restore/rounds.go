@@ -32,8 +32,9 @@ type feed struct {
 // Advance reads on, if the history lacks rounds that no peer supplies. Call it
 // at each tick, and whenever rounds have been stored.
 func (r *Restorer) Advance() {
+	r.mend()
 	known, f, now := r.cfg.Rounds, &r.feed, r.env.Elapsed()
-	if f.reading || known.Number() >= known.HeardOf() || !r.needed(known.Latest().Cut) {
+	if f.reading || known.Number() >= known.HeardOf() {
 		return
 	}
 	if f.reader != nil && known.Number() == f.given {
@@ -43,12 +44,16 @@ func (r *Restorer) Advance() {
 	if known.Age() < peersFirst || now < f.nextTry {
 		return
 	}
-	f.reader, f.nextTry, f.asked = nil, now+peersFirst, 0
-	for _, certifier := range r.env.Roster().Certifiers() {
-		f.asked.Add(certifier.Index)
-	}
-	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.RoundsRequest{From: known.Number() + 1, Count: wire.MaxRecent})
+	f.reader, f.nextTry = nil, now+peersFirst
+	r.askCertifiers(known.Number()+1, wire.MaxRecent)
 	r.readRounds()
+}
+
+func (r *Restorer) askCertifiers(from uint64, count int) {
+	for _, certifier := range r.env.Roster().Certifiers() {
+		r.feed.asked.Add(certifier.Index)
+	}
+	loop.Broadcast(r.env, r.env.Roster().Certifiers(), &wire.RoundsRequest{From: from, Count: count})
 }
 
 // TakeRecent takes a certifier's answer. It has the few rounds that the archive may lack.
@@ -75,12 +80,8 @@ func (r *Restorer) readRounds() {
 		if reader == nil {
 			reader, err = r.roundsAfter(ctx, place, parent, handovers)
 		}
-		for err == nil && len(batch) < wire.MaxRounds {
-			var round chain.Round
-			round, err = reader.Next(ctx)
-			if err == nil {
-				batch = append(batch, round)
-			}
+		if err == nil {
+			batch, err = readBatch(ctx, reader, wire.MaxRounds)
 		}
 		if len(batch) > 0 {
 			tie = r.tie(ctx, place, batch[len(batch)-1])
@@ -114,6 +115,18 @@ func (r *Restorer) tie(ctx context.Context, place string, from chain.Round) *pro
 		return nil
 	}
 	return &tie
+}
+
+// readBatch runs in a job. It returns the rounds that came before any error.
+func readBatch(ctx context.Context, reader *archive.Rounds, count int) (batch []chain.Round, err error) {
+	for len(batch) < count {
+		round, err := reader.Next(ctx)
+		if err != nil {
+			return batch, err
+		}
+		batch = append(batch, round)
+	}
+	return batch, nil
 }
 
 // roundsAfter runs in a job.

@@ -37,13 +37,10 @@ func (k *Rounds) Add(r *roster.Roster, round chain.Round) {
 	k.list = append(k.list, round)
 }
 
-// Serve answers the operator, or a replica of a restarted shard.
+// Serve answers the operator or a replica.
 func (k *Rounds) Serve(env loop.Env, from roster.Node, m *wire.RoundsRequest) {
-	if from.Role != roster.Operator {
-		_, restarted := env.Roster().RestartOf(from.Shard)
-		if from.Role != roster.Aggregator || !restarted {
-			return
-		}
+	if from.Role != roster.Operator && from.Role != roster.Aggregator {
+		return
 	}
 	first, _ := k.find(m.From)
 	count := max(0, min(m.Count, wire.MaxRecent, len(k.list)-first))
