@@ -7,14 +7,9 @@
 //   - Nothing is signed after a start until four peers have said what they
 //     know. State that parity cannot correct is lost state.
 //
-// The first format of the ballot file opens too, with two repairs that each log a
-// warning. A promise in a term far over the ceiling is dropped. A lock that does not
-// reach down to the newest round that four peers know is released, as no ballot could
-// build on it, and that round's rank takes its place.
-//
-// A released lock cannot be told from one that a lying sequencer had certified in
-// secret. So, for that one start, the rounds between the newest certified one and the
-// lock are safe only under an honest sequencer, whose marked log holds them.
+// The first format of the ballot file opens too. A promise in a term far over the
+// ceiling is dropped, with a warning. A lock that no ballot can build on stays, unless
+// the certifier's operator allows its release: see AllowRelease.
 package certifier
 
 import (

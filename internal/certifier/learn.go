@@ -16,7 +16,15 @@ import (
 
 // Learn takes a certified round and the handovers that lead to it, which this process has
 // judged already. If the whole committee was restored, no peer can tell a certifier of these.
+// It is stored at once, since its only other holder may not come back.
 func (c *Certifier) Learn(latest *wire.Latest) error {
+	err := c.adopt(latest)
+	c.store.changed()
+	c.store.sync()
+	return err
+}
+
+func (c *Certifier) adopt(latest *wire.Latest) error {
 	err := c.trust.Adopt(latest.Handovers, latest.Round.Header)
 	c.followEpoch()
 	if err != nil {

@@ -35,7 +35,7 @@ func (c *Certifier) load() error {
 	if state.Latest == nil {
 		return nil
 	}
-	if err := c.Learn(&wire.Latest{Round: *state.Latest}); err != nil {
+	if err := c.adopt(&wire.Latest{Round: *state.Latest}); err != nil {
 		c.lost(err)
 	}
 	return nil

@@ -9,7 +9,6 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
 )
 
 // rereadEvery is how soon a node sees that its operator has approved a checker, or withdrawn one.
@@ -38,8 +37,8 @@ func keepReading[T any](life context.Context, n *node, read func() (T, error)) f
 // ungated is a checker in the place of a gate. It stores nothing, so there is nothing to vouch for.
 type ungated struct{ *check.Remote }
 
-func (u ungated) Logic() vouch.Logic { return u.Remote }
-func (u ungated) Waiting() string    { return "" }
+func (u ungated) Logic() loop.Handler { return u.Remote }
+func (u ungated) Held() string        { return "" }
 
 func (n *node) startChecker(life context.Context, env loop.Env) gate {
 	key := keepReading(life, n, n.folder.AttestKey)

@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
@@ -18,6 +19,7 @@ import (
 
 type gatewayService struct {
 	gateway *gateway.Gateway
+	memory  *gatewayMemory
 	log     *slog.Logger
 }
 
@@ -49,7 +51,12 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 		}
 	}()
 	n.serveDatagrams(g, clients.Addr().String())
-	return gatewayService{g, n.log}, transport.Receiver{Deliver: g.Handle}, nil
+	memory := n.startMemory(life, g)
+	deliver := func(from roster.Node, m any) {
+		g.Handle(from, m)
+		memory.handle(from, m)
+	}
+	return gatewayService{g, memory, n.log}, transport.Receiver{Deliver: deliver}, nil
 }
 
 // usableMemory returns the bytes of the machine or its container, or 0 where it cannot tell.
@@ -89,4 +96,5 @@ func (s gatewayService) stop(ctx context.Context) {
 	if err := s.gateway.Shutdown(ctx); err != nil {
 		s.log.Info("hung up on clients that were still waiting", "error", err)
 	}
+	s.memory.flush()
 }

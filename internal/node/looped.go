@@ -27,7 +27,6 @@ import (
 
 // logic is a certifier, a checker or an aggregator. Its methods run on the loop.
 type logic interface {
-	vouch.Logic
 	Ready() bool
 }
 
@@ -38,11 +37,11 @@ type leader interface {
 }
 
 // gate passes messages to the logic, once that may run. It is a vouch.Gate, which holds
-// back a node that was restored from a backup, or a checker that is ungated.
+// back a node that may have gone back in time, or a checker that is ungated.
 type gate interface {
 	loop.Handler
-	Logic() vouch.Logic
-	Waiting() string
+	Logic() loop.Handler
+	Held() string
 }
 
 // looped is the service of a role that runs on a loop.
@@ -59,7 +58,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	l := &looped{toOperator: make(chan any, 16)}
 	l.runner = loop.NewRunner(func(to string, m any) {
 		if to != roster.OperatorName {
-			n.transport.Send(to, withRelease(m))
+			n.transport.Send(to, l.completeStatus(m))
 			return
 		}
 		select {
@@ -95,43 +94,51 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	return vouch.Open(env, disk.OS(config.WritableDir(n.folder.Dir)), func(vouched *wire.Latest) (vouch.Logic, error) {
-		if role == roster.Certifier {
-			return n.startCertifier(life, env, vouched)
-		}
-		return n.startReplica(env, vouched)
-	})
+	if err := noteCopy(n.folder.Path(config.DataDir)); err != nil {
+		n.log.Warn("cannot tell whether the data folder is a copy", "error", err)
+	}
+	cfg := vouch.Config{
+		Folder: disk.OS(config.WritableDir(n.folder.Dir)),
+		Stored: func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
+		Start:  func() (vouch.Logic, error) { return n.startReplica(env) },
+	}
+	if role == roster.Certifier {
+		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
+		cfg.Start = func() (vouch.Logic, error) { return n.startCertifier(life, env) }
+	}
+	return vouch.Open(env, cfg)
 }
 
-// withRelease adds the build's name to a status. The logic does not know it.
-func withRelease(m any) any {
+// completeStatus adds to a status what the logic does not know: the build's name, and
+// whether the gate holds it back. Statuses are sent from the loop.
+func (l *looped) completeStatus(m any) any {
 	status, ok := m.(*wire.Status)
 	if !ok {
 		return m
 	}
-	named := *status
-	named.Release = release.Version()
-	return &named
+	whole := *status
+	whole.Release = release.Version()
+	if l.gate != nil {
+		whole.Held = l.gate.Held()
+		whole.Ready = whole.Ready && whole.Held == ""
+	}
+	return &whole
 }
 
-func (n *node) startCertifier(life context.Context, env loop.Env, vouched *wire.Latest) (logic, error) {
-	c, err := certifier.Start(env, certifier.Config{
+func (n *node) startCertifier(life context.Context, env loop.Env) (vouch.Logic, error) {
+	return certifier.Start(env, certifier.Config{
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
 		Check:    n.checkConfig(),
 	})
-	if err == nil && vouched != nil {
-		err = c.Learn(vouched)
-	}
-	return c, err
 }
 
-func (n *node) startReplica(env loop.Env, vouched *wire.Latest) (logic, error) {
+func (n *node) startReplica(env loop.Env) (vouch.Logic, error) {
 	leaves, err := n.genesisLeaves()
 	if err != nil {
 		return nil, err
 	}
-	replica, err := shard.Start(env, shard.Config{
+	return shard.Start(env, shard.Config{
 		Genesis:    n.folder.Genesis,
 		Leaves:     leaves,
 		StartGuest: n.startSequencer,
@@ -139,10 +146,6 @@ func (n *node) startReplica(env loop.Env, vouched *wire.Latest) (logic, error) {
 		Log:        logConfig(n.settings.MemoryCap),
 		Strained:   strained.Load,
 	})
-	if err == nil && vouched != nil {
-		replica.Handle(n.folder.Self(), vouched)
-	}
-	return replica, err
 }
 
 // startSequencer runs the sequencer for as long as this replica leads shard 0.
@@ -184,15 +187,15 @@ func (l *looped) ask(ctx context.Context, question func() bool) (bool, error) {
 func (l *looped) ready(ctx context.Context) (bool, error) {
 	return l.ask(ctx, func() bool {
 		running, ok := l.gate.Logic().(logic)
-		return ok && running.Ready()
+		return ok && running.Ready() && l.gate.Held() == ""
 	})
 }
 
-// waiting says what a restored node waits for, if anything.
+// waiting says what holds the node back, if anything.
 func (l *looped) waiting(ctx context.Context) string {
 	var reason string
 	waits, _ := l.ask(ctx, func() bool {
-		reason = l.gate.Waiting()
+		reason = l.gate.Held()
 		return reason != ""
 	})
 	if !waits {

@@ -83,7 +83,7 @@ func (s *Sequencer) open() {
 		switch {
 		case a.canvass == nil:
 		case a.canvass.Answered.Quorum():
-			s.env.Log.Error("the certifiers' locks do not continue this replica's history: restore the newest copy of shard 0",
+			s.env.Log.Error("the certifiers' locks do not continue this replica's history: see no_base in the runbook",
 				"round", s.latest.Header.Round)
 			s.fail("no_base")
 		default:
@@ -139,6 +139,9 @@ func (s *Sequencer) onPromised(from roster.Node, m *ballot.Promised) {
 	}
 	a.canvass.PassOver(s.cannotRebuild)
 	base, statuses, ok := a.canvass.Choose(s.best, s.latest.Header)
+	if !ok && s.latest.Header != s.epoch.Base {
+		base, statuses, ok = a.canvass.Choose(ballot.AsBase(s.latest), s.latest.Header)
+	}
 	if !ok {
 		return
 	}

@@ -8,7 +8,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 2
+const Version = 3
 
 // listing is one kind of message.
 type listing struct {
@@ -108,8 +108,11 @@ var messages = []listing{
 	{55, "certifier.Inquiry", Control, from{certifier, operator}},
 	{56, "certifier.Knowledge", Control, from{certifier}},
 
-	// A node that was restored or wiped. It is answered with a wire.Latest.
+	// Keeping nodes that have gone back in time from certifying old rounds again.
 	{120, "vouch.Request", Control, from{certifier, aggregator}},
+	{121, "vouch.Answer", Control, from{certifier, aggregator, gateway}},
+	{122, "vouch.Fork", Control, from{certifier, aggregator, gateway}},
+	{123, "vouch.Recall", Control, from{certifier, aggregator, gateway}},
 
 	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
 	{150, "wire.Archived", Control, from{aggregator}},

@@ -94,5 +94,28 @@ func (e Epoch) Verify(p *Prepared) error {
 	return e.Committee.VerifyVotes(e.PrepareStatement(p.Ballot, p.Block.Header), p.Votes)
 }
 
+// AsBase returns a certified round as the base of a later ballot. It is for a committee that has
+// lost the round's prepare certificate with its disks, and has been shown the round again.
+func AsBase(round chain.Round) *Prepared {
+	return &Prepared{Ballot: round.Certificate.Ballot, Votes: round.Certificate.Votes, Block: round.Block, Next: round.Next}
+}
+
+// verifyBase is Verify for the base of a ballot's first header, which may also come from AsBase.
+//
+// Three honest certifiers locked a certified round, or a descendant, in its certificate's ballot.
+// One of them is among any five statuses. So if those justify the round, it is itself what they locked.
+// It is no use anywhere else: as an ancestor, it was not prepared in that ballot.
+func (e Epoch) verifyBase(p *Prepared) error {
+	err := e.Verify(p)
+	header := p.Block.Header
+	if err == nil || !e.holds(header) || len(p.Votes) > proof.CommitteeSize {
+		return err
+	}
+	if (chain.Round{Block: p.Block, Next: p.Next}).Check() != nil || e.Committee.VerifyVotes(e.CommitStatement(p.Ballot, header), p.Votes) != nil {
+		return err
+	}
+	return nil
+}
+
 // holds reports whether the header is one that this epoch's committee may sign.
 func (e Epoch) holds(h proof.Header) bool { return h.Epoch == e.Number && h.Round > e.Base.Round }

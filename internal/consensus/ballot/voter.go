@@ -138,7 +138,7 @@ func (v *Voter) checkFirst(b proof.Ballot, p *Proposal, judge Judge) error {
 	if p.Base.Rank().Compare(v.State.Floor) < 0 {
 		return errors.New("the first header's base ranks below a certified round")
 	}
-	if err := v.Epoch.Verify(&p.Base); err != nil {
+	if err := v.Epoch.verifyBase(&p.Base); err != nil {
 		return err
 	}
 	if p.Block.Header == p.Base.Block.Header {

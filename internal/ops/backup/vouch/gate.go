@@ -1,26 +1,3 @@
-// Package vouch keeps nodes that were restored from backups, or wiped, from resuming
-// a network's past, where they would certify old rounds a second time.
-//
-// A node cannot tell from its own data whether the network ran on after the
-// backup. So a Gate does not start a restored node's logic until peers whose data
-// is proven have vouched for the newest round, or its operator has declared this
-// the last state. Until then the node tells its peers nothing, so a new peer
-// cannot learn the old state from it and then vouch for that.
-//
-// One voucher is not enough: it may lie, or have been down since before the
-// backup. A set of vouchers must hold every certified round:
-//
-//   - Four certifiers. Two of them signed any round that five signed, and two
-//     liars are too few. A starting certifier needs four peers anyway, and a
-//     replica five, so one restored node in a sound network waits for nothing new.
-//   - Or, for a certifier, a majority of shard 0, whose log has each round before
-//     it is certified. A replica cannot go by that: it may vote in an election at
-//     once, and only the certifiers' marks keep that vote from losing entries.
-//
-// The logic gets the newest round that they gave before it hears anything else. A
-// certifier takes it at once, and a replica neither leads nor answers until it has
-// applied it. The data stays marked until the node has seen the network certify a
-// further round, so a restart before then waits for vouchers again.
 package vouch
 
 import (
@@ -30,169 +7,260 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/store/bucket"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 const (
-	tickEvery = 250 * time.Millisecond
-	// remindEvery is how often a waiting node logs what it waits for.
+	tickEvery = 100 * time.Millisecond
+	// remindEvery is how often a node that is held back logs why.
 	remindEvery = 10 * time.Second
 )
 
-func init() { wire.Register[Request]() }
-
-// Request asks a peer to vouch. One whose data is proven answers with a
-// wire.Latest whose ID is Nonce. Any other stays silent.
-type Request struct {
-	Nonce uint64 // differs at each start, so that an old answer does not count
-}
-
-// Logic is a certifier or a replica. It answers a wire.LatestRequest.
+// Logic is a certifier, a replica, or a gateway's Memory.
 type Logic interface {
 	loop.Handler
 	Status() wire.Status
+	// Latest returns its newest certified round.
+	Latest() wire.Latest
+	// Learn gives it a later round, whose handovers have been judged.
+	Learn(*wire.Latest) error
 }
 
-// Start starts a node's logic, and tells it the newest round, if peers vouched for one.
-type Start func(vouched *wire.Latest) (Logic, error)
+// Config is what a Gate needs of its node.
+type Config struct {
+	// Folder is the node's own, which outlives its data.
+	Folder disk.FS
+	// Stored reads the newest round in the node's data, before the logic has opened that.
+	Stored func() (wire.Latest, error)
+	Start  func() (Logic, error)
+	// OpenBucket, if set, stands in for bucket.Open.
+	OpenBucket func(place string) (bucket.Bucket, error)
+}
 
 // Gate stands between a node's messages and its logic. Its methods run on the loop.
 type Gate struct {
-	env    loop.Env
-	folder disk.FS // the node's own, which outlives its data
-	start  Start
+	env  loop.Env
+	cfg  Config
+	role roster.Role
 
 	standing standing
 	// Exactly one of these is set: the node is waiting, or running.
 	poll  *poll
 	logic Logic
 
-	answers      *loop.Spacer // to peers' requests, which an honest one repeats each tick
-	nextReminder time.Duration
+	watch   *watch
+	archive *archiveReader // nil unless this is a replica
+	fork    *Fork          // the evidence that has stopped this certifier
+
+	// live is set once the node has seen the network certify a round since its start.
+	live bool
 	// readyAt is the round at which the logic was first seen ready.
 	readyAt *uint64
+
+	// An honest peer repeats itself each tick at most. A liar must not fill the link, or the loop with signatures.
+	answers, checks *loop.Spacer
+	nextReminder    time.Duration
 }
 
-// Open calls start at once, unless the node's data was restored or wiped.
-func Open(env loop.Env, folder disk.FS, start Start) (*Gate, error) {
-	standing, err := loadStanding(env.FS, folder)
-	if err != nil {
+// Open starts to ask for the newest round, and calls cfg.Start once the node may run.
+func Open(env loop.Env, cfg Config) (*Gate, error) {
+	self, _ := env.Roster().Node(env.Name)
+	g := newGate(env, cfg, self.Role)
+	var err error
+	if g.standing, err = loadStanding(env.FS, cfg.Folder, g.role); err != nil {
 		return nil, err
 	}
-	g := &Gate{env: env, folder: folder, start: start, standing: standing, answers: loop.NewSpacer(tickEvery / 2)}
-	loop.Every(env, tickEvery, g.tick)
-	if standing == restored {
-		g.poll, g.nextReminder = newPoll(env), env.Elapsed()+time.Second
-		g.poll.ask()
-		return g, nil
-	}
-	if standing == proven {
+	if g.standing == proven {
 		// Data from an earlier release has no has-run file yet. A full disk must not stop the start.
-		if err := MarkHasRun(folder); err != nil {
+		if err := MarkHasRun(cfg.Folder); err != nil {
 			env.Log.Warn("cannot record that this node has run", "error", err)
 		}
 	}
-	g.logic, err = start(nil)
-	return g, err
+	if g.fork, err = loadFork(env.FS); err != nil {
+		return nil, err
+	}
+	stored, err := cfg.Stored()
+	if err != nil {
+		return nil, err
+	}
+	g.watch, g.poll = newWatch(env, g.role, stored), newPoll(env, g.role, stored)
+	if g.role == roster.Aggregator {
+		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, known: stored, found: g.takeArchived}
+	}
+	g.poll.ask()
+	return g, nil
+}
+
+func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
+	g := &Gate{
+		env: env, cfg: cfg, role: role, nextReminder: env.Elapsed() + 2*time.Second,
+		answers: loop.NewSpacer(tickEvery), checks: loop.NewSpacer(tickEvery),
+	}
+	loop.Every(env, tickEvery, g.tick)
+	return g
 }
 
 // Logic returns the node's logic, or nil while the node waits.
-func (g *Gate) Logic() Logic { return g.logic }
+func (g *Gate) Logic() loop.Handler { return g.logic }
 
-// Waiting says what keeps the logic from starting. It is empty once that runs.
-func (g *Gate) Waiting() string {
-	if g.poll == nil {
-		return ""
+// Held says what keeps the node from doing its work, and what to do about it. It is empty if nothing here does.
+func (g *Gate) Held() string {
+	switch {
+	case g.fork != nil:
+		return g.fork.explain()
+	case g.poll != nil:
+		reason, _ := g.obstacle()
+		return reason
 	}
-	return "this node's data was restored or wiped, so it waits for intact peers to vouch for the newest round: " + g.poll.progress() +
-		". If none is left, and the network has not run since the backup, use `keelstone resume --last-state`"
+	return g.watch.behind()
 }
 
 // Handle implements loop.Handler.
 func (g *Gate) Handle(from roster.Node, m any) {
-	if g.poll != nil {
-		g.handleWaiting(from, m)
-		return
-	}
 	switch m := m.(type) {
 	case *Request:
-		g.vouch(from, m)
-	case *wire.Certified:
-		// The next tick would see this round too, but the node may be stopped first.
-		g.watchForProgress()
-		g.logic.Handle(from, m)
-		g.watchForProgress()
+		g.answer(from, m)
+	case *Answer:
+		g.takeAnswer(from, m)
+	case *Recall:
+		if g.role == roster.Aggregator && g.logic != nil && g.answers.Take(from.Name, g.env.Elapsed()) {
+			g.logic.Handle(from, &wire.RoundsRequest{From: m.Round, Count: 1})
+		}
+	case *Fork:
+		g.takeFork(from, m)
 	default:
+		if g.logic != nil {
+			g.pass(from, m)
+		}
+	}
+}
+
+// pass gives the logic a message, unless that would lead it off the chain that it knows.
+func (g *Gate) pass(from roster.Node, m any) {
+	header, asksForVote := votedOn(m)
+	rounds := roundsIn(m)
+	if !asksForVote && rounds == nil {
 		g.logic.Handle(from, m)
+		return
+	}
+	// The next tick would see a new round too, but the node may be stopped first.
+	g.follow()
+	if asksForVote && (g.fork != nil || !g.watch.mayVoteFor(header)) {
+		return
+	}
+	if latest, ok := m.(*wire.Latest); ok {
+		g.watch.noteCommittee(from, latest.Round.Header.Round)
+	}
+	if g.watch.compare(from, rounds) {
+		g.logic.Handle(from, m)
+		g.follow()
 	}
 }
 
-func (g *Gate) vouch(to roster.Node, m *Request) {
-	if g.standing != proven {
+func (g *Gate) answer(to roster.Node, m *Request) {
+	if !g.answers.Take(to.Name, g.env.Elapsed()) {
 		return
 	}
-	due := g.answers.Take(to.Name, g.env.Elapsed())
-	if due {
-		g.logic.Handle(to, &wire.LatestRequest{ID: m.Nonce})
+	g.follow()
+	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven, Live: g.live}
+	if g.archive != nil && g.archive.done {
+		answer.Latest, answer.ArchiveRead = later(answer.Latest, g.archive.newest), true
+	}
+	if answer.Latest.Round.Header.Round <= m.Round {
+		answer.Latest.Round.Roots = nil // most of its size
+	}
+	g.env.Send(to.Name, answer)
+}
+
+func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
+	if g.poll != nil {
+		g.poll.take(from, m)
+		g.startIfFree()
+		return
+	}
+	g.follow()
+	isLater := m.Latest.Round.Header.Round > g.watch.newest.Round.Header.Round
+	if g.role != roster.Certifier || !g.watch.compare(from, roundsIn(&m.Latest)) || !isLater || m.Latest.Round.Thin() {
+		return
+	}
+	judge := g.judgeFor(from)
+	if judge == nil {
+		return
+	}
+	judge.Hear(from, 0, m.Latest.Handovers)
+	if judge.Round(m.Latest.Round) == nil {
+		g.learn(from.Name, wire.Latest{Round: m.Latest.Round, Handovers: judge.Handovers()})
 	}
 }
 
-func (g *Gate) handleWaiting(from roster.Node, m any) {
-	answer, ok := m.(*wire.Latest)
-	if !ok {
-		return
+// judgeFor returns a judge of what one peer shows, or nil if that must wait. Only a certifier
+// that has caught up with four others knows which committee is in office.
+func (g *Gate) judgeFor(from roster.Node) *trust.Judge {
+	if g.logic == nil || !g.logic.Status().Ready || !g.checks.Take(from.Name, g.env.Elapsed()) {
+		return nil
 	}
-	g.poll.take(from, answer)
-	if vouched := g.poll.result(); vouched != nil {
-		g.env.Log.Info("peers have vouched for the newest round", "round", vouched.Round.Header.Round)
-		g.release(vouched)
+	judge := trust.ForNode(g.env)
+	if judge.Adopt(g.logic.Latest().Handovers) != nil {
+		return nil
 	}
+	return judge
 }
 
-func (g *Gate) release(vouched *wire.Latest) {
-	logic, err := g.start(vouched)
-	if err != nil {
-		g.env.Fail(err)
-		return
+func (g *Gate) learn(holder string, shown wire.Latest) {
+	g.env.Log.Info("shown a later round than this node had",
+		"by", holder, "round", shown.Round.Header.Round, "had", g.watch.newest.Round.Header.Round)
+	if err := g.logic.Learn(&shown); err != nil {
+		g.env.Fail(fmt.Errorf("take round %d from %s: %w", shown.Round.Header.Round, holder, err))
 	}
-	g.poll, g.logic = nil, logic
+	g.readyAt = nil // this is no sign that rounds are going on
+	g.follow()
+}
+
+// takeArchived takes the archive's newest round, which the certifiers may not know.
+func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
+	g.watch.doubt(wire.Latest{Round: early})
+	g.watch.doubt(newest)
+	if g.poll != nil {
+		g.poll.takeArchived(newest)
+		g.startIfFree()
+	}
 }
 
 func (g *Gate) tick() {
 	if g.poll != nil {
 		g.keepWaiting()
-	} else {
-		g.watchForProgress()
 	}
-}
-
-func (g *Gate) keepWaiting() {
-	standing, err := loadStanding(g.env.FS, g.folder)
-	if err != nil {
-		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
+	if g.archive != nil {
+		g.archive.tick(g.poll != nil)
+	}
+	g.follow()
+	g.watch.tick()
+	g.spreadFork()
+	if g.env.Elapsed() < g.nextReminder {
 		return
 	}
-	if standing != restored {
-		g.env.Log.Warn("starting from restored data, which this node's operator has declared the network's last state")
-		g.standing = standing
-		g.release(nil)
-		return
-	}
-	g.poll.ask()
-	loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Held: g.Waiting()})
-	if g.env.Elapsed() >= g.nextReminder {
+	if reason := g.Held(); reason != "" {
 		g.nextReminder = g.env.Elapsed() + remindEvery
-		g.env.Log.Warn(g.Waiting())
+		g.env.Log.Warn(reason)
 	}
 }
 
-// watchForProgress proves the data once a ready node sees its round rise. To be
-// ready is not enough: new certifiers are, as soon as four answer each other.
-func (g *Gate) watchForProgress() {
-	if g.standing == proven {
+// follow keeps up with the logic's newest round, and proves the data once a ready node sees
+// its round rise. To be ready is not enough: new certifiers are, as soon as four answer each other.
+func (g *Gate) follow() {
+	if g.logic == nil {
+		return
+	}
+	g.watch.advance(g.logic.Latest())
+	if g.live {
+		g.watch.applied = g.watch.newest.Round.Header.Round // a status is too slow to make for each message
 		return
 	}
 	status := g.logic.Status()
+	g.watch.applied = status.Round
 	if !status.Ready {
 		return
 	}
@@ -202,9 +270,9 @@ func (g *Gate) watchForProgress() {
 	if status.Round <= *g.readyAt {
 		return
 	}
-	if err := markProven(g.env.FS, g.folder); err != nil {
+	if err := markProven(g.env.FS, g.cfg.Folder); err != nil {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
 		return
 	}
-	g.standing = proven
+	g.standing, g.live = proven, true
 }

@@ -1,6 +1,8 @@
 package vouch
 
 import (
+	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -16,19 +18,24 @@ import (
 
 // stub is logic that is always ready, at the round that a test gives it.
 type stub struct {
-	env    loop.Env
 	latest wire.Latest
+	asked  []uint64 // the rounds on which it was asked to vote
 }
 
 func (s *stub) Status() wire.Status {
 	return wire.Status{Ready: true, Round: s.latest.Round.Header.Round}
 }
 
-func (s *stub) Handle(from roster.Node, m any) {
-	if request, ok := m.(*wire.LatestRequest); ok {
-		answer := s.latest
-		answer.ID = request.ID
-		s.env.Send(from.Name, &answer)
+func (s *stub) Latest() wire.Latest { return s.latest }
+
+func (s *stub) Learn(latest *wire.Latest) error {
+	s.latest = *latest
+	return nil
+}
+
+func (s *stub) Handle(_ roster.Node, m any) {
+	if header, ok := votedOn(m); ok {
+		s.asked = append(s.asked, header.Round)
 	}
 }
 
@@ -49,6 +56,11 @@ func newWorld(t *testing.T) *world {
 			w.chain.Idle()
 		}
 	}
+	for seat, key := range chaintest.NewKeys("second") {
+		name := roster.CertifierName(seat)
+		w.Keys[name] = key
+		w.Roster.Rekey(name, key.Public().(ed25519.PublicKey))
+	}
 	return w
 }
 
@@ -65,24 +77,48 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 	for _, name := range names {
 		folder := disk.NewMem()
 		n := w.AddStopped(name, func(env loop.Env) (loop.Handler, error) {
-			return Open(env, folder, func(vouched *wire.Latest) (Logic, error) {
-				logic := &stub{env, latest}
-				if vouched != nil {
-					logic.latest = *vouched
-				}
-				return logic, disk.WriteFile(env.FS, "state", nil)
+			if name == "gateway-0" {
+				gate, memory := OpenMemory(env, nil)
+				return gate, memory.Learn(&latest)
+			}
+			return Open(env, Config{
+				Folder: folder,
+				Stored: func() (wire.Latest, error) { return latest, nil },
+				Start:  func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
+		n.ClockOffset = time.UnixMilli(w.chain.Latest().Header.Time).Sub(simloop.Start) // the rounds have only just stopped
 		switch s {
 		case restored:
 			w.check(MarkRestored(n.Disk))
+		case copied:
+			w.check(errors.Join(writeState(n.Disk), MarkCopied(n.Disk)))
 		case proven:
-			w.check(disk.WriteFile(n.Disk, "state", nil))
+			w.check(writeState(n.Disk))
 		case unproven: // a new node
 		}
 		n.Restart()
 	}
 }
+
+// addLiars starts nodes that vouch for latest, and show it unasked, whatever they are told.
+func (w *world) addLiars(latest wire.Latest, names ...string) {
+	for _, name := range names {
+		n := w.AddStub(name, func(from roster.Node, m any) {
+			if request, ok := m.(*Request); ok {
+				w.Node(name).Env.Send(from.Name, &Answer{Nonce: request.Nonce, Latest: latest, Proven: true})
+			}
+		})
+		loop.Every(n.Env, time.Second, func() { loop.Broadcast(n.Env, w.Roster.Certifiers(), &Answer{Latest: latest}) })
+	}
+}
+
+// writeState writes the files by which either role's data is known.
+func writeState(data disk.FS) error {
+	return errors.Join(data.MkdirAll("history"), disk.WriteFile(data, "history/rounds", nil), disk.WriteFile(data, "ballot", nil))
+}
+
+func (w *world) gate(name string) *Gate { return w.Node(name).Handler.(*Gate) }
 
 func (w *world) check(err error) {
 	w.t.Helper()
@@ -94,9 +130,9 @@ func (w *world) check(err error) {
 // logic runs the world for a while, and returns the node's logic, or nil if it waits.
 func (w *world) logic(name string) *stub {
 	w.t.Helper()
-	w.Run(2 * time.Second)
+	w.Run(minPatience + 2*time.Second)
 	w.check(w.Err())
-	logic, _ := w.Node(name).Handler.(*Gate).Logic().(*stub)
+	logic, _ := w.gate(name).Logic().(*stub)
 	return logic
 }
 
@@ -109,9 +145,10 @@ func (w *world) wantWaiting(name, why string) {
 
 func (w *world) wantRunning(name string, round uint64) *stub {
 	w.t.Helper()
+	w.RunUntil(maxPatience, func() bool { return w.gate(name).Logic() != nil })
 	logic := w.logic(name)
 	if logic == nil {
-		w.t.Fatalf("%s waits: %s", name, w.Node(name).Handler.(*Gate).Waiting())
+		w.t.Fatalf("%s waits: %s", name, w.gate(name).Held())
 	}
 	if got := logic.Status().Round; got != round {
 		w.t.Fatalf("%s started at round %d, want %d", name, got, round)
@@ -146,8 +183,8 @@ func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
 	forged.Round.Header.Round++
 	w.add(restored, w.latest(2), "certifier-0")
 	w.add(proven, w.latest(8), certifiers(1, 2, 3)...)
-	w.add(proven, forged, "certifier-4")
-	w.add(proven, wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
+	w.addLiars(forged, "certifier-4")
+	w.addLiars(wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
 	w.wantWaiting("certifier-0", "on a forged round, or the genesis")
 	w.add(proven, w.latest(8), "certifier-6")
 	w.wantRunning("certifier-0", 8)
@@ -165,7 +202,7 @@ func TestMostOfShardZeroVouchesForCertifiersOnly(t *testing.T) {
 func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
 	w := newWorld(t)
 	fresh := certifiers(1, 2, 3, 4)
-	w.add(restored, w.latest(2), "aggregator-0-0")
+	w.add(restored, w.latest(2), "aggregator-0-0", "certifier-0")
 	w.add(unproven, w.latest(3), fresh...) // as if a stale peer had told them
 	w.wantWaiting("aggregator-0-0", "on the word of new peers")
 	for _, name := range fresh {
@@ -174,7 +211,7 @@ func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
 	}
 	w.wantWaiting("aggregator-0-0", "once the new peers had restarted")
 	for _, name := range fresh {
-		w.logic(name).latest = w.latest(4)
+		w.gate(name).logic.(*stub).latest = w.latest(4)
 	}
 	w.wantRunning("aggregator-0-0", 4)
 }
@@ -194,7 +231,7 @@ func TestAWipedNodeWaitsLikeARestoredOne(t *testing.T) {
 func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
 	w := newWorld(t)
 	peers := certifiers(1, 2, 3, 4)
-	w.add(restored, w.latest(2), "certifier-0")
+	w.add(restored, w.latest(2), "certifier-0", "certifier-5")
 	w.add(proven, w.latest(8), peers...)
 	restartAlone := func() {
 		w.Node("certifier-1").Kill()
@@ -209,13 +246,15 @@ func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
 	w.wantRunning("certifier-0", 8).latest = w.latest(9)
 	w.Run(time.Second)
 	restartAlone()
-	w.wantRunning("certifier-0", 2)
+	if w.gate("certifier-0").standing != proven {
+		t.Fatal("it waits for vouchers, though it has seen rounds go on")
+	}
 }
 
 func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
 	w := newWorld(t)
 	replicas := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
-	w.add(restored, w.latest(2), append(replicas, "certifier-0")...)
+	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), replicas...)...)
 	for _, name := range replicas {
 		w.wantWaiting(name, "unasked")
 		_, err := DeclareLast(w.Node(name).Disk)
@@ -235,7 +274,7 @@ func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 			forged.Idle()
 		}
 		w.add(restored, w.latest(2), name)
-		w.add(proven, wire.Latest{Round: forged.Latest(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
+		w.addLiars(wire.Latest{Round: forged.Latest(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
 		w.wantWaiting(name, "on the word of two liars")
 		w.add(proven, w.latest(9), certifiers(3, 4, 5)...)
 		w.wantWaiting(name, "on the word of three certifiers")
@@ -268,9 +307,7 @@ func TestAnAnswerToAnotherRequestDoesNotVouch(t *testing.T) {
 	gate := w.Node("certifier-0").Handler.(*Gate)
 	answerAll := func(id uint64) {
 		for _, peer := range w.Roster.Certifiers()[1:] {
-			answer := w.latest(8)
-			answer.ID = id
-			gate.Handle(peer, &answer)
+			gate.Handle(peer, &Answer{Nonce: id, Latest: w.latest(8), Proven: true})
 		}
 	}
 	answerAll(gate.poll.nonce + 1)
@@ -284,14 +321,14 @@ func TestAFloodOfRequestsGetsFewAnswers(t *testing.T) {
 	w.add(proven, w.latest(8), "aggregator-0-0", "certifier-0", "certifier-6")
 	answers := map[string]int{}
 	w.Hook = func(p *simloop.Packet) {
-		if _, ok := p.Message.(*wire.Latest); ok {
+		if answer, ok := p.Message.(*Answer); ok && answer.Nonce == 7 {
 			answers[p.To.Name]++
 		}
 	}
 	for i := range 1000 {
-		w.Node("certifier-6").Env.Send("aggregator-0-0", &Request{})
+		w.Node("certifier-6").Env.Send("aggregator-0-0", &Request{Nonce: 7})
 		if i%250 == 0 {
-			w.Node("certifier-0").Env.Send("aggregator-0-0", &Request{})
+			w.Node("certifier-0").Env.Send("aggregator-0-0", &Request{Nonce: 7})
 		}
 		w.Run(time.Millisecond)
 	}

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -12,106 +13,251 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// certifiersNeeded is explained in the package's comment.
-const certifiersNeeded = proof.Quorum - 1
+func init() {
+	wire.Register[Request]()
+	wire.Register[Answer]()
+}
 
-// poll collects vouchers for one start of a restored node.
+// Request asks a node for its newest round. It answers even while it waits to start.
+type Request struct {
+	Nonce uint64 // differs at each start, so that an old answer does not count
+	Round uint64 // the asker's newest
+}
+
+// Answer answers a Request. With no Nonce, it shows a certifier a round that it did not ask for.
+type Answer struct {
+	Nonce  uint64
+	Latest wire.Latest // thin, unless it is later than the asker's
+	// Proven says that the node's data has followed the network, so that it can vouch.
+	Proven bool
+	// Live says that it has seen the network certify a round since its process started.
+	Live bool
+	// ArchiveRead says that Latest is at least the archive's newest round.
+	ArchiveRead bool
+}
+
+const (
+	// certifiersNeeded is explained in the package's comment.
+	certifiersNeeded = proof.Quorum - 1
+	// someHonest is enough certifiers to include an honest one.
+	someHonest = proof.CommitteeSize - proof.Quorum + 1
+
+	// At a cold start, silent nodes get a quarter of the time since the newest round, within these
+	// bounds. A brief loss of power then costs little more, and old disks always look like a long stop.
+	minPatience, maxPatience = 5 * time.Second, 2 * time.Minute
+
+	theArchive = "the archive"
+)
+
+// poll collects the answers for one start of a node.
 type poll struct {
 	env   loop.Env
+	role  roster.Role
 	nonce uint64
+	own   wire.Latest
 
 	// owing holds the peers that were asked since they last answered. Only their
 	// answers are checked, so a liar cannot keep the loop busy with signatures.
 	owing   map[string]bool
-	vouched map[string]*wire.Latest
+	answers map[string]*Answer
+	// shown holds the verified rounds of the answers, and the archive's.
+	shown map[string]wire.Latest
+
+	quorumAt    *time.Duration // when five certifiers had answered, this one included
+	archiveRead bool
+	waived      bool // the operator has said not to wait for what cannot be reached
 }
 
-// group is a set of peers, of which need must vouch.
+// group is a set of peers that is sure to know of the newest round.
 type group struct {
-	name  string
-	peers []roster.Node
-	need  int
+	name        string
+	peers       []roster.Node
+	vouch, live int // how many must; a vouch of 0 means that they cannot
 }
 
-func newPoll(env loop.Env) *poll {
-	return &poll{env: env, nonce: env.Rand().Uint64(), owing: map[string]bool{}, vouched: map[string]*wire.Latest{}}
+func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
+	return &poll{
+		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1,
+		owing: map[string]bool{}, answers: map[string]*Answer{}, shown: map[string]wire.Latest{},
+	}
 }
 
-// groups lists the groups of which any one can release this node.
 func (p *poll) groups() []group {
 	nodes := p.env.Roster()
-	groups := []group{{"certifiers", nodes.Certifiers(), certifiersNeeded}}
-	if self, _ := nodes.Node(p.env.Name); self.Role == roster.Certifier {
-		replicas := nodes.Replicas(0)
-		groups = append(groups, group{"replicas of shard 0", replicas, len(replicas)/2 + 1})
+	replicas := nodes.Replicas(0)
+	shardZero := group{name: "replicas of shard 0", peers: replicas, live: len(replicas)/2 + 1}
+	if p.role == roster.Certifier {
+		shardZero.vouch = shardZero.live
 	}
-	return groups
+	return []group{{"certifiers", nodes.Certifiers(), certifiersNeeded, someHonest}, shardZero}
 }
 
+// holders lists the other nodes that remember rounds.
+func (p *poll) holders() []roster.Node {
+	nodes := p.env.Roster()
+	return roster.Except(slices.Concat(nodes.Certifiers(), nodes.Aggregators(), nodes.Gateways()), p.env.Name)
+}
+
+// ask asks those that have not answered. It keeps asking the groups, whose state may change.
 func (p *poll) ask() {
-	for _, g := range p.groups() {
-		for _, peer := range g.peers {
-			if peer.Name != p.env.Name && p.vouched[peer.Name] == nil {
-				p.owing[peer.Name] = true
-				p.env.Send(peer.Name, &Request{Nonce: p.nonce})
-			}
+	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
+	for _, peer := range p.holders() {
+		inGroup := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && peer.Shard == 0
+		if inGroup || p.answers[peer.Name] == nil {
+			p.owing[peer.Name] = true
+			p.env.Send(peer.Name, request)
 		}
 	}
 }
 
-// take counts an answer that carries a certified round. A peer that knows only
-// the genesis has lost its data, or never had any.
-func (p *poll) take(from roster.Node, m *wire.Latest) {
-	if m.ID != p.nonce || !p.owing[from.Name] {
+func (p *poll) take(from roster.Node, m *Answer) {
+	if m.Nonce != p.nonce || !p.owing[from.Name] {
 		return
 	}
 	delete(p.owing, from.Name)
-	verifier := proof.NewShapedVerifier(p.env.Network, p.env.Shape)
-	if m.Round.Header.Round == 0 || verifier.Learn(m.Handovers...) != nil || m.Round.Verify(verifier) != nil {
-		return
+	p.answers[from.Name] = m
+	if p.quorumAt == nil && p.certifiersHeard() >= proof.Quorum {
+		p.quorumAt = new(p.env.Elapsed())
 	}
-	p.vouched[from.Name] = &wire.Latest{Round: m.Round, Handovers: verifier.Handovers()}
+	round := m.Latest.Round
+	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header {
+		delete(p.shown, from.Name)
+		usable := !round.Thin() || round.Header.Round <= p.own.Round.Header.Round
+		if shown, ok := verified(p.env, m.Latest); ok && usable {
+			p.shown[from.Name] = shown
+		}
+	}
+	if _, ok := p.shown[from.Name]; ok && m.ArchiveRead && from.Role == roster.Aggregator {
+		p.archiveRead = true
+	}
 }
 
-// backers counts the peers in g whose handovers are the answer's, or the first of them.
-//
-// The node's network file may be from a committee whose keys have since retired, and
-// with those a liar can sign handovers and rounds of its own. No honest peer backs them.
-func (p *poll) backers(g group, answer *wire.Latest) (count int) {
-	same := func(a, b proof.Handover) bool { return a.Header == b.Header }
-	for _, peer := range g.peers {
-		theirs := p.vouched[peer.Name]
-		if theirs == nil || len(theirs.Handovers) > len(answer.Handovers) {
-			continue
-		}
-		if slices.EqualFunc(theirs.Handovers, answer.Handovers[:len(theirs.Handovers)], same) {
+func (p *poll) takeArchived(newest wire.Latest) {
+	p.archiveRead = true
+	if newest.Round.Header.Round > p.own.Round.Header.Round {
+		p.shown[theArchive] = newest
+	}
+}
+
+// count counts the peers whose answers say so.
+func (p *poll) count(peers []roster.Node, says func(name string, answer *Answer) bool) (count int) {
+	for _, peer := range peers {
+		if answer := p.answers[peer.Name]; answer != nil && says(peer.Name, answer) {
 			count++
 		}
 	}
 	return count
 }
 
-// result returns the newest answer that enough of one group back, or nil.
-func (p *poll) result() (newest *wire.Latest) {
-	groups := p.groups()
-	for _, name := range slices.Sorted(maps.Keys(p.vouched)) {
-		answer := p.vouched[name]
-		backed := slices.ContainsFunc(groups, func(g group) bool { return p.backers(g, answer) >= g.need })
-		if backed && (newest == nil || answer.Round.Header.Round > newest.Round.Header.Round) {
-			newest = answer
+func (p *poll) certifiersHeard() int {
+	heard := p.count(p.env.Roster().Certifiers(), func(string, *Answer) bool { return true })
+	if p.role == roster.Certifier {
+		heard++
+	}
+	return heard
+}
+
+// warm reports whether the network has certified rounds since these peers started. They
+// came through a cold start themselves, and have missed nothing since.
+func (p *poll) warm() bool {
+	return slices.ContainsFunc(p.groups(), func(g group) bool {
+		return p.count(g.peers, func(_ string, answer *Answer) bool { return answer.Live }) >= g.live
+	})
+}
+
+// silent names the first few nodes that have not answered. It is empty once all have.
+func (p *poll) silent() string {
+	const most = 4
+	var names []string
+	for _, peer := range p.holders() {
+		if p.answers[peer.Name] == nil {
+			names = append(names, peer.Name)
 		}
 	}
-	return newest
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	}
+	return strings.Join(names, ", ")
+}
+
+// waitedEnough reports whether the silent nodes have had their time. That runs from when
+// a round could first have been certified without them.
+func (p *poll) waitedEnough() bool {
+	if p.quorumAt == nil {
+		return false
+	}
+	newest := p.own
+	if holder, shown := p.newest(); holder != "" {
+		newest = shown
+	}
+	stoppedFor := p.env.Now().Sub(time.UnixMilli(newest.Round.Header.Time))
+	return p.env.Elapsed()-*p.quorumAt >= min(max(stoppedFor/4, minPatience), maxPatience)
+}
+
+// credible reports whether a round may be taken on one holder's word.
+//
+// The node may know only a committee whose keys have since retired, and with those a liar can sign
+// handovers and rounds of its own. But an honest peer knows the true handover, and its answer is at
+// odds with the liar's. Neither then counts, until the node itself or three certifiers refute one.
+func (p *poll) credible(shown wire.Latest) bool {
+	for _, other := range p.shown {
+		if atOdds(other, shown) && !p.refuted(other) {
+			return false
+		}
+	}
+	return !atOdds(shown, p.own)
+}
+
+// refuted reports whether shown is at odds with the node's own round, or with a handover that three certifiers have.
+func (p *poll) refuted(shown wire.Latest) bool {
+	against := map[proof.Header]int{}
+	for _, peer := range p.env.Roster().Certifiers() {
+		handovers := p.shown[peer.Name].Handovers
+		for i, h := range handovers {
+			if atOdds(shown, wire.Latest{Handovers: handovers[:i+1]}) {
+				against[h.Header]++
+				break
+			}
+		}
+	}
+	agreed := slices.ContainsFunc(slices.Collect(maps.Values(against)), func(count int) bool { return count >= someHonest })
+	return agreed || atOdds(shown, p.own)
+}
+
+// vouchers counts the peers in g whose data is proven, and whose rounds are credible.
+func (p *poll) vouchers(g group) int {
+	return p.count(g.peers, func(name string, answer *Answer) bool {
+		shown, ok := p.shown[name]
+		return ok && answer.Proven && p.credible(shown)
+	})
+}
+
+func (p *poll) vouched() bool {
+	return slices.ContainsFunc(p.groups(), func(g group) bool { return g.vouch > 0 && p.vouchers(g) >= g.vouch })
+}
+
+// newest returns the newest credible round and who has it, or no holder if none is later than the
+// node's own. It gives none until enough have answered to include one that knows every handover.
+func (p *poll) newest() (holder string, newest wire.Latest) {
+	newest = p.own
+	if p.quorumAt == nil && !p.vouched() {
+		return "", newest
+	}
+	for _, name := range slices.Sorted(maps.Keys(p.shown)) {
+		shown := p.shown[name]
+		if shown.Round.Header.Round > newest.Round.Header.Round && inOffice(shown) && p.credible(shown) {
+			holder, newest = name, shown
+		}
+	}
+	return holder, newest
 }
 
 func (p *poll) progress() string {
 	var parts []string
 	for _, g := range p.groups() {
-		most := 0
-		for _, answer := range p.vouched {
-			most = max(most, p.backers(g, answer))
+		if g.vouch > 0 {
+			parts = append(parts, fmt.Sprintf("%d of %d %s", p.vouchers(g), g.vouch, g.name))
 		}
-		parts = append(parts, fmt.Sprintf("%d of %d %s", most, g.need, g.name))
 	}
 	return "it has " + strings.Join(parts, ", or ")
 }

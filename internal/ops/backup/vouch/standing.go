@@ -3,9 +3,13 @@ package vouch
 import (
 	"errors"
 	"io/fs"
+	"path"
 	"slices"
 
-	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -21,6 +25,9 @@ const (
 	// unproven data is a new node's, or a backup that its operator has declared the
 	// last state. The node runs, but knows only what it was told, so it cannot vouch.
 	unproven standing = "unproven"
+	// copied data is not in the files that the node wrote it to. It is usually the newest, as when a
+	// whole network has moved. So it waits for vouchers, or for every node to have nothing later.
+	copied standing = "copied"
 	// proven data has followed the network while it certified rounds. It has no file.
 	proven standing = ""
 )
@@ -28,38 +35,53 @@ const (
 // hasRunFile is an empty file beside the data folder, which tells a wiped node from a new one.
 const hasRunFile = "has-run"
 
+// More empty files in the data folder. A node that waits for something out of its reach
+// writes heldFile, and its operator's word turns that into waivedFile.
+const heldFile, waivedFile = "held", "waived"
+
 // MarkRestored records that the data came from a backup, whatever the backup says of itself.
 func MarkRestored(data disk.FS) error { return touch(data, string(restored)) }
 
 // MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
 func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
 
-// DeclareLast records an operator's word that restored data is the network's last
-// state, and reports whether the data was restored. A waiting node sees it at once.
+// MarkCopied records that the data is a copy of what the node wrote.
+func MarkCopied(data disk.FS) error { return touch(data, string(copied)) }
+
+// DeclareLast records an operator's word that the data is the network's last state, and
+// reports whether the node was waiting for that. A running node sees it at once. A
+// later round that it is shown still stops it.
 func DeclareLast(data disk.FS) (bool, error) {
-	err := data.Rename(string(restored), string(unproven))
-	if errors.Is(err, fs.ErrNotExist) {
+	if !exists(data, string(restored)) && !exists(data, heldFile) {
 		return false, nil
 	}
-	if err != nil {
+	if err := touch(data, waivedFile); err != nil {
+		return false, err
+	}
+	if err := data.Rename(string(restored), string(unproven)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return false, err
 	}
 	return true, data.SyncDir(".")
 }
 
-// loadStanding marks empty data, before the node stores what it learns from others.
-func loadStanding(data, folder disk.FS) (standing, error) {
+// loadStanding marks data that is gone, before the node stores what it learns from others.
+// It looks for the role's own file, since a wipe may leave anything else behind.
+func loadStanding(data, folder disk.FS, role roster.Role) (standing, error) {
 	names, err := data.List(".")
 	if err != nil {
 		return "", err
 	}
-	names = slices.DeleteFunc(names, func(name string) bool { return name == "lost+found" || name == config.SpareDir })
-	switch {
-	case slices.Contains(names, string(restored)):
-		return restored, nil
-	case slices.Contains(names, string(unproven)):
-		return unproven, nil
-	case len(names) > 0:
+	for _, s := range []standing{restored, unproven} {
+		if slices.Contains(names, string(s)) {
+			return s, nil
+		}
+	}
+	switch kept, err := holdsRounds(data, role); {
+	case err != nil:
+		return "", err
+	case kept && slices.Contains(names, string(copied)):
+		return copied, nil
+	case kept:
 		return proven, nil
 	}
 	beside, err := folder.List(".")
@@ -72,6 +94,28 @@ func loadStanding(data, folder disk.FS) (standing, error) {
 	return unproven, touch(data, string(unproven))
 }
 
+// holdsRounds reports whether the file in which the role keeps its rounds is there, and not empty.
+func holdsRounds(data disk.FS, role roster.Role) (bool, error) {
+	name := path.Join(rounds.Dir, history.RoundsFile)
+	if role == roster.Certifier {
+		name = certifier.BallotFile
+	}
+	file, err := data.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	size, err := file.Size()
+	return size > 0, errors.Join(err, file.Close())
+}
+
+func exists(data disk.FS, name string) bool {
+	names, _ := data.List(".")
+	return slices.Contains(names, name)
+}
+
 func touch(files disk.FS, name string) error {
 	file, err := files.Create(name)
 	if err != nil {
@@ -80,12 +124,22 @@ func touch(files disk.FS, name string) error {
 	return errors.Join(file.Sync(), file.Close(), files.SyncDir("."))
 }
 
+// markProven writes nothing if there is nothing to change, so that a node on a full disk can follow the rounds.
 func markProven(data, folder disk.FS) error {
+	names, err := data.List(".")
+	if err != nil {
+		return err
+	}
+	marks := []string{string(restored), string(unproven), string(copied), heldFile, waivedFile}
+	marks = slices.DeleteFunc(marks, func(name string) bool { return !slices.Contains(names, name) })
+	if len(marks) == 0 {
+		return nil
+	}
 	if err := MarkHasRun(folder); err != nil {
 		return err
 	}
-	for _, s := range []standing{restored, unproven} {
-		if err := data.Remove(string(s)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for _, name := range marks {
+		if err := data.Remove(name); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,52 @@
+package node
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// flushPatience bounds a stopping gateway's wait for its disk.
+const flushPatience = time.Second
+
+// gatewayMemory runs a gateway's vouch.Memory, on a loop that no client waits for.
+type gatewayMemory struct {
+	runner *loop.Runner
+	gate   *vouch.Gate
+	memory *vouch.Memory
+}
+
+func (n *node) startMemory(life context.Context, g *gateway.Gateway) *gatewayMemory {
+	dir := n.folder.Path(config.DataDir)
+	_ = os.MkdirAll(dir, 0o700) // the memory says so if it cannot write there
+	m := &gatewayMemory{runner: loop.NewRunner(n.transport.Send)}
+	m.gate, m.memory = vouch.OpenMemory(loop.Env{
+		Loop: m.runner, Name: n.folder.Name, FS: disk.OS(dir),
+		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
+	}, g.Confirm)
+	go func() { n.fail(m.runner.Run(life)) }()
+	return m
+}
+
+func (m *gatewayMemory) handle(from roster.Node, message any) {
+	if vouch.Concerns(message) {
+		m.runner.Post(func() { m.gate.Handle(from, message) })
+	}
+}
+
+func (m *gatewayMemory) flush() {
+	stored := make(chan struct{})
+	m.runner.Post(func() { m.memory.WhenStored(func() { close(stored) }) })
+	select {
+	case <-stored:
+	case <-time.After(flushPatience):
+	}
+}

@@ -1,0 +1,252 @@
+package vouch
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+var everyOther = append(certifiers(1, 2, 3, 4, 5, 6), "aggregator-0-0", "aggregator-0-1", "aggregator-0-2", "gateway-0")
+
+// startedWithin reports whether a node's logic runs after so long.
+func (w *world) startedWithin(d time.Duration, name string) bool {
+	w.Run(d)
+	w.check(w.Err())
+	return w.gate(name).Logic() != nil
+}
+
+// rivalChain has the world's rounds up to 6, and then others by the same committee.
+func rivalChain() *chaintest.Chain {
+	c := chaintest.New("vouch", proof.EmptyRoots(), 0)
+	for range 4 {
+		c.Idle()
+	}
+	c.HandOver(chaintest.NewKeys("second"))
+	c.Idle()
+	c.Add(c.Latest().Roots, 1)
+	return c
+}
+
+// retiredChain goes on under the first committee, whose keys have retired.
+func retiredChain() *chaintest.Chain {
+	c := chaintest.New("vouch", proof.EmptyRoots(), 0)
+	for range 30 {
+		c.Idle()
+	}
+	return c
+}
+
+func TestAColdStartWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(8), everyOther[:len(everyOther)-1]...)
+	w.add(proven, w.latest(8), "certifier-0")
+	if w.startedWithin(minPatience-time.Second, "certifier-0") {
+		t.Fatal("it did not wait for the gateway")
+	}
+	w.add(unproven, w.latest(9), "gateway-0")
+	if !w.startedWithin(3*tickEvery, "certifier-0") {
+		t.Fatal(w.gate("certifier-0").Held())
+	}
+	w.wantRunning("certifier-0", 9)
+}
+
+func TestAQuorumStartsWithoutTheRestUnlessItIsCopied(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
+	w.wantRunning("certifier-0", 8)
+
+	w = newWorld(t)
+	w.add(copied, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
+	w.wantWaiting("certifier-0", "from a copy, with nodes unheard")
+	if waiting, err := DeclareLast(w.Node("certifier-0").Disk); !waiting {
+		t.Fatalf("its operator's word was not taken: %v", err)
+	}
+	w.wantRunning("certifier-0", 8)
+	w.wantWaiting("certifier-1", "on another operator's word")
+}
+
+func TestAfterALongStopTheSilentGetLonger(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
+	w.Node("certifier-0").ClockOffset += time.Minute
+	if w.startedWithin(15*time.Second, "certifier-0") || !w.startedWithin(6*time.Second, "certifier-0") {
+		t.Fatal("it did not wait for a quarter of the time since the last round")
+	}
+}
+
+// Such peers know of no handover, and so have nothing against the liars'.
+func TestLaggingPeersDoNotBackAForgedHandover(t *testing.T) {
+	w := newWorld(t)
+	forged := chaintest.New("vouch", proof.EmptyRoots(), 0)
+	for range 20 {
+		forged.Idle()
+	}
+	handover, _ := forged.HandOver(chaintest.NewKeys("strangers")).Handover()
+	w.add(restored, w.latest(2), "certifier-0")
+	w.addLiars(wire.Latest{Round: forged.Idle(), Handovers: []proof.Handover{handover}}, certifiers(1, 2)...)
+	w.add(proven, w.latest(9), "certifier-5")
+	w.add(proven, w.latest(3), certifiers(3, 4)...)
+	if logic := w.logic("certifier-0"); logic != nil && logic.latest.Round.Header.Round > 9 {
+		t.Fatal("it took the liars' handover")
+	}
+}
+
+func TestThreeLiveCertifiersLetANodeInAtOnce(t *testing.T) {
+	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+		for live, want := range map[int]bool{2: false, 3: true} {
+			w := newWorld(t)
+			w.add(proven, w.latest(8), certifiers(1, 2, 3, 4, 5)...)
+			w.wantRunning("certifier-1", 8)
+			for _, peer := range certifiers(1, 2, 3)[:live] {
+				w.gate(peer).logic.(*stub).latest = w.latest(9)
+			}
+			w.Run(time.Second)
+			w.add(proven, w.latest(8), name)
+			if got := w.startedWithin(tickEvery/2, name); got != want {
+				t.Errorf("with %d live certifiers, %s started at once: %v", live, name, got)
+			}
+		}
+	}
+}
+
+func TestOneHolderCanShowAHandoverThatTheCommitteeForgot(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(2), certifiers(0, 1, 2, 3, 4, 5, 6)...)
+	w.add(proven, w.latest(9), "aggregator-0-1")
+	if got := w.wantRunning("certifier-0", 9).latest.Handovers; len(got) != 1 {
+		t.Fatalf("it was told of %d handovers", len(got))
+	}
+}
+
+func TestRetiredKeysShowNoLaterRound(t *testing.T) {
+	forged := retiredChain().Latest()
+	for _, handovers := range [][]proof.Handover{nil, newWorld(t).latest(9).Handovers} {
+		for own, want := range map[int]uint64{2: 9, 9: 9} { // it may have missed the handover itself
+			w := newWorld(t)
+			w.addLiars(wire.Latest{Round: forged, Handovers: handovers}, "certifier-5", "certifier-6", "gateway-0")
+			w.add(proven, w.latest(9), certifiers(1, 2, 3, 4)...)
+			w.add(proven, w.latest(own), "certifier-0")
+			w.wantRunning("certifier-0", want)
+			w.wantRunning("certifier-1", want) // though the liars go on showing it
+		}
+	}
+}
+
+func (w *world) askVote(name string, block chain.Block) (passed bool) {
+	logic := w.logic(name)
+	logic.asked = nil
+	sequencer, _ := w.Roster.Node("aggregator-0-0")
+	w.gate(name).Handle(sequencer, &ballot.Prepare{Proposal: ballot.Proposal{Block: block}})
+	w.gate(name).Handle(sequencer, &ballot.Commit{Prepared: ballot.Prepared{Block: block}})
+	return len(logic.asked) > 0
+}
+
+func TestACertifierVotesForNothingUnderALateHoldersRound(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(6), certifiers(0, 1, 2, 3, 4)...)
+	rival := rivalChain().Latest().Block
+	if !w.askVote("certifier-0", rival) {
+		t.Fatal("it was not asked to vote for the next round")
+	}
+	w.add(unproven, w.latest(8), "gateway-0")
+	w.wantRunning("certifier-0", 8)
+	rivalChild := rival.Child(0, rival.Cut, rival.Roots, 0, nil)
+	for _, block := range []chain.Block{rival, rivalChild, rivalChild.Child(0, rival.Cut, rival.Roots, 0, nil)} {
+		if w.askVote("certifier-0", block) {
+			t.Errorf("it was asked to vote for a rival round %d", block.Header.Round)
+		}
+	}
+	if !w.askVote("certifier-0", w.chain.Rounds[8].Block) || !w.askVote("certifier-0", w.chain.Rounds[9].Block) {
+		t.Error("it was not asked to vote for the holder's chain")
+	}
+}
+
+func TestOnlyAForkByTheCommitteeInOfficeStopsACertifier(t *testing.T) {
+	w := newWorld(t)
+	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4, 5)...)
+	w.wantRunning("certifier-0", 8)
+	truth, retired := w.chain.Rounds, retiredChain().Rounds
+	unsigned := truth[7].Checkpoint()
+	unsigned.Time++
+	for _, claim := range []*Fork{
+		{truth[5].Checkpoint(), retired[5].Checkpoint()},
+		{truth[7].Checkpoint(), retired[7].Checkpoint()},
+		{truth[7].Checkpoint(), truth[8].Checkpoint()},
+		{truth[6].Checkpoint(), truth[8].Checkpoint()},
+		{truth[7].Checkpoint(), unsigned},
+	} {
+		w.Node("certifier-5").Env.Send("certifier-0", claim)
+		if !w.askVote("certifier-0", truth[9].Block) {
+			t.Fatalf("rounds %d and %d stopped it", claim.Ours.Round, claim.Theirs.Round)
+		}
+	}
+	w.Node("certifier-5").Env.Send("certifier-0", &Fork{truth[7].Checkpoint(), rivalChain().Latest().Checkpoint()})
+	if w.askVote("certifier-0", truth[9].Block) || w.askVote("certifier-1", truth[9].Block) {
+		t.Fatal("it or its peer votes on after a fork")
+	}
+	for _, name := range certifiers(0, 1, 2, 3, 4, 5) {
+		w.Node(name).Crash()
+	}
+	w.Node("certifier-0").Restart()
+	if held := w.gate("certifier-0").Held(); !strings.Contains(held, "forked") {
+		t.Fatalf("after a restart it says %q", held)
+	}
+}
+
+func TestAWipeIsSeenWhateverItLeavesBehind(t *testing.T) {
+	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
+		w := newWorld(t)
+		w.add(proven, w.latest(2), name)
+		n := w.Node(name)
+		n.Kill()
+		n.Disk = disk.NewMem()
+		w.check(n.Disk.MkdirAll("history"))
+		for _, stray := range []string{".keep", "ballot", "history/rounds"} {
+			w.check(touch(n.Disk, stray))
+		}
+		n.Restart()
+		if got := w.gate(name).standing; got != restored {
+			t.Errorf("%s takes its data to be %q", name, got)
+		}
+	}
+}
+
+func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
+	w := newWorld(t)
+	store := new(buckettest.Memory)
+	a, err := archive.Claim(t.Context(), store, w.Network.ID)
+	w.check(err)
+	for i, round := range w.chain.Rounds[1:] {
+		_, err := a.PutRounds(t.Context(), w.chain.Rounds[i].Header, []chain.Round{round})
+		w.check(err)
+	}
+	newest := func() uint64 {
+		round, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2)
+		w.check(err)
+		return round.Header.Round
+	}
+	if got := newest(); got != 9 {
+		t.Fatalf("the newest round is %d", got)
+	}
+	last := slices.Max(store.Names("rounds/"))
+	for _, damage := range []func([]byte) []byte{func(b []byte) []byte { return b[:len(b)-1] }, func(b []byte) []byte { return b[:3] }} {
+		store.Tamper(last, damage)
+		if got := newest(); got <= 2 {
+			t.Fatalf("with a damaged end, nothing later than round %d is found", got)
+		}
+	}
+	store.SetDown(true)
+	if _, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2); err == nil {
+		t.Fatal("an archive that is down was taken for an empty one")
+	}
+}

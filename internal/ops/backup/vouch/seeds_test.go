@@ -1,0 +1,226 @@
+package vouch
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sequencer"
+	"keelstone.example/keelstone/internal/shard"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/internal/store/genesis"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+var seeds = flag.Uint64("seeds", 10, "how many seeds each simulated story gets")
+
+var holders = []string{theArchive, "gateway-0", "certifier-3", "aggregator-0-1", "aggregator-1-2"}
+
+// network is the real certifiers, replicas and sequencer behind their gates, in a simulated world.
+type network struct {
+	*simloop.World
+	t       *testing.T
+	nodes   []*simloop.Node
+	archive *buckettest.Memory
+
+	certified map[uint64]proof.Header // the first that was announced
+	newest    uint64                  // of the last announcement
+	announced int
+	forked    bool
+}
+
+// eachSeed runs a story with each kind of holder in turn. 2% of all messages are lost.
+func eachSeed(t *testing.T, story func(n *network, holder string)) {
+	for seed := range *seeds {
+		holder := holders[seed%uint64(len(holders))]
+		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
+			t.Parallel()
+			n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
+			n.Hook = n.observe
+			if holder == theArchive {
+				n.archive, n.Roster.Archive = new(buckettest.Memory), "memory"
+				_, _ = archive.Claim(t.Context(), n.archive, n.Network.ID) // an empty bucket refuses nothing
+			}
+			for _, node := range n.Roster.Servers() {
+				folder := disk.NewMem()
+				n.nodes = append(n.nodes, n.Add(node.Name, func(env loop.Env) (loop.Handler, error) { return n.boot(env, node.Role, folder) }))
+			}
+			n.wantRounds(3)
+			story(n, holder)
+		})
+	}
+}
+
+func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Handler, error) {
+	cfg := Config{Folder: folder, OpenBucket: func(string) (bucket.Bucket, error) { return n.archive, nil }}
+	switch role {
+	case roster.Gateway:
+		gate, _ := OpenMemory(env, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
+		return gate, nil
+	case roster.Certifier:
+		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
+		cfg.Start = func() (Logic, error) { return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}}) }
+	default:
+		cfg.Stored = func() (wire.Latest, error) { return StoredByReplica(env, n.Genesis) }
+		cfg.Start = func() (Logic, error) {
+			replica, err := shard.Start(env, shard.Config{
+				Genesis: n.Genesis, Leaves: genesis.Of(n.Network), OpenBucket: cfg.OpenBucket,
+				StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {
+					return sequencer.Start(env, log, sequencer.Config{})
+				},
+			})
+			if err == nil {
+				n.t.Cleanup(replica.Release)
+			}
+			return replica, err
+		}
+	}
+	return Open(env, cfg)
+}
+
+func (n *network) observe(p *simloop.Packet) {
+	p.Drop = n.Chance(0.02)
+	m, ok := p.Message.(*wire.Certified)
+	if !ok {
+		return
+	}
+	header := m.Round.Header
+	if first, seen := n.certified[header.Round]; seen {
+		n.forked = n.forked || first != header
+	} else {
+		n.certified[header.Round] = header
+	}
+	n.newest = header.Round
+	n.announced++
+}
+
+func (n *network) upTo(most time.Duration) time.Duration {
+	return time.Duration(n.Rand().Int64N(int64(most)))
+}
+
+func (n *network) wantRounds(more uint64) {
+	n.t.Helper()
+	want := n.newest + more
+	if !n.RunUntil(time.Minute, func() bool { return n.newest >= want }) || n.Err() != nil {
+		n.t.Fatalf("rounds stopped at %d (%v): %s", n.newest, n.Err(), n.reasons())
+	}
+}
+
+func (n *network) reasons() (all string) {
+	for _, node := range n.nodes {
+		if node.Up() {
+			all += "\n" + node.Name + ": " + node.Handler.(*Gate).Held()
+		}
+	}
+	return all
+}
+
+// goBack takes a snapshot of each disk, runs on, cuts the power, and puts all but the holder back.
+// It starts those within two seconds, and the holder after late.
+func (n *network) goBack(holder string, late time.Duration) {
+	snapshots := map[string]*disk.Mem{}
+	for _, node := range n.nodes {
+		n.Run(n.upTo(50 * time.Millisecond))
+		snapshots[node.Name] = node.Disk.Clone()
+	}
+	n.wantRounds(6 + n.Rand().Uint64N(12))
+	n.Run(n.upTo(time.Second))
+	for _, node := range n.nodes {
+		node.Crash()
+		if node.Name == holder {
+			n.After(late, node.Restart)
+			continue
+		}
+		node.Disk = snapshots[node.Name]
+		n.After(n.upTo(2*time.Second), node.Restart)
+	}
+	if n.archive != nil {
+		n.archive.SetDown(true)
+		n.After(late, func() { n.archive.SetDown(false) })
+	}
+}
+
+func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
+	eachSeed(t, func(n *network, holder string) {
+		late := n.upTo(minPatience - time.Second)
+		if holder == theArchive {
+			late = n.upTo(30 * time.Second)
+		}
+		n.goBack(holder, late)
+		remembered := n.newest
+		n.Run(late + 20*time.Second)
+		// The holder lacks the last rounds if the power went before it had stored them.
+		for _, node := range n.nodes[:roster.Seats] {
+			remembered = min(remembered, node.Handler.(*Gate).watch.newest.Round.Header.Round)
+		}
+		resumed := n.newest > remembered+5
+		switch {
+		case n.Err() != nil:
+			n.t.Fatal(n.Err())
+		case n.forked:
+			n.t.Fatal("a round was certified twice")
+		case !resumed && !strings.Contains(n.reasons(), "keelstone recover"):
+			n.t.Fatalf("rounds have stopped, and nobody says why: %s", n.reasons())
+		}
+	})
+}
+
+func TestALateHolderStopsSnapshotsThatHaveGoneOn(t *testing.T) {
+	eachSeed(t, func(n *network, holder string) {
+		late := 15*time.Second + n.upTo(25*time.Second)
+		n.goBack(holder, late)
+		if holder == theArchive {
+			n.Run(5 * time.Second)
+			for _, node := range n.nodes {
+				_, _ = DeclareLast(node.Disk) // if that fails, nothing forks
+			}
+		}
+		n.Run(late + 8*time.Second)
+		before := n.announced
+		n.Run(15 * time.Second)
+		says := func(reason string) bool { return strings.Contains(n.reasons(), reason) }
+		switch {
+		case n.Err() != nil:
+			n.t.Fatal(n.Err())
+		case !n.forked:
+			n.t.Fatalf("the story has no fork: %s", n.reasons())
+		case n.announced > before:
+			n.t.Fatalf("rounds go on, at %d: %s", n.newest, n.reasons())
+		case !says("has forked") && !says("keelstone recover"):
+			n.t.Fatalf("nobody says why rounds have stopped: %s", n.reasons())
+		}
+	})
+}
+
+func TestAnyQuorumOfIntactDisksResumes(t *testing.T) {
+	eachSeed(t, func(n *network, _ string) {
+		for range 3 {
+			n.Run(n.upTo(time.Second))
+			absent := []string{"gateway-0", roster.AggregatorName(0, n.Rand().IntN(3)), roster.AggregatorName(1, n.Rand().IntN(3))}
+			absent = append(absent, certifiers(n.Rand().Perm(roster.Seats)[:2]...)...)
+			for _, node := range n.nodes {
+				node.Crash()
+				if !slices.Contains(absent, node.Name) {
+					n.After(n.upTo(2*time.Second), node.Restart)
+				}
+			}
+			n.wantRounds(3)
+		}
+		if n.forked {
+			n.t.Fatal("a round was certified twice")
+		}
+	})
+}
