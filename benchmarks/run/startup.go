@@ -85,7 +85,7 @@ func importList(ctx context.Context, n *network) error {
 	}
 	var result struct{ Leaves int }
 	start := time.Now()
-	state, err := n.command(ctx, &result, "init", "--dir", dir, "--import", list)
+	state, err := n.command(ctx, &result, "init", "--dir", dir, "--import", list, "--trust-state-ids")
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,7 @@ import (
 
 func init() {
 	register(groupOperate, func() *cobra.Command {
-		return newGroupCommand("archive", "Choose where the network is archived", newSetArchiveCommand(), newStopArchiveCommand())
+		return newGroupCommand("archive", "Choose where the network is archived, or check its archive", newSetArchiveCommand(), newCheckArchiveCommand(), newStopArchiveCommand())
 	})
 }
 
@@ -21,9 +22,28 @@ type place string
 func (p *place) MarshalText() ([]byte, error) { return []byte(*p), nil }
 
 func (p *place) UnmarshalText(text []byte) error {
+	if string(text) == noArchive {
+		return errors.New("that is no place: write ./none for a folder of that name")
+	}
 	cleaned, err := bucket.Clean(string(text))
 	*p = place(cleaned)
 	return err
+}
+
+// noArchive is what init takes in place of a place.
+const noArchive = "none"
+
+// placeOrNone is a place that is left empty by noArchive.
+type placeOrNone place
+
+func (p *placeOrNone) MarshalText() ([]byte, error) { return []byte(*p), nil }
+
+func (p *placeOrNone) UnmarshalText(text []byte) error {
+	if string(text) == noArchive {
+		*p = ""
+		return nil
+	}
+	return (*place)(p).UnmarshalText(text)
 }
 
 const placeHelp = "a folder, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]"

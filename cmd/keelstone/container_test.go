@@ -175,7 +175,7 @@ func TestInitSetsTheAdminAddressOfPresentAndLaterNodes(t *testing.T) {
 	u.check(os.WriteFile(u.path("hosts"), []byte("127.0.0.2\n"), 0o644))
 	u.run(exitUsage, "init --dir bad --admin-on everywhere")
 	for choice, host := range map[string]string{"loopback": "127.0.0.1:", "host": "127.0.0.2:", "all": ":"} {
-		u.run(0, "init --dir %s --hosts hosts --admin-on %[1]s", choice)
+		u.run(0, "init --dir %s --hosts hosts --archive none --admin-on %[1]s", choice)
 		operator, err := config.Load(u.path(choice + "/operator"))
 		u.check(err)
 		later, _ := operator.Roster.Node("certifier-1")

@@ -23,7 +23,7 @@ type initFlags struct {
 }
 
 // initOnlyFlags shape a network once and for all.
-var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "hosts", "certifier-keys", "admin-on"}
+var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "hosts", "certifier-keys", "admin-on"}
 
 func (f *initFlags) add(cmd *cobra.Command) {
 	flags := cmd.Flags()
@@ -37,11 +37,12 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.DurationVar(&f.Round, "round", time.Second, "length of a round, from 50ms to 1m")
 	flags.Uint64Var(&f.Generated.Leaves, "leaves", 0, "put `N` generated leaves in the genesis")
 	flags.Uint64Var(&f.Generated.Seed, "seed", 0, "the `number` from which those leaves are generated")
-	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload, or state_id and payload")
+	flags.StringVar(&f.Import, "import", "", "put the spent states in this `file` in the genesis: CSV or JSON that names owner, source and payload")
+	flags.BoolVar(&f.TrustStateIDs, "trust-state-ids", false, "let --import take a state_id that has no owner and source beside it; if it is really a source hash, that state can be spent again")
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
-	textFlag(cmd, (*place)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp)
+	textFlag(cmd, (*placeOrNone)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp+", or none; --hosts needs this flag")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
@@ -81,6 +82,9 @@ func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error)
 			return nil, err
 		}
 	}
+	if f.Hosts != nil && !cmd.Flags().Changed("archive") {
+		return nil, usagef("a network on many machines needs --archive PLACE, or a shard that loses all its disks is gone for good; to go without, give --archive none")
+	}
 	bar := newProgress(cmd)
 	defer bar.clear()
 	f.Progress = bar.step
@@ -110,10 +114,10 @@ D/operator, whose key can change the network. It never overwrites.
 With --hosts, the node folders lie under one folder for each machine. A line of
 that file is a host name, optionally followed by what the machine may run
 (certifier, checker, aggregator, gateway, or a node's name) and by name=ALIAS for
-each further name that its gateways answer to.`,
+each further name that its gateways answer to. Such a network needs --archive.`,
 		Example: `  keelstone init --dir net
   keelstone init --dir net --leaves 20000000 --seed 1
-  keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --gateways 8`,
+  keelstone init --dir net --import spent.csv --hosts hosts.txt --shards 4 --archive s3://vouchers/archive`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.check(cmd); err != nil {
 				return err
@@ -160,7 +164,7 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 			warn(cmd, "%s", risk)
 		}
 		if f.Archive == "" {
-			warn(cmd, "with no --archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
+			warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
 		}
 	} else {
 		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)

@@ -123,7 +123,7 @@ func TestHostsWithTLSTokensAndAnImport(t *testing.T) {
 	u.check(err)
 	u.check(os.WriteFile(u.path("hosts"), []byte("localhost\n127.0.0.1\n"), 0o644))
 	u.check(os.WriteFile(u.path("spent.csv"), fmt.Appendf(nil, "state_id,payload\n%s,%s\n", hash(1), hash(2)), 0o644))
-	u.want(u.run(0, "init --dir net --hosts hosts --import spent.csv --shards 2 --gateways 2 --round 200ms --base-port %d", base), "leaves", 1)
+	u.want(u.run(0, "init --dir net --hosts hosts --archive none --import spent.csv --trust-state-ids --shards 2 --gateways 2 --round 200ms --base-port %d", base), "leaves", 1)
 	token := u.run(0, "token add --dir net shop")["token"]
 	u.run(0, "keygen --out owner")
 	for _, machine := range []*process{u.start("node net/localhost"), u.start("node net/127.0.0.1")} {

@@ -115,7 +115,8 @@ func TestCertifierIsReplacedOnlyWithFiveApprovals(t *testing.T) {
 func TestRenewalKeepsACertificatesNames(t *testing.T) {
 	u := newUser(t)
 	u.check(os.WriteFile(u.path("hosts"), []byte("\ufeff# machines\r127.0.0.2 name=a.test name=b.test\r"), 0o644))
-	u.run(0, "init --dir net --hosts hosts")
+	u.run(exitUsage, "init --dir net --hosts hosts") // which must choose an archive, or none
+	u.run(0, "init --dir net --hosts hosts --archive none")
 	const renew = "gateway renew --dir net --node gateway-0"
 	u.run(0, renew+" --name c.test")
 	u.want(u.run(0, renew), "names", "[127.0.0.2 a.test b.test c.test]")

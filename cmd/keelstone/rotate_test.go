@@ -302,7 +302,7 @@ func TestRotationKeepsChangesThatARestoredFolderMissed(t *testing.T) {
 // would. Two names for this machine stand in for two machines. It sets a token.
 func (u *user) machines(flags string) {
 	u.check(os.WriteFile(u.path("hosts"), []byte("localhost\n127.0.0.1\n"), 0o644))
-	u.run(0, "init --dir net --hosts hosts --round 200ms %s", flags)
+	u.run(0, "init --dir net --hosts hosts --archive none --round 200ms %s", flags)
 	u.env = []string{fmt.Sprint("KEELSTONE_TOKEN=", u.run(0, "token add --dir net shop")["token"])}
 	u.run(0, "keygen --out owner")
 	var running []*process

@@ -57,7 +57,7 @@ func TestALocalNetworkOfAnEarlierReleaseIsToldHowToOpen(t *testing.T) {
 func TestANetworkOnManyMachinesCannotBeOpened(t *testing.T) {
 	u := newUser(t)
 	u.check(os.WriteFile(u.path("hosts"), []byte("localhost\n"), 0o644))
-	u.run(0, "init --dir net --hosts hosts")
+	u.run(0, "init --dir net --hosts hosts --archive none")
 	for _, dir := range []string{"net", "net/localhost/gateway-0"} {
 		u.run(1, "token open --dir %s", dir)
 	}
@@ -69,7 +69,7 @@ func TestANetworkOnManyMachinesCannotBeOpened(t *testing.T) {
 func TestARestoredGatewayBringsBackNoRevokedToken(t *testing.T) {
 	u := newUser(t)
 	u.check(os.WriteFile(u.path("hosts"), []byte("127.0.0.1\n"), 0o644))
-	u.run(0, "init --dir net --hosts hosts")
+	u.run(0, "init --dir net --hosts hosts --archive none")
 	u.run(0, "token add --dir net thief")
 	u.run(0, "backup net/127.0.0.1/gateway-0 --with-keys --out gateway.backup")
 	u.run(0, "token revoke --dir net thief")

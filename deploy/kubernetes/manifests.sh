@@ -19,7 +19,7 @@ port() { setting "$1" | sed 's/.*://'; }
 check() {
 	[[ -f $folder/config.json && -f $folder/node.key ]] || fail "$folder is not a node's folder with its key"
 	[[ $(setting admin_listen) == :* && $(setting listen) == :* ]] ||
-		fail "$folder listens only on some addresses: make it with init --hosts FILE --admin-on all"
+		fail "$folder listens only on some addresses: make it with init --hosts FILE --archive PLACE --admin-on all"
 	[[ ! -f $folder/genesis.share || $(wc -c <"$folder/genesis.share") -lt 900000 ]] ||
 		fail "$folder/genesis.share is too large for a secret: see docs/operating.md"
 }

@@ -10,7 +10,7 @@ cd "$work"
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$work"' EXIT
 
 for node in certifier-{0..6} aggregator-{0,1}-{0..2} gateway-0; do echo "$node.keelstone.svc $node"; done >hosts.txt
-"$keelstone" init --dir net --hosts hosts.txt --shards 2 --admin-on all >/dev/null
+"$keelstone" init --dir net --hosts hosts.txt --archive none --shards 2 --admin-on all >/dev/null
 "$keelstone" token add --dir net wallet >/dev/null
 "$manifests" example.org/keelstone:v1 net/*.svc/*/ >all.yaml
 

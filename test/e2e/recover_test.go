@@ -203,30 +203,56 @@ func TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing(t *testing.T) {
 	var last answer
 	n.unarchived(func() { last = n.spend(exitDone, "last", "bob") }, 0)
 
-	bases, runs, rounds := n.objects("bases"), n.objects("leaves"), n.objects("rounds")
+	// Without its signed spends, nothing can stand in for a run.
+	bases, name := n.objects("bases"), n.objects("leaves")[1]
 	read := func(name string) []byte {
 		data, err := os.ReadFile(filepath.Join(n.place, name))
 		n.must(err)
 		return data
 	}
-	for _, name := range []string{bases[7], runs[1], rounds[1]} {
-		path, intact := filepath.Join(n.place, name), read(name)
-		flipped := bytes.Clone(intact)
-		flipped[len(flipped)-1] ^= 1
-		for why, data := range map[string][]byte{"damaged": flipped, "cut short": intact[:len(intact)-9], "does not belong": read(bases[0])} {
-			n.must(os.WriteFile(path, data, 0o600))
-			n.refusesToRecover(name, why)
-		}
-		n.must(os.Remove(path))
-		if name != bases[7] { // the genesis stands in for that
-			n.refusesToRecover(name)
-		}
-		n.must(os.WriteFile(path, intact, 0o600))
+	spends := filepath.Join(n.place, "spends")
+	n.must(os.Rename(spends, spends+".away"))
+	path, intact := filepath.Join(n.place, name), read(name)
+	flipped := bytes.Clone(intact)
+	flipped[len(flipped)-1] ^= 1
+	for why, data := range map[string][]byte{"damaged": flipped, "cut short": intact[:len(intact)-9], "does not belong": read(bases[0])} {
+		n.must(os.WriteFile(path, data, 0o600))
+		n.refusesToRecover(name, why)
 	}
+	n.must(os.Remove(path))
+	n.refusesToRecover(name)
+	n.must(os.WriteFile(path, intact, 0o600))
+	n.must(os.Rename(spends+".away", spends))
 
 	// They forget the last spend's round too, unless it is the newest.
 	n.restartCertifiers()
 	n.refusesToRecover(fmt.Sprintf(`round %d.* no checker has kept them|round \d+ is missing`, last.number("round")))
+}
+
+func TestAShardComesBackPastTheDamageThatACheckNames(t *testing.T) {
+	n := startArchived(t, "--leaves", "5000")
+	n.awaitArchive("current")
+	for i := range 3 {
+		n.spend(exitDone, i, "bob")
+	}
+	check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
+	n.ask(exitDone, check...).is("intact", true, "recoverable", true, "leaves", 5003)
+	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
+
+	damaged := []string{n.objects("bases")[7], n.objects("leaves")[1], n.objects("rounds")[1]}
+	for _, name := range damaged {
+		n.must(os.Truncate(filepath.Join(n.place, name), 90))
+	}
+	problems := fmt.Sprint(n.ask(exitError, append(check, "--timeout", "1s")...).is("intact", false).keys["problems"])
+	for _, name := range damaged {
+		if !strings.Contains(problems, name) {
+			t.Errorf("%s is not among %s", name, problems)
+		}
+	}
+	n.change("recover", "--shard", "0")
+	for _, source := range []any{0, 1, 2, "last"} {
+		n.spend(exitConflict, source, "carol").is("payload", hash("bob"))
+	}
 }
 
 func (n *network) backUp(name string) string {

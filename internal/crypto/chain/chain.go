@@ -30,6 +30,16 @@ func Genesis(network proof.Hash, time int64, cut proof.Cut, roots *proof.Roots, 
 	}}
 }
 
+// ThinGenesis returns round 0 as far as the network's public file tells.
+func ThinGenesis(network *proof.Network) (Block, error) {
+	for shards := 1; shards <= proof.Subtrees; shards++ {
+		if cut := proof.EvenCut(shards); cut.Hash() == network.Genesis.Cut {
+			return Block{Header: network.Genesis, Cut: cut}, nil
+		}
+	}
+	return Block{}, errors.New("the network's genesis does not share the subtrees evenly among its shards")
+}
+
 // Child builds the next round, dated no earlier than b. leaves is the new
 // total. next is nil, except to make the child its epoch's last round.
 func (b Block) Child(time int64, cut proof.Cut, roots *proof.Roots, leaves uint64, next *proof.Committee) Block {

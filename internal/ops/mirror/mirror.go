@@ -107,7 +107,7 @@ func (m *Mirror) open(ctx context.Context) (err error) {
 	if err := m.occupy(); err != nil {
 		return err
 	}
-	genesis, err := thinGenesis(m.Network)
+	genesis, err := chain.ThinGenesis(m.Network)
 	if err != nil {
 		return err
 	}
@@ -165,16 +165,6 @@ func (m *Mirror) begin(path string) error {
 		}
 	}
 	return config.WriteJSON(path, m.record)
-}
-
-// thinGenesis returns round 0 as far as the network's public file tells.
-func thinGenesis(network *proof.Network) (chain.Block, error) {
-	for shards := 1; shards <= proof.Subtrees; shards++ {
-		if cut := proof.EvenCut(shards); cut.Hash() == network.Genesis.Cut {
-			return chain.Block{Header: network.Genesis, Cut: cut}, nil
-		}
-	}
-	return chain.Block{}, errors.New("the network's genesis does not share the subtrees evenly among its shards")
 }
 
 // storedRound returns the round up to which the store durably has every leaf.

@@ -48,7 +48,7 @@ type recovery struct {
 	client  restart.Client
 	// silent are other shards that have no leader, and whose leaves may be lost too.
 	silent []uint16
-	turns  sync.Map // of a *sync.Mutex by node name, since a node takes one call at a time
+	turns  sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.

@@ -6,7 +6,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
+
+	"golang.org/x/sync/semaphore"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
@@ -93,9 +94,11 @@ func (r *recovery) openArchive(ctx context.Context) (a *archive.Archive, err err
 
 // consult is gossip.Consult, after any other call to that node has ended.
 func (r *recovery) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
-	stored, _ := r.turns.LoadOrStore(to.Name, new(sync.Mutex))
-	turn := stored.(*sync.Mutex)
-	turn.Lock()
-	defer turn.Unlock()
+	stored, _ := r.turns.LoadOrStore(to.Name, semaphore.NewWeighted(1))
+	turn := stored.(*semaphore.Weighted)
+	if err := turn.Acquire(ctx, 1); err != nil { // a slow node may have many calls waiting
+		return nil, err
+	}
+	defer turn.Release(1)
 	return gossip.Consult(ctx, r.transport, to, m)
 }

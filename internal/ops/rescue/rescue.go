@@ -9,6 +9,8 @@
 //
 // Nothing is written to the archive that has not been checked, and what is written
 // is only what the lost replicas would have written. So any step may be repeated.
+//
+// A [Drill] reads an archive in the same way, and only says whether it would do.
 package rescue
 
 import (

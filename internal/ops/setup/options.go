@@ -29,6 +29,8 @@ type Options struct {
 	// The genesis holds Generated leaves, or the list in the file Import.
 	Generated proof.Generated
 	Import    string
+	// TrustStateIDs is that of genesis.ImportOptions.
+	TrustStateIDs bool
 	// Hosts spreads the nodes over machines. Without it they bind to loopback.
 	Hosts []Host
 	// Committee, if set, holds keys that the certifiers' operators made themselves.
@@ -98,6 +100,8 @@ func (o Options) Check() error {
 		return fmt.Errorf("--leaves must be at most %d", uint64(MaxLeaves))
 	case o.Generated.Leaves > 0 && o.Import != "":
 		return errors.New("give --leaves or --import, not both")
+	case o.TrustStateIDs && o.Import == "":
+		return errors.New("--trust-state-ids goes with --import")
 	}
 	return nil
 }

@@ -84,7 +84,7 @@ func TestGeneratedAndImportedLeavesGiveTheDefinedRoot(t *testing.T) {
 	}
 
 	o = options(t)
-	o.Shards, o.Import = 2, filepath.Join(t.TempDir(), "spent.csv")
+	o.Shards, o.TrustStateIDs, o.Import = 2, true, filepath.Join(t.TempDir(), "spent.csv")
 	if err := os.WriteFile(o.Import, list, 0o644); err != nil {
 		t.Fatal(err)
 	}

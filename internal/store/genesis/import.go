@@ -18,6 +18,11 @@ type ImportOptions struct {
 	Progress func(read, total int64)
 	// Context, if set, can cancel the import.
 	Context context.Context
+	// TrustStateIDs takes a state ID that has no owner and source beside it, which lets
+	// a list be imported without its owners' keys. It is off because an older system's own
+	// hash of a state looks just the same, and would leave that state unspent. Turn it on
+	// for IDs that were derived as proof.Owner.StateID does. See journal/strict-import.md.
+	TrustStateIDs bool
 	// SortLeaves is how many rows are sorted in memory at once, at 72 bytes
 	// each. Default 2,097,152.
 	SortLeaves int
@@ -61,7 +66,7 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	rows := sorter{dir: filepath.Dir(sharePath), limit: cmp.Or(options.SortLeaves, 1<<21)}
 	defer rows.close()
 	ctx := cmp.Or(options.Context, context.Background())
-	err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, rows.add)
+	err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, options.TrustStateIDs, rows.add)
 	if err == nil {
 		leaves, err = writeShare(sharePath, 0, 255, func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) })
 	}

@@ -50,7 +50,7 @@ func importText(t *testing.T, list string, options ImportOptions) ([]proof.Leaf,
 func TestACancelledImportLeavesNothing(t *testing.T) {
 	for _, name := range []string{"header", "JSON Lines"} {
 		ctx, cancel := context.WithCancel(t.Context())
-		_, err := importText(t, expand(goodLists[name]), ImportOptions{Context: ctx, Progress: func(int64, int64) { cancel() }})
+		_, err := importText(t, expand(goodLists[name]), ImportOptions{TrustStateIDs: true, Context: ctx, Progress: func(int64, int64) { cancel() }})
 		cancel()
 		if !errors.Is(err, context.Canceled) {
 			t.Errorf("%s: got %v", name, err)
@@ -74,7 +74,7 @@ func TestAListLargerThanMemory(t *testing.T) {
 		fmt.Fprintf(&list, "%v,%v\r\n", want[i%len(want)].ID, want[i%len(want)].Payload)
 	}
 	var read, total int64
-	options := ImportOptions{SortLeaves: 700, Progress: func(r, t int64) { read, total = r, t }}
+	options := ImportOptions{TrustStateIDs: true, SortLeaves: 700, Progress: func(r, t int64) { read, total = r, t }}
 	if got, err := importText(t, list.String(), options); err != nil || !slices.Equal(got, want) {
 		t.Fatalf("got %d leaves and %v", len(got), err)
 	}

@@ -28,7 +28,7 @@ var (
 )
 
 // readList gives each row of a list to add.
-func readList(r io.Reader, add func(row) error) error {
+func readList(r io.Reader, trustStateIDs bool, add func(row) error) error {
 	decoded := transform.NewReader(bufio.NewReaderSize(r, sampleBytes), unicode.BOMOverride(transform.Nop))
 	text := bufio.NewReaderSize(&newlines{from: decoded}, sampleBytes)
 	sample, err := text.Peek(sampleBytes)
@@ -39,7 +39,7 @@ func readList(r io.Reader, add func(row) error) error {
 	if jsonStart.Match(sample) {
 		read = readJSON
 	}
-	rows := &rowParser{add: add}
+	rows := &rowParser{add: add, trustStateIDs: trustStateIDs}
 	if err := read(text, rows); err != nil {
 		return err
 	}

@@ -1,7 +1,9 @@
 package genesis
 
 import (
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -63,9 +65,40 @@ func TestListsAsPeopleSaveThem(t *testing.T) {
 		utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(expand(list))
 		must(t, err)
 		for _, text := range []string{expand(list), utf16} {
-			if got, err := importText(t, text, ImportOptions{}); err != nil || !slices.Equal(got, want) {
+			if got, err := importText(t, text, ImportOptions{TrustStateIDs: true}); err != nil || !slices.Equal(got, want) {
 				t.Errorf("%s: got %d leaves and %v", name, len(got), err)
 			}
+		}
+	}
+}
+
+func TestAStateIDThatNothingChecksIsRefusedByDefault(t *testing.T) {
+	for list, line := range map[string]uint64{
+		header + "<s>,<p>\n":                                              2,
+		"source,state_id,payload\n<s>,<s>,<p>\n":                          2,
+		"owner,state_id,payload\n<o>,<s>,<p>\n":                           2,
+		"owner,source,payload\n<o>,<s>,<p>\n" + header + "<t>,<q>\n":      4,
+		`{"owner":"<o>","source":"<t>","payload":"<q>"}` + "\n" + jsonRow: 2,
+	} {
+		_, err := importText(t, expand(list), ImportOptions{})
+		if at, ok := errors.AsType[*LineError](err); !ok || at.Line != line || !strings.Contains(at.Problem, "--trust-state-ids") {
+			t.Errorf("%q: got %v, want a refusal of line %d", list, err, line)
+		}
+	}
+}
+
+func TestOwnersOfBothSchemesGiveTheirStateIDs(t *testing.T) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), nil)
+	must(t, err)
+	phone, err := proof.NewOwner(key.Public())
+	must(t, err)
+	got, err := importText(t, expand("owner,source,payload\n<o>,<s>,<p>\n0x"+phone.String()+",<t>,<q>\n"), ImportOptions{})
+	if want := (proof.Leaf{ID: phone.StateID(sources[1]), Payload: two[1].Payload}); err != nil || !slices.Contains(got, two[0]) || !slices.Contains(got, want) {
+		t.Errorf("got %v and %v", got, err)
+	}
+	for _, bad := range []string{"04" + phone.String()[2:], "02" + strings.Repeat("f", 64), ""} {
+		if _, err := importText(t, expand("owner,source,payload\n"+bad+",<t>,<q>\n"), ImportOptions{}); err == nil || !strings.Contains(err.Error(), "line 2: owner") {
+			t.Errorf("the owner %q gave %v", bad, err)
 		}
 	}
 }
@@ -133,7 +166,7 @@ var badLists = map[string]struct {
 
 func TestFaultsNameTheirLine(t *testing.T) {
 	for name, c := range badLists {
-		_, err := importText(t, expand(c.list), ImportOptions{})
+		_, err := importText(t, expand(c.list), ImportOptions{TrustStateIDs: true})
 		at := &LineError{}
 		errors.As(err, &at)
 		if err == nil || at.Line != c.line || !strings.Contains(err.Error(), c.says) {
@@ -173,7 +206,7 @@ func carelessList(rng *rand.Rand, notes []string) (list string, want []row) {
 func checkEveryRow(t *testing.T, list string, want []row) (whole bool) {
 	t.Helper()
 	var got []row
-	err := readList(strings.NewReader(list), func(r row) error {
+	err := readList(strings.NewReader(list), true, func(r row) error {
 		got = append(got, r)
 		return nil
 	})
@@ -224,7 +257,7 @@ func FuzzList(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, list string) {
 		plain := strings.ToLower(strings.ReplaceAll(list, "\x00", ""))
-		_ = readList(strings.NewReader(list), func(r row) error {
+		_ = readList(strings.NewReader(list), true, func(r row) error {
 			// JSON may spell a digit as an escape, and an ID may be derived from an owner and a source.
 			listed := strings.Contains(plain, r.payload.String()) && (strings.Contains(plain, r.id.String()) || strings.Contains(plain, "source"))
 			if !strings.Contains(plain, `\u`) && !listed || r.line == 0 {

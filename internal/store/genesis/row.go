@@ -87,8 +87,9 @@ func (c *columns) check(line uint64, names []string) error {
 
 // rowParser turns the values of CSV rows and JSON objects into states.
 type rowParser struct {
-	add   func(row) error
-	count uint64
+	add           func(row) error
+	count         uint64
+	trustStateIDs bool
 }
 
 // checkedOwners is how many rows have their owner checked to be a key. Half of
@@ -100,8 +101,7 @@ const checkedOwners = 1000
 func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 	var hashes [fieldCount]proof.Hash
 	for f := range fieldCount {
-		partOfID := f == ownerField || f == sourceField
-		if !c.has(f) || partOfID && !c.derivesID() {
+		if !c.has(f) || f == ownerField || f == sourceField && !c.derivesID() {
 			continue
 		}
 		hash, err := parseHash(values[c[f][0]])
@@ -111,12 +111,19 @@ func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 		hashes[f] = hash
 	}
 	id := hashes[stateField]
+	if !c.derivesID() && !p.trustStateIDs {
+		return lineError(line, "state_id has no owner and source beside it to check it by, and a source hash under that name would leave its state unspent; "+
+			"add those two columns, or if every state_id was derived from them as Keelstone does, give --trust-state-ids")
+	}
 	if c.derivesID() {
-		owner := proof.PublicKey(hashes[ownerField])
-		if p.count < checkedOwners && !isKey(owner) {
-			return lineError(line, "owner %v is not an Ed25519 public key; give the key itself, not an address or a hash", owner)
+		owner, err := parseOwner(values[c[ownerField][0]])
+		if err != nil {
+			return lineError(line, "owner %v", err)
 		}
-		id = proof.StateID(owner, hashes[sourceField])
+		if p.count < checkedOwners && !isKey(owner) {
+			return lineError(line, "owner %v is not an Ed25519 or P-256 public key; give the key itself, not an address or a hash", owner)
+		}
+		id = owner.StateID(hashes[sourceField])
 		if c.has(stateField) && id != hashes[stateField] {
 			return lineError(line, "state_id is %v, but the owner and the source give %v; correct the row, or remove the wrong column", hashes[stateField], id)
 		}
@@ -125,9 +132,24 @@ func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 	return p.add(row{id, hashes[payloadField], line})
 }
 
-func isKey(key proof.PublicKey) bool {
+func isKey(owner proof.Owner) bool {
+	if key, ok := owner.P256(); ok {
+		return key.Usable()
+	}
+	key, _ := owner.Ed25519()
 	_, err := new(edwards25519.Point).SetBytes(key[:])
 	return err == nil
+}
+
+// parseOwner is parseHash for an Ed25519 key, or a compressed P-256 key.
+func parseOwner(value string) (owner proof.Owner, err error) {
+	if owner.UnmarshalText([]byte(strings.TrimPrefix(trim(value), `\x`))) == nil {
+		return owner, nil
+	}
+	if _, err = parseHash(value); err != nil {
+		return owner, fmt.Errorf("%w; a P-256 key is 66 digits, and starts with 02 or 03", err)
+	}
+	return owner, errors.New("is not a key")
 }
 
 // trim removes the padding and quoting that people and spreadsheets add, as in

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/ops/rescue"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+// askNetworkFor bounds the wait for a network that may well be stopped.
+const askNetworkFor = 5 * time.Second
+
+type checkArchiveFlags struct {
+	network networkFlags
+	archive place
+	to      uint64
+}
+
+func newCheckArchiveCommand() *cobra.Command {
+	var f checkArchiveFlags
+	cmd := &cobra.Command{
+		Use:   "check --network F --archive PLACE",
+		Short: "Read an archive back as a recovery would, and name what is missing or damaged",
+		Long: `Verifies every round, rebuilds each subtree from its base and the leaves since, and
+compares it with its certified root. It exits with 0 only if every shard could be
+recovered from the archive alone, and it met no damage. It changes nothing.
+
+An archive that has lost its end looks whole, so it also asks the gateways for the
+newest round, and waits up to --timeout for the archive to have that. If none
+answers, it says so, and checks up to the archive's last round.
+
+It sorts the leaves since the bases in $TMPDIR, at 72 bytes each. It does not check
+owners' signatures: "keelstone mirror" does.`,
+		Example: `  keelstone archive check --network network.json --archive s3://vouchers/archive
+  keelstone archive check --network network.json --archive /mnt/last-week --to 600000`,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
+	}
+	f.network.add(cmd)
+	textFlag(cmd, &f.archive, "archive", "the archive's `place`: "+placeHelp)
+	cmd.Flags().Uint64Var(&f.to, "to", 0, "check up to this `round`, and do not ask the network")
+	require(cmd, "archive")
+	return cmd
+}
+
+func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
+	if err := refuseZeros(cmd, "to"); err != nil {
+		return err
+	}
+	network, c, err := f.network.connect()
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	drill := rescue.Drill{Network: network, Patience: f.network.options.Timeout, To: f.to}
+	b, err := bucket.Open(string(f.archive))
+	if err == nil {
+		drill.Archive, err = archive.Open(cmd.Context(), b, network.ID)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot read the archive at %s: %w", f.archive, err)
+	}
+	if f.to == 0 {
+		ctx, cancel := context.WithTimeout(cmd.Context(), askNetworkFor)
+		defer cancel()
+		if latest, err := c.Latest(ctx); err == nil {
+			drill.Running = &latest.Header
+		} else {
+			warn(cmd, "the network gave no newest round, so this cannot tell whether the archive lacks its last rounds: %v", err)
+		}
+	}
+	scratch, err := os.MkdirTemp("", "keelstone-check-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	bar := newProgress(cmd)
+	drill.Scratch, drill.Waiting = disk.OS(scratch), bar.show
+	verdict, err := drill.Run(cmd.Context())
+	bar.clear()
+	if err != nil {
+		return err
+	}
+	return reportVerdict(cmd, verdict, drill.Running)
+}
+
+func reportVerdict(cmd *cobra.Command, v rescue.Verdict, running *proof.Header) error {
+	intact := len(v.Problems) == 0
+	result := map[string]any{
+		"intact": intact, "recoverable": v.Recoverable, "round": v.Round.Round, "root": v.Round.Root, "leaves": v.Round.Leaves,
+		"network_round": nil, "problems": append([]rescue.Problem{}, v.Problems...),
+	}
+	if running != nil {
+		result["network_round"] = running.Round
+	}
+	var text strings.Builder
+	switch {
+	case intact:
+		fmt.Fprintf(&text, "intact: every shard could be recovered as of round %d, with %s leaves and the root %s\n", v.Round.Round, count(v.Round.Leaves), v.Round.Root)
+	case v.Recoverable:
+		fmt.Fprintf(&text, "the archive is DAMAGED, though every shard could still be recovered as of round %d:\n", v.Round.Round)
+	default:
+		text.WriteString("the archive alone CANNOT recover every shard:\n")
+	}
+	for _, p := range v.Problems {
+		fmt.Fprintf(&text, "  %s\n", strings.TrimPrefix(p.Object+": "+p.What, ": "))
+	}
+	if err := emit(cmd, result, text.String()); err != nil || intact {
+		return err
+	}
+	return exitCode(exitError)
+}
