@@ -56,7 +56,7 @@ func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
 
 // archiveRounds does shard 0's work of archiving the rounds, up to latest.
 func (r *Rescue) archiveRounds(ctx context.Context, latest chain.Round) error {
-	end, err := r.Archive.RoundsChain().Find(ctx, archive.Newest)
+	end, err := r.Archive.RoundsChain().Tip(ctx)
 	if err != nil || end.Last >= latest.Header.Round {
 		return err
 	}

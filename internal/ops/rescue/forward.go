@@ -19,7 +19,7 @@ func (r *Rescue) NewestArchived(ctx context.Context) (newest uint64, err error) 
 		chains = append(chains, r.Archive.LeavesChain(shard))
 	}
 	for _, c := range chains {
-		end, err := c.Find(ctx, archive.Newest)
+		end, err := c.Tip(ctx)
 		if err != nil {
 			return 0, err
 		}

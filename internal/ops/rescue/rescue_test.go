@@ -97,7 +97,8 @@ func (w *world) consult(_ context.Context, to roster.Node, m any) ([]any, error)
 	}
 	request, ok := m.(*kept.Request)
 	if !ok {
-		return []any{&wire.Recent{Rounds: w.Rounds[1:]}}, nil
+		from := min(int(m.(*wire.RoundsRequest).From), len(w.Rounds))
+		return []any{&wire.Recent{Rounds: w.Rounds[from:]}}, nil
 	}
 	spends := w.seats[to.Index](w, w.spends[request.Round])
 	return []any{&kept.Page{Request: *request, Total: uint64(len(spends)), Spends: spendbatch.Batch(slices.Concat(spends...))}}, nil

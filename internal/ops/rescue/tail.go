@@ -76,7 +76,7 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 
 // chainEnd returns the shard's last run. Before the first, it stands for the shard's birth.
 func (r *Rescue) chainEnd(ctx context.Context, shard uint16, latest chain.Round) (archive.Link, error) {
-	end, err := r.Archive.LeavesChain(shard).Find(ctx, archive.Newest)
+	end, err := r.Archive.LeavesChain(shard).Tip(ctx)
 	if _, founding := r.Genesis.Cut.Of(shard); err != nil || founding || end.Last > 0 {
 		return end, err
 	}

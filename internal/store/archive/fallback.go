@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"runtime"
@@ -187,4 +188,15 @@ func (s *Source) changeBase(subtree uint8, fault error) (moved bool, err error) 
 	}
 	s.bases[subtree], s.baseless[subtree] = older, !found
 	return true, nil
+}
+
+// Tip returns the chain's last run, for a recovery to carry on from. If that run's header
+// is damaged, it counts as a gap of one round: whatever else it held must be found again.
+func (c Chain) Tip(ctx context.Context) (Link, error) {
+	link, err := c.Find(ctx, Newest)
+	if _, damaged := errors.AsType[*ObjectError](err); !damaged {
+		return link, err
+	}
+	first, _, err := c.archive.floor(ctx, c.series, Newest)
+	return Link{First: first, Last: first, NeedsBase: first}, err
 }
