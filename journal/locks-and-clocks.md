@@ -33,6 +33,12 @@ Checked on real processes: the released binary was stalled by both of the review
 through a full restart. The new binary on the same folders certified a spend in rounds 12 and 17.
 `internal/sequencer/testdata/stranded-v2.zip` was written by c481835's code, in the simulated network of that package's tests.
 
+The third release did that at every start, unasked. So a network that was never stuck also took on the assumption, if a lying
+sequencer had left it such a lock. Now `keelstone resume --release-lock` leaves a file that one start uses up, and without it the
+certifier only warns. A flag of `node` would have been less code, but it stays in a unit file. Editing the ballot file offline
+cannot work: the floor needs the newest round that four peers know. The rule in `Voter.Release` is unchanged. The test on the
+stored files now first requires 20 s with no round.
+
 ## Attempts
 
 | Option | Verdict |

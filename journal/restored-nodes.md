@@ -29,4 +29,4 @@ A replica may not go by shard 0's majority: with the certifiers' marks gone, its
 
 ## Left open
 
-A disk snapshot, or a fresh copy of the folders that `init` wrote, carries no mark.
+A disk snapshot, or a fresh copy of the folders that `init` wrote, carries no mark. [Going back in time](going-back.md) deals with those.

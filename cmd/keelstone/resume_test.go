@@ -180,3 +180,16 @@ func TestNodesRestoredIntoNewFoldersAndThenWipedCertifyNoRoundTwice(t *testing.T
 	n.wipe("*")
 	n.wantNoRounds()
 }
+
+func TestLeaveToReleaseALockLastsForOneStart(t *testing.T) {
+	u := newUser(t)
+	u.up("").interrupt()
+	u.run(exitUsage, "resume --release-lock --last-state net/certifier-0")
+	u.want(u.run(0, "resume --release-lock net/certifier-0 net/aggregator-0-0"), "resumed", []string{"certifier-0"})
+	leave := u.path("net/certifier-0/data/release-lock")
+	if !config.Exists(leave) {
+		t.Fatal("the command left no word for the certifier")
+	}
+	u.start("up --dir net").await("ready")
+	u.eventually("the certifier to use up its leave", func() bool { return !config.Exists(leave) })
+}

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
 	"keelstone.example/keelstone/internal/sys/cgroup"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
 
@@ -30,6 +31,8 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	if c.Memory > 0 {
 		debug.SetMemoryLimit(min(c.Memory*3/4, debug.SetMemoryLimit(-1))) // near it, garbage gets less room
 	}
+	c.Files = disk.OS(f.Path(config.DataDir))
+	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
 	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
@@ -51,7 +54,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 		}
 	}()
 	n.serveDatagrams(g, clients.Addr().String())
-	memory := n.startMemory(life, g)
+	memory := n.startMemory(life, g, c.Files)
 	deliver := func(from roster.Node, m any) {
 		g.Handle(from, m)
 		memory.handle(from, m)

@@ -2,10 +2,8 @@ package node
 
 import (
 	"context"
-	"os"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway"
@@ -24,12 +22,10 @@ type gatewayMemory struct {
 	memory *vouch.Memory
 }
 
-func (n *node) startMemory(life context.Context, g *gateway.Gateway) *gatewayMemory {
-	dir := n.folder.Path(config.DataDir)
-	_ = os.MkdirAll(dir, 0o700) // the memory says so if it cannot write there
+func (n *node) startMemory(life context.Context, g *gateway.Gateway, data disk.FS) *gatewayMemory {
 	m := &gatewayMemory{runner: loop.NewRunner(n.transport.Send)}
 	m.gate, m.memory = vouch.OpenMemory(loop.Env{
-		Loop: m.runner, Name: n.folder.Name, FS: disk.OS(dir),
+		Loop: m.runner, Name: n.folder.Name, FS: data,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}, g.Confirm)
 	go func() { n.fail(m.runner.Run(life)) }()
