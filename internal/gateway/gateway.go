@@ -1,5 +1,5 @@
 // Package gateway holds clients' connections, and routes their requests to the
-// shards. It stores nothing, and nobody needs to trust it.
+// shards. It stores no request, and nobody needs to trust it.
 //
 // A request goes from a handler (calls.go, session.go), if there is room for it
 // (intake.go), to a dispatcher: a goroutine that owns it from then on (dispatchers.go). What that does with it,
