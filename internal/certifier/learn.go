@@ -3,6 +3,7 @@ package certifier
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"slices"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
@@ -105,7 +106,7 @@ func (c *Certifier) followEpoch() {
 // StoredHandovers returns the handovers that the network file and a certifier's
 // files prove, oldest first. The certifier may be running.
 func StoredHandovers(files disk.FS, network *proof.Network) ([]proof.Handover, error) {
-	data, err := disk.ReadFile(files, handoversFile)
+	data, err := disk.ReadFile(disk.Guard(files, slog.New(slog.DiscardHandler)), handoversFile) // the certifier reports damage
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

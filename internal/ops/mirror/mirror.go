@@ -122,7 +122,7 @@ func (m *Mirror) open(ctx context.Context) (err error) {
 		m.store, err = leafstore.Open(files, leafstore.Options{})
 	}
 	if err == nil {
-		err = m.verifier.Learn(m.history.Handovers()...)
+		err = m.mendHistory(ctx)
 	}
 	if err != nil {
 		return err
