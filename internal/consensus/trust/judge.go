@@ -89,12 +89,17 @@ func (j *Judge) Committee() proof.Committee {
 // Adopt takes handovers and rounds that were judged before: those that this node
 // has stored, or that another part of its process has believed. Votes are still checked.
 func (j *Judge) Adopt(handovers []proof.Handover, rounds ...proof.Header) error {
-	j.mu.Lock()
-	defer j.mu.Unlock()
 	for _, h := range rounds {
-		j.settle(h)
+		j.Believe(h)
 	}
 	return j.verifier.Learn(handovers...)
+}
+
+// Believe is Adopt for one round.
+func (j *Judge) Believe(h proof.Header) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.settle(h)
 }
 
 func (j *Judge) settle(h proof.Header) {

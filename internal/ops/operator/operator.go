@@ -44,7 +44,7 @@ type Operator struct {
 	noKey     error // why key is only a placeholder
 	lock      *pidfile.File
 	transport *transport.Transport
-	verifier  *proof.Verifier // only judge teaches it
+	verifier  *proof.Verifier // the judge's
 	judge     *trust.Judge
 }
 

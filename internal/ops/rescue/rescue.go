@@ -22,6 +22,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
@@ -48,9 +49,10 @@ type Config struct {
 // Rescue is one command's search. It is not safe for concurrent use.
 type Rescue struct {
 	Config
+	judge   *trust.Judge
 	backups map[uint16]*backupCopy
 
-	told        map[uint64]chain.Round      // what nodes last gave, verified
+	told        map[uint64]chain.Round      // what nodes last gave, and is believed
 	variants    map[kept.Request][]*variant // of each slice that was fetched and is not archived yet
 	uncertified map[proof.Hash]chain.Block  // by their headers' hashes
 	unreachable unreachable
@@ -61,7 +63,7 @@ type Rescue struct {
 // New returns a Rescue that has found nothing yet. The caller must call Close.
 func New(cfg Config) *Rescue {
 	return &Rescue{
-		Config: cfg, backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
+		Config: cfg, judge: trust.New(cfg.Verifier, cfg.Roster), backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
 		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{}, patience: firstPatience,
 	}
 }
@@ -70,6 +72,7 @@ func New(cfg Config) *Rescue {
 // their leaves give its roots, and that every round before it can be had. Only then
 // does it complete the archive. Otherwise it says, for each shard, what is missing.
 func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
+	r.judge.Believe(latest.Header)
 	return r.persist(ctx, func() error { return r.prepare(ctx, latest) })
 }
 
@@ -101,6 +104,9 @@ func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 // Complete is for the rounds that have been certified since Prepare. It adds to the
 // archive whatever it lacks of the lost shards, up to the last of them. They need not be known to any node.
 func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
+	for _, round := range rounds {
+		r.judge.Believe(round.Header)
+	}
 	return r.persist(ctx, func() error { return r.complete(ctx, rounds) })
 }
 

@@ -11,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/proof"
 )
 
 // roundsInBatch bounds the rounds in one object of the archive, or one append to a history.
@@ -28,16 +29,27 @@ func (r *Rescue) askForRounds(ctx context.Context, from uint64) (newest uint64) 
 	request := &wire.RoundsRequest{ID: from, From: from, Count: wire.MaxRecent}
 	replies := askAll(ctx, r, nodes, func(ctx context.Context, node roster.Node) wire.Rounds { return r.roundsOf(ctx, node, request) })
 	maps.DeleteFunc(r.told, func(number uint64, _ chain.Round) bool { return number+wire.MaxRecent < from })
+	var rounds []chain.Round
+	var ties []proof.Consistency
 	for _, reply := range replies {
 		newest = max(newest, reply.Latest)
-		for _, round := range reply.Rounds[:min(len(reply.Rounds), wire.MaxRecent)] {
-			have, known := r.told[round.Header.Round]
-			better := !known || have.Thin() && !round.Thin()
-			// A round that was not asked for would be taken on one node's word, which may leave out its roots.
-			asked := from <= round.Header.Round && round.Header.Round < from+wire.MaxRecent
-			if asked && better && round.VerifyThin(r.Verifier) == nil {
-				r.told[round.Header.Round] = round
-			}
+		rounds = append(rounds, reply.Rounds[:min(len(reply.Rounds), wire.MaxRecent)]...)
+		if reply.Tie != nil {
+			ties = append(ties, *reply.Tie)
+		}
+	}
+	var builtOn []proof.Hash
+	for _, block := range r.uncertified {
+		builtOn = append(builtOn, block.Header.Previous)
+	}
+	for i, err := range r.judge.Sift(rounds, ties, builtOn...) {
+		round := rounds[i]
+		have, known := r.told[round.Header.Round]
+		better := !known || have.Thin() && !round.Thin()
+		// A round that was not asked for would be taken on one node's word, which may leave out its roots.
+		asked := from <= round.Header.Round && round.Header.Round < from+wire.MaxRecent
+		if asked && better && err == nil {
+			r.told[round.Header.Round] = round
 		}
 	}
 	return newest
@@ -52,7 +64,7 @@ func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.R
 		if recent == nil {
 			return wire.Rounds{}
 		}
-		return wire.Rounds{Rounds: recent.Rounds}
+		return wire.Rounds{Rounds: recent.Rounds, Tie: recent.Tie}
 	}
 	rounds := ask(ctx, r, node, request, func(m *wire.Rounds) bool { return m.ID == request.ID })
 	if rounds == nil {
@@ -134,7 +146,7 @@ func (r *Rescue) walk(ctx context.Context, parent, last chain.Round, visit func(
 	return nil
 }
 
-// walkBatches is walk, many rounds at a time.
+// walkBatches is walk, many rounds at a time. Each batch is known to lead to last, so it may be stored.
 func (r *Rescue) walkBatches(ctx context.Context, parent, last chain.Round, visit func(parent chain.Round, rounds []chain.Round) error) error {
 	var batch []chain.Round
 	return r.walk(ctx, parent, last, func(_, round chain.Round) error {
@@ -143,10 +155,32 @@ func (r *Rescue) walkBatches(ctx context.Context, parent, last chain.Round, visi
 			return nil
 		}
 		r.Waiting(fmt.Sprintf("reading rounds: %d of %d", round.Header.Round, last.Header.Round))
+		if err := r.checkLeadsTo(ctx, round, last); err != nil {
+			return err
+		}
 		err := visit(parent, batch)
 		parent, batch = round, nil
 		return err
 	})
+}
+
+// checkLeadsTo requires a history path from a round to last, unless the round is believed without one.
+func (r *Rescue) checkLeadsTo(ctx context.Context, round, last chain.Round) error {
+	if round.Header == last.Header || !r.judge.NeedsTie(round.Checkpoint()) {
+		return nil
+	}
+	path, err := chain.HistoryPath(round.Block, last.Header.Round, func(number uint64) (chain.Block, error) {
+		between, err := r.round(ctx, number)
+		return between.Block, err
+	})
+	if err != nil {
+		return err
+	}
+	certified, err := r.judge.Votes(last.Checkpoint())
+	if err != nil {
+		return err
+	}
+	return certified.Descends(round.Header, path)
 }
 
 // checkHistory makes sure that the new replicas can get every round up to latest.
