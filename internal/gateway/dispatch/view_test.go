@@ -1,0 +1,40 @@
+package dispatch
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+)
+
+type muteHost struct{}
+
+func (muteHost) Now() time.Time   { return chaintest.GenesisTime }
+func (muteHost) Elapsed() Instant { return time.Second }
+func (muteHost) Send(string, any) {}
+
+// With no roster to show that the first keys have left, a gateway believes their rounds for a while.
+func TestTheTrueHandoversFreeAGatewayFromRetiredKeys(t *testing.T) {
+	honest, forged := chaintest.New("net", proof.EmptyRoots(), 0), chaintest.New("net", proof.EmptyRoots(), 0)
+	handover, _ := honest.HandOver(chaintest.NewKeys("successors")).Handover()
+	honest.Idle()
+	for range 10 {
+		forged.Idle()
+	}
+	view, err := NewView(honest.Network, proof.Standard, muteHost{}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	seat := func(n int) roster.Node { return roster.NewNode(roster.Certifier, 0, n) }
+	view.Handle(seat(6), &wire.Latest{Round: forged.Latest()})
+	for n := range 3 {
+		view.Handle(seat(n), &wire.Latest{Round: honest.Latest(), Handovers: []proof.Handover{handover}})
+	}
+	if tip := view.Chain.Tip(); tip.Newest.Header() != honest.Latest().Header || tip.CutOf.Header() != honest.Latest().Header || view.Chain.Kept(10) != nil {
+		t.Errorf("the gateway is at round %d, want %d and no later one kept", tip.Newest.Round(), honest.Latest().Header.Round)
+	}
+}
