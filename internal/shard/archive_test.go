@@ -49,9 +49,9 @@ func (n *network) untilArchived() uint64 {
 	return round
 }
 
-// checkArchive requires that the archive restores each shard, and that its runs
-// hold exactly the signed spends of those requests. It returns how many gaps it has.
-func (n *network) checkArchive(b bucket.Bucket, signed []*request) (gaps int) {
+// checkRestores requires that the archive has every round and restores each shard,
+// as soon as it is said to.
+func (n *network) checkRestores(b bucket.Bucket) (*archive.Archive, chain.Round) {
 	n.t.Helper()
 	ctx, number := n.t.Context(), n.untilArchived()
 	a, err := archive.Open(ctx, b, n.Network.ID)
@@ -76,7 +76,15 @@ func (n *network) checkArchive(b bucket.Bucket, signed []*request) (gaps int) {
 	if restored != round.Header.Leaves {
 		n.t.Fatalf("the archive restores %d of %d leaves", restored, round.Header.Leaves)
 	}
+	return a, round
+}
 
+// checkArchive is checkRestores, and also requires that the runs hold exactly the
+// signed spends of those requests. It returns how many gaps they have.
+func (n *network) checkArchive(b bucket.Bucket, signed []*request) (gaps int) {
+	n.t.Helper()
+	ctx := n.t.Context()
+	a, round := n.checkRestores(b)
 	owed := map[proof.Leaf]*request{}
 	for _, q := range signed {
 		owed[proof.Leaf{ID: q.id, Payload: q.answer.Payload, Round: q.answer.Round}] = q
@@ -210,20 +218,69 @@ func TestTheArchiveFollowsASplit(t *testing.T) {
 	}
 }
 
-func TestAnOutageBeyondTheBoundLeavesAGapThatBasesCover(t *testing.T) {
+func TestAnOutageThatFillsTheDisksRefusesSpendsAndLosesNone(t *testing.T) {
 	n := newNetwork(t, 1)
-	n.holdBytes = 256 << 10
+	b := n.startArchive()
+	signed := n.certify(3, 40)
+	n.untilArchived()
+	b.SetDown(true)
+	setFree := func(bytes int64) {
+		for _, node := range n.Roster.Replicas(0) {
+			n.Node(node.Name).Disk.SetFree(bytes)
+		}
+		n.Run(3 * time.Second)
+	}
+	setFree(1 << 30) // too little for a log to keep a tail for its peers
+	signed = append(signed, n.certify(80, 40)...)
+	setFree(100 << 20)
+	if q := n.expect(wire.Refused, n.submit(n.fresh(1)...))[0]; q.reason != wire.Full {
+		t.Fatalf("refused for reason %d", q.reason)
+	}
+	n.Run(5 * time.Minute)
+	b.SetDown(false)
+	n.checkWholeArchive(b, signed)
+}
+
+func TestALogThatIsHeldTooLongRefusesSpendsUntilTheArchiveIsBack(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.holdEntries = 500
 	b := n.startArchive()
 	n.restartReplicas()
+	b.SetDown(true)
+	var signed []*request
+	for n.open() {
+		if n.round > 1000 {
+			t.Fatal("the shard still takes spends")
+		}
+		q := n.submit(n.fresh(1)...)
+		n.await("it is answered", q, answered)
+		if q[0].kind == wire.Bound {
+			signed = append(signed, q...)
+		}
+	}
+	b.SetDown(false)
+	n.until("the shard takes spends again", n.open)
+	n.checkWholeArchive(b, signed)
+}
+
+func TestGivingUpOnTheArchiveFreesTheLogAndLeavesAGapThatBasesCover(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.startArchive()
 	signed := n.certify(3, 40)
 	n.untilArchived()
 	b.SetDown(true)
 	held := n.cut[0].Index
+	setPlace := func(place string) {
+		n.Roster = n.Roster.Next()
+		n.Roster.Archive = place
+	}
+	setPlace("")
 	n.certify(80, 40)
 	if first := n.replica(n.leader(0)).log.First(); first <= held {
 		t.Fatalf("the log is still held at %d", first)
 	}
 	b.SetDown(false)
+	setPlace("memory")
 	n.untilArchived()
 	signed = append(signed, n.certify(3, 40)...)
 	if n.checkArchive(b, signed) == 0 {

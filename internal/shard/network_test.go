@@ -32,20 +32,20 @@ var showLogs = flag.Bool("logs", false, "print the nodes' logs")
 // network is a simulated network with a gateway that the test drives.
 type network struct {
 	*simloop.World
-	t          *testing.T
-	gateway    *simloop.Node
-	verifier   *proof.Verifier
-	owner      ed25519.PrivateKey
-	requests   []*request // by tag
-	cut        proof.Cut
-	round      uint64
-	limits     flow.Limits                        // of replicas that start from now on
-	holdBytes  int64                              // the same
-	buckets    func(replica string) bucket.Bucket // once the roster names an archive
-	minOutline int64                              // the same
-	again      []uint64                           // tags to send again
-	memoryCap  int64                              // the same
-	slowJobs   map[string]*slowLoop               // of each replica
+	t           *testing.T
+	gateway     *simloop.Node
+	verifier    *proof.Verifier
+	owner       ed25519.PrivateKey
+	requests    []*request // by tag
+	cut         proof.Cut
+	round       uint64
+	limits      flow.Limits                        // of replicas that start from now on
+	holdEntries uint64                             // the same
+	buckets     func(replica string) bucket.Bucket // once the roster names an archive
+	minOutline  int64                              // the same
+	again       []uint64                           // tags to send again
+	memoryCap   int64                              // the same
+	slowJobs    map[string]*slowLoop               // of each replica
 }
 
 // request is one submission or lookup, and what came back.
@@ -95,7 +95,7 @@ func (n *network) addReplica(name string, leaves genesis.Source) {
 		r, err := Start(env, Config{
 			Genesis: n.Genesis, Leaves: leaves, Store: leafstore.Tiny, MinOutline: n.minOutline, Flow: n.limits, MemoryCap: n.memoryCap,
 			StartGuest: func(env loop.Env, log *GuestLog) Guest { return sequencer.Start(env, log, sequencer.Config{}) },
-			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10, HoldBytes: n.holdBytes},
+			Log:        shardlog.Config{SegmentBytes: 16 << 10, TailBytes: 16 << 10, CacheBytes: 16 << 10, HoldEntries: n.holdEntries},
 			OpenBucket: func(string) (bucket.Bucket, error) { return n.buckets(name), nil },
 		})
 		if err == nil {

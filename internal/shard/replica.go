@@ -157,6 +157,8 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.restorer.TakeRecent(from, m)
 	case *wire.SplitProgress:
 		r.children.Report(from, m)
+	case *wire.Archived:
+		r.archiver.Hear(from, m)
 	case *wire.Relay:
 		r.takeRelay(from, m)
 	default:

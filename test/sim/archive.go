@@ -9,7 +9,6 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket"
-	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -17,54 +16,89 @@ import (
 // archiveLimit is how long a healed network may take to complete its archive, gaps and bases included.
 const archiveLimit = 90 * time.Second
 
+// noticeLimit is how long the replicas may take to find a hole in an archive of a run's size.
+const noticeLimit = 70 * time.Second
+
 // archived is the archive of a run that has one.
 type archived struct {
-	buckettest.Memory
-	reader      *archive.Archive
-	outages     int
-	losesAnswer bool // a write takes effect, and its writer is told that it failed
-}
-
-func (a *archived) Create(ctx context.Context, name string, data []byte) error {
-	err := a.Memory.Create(ctx, name, data)
-	if err == nil && a.losesAnswer {
-		return buckettest.ErrDown
-	}
-	return err
+	store
+	reader     *archive.Archive
+	lostOldRun bool // one that the logs need no longer have had
 }
 
 func (r *run) startArchive() {
-	if !r.inTheme(Archives) && !r.inTheme(Restarts) {
+	if !r.inTheme(Archives) && !r.inTheme(Restarts) && !r.inTheme(LossyArchives) {
 		return
 	}
-	r.archive, r.Roster.Archive = new(archived), "memory"
+	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"
 	r.archive.reader, _ = archive.Claim(context.Background(), r.archive, r.Network.ID) // an empty bucket refuses nothing
 }
 
 func (r *run) openBucket(string) (bucket.Bucket, error) { return r.archive, nil }
 
-func (r *run) stopArchive() {
-	d := 4 * r.spell()
-	r.injected("archive-down", d)
-	r.archive.outages++
-	r.archive.SetDown(true)
-	r.lasting(d, func() {
-		r.archive.outages--
-		r.archive.SetDown(r.archive.outages > 0)
-	})
+// checkMended gives the replicas time to find every hole, and waits until they call
+// the archive current. It must then have sound bases, and all else that checkArchive asks.
+func (r *run) checkMended() {
+	r.wait(noticeLimit, func() bool { return false })
+	number := r.rounds.issued
+	r.require("archive-never-current", archiveLimit, func() string { return r.notCurrent(number) })
+	if r.failed() {
+		return
+	}
+	certified, err := r.readArchive(number)
+	if err == nil {
+		err = r.checkBases()
+	}
+	if err == nil && !r.archive.lostOldRun {
+		err = r.checkRuns(certified)
+	}
+	if err != nil {
+		r.failf("archive-wrong", "it is called current, but: %v", err)
+	}
 }
 
-func (r *run) loseArchivesAnswers() {
-	d := r.spell()
-	r.injected("archive-answers-lost", d)
-	r.archive.losesAnswer = true
-	r.lasting(d, func() { r.archive.losesAnswer = false })
+// notCurrent says why a gateway would not call the archive current up to a round.
+func (r *run) notCurrent(number uint64) string {
+	for _, shard := range r.Roster.Shards() {
+		current := false
+		for _, m := range r.replicas(shard) {
+			known := m.life.status.Archived
+			if known.Hole != "" || known.Baseless > 0 {
+				return fmt.Sprintf("%s says %+v", m, known)
+			}
+			current = current || known.Based && known.Round >= number
+		}
+		if !current {
+			return fmt.Sprintf("no replica of shard %d vouches for round %d", shard, number)
+		}
+	}
+	return ""
+}
+
+// checkBases compares the newest bases with the model. A Source would pass over a bad one.
+func (r *run) checkBases() error {
+	ctx, a := context.Background(), r.archive.reader
+	newest, err := a.NewestBases(ctx, 0, proof.Subtrees-1)
+	var sums [proof.Subtrees]archive.Sum
+	for _, leaf := range r.rounds.model.leaves {
+		if leaf.Round <= newest[leaf.ID[0]] {
+			sums[leaf.ID[0]].Add(leaf)
+		}
+	}
+	for subtree := 0; subtree < proof.Subtrees && err == nil; subtree++ {
+		_, err = a.CheckBase(ctx, uint8(subtree), newest[uint8(subtree)], sums[subtree])
+	}
+	return err
 }
 
 // checkArchive waits until the archive gives back the newest round's tree. Then
 // its runs must hold the model's leaves and no others, but for the gaps that it marks.
 func (r *run) checkArchive() {
 	if r.archive == nil || r.failed() {
+		return
+	}
+	if r.inTheme(LossyArchives) {
+		r.checkMended()
 		return
 	}
 	number := r.rounds.issued
@@ -144,6 +178,9 @@ func (r *run) checkRuns(certified []chain.Block) error {
 				return fmt.Errorf("shard %d's runs lack %d leaves of round %d", shard, lacking, round)
 			}
 		}
+	}
+	if gaps > 0 && r.inTheme(LossyArchives) {
+		return fmt.Errorf("it has %d gaps, and no replica lost its disk", gaps)
 	}
 	r.result.Counts["seen/archive-gaps"] += gaps
 	r.saw("archives-checked")

@@ -19,6 +19,7 @@ const (
 	SickCheckers
 	ForgedLicences
 	FailedAttempts
+	LossyArchives
 
 	themeSeeds = 1_000_000_000
 )
@@ -32,6 +33,10 @@ var themes = map[uint64][]func(*run){
 	Archives: {
 		(*run).stopArchive, (*run).stopArchive, (*run).loseArchivesAnswers, (*run).splitShard, (*run).loseReplicaDisk, (*run).flipBits,
 		(*run).stopOne, (*run).stopShard, (*run).isolate, (*run).blackout, (*run).replaceCertifier,
+	},
+	LossyArchives: {
+		(*run).harmArchive, (*run).harmArchive, (*run).harmArchive, (*run).failArchiveOver, (*run).dropArchivesWrites, (*run).unmountArchive,
+		(*run).stopArchive, (*run).loseArchivesAnswers, (*run).splitShard, (*run).stopOne, (*run).stopShard, (*run).handOver, (*run).blackout,
 	},
 	Restarts: {
 		(*run).loseShards, (*run).replayRestart, (*run).replayRestart, (*run).stopArchive, (*run).stopOne, (*run).stopMidStep, (*run).isolate,

@@ -141,8 +141,11 @@ const (
 	Checking
 )
 
-// Archived is what a replica knows of its shard's archive. It tells checkers too.
+// Archived is what a replica knows of its shard's archive. It tells checkers and its peers too.
 type Archived struct {
-	Round uint64 // the archive lacks nothing of the shard up to here
-	Based bool   // it has a base of every subtree. Only a leader knows
+	Round    uint64 // the archive lacks nothing of the shard up to here
+	Settled  uint64 // the index up to which the archive needs the log no more
+	Based    bool   // the replica has read back all else that a recovery needs
+	Baseless uint16 // subtrees that it knows to need a new base
+	Hole     string // what it found missing or damaged, until all is mended
 }

@@ -181,10 +181,5 @@ func (l *Log) trim() {
 	if l.disk.space != ample {
 		keep = 0
 	}
-	needless := min(l.hostCut.Index, l.commit)
-	if l.hold < needless && l.disk.space == ample {
-		l.wal.Trim(needless, max(keep, l.config.HoldBytes), maxOnHold)
-		needless = l.hold
-	}
-	l.wal.Trim(needless, keep, maxTail)
+	l.wal.Trim(min(l.hostCut.Index, l.commit, l.hold), keep, maxTail)
 }

@@ -81,7 +81,7 @@ func (l *Log) Compact(cut proof.Position) {
 }
 
 // Hold keeps the entries after an index from being trimmed, in place of the last
-// hold. It gives way to Config.HoldBytes, and to a disk that is short of space.
+// hold. It never gives way: a log that cannot grow any more reports Trouble instead.
 func (l *Log) Hold(after uint64) { l.hold = after }
 
 // Release ends the hold.
@@ -168,6 +168,8 @@ func (l *Log) Trouble() error {
 		return ErrLost
 	case l.disk.full || l.disk.space == scarce:
 		return ErrDiskShort
+	case l.hold < l.wal.Last().Index && l.wal.Last().Index-max(l.hold, l.wal.Base().Index) > l.config.HoldEntries:
+		return ErrHeldTooLong
 	}
 	return nil
 }

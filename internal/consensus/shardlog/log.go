@@ -48,7 +48,6 @@ const (
 	maxUnmarked = 32 << 20     // proposals that wait for a mark
 	maxBacklog  = 32 << 20     // entries that wait for this replica's disk
 	maxTail     = 1 << 16      // entries kept for peers, however small
-	maxOnHold   = 1 << 20      // entries kept for a hold
 )
 
 // tick is the period of all timers but the start of a campaign.
@@ -56,18 +55,19 @@ const tick = 50 * time.Millisecond
 
 // Errors of Read and Trouble.
 var (
-	ErrCompacted = wal.ErrCompacted
-	ErrLost      = errors.New("the shard has lost every copy of a marked log entry: restore a replica from a backup that holds it")
-	ErrDiskShort = errors.New("the disk is full or nearly so: free some space")
+	ErrCompacted   = wal.ErrCompacted
+	ErrLost        = errors.New("the shard has lost every copy of a marked log entry: restore a replica from a backup that holds it")
+	ErrDiskShort   = errors.New("the disk is full or nearly so: free some space")
+	ErrHeldTooLong = errors.New("the log has been held for the archive for as long as memory allows")
 )
 
 // Config is a log's settings. Zero sizes mean the defaults.
 type Config struct {
 	Shard        uint16
-	SegmentBytes int64 // of one file; 64 MiB
-	TailBytes    int64 // kept behind the host's synced cut, for lagging peers; 1 GiB
-	HoldBytes    int64 // kept at most for a Hold; 32 GiB
-	CacheBytes   int64 // of recent entries kept in memory; 64 MiB
+	SegmentBytes int64  // of one file; 64 MiB
+	TailBytes    int64  // kept behind the host's synced cut, for lagging peers; 1 GiB
+	HoldEntries  uint64 // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
+	CacheBytes   int64  // of recent entries kept in memory; 64 MiB
 }
 
 // Host is what the log serves. Its methods run on the loop, never inside a
@@ -148,7 +148,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 func (c Config) withDefaults() Config {
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 64<<20)
 	c.TailBytes = cmp.Or(c.TailBytes, 1<<30)
-	c.HoldBytes = cmp.Or(c.HoldBytes, 32<<30)
+	c.HoldEntries = cmp.Or(c.HoldEntries, 4_000_000)
 	c.CacheBytes = cmp.Or(c.CacheBytes, 64<<20)
 	return c
 }

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -23,14 +25,42 @@ const (
 // ErrRewritten means that a round lists a state that was already spent.
 var ErrRewritten = errors.New("it was already spent")
 
-// Run checks one round after another, up to Options.To or the first that fails.
-// The next round is read and its signatures are checked while the last goes into the tree.
+// Run checks one round after another, up to Options.To or the first that fails, and the bases beside them.
 func (m *Mirror) Run(ctx context.Context) error {
 	if trusted := min(m.TrustTo, m.To); trusted > m.latest.Header.Round {
 		if err := m.skipTo(ctx, trusted); err != nil {
 			return err
 		}
 	}
+	checked := map[uint8]uint64{}
+	check := func(ctx context.Context) error {
+		return m.await(ctx, func() error { return m.checkBases(ctx, checked) })
+	}
+	group, running := errgroup.WithContext(ctx)
+	followed := make(chan struct{})
+	group.Go(func() error {
+		defer close(followed)
+		return m.follow(running)
+	})
+	group.Go(func() (err error) {
+		for err == nil {
+			select {
+			case <-followed:
+				return nil
+			case <-time.After(lookForBasesEvery):
+				err = check(running)
+			}
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return check(ctx)
+}
+
+// follow reads the next round and checks its signatures while the last goes into the tree.
+func (m *Mirror) follow(ctx context.Context) error {
 	ctx, stopReading := context.WithCancel(ctx)
 	defer stopReading()
 	rounds, readErr, parent := make(chan signedRound, 1), make(chan error, 1), m.latest

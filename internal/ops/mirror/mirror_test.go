@@ -275,6 +275,29 @@ func TestABadObjectIsNamedAndNotBuiltOn(t *testing.T) {
 	}
 }
 
+func TestAMirrorDoesNotPassABaseThatARecoveryCouldNotUse(t *testing.T) {
+	w := newWorld(t, "based")
+	w.certify(w.fresh(100)...)
+	w.archiveBases()
+	w.certify(w.fresh(10)...)
+	leaf := slices.DeleteFunc(w.all(), func(leaf proof.Leaf) bool { return leaf.Round > 1 })[0]
+	name := w.bucket.Names(fmt.Sprintf("bases/%03d", leaf.ID[0]))[0]
+	refuses := func(what string) {
+		if _, err := w.mirror(2, 0); !errors.Is(err, archive.ErrDamaged) || !strings.Contains(err.Error(), name) {
+			t.Errorf("with %s in %s: %v", what, name, err)
+		}
+	}
+	w.bucket.Tamper(name, func(b []byte) []byte { b[len(b)-9] ^= 1; return b })
+	refuses("a flipped bit")
+	leaf.Payload[0] ^= 1
+	_, err := w.archive.Replacing().PutBase(t.Context(), leaf.ID[0], 1, func(visit func([]proof.Leaf) error) error { return visit([]proof.Leaf{leaf}) })
+	w.must(err)
+	refuses("a wrong leaf")
+	w.archiveBases()
+	_, err = w.mirror(2, 0)
+	w.must(err)
+}
+
 func (w *world) read(name string) []byte {
 	data, err := w.bucket.Read(w.Context(), name, 1<<20)
 	w.must(err)

@@ -1,26 +1,36 @@
 // Package archiver keeps the network's archive up to date with one replica's shard.
 //
-// It stands beside the rounds, and nothing waits for it. Its source is the
+// It stands beside the rounds, and no round waits for it. Its source is the
 // shard's log, which it holds back from trimming until the archive has it. So
 // writing the newest round and catching up after an outage are the same work.
 //
-// There are three lanes, each with at most one job running:
+// The work is in lanes, each with at most one job running. Three write:
 //
-//	runs     the shard's leaves and their spends
+//	leaves   the shard's leaves and their spends
 //	rounds   the certified rounds, in shard 0 only
-//	bases    a copy of each subtree, now and then
+//	bases    a new copy of each subtree, now and then
 //
-// Every replica runs them, and no message passes between replicas: the archive
-// itself says how far it has come. See pen for who writes.
+// A store may lose or damage what it has acknowledged, so nothing counts until it
+// has been read back. The other lanes do that, and write again whatever is wrong:
+//
+//	fresh          each run at once, and then its rounds count as archived
+//	settled        each run a minute later, and then the log may be trimmed
+//	tree sweep     the bases and the runs after them, over and over
+//	rounds sweep   every round, over and over, in shard 0 only
+//
+// Every replica runs them all, since any may be the last whose log can mend a
+// hole. The archive itself says how far it has come. See pen for who writes.
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
@@ -53,9 +63,9 @@ type Archiver struct {
 	leading bool
 	session *session // nil if the roster names no archive
 
-	// settled is the newest round to archive. It trails the applied one for a
+	// newest is the last round to archive. It trails the applied one for a
 	// moment, so that a round's proofs go out before its archiving takes a core.
-	settled chain.Round
+	newest chain.Round
 }
 
 // session is the writing of one place.
@@ -65,32 +75,67 @@ type session struct {
 	counts  counts
 
 	runs, rounds, bases lane
+	*checks
+	peers map[int]uint64 // the other replicas' wire.Archived.Settled
+	told  uint64         // and what they were last told of this one's
+}
+
+// checks is the lanes that read the archive back, and so all that is known of its soundness.
+type checks struct {
+	fresh, settled, treeSweep, roundsSweep lane
+	cause                                  string // the hole that made them start again, if one did
+}
+
+func newChecks(now time.Duration, cause string) *checks {
+	return &checks{
+		fresh:       lane{name: "fresh", workedAt: now, worker: &freshCheck{rounds: cursor{ofRounds: true}}},
+		settled:     lane{name: "settled", workedAt: now, worker: &settledCheck{cursor{withSpends: true}}},
+		treeSweep:   lane{name: "tree sweep", worker: new(treeSweep)},
+		roundsSweep: lane{name: "rounds sweep", worker: new(roundsSweep)},
+		cause:       cause,
+	}
+}
+
+// needsBase returns the round that every base must have reached, as far as any lane knows.
+func (s *session) needsBase() uint64 {
+	return max(s.runs.needsBase, s.fresh.needsBase, s.settled.needsBase)
 }
 
 // lane is one kind of work, and how it has gone lately.
 type lane struct {
-	name    string
-	worker  worker // which only the lane's job touches
-	running bool
-	readyAt time.Duration
-	rest    time.Duration // after the last failure; zero after a success
+	name     string
+	worker   worker // which only the lane's job touches
+	running  bool
+	readyAt  time.Duration
+	workedAt time.Duration // when a job last succeeded
+	rest     time.Duration // after the last failure; zero after a success
 	progress
 }
 
-// worker does a bounded piece of a lane's work, in a job.
+// worker does a bounded piece of a lane's work, in a job. If it fails, only the hole in its progress counts.
 type worker interface {
 	work(ctx context.Context, v view) (progress, error)
 }
 
 // progress is what a job has learned.
 type progress struct {
-	known     bool          // the archive has answered
-	round     uint64        // the archive needs nothing more of this lane up to here
-	logIndex  uint64        // nor the log's entries up to here
-	needsBase uint64        // see archive.Link
-	baseless  int           // subtrees that cannot be restored for want of a base
-	more      bool          // another job would have work
-	pause     time.Duration // or will, after so long
+	known       bool          // the archive has answered
+	round       uint64        // the archive needs nothing more of this lane up to here
+	logIndex    uint64        // nor the log's entries up to here
+	last, birth uint64        // of a writer: see written
+	needsBase   uint64        // see archive.Link
+	baseless    int           // subtrees that cannot be restored for want of a base
+	whole       bool          // a sweep has found nothing wrong that it has not mended
+	hole        string        // what is being mended
+	more        bool          // another job would have work
+	pause       time.Duration // or will, after so long
+}
+
+// written is how far a chain goes, for all that its writer knows.
+type written struct {
+	birth uint64 // its first run starts after this round
+	last  uint64 // its last run ends with this one
+	round uint64 // and any rounds from there to here need no run
 }
 
 // view is what a job knows of its replica.
@@ -104,8 +149,10 @@ type view struct {
 	round   chain.Round // applied, and of a shard that is born
 	// store is read outside the ledger's jobs, since a reload must not wait for an
 	// upload. Once a reload has closed it, reads fail and the job is tried again.
-	store     *leafstore.Store
-	needsBase uint64
+	store          *leafstore.Store
+	needsBase      uint64
+	leaves, rounds written
+	cost           *cost
 }
 
 // New returns an archiver, which holds the log from now on if the roster names an archive.
@@ -120,13 +167,13 @@ func New(env loop.Env, cfg Config) *Archiver {
 
 // Follow gives the archiver the ledger that has replaced the last.
 func (a *Archiver) Follow(l *ledger.Ledger) {
-	a.ledger, a.settled = l, chain.Round{}
+	a.ledger, a.newest = l, chain.Round{}
 	l.Subscribe(func(applied ledger.Applied) {
 		if a.session != nil {
 			a.session.counts.set(applied.Round.Header.Round, len(applied.Leaves))
 		}
 		l.After(a.env.Network.RoundLength/8, func() {
-			a.settled = applied.Round
+			a.newest = applied.Round
 			a.advance()
 		})
 	})
@@ -136,10 +183,11 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 func (a *Archiver) Tick(leading bool) {
 	a.leading = leading
 	a.followRoster()
-	if a.ledger.Loaded() && a.settled.Cut == nil {
-		a.settled = a.ledger.Applied()
+	if a.ledger.Loaded() && a.newest.Cut == nil {
+		a.newest = a.ledger.Applied()
 	}
 	a.advance()
+	a.tell()
 	a.measure()
 }
 
@@ -148,7 +196,6 @@ func (a *Archiver) followRoster() {
 	switch {
 	case place == "":
 		a.session = nil
-		a.cfg.Log.Release()
 	case a.session == nil || a.session.place != place:
 		a.env.Log.Info("archiving", "place", place)
 		a.session = &session{
@@ -156,8 +203,44 @@ func (a *Archiver) followRoster() {
 			runs:   lane{name: "leaves", worker: new(runWriter)},
 			rounds: lane{name: "rounds", worker: new(roundWriter)},
 			bases:  lane{name: "bases", worker: new(baseWriter)},
+			checks: newChecks(a.env.Elapsed(), ""),
+			peers:  map[int]uint64{},
 		}
-		a.cfg.Log.Hold(0)
+	}
+	a.holdLog()
+}
+
+// holdLog keeps the log that has not been read back for the last time. A replica
+// that cannot use the archive goes by its peers, or it alone would fill its disk.
+func (a *Archiver) holdLog() {
+	s := a.session
+	if s == nil {
+		a.cfg.Log.Release()
+		return
+	}
+	index := s.settled.logIndex
+	if a.outOfTouch(&s.settled) {
+		for _, told := range s.peers {
+			index = max(index, told)
+		}
+	}
+	a.cfg.Log.Hold(index)
+}
+
+func (a *Archiver) outOfTouch(l *lane) bool { return a.env.Elapsed()-l.workedAt > settleAfter }
+
+// tell lets the shard's other replicas know how far this one has read the archive back.
+func (a *Archiver) tell() {
+	if s := a.session; s != nil && s.told != s.settled.logIndex {
+		s.told = s.settled.logIndex
+		loop.Broadcast(a.env, roster.Except(a.env.Roster().Replicas(a.cfg.Shard), a.env.Name), new(a.Status()))
+	}
+}
+
+// Hear takes what another replica of the shard knows of the archive.
+func (a *Archiver) Hear(from roster.Node, m *wire.Archived) {
+	if a.session != nil && from.Shard == a.cfg.Shard {
+		a.session.peers[from.Index] = m.Settled
 	}
 }
 
@@ -173,21 +256,37 @@ func (a *Archiver) advance() {
 	if a.cfg.Shard == 0 {
 		a.start(s, &s.rounds)
 	}
-	if s.runs.known {
+	if !s.runs.known || a.cfg.Shard == 0 && !s.rounds.known {
+		return
+	}
+	for _, l := range a.checkLanes() {
+		a.start(s, l)
+	}
+	if s.treeSweep.whole {
 		a.start(s, &s.bases)
 	}
 }
 
+func (a *Archiver) checkLanes() []*lane {
+	c := a.session.checks
+	if a.cfg.Shard == 0 {
+		return []*lane{&c.fresh, &c.settled, &c.treeSweep, &c.roundsSweep}
+	}
+	return []*lane{&c.fresh, &c.settled, &c.treeSweep}
+}
+
 // start runs a lane's next job, unless it is running or resting.
 func (a *Archiver) start(s *session, l *lane) {
-	hasRound := a.ledger.Loaded() && a.ledger.Placement().In(a.settled)
+	hasRound := a.ledger.Loaded() && a.ledger.Placement().In(a.newest)
 	if !hasRound || l.running || a.env.Elapsed() < l.readyAt {
 		return
 	}
 	v := view{
 		Config: a.cfg, env: a.env, counts: &s.counts, now: a.env.Elapsed(), leading: a.leading,
-		round: a.settled, store: a.ledger.Store(), needsBase: s.runs.needsBase,
+		round: a.newest, store: a.ledger.Store(), needsBase: s.needsBase(), cost: new(cost),
+		leaves: written{s.runs.birth, s.runs.last, s.runs.round}, rounds: written{0, s.rounds.last, s.rounds.round},
 	}
+	checks, loaded := s.checks, a.ledger
 	l.running = true
 	var p progress
 	var err error
@@ -199,19 +298,30 @@ func (a *Archiver) start(s *session, l *lane) {
 		}
 	}, func() {
 		l.running = false
-		if s != a.session {
+		if s != a.session || checks != s.checks {
+			return
+		}
+		if errors.Is(err, errWentBack) {
+			s.checks = newChecks(a.env.Elapsed(), v.report(err))
+			a.holdLog()
 			return
 		}
 		if err != nil {
+			if loaded.Loaded() { // or else it has been replaced, and its store closed
+				loaded.NoteDamage(err)
+			}
+			l.hole = cmp.Or(p.hole, l.hole)
 			a.failed(l, err)
 			return
 		}
 		if l.rest > 0 {
 			a.env.Log.Info("the archive works again", "lane", l.name)
 		}
-		l.progress, l.rest, l.readyAt = p, 0, a.env.Elapsed()+p.pause
-		a.cfg.Log.Hold(s.runs.logIndex)
-		newRound := a.settled.Header.Round > v.round.Header.Round
+		l.progress, l.rest, l.readyAt, l.workedAt = p, 0, a.env.Elapsed()+p.pause, a.env.Elapsed()
+		if a.sound() {
+			s.cause = ""
+		}
+		newRound := a.newest.Header.Round > v.round.Header.Round
 		switch {
 		case p.pause > 0:
 			a.env.After(p.pause, a.advance)
@@ -237,45 +347,12 @@ func (s *session) open(ctx context.Context, v view) (*archive.Archive, error) {
 }
 
 func (a *Archiver) failed(l *lane, err error) {
-	a.cfg.Rounds.NoteDamage(err)
 	meters.ArchiveErrors.Inc()
 	if l.rest < maxRest { // and then it is quiet until it works again
 		a.env.Log.Warn("cannot archive; trying again", "lane", l.name, "error", err)
 	}
 	l.rest = min(max(2*l.rest, minRest), maxRest)
 	l.readyAt = a.env.Elapsed() + l.rest
-}
-
-// Lacks reports whether there is an archive that may yet need the shard's leaves of a round.
-func (a *Archiver) Lacks(round uint64) bool { return a.session != nil && a.session.runs.round < round }
-
-// Status says how far this replica knows its shard to be archived.
-func (a *Archiver) Status() wire.Archived {
-	s := a.session
-	if s == nil {
-		return wire.Archived{}
-	}
-	basesCounted := s.bases.known && s.bases.needsBase == s.runs.needsBase // since the last gap
-	status := wire.Archived{Round: s.runs.round, Based: basesCounted && s.bases.baseless == 0}
-	if a.cfg.Shard == 0 {
-		status.Round = min(status.Round, s.rounds.round)
-	}
-	return status
-}
-
-func (a *Archiver) measure() {
-	var missing, lag, baseless float64
-	switch {
-	case a.session == nil && a.env.Network.CA != "": // only a network on many machines has its own authority
-		missing = 1
-	case a.session != nil && a.ledger.Loaded() && a.ledger.Born():
-		behind := a.ledger.Round() - min(a.Status().Round, a.ledger.Round())
-		lag = float64(behind) * a.env.Network.RoundLength.Seconds()
-		baseless = float64(a.session.bases.baseless)
-	}
-	meters.ArchiveMissing.Set(missing)
-	meters.ArchiveLag.Set(lag)
-	meters.ArchiveBaseless.Set(baseless)
 }
 
 // errBeyondReach means that this replica no longer has what a round's run is made from.

@@ -1,10 +1,13 @@
 package archiver
 
 import (
+	"cmp"
 	"context"
 	"time"
 
 	"keelstone.example/keelstone/internal/shard/meters"
+	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -21,9 +24,9 @@ const (
 	recheckEvery = 10 * time.Minute
 )
 
-// baseWriter keeps a recent base of each subtree. Each subtree's is of its own
-// round, so a new leader, or a shard that a split has made, carries on from
-// whatever the archive has. Only the leader does this.
+// baseWriter replaces the bases that have grown stale, the oldest first. Each is
+// of its own round, so a new leader carries on from whatever the archive has. Only
+// the leader does this. A base that a recovery cannot do without is treeSweep's to write.
 type baseWriter struct {
 	newest    map[uint8]base // nil until this term has looked
 	checkedAt time.Duration
@@ -34,10 +37,8 @@ type base struct {
 	round, leaves uint64 // leaves is the whole network's
 }
 
-func (b base) restores(v view) bool { return b.exists && b.round >= v.needsBase }
-
 func (b base) stale(now proof.Header) bool {
-	if b.round >= now.Round {
+	if !b.exists || b.round >= now.Round {
 		return false
 	}
 	added := now.Leaves - b.leaves
@@ -54,30 +55,57 @@ func (w *baseWriter) work(ctx context.Context, v view) (progress, error) {
 			return progress{}, err
 		}
 	}
-	var baseless, stale []uint8
-	for subtree := range v.span(v.round).Subtrees {
-		switch b := w.newest[subtree]; {
-		case !b.restores(v):
-			baseless = append(baseless, subtree)
-		case b.stale(v.round.Header):
-			stale = append(stale, subtree)
+	now := v.round.Header
+	oldest, subtree := base{round: now.Round}, uint8(0)
+	for s := range v.span(v.round).Subtrees {
+		if b := w.newest[s]; b.stale(now) && b.round < oldest.round {
+			oldest, subtree = b, s
 		}
 	}
-	p, due := progress{known: true, needsBase: v.needsBase, baseless: len(baseless)}, append(baseless, stale...)
-	if len(due) == 0 || v.round.Header.Round < v.needsBase {
-		return p, nil
+	if !oldest.exists {
+		return progress{}, nil
 	}
-	subtree, now := due[0], v.round.Header
-	size, err := v.archive.PutBase(ctx, subtree, now.Round, func(visit func([]proof.Leaf) error) error {
-		return v.store.Scan(subtree, 0, now.Round, visit)
-	})
-	if err != nil {
+	v.cost = new(cost)
+	if err := v.putBase(ctx, subtree); err != nil {
 		return progress{}, err
 	}
-	meters.ArchiveBytes.Add(float64(size))
 	w.newest[subtree] = base{true, now.Round, now.Leaves}
-	p.pause = time.Duration(size) * time.Second / baseRate
-	return p, nil
+	return progress{pause: time.Duration(*v.cost) * time.Second / baseRate}, nil
+}
+
+// putBase writes a subtree's base of the view's round, and reads it back. A base
+// exists only once its end is written, and that is after its root has been checked.
+func (v view) putBase(ctx context.Context, subtree uint8) error {
+	var sum archive.Sum
+	size, err := v.archive.PutBase(ctx, subtree, v.round.Header.Round, func(visit func([]proof.Leaf) error) error {
+		return v.scanCertified(subtree, func(leaves []proof.Leaf) error {
+			sum.Add(leaves...)
+			return visit(leaves)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	meters.ArchiveBytes.Add(float64(size))
+	v.cost.add(size)
+	_, err = v.archive.CheckBase(ctx, subtree, v.round.Header.Round, sum)
+	return err
+}
+
+// scanCertified visits this replica's leaves of a subtree. It is damage to the
+// replica if they do not reach the certified root. An applied round has its roots.
+func (v view) scanCertified(subtree uint8, visit func([]proof.Leaf) error) error {
+	number := v.round.Header.Round
+	if v.round.Thin() {
+		return v.store.Scan(subtree, 0, number, visit)
+	}
+	root, err := tree.SubtreeRoot(v.env.Shape, func(hash func([]proof.Leaf) error) error {
+		return v.store.Scan(subtree, 0, number, func(leaves []proof.Leaf) error { return cmp.Or(hash(leaves), visit(leaves)) })
+	})
+	if err == nil && root != v.round.Roots[subtree] {
+		return &tree.DamageError{Subtree: subtree}
+	}
+	return err
 }
 
 func (w *baseWriter) lookUp(ctx context.Context, v view) error {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// watchEvery is how often a replica that does not write looks at the end of a
-	// chain. A writer knows it, and looks only in case the archive was emptied.
+	// chain. A writer knows it, and looks only in case the archive has changed under it.
 	watchEvery, confirmEvery = 2 * time.Second, 30 * time.Second
 	// A follower stands in once a chain has lacked a round and not moved for
 	// standInAfter, and a further watchEvery for each replica before it.
@@ -59,7 +59,7 @@ func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking boo
 	if p.sure && v.now-p.lookedAt < every {
 		return nil
 	}
-	head, err := chain.Find(ctx, v.round.Header.Round+1)
+	head, err := chain.End(ctx, v.round.Header.Round+1)
 	// Time in which the archive was down, or hung, does not count against the other replicas.
 	watchedThroughout := err == nil && p.lookedAt > 0 && v.now-p.lookedAt <= 3*watchEvery
 	if !watchedThroughout || head != p.head {

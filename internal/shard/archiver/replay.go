@@ -145,7 +145,7 @@ func (v view) reaches(round chain.Round) bool {
 // maxCounts bounds counts. Past it, rounds are counted again when their turn comes.
 const maxCounts = 1 << 16
 
-// counts is how many leaves the shard added in each round that is not archived.
+// counts is how many leaves the shard added in each round that the log is held for.
 // The loop and the jobs share it.
 type counts struct {
 	mu      sync.Mutex

@@ -17,20 +17,22 @@ func (w *roundWriter) work(ctx context.Context, v view) (progress, error) {
 	newest := v.round.Header.Round
 	err := w.look(ctx, v, v.archive.RoundsChain(), w.head.Last < newest)
 	if err == nil && w.role != watching && w.head.Last < newest {
-		err = w.write(ctx, v, min(newest, w.head.Last+maxRunRounds))
+		first, last := w.head.Last+1, min(newest, w.head.Last+maxRunRounds)
+		size, putErr := v.putRounds(ctx, first, last)
+		err = w.wrote(v, archive.Link{First: first, Last: last}, size, putErr)
 	}
-	return progress{known: true, round: w.head.Last, more: w.role != watching && w.head.Last < newest}, err
+	return progress{known: true, round: w.head.Last, last: w.head.Last, more: w.role != watching && w.head.Last < newest}, err
 }
 
-func (w *roundWriter) write(ctx context.Context, v view, last uint64) error {
+// putRounds writes a run that starts at first, and goes as far towards last as one run may.
+func (v view) putRounds(ctx context.Context, first, last uint64) (size int, err error) {
 	var rounds []chain.Round // with their parent first
-	for number := w.head.Last; number <= last; number++ {
+	for number := first - 1; number <= min(last, first-1+maxRunRounds); number++ {
 		round, err := v.Rounds.Get(number)
 		if err != nil {
-			return err
+			return 0, err
 		}
 		rounds = append(rounds, round)
 	}
-	size, err := v.archive.PutRounds(ctx, rounds[0].Header, rounds[1:])
-	return w.wrote(v, archive.Link{First: w.head.Last + 1, Last: last}, size, err)
+	return v.archive.PutRounds(ctx, rounds[0].Header, rounds[1:])
 }

@@ -46,20 +46,17 @@ func (w *runWriter) work(ctx context.Context, v view) (progress, error) {
 	if err != nil {
 		return progress{}, err
 	}
-	done := w.done.Header.Round
-	v.counts.forgetUpTo(done)
+	done, end := w.done.Header.Round, w.end()
 	return progress{
-		known: true, round: done, logIndex: v.span(w.done).Index, needsBase: w.end().NeedsBase,
+		known: true, round: done, last: end.Last, birth: w.birth.Header.Round, needsBase: end.NeedsBase,
 		more: !stuck && w.role != watching && done < newest,
 	}, nil
 }
 
 // end returns the chain's last run. Before the first, it stands for the shard's birth.
 func (w *runWriter) end() archive.Link {
-	if w.head.Last > 0 {
-		return w.head
-	}
-	return archive.Link{Last: w.birth.Header.Round, NeedsBase: w.birth.Header.Round}
+	birth := w.birth.Header.Round
+	return archive.Link{First: w.head.First, Last: max(w.head.Last, birth), NeedsBase: max(w.head.NeedsBase, birth)}
 }
 
 // locate brings done up to date with the archive, and past any idle rounds.
@@ -113,18 +110,32 @@ func idle(parent, round chain.Round, span ledger.Span) bool {
 
 // write writes the next run, if there is anything to put in it.
 func (w *runWriter) write(ctx context.Context, v view) error {
-	end, last := w.end(), w.done
-	run := archive.Run{Link: archive.Link{First: end.Last + 1, NeedsBase: end.NeedsBase}, Shard: v.Shard}
-	var spends []spendbatch.Spend
-	limit := min(v.round.Header.Round, last.Header.Round+maxRunRounds)
+	end := w.end()
+	link := archive.Link{First: end.Last + 1, NeedsBase: end.NeedsBase}
+	run, spends, last, err := v.buildRun(link, w.done, min(v.round.Header.Round, w.done.Header.Round+maxRunRounds))
+	if err != nil {
+		return err
+	}
+	// An idle shard writes now and then, so that nobody has to look far back for its chain's end.
+	if len(spends) == 0 && run.Last < end.Last+maxRunRounds {
+		w.done = last
+		return nil
+	}
+	return w.put(ctx, v, run, spends, last)
+}
+
+// buildRun makes a run from the log. It holds the rounds that follow after, up to
+// limit or until it is large enough, and last is the last of them.
+func (v view) buildRun(link archive.Link, after chain.Round, limit uint64) (run archive.Run, spends []spendbatch.Spend, last chain.Round, err error) {
+	run, last = archive.Run{Link: link, Shard: v.Shard}, after
 	for last.Header.Round < limit && len(spends) < runLeaves {
 		next, err := v.Rounds.Get(last.Header.Round + 1)
 		if err != nil {
-			return err
+			return run, nil, last, err
 		}
 		added, err := v.added(last, next)
 		if err != nil {
-			return err
+			return run, nil, last, err
 		}
 		run.Leaves, spends = slices.Grow(run.Leaves, len(added)), slices.Grow(spends, len(added))
 		for _, c := range added {
@@ -134,12 +145,29 @@ func (w *runWriter) write(ctx context.Context, v view) error {
 		last = next
 	}
 	run.Last = last.Header.Round
-	// An idle shard writes now and then, so that nobody has to look far back for its chain's end.
-	if len(spends) == 0 && run.Last < end.Last+maxRunRounds {
-		w.done = last
-		return nil
+	return run, spends, last, nil
+}
+
+// rewriteRun writes a run that starts at first, and goes as far towards last as one run may.
+func (v view) rewriteRun(ctx context.Context, first, last uint64) (size int, err error) {
+	parent, err := v.Rounds.Get(first - 1)
+	if err != nil {
+		return 0, err
 	}
-	return w.put(ctx, v, run, spends, last)
+	link := archive.Link{First: first, NeedsBase: v.leaves.birth}
+	if v.needsBase < first {
+		link.NeedsBase = v.needsBase
+	}
+	run, spends, _, err := v.buildRun(link, parent, last)
+	if err != nil {
+		return 0, err
+	}
+	return v.archive.PutRun(ctx, run, spends)
+}
+
+// gap returns the marker for rounds whose leaves and spends no log has.
+func (v view) gap(first, last uint64) archive.Run {
+	return archive.Run{Link: archive.Link{First: first, Last: last, NeedsBase: last}, Shard: v.Shard, Gap: true}
 }
 
 func (w *runWriter) put(ctx context.Context, v view, run archive.Run, spends []spendbatch.Spend, last chain.Round) error {
@@ -152,7 +180,7 @@ func (w *runWriter) put(ctx context.Context, v view, run archive.Run, spends []s
 
 // giveUp marks the rounds that this replica cannot reach as a gap, once no other
 // has written them for a good while. Their leaves go into the next bases, but
-// their spends are lost to the archive.
+// their spends are lost to the archive, unless a replica that was away has them.
 func (w *runWriter) giveUp(ctx context.Context, v view) error {
 	if w.stillFor() < gapAfter {
 		w.sure = w.sure && v.now-w.lookedAt < watchEvery
@@ -162,8 +190,7 @@ func (w *runWriter) giveUp(ctx context.Context, v view) error {
 	if err != nil {
 		return err
 	}
-	number := last.Header.Round
-	run := archive.Run{Link: archive.Link{First: w.end().Last + 1, Last: number, NeedsBase: number}, Shard: v.Shard, Gap: true}
+	run := v.gap(w.end().Last+1, last.Header.Round)
 	err = w.put(ctx, v, run, nil, last)
 	if w.head == run.Link {
 		meters.ArchiveGaps.Inc()

@@ -27,8 +27,10 @@ var (
 	ArchiveBytes    = counter("archive_written_bytes_total", "Bytes that this replica wrote to the archive.")
 	ArchiveErrors   = counter("archive_errors_total", "Failed attempts to read or write the archive.")
 	ArchiveGaps     = counter("archive_gaps_total", "Runs of rounds whose signed spends were lost to the archive.")
+	ArchiveHoles    = counter("archive_holes_total", "Objects that this replica found missing or damaged in the archive.")
+	ArchiveDamaged  = gauge("archive_damaged", "1 while this replica knows of a hole in the archive that it has not finished mending.")
 	ArchiveLag      = gauge("archive_lag_seconds", "How far the archive is behind this replica, as far as it knows. A follower's is a few seconds too high.")
-	ArchiveBaseless = gauge("archive_baseless_subtrees", "On a leader: subtrees that the archive cannot restore until their base is written.")
+	ArchiveBaseless = gauge("archive_baseless_subtrees", "Subtrees that the archive cannot restore until their base is written.")
 	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")
 
 	BuildSeconds = histogram("build_seconds", "Time to build a round's overlay, or one step of it.")

@@ -15,10 +15,11 @@ import (
 type Archive struct {
 	bucket  bucket.Bucket
 	network proof.Hash
+	replace bool // see Replacing
 }
 
 const (
-	labelName = "archive.json"
+	labelName = bucket.Label
 	maxLabel  = 4096
 )
 
@@ -30,27 +31,47 @@ type label struct {
 
 // Open opens an archive that has been claimed for this network.
 func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
-	a := &Archive{b, network}
+	a := &Archive{bucket: b, network: network}
+	if err := a.CheckLabel(ctx); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// CheckLabel reports whether the place holds this network's archive just now.
+// It may not, if a share has been unmounted or a bucket emptied since Open.
+func (a *Archive) CheckLabel(ctx context.Context) error {
 	data, err := a.read(ctx, labelName, maxLabel)
 	if errors.Is(err, ErrMissing) {
-		return nil, fmt.Errorf("this place holds no archive: %w", err)
+		return fmt.Errorf("this place holds no archive: %w", err)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var l label
 	switch {
 	case json.Unmarshal(data, &l) != nil:
 		err = ErrDamaged
 	case l.Version != version:
-		err = fmt.Errorf("its format is %d, and this release reads %d", l.Version, version)
-	case l.Network != network:
-		err = fmt.Errorf("%w: this is the archive of network %s, not %s", ErrForeign, l.Network, network)
+		err = fmt.Errorf("%w: its format is %d, and this release reads %d", ErrLaterFormat, l.Version, version)
+	case l.Network != a.network:
+		err = fmt.Errorf("%w: this is the archive of network %s, not %s", ErrForeign, l.Network, a.network)
 	}
 	if err != nil {
-		return nil, &ObjectError{labelName, err}
+		return &ObjectError{labelName, err}
 	}
-	return a, nil
+	return nil
+}
+
+// PutLabel says that the place holds this network's archive.
+func (a *Archive) PutLabel(ctx context.Context) error {
+	data, _ := json.Marshal(label{version, a.network}) // cannot fail
+	return a.write(ctx, labelName, data)
+}
+
+// Replacing returns the same archive, whose writes replace any object of their name.
+func (a *Archive) Replacing() *Archive {
+	return &Archive{bucket: a.bucket, network: a.network, replace: true}
 }
 
 // Claim is Open, but starts an archive if the bucket has none.
@@ -61,9 +82,8 @@ func Claim(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, 
 	if err != nil && !errors.Is(err, ErrMissing) {
 		return nil, err
 	}
-	data, _ := json.Marshal(label{version, network}) // cannot fail
 	for range 2 {
-		err = (&Archive{b, network}).write(ctx, labelName, data)
+		err = (&Archive{bucket: b, network: network}).PutLabel(ctx)
 		switch {
 		case errors.Is(err, fs.ErrExist) && a != nil:
 			return a, nil
@@ -77,7 +97,11 @@ func Claim(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, 
 }
 
 func (a *Archive) write(ctx context.Context, name string, data []byte) error {
-	if err := a.bucket.Create(ctx, name, data); err != nil {
+	put := a.bucket.Create
+	if a.replace {
+		put = a.bucket.Replace
+	}
+	if err := put(ctx, name, data); err != nil {
 		return outage{fmt.Errorf("write %s to the archive: %w", name, err)}
 	}
 	return nil

@@ -102,7 +102,7 @@ func FuzzObject(f *testing.F) {
 	c := chaintest.New("archive", proof.EmptyRoots(), 0)
 	c.HandOver(chaintest.NewKeys("next"))
 	b := new(buckettest.Memory)
-	_, _ = (&Archive{b, c.Network.ID}).PutRounds(f.Context(), c.Rounds[0].Header, c.Rounds[1:])
+	_, _ = (&Archive{bucket: b, network: c.Network.ID}).PutRounds(f.Context(), c.Rounds[0].Header, c.Rounds[1:])
 	sample, _ := b.Read(f.Context(), roundsSeries.name(1), maxObject)
 	f.Add(sample)
 	f.Fuzz(func(t *testing.T, data []byte) {

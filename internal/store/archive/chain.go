@@ -43,11 +43,7 @@ func (c Chain) Find(ctx context.Context, round uint64) (Link, error) {
 	if !found {
 		return Link{}, err
 	}
-	o, err := c.archive.getStart(ctx, c.address(first), headerSize)
-	if err != nil {
-		return Link{}, err
-	}
-	return Link{o.First, o.Last, o.Extra}, nil
+	return c.Link(ctx, first)
 }
 
 const (

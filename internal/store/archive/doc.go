@@ -1,7 +1,7 @@
 // Package archive is the format of a network's archive, and the reading of it.
 // Package archiver, in a replica, decides what to write.
 //
-// An archive is a bucket of objects that never change:
+// An archive is a bucket of objects that change only to be mended:
 //
 //	archive.json               the format's version, and the network's ID
 //	rounds/FIRST               a run of certified rounds

@@ -51,6 +51,8 @@ var (
 	ErrTruncated = errors.New("it is cut short")
 	ErrDamaged   = errors.New("it is damaged")
 	ErrForeign   = errors.New("it does not belong here")
+	// ErrLaterFormat is about an archive's label.
+	ErrLaterFormat = errors.New("it is of a later release")
 	// ErrNotYet is about the object that would follow the last of its series.
 	ErrNotYet = errors.New("it has not been written")
 )

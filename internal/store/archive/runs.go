@@ -63,7 +63,11 @@ func (r Runs) Next(ctx context.Context) (Run, error) {
 	if err != nil {
 		return Run{}, err
 	}
-	run := Run{Link: Link{o.First, o.Last, o.Extra}, Shard: o.Owner, Gap: o.Kind == kindGap}
+	return parseRun(o)
+}
+
+func parseRun(o object) (run Run, err error) {
+	run = Run{Link: Link{o.First, o.Last, o.Extra}, Shard: o.Owner, Gap: o.Kind == kindGap}
 	run.Leaves, err = parseLeaves(o.body)
 	for i, leaf := range run.Leaves {
 		ordered := i == 0 || proof.ChainOrder(run.Leaves[i-1], leaf) < 0

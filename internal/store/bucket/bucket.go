@@ -14,11 +14,16 @@ import (
 	"strings"
 )
 
+// Label names the object that says whose a bucket is.
+const Label = "archive.json"
+
 // Bucket is a place for objects. Names are slash-separated. It is safe for concurrent use.
 type Bucket interface {
 	// Create stores an object. If the name is taken, the error matches fs.ErrExist.
-	// A bucket's first object must not be in a folder.
+	// A bucket's first object must be its Label.
 	Create(ctx context.Context, name string, data []byte) error
+	// Replace stores an object whether or not the name is taken. It is for mending.
+	Replace(ctx context.Context, name string, data []byte) error
 	// Read returns an object, or its first limit bytes. If there is none, the
 	// error matches fs.ErrNotExist.
 	Read(ctx context.Context, name string, limit int) ([]byte, error)

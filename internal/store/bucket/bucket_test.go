@@ -45,7 +45,7 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 		t.Errorf("listing a missing folder: %v, %v", entries, err)
 	}
 
-	if err := b.Create(ctx, "empty", nil); err != nil {
+	if err := b.Create(ctx, bucket.Label, nil); err != nil {
 		t.Fatal(err)
 	}
 	for race := range 10 {
@@ -77,8 +77,15 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 	if entries, err := b.List(ctx, "race"); err != nil || len(entries) != 1 || entries[0].Name != "deep" {
 		t.Errorf("a folder is listed as %v, %v", entries, err)
 	}
-	if data, err := b.Read(ctx, "empty", 10); err != nil || len(data) > 0 {
+	if data, err := b.Read(ctx, bucket.Label, 10); err != nil || len(data) > 0 {
 		t.Errorf("an empty object reads as %q, %v", data, err)
+	}
+
+	for _, name := range []string{"race/deep/0", "mended/object"} {
+		err := b.Replace(ctx, name, []byte("mended"))
+		if data, readErr := b.Read(ctx, name, 100); err != nil || string(data) != "mended" {
+			t.Errorf("%s was replaced, and reads as %q: %v, %v", name, data, err, readErr)
+		}
 	}
 
 	var want []bucket.Entry // more than a page of S3's
@@ -150,8 +157,14 @@ func TestAMissingFolderIsAnOutage(t *testing.T) {
 	if _, err := os.Stat(root); err == nil {
 		t.Error("the folder was made")
 	}
-	if open(t, t.TempDir()).Create(t.Context(), "a/b", nil) == nil {
-		t.Error("wrote under an empty mount point")
+	point := t.TempDir()
+	for _, left := range []string{".", "NOT_MOUNTED", "a"} {
+		if err := os.MkdirAll(filepath.Join(point, left), 0o700); err != nil {
+			t.Fatal(err)
+		}
+		if b := open(t, point); b.Create(t.Context(), "a/b", nil) == nil || b.Replace(t.Context(), "a/b", nil) == nil {
+			t.Errorf("wrote under a mount point that holds %s", left)
+		}
 	}
 }
 

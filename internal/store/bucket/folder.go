@@ -1,7 +1,6 @@
 package bucket
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,9 +16,9 @@ import (
 
 // folder is a bucket whose objects are the files under a root.
 //
-// A root that is missing or empty is most likely a network share that is not
-// mounted, and objects written there would be lost with the machine. So it never
-// makes the root, nor a folder in an empty one.
+// A root that is missing or has no Label is most likely a network share that is
+// not mounted, and objects written there would be lost with the machine. So it
+// never makes the root, and writes nothing else where there is no Label.
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
@@ -37,10 +36,21 @@ func (f folder) explain(err error) error {
 }
 
 func (f folder) Create(_ context.Context, name string, data []byte) error {
+	return f.put(name, data, disk.CreatePath)
+}
+
+func (f folder) Replace(_ context.Context, name string, data []byte) error {
+	return f.put(name, data, disk.ReplacePath)
+}
+
+func (f folder) put(name string, data []byte, write func(string, fs.FileMode, func(io.Writer) error) error) error {
+	if _, err := os.Stat(f.path(Label)); err != nil && name != Label {
+		return fmt.Errorf("the folder %s holds no archive on this machine, so mount it: %s", string(f), f.explain(err).Error())
+	}
 	if err := f.makeFolder(path.Dir(name)); err != nil {
 		return f.explain(err)
 	}
-	return f.explain(disk.CreatePath(f.path(name), 0o640, func(w io.Writer) error {
+	return f.explain(write(f.path(name), 0o640, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
 	}))
@@ -54,12 +64,6 @@ func (f folder) makeFolder(name string) error {
 	}
 	if err := f.makeFolder(path.Dir(name)); err != nil {
 		return err
-	}
-	if path.Dir(name) == "." {
-		entries, err := os.ReadDir(string(f))
-		if err != nil || len(entries) == 0 {
-			return cmp.Or(err, fmt.Errorf("the folder %s is empty on this machine: mount it", string(f)))
-		}
 	}
 	err = os.Mkdir(f.path(name), 0o750)
 	if err != nil && !errors.Is(err, fs.ErrExist) {

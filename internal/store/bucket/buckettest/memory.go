@@ -47,14 +47,35 @@ func (m *Memory) Tamper(name string, change func([]byte) []byte) {
 	}
 }
 
+// Snapshot returns a function that takes the bucket back to what it holds now.
+func (m *Memory) Snapshot() (restore func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	objects := maps.Clone(m.objects)
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.objects = maps.Clone(objects)
+	}
+}
+
 // Create implements bucket.Bucket.
 func (m *Memory) Create(_ context.Context, name string, data []byte) error {
+	return m.put(name, data, false)
+}
+
+// Replace implements bucket.Bucket.
+func (m *Memory) Replace(_ context.Context, name string, data []byte) error {
+	return m.put(name, data, true)
+}
+
+func (m *Memory) put(name string, data []byte, replace bool) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	switch _, taken := m.objects[name]; {
 	case m.down:
 		return ErrDown
-	case taken:
+	case taken && !replace:
 		return fs.ErrExist
 	case m.objects == nil:
 		m.objects = map[string][]byte{}
@@ -85,8 +106,9 @@ func (m *Memory) List(_ context.Context, folder string) ([]bucket.Entry, error) 
 		return nil, ErrDown
 	}
 	sizes := map[string]int64{}
+	folder += "/"
 	for name, data := range m.objects {
-		if rest, inside := strings.CutPrefix(name, folder+"/"); inside {
+		if rest, inside := strings.CutPrefix(name, folder); inside {
 			child, _, _ := strings.Cut(rest, "/")
 			sizes[child] += int64(len(data))
 		}

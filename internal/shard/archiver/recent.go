@@ -1,0 +1,113 @@
+package archiver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// settleAfter is how long after a round its run is read for the second time. The
+// log is held until then, so it can mend whatever a store loses in that time.
+const settleAfter = time.Minute
+
+// errWentBack means that an object which was read back is no longer there. The
+// archive may be an older copy of itself, so nothing that is known of it counts.
+var errWentBack = errors.New("the archive has lost its end")
+
+// freshCheck reads each run back as soon as it is written. Only then does a
+// round count as archived.
+type freshCheck struct{ leaves, rounds cursor }
+
+func (f *freshCheck) work(ctx context.Context, v view) (progress, error) {
+	cursors := []*cursor{&f.leaves}
+	if v.Shard == 0 {
+		cursors = append(cursors, &f.rounds)
+	}
+	if err := f.confirm(ctx, v, cursors); err != nil {
+		return progress{}, err
+	}
+	p := progress{known: true, round: v.round.Header.Round}
+	for _, c := range cursors {
+		if c.next == 0 { // the sweeps read what comes before
+			c.next = max(min(v.settled(), c.written(v).last), c.written(v).birth) + 1
+		}
+		done, err := c.readTo(ctx, v, v.round.Header.Round, nil)
+		p.hole = cmp.Or(p.hole, c.hole)
+		if err != nil {
+			return p, err
+		}
+		p.round, p.more = min(p.round, c.through(v)), p.more || !done
+	}
+	p.needsBase = f.leaves.needsBase
+	if !p.more {
+		p.pause = v.env.Network.RoundLength / 2
+	}
+	return p, nil
+}
+
+// confirm requires that the place is still the archive that was read last time.
+// If the last runs are there and only the label is not, it writes the label again.
+func (f *freshCheck) confirm(ctx context.Context, v view, cursors []*cursor) error {
+	var anchored bool
+	var lost error
+	for _, c := range cursors {
+		if c.anchor.First == 0 {
+			continue
+		}
+		link, err := c.chain(v).Link(ctx, c.anchor.First)
+		if err != nil && !archive.IsHole(err) {
+			return err
+		}
+		if err == nil && link.Last != c.anchor.Last {
+			err = fmt.Errorf("the run from round %d has been written again", link.First)
+		}
+		anchored, lost = true, cmp.Or(lost, err)
+	}
+	err := v.archive.CheckLabel(ctx)
+	switch {
+	case err == nil && lost != nil:
+		return fmt.Errorf("%w: %w", errWentBack, lost)
+	case archive.IsHole(err) && !errors.Is(err, archive.ErrLaterFormat) && anchored && lost == nil:
+		v.report(err)
+		return v.archive.Replacing().PutLabel(ctx)
+	}
+	return err
+}
+
+// settledCheck reads each run again, with its signed spends, just before the log
+// lets go of them. It starts with all that the log has.
+type settledCheck struct{ cursor }
+
+func (s *settledCheck) work(ctx context.Context, v view) (progress, error) {
+	if s.next == 0 {
+		oldest, err := v.Rounds.First(v.leaves.birth, v.round, v.reaches)
+		if err != nil {
+			return progress{}, err
+		}
+		s.next = oldest.Header.Round + 1
+	}
+	done, err := s.readTo(ctx, v, v.settled(), nil)
+	if err != nil {
+		return progress{hole: s.hole}, err
+	}
+	round, err := v.Rounds.Get(min(s.through(v), v.settled()))
+	if err != nil {
+		return progress{}, err
+	}
+	v.counts.forgetUpTo(round.Header.Round)
+	p := progress{known: true, round: round.Header.Round, logIndex: v.span(round).Index, needsBase: s.needsBase, hole: s.hole, more: !done}
+	if done {
+		p.pause = v.env.Network.RoundLength
+	}
+	return p, nil
+}
+
+// settled returns the newest round that is settleAfter old.
+func (v view) settled() uint64 {
+	newest := v.round.Header.Round
+	return newest - min(newest, uint64(settleAfter/v.env.Network.RoundLength))
+}

@@ -1,0 +1,58 @@
+package archiver
+
+import (
+	"cmp"
+	"slices"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/meters"
+)
+
+// Lacks reports whether there is an archive that may yet need the shard's leaves of a round.
+func (a *Archiver) Lacks(round uint64) bool {
+	return a.session != nil && a.session.settled.round < round
+}
+
+// sound reports whether this replica has read back all that a recovery of its
+// shard needs, knows of no hole, and can still read.
+func (a *Archiver) sound() bool {
+	s := a.session
+	swept := s.treeSweep.whole && s.treeSweep.needsBase >= s.needsBase() && (a.cfg.Shard != 0 || s.roundsSweep.whole)
+	return swept && !slices.ContainsFunc(a.checkLanes(), func(l *lane) bool { return l.hole != "" || l.rest > minRest })
+}
+
+// Status says what this replica knows of its shard's archive.
+func (a *Archiver) Status() wire.Archived {
+	s := a.session
+	if s == nil {
+		return wire.Archived{}
+	}
+	status := wire.Archived{Round: s.fresh.round, Settled: s.settled.logIndex}
+	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
+		return status
+	}
+	status.Based, status.Baseless, status.Hole = a.sound(), uint16(s.treeSweep.baseless), s.cause
+	for _, l := range a.checkLanes() {
+		status.Hole = cmp.Or(status.Hole, l.hole)
+	}
+	return status
+}
+
+func (a *Archiver) measure() {
+	var missing, lag, damaged float64
+	status := a.Status()
+	switch {
+	case a.session == nil && a.env.Network.CA != "": // only a network on many machines has its own authority
+		missing = 1
+	case a.session != nil && a.ledger.Loaded() && a.ledger.Born():
+		behind := a.ledger.Round() - min(status.Round, a.ledger.Round())
+		lag = float64(behind) * a.env.Network.RoundLength.Seconds()
+	}
+	if status.Hole != "" {
+		damaged = 1
+	}
+	meters.ArchiveMissing.Set(missing)
+	meters.ArchiveLag.Set(lag)
+	meters.ArchiveBaseless.Set(float64(status.Baseless))
+	meters.ArchiveDamaged.Set(damaged)
+}
