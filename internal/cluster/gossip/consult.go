@@ -11,6 +11,10 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
+// maxAnswers is more than an honest node has waiting. Each may cost the operator
+// signature checks, so a liar must not be able to fill a reply with them.
+const maxAnswers = 64
+
 // Consult hands a node's logic a message from the operator. It returns what the
 // logic has sent the operator since the last call, having given it a moment to
 // answer. Nothing in that has been verified. A node takes one call at a time.
@@ -23,16 +27,23 @@ func Consult(ctx context.Context, t *transport.Transport, peer roster.Node, ques
 	if err != nil {
 		return nil, fmt.Errorf("ask %s: %w", peer.Name, err)
 	}
-	var heads [][]byte
-	err = wire.Unmarshal(peer.Role, data, &heads)
-	answers := make([]any, len(heads))
-	for i := 0; i < len(heads) && err == nil; i++ {
-		answers[i], err = wire.Decode(peer.Role, heads[i], nil)
-	}
+	answers, err := decodeAnswers(peer.Role, data)
 	if err != nil {
 		return nil, fmt.Errorf("reply of %s: %w", peer.Name, err)
 	}
 	return answers, nil
+}
+
+// decodeAnswers returns the newest answers in a reply.
+func decodeAnswers(from roster.Role, data []byte) ([]any, error) {
+	var heads [][]byte
+	err := wire.Unmarshal(from, data, &heads)
+	heads = heads[max(0, len(heads)-maxAnswers):]
+	answers := make([]any, len(heads))
+	for i := 0; i < len(heads) && err == nil; i++ {
+		answers[i], err = wire.Decode(from, heads[i], nil)
+	}
+	return answers, err
 }
 
 // Question returns the message in a request that came from Consult. A signed

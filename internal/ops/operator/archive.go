@@ -11,7 +11,7 @@ import (
 // waits until most of each shard's have been told.
 func (o *Operator) SetArchive(ctx context.Context, place string) error {
 	if place != "" {
-		if err := setup.ClaimArchive(ctx, place, o.Network.ID); err != nil {
+		if _, err := setup.ClaimArchive(ctx, place, o.Network.ID); err != nil {
 			return err
 		}
 	}

@@ -99,7 +99,7 @@ func (b *builder) build(ctx context.Context) error {
 	if err := b.writeShares(ctx, leaves); err != nil {
 		return err
 	}
-	return b.publish(ctx)
+	return b.publish(ctx, leaves)
 }
 
 // enlist makes the network's identity and signs its first roster.
@@ -190,7 +190,7 @@ func (b *builder) openToAll() error {
 }
 
 // publish moves the folders out of the scratch folder, then writes network.json.
-func (b *builder) publish(ctx context.Context) error {
+func (b *builder) publish(ctx context.Context, leaves genesisLeaves) error {
 	entries, err := os.ReadDir(b.scratch)
 	if err != nil {
 		return err
@@ -201,7 +201,7 @@ func (b *builder) publish(ctx context.Context) error {
 		}
 	}
 	if b.Archive != "" { // last, since a claimed place is no use to the next attempt's network
-		if err := ClaimArchive(ctx, b.Archive, b.site.Operator.Network.ID); err != nil {
+		if err := b.startArchive(ctx, leaves.source); err != nil {
 			return err
 		}
 	}
