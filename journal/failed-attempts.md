@@ -11,7 +11,7 @@ A new ballot takes up the prepared round and proposes it at once. When that fail
 that repeats agendas. It belonged to "no attempt", ran in the pause before the next ballot, and read the attempt.
 
 It took three things together: a round that is prepared and not certified, a failure within the call that chose the base, and a pause
-of 200 ms or more, which comes only after several failures in a row. The fault scenarios failed one or two attempts. The simulation
+of 200 ms or more, which comes only after several failures in a row. The fault scenarios failed three at most. The simulation
 had no way to fail one outright.
 
 ## Options
