@@ -57,6 +57,7 @@ var regressions = map[uint64]string{
 	9070300062:        "a slice that was kept for a new ballot was not offered in it",
 	15070000020:       "a leader skipped round after round while certification was slow",
 	1000011239:        "a shard was booked rounds ahead because the committee was short",
+	18000000099:       "a run that was left under a mount point passed for the archive, which was labelled there",
 	5000001871:        "liars kept rounds going without a shard, beside a certifier that was cut off",
 }
 

@@ -137,14 +137,13 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 	}
 	last, isEnd := found.Last, false
 	if last == 0 {
-		end := max(first, c.written(v).last)
-		next, exists, err := c.chain(v).After(ctx, first, end)
+		next, err := c.chain(v).After(ctx, first)
 		if err != nil {
 			return false, err
 		}
-		last, isEnd = end, !exists
-		if exists {
-			last = next - 1
+		last, isEnd = next-1, next == archive.Newest
+		if isEnd {
+			last = max(first, c.written(v).last)
 		}
 	}
 	if last > v.round.Header.Round {

@@ -80,8 +80,13 @@ func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking boo
 // stillFor returns how long the chain is known to have lacked a round and not moved.
 func (p *pen) stillFor() time.Duration { return p.lookedAt - p.movedAt }
 
-// wrote takes the outcome of writing a run. Losing a race is no error.
-func (p *pen) wrote(v view, link archive.Link, size int, err error) error {
+// append has put write the next run. Losing a race is no error. It looks for the
+// label first, since a run that is left in the wrong place would later pass for the archive.
+func (p *pen) append(ctx context.Context, v view, link archive.Link, put func() (size int, err error)) error {
+	size, err := 0, v.archive.CheckLabel(ctx)
+	if err == nil {
+		size, err = put()
+	}
 	if err == nil {
 		meters.ArchiveBytes.Add(float64(size))
 		p.head, p.movedAt = link, v.now

@@ -18,8 +18,7 @@ func (w *roundWriter) work(ctx context.Context, v view) (progress, error) {
 	err := w.look(ctx, v, v.archive.RoundsChain(), w.head.Last < newest)
 	if err == nil && w.role != watching && w.head.Last < newest {
 		first, last := w.head.Last+1, min(newest, w.head.Last+maxRunRounds)
-		size, putErr := v.putRounds(ctx, first, last)
-		err = w.wrote(v, archive.Link{First: first, Last: last}, size, putErr)
+		err = w.append(ctx, v, archive.Link{First: first, Last: last}, func() (int, error) { return v.putRounds(ctx, first, last) })
 	}
 	return progress{known: true, round: w.head.Last, last: w.head.Last, more: w.role != watching && w.head.Last < newest}, err
 }

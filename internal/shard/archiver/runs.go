@@ -171,11 +171,11 @@ func (v view) gap(first, last uint64) archive.Run {
 }
 
 func (w *runWriter) put(ctx context.Context, v view, run archive.Run, spends []spendbatch.Spend, last chain.Round) error {
-	size, err := v.archive.PutRun(ctx, run, spends)
-	if err == nil {
+	err := w.append(ctx, v, run.Link, func() (int, error) { return v.archive.PutRun(ctx, run, spends) })
+	if w.head == run.Link {
 		w.done = last
 	}
-	return w.wrote(v, run.Link, size, err)
+	return err
 }
 
 // giveUp marks the rounds that this replica cannot reach as a gap, once no other

@@ -70,22 +70,9 @@ func (c Chain) End(ctx context.Context, round uint64) (Link, error) {
 	return link, err
 }
 
-// After returns the first round above one, and up to limit, that names a run.
-func (c Chain) After(ctx context.Context, round, limit uint64) (next uint64, found bool, err error) {
-	// A hole may span any number of folders, so this halves the range with floor.
-	for low := round + 1; low <= limit; {
-		middle := low + (limit-low)/2
-		below, exists, err := c.archive.floor(ctx, c.series, middle)
-		switch {
-		case err != nil:
-			return 0, false, err
-		case exists && below >= low:
-			next, found, limit = below, true, below-1
-		default:
-			low = middle + 1
-		}
-	}
-	return next, found, nil
+// After returns the first round above one that names a run, or Newest if none does.
+func (c Chain) After(ctx context.Context, round uint64) (uint64, error) {
+	return c.archive.above(ctx, c.series, round)
 }
 
 // Skim passes over the runs from first on that one listing shows to be in place:

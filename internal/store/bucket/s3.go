@@ -100,11 +100,21 @@ func (s *s3) key(name string) string { return path.Join(s.prefix, name) }
 // If the answer to a PUT that worked is lost, the retry finds the name taken. So
 // fs.ErrExist does not show that someone else wrote the object.
 func (s *s3) Create(ctx context.Context, name string, data []byte) error {
+	var options minio.PutObjectOptions
+	options.SetMatchETagExcept("*")
+	return s.put(ctx, name, data, options)
+}
+
+// Replace needs no right to delete. A bucket with versions keeps the old object too.
+func (s *s3) Replace(ctx context.Context, name string, data []byte) error {
+	return s.put(ctx, name, data, minio.PutObjectOptions{})
+}
+
+func (s *s3) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	ctx, cancel := context.WithTimeout(ctx, s3Patience)
 	defer cancel()
 	sum := md5.Sum(data)
-	options := minio.PutObjectOptions{ContentType: "application/octet-stream", DisableContentSha256: true}
-	options.SetMatchETagExcept("*")
+	options.ContentType, options.DisableContentSha256 = "application/octet-stream", true
 	for try := 1; ; try++ {
 		_, err := s.client.PutObject(ctx, s.bucket, s.key(name), bytes.NewReader(data), int64(len(data)), base64.StdEncoding.EncodeToString(sum[:]), "", options)
 		switch status := minio.ToErrorResponse(err).StatusCode; {
