@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -30,10 +31,7 @@ func newOutrun(t *testing.T, archived bool, flags string) outrun {
 	n.later = n.spend(0, 2, 1, "")
 	time.Sleep(time.Second)
 	if archived { // the rounds stop first, so that the archive has them all
-		for _, name := range n.names("certifier-*") {
-			p, _ := os.FindProcess(n.pid(name))
-			n.check(p.Kill())
-		}
+		n.killAll("certifier-*")
 		n.eventually("the archive to have every round", func() bool {
 			status := n.run(0, "status NET")
 			return status["paused"] == true && status["archive"].(object)["round"] == status["round"]
@@ -56,6 +54,16 @@ func (n outrun) goBack(trace bool, holders ...string) {
 			n.check(os.RemoveAll(n.path("net/" + name + "/data/anchor.stamp")))
 		}
 	}
+}
+
+// killAll kills the nodes that match a pattern, and waits until they have gone.
+func (n outrun) killAll(pattern string) {
+	left := n.running()
+	for _, name := range n.names(pattern) {
+		n.check(syscall.Kill(n.pid(name), syscall.SIGKILL))
+		left--
+	}
+	n.eventually("the nodes to end", func() bool { return n.running() == left })
 }
 
 // startAllBut starts each other node by itself.
@@ -106,9 +114,8 @@ func TestSnapshotsWaitForTheArchiveAndAreRecoveredFromIt(t *testing.T) {
 	n.awaitReason("aggregator-0-0", "keelstone recover")
 	n.wantNotSpentAgain()
 
+	n.killAll("aggregator-*")
 	for _, name := range n.names("aggregator-*") {
-		p, _ := os.FindProcess(n.pid(name))
-		n.check(p.Kill())
 		n.check(os.Rename(n.path("net/"+name), n.path("old-"+name)))
 	}
 	n.run(0, "recover --dir net --shard all")
@@ -154,6 +161,15 @@ func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
 	n.start("node net/%s", holder)
 	n.awaitReason("certifier-0", "the network has forked")
 	n.eventually("the rounds to stop", func() bool { return n.run(0, "status NET")["paused"] == true })
+
+	// The runbook's way on, with the side that the network is on.
+	n.killAll("*")
+	n.wipe(holder)
+	for _, name := range n.names("certifier-*") {
+		n.check(os.RemoveAll(n.path("net/" + name + "/data/forked")))
+	}
+	n.start("up --dir net").await("ready")
+	n.spend(0, 3, 1, "")
 }
 
 func TestAWholeNetworkThatWasCopiedStartsWithNoOperator(t *testing.T) {
