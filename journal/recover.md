@@ -1,6 +1,6 @@
 # Recovering a lost shard: the data
 
-The restart of a shard's log is a separate decision. This is about where the leaves come from.
+The restart of a shard's log is a separate decision. This is about where the leaves come from. [A later entry](reading-a-damaged-archive.md) has what a review changed.
 
 ## The problem
 

@@ -18,7 +18,20 @@ When the new table of bad lists was run against the released reader, it imported
 | An `owner` column of addresses | Trust it; check every key; check the first 1,000 | The first 1,000. Half of all hashes are not curve points, so a wrong column cannot pass, while one damaged key would be caught only half the time anyway. We did not time checking them all |
 | Nested JSON | Ignore extra keys; refuse a state inside one | Refuse, or the inner states would be dropped |
 
-What no reader can see: source hashes under a header that says `state_id`, and a row with one cell too many before its hashes and one too few after them, where a third hash slides into place.
+What no reader can see: a row with one cell too many before its hashes and one too few after them, where a third hash slides into place.
+
+## A lone `state_id`
+
+The third release took that column as written, and warned of it in its docs. An exporter who put the old system's own hashes there got a clean import, a root and a leaf count, and every voucher could be spent again. Both kinds of hash are uniformly random, so no reader can tell them apart.
+
+| Option | Verdict |
+|---|---|
+| Keep the warning | Rejected. The default stays wrong |
+| Also refuse any spend whose *source* is an imported ID | Rejected on paper. A second lookup and a second absence witness for every spend, for ever, and it would let one owner's hash block another's state |
+| Require `owner` and `source`, always | Rejected. A list from `keelstone export` has neither |
+| Require them, unless `--trust-state-ids` is given | Chosen. It breaks scripts that import such a list, with a message that names the flag |
+
+P-256 owners had to use the lone column, since `owner` took only 64 digits. It now takes their 66, so nobody who has the keys needs the flag.
 
 ## Checks
 

@@ -100,6 +100,9 @@ func (w *world) consult(_ context.Context, to roster.Node, m any) ([]any, error)
 		from := min(int(m.(*wire.RoundsRequest).From), len(w.Rounds))
 		return []any{&wire.Recent{Rounds: w.Rounds[from:]}}, nil
 	}
+	if request.Before.IsZero() { // a checker knows a slice by its roots
+		return []any{&kept.Page{Request: *request}}, nil
+	}
 	spends := w.seats[to.Index](w, w.spends[request.Round])
 	return []any{&kept.Page{Request: *request, Total: uint64(len(spends)), Spends: spendbatch.Batch(slices.Concat(spends...))}}, nil
 }
