@@ -6,6 +6,8 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/bubble"
 )
 
@@ -67,4 +69,36 @@ func TestAnExpiryIsNotBeforeTheDeadlineOfAnEarlierCall(t *testing.T) {
 			t.Errorf("the spend was %v, and then %v as of round %d", first.Outcome, again.Outcome, again.AsOfRound)
 		}
 	})
+}
+
+func TestAMadeUpDeadlineDoesNotHideThatASpendIsDead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newStory()
+		spend, err := proof.Sign(s.Network.ID, chaintest.Key("owner"), proof.Hash{1}, proof.Hash{1}, 1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		accepted := &pb.Answer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 1 << 60}}
+		c := s.client(t, accepted, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
+		first, _ := c.SubmitSigned(t.Context(), spend)
+		c.current.Store(1)
+		if again, _ := c.SpendSigned(t.Context(), spend); first.Outcome != Accepted || !again.Dead {
+			t.Errorf("the spend was %v, and then %v: %s", first.Outcome, again.Outcome, again.Reason)
+		}
+	})
+}
+
+// A device whose clock is ahead sees the same as one whose network's dates lag.
+func TestAClockThatIsAheadStillHearsOfAnExpiry(t *testing.T) {
+	s := newStory()
+	for ahead, want := range map[time.Duration]Outcome{-time.Minute: Expired, 0: Expired, 20 * time.Second: Unknown} {
+		synctest.Test(t, func(t *testing.T) {
+			time.Sleep(time.Until(time.UnixMilli(s.Rounds[1].Header.Time).Add(ahead)))
+			c := s.client(t, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
+			c.options.MaxAge = 30 * time.Second
+			if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != want || r.Unproven != (want == Unknown) {
+				t.Errorf("%v ahead, the spend is %v: %s", ahead, r.Outcome, r.Reason)
+			}
+		})
+	}
 }

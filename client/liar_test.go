@@ -207,8 +207,8 @@ func FuzzStreamAnswers(f *testing.F) {
 	f.Fuzz(func(t *testing.T, message []byte) {
 		stream := &Stream{client: c, options: StreamOptions{OnResult: func(r *Result) {
 			bound := r.Outcome == Conflict && r.Payload == s.rival.Payload() && r.Round == 2
-			absent := r.Outcome == Expired && r.AsOfRound < 2 && r.AsOfRound >= r.Deadline
-			if !bound && !absent && r.Outcome != Refused && r.Outcome != Unknown {
+			missed := (r.Outcome == Expired && r.AsOfRound < 2 || r.Outcome == Unknown && r.Unproven) && r.AsOfRound >= r.Deadline
+			if !bound && !missed && r.Outcome != Refused && (r.Outcome != Unknown || r.Unproven) {
 				t.Fatalf("believed %+v", r)
 			}
 		}}}

@@ -54,16 +54,26 @@ func (s *sentSpends) begin(r *request) {
 		part.underWay, part.unsettled = map[proof.Hash]int{}, map[proof.Hash]uint64{}
 	}
 	part.underWay[r.id]++
-	r.minRound = max(r.minRound, part.unsettled[r.id])
+	deadline := part.unsettled[r.id]
+	if last := r.spend.LastRound; last != 0 {
+		deadline = min(deadline, last) // a later one is a lie, or was promised to another signature
+	}
+	r.minRound = max(r.minRound, deadline)
 }
 
 // end notes a request's result. It turns Refused into Unknown if another request may have been logged.
 func (s *sentSpends) end(r *request, result *Result) {
-	if r.lookup {
+	if r.lookup && result.Outcome != Spent {
 		return
 	}
 	part := s.lock(r.id)
 	defer part.mu.Unlock()
+	if r.lookup {
+		if _, unsettled := part.unsettled[r.id]; unsettled {
+			part.settle(r.id, result.Payload)
+		}
+		return
+	}
 	if part.underWay[r.id] > 1 {
 		part.underWay[r.id]--
 	} else {
@@ -75,11 +85,9 @@ func (s *sentSpends) end(r *request, result *Result) {
 			result.Outcome, result.Refusal = Unknown, 0
 			result.Reason = "an earlier request may have got through, and this one was refused: " + result.Reason
 		}
-	case Certified:
-		delete(part.unsettled, r.id)
-		part.keepCertified(fingerprint(r))
-	case Conflict, Expired:
-		delete(part.unsettled, r.id)
+	case Certified, Conflict:
+		part.settle(r.id, result.Payload)
+	case Expired: // it settles nothing, as another request may have been accepted since its round
 	default:
 		if r.maybeLogged {
 			part.keepUnsettled(r.id, r.deadline)
@@ -100,7 +108,7 @@ func (p *sentPart) mayBeLogged(r *request) bool {
 	_, unsettled := p.unsettled[r.id]
 	index, bit := spilledBit(r.id)
 	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[r.id] > 0 || slices.Contains(p.certified, fingerprint(r))
+	return unsettled || spilled || p.underWay[r.id] > 0 || slices.Contains(p.certified, fingerprint(r.id, r.spend.Payload))
 }
 
 func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
@@ -118,7 +126,10 @@ func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
 	p.unsettled[id] = max(earlier, deadline)
 }
 
-func (p *sentPart) keepCertified(spend uint64) {
+// settle notes the payload that a state is bound to. After a Conflict, that may be an earlier request's.
+func (p *sentPart) settle(id, payload proof.Hash) {
+	delete(p.unsettled, id)
+	spend := fingerprint(id, payload)
 	if len(p.certified) < keptInPart {
 		p.certified = append(p.certified, spend)
 		return
@@ -133,6 +144,6 @@ func spilledBit(id proof.Hash) (index uint16, bit byte) {
 }
 
 // fingerprint tells a spend from its rivals, which a refusal does speak for.
-func fingerprint(r *request) uint64 {
-	return binary.BigEndian.Uint64(r.id[:]) ^ binary.BigEndian.Uint64(r.spend.Payload[:])
+func fingerprint(id, payload proof.Hash) uint64 {
+	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(payload[:])
 }

@@ -93,6 +93,7 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"after a timeout":                  timeouts,
 		"after a crash":                    crashes,
 		"at a gate that shares its scans":  sharedScans,
+		"after a gate could not record it": unrecorded,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
 	}
@@ -166,4 +167,15 @@ func sharedScans(v venue) {
 	v.crashAll(v.start("north", "shared"))
 	v.scanAll(v.start("south", "shared"), gate.Admit, "north")
 	v.scanAll(v.start("north", "shared"), gate.Used, "north")
+}
+
+// unrecorded shows that a gate sends nothing until it has its record: the ticket is still free for another gate.
+func unrecorded(v venue) {
+	broken := v.start("north", filepath.Join("unmounted", "north"))
+	v.each(func(source proof.Hash) {
+		if d, err := broken.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || err == nil {
+			v.Errorf("a gate with no folder says %v", d.Verdict)
+		}
+	})
+	v.scanAll(v.start("south", "south"), gate.Admit, "south")
 }

@@ -17,6 +17,7 @@ type stateResult struct {
 	AsOfRound *uint64     `json:"as_of_round"`
 	Reason    *string     `json:"reason"`
 	Dead      bool        `json:"dead,omitzero"`
+	Unproven  bool        `json:"unproven,omitzero"`
 }
 
 // newAnswerResult is the result of a verified proof, and of the spend that came with it, if any.
@@ -41,7 +42,7 @@ func newAnswerResult(a proof.Answer, spend *proof.SignedSpend) stateResult {
 }
 
 func newStateResult(r client.Result) stateResult {
-	result := stateResult{Outcome: r.Outcome.String(), StateID: r.StateID, Dead: r.Dead}
+	result := stateResult{Outcome: r.Outcome.String(), StateID: r.StateID, Dead: r.Dead, Unproven: r.Unproven}
 	switch r.Outcome {
 	case client.Certified, client.Conflict, client.Spent:
 		result.Payload, result.Round = &r.Payload, &r.Round

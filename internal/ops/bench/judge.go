@@ -39,7 +39,7 @@ func (e *expectation) fault(r *client.Result, before uint64) string {
 	bound := r.Outcome == client.Certified || r.Outcome == client.Conflict || r.Outcome == client.Spent
 	switch {
 	case e.kind == forged:
-		if bound || r.Outcome == client.Expired || r.Deadline != 0 {
+		if bound || r.Outcome == client.Expired || r.Unproven || r.Deadline != 0 {
 			return "a forged spend was taken"
 		}
 	case r.Outcome == client.Refused && r.Refusal == client.Invalid:

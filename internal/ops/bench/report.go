@@ -131,7 +131,11 @@ func (t *Tally) countWrong()   { atomic.AddUint64(&t.Wrong, 1) }
 
 // record counts a final result that is not wrong.
 func (r *Report) record(e *expectation, result *client.Result, now time.Duration) {
-	r.update(e, func(t *Tally) { t.record(e.kind, result.Outcome, now-e.at) })
+	outcome := result.Outcome
+	if result.Unproven { // the network answered at the deadline, which an operator must tell from a timeout
+		outcome = client.Expired
+	}
+	r.update(e, func(t *Tally) { t.record(e.kind, outcome, now-e.at) })
 	if e.kind != fresh && e.kind != rival {
 		return
 	}

@@ -247,3 +247,20 @@ func TestCheckNamesTheFlag(t *testing.T) {
 		}
 	}
 }
+
+// Operators tell an answered deadline from a timeout by these two counts.
+func TestAnExpiryWithoutAProofCountsAsExpired(t *testing.T) {
+	f := newFake()
+	f.tamper = func(r *client.Result) {
+		if r.Outcome == client.Certified {
+			*r = client.Result{Tag: r.Tag, Outcome: client.Unknown, Unproven: true}
+		}
+	}
+	if s := f.run(t, Config{Rate: 500, Duration: 5 * time.Second}, maxInFlight, 0).Summary(); s.Expired == 0 || s.Unknown != 0 {
+		t.Errorf("%v", s)
+	}
+	forgery := expectation{kind: forged}
+	if forgery.fault(&client.Result{Outcome: client.Unknown, Unproven: true}, 0) == "" {
+		t.Error("a forged spend may expire")
+	}
+}

@@ -309,6 +309,12 @@ for (const carrier of ["single calls", "a stream"]) {
         assert.equal((await via.spend({ ...spend, source: sdk.hashOf("another state") })).outcome, "refused");
       });
     }
+    const cancelled = [earlier.accepted as Step, certified.answer, refused(pb.Refusal.UNAUTHORIZED)];
+    scenario("a spend that beat its own cancellation is not refused", cancelled, {}, async (via, _, client) => {
+      assert.equal((await client.submit(spend)).outcome, "accepted");
+      assert.equal((await via.spend({ ...spend, payload: sdk.hashOf("back to me") })).outcome, "conflict");
+      assert.equal((await via.spend(spend)).outcome, "unknown");
+    });
     const slowly = [{ afterMs: 500, silent: false, answer: certified.answer }, refused(pb.Refusal.OVERLOADED)];
     scenario("a spend that is under way in another call is not refused", slowly, {}, async (via, _, client) => {
       const first = client.spend(spend);

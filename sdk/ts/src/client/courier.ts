@@ -98,10 +98,12 @@ export class Courier {
     const minRound = Math.max(checkRound(options.minRound ?? 0), this.#trust.newest);
     const rules = { ...this.#settings, maxAgeMs: options.maxAgeMs ?? this.#settings.maxAgeMs };
     const request = new LookupRequest(parseHash(stateId, "the state ID"), minRound, rules);
-    return this.#pursue(request, options).catch((error) => {
+    const result = await this.#pursue(request, options).catch((error) => {
       options.signal?.throwIfAborted();
       throw error;
     });
+    if (result.outcome === "spent") this.#sent.noteSpent(request.stateId, result.payload);
+    return result;
   }
 
   #pursueSpend(spend: Spend, options: CallOptions, untilAccepted: boolean, onAccepted?: (accepted: Accepted) => void) {

@@ -39,7 +39,7 @@ export class SentSpends {
       result = await run();
     } finally {
       this.#count(request.stateId, -1);
-      this.#note(request, result?.outcome ?? "unknown");
+      this.#note(request, result);
     }
     // No shard logs a forged spend.
     if (result.outcome !== "refused" || result.refusal === "invalid" || !this.#mayBeLogged(request)) return result;
@@ -54,8 +54,14 @@ export class SentSpends {
   }
 
   /** The deadline that an earlier request was promised, or 0. */
-  deadlineOf({ owner, source }: Spend): number {
-    return this.#unsettled.get(stateId(owner, source)) ?? 0;
+  deadlineOf({ owner, source, lastRound }: Spend): number {
+    // One after the last round is a lie, or was promised to another signature.
+    return Math.min(this.#unsettled.get(stateId(owner, source)) ?? 0, lastRound ?? Infinity);
+  }
+
+  /** Takes in a lookup's proof that a state is spent. */
+  noteSpent(id: Hash, payload: Hash): void {
+    if (this.#unsettled.has(id)) this.#settle(id, payload);
   }
 
   #count(id: Hash, change: number): void {
@@ -64,15 +70,16 @@ export class SentSpends {
     else this.#underWay.delete(id);
   }
 
-  #note({ stateId: id, spend, maybeLogged, deadline }: Tracked, outcome: (SpendResult | Accepted)["outcome"]): void {
-    if (outcome === "refused") return;
-    if (outcome === "accepted" || outcome === "unknown") {
-      if (maybeLogged) this.#keepUnsettled(id, deadline);
-      return;
-    }
+  /** "expired" settles nothing, as another request may have been accepted since its round. */
+  #note({ stateId: id, maybeLogged, deadline }: Tracked, result: SpendResult | Accepted | undefined): void {
+    if (result?.outcome === "certified" || result?.outcome === "conflict") this.#settle(id, result.payload);
+    else if (maybeLogged && result?.outcome !== "expired") this.#keepUnsettled(id, deadline);
+  }
+
+  /** Notes the payload that a state is bound to. After a "conflict", that may be an earlier request's. */
+  #settle(id: Hash, payload: Hash): void {
     this.#unsettled.delete(id);
-    if (outcome !== "certified") return;
-    this.#certified.add(id + spend.payload);
+    this.#certified.add(id + payload);
     const [oldest = ""] = this.#certified;
     if (this.#certified.size > KEPT) this.#certified.delete(oldest);
   }
