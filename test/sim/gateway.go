@@ -170,4 +170,7 @@ func (g *gateway) receive(from roster.Node, message any) {
 		g.readers.receive(g, from, message)
 	}
 	g.host.handle(from, message)
+	if g.run.forkers != nil {
+		g.run.forkers.checkGateways(from, message)
+	}
 }

@@ -47,7 +47,9 @@ func (r *run) castLiars() {
 			continue
 		}
 		m.lie = oneOf(r.Rand(), choices...)
-		if r.plan.replayers.Has(m.id.Index) {
+		if r.inTheme(RetiredKeys) {
+			m.lie = forksThePast
+		} else if r.plan.replayers.Has(m.id.Index) {
 			m.lie = replays
 			r.startReplayer(m)
 		}
@@ -80,6 +82,13 @@ func (r *run) divide(a, b *machine) {
 // tellLie answers in the certifier's place, and reports whether it did.
 func (l *life) tellLie(from roster.Node, message any) bool {
 	r := l.m.run
+	if l.m.lie == forksThePast {
+		answer := r.forkers.answer(message)
+		if answer != nil {
+			l.Send(from.Name, answer)
+		}
+		return answer != nil
+	}
 	if l.m.lie == twin || l.m.lie == replays || l.m.lie == fickle && r.Chance(0.4) {
 		return false
 	}

@@ -3,6 +3,7 @@ package sim
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -43,6 +44,13 @@ func (r *run) observe(from *life, to string, message any) {
 		r.rounds.shown(m, message.Round.Checkpoint())
 	case *wire.Latest:
 		r.rounds.shown(m, message.Round.Checkpoint())
+	case *certifier.Knowledge:
+		for _, handover := range message.Handovers {
+			r.rounds.shown(m, handover.Checkpoint)
+		}
+		if message.Latest != nil {
+			r.rounds.shown(m, message.Latest.Checkpoint())
+		}
 	case *wire.Rounds:
 		for _, round := range message.Rounds {
 			r.rounds.shown(m, round.Checkpoint())

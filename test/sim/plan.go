@@ -113,6 +113,10 @@ func newPlan(seed uint64) plan {
 		p.mode, p.roundLength = either(p.mode == rolling, rolling, pair), oneOf(rng, 500*ms, 500*ms, time.Second)
 		p.stormTime, p.faultGap = p.stormTime+40*p.roundLength, 2*p.faultGap
 	}
+	if seed/themeSeeds*themeSeeds == RetiredKeys { // long enough for four seats or more to be replaced
+		p.mode, p.roundLength, p.certifyDelay, p.faultGap = pair, 500*ms, min(p.certifyDelay, 300*ms), min(p.faultGap, time.Second)
+		p.stormTime += 20 * time.Second
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

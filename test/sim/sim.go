@@ -28,8 +28,9 @@
 // of signed statement needs a line in retired.go.
 //
 // Under a lying sequencer, shard 0's replicas may be replayers too, and only safety is
-// checked. No replica lies to another, and no replayer to a gateway. -replay SEED
-// -messages prints each lie.
+// checked. -replay SEED -messages prints each lie.
+//
+// Only in the theme RetiredKeys does a replica lie to another, or anyone to a gateway: see forks.go.
 package sim
 
 import (
@@ -77,6 +78,7 @@ type run struct {
 	gateway  *gateway
 	operator *operator // nil outside its theme
 	archive  *archived // nil outside its theme
+	forkers  *forkers  // nil outside its theme
 	storm    storm
 	drain    drain
 	offers   offers
@@ -137,6 +139,9 @@ func (r *run) build() {
 	r.castLiars()
 	r.corruptCheckers()
 	r.gateway = startGateway(r)
+	if r.inTheme(RetiredKeys) {
+		r.startForkers()
+	}
 	r.every(superviseEvery, r.supervise)
 	r.supervise()
 }

@@ -20,6 +20,7 @@ const (
 	ForgedLicences
 	FailedAttempts
 	LossyArchives
+	RetiredKeys
 
 	themeSeeds = 1_000_000_000
 )
@@ -46,6 +47,10 @@ var themes = map[uint64][]func(*run){
 	FailedAttempts: {
 		(*run).failAttempts, (*run).failAttempts, (*run).starveCertification, (*run).starveCertification,
 		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).replaceCertifier,
+	},
+	RetiredKeys: {
+		(*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat,
+		(*run).loseReplicaDisk, (*run).loseReplicaDisk, (*run).moveReplica, (*run).splitShard, (*run).stopOne, (*run).isolate, (*run).handOver,
 	},
 	Checkers: {
 		(*run).loseChecker, (*run).loseChecker, (*run).failChecker, (*run).addChecker, (*run).dismissChecker, (*run).plantChecker,
