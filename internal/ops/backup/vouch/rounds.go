@@ -65,6 +65,8 @@ func roundsIn(m any) []chain.Round {
 		return []chain.Round{m.Round}
 	case *wire.Rounds:
 		return m.Rounds
+	case *wire.Recent:
+		return m.Rounds
 	}
 	return nil
 }
