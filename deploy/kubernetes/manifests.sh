@@ -35,7 +35,7 @@ secret() {
 }
 
 fill() {
-	sed -e '/^#/d' -e "s|\$NODE|$node|g; s|\$GROUP|$group|g; s|\$IMAGE|$image|g" \
+	sed -e '/^#/d' -e "s|\$NODE|$node|g; s|\$GROUP|$group|g; s|\$ROLE|${node%%-*}|g; s|\$IMAGE|$image|g" \
 		-e "s|\$MEMORY|${MEMORY:-8Gi}|g; s|\$CPU|${CPU:-2}|g; s|\$DISK|${DISK:-$disk}|g" \
 		-e "s|\$PEER_PORT|$(port listen)|g; s|\$ADMIN_PORT|$(port admin_listen)|g; s|\$CLIENT_PORT|$(port client_listen)|g" "$here/$1"
 	echo ---

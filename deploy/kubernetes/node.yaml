@@ -41,6 +41,8 @@ spec:
         - name: node
           image: "$IMAGE"
           args: [node, /node, --memory-cap, $MEMORY]
+          envFrom:
+            - secretRef: {name: $ROLE-env, optional: true}
           ports:
             - {name: peers, containerPort: $PEER_PORT}
             - {name: admin, containerPort: $ADMIN_PORT}
