@@ -104,8 +104,9 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 		return run.Last + 1, nil
 	}
 	switch {
-	case ended: // which is no loss if the shard has been idle since
-		note(&s.lacks, fmt.Errorf("shard %d is archived only up to round %d: %w", shard, round-1, fault))
+	case ended:
+		const what = "%w, so shard %d is archived only up to round %d, which is no loss if it has been idle since"
+		note(&s.lacks, &ObjectError{leavesOf(shard).name(round), fmt.Errorf(what, ErrNotYet, shard, round-1)})
 		return Newest, nil
 	case fault == nil:
 		note(&s.lacks, &ObjectError{gap.Name(), fmt.Errorf("it marks a gap, so rounds %d to %d need a later base, and %w", gap.First, gap.Last, ErrNotYet)})
