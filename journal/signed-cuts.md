@@ -59,3 +59,5 @@ fault: it made up a certificate that no certifier had locked, so no ballot found
 
 The simulation's rogue sequencer now forges cuts in theme 12. It signs the moves of its forged roots too, or the new check would
 have hidden the planted bugs in attestations.
+Five bugs planted in these checks were each found within 23 seeds of that theme. With the checks, 1,400 seeds passed: 200 ordinary ones, and
+200 each of themes 1, 2, 7, 8, 12 and 13.
