@@ -6,6 +6,8 @@ A regulator could not check that owners signed, since spends leave the log withi
 
 ## Decisions
 
+[Reading the archive back](archive-read-back.md) later changed how long the log is held, who writes first bases, and what replicas tell each other.
+
 **A run is named by its first round only.** The first sketch named it FIRST-LAST. Then an old and a new leader can write 10-12 and 10-15, both succeed, and readers must reconcile overlaps. With one name for each starting point, create-if-absent picks one chain, and a mirror follows it with a GET and no listing. Spends are named by both ends and written first, so a loser leaves a harmless orphan.
 
 **The source is the log.** Three were weighed on paper. Keeping applied rounds in memory takes 21 GB in ten minutes at peak. A spool on disk adds 234 B to the 950 that each replica writes for a spend, always, for an outage that is rare. The log already has the bytes, and needs only a hold.

@@ -74,6 +74,9 @@ func newStopArchiveCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "stop --dir D",
 		Short:   "Stop archiving, and leave what has been written",
+		Long: `The replicas stop keeping their logs for the archive. Signed spends that it lacks are
+then lost, though their leaves are not. This is the way out when an archive stays down
+so long that a shard refuses spends as full.`,
 		Example: `  keelstone archive stop --dir net`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return setArchive(cmd, &f, "") },
 	}

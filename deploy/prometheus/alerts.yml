@@ -289,6 +289,19 @@ groups:
         annotations:
           summary: "The archive has no whole base of shard {{ $labels.shard }}."
           runbook: docs/runbook.md#keelstonearchivewithoutbase
+      - alert: KeelstoneArchiveHoles
+        expr: max by (network, shard) (increase(keelstone_aggregator_archive_holes_total[1h]) + increase(keelstone_aggregator_archive_gaps_total[1h])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive has lost or damaged something of shard {{ $labels.shard }}."
+          runbook: docs/runbook.md#keelstonearchiveholes
+      - alert: KeelstoneArchiveDamaged
+        expr: max by (network, shard) (keelstone_aggregator_archive_damaged) == 1
+        for: 30m
+        labels: {severity: page}
+        annotations:
+          summary: "A hole in shard {{ $labels.shard }}'s archive is not mended yet."
+          runbook: docs/runbook.md#keelstonearchivedamaged
       - alert: KeelstoneBackupOld
         expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
         for: 1h

@@ -130,6 +130,10 @@ tests:
       - {series: 'keelstone_node_ready{shard="1",node="loading"}', values: 0x130}
       - {series: 'keelstone_aggregator_archive_baseless_subtrees{shard="0"}', values: 100x10 0x120}
       - {series: 'keelstone_aggregator_archive_baseless_subtrees{shard="2"}', values: 100x130}
+      - {series: 'keelstone_aggregator_archive_holes_total{shard="0"}', values: 0x100 1x30}
+      - {series: 'keelstone_aggregator_archive_gaps_total{shard="0"}', values: 0x130}
+      - {series: 'keelstone_aggregator_archive_damaged{shard="0"}', values: 0x100 1x5 0x25}
+      - {series: 'keelstone_aggregator_archive_damaged{shard="2"}', values: 0x60 1x70}
     promql_expr_test:
       - expr: count by (alertname, network, shard) (ALERTS{alertstate="firing",alertname=~"KeelstoneArchive.*"})
         eval_time: 125m
@@ -138,6 +142,8 @@ tests:
           - {labels: '{alertname="KeelstoneArchiveErrors",shard="0"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveLagging",shard="1"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveWithoutBase",shard="2"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveHoles",shard="0"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveDamaged",shard="2"}', value: 1}
 
   - name: checkers page while most of their room is free, and again once it has run out
     interval: 1m

@@ -591,7 +591,7 @@ export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
  */
 export type Archive = Message<"keelstone.v1.Archive"> & {
   /**
-   * none, copying (a first base is being written), lagging or current.
+   * none, copying (a base is being written or read back), lagging, damaged or current.
    *
    * @generated from field: string state = 1;
    */
