@@ -72,8 +72,8 @@ AWS_SECRET_ACCESS_KEY, or AWS's shared credentials file.` + rerunHelp,
 func newStopArchiveCommand() *cobra.Command {
 	var f operatorFlags
 	cmd := &cobra.Command{
-		Use:     "stop --dir D",
-		Short:   "Stop archiving, and leave what has been written",
+		Use:   "stop --dir D",
+		Short: "Stop archiving, and leave what has been written",
 		Long: `The replicas stop keeping their logs for the archive. Signed spends that it lacks are
 then lost, though their leaves are not. This is the way out when an archive stays down
 so long that a shard refuses spends as full.`,

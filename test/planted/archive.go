@@ -4,7 +4,7 @@ import "keelstone.example/keelstone/test/sim"
 
 const (
 	cursorFile = "internal/shard/archiver/cursor.go"
-	sweepFile  = "internal/shard/archiver/sweep.go"
+	sweepFile  = "internal/shard/archiver/sweep_tree.go"
 	basesFile  = "internal/shard/archiver/bases.go"
 )
 
@@ -33,7 +33,7 @@ var archiveBugs = []bug{
 		by("internal/shard", "TestABaseIsNotWrittenFromLeavesThatMissTheirRoot"),
 	plant("runs-not-compared-with-the-tree", sweepFile, `p.own[subtree] != p.archived[subtree]`, `false`).
 		by("internal/shard", "TestAWrongLeafInARunIsCoveredByANewBase"),
-	plant("old-rounds-not-swept", sweepFile, `	if !s.whole || v.now >= s.restUntil {`, `	if s.whole = true; s.whole {
+	plant("old-rounds-not-swept", "internal/shard/archiver/sweep_rounds.go", `	if !s.whole || v.now >= s.restUntil {`, `	if s.whole = true; s.whole {
 		return s.progress(v), nil
 	} else {`).by("internal/shard", "TestAnIncompleteCopyIsNotCurrentUntilItIsWhole"),
 	plant("lowest-stale-base-first", basesFile, `b.round < oldest.round`, `!oldest.exists`).

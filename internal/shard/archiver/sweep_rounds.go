@@ -1,0 +1,67 @@
+package archiver
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// roundsSweep checks that the archive has every round, from the first. It skims
+// the listings, which shows a missing object within an hour even after years. In
+// turn with that it reads the objects, which takes days.
+type roundsSweep struct {
+	sweep
+	skim, deep    cursor
+	deepRestUntil time.Duration
+}
+
+func (s *roundsSweep) work(ctx context.Context, v view) (p progress, err error) {
+	if !s.whole || v.now >= s.restUntil {
+		err = s.skimSome(ctx, v)
+	}
+	if err == nil && v.rounds.last > 0 && v.now >= s.deepRestUntil {
+		skimmed := *v.cost
+		*v.cost = 0 // each has a job's worth
+		err = s.readSome(ctx, v)
+		*v.cost += skimmed
+	}
+	return s.progress(v), err
+}
+
+func (s *roundsSweep) skimSome(ctx context.Context, v view) (err error) {
+	c, end := &s.skim, min(v.rounds.last, v.round.Header.Round)
+	if c.next == 0 {
+		*c = cursor{ofRounds: true, next: 1, atRun: true}
+	}
+	for c.next <= end {
+		if v.cost.spent() {
+			return nil
+		}
+		v.cost.add(0)
+		if c.next, err = c.chain(v).Skim(ctx, c.next, end); err == nil {
+			_, err = c.step(ctx, v)
+		}
+		s.found(c.hole)
+		if err != nil {
+			return err
+		}
+	}
+	*c = cursor{}
+	s.endPass(v)
+	return nil
+}
+
+func (s *roundsSweep) readSome(ctx context.Context, v view) error {
+	c := &s.deep
+	if c.next == 0 { // from anywhere, or a replica that is restarted daily would never read the later years
+		*c = cursor{ofRounds: true, next: 1 + uint64(v.round.Header.Time+int64(v.now))%v.rounds.last}
+	}
+	done, err := c.readTo(ctx, v, v.round.Header.Round, func(archive.Stored) { s.found(c.hole) })
+	s.found(c.hole)
+	c.hole = ""
+	if done {
+		c.next, c.atRun, s.deepRestUntil = 1, true, v.now+sweepEvery
+	}
+	return err
+}
