@@ -70,6 +70,12 @@ and sequencer, and idle rounds. With 30 seeds it failed twice:
 | 7 | The rounds stopped for a late holder, and no node said why. Only a replica that had never been ready compared itself with the committee | All do |
 | 25 | The operator waived the archive, and it came back. The forked network added its own rounds to the end before a replica had read that, so the newest round agreed | The replica also looks up the fourth round after its own |
 
+Then 150 seeds of each of its three stories passed. Each of four planted bugs fails it within ten seeds: waiting for no node, not
+waiting for the archive, a gateway that forgets its round, and a fork that stops nobody. So each of those rules is needed by itself.
+
+On real processes, a late holder stopped on a rival round without a word to the gate: replicas had meanwhile learned to take rounds
+from a certifier's `Recent`, which the gate did not look into. Any new message that carries rounds to a replica belongs in `roundsIn`.
+
 I first let certifiers send `RoundsRequest`, which an older test forbids, as a liar could take all of a replica's reads. They have a
 message of their own, which is answered ten times a second at most.
 

@@ -1,0 +1,19 @@
+package main
+
+const vouch = "internal/ops/backup/vouch"
+
+// rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
+var rollbackBugs = []bug{
+	plant("cold-start-waits-for-nobody",
+		vouch+"/start.go", `case silent != "" && !p.waitedEnough():`, `case p.quorumAt == nil:`).
+		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
+	plant("cold-start-skips-the-archive",
+		vouch+"/start.go", `&& !p.archiveRead &&`, `&& false &&`).
+		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
+	plant("gateway-forgets-its-round",
+		vouch+"/memory.go", `m.latest = stored`, `_ = stored`).
+		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
+	plant("fork-stops-nobody",
+		vouch+"/gate.go", `(g.fork != nil || !g.watch.mayVoteFor(header))`, `!g.watch.mayVoteFor(header)`).
+		by(vouch, "TestALateHolderStopsSnapshotsThatHaveGoneOn"),
+}
