@@ -55,3 +55,44 @@ func TestARetiredKeyCompletesNoAbandonedRound(t *testing.T) {
 		t.Errorf("as evidence of a fork: %v", err)
 	}
 }
+
+// A handover can be abandoned like any other round. If a retired key completes it,
+// the strangers that it names can sign whatever they like.
+func TestAFileCannotBringAnAbandonedHandover(t *testing.T) {
+	id := chaintest.Hash("state")
+	tree := chaintest.NewTree(proof.Standard, []proof.Leaf{{ID: id, Payload: chaintest.Hash("shop A"), Round: 1}})
+	truth := chaintest.New("abandoned", proof.EmptyRoots(), 0)
+	for seat := range 2 {
+		truth.Idle()
+		next := truth.Keys
+		next[seat] = chaintest.Key("successor", seat)
+		handover, _ := truth.HandOver(next).Handover()
+		truth.Network.Handovers = append(truth.Network.Handovers, handover)
+	}
+	for before := range 3 { // the true handover is round 2, and this one is round 1, 2 or 3
+		forged := chaintest.New("abandoned", proof.EmptyRoots(), 0)
+		for range before {
+			forged.Idle()
+		}
+		handover, _ := forged.HandOver(chaintest.NewKeys("strangers")).Handover()
+		c := forged.Add(tree.Roots(), 1).Checkpoint()
+		forger := proof.NewVerifier(forged.Network)
+		if err := forger.Learn(handover); err != nil {
+			t.Fatal(err)
+		}
+		file, bundle := forger.StateFile(c, id, tree.Prove(id), nil), forger.Bundle(c, []proof.ProvedState{{ID: id, Proof: tree.Prove(id)}})
+		if _, err := forger.VerifyFile(file, proof.Freshness{}); err != nil {
+			t.Fatalf("the forgery has some other fault: %v", err)
+		}
+		for _, known := range [][]proof.Handover{truth.Network.Handovers[:1], truth.Network.Handovers} {
+			network := *truth.Network
+			network.Handovers = known
+			v := proof.NewVerifier(&network)
+			_, errFile := v.VerifyFile(file, proof.Freshness{})
+			_, errBundle := v.VerifyBundle(bundle, proof.Freshness{})
+			if !errors.Is(errFile, proof.ErrInvalid) || !errors.Is(errBundle, proof.ErrInvalid) || int(v.Epoch()) != len(known) {
+				t.Errorf("round %d, with %d handovers known: the file %v, the bundle %v, epoch %d", handover.Round, len(known), errFile, errBundle, v.Epoch())
+			}
+		}
+	}
+}
