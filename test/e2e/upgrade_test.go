@@ -47,6 +47,7 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			}
 			n.Env = []string{"KEELSTONE_TOKEN=" + strings.TrimSpace(string(token))}
 
+			n.writeNetworkFiles()
 			n.checkStoredFiles()
 			auditor := n.ask(exitDone, "token", "add", "--dir", n.Folder(), "auditor", "--audit").text("token")
 			n.AwaitReady(n.Adopt()...)
@@ -55,6 +56,9 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			n.client("audit", "--from", "0", "--to", round, "--token", auditor).is("inserted", len(storedSpends())+1)
 
 			n.ask(exitDone, "operator", "rotate", "--dir", n.Folder())
+			if public, err := proof.LoadNetwork(n.File()); err != nil || len(public.Handovers) != 1 {
+				t.Errorf("an operator's command has seen the handover, and the public file does not list it (%v)", err)
+			}
 			n.grow(0, 5)
 			n.restoreStoredBackups()
 			n.checkStoredBindings()
@@ -86,16 +90,16 @@ func (n *network) checkStoredFiles() {
 	}
 	n.verifyStored(n.Path("proofs/unspent.json")).is("outcome", "unspent")
 	n.client("verify", n.Path("proofs/consistency.json")).is("from", 1)
+	n.ask(exitDone, "verify", "--network", n.Path("after.json"), n.Path("proofs/consistency.json")).is("from", 1)
 }
 
 // verifyStored returns what a state's proof shows to a network file from before
-// store.sh replaced seat 3. With a file that lists that, it must need a refresh if
-// that seat's former key is one of its five signers, and verify otherwise.
+// store.sh replaced seat 3. With a file that lists that handover, it must need a
+// refresh if that seat's former key is one of its five signers, and verify otherwise.
 func (n *network) verifyStored(path string) answer {
 	n.t.Helper()
-	public, errNetwork := proof.LoadNetwork(n.File())
-	file, errFile := proof.LoadFile(path)
-	if err := errors.Join(errNetwork, errFile); err != nil {
+	file, err := proof.LoadFile(path)
+	if err != nil {
 		n.t.Fatal(err)
 	}
 	c, err := proof.ParseCheckpoint(file.Checkpoint)
@@ -104,16 +108,32 @@ func (n *network) verifyStored(path string) answer {
 	}
 	const exitNeedsRefresh = 7
 	want := exitDone
-	if len(public.Handovers) > 0 && c.Epoch == 0 && slices.ContainsFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 }) {
+	if c.Epoch == 0 && slices.ContainsFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 }) {
 		want = exitNeedsRefresh
 	}
-	n.ask(want, "verify", "--network", n.File(), path)
+	n.ask(want, "verify", "--network", n.Path("after.json"), path)
+	return n.ask(exitDone, "verify", "--network", n.Path("before.json"), path)
+}
 
-	public.Handovers = nil
-	if err := os.WriteFile(n.Path("before.json"), public.Encode(), 0o644); err != nil {
+// writeNetworkFiles writes before.json and after.json: the public file without the
+// handover, and with it. The handover is taken from a stored proof, as the third
+// release's own file lacks it.
+func (n *network) writeNetworkFiles() {
+	public, errNetwork := proof.LoadNetwork(n.File())
+	span, errFile := proof.LoadFile(n.Path("proofs/consistency.json"))
+	if err := errors.Join(errNetwork, errFile); err != nil {
 		n.t.Fatal(err)
 	}
-	return n.ask(exitDone, "verify", "--network", n.Path("before.json"), path)
+	handover, err := proof.ParseHandover(span.Handovers[0])
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	for name, handovers := range map[string][]proof.Handover{"before.json": nil, "after.json": {handover}} {
+		public.Handovers = handovers
+		if err := os.WriteFile(n.Path(name), public.Encode(), 0o644); err != nil {
+			n.t.Fatal(err)
+		}
+	}
 }
 
 // checkStoredBindings requires that the network says what each stored proof says, and refuses a rival.
@@ -123,7 +143,7 @@ func (n *network) checkStoredBindings() {
 		path, refreshed := n.Path("proofs/spent-"+name+".json"), n.Path("refreshed.json")
 		stored := n.verifyStored(path).is("payload", payload)
 		n.client("refresh", path, "--out", refreshed)
-		n.client("verify", refreshed).is("payload", payload, "round", stored.text("round"))
+		n.ask(exitDone, "verify", "--network", n.Path("after.json"), refreshed).is("payload", payload, "round", stored.text("round"))
 		n.client("lookup", "--state-id", stored.text("state_id")).is("outcome", "spent", "payload", payload, "round", stored.text("round"))
 		if name != "imported" {
 			n.spend(exitConflict, "source "+name, "rival").is("payload", payload)

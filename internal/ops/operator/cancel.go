@@ -38,8 +38,7 @@ func (o *Operator) CancelReplacement(ctx context.Context, seat int) (Replacement
 	name := roster.CertifierName(seat)
 	err := o.followOffice(ctx, seat, "cancel the replacement of "+name)
 	if errors.Is(err, errDone) {
-		err = fmt.Errorf("no replacement of %s is under way: the roster's key for it, %s, is in office", name, o.committee()[seat])
-		return Replacement{}, errors.Join(err, o.listHandovers())
+		return Replacement{}, fmt.Errorf("no replacement of %s is under way: the roster's key for it, %s, is in office", name, o.committee()[seat])
 	} else if err != nil {
 		return Replacement{}, err
 	}
@@ -58,7 +57,7 @@ func (o *Operator) CancelReplacement(ctx context.Context, seat int) (Replacement
 		return Replacement{}, err
 	}
 	err = fmt.Errorf("too late: the committee had already voted to hand over, so the new %s keeps its seat, from epoch %d", name, o.verifier.Epoch())
-	return Replacement{}, errors.Join(err, o.listHandovers(), o.forget())
+	return Replacement{}, errors.Join(err, o.forget())
 }
 
 // followOffice publishes a roster in which a seat has the key that is in office. It

@@ -97,10 +97,10 @@ func (o *Operator) checkKey() error {
 	return o.noKey
 }
 
-// Close releases the folder.
+// Close lists any handover that the command has learned of, and releases the folder.
 func (o *Operator) Close() error {
 	o.transport.Close()
-	return o.lock.Release()
+	return errors.Join(o.listHandovers(), o.lock.Release())
 }
 
 // Survey is what the nodes said when they were last shown the roster.

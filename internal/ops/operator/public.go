@@ -59,6 +59,24 @@ func (o *Operator) keepNetwork(own *proof.Network) error {
 	return nil
 }
 
+// listHandovers adds the known handovers to the public network file and the operator's,
+// so that a client which starts from one trusts no retired key. Every command does
+// this, because a seat may pass after the command that offered it has ended.
+func (o *Operator) listHandovers() error {
+	handovers := o.verifier.Handovers()
+	for _, path := range []string{o.publicPath(), o.Path(config.NetworkFile)} {
+		network, err := proof.LoadNetwork(path)
+		if err != nil || network.ID != o.Network.ID || len(network.Handovers) >= len(handovers) {
+			continue // loadPublic replaces a missing file, and reports a damaged one
+		}
+		network.Handovers = handovers
+		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // editCopies edits the public network file, and the copies in the machines' and the nodes' folders.
 func (o *Operator) editCopies(edit func(*proof.Network)) error {
 	public, err := o.loadPublic()

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io/fs"
 	"path/filepath"
 	"time"
 
@@ -121,27 +120,7 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 	if !seated() {
 		return Replacement{Node: n, Epoch: o.verifier.Epoch() + 1}, nil
 	}
-	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, o.listHandovers()
-}
-
-// listHandovers adds the known handovers to the public network file and the
-// operator's, so that a client which starts from it trusts no retired committee
-// for a later round.
-func (o *Operator) listHandovers() error {
-	for _, dir := range []string{o.root, o.Dir} {
-		path := filepath.Join(dir, config.NetworkFile)
-		network, err := proof.LoadNetwork(path)
-		if errors.Is(err, fs.ErrNotExist) {
-			continue
-		} else if err != nil {
-			return err
-		}
-		network.Handovers = o.verifier.Handovers()
-		if err := config.WriteFile(path, network.Encode(), 0o644); err != nil {
-			return err
-		}
-	}
-	return nil
+	return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true}, nil
 }
 
 // committee returns the committee in force, as far as surveys have shown.
