@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/udp"
+	"keelstone.example/keelstone/proof"
 )
 
 type gatewayService struct {
@@ -33,7 +34,8 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	}
 	c.Files = disk.OS(f.Path(config.DataDir))
 	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
-	c.Explorer = explorer.New(life, f.Network, gateway.Waits())
+	var g *gateway.Gateway // set before anything is served
+	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
 	}
@@ -44,7 +46,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
-	g, err := gateway.New(c, n.transport)
+	g, err = gateway.New(c, n.transport)
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}

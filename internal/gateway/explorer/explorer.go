@@ -43,9 +43,9 @@ var dist embed.FS
 const policy = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 
-// New returns the explorer of a network. Until ctx ends it samples waits, a
-// histogram in seconds, for the page's chart.
-func New(ctx context.Context, network *proof.Network, waits prometheus.Metric) http.Handler {
+// New returns the explorer of a network. handovers gives all that the gateway knows.
+// Until ctx ends it samples waits, a histogram in seconds, for the page's chart.
+func New(ctx context.Context, network *proof.Network, handovers func() []proof.Handover, waits prometheus.Metric) http.Handler {
 	recent := newWaitLog(waits)
 	go recent.run(ctx)
 
@@ -55,7 +55,7 @@ func New(ctx context.Context, network *proof.Network, waits prometheus.Metric) h
 	mux.Handle("GET /explorer/app.css", embedded("app.css", "text/css"))
 	mux.Handle("GET /explorer/icon.svg", embedded("icon.svg", "image/svg+xml"))
 	mux.Handle("GET /explorer/licenses.txt", embedded("licenses.txt", "text/plain"))
-	mux.Handle("GET /explorer/network.json", static(network.Encode, "application/json"))
+	mux.Handle("GET /explorer/network.json", networkFile(network, handovers))
 	mux.Handle("GET /explorer/waits.json", recent)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
@@ -64,6 +64,19 @@ func New(ctx context.Context, network *proof.Network, waits prometheus.Metric) h
 		h.Set("Referrer-Policy", "no-referrer")
 		h.Set("Cache-Control", "no-cache")
 		mux.ServeHTTP(w, r)
+	})
+}
+
+// networkFile serves network with the handovers known now. A node's own copy lists
+// only those from before its folder was written, so a page that had yet to verify
+// a round would believe a proof file that retired keys signed.
+func networkFile(network *proof.Network, handovers func() []proof.Handover) http.Handler {
+	var byEpoch sync.Map
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		now := *network
+		now.Handovers = handovers()
+		file, _ := byEpoch.LoadOrStore(len(now.Handovers), static(now.Encode, "application/json"))
+		file.(http.Handler).ServeHTTP(w, r)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -26,12 +28,30 @@ func get(h http.Handler, path, header, value string) *httptest.ResponseRecorder 
 	return w
 }
 
+func TestThePageStartsFromTheHandoversThatItsGatewayKnows(t *testing.T) {
+	c := chaintest.New("explorer", proof.EmptyRoots(), 0)
+	gateway := proof.NewVerifier(c.Network)
+	h, tag := New(t.Context(), c.Network, gateway.Handovers, histogram()), ""
+	for epoch := range 3 {
+		response := get(h, "/explorer/network.json", "If-None-Match", tag)
+		served, err := proof.ParseNetwork(response.Body.Bytes())
+		if err != nil || len(served.Handovers) != epoch {
+			t.Fatalf("in epoch %d: status %d, %+v, %v", epoch, response.Code, served, err)
+		}
+		tag = response.Header().Get("ETag")
+		handover, _ := c.HandOver(chaintest.NewKeys(fmt.Sprint("successors", epoch))).Handover()
+		if err := gateway.Learn(handover); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
 func TestEveryFileIsServedUnderThePolicy(t *testing.T) {
 	network, err := proof.LoadNetwork("../../../test/vectors/network.json")
 	if err != nil {
 		t.Fatal(err)
 	}
-	h := New(t.Context(), network, histogram())
+	h := New(t.Context(), network, proof.NewVerifier(network).Handovers, histogram())
 	files, _ := dist.ReadDir("dist")
 	want := map[string][]byte{"/explorer/network.json": network.Encode()}
 	for _, f := range files {
