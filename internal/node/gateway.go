@@ -34,7 +34,8 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	}
 	c.Files = disk.OS(f.Path(config.DataDir))
 	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
-	var g *gateway.Gateway                         // set before anything is served
+
+	var g *gateway.Gateway // set before anything is served
 	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, gateway.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
