@@ -40,6 +40,17 @@ func (r *Replica) readsEveryRound() bool {
 	return err == nil
 }
 
+func (n *network) untilMended(r *Replica) {
+	n.t.Helper()
+	for range 10 {
+		if r.readsEveryRound() {
+			return
+		}
+		n.Run(time.Second)
+	}
+	n.t.Fatalf("the history of %s is not mended", r.env.Name)
+}
+
 func sizeOfFile(files disk.FS, name string) int64 {
 	f, err := files.Open(name)
 	if err != nil {
@@ -95,11 +106,7 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 						round := n.round
 						n.until(fmt.Sprintf("%s works after damage to %s at %d", node.Name, name, at), func() bool { return n.works(node, round) })
 						if r := n.replica(node.Name); r != nil {
-							for tries := 0; !r.readsEveryRound(); tries++ {
-								if n.Run(time.Second); tries > 10 {
-									t.Fatalf("%s at %d: the history is not mended", name, at)
-								}
-							}
+							n.untilMended(r)
 						}
 					}
 					if n.replica(node.Name) != nil {
@@ -163,7 +170,7 @@ func TestALoneReplicaMendsItsHistoryFromTheCertifiers(t *testing.T) {
 	node.Restart()
 	n.until("it takes spends", n.open)
 	n.proves(node.Name, bound)
-	n.until("it has every round", n.replica(node.Name).readsEveryRound)
+	n.untilMended(n.replica(node.Name))
 }
 
 func TestALoneReplicaMendsItsHistoryFromTheArchive(t *testing.T) {
@@ -179,7 +186,7 @@ func TestALoneReplicaMendsItsHistoryFromTheArchive(t *testing.T) {
 	if r.readsEveryRound() {
 		t.Fatal("nothing was damaged")
 	}
-	n.until("it has every round", r.readsEveryRound)
+	n.untilMended(r)
 }
 
 // diskUse is one kind of operation on one kind of file.

@@ -1,7 +1,9 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -244,6 +246,50 @@ func (r *run) flipCertifierBits() {
 		for page := int64(0); m.Disk.FlipBit(name, 8*page*disk.Align+r.Rand().Int64N(8*100)) == nil; page++ {
 		}
 	}
+}
+
+// spoilSectors makes one sector unreadable in some of a machine's files. As with flipped
+// bits, a replica then counts as having lost state, and a certifier must lose nothing.
+func (r *run) spoilSectors() {
+	m := oneOf(r.Rand(), r.certifiers()...)
+	if r.Chance(0.7) {
+		m = r.anyThatMayLose(r.replicas(r.anyShard()))
+	}
+	if m == nil || m.loss != nil {
+		return
+	}
+	before := len(m.spoiled)
+	for _, name := range m.Disk.Files() {
+		if !slices.Contains(m.spoiled, name) && r.Chance(0.4) && m.Disk.SpoilRandomSector(name, r.Rand()) {
+			m.spoiled = append(m.spoiled, name)
+		}
+	}
+	r.injected("unreadable-sectors", m, m.spoiled[before:])
+	m.rotten = m.rotten || !m.certifies()
+	if r.Chance(0.5) {
+		r.stop(m, r.Chance(0.5), r.spell())
+	}
+}
+
+// failForLackOfRoom is a quota or a thinly provisioned volume: the disk reports
+// free space, and yet a change may fail. A whole shard may share the volume.
+func (r *run) failForLackOfRoom() {
+	group, d := oneOf(r.Rand(), []*machine{r.victim()}, r.replicas(r.anyShard())), r.spell()
+	r.notef("changes to the disks of %v find no room for %v", group, d)
+	for _, m := range group {
+		r.raise(d, &m.noRoom, &m.troubles)
+	}
+}
+
+// lacksRoom is failForLackOfRoom's part of the disk's hook. It spares writes, which may
+// come from several goroutines at once, and which fillDisk fails.
+func (m *machine) lacksRoom(op disk.Op) error {
+	if m.noRoom == 0 || !op.Mutates() || op == disk.OpWrite || !m.run.Chance(0.3) {
+		return nil
+	}
+	m.run.injected("no-room-at-a-"+string(op), m)
+	m.life.badSync = m.life.badSync || op == disk.OpSync
+	return fmt.Errorf("%w: %w", disk.ErrInjected, oneOf(m.run.Rand(), syscall.ENOSPC, syscall.EDQUOT))
 }
 
 func (r *run) fillDisk() {

@@ -43,13 +43,15 @@ type machine struct {
 	slowJobs int
 	full     int
 	badSyncs int
+	noRoom   int // faults under which any change may find no room, a sync included
 	syncs    int // ever
 	fuse     *fuse
 
 	backups []*disk.Mem
-	loss    *loss // until it has made up for what its disk lost
-	rotten  bool  // it may hold damage that nothing has read yet
-	flips   int   // times that every page of a certifier has had a bit flipped
+	loss    *loss    // until it has made up for what its disk lost
+	rotten  bool     // it may hold damage that nothing has read yet
+	flips   int      // times that every page of a certifier has had a bit flipped
+	spoiled []string // files that have had an unreadable sector
 	conduct conduct
 
 	replayer *replayer      // if it is one
@@ -189,7 +191,7 @@ func (m *machine) onDisk(op disk.Op, _ string) error {
 		m.life.badSync = true
 		return oneOf(m.run.Rand(), disk.ErrInjected, disk.ErrAfterEffect)
 	}
-	return nil
+	return m.lacksRoom(op)
 }
 
 // supervise restarts what is down, as a service manager would. A node may stop

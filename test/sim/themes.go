@@ -21,6 +21,7 @@ const (
 	FailedAttempts
 	LossyArchives
 	RetiredKeys
+	BadDisks
 
 	themeSeeds = 1_000_000_000
 )
@@ -60,6 +61,10 @@ var themes = map[uint64][]func(*run){
 	SickCheckers: {
 		(*run).loseTwoSeats, (*run).loseTwoSeats, (*run).loseChecker, (*run).loseChecker, (*run).failChecker, (*run).failChecker,
 		(*run).addChecker, (*run).dismissChecker, (*run).plantChecker,
+	},
+	BadDisks: {
+		(*run).spoilSectors, (*run).spoilSectors, (*run).spoilSectors, (*run).failForLackOfRoom, (*run).failForLackOfRoom, (*run).flipBits,
+		(*run).fillDisk, (*run).stopOne, (*run).stopMidStep, (*run).blackout, (*run).replaceCertifier, (*run).splitShard,
 	},
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},

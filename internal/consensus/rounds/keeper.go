@@ -208,6 +208,3 @@ func (k *Keeper) Learn(round chain.Round) {
 	k.take(candidate{Round: round, seat: noSeat})
 	k.store()
 }
-
-// NoteDamage is IsDamage.
-func (k *Keeper) NoteDamage(err error) bool { return IsDamage(err) }
