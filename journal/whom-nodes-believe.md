@@ -71,11 +71,11 @@ Its first 150 seeds pass, with 1,550 replacements and 2,674 forks. Each part of 
 
 | Planted bug | First seed that fails |
 |---|---|
-| A finished epoch's round is believed by its votes | 19000000001 |
+| A finished epoch's round is believed by its votes | 19000000004 |
 | The roster is ignored | 19000000001 |
 | Two seats' word gives a handover | 19000000001 |
 | Two seats confirm that an epoch goes on | 19000000003 |
-| A history path is not checked | 19000000001 |
+| A history path is not checked | 19000000009 |
 | A gateway, a replica or a certifier believes votes alone | 19000000001, for each |
 
 A run has about a hundred rounds, so one message holds them all and no true path is needed. A direct test crosses an epoch of 384.

@@ -55,6 +55,7 @@ type node struct {
 	log       *slog.Logger
 	rosters   *rosters
 	transport *transport.Transport
+	peers     net.Listener
 	service   service
 	stopping  atomic.Bool
 	// fail ends Run with an error.
@@ -157,7 +158,7 @@ func (n *node) start(life context.Context) error {
 	if err != nil {
 		return err
 	}
-	peers, err := listen(n.folder.Listen)
+	n.peers, err = listen(n.folder.Listen)
 	if err != nil {
 		return err
 	}
@@ -177,7 +178,7 @@ func (n *node) start(life context.Context) error {
 		return err
 	}
 	receiver.Exchange = n.answer
-	n.transport.Listen(peers, receiver)
+	n.transport.Listen(n.peers, receiver)
 	return nil
 }
 
@@ -187,6 +188,7 @@ func (n *node) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), stopPatience)
 	defer cancel()
 	n.service.stop(ctx)
+	n.peers.Close() // before the pid file goes, so that whoever waits for that finds the port free
 	ctx, cancel = context.WithTimeout(context.Background(), drainPatience)
 	defer cancel()
 	n.transport.Drain(ctx)
