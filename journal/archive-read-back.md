@@ -62,3 +62,16 @@ The rates and times in [the manual](../docs/archive.md#reading-back-and-mending)
 Its replicas already ran the real archiver: only the stand-in for `recover` writes from the model. Theme 18 gives them a store that deletes, empties, truncates and flips objects, drops writes, is unmounted and goes back, among splits, crashes and changes of leader.
 
 Of the first 250 seeds, one failed, and it showed a wrong guess. The label's check was in the folder bucket and in the mending, and a writer that knew its chain's end was thought to need none: what it left in a wrong place would be harmless. In seed 18000000099 the leader left a run under the mount point, and later mended the real archive with the same run. At the next unmount it found "its" last run there, took the label for lost, and wrote one. The mount point was then called current. The label is now read before each run is written.
+
+After that, 500 seeds of theme 18 passed, and 100 each of themes 11 and 13. Each fix was then taken out by itself (`test/planted/archive.go`):
+
+| Taken out | First seed that failed |
+|---|---|
+| Mending a run | 18000000001 |
+| Counting a round only once it is read back | 18000000004 |
+| Reading the signed spends | 18000000002 |
+| Reading the bases | 18000000004 |
+| Holding the log | 18000000001 |
+| The label's check before a run | 18000000099 |
+
+Four more are caught by direct tests, since the theme has no wrong leaf under a good checksum and no large or old archive: the root check of a base, the comparison of runs with the tree, the sweep of old rounds, and the order of stale bases.
