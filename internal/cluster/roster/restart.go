@@ -20,10 +20,11 @@ type Restart struct {
 	At proof.Position `json:"at"`
 }
 
-// Awaits reports whether the restart has yet to happen, as of a cut.
+// Awaits reports whether the restart has yet to happen, as of a cut. The term alone
+// does not show that: a lying replica of the old log can move its cut to any term.
 func (s Restart) Awaits(cut proof.Cut) bool {
 	span, _ := cut.Of(s.Shard)
-	return span.Term < s.At.Term
+	return span.Term < s.At.Term || span.Index < s.At.Index
 }
 
 // RestartOf returns a shard's latest restart, if it has had one.

@@ -41,8 +41,9 @@ type Registry struct {
 	hearsay hearsay
 	state   state
 
-	activeAt time.Duration
-	heardAt  map[uint16]time.Duration // when each shard's leader last sent a mark
+	activeAt  time.Duration
+	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
+	pastClock map[uint16]sighting      // see ceiling
 
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
@@ -61,7 +62,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
-	r := &Registry{env: env, cell: cell, records: records, heardAt: map[uint16]time.Duration{}}
+	r := &Registry{env: env, cell: cell, records: records, heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
 	r.hearsay = hearsay{
 		reports:       map[uint16][roster.Seats]Record{},
 		believed:      map[uint16]Record{},
@@ -94,7 +95,7 @@ func (r *Registry) Export() Export { return slices.Clone(r.records) }
 // Credible reports whether a claim counts on one node's word: a present key
 // signed it, and its term is not over the ceiling.
 func (r *Registry) Credible(c Claim) bool {
-	return c.Term <= Ceiling(r.env.Now(), r.record(c.Shard).Mark.Term) && c.Current(r.env.Network.ID, r.env.Roster())
+	return c.Term <= r.ceiling(c.Shard) && c.Current(r.env.Network.ID, r.env.Roster())
 }
 
 // Handle takes a message, and reports whether it was one for the registry.

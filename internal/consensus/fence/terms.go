@@ -39,6 +39,33 @@ func Ceiling(now time.Time, settled uint64) uint64 {
 	return min(settled, last-headroom) + headroom
 }
 
+// sighting is a marked term that was past this certifier's clock, and when it first saw that.
+type sighting struct {
+	term uint64
+	at   time.Duration
+}
+
+// ceiling is the Ceiling of a shard's claims at this certifier.
+//
+// It holds a mark that is past its clock if that was set back, or if the mark came
+// from peers with faster clocks. Were each mark to give new headroom then, a lying
+// replica could climb from one to the next, to a term that no restart can follow. So
+// the room is counted from the first such mark, and grows only as fast as time passes.
+func (r *Registry) ceiling(shard uint16) uint64 {
+	marked, now := r.record(shard).Mark.Term, r.env.Elapsed()
+	ceiling := Ceiling(r.env.Now(), marked)
+	if marked <= Ceiling(r.env.Now(), 0) {
+		return ceiling
+	}
+	first := r.pastClock[shard]
+	room := hiddenTerms + uint64((now - first.at).Milliseconds())
+	if marked-min(marked, first.term) > room { // it was not noted under this rule
+		first, room = sighting{marked, now}, hiddenTerms
+		r.pastClock[shard] = first
+	}
+	return first.term + min(room, ceiling-min(ceiling, first.term))
+}
+
 // Plausible reports whether elections could have led from a known term to this one.
 // One certifier's word counts for no other.
 //

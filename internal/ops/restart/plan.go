@@ -80,11 +80,12 @@ func (s *survey) plan(span proof.ShardCut) (roster.Restart, error) {
 	return roster.Restart{Shard: span.Shard, Replaces: replaces, At: proof.Position{Term: above + termMargin, Index: index + indexMargin}}, nil
 }
 
-// outdates reports whether some seat holds what would keep a restart from happening: a
-// later mark than it replaces, or a claim whose ballots the operator's cannot outbid.
+// outdates reports whether some seat holds what would keep an awaited restart from happening: a later
+// mark than it replaces, a claim whose ballots the operator's cannot outbid, or a cut that has reached its term.
 func (s *survey) outdates(restart roster.Restart) bool {
 	t := s.terms(restart.Shard)
 	markedLater := slices.Max(t.marked[:]) > restart.Replaces
 	outbid := restart.Shard == 0 && slices.Max(t.claimed[:]) > restart.At.Term
-	return markedLater || outbid
+	span, _ := s.latest.Cut.Of(restart.Shard)
+	return markedLater || outbid || span.Term >= restart.At.Term
 }

@@ -141,30 +141,84 @@ func TestARestartThatWasOutbidGivesWayToOneThatIsNot(t *testing.T) {
 	}
 }
 
-// The liar dates a round as far ahead as it may, moves its cut as far as that allows, and marks the last index.
-func TestARestartFollowsTheFurthestCutThatALiarCanHaveCertified(t *testing.T) {
-	r := newRig(t)
-	r.onlyFive()
-	liar, now := r.AddStub(roster.AggregatorName(0, 2), nil), simloop.Start.Add(r.Elapsed())
-	date, cut := now.Add(ballot.MaxClockLead).UnixMilli(), slices.Clone(r.Genesis.Cut)
-	cut[0].Position = proof.Position{Term: uint64(date), Index: wire.MaxSliceEntries}
-	block, epoch, first := r.Genesis.Child(date, cut, r.Genesis.Roots, 0, nil), ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: 1, Attempt: 1}
+// certifyCut has a liar get the first round certified with this cut, and dated as far ahead as it may be.
+func (r *rig) certifyCut(liar *simloop.Node, at proof.Position) {
+	cut := slices.Clone(r.Genesis.Cut)
+	cut[0].Position = at
+	block, epoch, first := r.Genesis.Child(r.latestDate(), cut, r.Genesis.Roots, 0, nil), ballot.CurrentEpoch(r.Network, nil), proof.Ballot{Term: 1, Attempt: 1}
 	open := ballot.SignOpen(epoch, first, fence.SignClaim(r.Network.ID, liar.Key, 0, 1, 2, 0), liar.Key)
 	prepared := ballot.Prepared{Ballot: first, Block: block, Votes: r.votes(epoch.PrepareStatement(first, block.Header))}
 	loop.Broadcast(liar.Env, r.Roster.Certifiers(), ballot.SignCommit(epoch, open, prepared, liar.Key))
 	r.Run(100 * time.Millisecond)
 	round := chain.Round{Block: block, Certificate: proof.Certificate{Ballot: first, Votes: r.votes(epoch.CommitStatement(first, block.Header))}}
-	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, fence.Ceiling(now, 0), 2, 0)
-	loop.Broadcast(liar.Env, r.Roster.Certifiers(), &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, liar.Key, claim, math.MaxUint64)})
 	loop.Broadcast(liar.Env, r.Roster.Certifiers(), &wire.Certified{Round: round})
-	r.Run(time.Second)
+	r.Run(100 * time.Millisecond)
+}
+
+func (r *rig) latestDate() int64 {
+	return simloop.Start.Add(r.Elapsed() + ballot.MaxClockLead).UnixMilli()
+}
+
+// markLastIndex has a liar claim a term at some certifiers, and mark the last index in it.
+func (r *rig) markLastIndex(liar *simloop.Node, term uint64, certifiers []roster.Node) {
+	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, term, 2, 0)
+	loop.Broadcast(liar.Env, certifiers, &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, liar.Key, claim, math.MaxUint64)})
+	r.Run(50 * time.Millisecond)
+}
+
+func TestARestartFollowsTheFurthestCutThatALiarCanHaveCertified(t *testing.T) {
+	r := newRig(t)
+	r.onlyFive()
+	liar := r.AddStub(roster.AggregatorName(0, 2), nil)
+	cut := proof.Position{Term: uint64(r.latestDate()), Index: wire.MaxSliceEntries}
+	r.certifyCut(liar, cut)
+	r.markLastIndex(liar, fence.Ceiling(simloop.Start.Add(r.Elapsed()), 0), r.Roster.Certifiers())
 	liar.Crash()
 
 	restart := r.plan()
-	if restart.At.Term <= cut[0].Term || restart.At.Index <= cut[0].Index {
-		t.Fatalf("after a cut at %v it plans %+v", cut[0].Position, restart)
+	if restart.At.Term <= cut.Term || restart.At.Index <= cut.Index {
+		t.Fatalf("after a cut at %v it plans %+v", cut, restart)
 	}
 	if err := r.enact(restart); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A liar needs no mark to move its cut, so it can be silent and still do so before the roster comes.
+func TestARestartThatALiarsCutOvertookGivesWayToALaterOne(t *testing.T) {
+	for _, beyond := range []uint64{0, 1 << 30} {
+		r := newRig(t)
+		r.onlyFive()
+		first, liar := r.plan(), r.AddStub(roster.AggregatorName(0, 2), nil)
+		r.certifyCut(liar, proof.Position{Term: first.At.Term + beyond, Index: 1})
+		liar.Crash()
+		if err := r.enact(first); !errors.Is(err, ErrSuperseded) {
+			t.Fatalf("the first restart ends with %v", err)
+		}
+		if err := r.enact(r.plan()); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+// A certifier holds a mark that is past its own clock if that is set back, or if it starts and its peers' are ahead.
+func TestALiarCannotClimbPastTheClockByWayOfASlowOne(t *testing.T) {
+	r := newRig(t)
+	r.onlyFive()
+	liar, term := r.AddStub(roster.AggregatorName(0, 2), nil), fence.Ceiling(simloop.Start.Add(r.Elapsed()), 0)
+	r.markLastIndex(liar, term, r.Roster.Certifiers())
+	r.Node(roster.CertifierName(0)).ClockOffset = -time.Second
+	for step := uint64(1 << 20); step > 0; step /= 4 {
+		for climbed := range uint64(8) {
+			r.markLastIndex(liar, term+(climbed+1)*step, r.Roster.Certifiers()[:1])
+		}
+	}
+	liar.Crash()
+	err := r.enact(r.plan())
+	if errors.Is(err, ErrSuperseded) { // one seat alone holds the last mark
+		err = r.enact(r.plan())
+	}
+	if err != nil {
 		t.Fatal(err)
 	}
 }
