@@ -46,14 +46,14 @@ func (s *Sequencer) medianTime() int64 {
 }
 
 // date returns the next header's time: the median, or the latest time that five
-// certifiers will vote for if that is earlier.
+// certifiers will vote for if that is earlier. It is never before the parent's.
 func (s *Sequencer) date() int64 {
 	clocks := s.clocks()
 	slowestNeeded := clocks[len(clocks)-proof.Quorum]
 	if s.env.Elapsed() < s.heldBackUntil {
 		slowestNeeded = clocks[0]
 	}
-	return min(s.medianTime(), slowestNeeded+usableLead.Milliseconds())
+	return max(min(s.medianTime(), slowestNeeded+usableLead.Milliseconds()), s.top().Header.Time)
 }
 
 // blameDate holds the dates back if a failed header's date kept it from being

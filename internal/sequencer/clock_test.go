@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/proof"
 )
 
 // lead is how far ahead of the true time the newest round is dated.
@@ -88,5 +90,32 @@ func TestFourFastClocksDateNoRoundInTheFuture(t *testing.T) {
 		if n.lead() > ballot.MaxClockLead {
 			t.Fatalf("round %d is dated %v ahead", n.round(), n.lead())
 		}
+	}
+}
+
+// A header is never dated before its parent, so it is that date which the voters hold a term to.
+func TestALiarsTermFailsNoAttemptWhenTheClocksFallBehindTheLastDate(t *testing.T) {
+	n := newNet(t, 74, 2, Config{})
+	n.wantRounds(2, 2*time.Second)
+	term := uint64(n.latest().Header.Time)
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Clone().(*wire.Offer); ok && p.From == n.shards[1].node {
+			span, _ := n.latest().Cut.Of(1)
+			m.Parent, m.Cut = span.Position, proof.Position{Term: term, Index: span.Index}
+			m.Added, m.Roots, m.Votes, m.Final = 0, nil, nil, true
+			p.Message = n.shards[1].sign(m)
+		}
+	}
+	n.wantRounds(2, 3*time.Second)
+	if span, _ := n.latest().Cut.Of(1); span.Term != term {
+		t.Fatalf("the liar's cut is %+v", span)
+	}
+	for seat := range proof.CommitteeSize {
+		n.certifier(seat).ClockOffset = -time.Minute
+	}
+	term += 100_000
+	n.wantRounds(8, 10*time.Second)
+	if attempt := n.sequencer.ballot.Attempt; attempt > 2 { // the jump itself may cost one
+		t.Fatalf("in attempt %d", attempt)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/fault"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -21,6 +22,10 @@ import (
 //
 // maxPatience is how long a round waits when most shards are late, for then none is to blame.
 const maxPatience = 5 * wire.MinPatience
+
+// agendasPerSigner is how many agendas one goroutine signs. Offers and votes wait
+// meanwhile, and those of 128 shards would take one core about 5 ms.
+const agendasPerSigner = 16
 
 // gather is a round that has closed and has no header yet.
 type gather struct {
@@ -84,7 +89,9 @@ func (s *Sequencer) sendAgendas() {
 	if s.due {
 		closesAt -= s.cfg.RoundLength
 	}
-	for _, span := range s.top().Cut {
+	cut := s.top().Cut
+	agendas := make([]*wire.Agenda, len(cut))
+	for i, span := range cut {
 		certified, _ := s.latest.Cut.Of(span.Shard)
 		m := &wire.Agenda{
 			Ballot: a.open.Ballot, Certified: s.latest.Header.Round, Cuts: []proof.Position{certified.Position},
@@ -94,8 +101,14 @@ func (s *Sequencer) sendAgendas() {
 			then, _ := r.block.Cut.Of(span.Shard)
 			m.Cuts = append(m.Cuts, then.Position)
 		}
-		m.Signature = proof.Signature(ed25519.Sign(s.env.Key, m.Statement(s.env.Network.ID, span.Shard)))
-		loop.Broadcast(s.env, s.env.Roster().Replicas(span.Shard), m)
+		agendas[i] = m
+	}
+	_ = parallel.Run(len(cut), 1+len(cut)/agendasPerSigner, func(i int) error { // no job fails
+		agendas[i].Signature = proof.Signature(ed25519.Sign(s.env.Key, agendas[i].Statement(s.env.Network.ID, cut[i].Shard)))
+		return nil
+	})
+	for i, span := range cut {
+		loop.Broadcast(s.env, s.env.Roster().Replicas(span.Shard), agendas[i])
 	}
 }
 
@@ -157,7 +170,7 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 		if o.Added > 0 {
 			copy(roots[span.First:], o.Roots)
 			leaves += o.Added
-			evidence = append(evidence, evidenceOf(o))
+			evidence = append(evidence, attest.EvidenceOf(o))
 		}
 		cut = append(cut, proof.ShardCut{Shard: span.Shard, First: span.First, Last: span.Last, Position: o.Cut})
 		if o.Split != nil {

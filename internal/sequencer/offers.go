@@ -91,22 +91,14 @@ func (s *Sequencer) onOffer(from roster.Node, o *wire.Offer) {
 
 // checkOffer keeps one shard's bad offer from spoiling everyone's header.
 func (s *Sequencer) checkOffer(shard uint16, o *wire.Offer) error {
-	move, nodes := attest.OfferedMove(shard, o), s.env.Roster()
-	if err := errors.Join(move.Check(nodes, s.date()), move.Verify(s.env.Network.ID, nodes, o.Move)); err != nil {
-		return err
-	}
 	switch {
 	case o.Split != nil && *o.Split == wire.Split{}:
 		return errors.New("the split is blank")
 	case o.Added == 0 && len(o.Roots)+len(o.Votes)+len(o.Licences) > 0:
 		return errors.New("the slice has new roots or attestations, and no leaves")
-	case o.Added == 0:
-		return nil
 	}
-	fact := attest.Fact{Round: o.Round, Shard: shard, First: o.First, Last: o.Last, Before: o.Before, After: move.After, Added: o.Added}
-	return s.epoch.Panel().Verify(fact, evidenceOf(o))
-}
-
-func evidenceOf(o *wire.Offer) attest.Evidence {
-	return attest.Evidence{Added: o.Added, Votes: o.Votes, Licences: o.Licences}
+	if err := attest.OfferedMove(shard, o).Check(s.env.Roster(), s.date()); err != nil {
+		return err
+	}
+	return s.epoch.Panel().VerifyOffer(s.env.Roster(), shard, o)
 }

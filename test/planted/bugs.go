@@ -70,7 +70,9 @@ var bugs = append([]bug{
 		"internal/consensus/ballot/proposer.go", `if !t.epoch.signed(proof.Vote{Signer: uint8(seat), Signature: signature}, t.statements[i]) {`, `if _, _ = i, signature; false {`),
 	plant("attestations-not-checked",
 		"internal/certifier/vote.go", `return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)`, `_ = attest.CheckChild; return nil`,
-		"internal/sequencer/offers.go", `return s.epoch.Panel().Verify(`, `return func(attest.Fact, attest.Evidence) error { return nil }(`),
+		moveFile, `if o.Added > 0 {
+		if err := b.addQuorum(`, `if false {
+		if err := b.addQuorum(`),
 	plant("sequencer-forgets-its-log",
 		"internal/sequencer/record.go", `			s.remember(r.Prepared)`, ``),
 	plant("owner-signatures-not-checked",

@@ -12,6 +12,6 @@ var cutBugs = []bug{
 	plant("split-not-in-the-roster", moveFile, `m.splits() && !slices.Contains(`, `false && !slices.Contains(`).in(sim.Forgeries),
 	plant("relayed-agenda-unchecked", "internal/shard/relay.go", `&& from.SignedNow(`, `|| from.SignedNow(`).
 		by("internal/shard", "TestAFollowerCannotInventAnAgenda"),
-	plant("offer-signature-unchecked", offersFile, `, move.Verify(s.env.Network.ID, nodes, o.Move))`, `)`).
+	plant("offer-signature-unchecked", moveFile, `firstInvalid(append(b.signed, signed))`, `firstInvalid(append(b.signed, signed)[:len(b.signed)])`).
 		by("internal/sequencer", "TestAnOfferThatItsShardDidNotSignSpoilsNoHeader"),
 }

@@ -96,13 +96,31 @@ func (m Move) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire
 	return wire.MoveSignature{Replica: uint8(replica), Signature: proof.Signature(ed25519.Sign(key, m.statement(network)))}
 }
 
-// Verify checks that a replica of the shard signed the move with its present key.
-func (m Move) Verify(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature) error {
-	signed, listed := m.signedBy(network, nodes, s)
-	if !listed || firstInvalid([]sigcheck.Signed{signed}) >= 0 {
-		return errUnsigned(m.From.Shard)
+// VerifyOffer checks that a replica of the shard signed an offer's move with its present key,
+// and that five seats have attested any leaves. One batch takes them all: a round waits for this.
+func (p Panel) VerifyOffer(nodes *roster.Roster, shard uint16, o *wire.Offer) error {
+	m, b := OfferedMove(shard, o), batch{Panel: p}
+	signed, listed := m.signedBy(p.Network, nodes, o.Move)
+	if !listed {
+		return errUnsigned(shard)
+	}
+	if o.Added > 0 {
+		if err := b.addQuorum(Fact{o.Round, shard, o.First, o.Last, m.Before, m.After, o.Added}, EvidenceOf(o)); err != nil {
+			return err
+		}
+	}
+	switch bad := firstInvalid(append(b.signed, signed)); {
+	case bad == len(b.signed):
+		return errUnsigned(shard)
+	case bad >= 0:
+		return b.origins[bad].invalid()
 	}
 	return nil
+}
+
+// EvidenceOf returns an offer's attestations.
+func EvidenceOf(o *wire.Offer) Evidence {
+	return Evidence{Added: o.Added, Votes: o.Votes, Licences: o.Licences}
 }
 
 func (m Move) signedBy(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature) (_ sigcheck.Signed, listed bool) {

@@ -17,15 +17,6 @@ type Panel struct {
 	Committee proof.Committee
 }
 
-// Verify checks that five seats have attested a fact.
-func (p Panel) Verify(fact Fact, e Evidence) error {
-	b := batch{Panel: p}
-	if err := b.addQuorum(fact, e); err != nil {
-		return err
-	}
-	return b.verify()
-}
-
 // batch gathers the signatures that attestations rest on, to check them at once.
 // A round of many shards has hundreds, and repeats each licence for every shard of its checker.
 type batch struct {
@@ -38,6 +29,10 @@ type batch struct {
 type origin struct {
 	shard uint16
 	seat  uint8
+}
+
+func (o origin) invalid() error {
+	return fmt.Errorf("shard %d, seat %d: the attestation or its licence does not verify", o.shard, o.seat)
 }
 
 // addQuorum checks all of the evidence but its signatures. Seats must strictly
@@ -100,8 +95,7 @@ func (b *batch) expect(from origin, key proof.PublicKey, message []byte, signatu
 
 func (b *batch) verify() error {
 	if bad := firstInvalid(b.signed); bad >= 0 {
-		from := b.origins[bad]
-		return fmt.Errorf("shard %d, seat %d: the attestation or its licence does not verify", from.shard, from.seat)
+		return b.origins[bad].invalid()
 	}
 	return nil
 }

@@ -82,7 +82,7 @@ func TestACheckerCountsOnlyWithinItsSeatsLicence(t *testing.T) {
 		if licence != nil {
 			e.Licences = []wire.Licence{*licence}
 		}
-		counted, verified := tally.Add(4, fifth), p.Verify(fact, e)
+		counted, verified := tally.Add(4, fifth), p.verify(fact, e)
 		if want := name == "good"; want != (counted == nil) || want != (verified == nil) || want != (tally.Count() == 5) {
 			t.Errorf("%s: a leader says %v, and a voter %v", name, counted, verified)
 		}
@@ -100,8 +100,8 @@ func TestFiveCheckersOfOneSeatAreOneAttestation(t *testing.T) {
 		}
 		e.Votes, e.Licences = append(e.Votes, proof.Vote{Signer: 2, Signature: m.Signature}), append(e.Licences, *m.Licence)
 	}
-	if tally.Count() != 1 || p.Verify(fact, e) == nil {
-		t.Errorf("a leader counts %d, and a voter says %v", tally.Count(), p.Verify(fact, e))
+	if tally.Count() != 1 || p.verify(fact, e) == nil {
+		t.Errorf("a leader counts %d, and a voter says %v", tally.Count(), p.verify(fact, e))
 	}
 }
 
@@ -164,4 +164,13 @@ func BenchmarkRoundOf48Shards(b *testing.B) {
 			}
 		}
 	})
+}
+
+// verify checks one fact's evidence, as a voter or a sequencer does within a larger batch.
+func (p Panel) verify(fact Fact, e Evidence) error {
+	b := batch{Panel: p}
+	if err := b.addQuorum(fact, e); err != nil {
+		return err
+	}
+	return b.verify()
 }
