@@ -1,9 +1,13 @@
 package main
 
 import (
+	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -52,4 +56,36 @@ func TestCancellingAStalledReplacementResumesTheRounds(t *testing.T) {
 	u.spend(0, 3, 1, "")
 	u.run(1, cancelSeat3)
 	u.run(1, "certifier replace --dir net --seat 3 --public-key %s", sitting) // a key that has left office never returns
+}
+
+func TestReplacingAKeyByItselfClaimsNoHandover(t *testing.T) {
+	u := newUser(t)
+	u.up("")
+	line := fmt.Sprint("certifier replace --dir net --seat 3 --public-key ", u.firstCommittee()[3])
+	u.want(u.run(0, "%s", line), "epoch", 0, "seated", true)
+	again := u.start("%s", line)
+	if code, said := again.wait(), again.Stdout.String(); code != 0 || !strings.HasPrefix(said, "nothing to replace") {
+		t.Fatalf("it exited with %d, and said %q", code, said)
+	}
+}
+
+func TestCancellingAReplacementOnManyMachines(t *testing.T) {
+	u := newUser(t)
+	u.machines("")
+	sitting, _ := u.load("net/operator").Roster.Node("certifier-3")
+	folder := "far/" + setup.NewSite(u.load("net/operator")).Path(sitting)
+	running := func() bool { return pidfile.Held(u.path(folder + "/pid")) }
+	bound := u.spend(0, 1, 1, "")
+	u.start("certifier replace --dir net --seat 3").await("five of the other").interrupt()
+	u.eventually("the sitting key to be shut out", func() bool { return !running() })
+
+	cancel := u.start(cancelSeat3).await("copy ")
+	u.copyFile("net/operator/roster.json", folder+"/roster.json")
+	u.start("node %s", folder)
+	if code := cancel.wait(); code != 0 {
+		t.Fatalf("the cancellation exited with %d", code)
+	}
+	u.awaitReady("certifier-3")
+	u.want(u.spend(3, 1, 2, ""), "round", bound["round"])
+	u.spend(0, 2, 1, "")
 }

@@ -89,6 +89,9 @@ one short. If the handover is certified first, the newcomer stays, and it exits 
 					return nil, "", err
 				}
 				n, result := r.Node, replacementResult(o, r)
+				if r.Needless {
+					return result, fmt.Sprintf("nothing to replace: %s already sits with that key in epoch %d, and network.json is up to date", n.Name, r.Epoch), nil
+				}
 				if !r.Seated {
 					return result, fmt.Sprintf("approved, but NOT YET SEATED: epoch %d begins when the new %s starts with its key\n"+
 						"then run this command again, to add the handover to network.json", r.Epoch, n.Name), nil

@@ -55,6 +55,8 @@ type Replacement struct {
 	// Epoch is the one in which the newcomer sits, or will once it is started.
 	Epoch  uint32
 	Seated bool
+	// Needless says that the key had the seat before the command began.
+	Needless bool
 }
 
 // ReplaceCertifier gives a seat to a new key, and waits until the old committee
@@ -99,6 +101,9 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 		return Replacement{}, err
 	}
 	n, _ := o.Roster.Node(name)
+	if errors.Is(err, errDone) && key == o.committee()[seat] {
+		return Replacement{Node: n, Epoch: o.verifier.Epoch(), Seated: true, Needless: true}, nil
+	}
 	if keyFile := filepath.Join(o.FolderOf(n), config.KeyFile); !config.Exists(keyFile) {
 		o.Say("its operator must copy their key to " + keyFile + " before it can start")
 	}
