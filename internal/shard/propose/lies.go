@@ -2,7 +2,9 @@ package propose
 
 import (
 	"slices"
+	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
@@ -28,8 +30,13 @@ func tamperPart(part *wire.SlicePart) {
 	}
 }
 
-// tamperOffer deletes every leaf of the shard's first subtree.
-func tamperOffer(offer *wire.Offer) {
+// tamperOffer deletes every leaf of the shard's first subtree, or
+// gives new leaves the furthest cut that the voters allow.
+func tamperOffer(env loop.Env, offer *wire.Offer) {
+	if len(offer.Roots) > 0 && fault.Active("slice.far-cut") {
+		dated := env.Now().Add(-time.Second) // surely before the header is
+		offer.Cut = proof.Position{Term: uint64(dated.UnixMilli()), Index: offer.Parent.Index + wire.MaxSliceEntries}
+	}
 	if len(offer.Roots) > 0 && fault.Active("slice.delete") {
 		offer.Roots = slices.Clone(offer.Roots)
 		offer.Roots[0] = proof.BucketHash(nil, proof.Hash{})

@@ -174,8 +174,8 @@ func (s *slice) offer() {
 	offer := s.best.offer
 	offer.Ballot = s.p.ballot
 	offer.Final = s.state == finished && s.best == s.steps[len(s.steps)-1]
-	tamperOffer(&offer)
 	env := s.p.env
+	tamperOffer(env, &offer)
 	self, _ := env.Roster().Node(env.Name)
 	offer.Move = attest.OfferedMove(self.Shard, &offer).Sign(env.Network.ID, self.Index, env.Key)
 	env.Send(s.p.cfg.Calendar.sequencer, &offer)
