@@ -1,0 +1,29 @@
+package main
+
+import "keelstone.example/keelstone/test/sim"
+
+const (
+	guardFile   = "internal/sys/disk/guard.go"
+	historyFile = "internal/store/history/recover.go"
+)
+
+var diskBugs = []bug{
+	plant("bad-sector-stops-the-node", guardFile, `n, err := f.File.ReadAt(p, offset); !IsMediaError(err)`, `n, err := f.File.ReadAt(p, offset); true`).in(sim.BadDisks),
+	plant("bad-sector-never-rewritten", guardFile, `if edge%Align == 0 {`, `if true {`).in(sim.BadDisks),
+	plant("sync-with-no-room-waited-out", guardFile, `"%w: %s", ErrSyncFailed, err.Error()`, `"%w: %w", ErrSyncFailed, err`).in(sim.BadDisks),
+	plant("damaged-rounds-never-fetched", "internal/consensus/rounds/damage.go", `k.damaged = k.history.Damaged()`, `k.damaged = nil`).in(sim.BadDisks),
+
+	// In a run, healthy peers hide these.
+	plant("history-cut-at-a-damaged-round", historyFile, `} else if torn {`, `} else if torn || true {`).
+		by("internal/store/history", "TestAFlippedBitInAnyRecordCostsOnlyThatRecord"),
+	plant("handovers-with-a-gap", historyFile, `handovers, round = nil, round-1`, `round = round - 1`).
+		by("internal/consensus/rounds", "TestAReplicaWorksWithoutADamagedHandoverAndThenMendsIt"),
+	plant("only-peers-asked-for-rounds", "internal/shard/restore/rounds.go", `	r.mend()
+`, ``).by("internal/shard", "TestALoneReplicaMendsItsHistoryFromTheArchive"),
+	plant("log-ends-at-an-unreadable-header", "internal/consensus/shardlog/wal/open.go", `if len(unread) == 1 {`, `if len(unread) < 0 {`).
+		by("internal/consensus/shardlog/wal", "TestABadSectorAnywhereCostsOneEntryWhichAPeerMends"),
+	plant("outage-taken-for-damage", guardFile, `return size <= Align`, `return true`).
+		by("internal/shard", "TestADiskOnWhichEveryReadFailsStopsTheNodeAndCostsNothing"),
+	plant("unreadable-vote-forgotten", "internal/sys/disk/cell.go", `if !legible[slot] && HasUnreadable(`, `if false && HasUnreadable(`).
+		by("internal/sys/disk", "TestACellNeverFallsBackFromAValueThatItCannotRead"),
+}
