@@ -88,3 +88,5 @@ one. Now two answers that disagree on the committees both count for nothing, unt
 - A holder that has only the last round stops the network, but cannot bring it back: the rounds between are gone. That is the window of
   loss, and the states in them stay safe.
 - Another replica's leaves in the archive prove nothing without their round, so only its rounds are read.
+
+[The review](review-of-going-back.md) later replaced the time of change, `roundsIn`, and the rule by which vouchers alone could show a round.

@@ -51,7 +51,7 @@ func (n outrun) goBack(trace bool, holders ...string) {
 		n.check(os.RemoveAll(n.path("net/" + name)))
 		n.check(os.Rename(n.path("snapshot/"+name), n.path("net/"+name)))
 		if !trace {
-			n.check(os.RemoveAll(n.path("net/" + name + "/data/anchor.stamp")))
+			n.check(os.RemoveAll(n.path("net/" + name + "/data/stamp")))
 		}
 	}
 }

@@ -9,39 +9,45 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// anchorFile is an empty file in the data folder, and stampFile says which file that was. No tool
-// that copies files can set an inode's number or its time of change, so a copy's differ.
-// A snapshot of a whole disk keeps both.
-const anchorFile, stampFile = "anchor", "anchor.stamp"
+// stampFile, in the data folder, holds its own inode number and time of birth. No tool that copies
+// files can set those, and a new owner, mode, label or name leaves them alone. Each run makes a new
+// file, so an older stamp that is copied over it does not fit either. A snapshot of a whole disk does.
+const stampFile = "stamp"
 
-// noteCopy marks the data folder if it is a copy of the one that the node last ran on.
-// It writes nothing if it is not, so that a node starts on a full disk.
-func noteCopy(dir string) error {
-	data, anchor := disk.OS(dir), filepath.Join(dir, anchorFile)
-	stored, err := disk.ReadFile(data, stampFile)
-	if err == nil && string(stored) == stampOf(anchor) {
-		return nil
+// isCopy reports whether a data folder has a stamp that was written to another file.
+func isCopy(dir string) bool {
+	path := filepath.Join(dir, stampFile)
+	stored, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false
 	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		if err := vouch.MarkCopied(data); err != nil {
-			return err
-		}
-	}
-	if err := os.WriteFile(anchor, nil, 0o600); err != nil {
-		return err
-	}
-	return disk.WriteFile(data, stampFile, []byte(stampOf(anchor)))
+	own, err := stampOf(path)
+	return err != nil || string(stored) != own
 }
 
-// stampOf is empty if the file cannot be found. It starts with the format's version.
-func stampOf(path string) string {
-	var stat unix.Stat_t
-	if unix.Stat(path, &stat) != nil {
-		return ""
+func (n *node) stampData() {
+	if err := stamp(n.folder.Path(config.DataDir)); err != nil {
+		n.log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)
 	}
-	return fmt.Sprintf("1 %d %d", stat.Ino, stat.Ctim.Nano())
+}
+
+func stamp(dir string) error {
+	return disk.Replace(disk.OS(dir), stampFile, func(f disk.File) error {
+		own, err := stampOf(filepath.Join(dir, stampFile+disk.TempSuffix))
+		if err == nil {
+			_, err = f.WriteAt([]byte(own), 0)
+		}
+		return err
+	})
+}
+
+// stampOf starts with the format's version.
+func stampOf(path string) (string, error) {
+	var stat unix.Stat_t
+	err := unix.Stat(path, &stat)
+	return fmt.Sprintf("1 %d %d\n", stat.Ino, birthOf(path)), err
 }

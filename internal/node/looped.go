@@ -94,10 +94,9 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := noteCopy(n.folder.Path(config.DataDir)); err != nil {
-		n.log.Warn("cannot tell whether the data folder is a copy", "error", err)
-	}
 	cfg := vouch.Config{
+		Copied: isCopy(n.folder.Path(config.DataDir)),
+		Proven: func() { env.Go(n.stampData, func() {}) },
 		Folder: disk.OS(config.WritableDir(n.folder.Dir)),
 		Stored: func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
 		Start:  func() (vouch.Logic, error) { return n.startReplica(env) },

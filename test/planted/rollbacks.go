@@ -5,7 +5,7 @@ const vouch = "internal/ops/backup/vouch"
 // rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
 var rollbackBugs = []bug{
 	plant("cold-start-waits-for-nobody",
-		vouch+"/start.go", `case silent != "" && !p.waitedEnough():`, `case p.quorumAt == nil:`).
+		vouch+"/start.go", `case silent != "" && !p.waitedEnough():`, `case false:`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("cold-start-skips-the-archive",
 		vouch+"/start.go", `&& !p.archiveRead &&`, `&& false &&`).

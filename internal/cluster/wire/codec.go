@@ -73,7 +73,8 @@ var ErrUnknownKind = errors.New("message of an unknown kind")
 
 type spec struct {
 	listing
-	typ reflect.Type
+	typ    reflect.Type
+	rounds [][]int // the fields that hold certified rounds
 }
 
 var (
@@ -88,7 +89,7 @@ func Register[T any]() {
 	if i < 0 {
 		panic(fmt.Sprintf("wire: add %v to the list in messages.go", typ))
 	}
-	s := &spec{messages[i], typ}
+	s := &spec{messages[i], typ, roundFields(typ)}
 	byKind[s.kind], byType[reflect.PointerTo(typ)] = s, s
 }
 

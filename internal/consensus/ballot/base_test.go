@@ -8,7 +8,7 @@ import (
 )
 
 // certifiedBase is a round that certifiers 0 to 2 and the liars have certified in a ballot, as a base.
-func (s *stage) certifiedBase(b int, name string) *Prepared {
+func (s *props) certifiedBase(b int, name string) *Prepared {
 	round := chain.Round{Block: s.block(name), Certificate: proof.Certificate{Ballot: ballotOf(b)}}
 	for _, seat := range []int{0, 1, 2, 5, 6} {
 		round.Certificate.Votes = append(round.Certificate.Votes, s.sign(seat, s.epoch.CommitStatement(ballotOf(b), round.Header)))

@@ -60,6 +60,7 @@ type local struct {
 // common is what the sequencer holds.
 type common struct {
 	prepared   uint64 // by certificate
+	committed  uint64 // by statement: the commit certificates, which may serve as bases
 	certified  uint16 // by block
 	statuses   [honestNeeded]uint8
 	ballot     uint8
@@ -133,8 +134,13 @@ func (x *explorer) visit(w world) bool {
 		if slices.Contains(w.locals[:i], l) {
 			continue
 		}
+		for cert := range certificates(w.committed) {
+			if cert > 0 && !w.committing && !x.try(w, i, x.prepares(l.voter, w.ballot, cert, true, w.statuses), redundant) {
+				return false
+			}
+		}
 		for cert := range certificates(w.prepared) {
-			if !w.committing && !x.try(w, i, x.prepares(l.voter, w.ballot, cert, w.statuses), redundant) {
+			if !w.committing && !x.try(w, i, x.prepares(l.voter, w.ballot, cert, false, w.statuses), redundant) {
 				return false
 			}
 			if (w.committing || x.interleave) && !x.try(w, i, x.commits(l.voter, w.ballot, cert), 0) {
@@ -193,12 +199,13 @@ func (x *explorer) apply(w world, i int, m move) world {
 	}
 	shift := x.certificate(int(w.ballot), 0)
 	w.prepared |= prepares[honestNeeded-1] << shift
+	w.committed |= commits[honestNeeded-1]
 	for rest := commits[honestNeeded-1]; rest != 0; rest &= rest - 1 {
 		w.certified |= 1 << x.blockOf(bits.TrailingZeros64(rest))
 	}
 	for j := range w.locals {
 		w.locals[j].prepares &^= uint16(w.prepared >> shift)
-		w.locals[j].commits &^= x.commitsOf(w.certified)
+		w.locals[j].commits &^= w.committed
 	}
 	return w
 }

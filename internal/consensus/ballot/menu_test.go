@@ -16,11 +16,12 @@ type move struct {
 }
 
 type offer struct {
-	voter    uint16
-	ballot   uint8
-	cert     uint8
-	statuses [honestNeeded]uint8
-	commit   bool
+	voter     uint16
+	ballot    uint8
+	cert      uint8
+	statuses  [honestNeeded]uint8
+	commit    bool
+	certified bool // the base has commit votes
 }
 
 // menu is everything that a lying sequencer can send, and what the real Voter
@@ -95,14 +96,6 @@ func certificates(set uint64) iter.Seq[int] {
 	}
 }
 
-// commitsOf returns every commit statement about a set of blocks.
-func (m *menu) commitsOf(blocks uint16) (statements uint64) {
-	for b := 1; b <= m.ballots; b++ {
-		statements |= uint64(blocks) << m.certificate(b, 0)
-	}
-	return statements
-}
-
 func (m *menu) intern(s State) uint16 {
 	id, ok := m.voterIDs[s]
 	if !ok {
@@ -156,8 +149,9 @@ func (m *menu) call(o offer, what string, message func(*Voter) (Output, error)) 
 }
 
 // prepares offers every block on one base, with every claim as to its parent.
-func (m *menu) prepares(voter uint16, ballot uint8, base int, locks [honestNeeded]uint8) []move {
-	o := offer{voter: voter, ballot: ballot, cert: uint8(base), statuses: locks}
+// The base is a prepare certificate, or the commit certificate of the same number.
+func (m *menu) prepares(voter uint16, ballot uint8, base int, certified bool, locks [honestNeeded]uint8) []move {
+	o := offer{voter: voter, ballot: ballot, cert: uint8(base), certified: certified, statuses: locks}
 	if moves, ok := m.moves[o]; ok {
 		return moves
 	}
@@ -166,13 +160,17 @@ func (m *menu) prepares(voter uint16, ballot uint8, base int, locks [honestNeede
 	for seat, lock := range append(locks[:], 0, 0) {
 		statuses = append(statuses, m.status(seat, int(ballot), m.certs[lock].Rank()))
 	}
+	shown, described := m.certs[base], m.describe(base)
+	if certified {
+		shown, described = m.certifiedBase(base/len(m.names)+1, m.names[m.blockOf(base)]), "the certified "+described
+	}
 	for _, name := range m.names[1:] {
 		for i, parent := range m.names {
-			p := &Proposal{Base: *m.certs[base], Statuses: statuses, Block: m.block(name)}
+			p := &Proposal{Base: *shown, Statuses: statuses, Block: m.block(name)}
 			if block := m.block(parent); i > 0 {
 				p.Parent = &block
 			}
-			m.call(o, fmt.Sprintf("certifier %% prepares %s on %s", name, m.describe(base)), func(v *Voter) (Output, error) {
+			m.call(o, fmt.Sprintf("certifier %% prepares %s on %s", name, described), func(v *Voter) (Output, error) {
 				return v.Prepare(ballotOf(int(ballot)), p, anything)
 			})
 		}

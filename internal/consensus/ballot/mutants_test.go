@@ -21,6 +21,7 @@ var mutants = []struct{ rule, file, with, without, bounds string }{
 	{"skip within ballot b", "voter.go", "p.Base.Ballot == b && ", "", "2x2"},
 	{"forward-only tips", "voter.go", " && p.Base.Block.Header.Round > tip.Round", "", "1x2"},
 	{"one first header", "voter.go", "tip == (Tip{})", "p.Base.Ballot != b", "1x1"},
+	{"statuses for a certified base", "voter.go", "p.Statuses); err != nil", "p.Statuses); err != nil && v.Epoch.Verify(&p.Base) == nil", "2x2"},
 	{"locking", "voter.go", "v.State.Lock = p\n\treturn true", "return false", "2x1"},
 }
 

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -98,6 +99,61 @@ func TestLaggingPeersDoNotBackAForgedHandover(t *testing.T) {
 	w.add(proven, w.latest(3), certifiers(3, 4)...)
 	if logic := w.logic("certifier-0"); logic != nil && logic.latest.Round.Header.Round > 9 {
 		t.Fatal("it took the liars' handover")
+	}
+}
+
+// The first to answer are liars, and honest peers that were cut off with the node while the committee changed.
+func TestANodeHearsFiveCertifiersBeforeItTakesAHandover(t *testing.T) {
+	forged := chaintest.New("vouch", proof.EmptyRoots(), 0)
+	for range 20 {
+		forged.Idle()
+	}
+	handover, _ := forged.HandOver(chaintest.NewKeys("strangers")).Handover()
+	lie := wire.Latest{Round: forged.Idle(), Handovers: []proof.Handover{handover}}
+	for name, first := range map[string]struct{ liars, lagging []string }{
+		"certifier-0":    {[]string{"aggregator-0-1"}, []string{"aggregator-0-2"}},
+		"aggregator-0-0": {certifiers(1, 2), certifiers(3, 4)},
+	} {
+		for _, s := range []standing{proven, restored} {
+			w := newWorld(t)
+			w.add(s, w.latest(2), name)
+			gate := w.gate(name)
+			answer := func(peers []string, latest wire.Latest) {
+				for _, peer := range peers {
+					from, _ := w.Roster.Node(peer)
+					gate.Handle(from, &Answer{Nonce: gate.poll.nonce, Latest: latest, Proven: true, Live: true})
+				}
+			}
+			answer(first.liars, lie)
+			for _, peer := range first.lagging {
+				if gate.poll != nil {
+					answer([]string{peer}, w.latest(3))
+				}
+			}
+			if logic := w.logic(name); logic != nil && len(logic.latest.Handovers) > 0 {
+				t.Errorf("%s, with %q data, took the liars' handover", name, s)
+			}
+		}
+	}
+}
+
+func TestTheOperatorsWordWaivesOnlyAnArchiveThatCannotBeRead(t *testing.T) {
+	for _, down := range []bool{false, true} {
+		w := newWorld(t)
+		roots := *w.chain.Latest().Roots
+		roots[0] = proof.Hash{1}
+		w.chain.Add(&roots, 1) // so that the archive stores them
+		w.archive, w.Roster.Archive = w.archived(), "memory"
+		w.archive.SetDown(down)
+		w.add(proven, w.latest(2), append(certifiers(0, 1, 2, 3, 4, 5, 6), "gateway-0")...)
+		w.add(restored, w.latest(2), "aggregator-0-0")
+		w.addLiars(w.latest(2), "aggregator-0-1", "aggregator-0-2")
+		n := w.Node("aggregator-0-0")
+		n.Kill()
+		_, err := DeclareLast(n.Disk)
+		w.check(err)
+		n.Restart()
+		w.wantRunning("aggregator-0-0", map[bool]uint64{false: 10, true: 2}[down])
 	}
 }
 
@@ -221,15 +277,23 @@ func TestAWipeIsSeenWhateverItLeavesBehind(t *testing.T) {
 	}
 }
 
-func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
-	w := newWorld(t)
+// archived returns an archive with all of the world's rounds.
+func (w *world) archived() *buckettest.Memory {
 	store := new(buckettest.Memory)
-	a, err := archive.Claim(t.Context(), store, w.Network.ID)
+	a, err := archive.Claim(w.t.Context(), store, w.Network.ID)
 	w.check(err)
 	for i, round := range w.chain.Rounds[1:] {
-		_, err := a.PutRounds(t.Context(), w.chain.Rounds[i].Header, []chain.Round{round})
+		_, err := a.PutRounds(w.t.Context(), w.chain.Rounds[i].Header, []chain.Round{round})
 		w.check(err)
 	}
+	return store
+}
+
+func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
+	w := newWorld(t)
+	store := w.archived()
+	a, err := archive.Open(t.Context(), store, w.Network.ID)
+	w.check(err)
 	newest := func() uint64 {
 		round, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2)
 		w.check(err)
@@ -248,5 +312,25 @@ func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
 	store.SetDown(true)
 	if _, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2); err == nil {
 		t.Fatal("an archive that is down was taken for an empty one")
+	}
+}
+
+func TestARivalRoundIsReportedWhateverMessageBringsIt(t *testing.T) {
+	rival := rivalChain().Latest()
+	for _, m := range []any{
+		&wire.Certified{Round: rival},
+		&wire.Recent{Rounds: []chain.Round{rival}},
+		&Answer{Latest: wire.Latest{Round: rival}},
+		&certifier.Knowledge{Latest: &rival},
+		&ballot.Commit{Prepared: ballot.Prepared{Block: newWorld(t).chain.Rounds[8].Block}, Certified: []chain.Round{rival}},
+	} {
+		w := newWorld(t)
+		w.add(proven, w.latest(7), certifiers(0, 1, 2, 3, 4)...)
+		w.wantRunning("certifier-0", 7)
+		w.gate("certifier-0").Handle(w.Roster.Certifiers()[6], m)
+		w.Run(time.Second)
+		if w.gate("certifier-1").fork == nil {
+			t.Errorf("the rival in a %T was not reported", m)
+		}
 	}
 }

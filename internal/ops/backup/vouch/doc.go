@@ -12,7 +12,8 @@
 // that have seen rounds go on since their own start let it in at once. Otherwise the whole
 // network may be starting cold, and the node waits until all have answered, or a while
 // has passed. A replica also waits until the archive has been read (archive.go).
-// The logic is then given the newest round before it hears anything else.
+// The logic is then given the newest round before it hears anything else, but never on
+// the word of fewer than five certifiers.
 //
 // Data that is known to be old asks for more (standing.go): peers with proven data must
 // vouch, or its operator must declare it the last state. One voucher is not enough, as

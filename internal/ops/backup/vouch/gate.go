@@ -33,6 +33,10 @@ type Logic interface {
 type Config struct {
 	// Folder is the node's own, which outlives its data.
 	Folder disk.FS
+	// Copied says that the data is not in the files that the node wrote it to.
+	Copied bool
+	// Proven, if set, is called once the node has seen the network certify a round. Its data is then no mere copy.
+	Proven func()
 	// Stored reads the newest round in the node's data, before the logic has opened that.
 	Stored func() (wire.Latest, error)
 	Start  func() (Logic, error)
@@ -70,7 +74,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	self, _ := env.Roster().Node(env.Name)
 	g := newGate(env, cfg, self.Role)
 	var err error
-	if g.standing, err = loadStanding(env.FS, cfg.Folder, g.role); err != nil {
+	if g.standing, err = loadStanding(env.FS, cfg, g.role); err != nil {
 		return nil, err
 	}
 	if g.standing == proven {
@@ -141,7 +145,7 @@ func (g *Gate) Handle(from roster.Node, m any) {
 // pass gives the logic a message, unless that would lead it off the chain that it knows.
 func (g *Gate) pass(from roster.Node, m any) {
 	header, asksForVote := votedOn(m)
-	rounds := roundsIn(m)
+	rounds := wire.RoundsIn(m)
 	if !asksForVote && rounds == nil {
 		g.logic.Handle(from, m)
 		return
@@ -183,7 +187,7 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 	}
 	g.follow()
 	isLater := m.Latest.Round.Header.Round > g.watch.newest.Round.Header.Round
-	if g.role != roster.Certifier || !g.watch.compare(from, roundsIn(&m.Latest)) || !isLater || m.Latest.Round.Thin() {
+	if g.role != roster.Certifier || !g.watch.compare(from, wire.RoundsIn(m)) || !isLater || m.Latest.Round.Thin() {
 		return
 	}
 	judge := g.judgeFor(from)
@@ -275,4 +279,7 @@ func (g *Gate) follow() {
 		return
 	}
 	g.standing, g.live = proven, true
+	if g.cfg.Proven != nil {
+		g.cfg.Proven()
+	}
 }

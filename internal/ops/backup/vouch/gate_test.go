@@ -12,6 +12,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/store/bucket/buckettest"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
@@ -41,13 +43,14 @@ func (s *stub) Handle(_ roster.Node, m any) {
 
 type world struct {
 	*simloop.World
-	t     *testing.T
-	chain *chaintest.Chain
+	t       *testing.T
+	chain   *chaintest.Chain
+	archive *buckettest.Memory
 }
 
 // newWorld has rounds up to 9, and a change of committee in round 5.
 func newWorld(t *testing.T) *world {
-	w := &world{simloop.New(1, simloop.Options{}), t, chaintest.New("vouch", proof.EmptyRoots(), 0)}
+	w := &world{World: simloop.New(1, simloop.Options{}), t: t, chain: chaintest.New("vouch", proof.EmptyRoots(), 0)}
 	w.Network = w.chain.Network
 	for round := 1; round <= 9; round++ {
 		if round == 5 {
@@ -82,18 +85,18 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 				return gate, memory.Learn(&latest)
 			}
 			return Open(env, Config{
-				Folder: folder,
-				Stored: func() (wire.Latest, error) { return latest, nil },
-				Start:  func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
+				Folder:     folder,
+				Copied:     s == copied,
+				OpenBucket: func(string) (bucket.Bucket, error) { return w.archive, nil },
+				Stored:     func() (wire.Latest, error) { return latest, nil },
+				Start:      func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
 		n.ClockOffset = time.UnixMilli(w.chain.Latest().Header.Time).Sub(simloop.Start) // the rounds have only just stopped
 		switch s {
 		case restored:
 			w.check(MarkRestored(n.Disk))
-		case copied:
-			w.check(errors.Join(writeState(n.Disk), MarkCopied(n.Disk)))
-		case proven:
+		case copied, proven:
 			w.check(writeState(n.Disk))
 		case unproven: // a new node
 		}
@@ -246,9 +249,7 @@ func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
 	w.wantRunning("certifier-0", 8).latest = w.latest(9)
 	w.Run(time.Second)
 	restartAlone()
-	if w.gate("certifier-0").standing != proven {
-		t.Fatal("it waits for vouchers, though it has seen rounds go on")
-	}
+	w.wantRunning("certifier-0", 8) // with three vouchers
 }
 
 func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {

@@ -54,7 +54,7 @@ func OpenMemory(env loop.Env, confirm Confirm) (*Gate, *Memory) {
 // Concerns reports whether a gateway's message is one for its Memory's Gate too.
 func Concerns(m any) bool {
 	_, request := m.(*Request)
-	return request || roundsIn(m) != nil
+	return request || wire.RoundsIn(m) != nil
 }
 
 // Status implements Logic. A gateway vouches for nobody, so it is never ready to.
@@ -65,7 +65,7 @@ func (m *Memory) Latest() wire.Latest { return m.latest }
 
 // Handle implements Logic. The gateway has been given the message already.
 func (m *Memory) Handle(_ roster.Node, message any) {
-	rounds := roundsIn(message)
+	rounds := wire.RoundsIn(message)
 	if len(rounds) != 1 {
 		return
 	}

@@ -65,7 +65,7 @@ type poll struct {
 
 	quorumAt    *time.Duration // when five certifiers had answered, this one included
 	archiveRead bool
-	waived      bool // the operator has said not to wait for what cannot be reached
+	waived      bool // the operator has said not to wait for silent nodes, or for an archive that fails
 }
 
 // group is a set of peers that is sure to know of the newest round.
@@ -180,16 +180,10 @@ func (p *poll) silent() string {
 	return strings.Join(names, ", ")
 }
 
-// waitedEnough reports whether the silent nodes have had their time. That runs from when
-// a round could first have been certified without them.
+// waitedEnough reports whether the silent nodes have had their time. That runs from quorumAt,
+// which must be set: a round could then first have been certified without them.
 func (p *poll) waitedEnough() bool {
-	if p.quorumAt == nil {
-		return false
-	}
-	newest := p.own
-	if holder, shown := p.newest(); holder != "" {
-		newest = shown
-	}
+	_, newest := p.newest()
 	stoppedFor := p.env.Now().Sub(time.UnixMilli(newest.Round.Header.Time))
 	return p.env.Elapsed()-*p.quorumAt >= min(max(stoppedFor/4, minPatience), maxPatience)
 }
@@ -237,10 +231,11 @@ func (p *poll) vouched() bool {
 }
 
 // newest returns the newest credible round and who has it, or no holder if none is later than the
-// node's own. It gives none until enough have answered to include one that knows every handover.
+// node's own. It gives none until five certifiers have answered, so that an honest one knows every
+// handover. Vouchers are too few for that: all that are honest may have been cut off with this node.
 func (p *poll) newest() (holder string, newest wire.Latest) {
 	newest = p.own
-	if p.quorumAt == nil && !p.vouched() {
+	if p.quorumAt == nil {
 		return "", newest
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.shown)) {

@@ -6,7 +6,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
-	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -54,21 +53,6 @@ func contradict(a, b proof.Header) bool {
 		a, b = b, a
 	}
 	return b.Round == a.Round && a != b || b.Round == a.Round+1 && b.Previous != a.Hash()
-}
-
-// roundsIn returns the rounds that a message says are certified.
-func roundsIn(m any) []chain.Round {
-	switch m := m.(type) {
-	case *wire.Certified:
-		return []chain.Round{m.Round}
-	case *wire.Latest:
-		return []chain.Round{m.Round}
-	case *wire.Rounds:
-		return m.Rounds
-	case *wire.Recent:
-		return m.Rounds
-	}
-	return nil
 }
 
 // votedOn returns the header for which a message asks a certifier's vote, if it does.

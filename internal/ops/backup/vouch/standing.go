@@ -14,8 +14,8 @@ import (
 )
 
 // standing is how far a node's data can be taken as the network's present state.
-// It is stored as the name of an empty file in the data folder, so it goes
-// wherever the data goes, and has no bytes to damage.
+// The first two are stored as the name of an empty file in the data folder, so they go
+// wherever the data goes, and have no bytes to damage.
 type standing string
 
 const (
@@ -28,7 +28,7 @@ const (
 	// copied data is not in the files that the node wrote it to. It is usually the newest, as when a
 	// whole network has moved. So it waits for vouchers, or for every node to have nothing later.
 	copied standing = "copied"
-	// proven data has followed the network while it certified rounds. It has no file.
+	// proven data has followed the network while it certified rounds.
 	proven standing = ""
 )
 
@@ -44,9 +44,6 @@ func MarkRestored(data disk.FS) error { return touch(data, string(restored)) }
 
 // MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
 func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
-
-// MarkCopied records that the data is a copy of what the node wrote.
-func MarkCopied(data disk.FS) error { return touch(data, string(copied)) }
 
 // DeclareLast records an operator's word that the data is the network's last state, and
 // reports whether the node was waiting for that. A running node sees it at once. A
@@ -66,7 +63,7 @@ func DeclareLast(data disk.FS) (bool, error) {
 
 // loadStanding marks data that is gone, before the node stores what it learns from others.
 // It looks for the role's own file, since a wipe may leave anything else behind.
-func loadStanding(data, folder disk.FS, role roster.Role) (standing, error) {
+func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) {
 	names, err := data.List(".")
 	if err != nil {
 		return "", err
@@ -79,12 +76,12 @@ func loadStanding(data, folder disk.FS, role roster.Role) (standing, error) {
 	switch kept, err := holdsRounds(data, role); {
 	case err != nil:
 		return "", err
-	case kept && slices.Contains(names, string(copied)):
+	case kept && cfg.Copied:
 		return copied, nil
 	case kept:
 		return proven, nil
 	}
-	beside, err := folder.List(".")
+	beside, err := cfg.Folder.List(".")
 	if err != nil {
 		return "", err
 	}
@@ -130,7 +127,7 @@ func markProven(data, folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	marks := []string{string(restored), string(unproven), string(copied), heldFile, waivedFile}
+	marks := []string{string(restored), string(unproven), heldFile, waivedFile}
 	marks = slices.DeleteFunc(marks, func(name string) bool { return !slices.Contains(names, name) })
 	if len(marks) == 0 {
 		return nil

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
 
@@ -13,19 +14,24 @@ const lastResort = "`keelstone resume --last-state`"
 func (g *Gate) obstacle() (reason string, lasting bool) {
 	p := g.poll
 	vouched, silent := p.vouched(), p.silent()
+	warm, heardFive := p.warm(), p.quorumAt != nil
 	switch {
 	case g.standing == restored && !vouched:
 		return "this node's data was restored or wiped, so it waits for intact peers to vouch for the newest round: " + p.progress() +
 			". If none is left, and the network has not run since the backup, use " + lastResort, false
-	case p.warm():
+	case warm && heardFive:
 		return "", false
-	case g.standing == copied && !vouched && !p.waived && silent != "":
+	case warm && g.role == roster.Aggregator && g.standing != restored:
+		return "", false // it can serve reads with few certifiers, and is told of no round
+	case g.standing == copied && !warm && !vouched && !p.waived && silent != "":
 		return "this node's data is a copy, and may be an old one, so it waits for every node to say which round is the newest: start " + silent +
 			". If that cannot be done, and the network has not run since the copy, use " + lastResort, true
+	case !heardFive:
+		return "this node waits for five certifiers to say which round is the newest: " + silent + " did not answer yet", false
 	case silent != "" && !p.waitedEnough():
 		return "no peer has seen a round since it started, so this node gives the others a while to say which round is the newest: " +
 			silent + " did not answer yet", false
-	case g.archive != nil && g.env.Roster().Archive != "" && !p.archiveRead && !p.waived:
+	case g.archive != nil && g.env.Roster().Archive != "" && !p.archiveRead && (!p.waived || g.archive.err == nil):
 		return "no peer has seen a round since it started, so this replica waits to read the newest round in the archive" + g.archive.trouble() +
 			". If the archive is gone, and no node has gone back to an old disk, use " + lastResort, g.archive.err != nil
 	}
@@ -34,7 +40,7 @@ func (g *Gate) obstacle() (reason string, lasting bool) {
 
 // keepWaiting asks again, and looks for the operator's word.
 func (g *Gate) keepWaiting() {
-	standing, err := loadStanding(g.env.FS, g.cfg.Folder, g.role)
+	standing, err := loadStanding(g.env.FS, g.cfg, g.role)
 	if err != nil {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return

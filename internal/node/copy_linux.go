@@ -1,0 +1,13 @@
+package node
+
+import "golang.org/x/sys/unix"
+
+// birthOf returns when a file was made, in Unix nanoseconds, or 0 if its file system does not say.
+// An inode's number alone is not enough, as a copy may get that of the original once it is removed.
+func birthOf(path string) int64 {
+	var stat unix.Statx_t
+	if unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &stat) != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return 0
+	}
+	return stat.Btime.Sec*1e9 + int64(stat.Btime.Nsec)
+}
