@@ -13,7 +13,7 @@ var retiredKeyBugs = []bug{
 	plant("old-network-file-believed", judgeFile, `j.staying(c.Votes, listed) < proof.Quorum`, `false`).in(sim.RetiredKeys),
 	plant("handover-on-the-word-of-two", seatsFile, `len(copies) >= agreeing`, `len(copies) >= 2`).in(sim.RetiredKeys),
 	plant("epoch-confirmed-by-two", seatsFile, `!d.confirmed.Quorum()`, `d.confirmed.Len() < 2`).in(sim.RetiredKeys),
-	plant("history-path-not-checked", siftFile, ` && j.checkTie(r.Header, tie) == nil`, ``).in(sim.RetiredKeys),
+	plant("history-path-not-checked", siftFile, `j.checkTie(tie.From, tie) == nil`, `true`).in(sim.RetiredKeys),
 	plant("gateway-believes-votes", "internal/gateway/dispatch/chain.go",
 		`certified, err := ch.judge.Checkpoint(c)`, `certified, err := ch.judge.Votes(c)`).in(sim.RetiredKeys),
 	plant("replica-believes-votes", "internal/consensus/rounds/store.go",
@@ -26,6 +26,12 @@ var retiredKeyBugs = []bug{
 		by("internal/consensus/trust", "TestADepartingSeatsLastRoundNeedsFiveLaterAnswers"),
 	plant("history-path-not-served", "internal/consensus/rounds/serve.go", `c.Round >= r.Latest || `, `true || `).
 		by("internal/consensus/rounds", "TestANewReplicaCrossesALongFinishedEpochAndStoresNoForgery"),
+	plant("archive-gives-no-path", "internal/shard/restore/rounds.go", `if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {`, `if true {`).
+		by("internal/shard/restore", "TestTheArchiveAloneGivesALongFinishedEpoch"),
+	plant("certifier-gives-no-path", "internal/certifier/check/kept/rounds.go", `count > 0 && first+count < len(k.list)`, `false`).
+		by("internal/shard/restore", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
+	plant("rescue-takes-untied-batch", "internal/ops/rescue/rounds.go", `round.Header == last.Header || `, `true || `).
+		by("internal/ops/rescue", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),
 	plant("former-operator-key-believed", "internal/ops/operator/gather.go", `if a.formerKey {`, `if false {`).
 		by("internal/ops/operator", "TestAFormerKeyAndTwoLiarsAddNothingToARotation"),
 }

@@ -19,8 +19,9 @@
 // A handover is believed as such a round, if it leads to the roster's committee or
 // five seats confirm it. Otherwise three seats must have it, so that one is honest.
 //
-// The roster only ever adds conditions. Whoever signs rosters can thus delay a
-// round, but cannot have a false one believed.
+// The roster says which keys have left, and who speaks for each seat. So a node that
+// has missed a handover is safe from retired keys only if its roster is true and up to
+// date. One that knows every handover needs no roster: a false one can only delay a round.
 package trust
 
 import (

@@ -223,3 +223,23 @@ func TestHandoversOutlastARestart(t *testing.T) {
 	w.expectEpoch(3)
 	w.expect(fork().Latest(), ErrUntied)
 }
+
+// Each check of a path verifies a certificate, and reads the roster once.
+func TestALiarsPathsAreEachCheckedOnce(t *testing.T) {
+	const copies = 40
+	w := newWorld(t)
+	w.replace(0, 1, 2)
+	w.Idle()
+	w.say(w.handovers, 0, 1, 2)
+	falseTie := w.Consistency(1, 10)
+	falseTie.Path = nil
+	nodes, reads := w.judge.roster, 0
+	w.judge.roster = func() *roster.Roster {
+		reads++
+		return nodes()
+	}
+	w.judge.Sift(slices.Repeat(w.Rounds[1:2], copies), slices.Repeat([]proof.Consistency{falseTie}, copies))
+	if reads > 2*copies {
+		t.Errorf("%d rounds and as many paths took %d checks", copies, reads)
+	}
+}

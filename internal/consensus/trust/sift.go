@@ -25,6 +25,11 @@ func (j *Judge) Sift(rounds []chain.Round, ties []proof.Consistency, trusted ...
 	for _, hash := range trusted {
 		believed[hash] = true
 	}
+	for _, tie := range ties {
+		if j.checkTie(tie.From, tie) == nil {
+			believed[tie.From.Hash()] = true
+		}
+	}
 	newestFirst := make([]int, len(rounds))
 	for i := range rounds {
 		newestFirst[i] = i
@@ -36,8 +41,7 @@ func (j *Judge) Sift(rounds []chain.Round, ties []proof.Consistency, trusted ...
 			continue
 		}
 		hash := r.Header.Hash()
-		tiesIt := func(tie proof.Consistency) bool { return tie.From == r.Header && j.checkTie(r.Header, tie) == nil }
-		if !believed[hash] && !slices.ContainsFunc(ties, tiesIt) {
+		if !believed[hash] {
 			errs[i] = j.standsAlone(r.Checkpoint(), r.Next)
 		}
 		if errs[i] == nil {
