@@ -15,13 +15,17 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// peersFirst is how long the history must have stood still before the archive and the certifiers are asked.
+// peersFirst is how long peers have to supply missing rounds before the archive and the certifiers are asked.
 const peersFirst = time.Second
 
 // feed is the reading of rounds that no peer supplies.
 type feed struct {
 	reading bool
 	nextTry time.Duration
+	// Peers have until due to supply the rounds up to goal. Just any progress would
+	// not do, as a liar could then give one round a second.
+	goal uint64
+	due  time.Duration
 	// asked is the seats that may answer, each once, so that a liar cannot fill the keeper's queue.
 	asked ballot.Seats
 
@@ -38,11 +42,17 @@ func (r *Restorer) Advance() {
 	if f.reading || known.Number() >= known.HeardOf() {
 		return
 	}
-	if f.reader != nil && known.Number() == f.given {
+	if f.reader != nil && known.Number() >= f.given {
+		if known.Number() > f.given {
+			f.reader = nil // it has been overtaken
+		}
 		r.readRounds()
 		return
 	}
-	if known.Age() < peersFirst || now < f.nextTry {
+	if known.Number() >= f.goal {
+		f.goal, f.due = min(known.HeardOf(), known.Number()+wire.MaxRounds), now+peersFirst
+	}
+	if known.Age() < peersFirst && now < f.due || now < f.nextTry {
 		return
 	}
 	f.reader, f.nextTry = nil, now+peersFirst
@@ -105,23 +115,44 @@ func (r *Restorer) readRounds() {
 	})
 }
 
-// tie runs in a job. If a round would not be believed alone, it leads from that to the handover
-// that ended its epoch. It is nil if the epoch goes on, as the seats can then confirm the round.
+// tie runs in a job. If a round would not be believed alone, it leads from that to the end of its epoch.
 func (r *Restorer) tie(ctx context.Context, place string, from chain.Round) *proof.Consistency {
-	judge := r.cfg.Rounds.Judge()
-	handovers := judge.Handovers()
-	if int(from.Header.Epoch) >= len(handovers) || !judge.NeedsTie(from.Checkpoint()) {
+	if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {
 		return nil
 	}
 	a, err := r.open(ctx, place)
 	if err != nil {
 		return nil
 	}
-	tie, err := a.Tie(ctx, from.Block, handovers[from.Header.Epoch].Checkpoint)
+	end, err := r.endOfEpoch(ctx, a, from.Header.Epoch)
+	if err != nil {
+		return nil
+	}
+	tie, err := a.Tie(ctx, from.Block, end)
 	if err != nil {
 		return nil
 	}
 	return &tie
+}
+
+// endOfEpoch runs in a job. It returns an epoch's handover, or the newest archived round if none is
+// known. The seats could confirm each batch instead, but the judge asks them only about the newest
+// round that it doubts, so a liar could keep it busy with later ones.
+func (r *Restorer) endOfEpoch(ctx context.Context, a *archive.Archive, epoch uint32) (proof.Checkpoint, error) {
+	handovers := r.cfg.Rounds.Judge().Handovers()
+	if int(epoch) < len(handovers) {
+		return handovers[epoch].Checkpoint, nil
+	}
+	tip, err := a.RoundsChain().Tip(ctx)
+	if err != nil {
+		return proof.Checkpoint{}, err
+	}
+	verifier, err := r.verifier(handovers)
+	if err != nil {
+		return proof.Checkpoint{}, err
+	}
+	newest, err := a.Round(ctx, tip.Last, verifier)
+	return newest.Checkpoint(), err
 }
 
 // readBatch runs in a job. It returns the rounds that came before any error.
@@ -142,6 +173,12 @@ func (r *Restorer) roundsAfter(ctx context.Context, place string, parent chain.R
 	if err != nil {
 		return nil, err
 	}
+	verifier, err := r.verifier(handovers)
+	return a.RoundsAfter(parent.Block, verifier), err
+}
+
+// verifier returns one for reading the archive. It is not the judge's, which the archive must not teach.
+func (r *Restorer) verifier(handovers []proof.Handover) (*proof.Verifier, error) {
 	verifier := proof.NewShapedVerifier(r.env.Network, r.env.Shape)
-	return a.RoundsAfter(parent.Block, verifier), verifier.Learn(handovers...)
+	return verifier, verifier.Learn(handovers...)
 }
