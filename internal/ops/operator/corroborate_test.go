@@ -70,3 +70,18 @@ func TestWhatThreeCertifiersListIsKeptInARotation(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyItsParentsReplicaKeepsASplitThatFewCertifiersList(t *testing.T) {
+	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(2, 3, 2))}
+	lie := own.Next()
+	lie.Splits = []roster.Split{{Parent: 1, Shard: 2, First: 200}}
+	lie.Nodes = append(lie.Nodes, withKeys(roster.NewReplicas(2, 0, 3))...)
+	said := testimony{lie, lie, own, own, own}
+	for _, holder := range own.Servers() {
+		kept := said.corroborated(lie, holder, own)
+		ofParent := holder.Role == roster.Aggregator && holder.Shard == 1
+		if (len(kept.Splits) > 0) != ofParent || len(kept.Replicas(2)) > 0 {
+			t.Errorf("on the word of %s it keeps %+v and %v", holder.Name, kept.Splits, kept.Replicas(2))
+		}
+	}
+}

@@ -23,6 +23,9 @@ const (
 	laggardPatience = 5 * time.Second
 )
 
+// orForce ends a line that waits for nodes to take the new key.
+const orForce = " (--force does without any that will not take it)"
+
 // findings are what the old key has made of the network.
 type findings struct {
 	// own has the nodes that are the operator's, whatever any roster says.
@@ -201,7 +204,7 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 	}
 	switch {
 	case len(deaf) > 0:
-		return fmt.Sprintf("%s to be given %s", strings.Join(deaf, ", "), config.TrustFile)
+		return fmt.Sprintf("%s to be given %s", strings.Join(deaf, ", "), config.TrustFile) + orForce
 	case len(f.certifiers) < proof.Quorum:
 		return fmt.Sprintf("five certifiers to run with %s", config.TrustFile)
 	case len(ousted) > 0:

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -35,7 +37,7 @@ type Rotation struct {
 }
 
 // Rotate replaces the roster key and the TLS authority, and undoes what anyone else
-// did with the old ones. It returns the nodes that were down, and have yet to be told.
+// did with the old ones. It returns the nodes that have yet to take the new key.
 //
 //  1. New keys are made, and each node's folder gets a config.Trust. From then on that
 //     node takes no roster from the old key, so a thief has nothing to race for.
@@ -74,10 +76,7 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 	if err := o.evictStrangers(ctx, how.Force); err != nil {
 		return nil, err
 	}
-	err = o.await(ctx, "every running node to be given "+config.TrustFile, func(s *Survey) bool {
-		missing = s.Missing(o.Roster)
-		return how.Force || !slices.ContainsFunc(missing, func(name string) bool { return !s.down[name] })
-	})
+	missing, err = o.awaitNewKey(ctx, how.Force)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +85,29 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 	}
 	crashPoint("evicted")
 	return missing, o.discard(rotationDir)
+}
+
+// awaitNewKey waits for the running nodes to take the new key's roster, and returns all that have
+// not. Two seats may be liars who never will, so in the end it does without that many.
+func (o *Operator) awaitNewKey(ctx context.Context, force bool) (missing []string, err error) {
+	var deaf []string
+	began := time.Now()
+	err = o.await(ctx, "every running node to be given "+config.TrustFile+orForce, func(s *Survey) bool {
+		missing = s.Missing(o.Roster)
+		deaf = slices.DeleteFunc(slices.Clone(missing), func(name string) bool { return s.down[name] })
+		seats := map[int]bool{} // a node of no seat counts under -1
+		for _, name := range deaf {
+			n, _ := o.Roster.Node(name)
+			seats[n.Seat()] = true
+		}
+		mayBeLiars := !seats[-1] && len(seats) <= roster.Seats-proof.Quorum
+		return force || len(deaf) == 0 || mayBeLiars && time.Since(began) > laggardPatience
+	})
+	if err == nil && len(deaf) > 0 {
+		o.Say(fmt.Sprintf("going on without %s: each obeys the old key until it is given %s, so replace any that refuses",
+			strings.Join(deaf, ", "), config.TrustFile))
+	}
+	return missing, err
 }
 
 // stageKeys makes the new keys, and commits to them with one rename.
