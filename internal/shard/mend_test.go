@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -133,6 +135,48 @@ func TestADamagedEndIsContinuedAfterARestartThoughNoLogReachesIt(t *testing.T) {
 	n.Roster = n.Roster.Next()
 	n.Roster.Archive = place
 	n.restartReplicas()
+	n.checkRestores(b)
+}
+
+// idleAndLogless returns a network that has stopped spending, and whose logs no longer reach its last run.
+func idleAndLogless(t *testing.T) (n *network, b *buckettest.Memory, lastRun string) {
+	n, b, _ = archivedNetwork(t, 1)
+	n.outlastTheLogs() // or a new replica would be sent the whole log
+	n.untilArchived()
+	runs := b.Names("leaves/")
+	for _, node := range n.Roster.Replicas(0) {
+		n.rebuild(node.Name)
+	}
+	return n, b, runs[len(runs)-1]
+}
+
+// timingOut fails to read one object, as a network share does when its server is slow.
+type timingOut struct {
+	*buckettest.Memory
+	name string
+}
+
+func (b *timingOut) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+	if name == b.name {
+		return nil, syscall.EIO
+	}
+	return b.Memory.Read(ctx, name, limit)
+}
+
+func TestARunThatCannotBeReadForAWhileIsNotDestroyed(t *testing.T) {
+	n, b, lastRun := idleAndLogless(t)
+	before, err := b.Read(t.Context(), lastRun, 1<<20)
+	n.must(err)
+	share := &timingOut{b, lastRun}
+	n.buckets = func(string) bucket.Bucket { return share }
+	n.restartReplicas()
+	n.Run(time.Minute)
+	if after, err := b.Read(t.Context(), lastRun, 1<<20); err != nil || !bytes.Equal(before, after) {
+		t.Fatalf("%s had %d bytes, and has %d (%v)", lastRun, len(before), len(after), err)
+	}
+	n.checkRestores(share) // it may be a bad sector, and never pass
+	share.name = ""
+	n.certify(3, 20)
 	n.checkRestores(b)
 }
 

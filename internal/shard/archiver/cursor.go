@@ -13,7 +13,8 @@ import (
 // cursor reads one chain back, a run at a time, and writes again what is missing
 // or damaged. All the checks of the archive's chains go through it.
 //
-// It replaces only what cannot be read, and gap markers. A run that is whole but
+// It replaces only what cannot be read, and gap markers, and only with the certified
+// contents. So a read that fails by chance destroys nothing. A run that is whole but
 // says something else is evidence, perhaps of a fork, and is never overwritten.
 type cursor struct {
 	ofRounds   bool // the chain of rounds, and not the shard's leaves
@@ -73,7 +74,7 @@ func (c *cursor) readTo(ctx context.Context, v view, round uint64, visit func(ar
 func (c *cursor) step(ctx context.Context, v view) (archive.Stored, error) {
 	first := c.next
 	if !c.atRun {
-		link, err := c.chain(v).End(ctx, c.next)
+		link, _, err := c.chain(v).End(ctx, c.next)
 		if err != nil {
 			return archive.Stored{}, err
 		}
@@ -135,14 +136,14 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 	if err := v.archive.CheckLabel(ctx); err != nil { // it is the wrong place, and no hole
 		return false, err
 	}
-	last, isEnd := found.Last, false
+	last := found.Last
 	if last == 0 {
 		next, err := c.chain(v).After(ctx, first)
 		if err != nil {
 			return false, err
 		}
-		last, isEnd = next-1, next == archive.Newest
-		if isEnd {
+		last = next - 1
+		if next == archive.Newest {
 			last = max(first, c.written(v).last)
 		}
 	}
@@ -160,7 +161,7 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 		size, err = v.rewriteRun(ctx, first, last)
 	}
 	if errors.Is(err, errBeyondReach) {
-		return true, c.pass(ctx, v, first, last, found, isEnd && !errors.Is(problem, archive.ErrMissing))
+		return true, c.pass(v, first, last, found)
 	}
 	if problem != nil {
 		c.hole = v.report(problem)
@@ -175,16 +176,10 @@ func (c *cursor) mend(ctx context.Context, v view, first uint64, found archive.S
 }
 
 // pass moves past those of the rounds first to last that the log no longer has.
-// New bases will hold their leaves. What is there is left alone, for a replica with a
-// longer log or an operator with a copy, unless it is a damaged end of the chain:
-// readers look at the end first, so that becomes a gap marker.
-func (c *cursor) pass(ctx context.Context, v view, first, last uint64, found archive.Stored, damagedEnd bool) error {
-	switch {
-	case damagedEnd:
-		if _, err := v.archive.PutRun(ctx, v.gap(first, last), nil); err != nil {
-			return err
-		}
-	case found.Last == 0:
+// New bases will hold their leaves. What is there is left alone: it may be readable
+// later, or be mended by a replica with a longer log or an operator with a copy.
+func (c *cursor) pass(v view, first, last uint64, found archive.Stored) error {
+	if found.Last == 0 {
 		high, err := v.Rounds.Get(last)
 		if err == nil {
 			high, err = v.Rounds.First(first, high, v.reaches)

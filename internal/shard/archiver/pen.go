@@ -27,6 +27,7 @@ const (
 // of writers are safe, as only one can create the next name.
 type pen struct {
 	head     archive.Link // the last run, as far as this replica knows
+	damaged  bool         // its header cannot be read
 	sure     bool         // nothing suggests that head is out of date
 	lookedAt time.Duration
 	movedAt  time.Duration // when the chain last grew, or lacked nothing
@@ -59,7 +60,7 @@ func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking boo
 	if p.sure && v.now-p.lookedAt < every {
 		return nil
 	}
-	head, err := chain.End(ctx, v.round.Header.Round+1)
+	head, damaged, err := chain.End(ctx, v.round.Header.Round+1)
 	// Time in which the archive was down, or hung, does not count against the other replicas.
 	watchedThroughout := err == nil && p.lookedAt > 0 && v.now-p.lookedAt <= 3*watchEvery
 	if !watchedThroughout || head != p.head {
@@ -69,7 +70,7 @@ func (p *pen) look(ctx context.Context, v view, chain archive.Chain, lacking boo
 	if err != nil {
 		return err
 	}
-	p.head, p.lookedAt = head, v.now
+	p.head, p.damaged, p.lookedAt = head, damaged, v.now
 	if p.role == watching && p.stillFor() > standInAfter+time.Duration(v.Index)*watchEvery {
 		v.env.Log.Info("the archive stands still, so this follower writes it", "after", head.Last)
 		p.role = standingIn
@@ -89,7 +90,7 @@ func (p *pen) append(ctx context.Context, v view, link archive.Link, put func() 
 	}
 	if err == nil {
 		meters.ArchiveBytes.Add(float64(size))
-		p.head, p.movedAt = link, v.now
+		p.head, p.damaged, p.movedAt = link, false, v.now
 		return nil
 	}
 	p.sure = false

@@ -117,7 +117,9 @@ func (w *runWriter) write(ctx context.Context, v view) error {
 		return err
 	}
 	// An idle shard writes now and then, so that nobody has to look far back for its chain's end.
-	if len(spends) == 0 && run.Last < end.Last+maxRunRounds {
+	// Readers start there, so it writes at once if they could not read the end.
+	due := run.Last >= end.Last+maxRunRounds || w.damaged && run.Last > end.Last
+	if len(spends) == 0 && !due {
 		w.done = last
 		return nil
 	}

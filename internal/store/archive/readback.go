@@ -55,19 +55,19 @@ func (c Chain) Link(ctx context.Context, first uint64) (Link, error) {
 
 // End is Find for a writer, who must be able to continue a chain whose last run
 // is damaged. Such a run counts as holding its first round alone.
-func (c Chain) End(ctx context.Context, round uint64) (Link, error) {
+func (c Chain) End(ctx context.Context, round uint64) (link Link, damaged bool, err error) {
 	if err := c.archive.CheckLabel(ctx); err != nil {
-		return Link{}, err
+		return Link{}, false, err
 	}
 	first, found, err := c.archive.floor(ctx, c.series, round)
 	if !found {
-		return Link{}, err
+		return Link{}, false, err
 	}
-	link, err := c.Link(ctx, first)
+	link, err = c.Link(ctx, first)
 	if IsHole(err) {
-		return Link{First: first, Last: first}, nil
+		return Link{First: first, Last: first}, true, nil
 	}
-	return link, err
+	return link, false, err
 }
 
 // After returns the first round above one that names a run, or Newest if none does.
