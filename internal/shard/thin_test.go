@@ -34,6 +34,7 @@ func (n *network) certifyIn(shard uint16, rounds int) (bound []*request) {
 func TestAWholeShardComesBackThroughThinRounds(t *testing.T) {
 	keepFewRoots(t)
 	n := newNetwork(t, 2)
+	b := n.startArchive()
 	bound := n.certify(10, 40)
 	for _, node := range n.Roster.Replicas(1) {
 		n.Node(node.Name).Kill()
@@ -50,6 +51,7 @@ func TestAWholeShardComesBackThroughThinRounds(t *testing.T) {
 	for _, node := range n.Roster.Replicas(1) {
 		n.proves(node.Name, bound)
 	}
+	n.checkWholeArchive(b, bound)
 }
 
 func TestAReplicaIsRebuiltFromThinRounds(t *testing.T) {

@@ -172,6 +172,9 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 		if a.session != nil {
 			a.session.counts.set(applied.Round.Header.Round, len(applied.Leaves))
 		}
+		if l.View().Unchecked { // its roots are the replica's own, and prove nothing of its leaves
+			return
+		}
 		l.After(a.env.Network.RoundLength/8, func() {
 			a.newest = applied.Round
 			a.advance()
@@ -183,7 +186,7 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 func (a *Archiver) Tick(leading bool) {
 	a.leading = leading
 	a.followRoster()
-	if a.ledger.Loaded() && a.newest.Cut == nil {
+	if a.ledger.Loaded() && a.newest.Cut == nil && !a.ledger.View().Unchecked {
 		a.newest = a.ledger.Applied()
 	}
 	a.advance()

@@ -93,7 +93,8 @@ func (v view) putBase(ctx context.Context, subtree uint8) error {
 }
 
 // scanCertified visits this replica's leaves of a subtree. It is damage to the
-// replica if they do not reach the certified root. An applied round has its roots.
+// replica if they do not reach the certified root. The archiver takes no thin round
+// from the ledger, so only tests have one.
 func (v view) scanCertified(subtree uint8, visit func([]proof.Leaf) error) error {
 	number := v.round.Header.Round
 	if v.round.Thin() {
