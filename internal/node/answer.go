@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard"
 )
 
 // answerPatience is how long the loop may take over a question of the operator's.
@@ -38,10 +39,26 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 		reply.Ready, _ = n.ready(ctx)
 		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
-			reply.Latest = l.latest(ctx, from)
+			reply.Latest, reply.Log = l.latest(ctx, from), l.logReach(ctx)
 		}
 	}
 	return reply.Encode()
+}
+
+// logReach is zero for any node but a running replica.
+func (l *looped) logReach(ctx context.Context) gossip.LogReach {
+	var reach gossip.LogReach
+	isReplica, _ := l.ask(ctx, func() bool {
+		replica, ok := l.gate.Logic().(*shard.Replica)
+		if ok {
+			reach.First, reach.Archived = replica.LogReach()
+		}
+		return ok
+	})
+	if !isReplica {
+		return gossip.LogReach{}
+	}
+	return reach
 }
 
 // latest asks the logic, in the operator's name, for its newest certified round. It is nil if there is no answer.

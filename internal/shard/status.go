@@ -37,6 +37,9 @@ func (r *Replica) Status() wire.Status {
 	return s
 }
 
+// LogReach returns the log's first index, and the last whose spends are known to be archived.
+func (r *Replica) LogReach() (first, archived uint64) { return r.log.First(), r.archiver.LogIndex() }
+
 // announce gives the status to the metrics and the gateways. A leader also tells
 // the checkers what they need keep no longer.
 func (r *Replica) announce() {

@@ -255,6 +255,43 @@ func TestAShardComesBackPastTheDamageThatACheckNames(t *testing.T) {
 	}
 }
 
+func TestAMoveWaitsWhileItsReplicaAloneHasUnarchivedSpends(t *testing.T) {
+	n := startArchived(t)
+	n.awaitArchive("current")
+	n.must(os.Rename(n.place, n.place+".away"))
+	n.spend(exitDone, "unarchived", "bob")
+	// A new replica would be sent the whole of so short a log. One that starts alone
+	// from a running replica's backup begins its log at the backup's round.
+	replicas := n.Replicas(0)
+	for _, replica := range replicas[:2] {
+		round := n.Leader(0).Round()
+		n.Await("a later round", func() bool { return replica.Round() > round })
+		n.MustRun("backup", replica.Dir, "--out", n.Path(replica.Name))
+		testnet.Kill(replicas...)
+		n.MustRun("restore", replica.Dir, "--from", n.Path(replica.Name), "--replace")
+		replica.Start()
+		n.Await("its tree", func() bool { return replica.Round() > round })
+		for _, other := range replicas {
+			other.Start()
+		}
+		n.AwaitReady(replicas...)
+	}
+
+	replicas[2].MayDie()
+	move := n.Go("move", "--dir", n.Folder(), "--node", replicas[2].Name, "--json")
+	n.Await("the move to wait", func() bool { return move.Stderr.String() != "" })
+	if said := move.Stderr.String(); !strings.Contains(said, "waiting for the archive") {
+		t.Fatalf("it said %q", said)
+	}
+	n.must(os.Rename(n.place+".away", n.place))
+	n.Await("the move to end", func() bool {
+		n.Adopt()
+		return move.Done()
+	})
+	n.parse(exitDone, move.Wait())
+	n.mirror()
+}
+
 func (n *network) backUp(name string) string {
 	n.MustRun("backup", n.Leader(0).Dir, "--out", n.Path(name))
 	return n.Path(name)

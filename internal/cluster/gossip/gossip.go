@@ -23,6 +23,14 @@ type Reply struct {
 	Latest *wire.Latest // nil from a gateway
 	// Consents is set by a certifier whose operator has approved the roster's committee.
 	Consents bool
+	// Log is set by a replica.
+	Log LogReach
+}
+
+// LogReach tells which signed spends a replica has that the archive may lack.
+type LogReach struct {
+	First    uint64 // the log's first index
+	Archived uint64 // the last whose spends the replica has read back from the archive
 }
 
 // Encode returns the reply as it is sent.

@@ -3,9 +3,26 @@ package operator
 import (
 	"context"
 	"errors"
+	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
+
+// errUnarchived ends a plan's complaint that the change would leave a gap in the archive.
+var errUnarchived = errors.New("let the archive catch up first, or give those spends up with `keelstone archive stop`")
+
+// aloneHasUnarchived reports whether a replica's log is the only one that reaches
+// back to the archive's end. A new replica gets the leaves, but not the old log.
+func (s *Survey) aloneHasUnarchived(replicas []roster.Node, name string) bool {
+	needed := s.logs[name].First
+	for _, n := range replicas {
+		needed = max(needed, s.logs[n.Name].Archived+1)
+	}
+	return s.Ready[name] && !slices.ContainsFunc(replicas, func(n roster.Node) bool {
+		return n.Name != name && s.Ready[n.Name] && s.logs[n.Name].First <= needed
+	})
+}
 
 // SetArchive has the replicas archive to a place, or to none if it is empty, and
 // waits until most of each shard's have been told.

@@ -122,10 +122,16 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		d := o.newDraft(request)
 		err = plan(d, survey)
 		catchingUp := slices.ContainsFunc(o.Roster.Servers(), func(n roster.Node) bool { return !survey.Ready[n.Name] && !survey.down[n.Name] })
-		if !errors.Is(err, errTooFewReady) || !catchingUp || time.Now().After(giveUp) {
+		switch {
+		case time.Now().After(giveUp):
+			return d, err
+		case errors.Is(err, errTooFewReady) && catchingUp:
+			o.Waiting("waiting for the running nodes to be ready")
+		case errors.Is(err, errUnarchived):
+			o.Waiting("waiting for the archive to catch up")
+		default:
 			return d, err
 		}
-		o.Waiting("waiting for the running nodes to be ready")
 	}
 }
 

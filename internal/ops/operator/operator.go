@@ -112,6 +112,7 @@ type Survey struct {
 	// Latest is the newest certified round that any of them knows, and that is believed.
 	Latest chain.Block
 	down   map[string]bool
+	logs   map[string]gossip.LogReach // of the replicas that are current
 }
 
 // Survey shows the roster to every node, which publishes it. If a node has a
@@ -125,7 +126,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: latest, down: map[string]bool{}}
+	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: latest, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
 	for i, reply := range replies {
 		if reply == nil {
 			s.down[nodes[i].Name] = isDown(errs[i])
@@ -133,6 +134,7 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		}
 		if bytes.Equal(reply.Roster, o.SignedRoster) {
 			s.Current[nodes[i].Name], s.Ready[nodes[i].Name] = true, reply.Ready
+			s.logs[nodes[i].Name] = reply.Log
 			if reply.Consents {
 				s.Consenting++
 			}

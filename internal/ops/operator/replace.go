@@ -35,6 +35,8 @@ func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, er
 			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
 		case born && ready < need: // before its split ends, a shard holds nothing of its own
 			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, errTooFewReady)
+		case born && d.roster.Archive != "" && s.aloneHasUnarchived(replicas, name):
+			return fmt.Errorf("only %s has signed spends that the archive may lack: %w", name, errUnarchived)
 		}
 		return d.replace(old, d.site.NewKey(name), host)
 	})

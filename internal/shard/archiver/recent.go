@@ -42,7 +42,11 @@ func (f *freshCheck) work(ctx context.Context, v view) (progress, error) {
 		}
 		p.round, p.more = min(p.round, c.through(v)), p.more || !done
 	}
-	p.needsBase = f.leaves.needsBase
+	round, err := v.Rounds.Get(p.round)
+	if err != nil {
+		return p, err
+	}
+	p.logIndex, p.needsBase = v.span(round).Index, f.leaves.needsBase
 	if !p.more {
 		p.pause = v.env.Network.RoundLength / 2
 	}

@@ -13,6 +13,14 @@ func (a *Archiver) Lacks(round uint64) bool {
 	return a.session != nil && a.session.settled.round < round
 }
 
+// LogIndex returns the index up to which the log's spends have been read back from the archive.
+func (a *Archiver) LogIndex() uint64 {
+	if a.session == nil {
+		return 0
+	}
+	return a.session.fresh.logIndex
+}
+
 // sound reports whether this replica has read back all that a recovery of its
 // shard needs, knows of no hole, and can still read.
 func (a *Archiver) sound() bool {
