@@ -311,3 +311,13 @@ func TestALoggedSpendThatLostIsNotArchived(t *testing.T) {
 	}
 	n.checkWholeArchive(b, append(bound, n.certify(2, 10)...))
 }
+
+func TestAnIdleShardsLogIsNotHeldTooLong(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.holdEntries = 300
+	b := n.startArchive()
+	n.restartReplicas()
+	signed := n.certify(2, 10)
+	n.Run(6 * time.Minute)
+	n.checkWholeArchive(b, append(signed, n.certify(2, 10)...))
+}

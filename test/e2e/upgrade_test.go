@@ -38,16 +38,7 @@ func storedSpends() (names []string) {
 func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 	for _, release := range releases {
 		t.Run(release.archive, func(t *testing.T) {
-			t.Parallel()
-			config := testnet.Config{Binary: binary, Dir: t.TempDir()}
-			n := &network{testnet.Unpack(t, config, filepath.Join("testdata", release.archive), release.basePort), t}
-			token, err := os.ReadFile(n.Path("token"))
-			if err != nil {
-				t.Fatal(err)
-			}
-			n.Env = []string{"KEELSTONE_TOKEN=" + strings.TrimSpace(string(token))}
-
-			n.writeNetworkFiles()
+			n := unpack(t, release.archive, release.basePort)
 			n.checkStoredFiles()
 			auditor := n.ask(exitDone, "token", "add", "--dir", n.Folder(), "auditor", "--audit").text("token")
 			n.AwaitReady(n.Adopt()...)
@@ -66,6 +57,48 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 			n.spend(exitDone, "restored", "new")
 		})
 	}
+}
+
+// The third release was the first with an archive. Its stored roster has that stopped.
+func TestTheThirdReleasesArchiveIsWholeAndRecoversEveryShard(t *testing.T) {
+	release := releases[2]
+	n := &archived{network: unpack(t, release.archive, release.basePort)}
+	n.place = n.Path("archive")
+	n.Patience *= 4
+	stored := n.files(n.place)
+	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place).is("intact", true, "leaves", len(storedSpends())+1)
+	n.client("mirror", "--archive", n.place, "--dir", n.Path("mirror"), "--to", checked.text("round")).is("root", checked.text("root"), "trusted_to", 0)
+
+	n.AwaitReady(n.Adopt()...)
+	n.change("archive", "set", "--archive", n.place)
+	n.awaitArchive("current")
+	n.unarchived(func() { n.spend(exitDone, "upgraded", "new") }, 0, 1)
+	// Without the bases that were written since, every stored binding comes from the release's own objects.
+	for path, data := range n.files(n.place) {
+		switch was, old := stored[path]; {
+		case old && was != data:
+			t.Errorf("%s was written again", path)
+		case !old && strings.HasPrefix(path, filepath.Join(n.place, "bases")):
+			n.must(os.Remove(path))
+		}
+	}
+	n.change("recover", "--shard", "all").is("shards", []int{0, 1})
+	n.AwaitReady(n.Nodes("")...)
+	n.checkStoredBindings()
+	n.spend(exitConflict, "upgraded", "rival").is("payload", hash("new"))
+	n.mirror()
+}
+
+// unpack returns a stored network, with no node running.
+func unpack(t *testing.T, archive string, basePort int) *network {
+	t.Parallel()
+	config := testnet.Config{Binary: binary, Dir: t.TempDir()}
+	n := &network{testnet.Unpack(t, config, filepath.Join("testdata", archive), basePort), t}
+	token, err := os.ReadFile(n.Path("token"))
+	n.must(err)
+	n.Env = []string{"KEELSTONE_TOKEN=" + strings.TrimSpace(string(token))}
+	n.writeNetworkFiles()
+	return n
 }
 
 // glob lists the files beside the network's folder that match, and requires their number.

@@ -22,7 +22,7 @@ spend() {
 
 keelstone keygen --out owner.key
 printf 'state_id,payload\n%s,%s\n' "$(hash imported)" "$(hash 'payload imported')" >list.csv
-keelstone init --dir net --base-port "$port" --round 250ms --import list.csv --archive archive
+keelstone init --dir net --base-port "$port" --round 250ms --import list.csv --trust-state-ids --archive archive
 "$program" up --dir net >up.log &
 up=$!
 trap 'kill $up 2>/dev/null || true; wait; rm -rf "$work"' EXIT
