@@ -130,18 +130,18 @@ func (c *Cell) load() (value []byte, err error) {
 // readCopy returns a copy's sequence and value, or nil if it has none, and
 // whether it is exactly as it was written.
 func readCopy(buf []byte) (payload []byte, intact bool, err error) {
-	if payload, ok := readProtected(buf); ok {
-		return payload, bytes.HasPrefix(buf, appendProtected(nil, payload)), nil
+	if payload, ok := readProtected(buf, protectedVersion); ok {
+		return payload, bytes.HasPrefix(buf, appendProtected(nil, protectedVersion, payload)), nil
 	}
 	payload, _, err = ReadRecord(buf)
 	if len(payload) > 0 && payload[0] == plainVersion {
 		return payload[1:], true, nil
 	}
-	return nil, errors.Is(err, io.EOF), checkVersion(buf)
+	return nil, errors.Is(err, io.EOF), checkVersion(buf, protectedVersion)
 }
 
 func appendCellRecord(dst []byte, sequence uint64, value []byte) []byte {
-	return appendProtected(dst, binary.BigEndian.AppendUint64(nil, sequence), value)
+	return appendProtected(dst, protectedVersion, binary.BigEndian.AppendUint64(nil, sequence), value)
 }
 
 // Capacity returns the size of the largest value that the cell can store.

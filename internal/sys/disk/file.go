@@ -19,10 +19,9 @@ func WriteFile(fs FS, name string, data []byte) error {
 	return replace(fs, name, fileContents(data))
 }
 
-// fileContents gives each copy blocks of its own. A reader that knows of only one
-// copy finds the first, so the second needs no new version.
+// fileContents gives each copy blocks of its own.
 func fileContents(data []byte) []byte {
-	one := appendProtected(nil, data)
+	one := appendProtected(nil, twoCopiesVersion, data)
 	return bytes.Repeat(padded(one, int(blockOf(int64(len(one))+Align-1))), 2)
 }
 
@@ -92,12 +91,15 @@ func readFile(fs FS, name string) (data, contents []byte, err error) {
 	if data, rest, err := ReadRecord(contents); err == nil && len(rest) == 0 {
 		return data, contents, nil // version 1
 	}
+	if data, ok := readProtected(contents, protectedVersion); ok {
+		return data, contents, nil
+	}
 	for _, start := range []int{0, len(contents) / 2} {
-		if data, ok := readProtected(contents[start:]); ok {
+		if data, ok := readProtected(contents[start:], twoCopiesVersion); ok {
 			return data, contents, nil
 		}
 	}
-	return nil, nil, fmt.Errorf("%s: %w", name, cmp.Or(checkVersion(contents), ErrCorrupt))
+	return nil, nil, fmt.Errorf("%s: %w", name, cmp.Or(checkVersion(contents, twoCopiesVersion), ErrCorrupt))
 }
 
 // ReadAll returns the raw bytes of a file that is not direct.

@@ -85,7 +85,7 @@ type guardedFile struct {
 	File
 	name string
 	log  *slog.Logger
-	bad  sync.Map // the offsets of blocks that were found unreadable
+	bad  sync.Map // the offsets of blocks that were found unreadable, until a write to a part of them
 }
 
 func (f *guardedFile) Sync() error                  { return syncError(f.File.Sync()) }
@@ -168,6 +168,7 @@ func (f *guardedFile) WriteAt(p []byte, offset int64) (int, error) {
 		if blankErr != nil {
 			return 0, quotaAsFull(blankErr)
 		}
+		f.bad.Delete(blockOf(edge))
 		mended = mended || blanked
 	}
 	if mended {

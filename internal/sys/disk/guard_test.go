@@ -107,3 +107,25 @@ func TestOnlyAFailureBeforeTheSyncCanBeWaitedOut(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteToASoundOrAMendedBlockIsOneCall(t *testing.T) {
+	fs := NewMem()
+	put(t, fs, "f", make([]byte, 3*Align))
+	must(t, fs.SpoilSector("f", Align))
+	f, err := guard(fs).Open("f")
+	must(t, err)
+	_, err = f.WriteAt([]byte("mend"), Align+1)
+	must(t, err)
+	var calls []Op
+	fs.SetHook(func(op Op, _ string) error {
+		calls = append(calls, op)
+		return nil
+	})
+	for _, at := range []int64{1, Align + 1} {
+		_, err = f.WriteAt([]byte("again"), at)
+		must(t, err)
+	}
+	if len(calls) != 2 {
+		t.Fatalf("two writes made these calls: %v", calls)
+	}
+}

@@ -43,7 +43,7 @@ func InspectFile(files FS, name string, report Report) []byte {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		report(name, err)
-	case !slices.ContainsFunc([][]byte{fileContents(data), appendProtected(nil, data), AppendRecord(nil, data)}, func(sound []byte) bool {
+	case !slices.ContainsFunc([][]byte{fileContents(data), appendProtected(nil, protectedVersion, data), AppendRecord(nil, data)}, func(sound []byte) bool {
 		return bytes.Equal(contents, sound)
 	}):
 		report(name, fmt.Errorf("some bytes are bad, and the node will correct them: %w", ErrCorrupt))

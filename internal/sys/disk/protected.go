@@ -10,14 +10,19 @@ import (
 // and then the payload, cut into blocks with parity. Version 1 had one plain
 // record in its place. The marker looks like such a record in a Cell, so that a
 // release that knows only version 1 stops, and does not take the file for damaged.
+//
+// The marker holds the version of the whole file's layout. A Cell's is protectedVersion.
+// WriteFile stored one record in that version, and stores two in twoCopiesVersion.
 const (
-	plainVersion, protectedVersion = 1, 2
+	plainVersion, protectedVersion, twoCopiesVersion = 1, 2, 3
 
 	markerSize        = RecordHeader + 9
 	protectedOverhead = markerSize + RecordHeader
 )
 
-var marker = AppendRecord(nil, []byte{protectedVersion}, make([]byte, markerSize-RecordHeader-1))
+func marker(version byte) []byte {
+	return AppendRecord(nil, []byte{version}, make([]byte, markerSize-RecordHeader-1))
+}
 
 // protectedSize is the room that a payload of n bytes takes.
 func protectedSize(n int) int { return (protectedOverhead + n + blockData - 1) / blockData * blockSize }
@@ -26,22 +31,22 @@ func protectedSize(n int) int { return (protectedOverhead + n + blockData - 1) /
 func protectedCapacity(n int) int { return n/blockSize*blockData - protectedOverhead }
 
 // appendProtected appends one protected record, whose payload is the parts joined.
-func appendProtected(dst []byte, parts ...[]byte) []byte {
-	for data := range slices.Chunk(AppendRecord(slices.Clip(marker), parts...), blockData) {
+func appendProtected(dst []byte, version byte, parts ...[]byte) []byte {
+	for data := range slices.Chunk(AppendRecord(marker(version), parts...), blockData) {
 		dst = appendBlock(dst, data)
 	}
 	return dst
 }
 
 // readProtected returns the payload of the protected record that buf starts with.
-func readProtected(buf []byte) (payload []byte, ok bool) {
+func readProtected(buf []byte, version byte) (payload []byte, ok bool) {
 	var data []byte
 	for size := int64(protectedOverhead); int64(len(data)) < size; buf = buf[blockSize:] {
 		if len(buf) < blockSize {
 			return nil, false
 		}
 		data = append(data, correct([blockSize]byte(buf))...)
-		if !bytes.HasPrefix(data, marker) {
+		if !bytes.HasPrefix(data, marker(version)) {
 			return nil, false
 		}
 		length, _ := payloadLength(data[markerSize:]) // ReadRecord judges it
@@ -52,8 +57,8 @@ func readProtected(buf []byte) (payload []byte, ok bool) {
 }
 
 // checkVersion refuses a file that starts with the marker of a later release.
-func checkVersion(buf []byte) error {
-	if payload, _, err := ReadRecord(buf); err == nil && len(payload) >= markerSize-RecordHeader && payload[0] > protectedVersion {
+func checkVersion(buf []byte, newest byte) error {
+	if payload, _, err := ReadRecord(buf); err == nil && len(payload) >= markerSize-RecordHeader && payload[0] > newest {
 		return fmt.Errorf("format version %d is unknown: run the release that wrote it", payload[0])
 	}
 	return nil

@@ -15,7 +15,7 @@ func TestSixteenWrongBytesInEachBlockAreCorrected(t *testing.T) {
 		for i := range payload {
 			payload[i] = byte(rng.Uint32())
 		}
-		stored, wrong := appendProtected(nil, payload), seed%(2*maxErrors)
+		stored, wrong := appendProtected(nil, protectedVersion, payload), seed%(2*maxErrors)
 		if len(stored) != protectedSize(len(payload)) || protectedCapacity(len(stored)) < len(payload) {
 			t.Fatalf("%d bytes took %d", len(payload), len(stored))
 		}
@@ -24,7 +24,7 @@ func TestSixteenWrongBytesInEachBlockAreCorrected(t *testing.T) {
 				stored[block+i] ^= byte(1 + rng.IntN(255))
 			}
 		}
-		if got, ok := readProtected(stored); ok && !bytes.Equal(got, payload) || !ok && wrong <= maxErrors {
+		if got, ok := readProtected(stored, protectedVersion); ok && !bytes.Equal(got, payload) || !ok && wrong <= maxErrors {
 			t.Fatalf("seed %d, with %d wrong bytes a block: read %v, %x", seed, wrong, ok, got)
 		}
 	}
@@ -113,13 +113,28 @@ func TestVersionOneIsReadAndThenReplaced(t *testing.T) {
 	}
 }
 
+func TestAFileOfOneCopyIsReadAndThenGetsANewVersion(t *testing.T) {
+	fs := NewMem()
+	put(t, fs, "f", appendProtected(nil, protectedVersion, []byte("value")))
+	if problems(fs) != 0 {
+		t.Fatal("version 2 looks like damage")
+	}
+	_, err := MendFile(fs, "f")
+	must(t, err)
+	got, contents, err := readFile(fs, "f")
+	if string(got) != "value" || len(contents) != 2*Align || checkVersion(contents, protectedVersion) == nil {
+		t.Fatalf("read %q, %v, from %d bytes that start %x", got, err, len(contents), contents[:markerSize])
+	}
+}
+
 func TestALaterVersionIsNotTakenForDamage(t *testing.T) {
 	fs := NewMem()
 	put(t, fs, "cell", plainCell(protectedVersion+1, nil, nil))
+	put(t, fs, "f", appendProtected(nil, twoCopiesVersion+1))
 	_, cellErr := loadCell(fs)
-	_, fileErr := ReadFile(fs, "cell")
-	for _, err := range []error{cellErr, fileErr} {
-		if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), "version 3") {
+	_, fileErr := ReadFile(fs, "f")
+	for version, err := range map[string]error{"version 3": cellErr, "version 4": fileErr} {
+		if err == nil || errors.Is(err, ErrCorrupt) || !strings.Contains(err.Error(), version) {
 			t.Fatalf("got %v", err)
 		}
 	}
