@@ -38,9 +38,9 @@ func plant(name string, triples ...string) bug {
 var bugs = append([]bug{
 	// Durability.
 	plant("log-sync-skipped",
-		"internal/consensus/shardlog/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return s.file.Sync()`, `return nil`),
 	plant("failed-log-sync-ignored",
-		"internal/consensus/shardlog/wal/write.go", `return fatal("sync the log", s.file.Sync())`, `_ = s.file.Sync(); return nil`),
+		"internal/consensus/shardlog/wal/write.go", `return s.file.Sync()`, `_ = s.file.Sync(); return nil`),
 	plant("entry-acknowledged-before-sync",
 		"internal/consensus/shardlog/disk.go", `case len(d.held) == 0 && l.wal.Synced() == l.wal.Changes():`, `case true:`),
 	plant("certifier-sync-skipped",

@@ -20,8 +20,10 @@ var diskBugs = []bug{
 		by("internal/consensus/rounds", "TestAReplicaWorksWithoutADamagedHandoverAndThenMendsIt"),
 	plant("only-peers-asked-for-rounds", "internal/shard/restore/rounds.go", `	r.mend()
 `, ``).by("internal/shard", "TestALoneReplicaMendsItsHistoryFromTheArchive"),
-	plant("log-ends-at-an-unreadable-header", "internal/consensus/shardlog/wal/open.go", `if len(unread) == 1 {`, `if len(unread) < 0 {`).
+	plant("log-ends-at-an-unreadable-header", "internal/consensus/shardlog/wal/open.go", `if len(unread) > 0 {`, `if len(unread) < 0 {`).
 		by("internal/consensus/shardlog/wal", "TestABadSectorAnywhereCostsOneEntryWhichAPeerMends"),
+	plant("new-term-joined-to-a-stale-tail", "internal/consensus/shardlog/wal/open.go", `next.previousTerm != last.Term`, `next.previousTerm < last.Term`).
+		by("internal/consensus/shardlog/wal", "TestAnUnreadableHeaderNeverJoinsANewTermToAStaleTail"),
 	plant("outage-taken-for-damage", guardFile, `return size <= Align`, `return true`).
 		by("internal/shard", "TestADiskOnWhichEveryReadFailsStopsTheNodeAndCostsNothing"),
 	plant("unreadable-vote-forgotten", "internal/sys/disk/cell.go", `if !legible[slot] && HasUnreadable(`, `if false && HasUnreadable(`).

@@ -121,7 +121,7 @@ func (l slowLoop) Go(work, done func()) {
 }
 
 func (r *replica) boot(env loop.Env) (_ loop.Handler, err error) {
-	env.Loop = slowLoop{env.Loop, r}
+	env.Loop, env.FS = slowLoop{env.Loop, r}, disk.Guard(env.FS, env.Log)
 	r.applied, r.term = proof.Position{}, 0
 	if b, err := disk.ReadFile(env.FS, treeFile); err == nil {
 		r.applied = proof.Position{Term: binary.BigEndian.Uint64(b), Index: binary.BigEndian.Uint64(b[8:])}

@@ -39,8 +39,7 @@ func (s *Store) commit() error {
 	return nil
 }
 
-// fail does not wrap err, because a sync that failed for lack of space must not
-// look like the kind of full disk that can be waited out.
+// fail does not wrap err, because the store cannot go on even if that is disk.ErrFull.
 func (s *Store) fail(err error) error {
 	s.lostWrites.Store(true)
 	s.failed = fmt.Errorf("%w: %s", ErrFailed, err.Error())

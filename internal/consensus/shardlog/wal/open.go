@@ -17,6 +17,7 @@ const scanners = 16
 
 // Open recovers the log whose files are in the root of fs. It reads every
 // header but only the last batch's data: Read finds any other damage.
+// The log relies on fs to be under disk.Guard, which says what each failure means.
 func Open(fs disk.FS, options Options) (*Log, error) {
 	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
 	// Without the state, records fail to link unless the log was never trimmed,
@@ -67,7 +68,7 @@ func (l *Log) recover() error {
 				unread = append(unread, r)
 				continue
 			}
-			if len(unread) == 1 {
+			if len(unread) > 0 {
 				l.bridge(unread[0], r)
 			}
 			l.replay(r)
@@ -131,9 +132,12 @@ func (s *segment) scan() ([]*record, error) {
 
 // bridge puts a headless record in the log, if it lies between the log's end and a next
 // record that is two entries on. It is then the entry that next names, and is damaged.
+//
+// That entry must be of the same term as the log's end, which proves that it follows it.
+// One of a later term may follow a lost record that replaced the log's end.
 func (l *Log) bridge(headless, next *record) {
 	last := l.Last()
-	if next.Index != last.Index+2 || next.previousTerm < last.Term {
+	if next.Index != last.Index+2 || next.previousTerm != last.Term {
 		return
 	}
 	headless.header = header{Position: proof.Position{Term: next.previousTerm, Index: next.Index - 1}, previousTerm: last.Term, marked: l.marked}

@@ -152,7 +152,7 @@ func (l *Log) prepare(s, old *segment) (err error) {
 		err = l.fs.SyncDir(".")
 	}
 	if err != nil {
-		return fatal("prepare a log segment", errors.Join(err, s.file.Close()))
+		return fmt.Errorf("prepare a log segment: %w", errors.Join(err, s.file.Close()))
 	}
 	return nil
 }

@@ -20,7 +20,8 @@
 // Recovery checks the data of the last batch only, and ends the log at the first bad
 // record there. Other data is checked whenever it is read. So a flipped bit in the last
 // batch looks like a torn write, and costs the good entries after it. An unreadable
-// header costs only its own entry, which the records on either side identify.
+// header costs only its own entry, which the records on either side identify, unless
+// that is the first of its term: the log then ends before it.
 package wal
 
 import (

@@ -177,10 +177,10 @@ func (s *segment) store(buf []byte, offset int64) error {
 	if err != nil {
 		return fmt.Errorf("write the log: %w", err)
 	}
-	return fatal("sync the log", s.file.Sync())
+	return s.file.Sync()
 }
 
-// fatal hides disk.ErrFull, because a failed sync must not be tried again.
+// fatal hides disk.ErrFull, for a change that cannot be tried again.
 func fatal(doing string, err error) error {
 	if err == nil {
 		return nil
