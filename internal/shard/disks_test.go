@@ -79,6 +79,19 @@ func busyNetwork(t *testing.T) (*network, []*request) {
 	return n, append(bound, n.certify(5, 30)...)
 }
 
+// victims choose the node for each trial of a sweep: one follower, one certifier, and whoever leads at the time.
+func (n *network) victims() []func() *simloop.Node {
+	follower := n.Node(n.follower(0))
+	return []func() *simloop.Node{
+		func() *simloop.Node { return follower },
+		func() *simloop.Node { return n.Node("certifier-3") },
+		func() *simloop.Node {
+			n.until("there is a leader", n.open)
+			return n.Node(n.leader(0))
+		},
+	}
+}
+
 func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 	const offsets = 8 // in each kind of file, and each both while it runs and while it is stopped
 	for how, spoil := range map[string]func(*disk.Mem, string, int64) error{
@@ -89,9 +102,11 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 			t.Parallel()
 			n, bound := busyNetwork(t)
 			hit := map[string]bool{}
-			for _, node := range []*simloop.Node{n.Node(n.follower(0)), n.Node("certifier-3")} {
+			for _, victim := range n.victims() {
+				node := victim()
 				for _, kind := range slices.Compact(mapNames(node.Disk.Files(), kindOfFile)) {
 					for i := range int64(2 * offsets) {
+						node = victim()
 						names := slices.DeleteFunc(node.Disk.Files(), func(name string) bool { return kindOfFile(name) != kind })
 						name := names[int(i)%len(names)]
 						at := sizeOfFile(node.Disk, name)*(i/2)/offsets + 9
@@ -101,6 +116,7 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 						hit[kind] = true
 						if i%2 == 0 {
 							n.restartAndKeep(node)
+							n.until("there is a leader", n.open)
 						}
 						bound = append(bound, n.certify(1, 5)...)
 						round := n.round
@@ -205,10 +221,12 @@ func TestAfterAnyFailedChangeANodeStopsOrResumes(t *testing.T) {
 			n.minOutline = 1
 			bound := n.certify(10, 30)
 			resumed, stopped := 0, 0
-			for _, node := range []*simloop.Node{n.Node(n.follower(0)), n.Node("certifier-3")} {
+			for _, victim := range n.victims() {
+				var node *simloop.Node
 				for _, phase := range []string{"empty", "starting", "running"} {
 					var mu sync.Mutex
 					for failed := map[diskUse]bool{}; ; {
+						node = victim()
 						if phase == "empty" {
 							node.Kill()
 							node.Disk = disk.NewMem()
