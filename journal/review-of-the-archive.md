@@ -29,5 +29,5 @@ A second reading of [reading the archive back](archive-read-back.md) and [recove
 - **Every replica still reads everything.** All of it is in jobs, and none on the loop. For one replica to read for all, they would have to agree on who reads which rounds, and know whose log could mend them. The effect on a spend's wait at peak is still not measured.
 - **The ledger's scrub stays.** The tree sweep repeats its work, but only on a network with an archive that answers.
 - **`archive check` and the archiver stay two judges**, with the same parsers. One has only `network.json`, and the other needs no scratch space.
-- **A peer's word covers a gap.** If only a new replica can reach the archive, it marks a gap, and the old ones then trim on its word. Ignoring that word would let any old gap fill the disk of a replica that is cut off. Found by reading.
+- **A peer's word covers a gap.** If only a new replica can reach the archive, it marks a gap, and the old ones then trim on its word. Ignoring that word would let any old gap fill the disk of a replica that is cut off. Found by reading, and mended afterwards: a peer now also says where its last gap ends, and its word is ignored only by a replica whose log can still fill that gap.
 - One `EIO` on an old run that the bases do not cover still costs the shard new bases.

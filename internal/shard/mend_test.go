@@ -319,3 +319,30 @@ func TestAReplicaThatCannotReachTheArchiveTrimsItsLogOnItsPeersWord(t *testing.T
 	n.certify(5, 40)
 	n.outlastTheLogs()
 }
+
+func TestNoLogIsTrimmedOnTheWordOfANewReplicaThatLeftAGap(t *testing.T) {
+	n := newNetwork(t, 1)
+	b, cutOff, newcomer := n.startArchive(), new(buckettest.Memory), n.follower(0)
+	signed := n.certify(120, 40) // so that no log starts at the genesis
+	cutOff.SetDown(true)
+	n.buckets = func(string) bucket.Bucket { return cutOff }
+	n.restartReplicas()
+	signed = append(signed, n.certify(30, 40)...)
+
+	n.buckets = func(name string) bucket.Bucket {
+		if name == newcomer {
+			return b
+		}
+		return cutOff
+	}
+	n.rebuild(newcomer)
+	signed = append(signed, n.certify(200, 40)...)
+	if n.replica(newcomer).Status().Archived.GapEnd == 0 {
+		t.Fatal("the new replica has left no gap")
+	}
+
+	n.buckets = func(string) bucket.Bucket { return b }
+	n.restartReplicas()
+	n.Run(time.Minute)
+	n.checkWholeArchive(b, signed)
+}

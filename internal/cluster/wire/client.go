@@ -145,6 +145,7 @@ const (
 type Archived struct {
 	Round    uint64 // the archive lacks nothing of the shard up to here
 	Settled  uint64 // the index up to which the archive needs the log no more
+	GapEnd   uint64 // but it lacks some of the log up to this index, which this replica could not give it
 	Based    bool   // the replica has read back all else that a recovery needs
 	Baseless uint16 // subtrees that it knows to need a new base
 	Hole     string // what it found missing or damaged, until all is mended

@@ -76,8 +76,8 @@ type session struct {
 
 	runs, rounds, bases lane
 	*checks
-	peers map[int]uint64 // the other replicas' wire.Archived.Settled
-	told  uint64         // and what they were last told of this one's
+	peers map[int]wire.Archived // what the other replicas know
+	told  uint64                // the wire.Archived.Settled that they were last told
 }
 
 // checks is the lanes that read the archive back, and so all that is known of its soundness.
@@ -122,6 +122,7 @@ type progress struct {
 	known       bool          // the archive has answered
 	round       uint64        // the archive needs nothing more of this lane up to here
 	logIndex    uint64        // nor the log's entries up to here
+	gapEnd      uint64        // see wire.Archived
 	last, birth uint64        // of a writer: see written
 	needsBase   uint64        // see archive.Link
 	baseless    int           // subtrees that cannot be restored for want of a base
@@ -207,7 +208,7 @@ func (a *Archiver) followRoster() {
 			rounds: lane{name: "rounds", worker: new(roundWriter)},
 			bases:  lane{name: "bases", worker: new(baseWriter)},
 			checks: newChecks(a.env.Elapsed(), ""),
-			peers:  map[int]uint64{},
+			peers:  map[int]wire.Archived{},
 		}
 	}
 	a.holdLog()
@@ -215,6 +216,7 @@ func (a *Archiver) followRoster() {
 
 // holdLog keeps the log that has not been read back for the last time. A replica
 // that cannot use the archive goes by its peers, or it alone would fill its disk.
+// It does not if they have left a gap that its own log can fill.
 func (a *Archiver) holdLog() {
 	s := a.session
 	if s == nil {
@@ -224,7 +226,9 @@ func (a *Archiver) holdLog() {
 	index := s.settled.logIndex
 	if a.outOfTouch(&s.settled) {
 		for _, told := range s.peers {
-			index = max(index, told)
+			if told.GapEnd <= max(s.settled.logIndex, a.cfg.Log.First()-1) {
+				index = max(index, told.Settled)
+			}
 		}
 	}
 	a.cfg.Log.Hold(index)
@@ -243,7 +247,7 @@ func (a *Archiver) tell() {
 // Hear takes what another replica of the shard knows of the archive.
 func (a *Archiver) Hear(from roster.Node, m *wire.Archived) {
 	if a.session != nil && from.Shard == a.cfg.Shard {
-		a.session.peers[from.Index] = m.Settled
+		a.session.peers[from.Index] = *m
 	}
 }
 

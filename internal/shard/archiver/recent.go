@@ -102,8 +102,15 @@ func (s *settledCheck) work(ctx context.Context, v view) (progress, error) {
 	if err != nil {
 		return progress{}, err
 	}
+	gapEnd, err := v.Rounds.Get(min(max(v.needsBase, s.needsBase), v.round.Header.Round))
+	if err != nil {
+		return progress{}, err
+	}
 	v.counts.forgetUpTo(round.Header.Round)
-	p := progress{known: true, round: round.Header.Round, logIndex: v.span(round).Index, needsBase: s.needsBase, hole: s.hole, more: !done}
+	p := progress{
+		known: true, round: round.Header.Round, logIndex: v.span(round).Index, gapEnd: v.span(gapEnd).Index,
+		needsBase: s.needsBase, hole: s.hole, more: !done,
+	}
 	if done {
 		p.pause = v.env.Network.RoundLength
 	}

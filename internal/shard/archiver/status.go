@@ -35,7 +35,7 @@ func (a *Archiver) Status() wire.Archived {
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Round: s.fresh.round, Settled: s.settled.logIndex}
+	status := wire.Archived{Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
