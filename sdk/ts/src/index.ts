@@ -1,9 +1,9 @@
 // verify/ works offline and imports nothing from client/.
 
+export type { Platform, Socket } from "./carriers/gateway.js";
 export { Client, type ClientOptions } from "./client/client.js";
 export type { CallOptions, LookupOptions } from "./client/courier.js";
 export type { CallCarrier } from "./client/datagrams.js";
-export type { Platform, Socket } from "./client/gateway.js";
 export type {
   Acceptance,
   Accepted,

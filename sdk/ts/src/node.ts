@@ -1,8 +1,9 @@
 // The entry point under Node, whose global fetch cannot take a CA and whose version 20 has no WebSocket.
 
-import { Agent, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
+import { Agent, buildConnector, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
+import { Addresses } from "./carriers/addresses.js";
+import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
-import type { Platform, Socket } from "./client/gateway.js";
 import { Phone } from "./datagram/phone.js";
 import type { Network } from "./verify/network.js";
 
@@ -37,7 +38,7 @@ function nodePlatform(ca: string | undefined): Platform {
   // Plain HTTP is for loopback, which no proxy can reach.
   const dispatcher = proxyIsSet()
     ? new EnvHttpProxyAgent({ connect: tls, requestTls: tls, httpProxy: "" })
-    : new Agent({ connect: tls });
+    : new Agent({ connect: new Addresses().racing(buildConnector(tls)) });
   // Failures to connect, TLS handshakes among them. No request was written to such a connection.
   const unconnected = new WeakSet<object>();
   dispatcher.on("connectionError", (_origin, _targets, error) => unconnected.add(error));

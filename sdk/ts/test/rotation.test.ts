@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setImmediate as settle } from "node:timers/promises";
-import type { Gateway } from "../src/client/gateway.js";
+import type { Gateway } from "../src/carriers/gateway.js";
 import { Rotation } from "../src/client/rotation.js";
 
 test("a client goes home only once its gateway is fit, and asks seldom", async (t) => {

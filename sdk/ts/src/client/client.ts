@@ -1,3 +1,4 @@
+import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
 import type { Bundle } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
@@ -7,7 +8,6 @@ import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
 import { type CallCarrier, carrierOfCalls } from "./datagrams.js";
-import { Gateway, type Platform, webPlatform } from "./gateway.js";
 import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
@@ -121,12 +121,12 @@ export class Client {
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
   refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
-    return refresh(this, file, options);
+    return refresh(this.#rounds, this.network, file, options);
   }
 
   /** As refresh, for a bundle. */
   refreshBundle(bundle: Uint8Array, options: CallOptions = {}): Promise<Bundle> {
-    return refreshBundle(this, bundle, options);
+    return refreshBundle(this.#rounds, this.verifier, bundle, options);
   }
 
   /** Opens a stream, for a terminal or server with many requests. */

@@ -1,16 +1,17 @@
-import { Code, ConnectError } from "@connectrpc/connect";
+import { call } from "../carriers/call.js";
+import { NeverSentError, type Progress, type Reply, refused } from "../carriers/carrier.js";
+import type { Gateway } from "../carriers/gateway.js";
+import { Allowance, LATE_BY_MS, MAX_BUSY_ANSWERS } from "../carriers/steering.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { Freshness } from "../verify/verifier.js";
 import { Expiries } from "./expiry.js";
-import { type Gateway, NeverSentError } from "./gateway.js";
-import { LookupRequest, type Reply, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
-import { type Accepted, type LookupResult, messageOf, type SpendResult, type Unknown } from "./result.js";
+import { LookupRequest, type Request, type Rules, restsOnRound, SpendRequest } from "./request.js";
+import type { Accepted, LookupResult, SpendResult, Unknown } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import type { SentSpends } from "./sent.js";
-import { Allowance, LATE_BY_MS, MAX_BUSY_ANSWERS } from "./steering.js";
-import { MAX_RETRY_MS, MIN_RETRY_MS, pause, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
 export interface CallOptions {
@@ -29,14 +30,6 @@ export interface Settings extends Rules {
   readonly patienceMs: number;
 }
 
-/** What a carrier reports before a try ends. */
-export interface Progress {
-  /** A stream passes on the interim "accepted". */
-  interim(reply: Reply): void;
-  /** The gateway has fallen silent. The try goes on. */
-  silent(): void;
-}
-
 /** Makes one try and returns its last reply. */
 export type Carrier = (
   gateway: Gateway,
@@ -45,25 +38,8 @@ export type Carrier = (
   progress: Progress,
 ) => Promise<Reply>;
 
-/** Carries each try as its own HTTP request. */
-export const singleCalls: Carrier = async (gateway, request, signal, progress) => {
-  try {
-    return await gateway.pulse.watch(progress.silent, () => request.call(gateway, signal));
-  } catch (error) {
-    const { code, rawMessage, cause } = ConnectError.from(error);
-    if (code === Code.Unauthenticated) return unauthorized(rawMessage);
-    if (gateway.platform.neverSent(cause)) throw new NeverSentError(`cannot connect to ${gateway.url}`, { cause });
-    throw new Error(`no answer from ${gateway.url}: ${messageOf(rawMessage)}`, { cause });
-  }
-};
-
-export function unauthorized(message: string): Reply {
-  return refused({ refusal: pb.Refusal.UNAUTHORIZED, message, retryAfterMs: 0, cut: [] });
-}
-
-function refused(failure: NonNullable<Reply["failure"]>): Reply {
-  return { outcome: pb.Outcome.REFUSED, failure, proof: new Uint8Array(), checkpoint: new Uint8Array() };
-}
+export const singleCalls: Carrier = (gateway, request, signal, progress) =>
+  gateway.pulse.watch(progress.silent, () => call(gateway, request.question, signal));
 
 type OnAnswer<T> = (from: Gateway, result: T) => void;
 

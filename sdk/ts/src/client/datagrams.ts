@@ -1,7 +1,7 @@
+import { type Datagrams, NeverSentError, type Reply, streamed } from "../carriers/carrier.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { type Carrier, singleCalls } from "./courier.js";
-import { NeverSentError } from "./gateway.js";
-import { type Reply, SpendRequest, type Streamed } from "./request.js";
+import { SpendRequest } from "./request.js";
 import { messageOf } from "./result.js";
 import type { Rotation } from "./rotation.js";
 import { waryOfStrangers } from "./strangers.js";
@@ -11,26 +11,6 @@ import { waryOfStrangers } from "./strangers.js";
  * datagrams do not get through. It also uses HTTPS for a call made while another is waiting.
  */
 export type CallCarrier = "auto" | "datagram" | "https";
-
-export interface DatagramRequest {
-  /** The gateways, in the order to try them. */
-  readonly urls: readonly string[];
-  readonly token: string;
-  readonly asked: Streamed;
-  readonly untilAccepted: boolean;
-}
-
-export type DatagramOutcome = ({ readonly reply: Reply; readonly from: string } | { readonly error: unknown }) & {
-  /** The first acceptance that was heard of. */
-  readonly accepted: pb.Acceptance | undefined;
-  /** A sealed request went out that the reply, if any, does not speak for. */
-  readonly unanswered: boolean;
-};
-
-/** A platform's sealed datagrams. */
-export interface Datagrams {
-  ask(request: DatagramRequest, signal: AbortSignal): Promise<DatagramOutcome>;
-}
 
 /** How long a client keeps to HTTPS once datagrams have failed it. */
 const REST_MS = 5 * 60_000;
@@ -51,7 +31,7 @@ export function carrierOfCalls(choice: CallCarrier, datagrams: Datagrams | undef
     const urls = gateways.map(({ url }) => url);
     const { token = "" } = gateway;
     const untilAccepted = request instanceof SpendRequest && request.untilAccepted;
-    const outcome = await datagrams.ask({ urls, token, asked: request.streamed(), untilAccepted }, signal);
+    const outcome = await datagrams.ask({ urls, token, asked: streamed(request.question), untilAccepted }, signal);
     if (outcome.accepted?.deadline && request instanceof SpendRequest) progress.interim(accepted(outcome.accepted));
     if (outcome.unanswered) request.lost(new Error("a datagram had no answer"));
     if ("reply" in outcome) {

@@ -2,10 +2,10 @@
 // refuses it. A caller that knows the deadline looks in the rounds instead. That proves nothing, but ends the wait at
 // the deadline: the result is "unknown" and `unproven`.
 
+import type { Gateway } from "../carriers/gateway.js";
+import { unlessAborted, within } from "../time.js";
 import { check } from "../verify/errors.js";
-import type { Gateway } from "./gateway.js";
 import type { CutRound, Request } from "./request.js";
-import { unlessAborted, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
 const ASK_TIMEOUT_MS = 3000;

@@ -2,36 +2,42 @@ import { type Bundle, bundleClaims } from "../verify/bundle.js";
 import { check } from "../verify/errors.js";
 import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
+import type { Network } from "../verify/network.js";
 import { type State, Verifier } from "../verify/verifier.js";
-import type { Client } from "./client.js";
 import type { CallOptions } from "./courier.js";
 import { AnswerDiffersError } from "./result.js";
+import type { Rounds } from "./rounds.js";
 
 /**
  * Proves a file's answer again. A state gets the vote of every certifier that is up: it is asked for as a bundle, as
  * only a bundle waits for a round's late votes. A consistency proof keeps its rounds, and gains a history path.
  */
-export async function refresh(client: Client, file: Json, options: CallOptions): Promise<ProofFile> {
+export async function refresh(rounds: Rounds, network: Network, file: Json, options: CallOptions): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
-  const { claim } = claimOf(new Verifier(client.network), file);
-  await client.latest(options); // which learns every handover
+  const { claim } = claimOf(new Verifier(network), file);
+  await rounds.round(undefined, options); // which learns every handover
   if (claim.kind === "consistency") {
-    const now = await client.consistency(claim.from.round, claim.to.header.round, options);
+    const now = await rounds.consistency(claim.from.round, claim.to.header.round, options);
     if (now.to.hash !== claim.to.hash)
       throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
     return toProofFile(now);
   }
-  const [now] = (await client.prove([claim.stateId], options)).states;
+  const [now] = (await rounds.prove([claim.stateId], options)).states;
   check(now, "the bundle is empty");
   requireSameAnswer(claim, now);
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
 }
 
 /** Proves a bundle's states again. Each must have the same answer as before. */
-export async function refreshBundle(client: Client, bytes: Uint8Array, options: CallOptions): Promise<Bundle> {
-  await client.latest(options); // which learns every handover, since the bundle may have left some out
-  const claims = bundleClaims(client.verifier.copy(), bytes).states;
-  const bundle = await client.prove(
+export async function refreshBundle(
+  rounds: Rounds,
+  verifier: Verifier,
+  bytes: Uint8Array,
+  options: CallOptions,
+): Promise<Bundle> {
+  await rounds.round(undefined, options); // which learns every handover, since the bundle may have left some out
+  const claims = bundleClaims(verifier.copy(), bytes).states;
+  const bundle = await rounds.prove(
     claims.map((claim) => claim.stateId),
     options,
   );

@@ -1,12 +1,12 @@
 // The outcome rules. Single calls and streams both judge every answer here.
 
+import type { Question, Reply } from "../carriers/carrier.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
-import { fromHex, type Hash } from "../verify/bytes.js";
+import type { Hash } from "../verify/bytes.js";
 import { cutHash } from "../verify/checkpoint.js";
 import { check, StaleError } from "../verify/errors.js";
 import { encodeSpend, isDead, parseSpend, type Spend, stateId, verifySpend } from "../verify/spend.js";
 import type { CertifiedRound, Freshness, State } from "../verify/verifier.js";
-import type { Gateway } from "./gateway.js";
 import {
   type Acceptance,
   type Accepted,
@@ -20,14 +20,6 @@ import {
   type Unknown,
 } from "./result.js";
 
-/** A gateway's answer. Nothing in it is trusted yet. */
-export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "acceptance"> & {
-  readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut"> & {
-    readonly gatewayBusy?: boolean;
-  };
-  readonly pending?: boolean;
-};
-
 /** Whether a reply's checkpoint is its evidence. */
 export function restsOnRound({ proof, outcome }: Reply): boolean {
   return proof.length > 0 || outcome === pb.Outcome.EXPIRED;
@@ -38,9 +30,6 @@ export interface CutRound {
   readonly round: CertifiedRound;
   readonly cut: pb.ShardCut[];
 }
-
-/** A request as a stream carries it, less its tag. */
-export type Streamed = { spend: Uint8Array } | { stateId: Uint8Array; minRound: bigint };
 
 export interface Rules {
   readonly network: Hash;
@@ -127,10 +116,7 @@ export abstract class Request<T> {
   /** Returns the result if the round bears out that the request missed its deadline, and throws otherwise. */
   abstract expiredIn(newest: CutRound): T;
 
-  /** Makes one try as a single call. */
-  abstract call(gateway: Gateway, signal: AbortSignal): Promise<Reply>;
-
-  abstract streamed(): Streamed;
+  abstract get question(): Question;
 
   /** Returns or throws what stands if no further try is made. */
   abstract standing(): T;
@@ -152,12 +138,8 @@ export class LookupRequest extends Request<LookupResult> {
     this.minRound = minRound;
   }
 
-  call(gateway: Gateway, signal: AbortSignal): Promise<Reply> {
-    return gateway.rpc.lookup({ stateId: this.stateId, minRound: BigInt(this.minRound) }, { signal });
-  }
-
-  streamed(): Streamed {
-    return { stateId: fromHex(this.stateId), minRound: BigInt(this.minRound) };
+  get question(): Question {
+    return { stateId: this.stateId, minRound: BigInt(this.minRound) };
   }
 
   protected conclude(reply: Reply, evidence: CertifiedRound | undefined): LookupResult {
@@ -198,13 +180,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     this.#onAccepted = onAccepted;
   }
 
-  call(gateway: Gateway, signal: AbortSignal): Promise<Reply> {
-    const lastRound = BigInt(this.spend.lastRound ?? 0);
-    return gateway.rpc.spend({ ...this.spend, lastRound, returnAccepted: this.untilAccepted }, { signal });
-  }
-
-  streamed(): Streamed {
-    return { spend: encodeSpend(this.spend) };
+  get question(): Question {
+    return { spend: this.spend, untilAccepted: this.untilAccepted };
   }
 
   override judge(reply: Reply, evidence: CertifiedRound | undefined): SpendResult | Accepted | undefined {

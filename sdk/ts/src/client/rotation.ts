@@ -1,4 +1,4 @@
-import type { Gateway } from "./gateway.js";
+import type { Gateway } from "../carriers/gateway.js";
 
 /** A client that has left its first gateway, its home, asks after it every one to two of these. */
 const HOME_EVERY_MS = 15_000;

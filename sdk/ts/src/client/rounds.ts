@@ -1,14 +1,14 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import type { Gateway } from "../carriers/gateway.js";
+import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 import type { CertifiedRound, Consistency } from "../verify/verifier.js";
 import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./courier.js";
-import type { Gateway } from "./gateway.js";
 import { refusalOf } from "./request.js";
 import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
 import type { Rotation } from "./rotation.js";
-import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "./time.js";
 import type { Trust } from "./trust.js";
 
 const STATUS_TIMEOUT_MS = 3000;

@@ -1,10 +1,10 @@
 // A gateway that has never spoken has no round trip to judge its silence by, and a new phone meets no other kind. So
 // another gateway is the measure. Slow rounds delay no ping, and a slow link delays both, so neither causes a second try.
 
+import type { Gateway } from "../carriers/gateway.js";
+import { pause } from "../time.js";
 import type { Carrier } from "./courier.js";
-import type { Gateway } from "./gateway.js";
 import type { Rotation } from "./rotation.js";
-import { pause } from "./time.js";
 
 const PING_AFTER_MS = 100;
 /** How long its ping may take before the next gateway is pinged too. */

@@ -1,9 +1,9 @@
+import { Caution } from "../carriers/caution.js";
+import type { Gateway } from "../carriers/gateway.js";
+import { Link } from "../carriers/link.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import { Caution } from "./caution.js";
 import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
-import type { Gateway } from "./gateway.js";
-import { Link } from "./link.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import type { SentSpends } from "./sent.js";
@@ -51,7 +51,7 @@ export class Stream {
         link = new Link(gateway, caution, () => rotation.current === gateway);
         this.#links.set(gateway, link);
       }
-      return link.send(request, signal, progress);
+      return link.send(request.question, signal, progress);
     });
   }
 

@@ -1,10 +1,10 @@
+import type { Gateway } from "../carriers/gateway.js";
+import { unlessAborted, within } from "../time.js";
 import { toHex } from "../verify/bytes.js";
 import type { Header } from "../verify/checkpoint.js";
 import { check, InvalidError, UnknownEpochError } from "../verify/errors.js";
 import type { CertifiedRound, Verifier } from "../verify/verifier.js";
-import type { Gateway } from "./gateway.js";
 import { BadAnswerError } from "./result.js";
-import { unlessAborted, within } from "./time.js";
 
 const MAX_CHECKPOINTS = 64;
 const HANDOVERS_TIMEOUT_MS = 5000;

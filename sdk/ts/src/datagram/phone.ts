@@ -1,5 +1,5 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import type { DatagramOutcome, DatagramRequest, Datagrams } from "../client/datagrams.js";
+import type { DatagramOutcome, DatagramRequest, Datagrams } from "../carriers/carrier.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import type { Network } from "../verify/network.js";
 import { type Announcement, keyInDate, parseAuthorities, verifyAnnouncement } from "./announcement.js";

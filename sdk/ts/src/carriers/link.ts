@@ -1,13 +1,20 @@
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
 import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import { unlessAborted, within } from "../time.js";
 import { check, InvalidError } from "../verify/errors.js";
+import {
+  NeverSentError,
+  type Progress,
+  type Question,
+  type Reply,
+  type Streamed,
+  streamed,
+  unauthorized,
+} from "./carrier.js";
 import type { Caution } from "./caution.js";
-import { type Progress, unauthorized } from "./courier.js";
-import { type Gateway, NeverSentError, type Socket } from "./gateway.js";
+import type { Gateway, Socket } from "./gateway.js";
 import { Pulse } from "./pulse.js";
-import type { Reply, Request, Streamed } from "./request.js";
-import { unlessAborted, within } from "./time.js";
 
 const MAX_MESSAGE_BYTES = 64 << 10;
 /** A request takes under 200 bytes, so this many fit in a message. */
@@ -62,11 +69,11 @@ export class Link {
     return this.#closed;
   }
 
-  send(request: Request<unknown>, signal: AbortSignal, progress: Progress): Promise<Reply> {
-    return this.#pulse.watch(progress.silent, () => this.#exchange(request, signal, progress.interim));
+  send(question: Question, signal: AbortSignal, progress: Progress): Promise<Reply> {
+    return this.#pulse.watch(progress.silent, () => this.#exchange(question, signal, progress.interim));
   }
 
-  async #exchange(request: Request<unknown>, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
+  async #exchange(question: Question, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
     const tag = this.#nextTag++;
     this.#users++;
     try {
@@ -75,7 +82,7 @@ export class Link {
       if (this.#closed || signal.aborted) throw new NeverSentError(`cannot open a stream to ${this.#gateway.url}`);
       const reply = new Promise<Reply>((resolve, reject) => this.#waiting.set(tag, { resolve, reject, interim }));
       if (this.#unsent.length === 0) queueMicrotask(() => this.#flush());
-      this.#unsent.push({ tag, ...request.streamed() });
+      this.#unsent.push({ tag, ...streamed(question) });
       return await unlessAborted(reply, signal);
     } finally {
       this.#users--;

@@ -1,12 +1,11 @@
 import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
+import { within } from "../time.js";
+import type { Datagrams, Reply } from "./carrier.js";
 import { Caution } from "./caution.js";
-import type { Datagrams } from "./datagrams.js";
 import { Pulse } from "./pulse.js";
-import type { Reply } from "./request.js";
 import { Throttle } from "./steering.js";
-import { within } from "./time.js";
 
 /** The part of a WebSocket that a stream uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -37,9 +36,6 @@ const MAX_RESPONSE_BYTES = 4 << 20;
 const PROBE_AFTER_MS = 500;
 /** How long a probe, or a question about a gateway's fitness, is waited for. */
 const ASK_TIMEOUT_MS = 3000;
-
-/** A request failed before any of it was sent. */
-export class NeverSentError extends Error {}
 
 /** The connections to one gateway. */
 export class Gateway {
