@@ -6,8 +6,10 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/udp"
 	"keelstone.example/keelstone/proof"
@@ -28,7 +30,9 @@ func (g *Gateway) ServeDatagrams(conn udp.Conn) error {
 
 type datagramBackend struct{ *Gateway }
 
-func (b datagramBackend) Certificate() *tls.Certificate { return b.certificate() }
+func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
+func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHandshake() }
+func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	visitors := make([]access.Visitor, len(requests))
@@ -44,12 +48,12 @@ func (b datagramBackend) Submit(requests []datagramserver.Request) {
 func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, asked *pb.StreamRequest, to *datagramserver.Exchange) {
 	var o dispatch.Order
 	if why == nil {
-		why = parseOrder(asked, &o)
+		why = intake.ParseOrder(asked, &o)
 	}
 	if why != nil {
-		countFinal(dispatch.Refused(why), len(asked.StateId) > 0, 0)
+		intake.CountRefusal(why, len(asked.StateId) > 0)
 	} else {
-		why = b.Gateway.Submit(from, &o, datagramSink{from, to})
+		why = b.intake.Submit(from, &o, datagramSink{from, to})
 	}
 	if why != nil {
 		to.Deliver(dispatch.Refused(why))
@@ -61,7 +65,7 @@ type datagramSink struct {
 	to   *datagramserver.Exchange
 }
 
-func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Duration) {
+func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ clock.Instant, _ time.Duration) {
 	s.from.Note(r)
 	s.to.Deliver(r)
 }
@@ -69,6 +73,6 @@ func (s datagramSink) Deliver(_ uint64, r dispatch.Reply, _ instant, _ time.Dura
 // Gone is never true: a phone does not say when it leaves, and its exchange must end in an answer.
 func (s datagramSink) Gone() bool { return false }
 
-func (s datagramSink) Withhold(id proof.Hash, stateProof []byte, _ instant) *pb.Failure {
+func (s datagramSink) Withhold(id proof.Hash, stateProof []byte, _ clock.Instant) *pb.Failure {
 	return s.from.Withhold(id, stateProof)
 }

@@ -1,62 +1,76 @@
 package gateway
 
 import (
-	"math"
 	"time"
 
-	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/client_golang/prometheus"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
 )
 
 // Charged returns the bytes that callers are charged for, and the connections that are counted.
 func (g *Gateway) Charged() (bytes int64, connections int) {
-	g.connections.mu.Lock()
-	defer g.connections.mu.Unlock()
-	return int64(g.access.Memory.Used() * access.MaxMemory), g.connections.total
+	return int64(g.access.Memory.Used() * access.MaxMemory), g.server.Connections()
 }
 
 // Holdings returns the requests, streams and unsent bytes that the gateway holds.
 func (g *Gateway) Holdings() (pending, streams, backlog int) {
-	return g.dispatchers.pending(), g.access.Streams(), int(g.sessions.backlog.Load())
+	return g.intake.Pending(), g.access.Streams(), int(g.streams.Backlog())
 }
 
 // Fill takes up a share of the callers' memory, or gives it back.
 func (g *Gateway) Fill(share float64) { g.access.Memory.Charge(int64(share * access.MaxMemory)) }
 
 // Admitted returns the rate that the gateway admits.
-func (g *Gateway) Admitted() float64 {
-	g.intake.mu.Lock()
-	defer g.intake.mu.Unlock()
-	return g.intake.controller.Rate()
-}
+func (g *Gateway) Admitted() float64 { return g.intake.Rate() }
 
 // UseUpRate sets a rate, and admits all that it has room for.
 func (g *Gateway) UseUpRate() {
-	g.intake.mu.Lock()
-	defer g.intake.mu.Unlock()
 	for range 20 {
-		g.intake.controller.Observe(clock(), admission.Signs{Link: time.Hour})
+		g.intake.Observe(admission.Signs{Link: time.Hour})
 	}
 	for range 1000 {
-		g.intake.controller.Charge(clock())
+		g.intake.Offer(new(access.Caller), &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})
 	}
 }
 
-// Congest makes it look as if an answer were waiting for a core, for ever.
-func (g *Gateway) Congest() {
-	u := g.connections.usher
-	u.mu.Lock()
-	defer u.mu.Unlock()
-	u.answers, u.running, u.group = line{{since: clock()}}, true, math.MaxInt
+// goneSink is a client that has left.
+type goneSink struct{}
+
+func (goneSink) Gone() bool                                                   { return true }
+func (goneSink) Deliver(uint64, dispatch.Reply, clock.Instant, time.Duration) {}
+func (goneSink) Withhold(proof.Hash, []byte, clock.Instant) *pb.Failure       { return nil }
+
+// Congest keeps an answer waiting for a core until the gateway shuts down.
+func (g *Gateway) Congest() { g.scheduler.WakeInTurn(congestion{g}, clock.Now()) }
+
+type congestion struct{ *Gateway }
+
+func (c congestion) Wake() {
+	if c.closing.Err() != nil {
+		return
+	}
+	c.scheduler.WakeInTurn(c, clock.Now()-time.Millisecond)
+	select {
+	case <-time.After(time.Millisecond):
+	case <-c.closing.Done():
+	}
 }
 
 // Refusals counts the requests that this process has refused as overloaded.
 func Refusals() int {
-	var m dto.Metric
-	_ = refusalsTotal[pb.Refusal_REFUSAL_OVERLOADED].Write(&m)
-	return int(m.Counter.GetValue())
+	families, _ := prometheus.DefaultGatherer.Gather() // a failure shows in the count
+	for _, family := range families {
+		for _, m := range family.Metric {
+			if family.GetName() == "keelstone_gateway_refusals_total" && m.Label[0].GetValue() == "overloaded" {
+				return int(m.Counter.GetValue())
+			}
+		}
+	}
+	return 0
 }

@@ -1,44 +1,47 @@
 // Package gateway holds clients' connections, and routes their requests to the
 // shards. It stores no request, and nobody needs to trust it.
 //
-// A request goes from a handler (calls.go, session.go), if there is room for it
-// (intake.go), to a dispatcher: a goroutine that owns it from then on (dispatchers.go). What that does with it,
-// and what each outcome promises, is in package dispatch.
+// This package only puts the parts together. A spend or a lookup comes by one of three
+// carriers, and all three submit to one intake:
+//
+//	TCP: conns → guard → calls    ╮
+//	                   → streams  ├→ intake → dispatch → the shards
+//	UDP: datagramserver           ╯
+//
+// Package reads serves the rest of the API, and package access knows the callers.
 //
 // The invariants:
 //
 //   - A dispatcher never waits for a client. One that does not read is cut off.
-//   - Nor does it wait behind clients for a core: they take turns (usher.go).
-//   - Memory is charged to a connection (connections.go) or to a caller (door.go)
-//     before it is taken, and callers without a token cannot use up the rest's.
-//
-// Refusing costs over half as much as serving, so a connection that ignores refusals is
-// read last. Callers who mostly send forgeries, repeats, lookups of old spends, or IDs
-// with one first byte are refused first.
-//
-// A connection belongs to the first token that it shows, and otherwise to its address.
-// When room runs out, the gateway closes the oldest of the address that holds the most.
-// A token's own connections are never closed to make room, but a device's idle ones
-// are.
+//   - Nor does it wait behind clients for a core: they take turns (conns.Scheduler).
+//   - Memory is charged to a connection (conns) or to a caller (guard) before it
+//     is taken, and callers without a token cannot use up the rest's.
 package gateway
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/datagramserver"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/internal/gateway/meters"
+	"keelstone.example/keelstone/internal/gateway/reads"
+	"keelstone.example/keelstone/internal/gateway/streams"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
@@ -72,24 +75,26 @@ type Sender interface {
 	Send(to string, m any)
 }
 
+// host gives package dispatch the real clocks and the transport.
+type host struct{ Sender }
+
+func (host) Now() time.Time         { return time.Now() }
+func (host) Elapsed() clock.Instant { return clock.Now() }
+
 // Gateway is one gateway. It is safe for concurrent use.
 type Gateway struct {
-	config      Config
-	sender      Sender
-	timing      dispatch.Timing
-	view        *dispatch.View
-	savedEpoch  uint32 // the newest whose handovers are on disk, or in the network file
-	replies     *replies
-	access      *access.Gate
-	keyPair     *keyPair // nil without TLS
-	dispatchers dispatchers
-	intake      intake
-	shards      shardWatch
-	datagrams   atomic.Pointer[datagramserver.Server] // nil until ServeDatagrams
-	connections *connections
-	sessions    sessions
-	audits      chan struct{} // holds a token for each running audit
-	server      *http.Server
+	config     Config
+	sender     Sender
+	view       *dispatch.View
+	savedEpoch uint32 // the newest whose handovers are on disk, or in the network file
+	access     *access.Gate
+	keyPair    *conns.KeyPair // nil without TLS
+	scheduler  *conns.Scheduler
+	server     *conns.Server
+	intake     *intake.Intake
+	streams    *streams.Service
+	reads      *reads.Service
+	datagrams  atomic.Pointer[datagramserver.Server] // nil until ServeDatagrams
 
 	closing    context.Context // ends when Shutdown begins
 	beginClose context.CancelFunc
@@ -103,21 +108,14 @@ func New(config Config, sender Sender) (*Gateway, error) {
 	if config.Log == nil {
 		config.Log = slog.Default()
 	}
-	g := &Gateway{
-		config:      config,
-		sender:      sender,
-		timing:      dispatch.TimingFor(config.Network.RoundLength),
-		intake:      newIntake(config.Network.RoundLength),
-		replies:     newReplies(),
-		connections: newConnections(connectionRoom()),
-		audits:      make(chan struct{}, access.MaxAudits),
-	}
+	g := &Gateway{config: config, sender: sender, scheduler: conns.NewScheduler()}
+	timing := dispatch.TimingFor(config.Network.RoundLength)
 	var err error
 	g.view, err = dispatch.NewView(config.Network, proof.Standard, host{sender}, config.Log)
 	if err != nil {
 		return nil, err
 	}
-	g.access, err = access.New(config.TokensFile, config.Network.ID, g.timing.UnacceptedLife, config.Memory, config.Log)
+	g.access, err = access.New(config.TokensFile, config.Network.ID, timing.UnacceptedLife, config.Memory, config.Log)
 	if err != nil {
 		return nil, err
 	}
@@ -125,48 +123,70 @@ func New(config Config, sender Sender) (*Gateway, error) {
 		config.Log.Error("this gateway has no tokens.json, so it takes no spends; " + access.HowToOpen)
 	}
 	if config.CertFile != "" || config.KeyFile != "" {
-		g.keyPair, err = newKeyPair(config.CertFile, config.KeyFile)
+		g.keyPair, err = conns.LoadKeyPair(config.CertFile, config.KeyFile)
 		if err != nil {
 			return nil, err
 		}
 	}
-	if problem := g.outOfDate(); problem != "" {
+	if problem := g.keyPair.OutOfDate(); problem != "" {
 		config.Log.Error("this gateway is not ready: " + problem)
 	}
 	g.loadHandovers()
 	g.view.CatchUp(config.Roster(), 0)
 	g.closing, g.beginClose = context.WithCancel(context.Background())
-	g.server = g.newServer()
+	g.assemble(timing)
 	life, stop := context.WithCancel(context.Background())
 	g.stop = stop
-	g.dispatchers.start(g, life.Done())
-	g.background.Go(func() { g.keepHouse(life) })
-	g.background.Go(func() { g.watchSigns(life) })
+	g.background.Go(func() { g.intake.Run(life) })
+	g.background.Go(func() { g.intake.Watch(life, g.load) })
+	g.background.Go(func() { g.runPeriodic(life) })
 	return g, nil
+}
+
+// assemble makes the intake, the carriers over it, and the server over those.
+func (g *Gateway) assemble(timing dispatch.Timing) {
+	config := g.config
+	g.intake = intake.New(intake.Config{View: g.view, RoundLength: config.Network.RoundLength, Cores: runtime.GOMAXPROCS(0), Serial: rand.Uint32()})
+	g.streams = streams.New(g.intake, timing)
+	g.reads = reads.New(reads.Config{
+		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
+		Send: g.sender.Send, Ready: g.Ready, Problem: g.keyPair.OutOfDate, Closing: g.closing,
+	})
+	g.server = conns.NewServer(conns.Config{
+		KeyPair: g.keyPair, TrustedProxies: config.TrustedProxies, LongestCall: timing.AcceptedLife,
+		AdmitsHandshake: g.intake.AdmitsHandshake, Scheduler: g.scheduler, Log: config.Log,
+	}, g.routes())
+}
+
+// load sums up how far behind the carriers are.
+func (g *Gateway) load(now clock.Instant) intake.Load {
+	load := intake.Load{Memory: g.access.Memory.Used()}
+	load.Reading, load.Answering, load.Unsent = g.scheduler.Waits(now)
+	if server := g.datagrams.Load(); server != nil {
+		waited, proofs := server.Unsent()
+		load.Answering, load.Unsent = max(load.Answering, waited), load.Unsent+proofs
+	}
+	return load
 }
 
 // Handle takes a message from another node, and keeps its bytes.
 func (g *Gateway) Handle(from roster.Node, m any) {
-	switch m := m.(type) {
-	case *wire.Answers:
-		g.dispatchers.post(g.view.Check(from, m))
-	case *wire.Rounds:
-		g.replies.deliver(m.ID, m)
-	case *wire.Consistency:
-		g.replies.deliver(m.ID, m)
-	case *wire.AuditPage:
-		g.replies.deliver(m.ID, m)
-	default:
+	if answers, ok := m.(*wire.Answers); ok {
+		g.intake.Post(g.view.Check(from, answers))
+	} else if !g.reads.Handle(m) {
 		g.view.Handle(from, m)
-		g.dispatchers.nudge()
+		g.intake.ViewChanged()
 	}
 }
+
+// Confirm returns a round with the handovers that lead to it, if the gateway has lately verified its header.
+func (g *Gateway) Confirm(round chain.Round) (wire.Latest, bool) { return g.view.Chain.Confirm(round) }
 
 // Ready reports whether rounds are being certified, some shard takes spends, and
 // the TLS certificate is in date.
 func (g *Gateway) Ready() bool {
 	tip := g.view.Chain.Tip()
-	if g.closing.Err() != nil || g.view.Chain.Paused() || g.outOfDate() != "" {
+	if g.closing.Err() != nil || g.view.Chain.Paused() || g.keyPair.OutOfDate() != "" {
 		return false
 	}
 	for _, shard := range tip.Cut {
@@ -178,60 +198,46 @@ func (g *Gateway) Ready() bool {
 }
 
 // Serve takes clients from l until Shutdown, and then returns nil.
-func (g *Gateway) Serve(l net.Listener) (err error) {
-	address, _ := l.Addr().(*net.TCPAddr)
-	loopback := address != nil && address.IP.IsLoopback()
-	if !loopback || len(g.config.TrustedProxies) > 0 {
+func (g *Gateway) Serve(l net.Listener) error {
+	if !conns.OnLoopback(l) || len(g.config.TrustedProxies) > 0 {
 		g.access.GoPublic()
 	}
-	counted := func(l net.Listener) net.Listener { return clientListener{l, g.connections, g.config.TrustedProxies} }
-	switch {
-	case g.keyPair != nil:
-		acceptOnHello(l)
-		err = g.server.ServeTLS(counted(greeter{l, g.shakesHands}), "", "")
-	case loopback:
-		err = g.server.Serve(withOptionalTLS(counted(l), g.localTLS(), g.shakesHands))
-	default:
-		l.Close()
-		return fmt.Errorf("%v is not a loopback address, so clients need TLS: give the gateway a certificate and its key", l.Addr())
-	}
-	if errors.Is(err, http.ErrServerClosed) {
-		return nil
-	}
-	return err
+	return g.server.Serve(l)
 }
 
 // Shutdown ends the streams, whose clients then move to another gateway, and
 // lets single calls finish until ctx ends. Keep calling Handle until it returns.
 func (g *Gateway) Shutdown(ctx context.Context) error {
 	g.beginClose()
-	g.sessions.closeAll()
+	g.streams.CloseAll()
 	err := g.server.Shutdown(ctx)
-	if err != nil {
-		err = g.server.Close() // the callers that were cut off retry elsewhere
-	}
-	g.sessions.running.Wait()
+	g.streams.Wait()
 	g.stop()
 	g.background.Wait()
 	return err
 }
 
-// keepHouse does everything that runs on a slow timer.
-func (g *Gateway) keepHouse(ctx context.Context) {
-	ticker := time.NewTicker(statusEvery)
+var (
+	newestRound     = meters.Gauge("round", "The newest certified round that the gateway knows.")
+	pendingRequests = meters.Gauge("pending_requests", "Spends and lookups without a final answer.")
+)
+
+// runPeriodic does everything that runs on a slow timer.
+func (g *Gateway) runPeriodic(ctx context.Context) {
+	ticker := time.NewTicker(reads.StatusEvery)
 	defer ticker.Stop()
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
-		pendingRequests.Set(float64(g.dispatchers.pending()))
+		pendingRequests.Set(float64(g.intake.Pending()))
 		status := &wire.Status{Ready: g.Ready(), Release: release.Version(), Round: g.view.Chain.Tip().Newest.Round()}
 		for _, peer := range g.config.Roster().Gateways() {
 			if peer.Name != g.config.Name {
 				g.sender.Send(peer.Name, status)
 			}
 		}
-		if tick%int(time.Second/statusEvery) == 0 {
-			g.sessions.closeStuck()
+		if tick%int(time.Second/reads.StatusEvery) == 0 {
+			g.streams.CloseStuck()
 			g.reloadFiles()
 			g.saveHandovers()
 		}
@@ -247,7 +253,7 @@ func (g *Gateway) reloadFiles() {
 		g.config.Log.Error("keeping the previous tokens, and taking no spends without one", "error", err)
 	}
 	if g.keyPair != nil {
-		if err := g.keyPair.reload(time.Now()); err != nil {
+		if err := g.keyPair.Reload(time.Now()); err != nil {
 			g.config.Log.Error("keeping the previous TLS certificate", "error", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/explorer"
+	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/internal/sys/cgroup"
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/udp"
@@ -36,7 +37,7 @@ func (n *node) startGateway(life context.Context) (service, transport.Receiver, 
 	_ = os.MkdirAll(f.Path(config.DataDir), 0o700) // those who write there say so if they cannot
 
 	var g *gateway.Gateway // set before anything is served
-	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, gateway.Waits())
+	c.Explorer = explorer.New(life, f.Network, func() []proof.Handover { return g.Judge().Handovers() }, intake.Waits())
 	if config.Exists(f.Path(config.TLSCertFile)) {
 		c.CertFile, c.KeyFile = f.Path(config.TLSCertFile), f.Path(config.TLSKeyFile)
 	}

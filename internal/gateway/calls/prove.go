@@ -1,0 +1,111 @@
+package calls
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/proof"
+)
+
+// maxBundlePasses bounds how often a call looks its states up. A pass takes far
+// less than a round, so a second is rare, and a third means that a shard is slow.
+const maxBundlePasses = 4
+
+var roundsKeepPassing = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "the shards did not answer within one round; try again shortly")
+
+// Prove looks every state up at once. A replica proves only at its newest round,
+// so if a round passes meanwhile, the states that it left behind are looked up again.
+func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
+	v := guard.CallOf(ctx)
+	ids, err := parseStateIDs(r.StateIds)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	v.Metered = true
+	cost := int64(len(ids) * proof.MaxStateProofSize)
+	affordable := v.Caller.Memory.Take(cost)
+	if !affordable {
+		return nil, guard.ErrOverBudget
+	}
+	defer v.Caller.Memory.Refund(cost)
+
+	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
+	for range maxBundlePasses {
+		if err := s.lookUpThoseBehind(ctx, v.Caller, ids, answers, round); err != nil {
+			return nil, err
+		}
+		for _, a := range answers {
+			if a.Failure != nil {
+				return &pb.ProveResponse{Failure: a.Failure}, nil
+			}
+			round = max(round, a.GetAsOfRound())
+		}
+		if !slices.ContainsFunc(answers, func(a *pb.Answer) bool { return a.GetAsOfRound() < round }) {
+			return s.bundle(ctx, ids, answers, r.FromEpoch)
+		}
+	}
+	return &pb.ProveResponse{Failure: roundsKeepPassing}, nil
+}
+
+func parseStateIDs(texts []string) ([]proof.Hash, error) {
+	if len(texts) < 1 || len(texts) > proof.MaxBundleStates {
+		return nil, fmt.Errorf("state_ids has %d states, want 1 to %d", len(texts), proof.MaxBundleStates)
+	}
+	ids := make([]proof.Hash, len(texts))
+	for i, text := range texts {
+		if err := guard.ParseField("state_ids", text, &ids[i]); err != nil {
+			return nil, err
+		}
+	}
+	return ids, nil
+}
+
+// lookUpThoseBehind replaces each answer that is missing, or is from before round.
+func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, ids []proof.Hash, answers []*pb.Answer, round uint64) error {
+	calls := make([]*call, len(ids))
+	for i, id := range ids {
+		if answers[i] == nil || answers[i].GetAsOfRound() < round {
+			calls[i] = s.startCall(ctx, from, &dispatch.Order{Lookup: true, ID: id, MinRound: round}, false)
+		}
+	}
+	for i, c := range calls {
+		if c == nil {
+			continue
+		}
+		answer, err := c.await(ids[i])
+		if err != nil {
+			return err
+		}
+		answers[i] = answer
+	}
+	return nil
+}
+
+// bundle packs answers that are all from one round.
+func (s *Service) bundle(ctx context.Context, ids []proof.Hash, answers []*pb.Answer, fromEpoch uint32) (*pb.ProveResponse, error) {
+	checkpoint, err := proof.ParseCheckpoint(answers[0].Checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	b := proof.Bundle{Checkpoint: s.chain.AwaitVotes(ctx, checkpoint)}
+	for _, h := range s.chain.Handovers() {
+		if fromEpoch <= h.Epoch && h.Epoch < checkpoint.Epoch {
+			b.Handovers = append(b.Handovers, h)
+		}
+	}
+	for i, a := range answers {
+		b.States = append(b.States, proof.ProvedState{ID: ids[i], Proof: a.Proof})
+	}
+	encoded, err := b.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ProveResponse{Bundle: encoded, AsOfRound: new(checkpoint.Round)}, nil
+}

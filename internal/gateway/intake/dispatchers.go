@@ -1,0 +1,61 @@
+package intake
+
+import (
+	"time"
+
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// dispatchers share the states, so that all requests about one meet. They have
+// nothing else in common, and to the shards they look like as many gateways.
+type dispatchers struct {
+	all []*dispatcher
+}
+
+// coresPerDispatcher is about how many cores of connections keep one dispatcher busy.
+const coresPerDispatcher = 4
+
+// of gives each a range of states, so that one shard's spends fill few messages.
+func (ds *dispatchers) of(o *dispatch.Order) *dispatcher {
+	return ds.all[int(o.ID[0])*len(ds.all)/proof.Subtrees]
+}
+
+// Post hands answers to each dispatcher that has one among them.
+func (in *Intake) Post(b dispatch.Batch) {
+	named := b.Addressees()
+	for i, d := range in.dispatchers.all {
+		if named[i] {
+			d.post(b)
+		}
+	}
+}
+
+// ViewChanged has the dispatchers look again at where their requests should go.
+func (in *Intake) ViewChanged() {
+	for _, d := range in.dispatchers.all {
+		select {
+		case d.nudged <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// behind returns how long the oldest answers have waited for their dispatcher.
+func (ds *dispatchers) behind(now clock.Instant) (longest time.Duration) {
+	for _, d := range ds.all {
+		if oldest := clock.Instant(d.oldest.Load()); oldest != 0 {
+			longest = max(longest, now-oldest)
+		}
+	}
+	return longest
+}
+
+// Pending counts the requests without a final answer.
+func (in *Intake) Pending() (count int) {
+	for _, d := range in.dispatchers.all {
+		count += int(d.pending.Load())
+	}
+	return count
+}

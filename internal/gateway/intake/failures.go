@@ -1,0 +1,17 @@
+package intake
+
+import (
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+)
+
+// What a client is told when there is no proof. They are made once, so that refusing is cheap.
+var (
+	// Busy is for want of room.
+	Busy = &pb.Failure{
+		Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
+		Message: "this gateway is overloaded; try another, or try again shortly",
+	}
+	wasteful = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000,
+		"overloaded, and this caller's requests have mostly been forged, repeated, old or alike; try again shortly")
+)

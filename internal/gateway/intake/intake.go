@@ -1,0 +1,132 @@
+// Package intake is where every spend and lookup comes in, whatever carried it. It
+// admits or refuses each (package admission decides), and hands the admitted ones to a
+// dispatcher: a goroutine that owns the request from then on (package dispatch decides).
+//
+// Callers who mostly send forgeries, repeats, lookups of old spends, or IDs with one
+// first byte are refused first. A dispatcher never waits for a client.
+package intake
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/admission"
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+)
+
+// maxPending bounds the requests without a final answer.
+const maxPending = 1 << 21
+
+// Config configures an Intake.
+type Config struct {
+	View        *dispatch.View
+	RoundLength time.Duration
+	// Cores is how many the process may use.
+	Cores int
+	// Serial is where tags start. It should differ from run to run, so that old answers match nothing.
+	Serial uint32
+}
+
+// Intake admits requests, and passes them to the dispatchers. It is safe for concurrent use.
+type Intake struct {
+	dispatchers dispatchers
+	shards      shardWatch
+	stopped     chan struct{}
+
+	passes *admission.Passes
+	// outOfMemory is set while not even a pass lets a request in.
+	outOfMemory atomic.Bool
+
+	mu         sync.Mutex
+	controller *admission.Controller
+}
+
+// New returns an intake. Its requests wait until Run is called.
+func New(config Config) *Intake {
+	in := &Intake{passes: admission.NewPasses(), controller: admission.New(config.RoundLength), stopped: make(chan struct{})}
+	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
+		logic := dispatch.Config{
+			View: config.View, Meter: meter{&in.shards}, Timing: dispatch.TimingFor(config.RoundLength),
+			Number: uint32(number), Serial: config.Serial,
+		}
+		in.dispatchers.all = append(in.dispatchers.all, newDispatcher(logic, in.stopped))
+	}
+	return in
+}
+
+// Run runs the dispatchers until ctx ends.
+func (in *Intake) Run(ctx context.Context) {
+	var running sync.WaitGroup
+	for _, d := range in.dispatchers.all {
+		running.Go(d.run)
+	}
+	<-ctx.Done()
+	close(in.stopped)
+	running.Wait()
+}
+
+// Strained reports whether the gateway is refusing some ordinary requests.
+func (in *Intake) Strained() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.controller.Full(clock.Now())
+}
+
+// Submit passes an order to the shards, or says why it is refused. The sink must
+// call the caller's Withhold and Note.
+func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
+	o.Born = clock.Now()
+	why := from.Admit(!o.Lookup)
+	if why == nil {
+		why = in.Offer(from, o, to)
+	}
+	if why != nil {
+		CountRefusal(why, o.Lookup)
+	}
+	return why
+}
+
+// Offer is Submit for a carrier that has itself set Born and applied the caller's
+// limits, and that counts its own refusals.
+func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
+	why := in.admit(from, o)
+	if why == nil {
+		in.dispatchers.of(o).submit(o, to)
+	}
+	return why
+}
+
+// admit says why there is no room for an order that is within its caller's limits, or returns nil.
+func (in *Intake) admit(from *access.Caller, o *dispatch.Order) *pb.Failure {
+	in.mu.Lock()
+	verdict := in.controller.Admit(o.Born, from.Waste(), rand.Float64())
+	mayPass := verdict != admission.Admitted && !in.outOfMemory.Load()
+	passed := mayPass && in.passes.Use(o.ID)
+	if passed {
+		verdict = admission.Admitted
+		in.controller.Charge(o.Born)
+	}
+	in.mu.Unlock()
+	switch {
+	case verdict == admission.Busy:
+		return Busy
+	case verdict == admission.Wasteful:
+		return wasteful
+	case !o.Lookup:
+		in.passes.Grant(o.ID)
+	}
+	return nil
+}
+
+// AdmitsHandshake reports whether there is room for a new client's key exchange.
+func (in *Intake) AdmitsHandshake() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.controller.Greets(clock.Now(), rand.Float64())
+}

@@ -1,0 +1,68 @@
+package reads
+
+import (
+	"fmt"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// An archive lags once it is behind by more than this long, and this many rounds.
+const maxArchiveLag, maxArchiveRounds = 10 * time.Second, 3
+
+// archiveStatus sums up what the replicas say of the archive.
+func (s *Service) archiveStatus(t *dispatch.Tip) *pb.Archive {
+	if s.config.Roster().Archive == "" {
+		status := &pb.Archive{State: "none"}
+		if s.config.Network.CA != "" { // only a network on many machines has its own authority
+			status.Detail = "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"
+		}
+		return status
+	}
+	replicas := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role == roster.Aggregator })
+	return sumUpArchive(t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
+}
+
+// sumUpArchive takes each shard as its best-informed replica has it, which is any
+// that knows of something missing, and the network as its worst shard.
+func sumUpArchive(newest uint64, cut proof.Cut, replicas []dispatch.Report, roundLength time.Duration) *pb.Archive {
+	status := &pb.Archive{State: "current", Round: newest}
+	if len(cut) == 0 {
+		status.State, status.Detail = "copying", "no shard has reported yet"
+	}
+	var slowest uint16
+	var damage string
+	for _, span := range cut {
+		round, based, baseless := uint64(0), false, false
+		for _, r := range replicas {
+			if r.Node.Shard != span.Shard {
+				continue
+			}
+			round, based = max(round, r.Archived.Round), based || r.Archived.Based
+			baseless = baseless || r.Archived.Baseless > 0
+			if r.Archived.Hole != "" {
+				damage = fmt.Sprintf("%s found this, and is mending it and checking the rest: %s", r.Node.Name, r.Archived.Hole)
+			}
+		}
+		if round < status.Round {
+			status.Round, slowest = round, span.Shard
+		}
+		switch {
+		case baseless:
+			status.State, status.Detail = "copying", fmt.Sprintf("shard %d cannot be restored until its base is written", span.Shard)
+		case !based:
+			status.State, status.Detail = "copying", fmt.Sprintf("no replica of shard %d has yet read back all that a recovery needs", span.Shard)
+		}
+	}
+	behind := newest - status.Round
+	if behind > max(maxArchiveRounds, uint64(maxArchiveLag/roundLength)) {
+		status.State, status.Detail = "lagging", fmt.Sprintf("shard %d is %d rounds behind; its replicas' logs say why", slowest, behind)
+	}
+	if damage != "" {
+		status.State, status.Detail = "damaged", damage
+	}
+	return status
+}

@@ -1,0 +1,35 @@
+package reads
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestTheArchiveIsNotCurrentBeforeAnyShardHasReported(t *testing.T) {
+	if status := sumUpArchive(0, nil, nil, time.Second); status.State != "copying" {
+		t.Errorf("the archive is called %q", status.State)
+	}
+}
+
+func TestOneReplicaThatKnowsOfAHoleOutweighsOneThatDoesNot(t *testing.T) {
+	unaware := wire.Archived{Round: 100, Based: true}
+	for want, known := range map[string][2]wire.Archived{
+		"current": {unaware, {}},
+		"copying": {unaware, {Round: 100, Baseless: 1}},
+		"damaged": {unaware, {Hole: "it is missing"}},
+		"lagging": {{Round: 80, Based: true}, {}},
+	} {
+		var replicas []dispatch.Report
+		for i, archived := range known {
+			replicas = append(replicas, dispatch.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: archived}})
+		}
+		if status := sumUpArchive(100, proof.EvenCut(1), replicas, time.Second); status.State != want {
+			t.Errorf("with %+v the archive is %s, want %s", known, status.State, want)
+		}
+	}
+}

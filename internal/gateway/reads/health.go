@@ -1,0 +1,67 @@
+package reads
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"connectrpc.com/connect"
+	"connectrpc.com/grpchealth"
+
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+)
+
+// ServeHealth tells a load balancer whether another gateway could do better. Unlike
+// Ready, it passes while rounds are paused: a gateway then still proves states, and
+// says that a spend was refused, where a balancer's error would leave it unknown.
+func (s *Service) ServeHealth(w http.ResponseWriter, _ *http.Request) {
+	if why := s.unfit(); why != "" {
+		http.Error(w, why, http.StatusServiceUnavailable)
+		return
+	}
+	_, _ = w.Write([]byte("ok\n")) // the caller may have gone
+}
+
+// unfit says why callers should be sent to another gateway. It is empty if they should not.
+func (s *Service) unfit() string {
+	heard := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role.KeepsRounds() })
+	switch {
+	case s.config.Closing.Err() != nil:
+		return "shutting down"
+	case len(heard) == 0:
+		return "no replica or certifier is heard from"
+	}
+	return ""
+}
+
+// GRPCHealth says in gRPC what ServeHealth does.
+func (s *Service) GRPCHealth() grpchealth.Checker { return healthService{s} }
+
+type healthService struct{ *Service }
+
+func (h healthService) Check(_ context.Context, r *grpchealth.CheckRequest) (*grpchealth.CheckResponse, error) {
+	if r.Service != "" && r.Service != keelstonev1connect.GatewayName {
+		return nil, connect.NewError(connect.CodeNotFound, errors.New("the only service is "+keelstonev1connect.GatewayName))
+	}
+	if h.unfit() != "" {
+		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
+	}
+	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil
+}
+
+// Watch has the library check again each second. It sends only changes.
+func (healthService) Watch(ctx context.Context, _ *grpchealth.CheckRequest, check func()) (stop func(), err error) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for tick := time.Tick(time.Second); ; check() {
+			select {
+			case <-tick:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return stop, nil
+}

@@ -1,0 +1,60 @@
+// Package reads serves what is not a spend or a lookup: rounds, handovers, consistency
+// proofs, audits, status and health. It answers from the gateway's view of the network,
+// or fetches from replicas. Nothing here passes through the intake.
+package reads
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// StatusEvery is how often a gateway tells its peers how it is, and asks for rounds that it lacks.
+const StatusEvery = 250 * time.Millisecond
+
+// Config configures a Service.
+type Config struct {
+	Name    string
+	Network *proof.Network
+	Roster  func() *roster.Roster
+	View    *dispatch.View
+	// Send sends a message to a node. It never blocks.
+	Send func(to string, m any)
+	// Ready and Problem are what Status says of this gateway.
+	Ready   func() bool
+	Problem func() string
+	// Closing ends when the gateway begins to shut down.
+	Closing context.Context
+}
+
+// Service serves the calls that read.
+type Service struct {
+	config  Config
+	replies *replies
+	audits  chan struct{} // holds a token for each running audit
+}
+
+// New returns a service. Pass it the messages from other nodes with Handle.
+func New(config Config) *Service {
+	return &Service{config: config, replies: newReplies(), audits: make(chan struct{}, access.MaxAudits)}
+}
+
+// Handle takes a replica's reply, and reports false if m is some other message.
+func (s *Service) Handle(m any) bool {
+	switch m := m.(type) {
+	case *wire.Rounds:
+		s.replies.deliver(m.ID, m)
+	case *wire.Consistency:
+		s.replies.deliver(m.ID, m)
+	case *wire.AuditPage:
+		s.replies.deliver(m.ID, m)
+	default:
+		return false
+	}
+	return true
+}

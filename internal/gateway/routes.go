@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/gorilla/websocket"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/internal/gateway/calls"
+	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/gateway/reads"
+)
+
+// api puts the calls of keelstone.proto together, but for Exchange, which skips the generated types.
+type api struct {
+	*singleCalls
+	*readCalls
+	unimplemented
+}
+
+type (
+	singleCalls = calls.Service
+	readCalls   = reads.Service
+	// unimplemented is one level deeper than the others, so that their methods win.
+	unimplemented struct {
+		keelstonev1connect.UnimplementedGatewayHandler
+	}
+)
+
+// routes returns the handler of every path.
+func (g *Gateway) routes() http.Handler {
+	single := calls.New(g.intake, g.scheduler, g.view.Chain)
+	options := connect.WithHandlerOptions(
+		connect.WithCodec(pb.Codec{}),
+		connect.WithCodec(jsonCodec{"json"}),
+		connect.WithCodec(jsonCodec{"json; charset=utf-8"}),
+		connect.WithReadMaxBytes(pb.MaxRequestBytes),
+	)
+	prefix, library := keelstonev1connect.NewGatewayHandler(api{singleCalls: single, readCalls: g.reads}, options, guard.TakeGzip(guard.MaxInflatedCall))
+	grpcExchange := connect.NewBidiStreamHandler(keelstonev1connect.GatewayExchangeProcedure, g.streams.ServeGRPC, options, guard.TakeGzip(pb.MaxRequestBytes))
+	exchange := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if websocket.IsWebSocketUpgrade(r) {
+			g.streams.ServeSocket(w, r)
+		} else {
+			grpcExchange.ServeHTTP(w, r)
+		}
+	})
+
+	plain := single.Plain()
+	mux := http.NewServeMux()
+	mux.Handle(prefix, guard.Limit(g.access, library, guard.Metered))
+	for path, handler := range plain {
+		mux.Handle(path, handler.Or(guard.Limit(g.access, library, guard.SelfMetered)))
+	}
+	mux.Handle(keelstonev1connect.GatewayProveProcedure, guard.Limit(g.access, library, guard.SelfMetered))
+	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, guard.Limit(g.access, library, guard.Streaming))
+	mux.Handle(keelstonev1connect.GatewayAuditProcedure, guard.Limit(g.access, library, guard.Auditing))
+	mux.Handle(keelstonev1connect.GatewayExchangeProcedure, guard.Limit(g.access, exchange, guard.Streaming))
+	mux.HandleFunc("GET "+guard.PingPath, guard.Uncached(ping))
+	mux.HandleFunc("GET "+guard.HealthPath, guard.Uncached(g.reads.ServeHealth))
+	g.serveGRPCTools(mux)
+	if g.config.Explorer != nil {
+		mux.Handle("/", g.config.Explorer)
+	}
+	return guard.New(g.access, mux, plain)
+}
+
+// ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.
+func ping(w http.ResponseWriter, _ *http.Request) {
+	w.WriteHeader(http.StatusNoContent)
+}

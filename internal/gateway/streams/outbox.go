@@ -1,0 +1,224 @@
+package streams
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+// chunkSize is the usual size of a stream's message.
+const chunkSize = 16 << 10
+
+var chunkPool = sync.Pool{New: func() any { return new(make(pb.Batch, 0, chunkSize)) }}
+
+// outbox is the sink of a stream. Answers are encoded straight into the
+// messages that the stream's writer will send.
+type outbox struct {
+	owed   atomic.Int32 // requests without a final answer
+	closed atomic.Bool  // written under mu
+	// The writer wakes when timer fires, or urgent gets a token.
+	timer  *time.Timer
+	urgent chan struct{}
+	// allBacklog counts the bytes of every stream's chunks.
+	allBacklog *atomic.Int64
+	// caller pays for them.
+	caller *access.Caller
+
+	mu         sync.Mutex
+	abort      func() // makes the stream's reads and writes fail
+	chunks     []*pb.Batch
+	backlog    int           // bytes of chunks, and of those being written
+	due        clock.Instant // when the writer wakes
+	sentRounds [pb.KeptCheckpoints]*dispatch.Round
+	answer     pb.StreamAnswer
+	acceptance pb.Acceptance
+}
+
+func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
+	o := &outbox{abort: abort, allBacklog: allBacklog, caller: from, timer: time.NewTimer(idleHeartbeatEvery), urgent: make(chan struct{}, 1)}
+	o.wakeNow() // the first message is a heartbeat, which tells the client that the stream is open
+	return o
+}
+
+func (o *outbox) Gone() bool { return o.closed.Load() }
+
+func (o *outbox) Withhold(id proof.Hash, stateProof []byte, _ clock.Instant) *pb.Failure {
+	return o.caller.Withhold(id, stateProof)
+}
+
+// expect notes a request that will get a final answer, and returns how many are owed.
+func (o *outbox) expect(now clock.Instant) int32 {
+	owed := o.owed.Add(1)
+	if owed == 1 {
+		o.mu.Lock()
+		o.wakeBy(now, heartbeatEvery)
+		o.mu.Unlock()
+	}
+	return owed
+}
+
+func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold time.Duration) {
+	o.caller.Note(r)
+	r = r.WithLateVotes()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.closed.Load() {
+		return
+	}
+	a := &o.answer
+	*a = pb.StreamAnswer{Tag: tag, Outcome: r.Outcome, Proof: r.Proof, Failure: r.Failure, Pending: r.Pending}
+	if r.Outcome == pb.Outcome_OUTCOME_ACCEPTED || r.Outcome == pb.Outcome_OUTCOME_EXPIRED {
+		a.Acceptance = r.Accepted.Encode(&o.acceptance)
+	}
+	if r.Evidence != nil {
+		a.AsOfRound = r.Evidence.Round()
+		if !slices.Contains(o.sentRounds[:], r.Evidence) {
+			copy(o.sentRounds[:], o.sentRounds[1:])
+			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.Evidence, r.Evidence.Encoded
+		}
+	}
+	o.append(a)
+	a.Proof = nil
+
+	others := o.owed.Load() - 1
+	if r.Outcome != pb.Outcome_OUTCOME_ACCEPTED {
+		others = o.owed.Add(-1)
+	}
+	if others == 0 || len(o.chunks) > 1 {
+		hold = 0 // there is nothing to share a write with, or no room for it
+	}
+	o.wakeBy(now, hold)
+}
+
+func (o *outbox) append(a *pb.StreamAnswer) {
+	// Enough for all but an unproven expiry's cut, which then grows the chunk.
+	need := len(a.Proof) + len(a.Checkpoint) + 256
+	if n := len(o.chunks); n == 0 || len(*o.chunks[n-1])+need > chunkSize {
+		o.backlog += chunkSize
+		all := o.allBacklog.Add(chunkSize)
+		affordable := o.caller.Memory.Charge(chunkSize)
+		scarce := all > maxBacklog || !affordable
+		o.chunks = append(o.chunks, chunkPool.Get().(*pb.Batch))
+		if o.backlog > maxStreamBacklog || (scarce && o.backlog > access.FairBacklog) {
+			cutOffTotal.Inc()
+			o.closeLocked()
+		}
+	}
+	last := o.chunks[len(o.chunks)-1]
+	*last = last.Append(a)
+}
+
+// wakeEvery is the spacing of the moments at which writers wake, unless they must
+// sooner. Each such moment wakes a thread, and has Go go through all its timers.
+const wakeEvery = 1 << 22 * time.Nanosecond // about 4 ms
+
+// wakeBy makes the writer run within wait. The caller holds mu.
+func (o *outbox) wakeBy(now clock.Instant, wait time.Duration) {
+	if wait <= 0 {
+		o.wakeNow()
+		return
+	}
+	due := now + wait
+	if wait >= wakeEvery {
+		due &^= wakeEvery - 1
+	}
+	if due < o.due {
+		o.due = due
+		o.timer.Reset(due - clock.Now())
+	}
+}
+
+// wakeNow spares the timer, which is dearer to move than a token is to send. The caller holds mu.
+func (o *outbox) wakeNow() {
+	o.due = clock.Already
+	select {
+	case o.urgent <- struct{}{}:
+	default:
+	}
+}
+
+// await returns when the writer is to run.
+func (o *outbox) await() {
+	select {
+	case <-o.timer.C:
+	case <-o.urgent:
+	}
+}
+
+// take swaps the waiting chunks for an empty list, and schedules the next
+// heartbeat. settled means that no answer is owed beyond them.
+func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	chunks, o.chunks = o.chunks, empty
+	wait := heartbeatEvery
+	settled = o.owed.Load() == 0
+	if settled {
+		wait = idleHeartbeatEvery
+	}
+	if !o.closed.Load() {
+		select {
+		case <-o.urgent: // what it was for is in chunks
+		default:
+		}
+		o.due = clock.Never
+		o.wakeBy(clock.Now(), wait)
+	}
+	return chunks, settled
+}
+
+// release takes back chunks that have been written, or never will be.
+func (o *outbox) release(chunks []*pb.Batch) {
+	for i, chunk := range chunks {
+		*chunk = (*chunk)[:0]
+		chunkPool.Put(chunk)
+		chunks[i] = nil
+	}
+	o.allBacklog.Add(int64(-chunkSize * len(chunks)))
+	o.caller.Memory.Refund(int64(chunkSize * len(chunks)))
+	o.mu.Lock()
+	o.backlog -= chunkSize * len(chunks)
+	o.mu.Unlock()
+}
+
+// flush wakes the writer now.
+func (o *outbox) flush() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.wakeNow()
+}
+
+// close cuts the stream off. It never blocks.
+func (o *outbox) close() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closeLocked()
+}
+
+// closeLocked aborts each time it is called, as a WebSocket write that had yet
+// to start outlives an earlier abort.
+func (o *outbox) closeLocked() {
+	o.abort()
+	if !o.closed.Swap(true) {
+		o.wakeNow()
+	}
+}
+
+// retire ends the outbox without cutting the stream off. abort is not called afterwards.
+func (o *outbox) retire() {
+	o.mu.Lock()
+	o.closed.Store(true)
+	o.abort = func() {}
+	o.timer.Stop()
+	chunks := o.chunks
+	o.chunks = nil
+	o.mu.Unlock()
+	o.release(chunks)
+}

@@ -1,0 +1,191 @@
+package streams
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/conns"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/gateway/intake"
+)
+
+// carrier moves a stream's messages: over a WebSocket, or gRPC.
+type carrier interface {
+	// receive returns a message that is valid until the next call, or io.EOF once
+	// the client has sent its last.
+	receive() (pb.Batch, error)
+	send(pb.Batch) error
+	// abort makes receive and send fail. It never blocks.
+	abort()
+}
+
+// session is one Exchange stream.
+type session struct {
+	*outbox
+	carrier      carrier
+	intake       *intake.Intake
+	briefHold    time.Duration // how long a refusal waits for company
+	probes       *rate.Limiter // messages that hold no request
+	draining     atomic.Bool   // the client has sent its last request
+	writingSince atomic.Int64  // an instant; zero between writes
+}
+
+var errFlooding = errors.New(access.Flooding.Message)
+
+func (all *Service) newSession(c carrier, from *access.Caller) *session {
+	out := newOutbox(c.abort, &all.backlog, from)
+	return &session{outbox: out, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
+}
+
+// newProbeLimiter allows far more signs of life than a client has use for. They
+// count against no caller's rate, but each costs the gateway a read and a write.
+func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
+
+// exchange serves a stream until it ends. If that is the client's fault, it
+// returns a *malformedError while the carrier can still report it.
+func (all *Service) exchange(c carrier, from *access.Caller) error {
+	s := all.newSession(c, from)
+	defer s.retire()
+	added := all.add(s)
+	if !added {
+		return guard.ErrCutOff
+	}
+	defer all.remove(s)
+
+	written := make(chan error, 1)
+	go func() { written <- s.write() }()
+	err := s.read()
+	var malformed *malformedError
+	if errors.Is(err, io.EOF) || errors.As(err, &malformed) {
+		// What was asked before the end still gets its answers.
+		s.draining.Store(true)
+		s.flush()
+	} else {
+		s.close()
+	}
+	if errors.Is(err, errFlooding) {
+		conns.HungUpTotal.Inc()
+	}
+	if writeErr := <-written; errors.Is(err, io.EOF) {
+		return writeErr
+	}
+	return err
+}
+
+// malformedError is a message that is not protobuf, so that its requests have no tags to refuse.
+type malformedError struct{ error }
+
+func (s *session) read() error {
+	for {
+		message, err := s.carrier.receive()
+		if err != nil {
+			return err
+		}
+		requests, err := s.admitAll(message)
+		if err != nil {
+			return err
+		}
+		if requests == 0 && !s.probes.Allow() {
+			return errFlooding
+		}
+		if len(message) == 0 {
+			s.flush() // the client asks for a sign of life
+		}
+	}
+}
+
+// admitAll admits or refuses each request of a message, and counts them.
+func (s *session) admitAll(message pb.Batch) (requests int, err error) {
+	now := clock.Now()
+	var r pb.StreamRequest
+	for ; len(message) > 0; requests++ {
+		var item []byte
+		item, message, err = message.Next()
+		if item == nil && err == nil {
+			break
+		}
+		if err == nil {
+			r = pb.StreamRequest{}
+			err = r.UnmarshalVTUnsafe(item)
+		}
+		if err != nil {
+			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
+		}
+		why := s.admit(&r, now)
+		if why != nil {
+			intake.CountRefusal(why, len(r.StateId) > 0)
+			s.Deliver(r.Tag, dispatch.Refused(why), now, s.briefHold)
+		}
+		if why == access.Flooding {
+			return requests, errFlooding
+		}
+	}
+	return requests, nil
+}
+
+// admit passes a request to the dispatcher, or says why not.
+func (s *session) admit(r *pb.StreamRequest, now clock.Instant) *pb.Failure {
+	owed := s.expect(now)
+	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
+	if why := s.caller.Admit(!o.Lookup); why != nil {
+		return why
+	}
+	if why := intake.ParseOrder(r, &o); why != nil {
+		return why
+	}
+	if owed > maxStreamPending {
+		return dispatch.Overloaded
+	}
+	return s.intake.Offer(s.caller, &o, s.outbox)
+}
+
+var heartbeat = []*pb.Batch{new(pb.Batch)}
+
+func (s *session) write() error {
+	var chunks []*pb.Batch
+	for {
+		s.await()
+		if s.Gone() {
+			return guard.ErrCutOff
+		}
+		draining := s.draining.Load()
+		var settled bool
+		chunks, settled = s.take(chunks[:0])
+		err := s.send(chunks)
+		s.release(chunks)
+		if err != nil {
+			s.close()
+			return err
+		}
+		if draining && settled {
+			return nil
+		}
+		if settled && s.draining.Load() {
+			s.flush() // take may have put off the wake-up that announced it
+		}
+	}
+}
+
+func (s *session) send(chunks []*pb.Batch) error {
+	if len(chunks) == 0 {
+		chunks = heartbeat
+	}
+	defer s.writingSince.Store(0)
+	for _, chunk := range chunks {
+		s.writingSince.Store(int64(clock.Now()))
+		if err := s.carrier.send(*chunk); err != nil {
+			return err
+		}
+	}
+	streamWritesTotal.Add(float64(len(chunks)))
+	return nil
+}

@@ -1,0 +1,104 @@
+// Package streams carries many requests over one Exchange stream, by WebSocket or
+// gRPC. A session's reader submits to the intake, and dispatchers encode the answers
+// straight into its outbox. They never wait for the client: one that does not read is cut off.
+package streams
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keelstone.example/keelstone/internal/gateway/clock"
+	"keelstone.example/keelstone/internal/gateway/conns"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/internal/gateway/meters"
+)
+
+// Bounds on streams. docs/api.md lists them for clients.
+const (
+	maxStreamPending = 1 << 15 // requests without a final answer
+
+	// A stream is cut off when more than maxStreamBacklog bytes wait for its
+	// client, or more than access.FairBacklog while all streams hold over maxBacklog.
+	maxStreamBacklog = 64 << 20
+	maxBacklog       = 512 << 20
+)
+
+const (
+	heartbeatEvery     = time.Second // on a stream that is owed answers
+	idleHeartbeatEvery = 25 * time.Second
+)
+
+var (
+	cutOffTotal       = meters.Counter("cut_off_total", "Streams closed because their client did not read.")
+	streamWritesTotal = meters.Counter("stream_writes_total", "Messages written to Exchange streams.")
+)
+
+// Service serves Exchange, and holds the open streams.
+type Service struct {
+	intake    *intake.Intake
+	briefHold time.Duration
+	backlog   atomic.Int64 // bytes waiting for their clients
+
+	mu      sync.Mutex
+	open    map[*session]struct{}
+	closed  bool
+	running sync.WaitGroup
+}
+
+// New returns a service whose requests go to in.
+func New(in *intake.Intake, timing dispatch.Timing) *Service {
+	return &Service{intake: in, briefHold: timing.BriefHold}
+}
+
+// Backlog returns the bytes that wait for clients to read them.
+func (all *Service) Backlog() int64 { return all.backlog.Load() }
+
+// Wait returns when every stream has ended.
+func (all *Service) Wait() { all.running.Wait() }
+
+func (all *Service) add(s *session) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.closed {
+		return false
+	}
+	if all.open == nil {
+		all.open = map[*session]struct{}{}
+	}
+	all.open[s] = struct{}{}
+	all.running.Add(1)
+	return true
+}
+
+func (all *Service) remove(s *session) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.open, s)
+	all.running.Done()
+}
+
+// CloseStuck cuts off clients that have stopped reading. One sweep a second is
+// cheaper than a deadline on every write.
+func (all *Service) CloseStuck() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	now := clock.Now()
+	for s := range all.open {
+		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
+			cutOffTotal.Inc()
+			s.close()
+		}
+	}
+}
+
+// CloseAll cuts off every stream, and refuses new ones.
+func (all *Service) CloseAll() {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.closed = true
+	for s := range all.open {
+		s.close()
+	}
+}
