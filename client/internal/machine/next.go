@@ -1,0 +1,215 @@
+package machine
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+// openNext opens a try at the next gateway that can take one. Beside a try that is
+// relied on, that is an extra one, and the budget must pay for it.
+func (r *Request) openNext(now Time) {
+	c, extra := r.client, r.has(active)
+	r.nextAt = Never
+	if !extra && r.seemsBlocked() && now >= r.quietFrom+blockedAfter {
+		r.fallBack(now)
+		return
+	}
+	candidates, heldAt := c.Gateways, -1
+	if r.busy && !extra { // only the others
+		candidates = r.left
+	}
+	for passed := range candidates {
+		gateway := (r.cursor + passed) % c.Gateways
+		if r.isTrying(gateway) {
+			continue
+		}
+		// A gateway answers for a spend that it may hold even when it is busy.
+		held, retryAfter := c.throttles[gateway].holds(now, c.Random)
+		if held && r.deadline == 0 && !r.unsettled {
+			heldAt, r.retryAfter = gateway, retryAfter
+			continue
+		}
+		if !extra || c.budget.take() {
+			r.cursor, r.left = gateway+1, max(r.left-passed-1, 0)
+			r.open(now, gateway, extra)
+		}
+		return
+	}
+	switch {
+	case extra:
+	case r.busy:
+		r.afterRefusal(now, r.seenAt)
+	case heldAt >= 0:
+		r.refusal = pb.Refusal_REFUSAL_OVERLOADED // in the gateway's name
+		r.afterRefusal(now, heldAt)
+	}
+}
+
+// isTrying reports whether another try at a gateway would add nothing. One by datagram
+// may: it has a new socket, and goes to another of the gateway's addresses.
+func (r *Request) isTrying(gateway int) bool {
+	for i := range r.tries {
+		t := &r.tries[i]
+		if t.gateway == gateway && (t.stage == active || t.stage != closed && t.carrier != Datagram) {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Request) open(now Time, gateway int, extra bool) {
+	i := r.freeTry()
+	r.tries[i] = try{stage: opening, carrier: r.carrier, extra: extra, gateway: gateway, openedAt: now, repeatAt: Never, limitAt: now + r.tryLimit()}
+	r.actions = append(r.actions, Action{Kind: Open, Try: i, Gateway: gateway, Carrier: r.carrier})
+	if extra {
+		return
+	}
+	if r.carrier == Datagram {
+		r.nextAt = now + r.client.backOff(helloWait, r.opens+max(r.silences-1, 0))
+	} else {
+		r.nextAt = now + r.client.backOff(handshakeWait, r.opens)
+	}
+	if r.seemsBlocked() {
+		r.nextAt = min(r.nextAt, r.quietFrom+blockedAfter)
+	}
+	r.opens++
+}
+
+// freeTry returns the lowest number that is not in use. If all are, it closes the oldest try that is not relied on.
+func (r *Request) freeTry() int {
+	oldest := -1
+	for i := range r.tries {
+		t := &r.tries[i]
+		if t.stage == closed {
+			return i
+		}
+		if t.stage != active && (oldest < 0 || t.openedAt < r.tries[oldest].openedAt) {
+			oldest = i
+		}
+	}
+	if len(r.tries) < maxTries || oldest < 0 {
+		r.tries = append(r.tries, try{})
+		return len(r.tries) - 1
+	}
+	r.maybeLogged = r.maybeLogged || r.tries[oldest].stage == silent
+	r.close(oldest)
+	return oldest
+}
+
+func (r *Request) mayFallBack() bool { return r.carrier == Datagram && r.ask.MayUseHTTPS }
+
+func (r *Request) seemsBlocked() bool { return r.mayFallBack() && !r.heard }
+
+// fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to.
+func (r *Request) fallBack(now Time) {
+	r.fellBack = true
+	r.useHTTPS(now, r.seenAt)
+}
+
+func (r *Request) useHTTPS(now Time, gateway int) {
+	r.carrier, r.cursor, r.left, r.opens, r.busy = HTTPS, gateway, r.client.Gateways, 0, false
+	r.openNext(now)
+}
+
+// afterFailure goes on from a try that ended with neither an answer nor a refusal.
+func (r *Request) afterFailure(now Time) {
+	switch {
+	case r.has(active):
+	case r.left > 0 || r.busy:
+		r.openNext(now)
+	case r.has(opening) && r.nextAt != Never: // it gets the rest of its time
+	case r.mayFallBack() && !r.served && r.refusal == 0: // ports are closed, or keys do not verify
+		r.fallBack(now)
+	default:
+		r.pause(now)
+	}
+}
+
+// afterRefusal decides whether the latest refusal, which came from this gateway, ends the request.
+func (r *Request) afterRefusal(now Time, gateway int) {
+	r.closeOpening(r.carrier)
+	r.nextAt = Never
+	overloaded := r.refusal == pb.Refusal_REFUSAL_OVERLOADED || r.refusal == pb.Refusal_REFUSAL_RATE_LIMITED
+	inDoubt := r.maybeLogged && !r.ask.Lookup
+	switch {
+	case r.busy && r.roomAt >= 0 && r.mayFallBack():
+		r.useHTTPS(now, r.roomAt)
+	case r.refusal == pb.Refusal_REFUSAL_NO_QUORUM:
+		// Only the gateway that took a spend tells of its expiry. While the shard is down, any other just refuses it.
+		if r.deadline != 0 {
+			r.actions = append(r.actions, Action{Kind: CheckRounds, Gateway: gateway})
+		}
+		r.pause(now)
+	case inDoubt && r.refusal == pb.Refusal_REFUSAL_UNAUTHORIZED && r.deadline == 0 && !r.has(silent):
+		r.stop() // only the caller can mend a token, so it is told at once, though the spend is unknown
+	case inDoubt, overloaded && r.client.RetryOverloaded:
+		r.pause(now)
+	case r.has(silent):
+		r.askSilentAgain(now)
+	default:
+		r.stop()
+	}
+}
+
+// askSilentAgain waits for each gateway that has the request and has not answered.
+// One that was only slow then refuses too, and the spend need not be unknown.
+func (r *Request) askSilentAgain(now Time) {
+	for i := range r.tries {
+		if t := &r.tries[i]; t.stage == silent && t.carrier == Datagram {
+			t.lastCall = true
+			r.relyOn(i)
+			r.transmit(now, i, Repeat)
+		}
+	}
+}
+
+// pause waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown.
+func (r *Request) pause(now Time) {
+	c := r.client
+	wait := max(min(retryWait<<min(r.pauses, 8), maxBackOff), min(r.retryAfter, maxRetryAfter))
+	r.nextAt = now + wait + c.jitter(wait)
+	r.pauses, r.opens, r.left, r.busy = r.pauses+1, 0, c.Gateways, false
+	gatewayIsUp := r.refusal != 0 || r.retryAfter != 0
+	if r.carrier == Stream && gatewayIsUp && now-max(r.began, Time(c.answeredAt.Load())) < stayFor {
+		r.seenAt = c.Current()
+		r.cursor = r.seenAt
+	}
+	if r.nextAt+min(time.Second, r.ask.Timeout/8) < r.giveUp {
+		return
+	}
+	r.nextAt = Never
+	if !r.has(silent) {
+		r.stop()
+	}
+}
+
+// stop ends the request with the outcome that stands.
+func (r *Request) stop() {
+	if r.has(active) || r.has(silent) {
+		r.doubt(0)
+	}
+	if r.refusal != 0 && (r.ask.Lookup || !r.maybeLogged) {
+		r.finish(AsRefused, legacy{refused: true})
+	} else {
+		r.finish(AsUnknown, legacy{maybeLogged: r.maybeLogged})
+	}
+}
+
+func (r *Request) finish(outcome Outcome, left legacy) {
+	for i := range r.tries {
+		if r.tries[i].stage != closed {
+			r.close(i)
+		}
+	}
+	left.deadline = r.deadline
+	if sentBefore := r.client.Sent.end(&r.ask, left); sentBefore {
+		outcome = AsSentBefore
+	}
+	r.Ending = Ending{Outcome: outcome}
+	if outcome != WithAnswer && outcome != AsAccepted {
+		r.Ending.Refusal, r.Ending.RetryAfter = r.refusal, r.retryAfter
+	}
+	r.client.budget.earn(1)
+	r.actions = append(r.actions, Action{Kind: Finish})
+}

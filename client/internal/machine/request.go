@@ -1,0 +1,406 @@
+package machine
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+)
+
+const (
+	// maxUnanswered datagrams in a row that draw nothing show that a gateway is silent.
+	maxUnanswered = 2
+	// maxCookies bounds the Retries that one try obeys, as anyone on the path can send one.
+	maxCookies = 3
+	// After maxSilences tries whose Hellos drew keys and whose requests drew nothing, the path is taken to drop requests.
+	maxSilences = 2
+	// maxBusy is how many busy gateways a request asks before it takes their refusal.
+	maxBusy = 2
+	// maxTries bounds the tries that are open at once.
+	maxTries = 8
+)
+
+type stage uint8
+
+const (
+	closed  stage = iota
+	opening       // the request has not left
+	active        // it has, and the gateway is relied on
+	silent        // it has, and the gateway is only listened to
+)
+
+// try is a request's dealings with one gateway, by one carrier.
+type try struct {
+	stage   stage
+	carrier Carrier
+	// extra is set if the budget paid for it, because another's answer was overdue.
+	extra bool
+	// lastCall is set once it has been asked again after another's refusal.
+	lastCall bool
+	noticed  bool // a notice has come
+	gateway  int
+
+	openedAt, sentAt Time
+	repeatAt         Time // of an active datagram
+	limitAt          Time // see tryLimit
+	roundTrip        time.Duration
+	// Counts of datagrams sent since a reply, of Retries obeyed, and of parts that came without the rest.
+	unanswered, cookies, parts int
+}
+
+// Request is one spend or lookup, across all its tries. After Start and each Step, do
+// what Next returns, and then wait for an event or until Wake. It may be started
+// again once it has finished, and then allocates nothing.
+type Request struct {
+	// Ending is set with the action Finish.
+	Ending Ending
+	// MinRound is the deadline that an earlier request was promised. No round before it can show an expiry.
+	MinRound uint64
+
+	client        *Client
+	ask           Ask
+	began, giveUp Time
+	unsettled     bool // an earlier spend of the state was left accepted or unknown
+	tries         []try
+	actions       []Action
+	taken         int // of actions
+
+	// nextAt is the one timer that opens another try.
+	nextAt  Time
+	carrier Carrier // of the next try
+	cursor  int     // the gateway of the next try
+	left    int     // how many more gateways may be tried without a pause
+	seenAt  int     // the client's current gateway, as this request last knew it
+	// These count the doublings of waits: tries opened since one was sent, tries that fell silent since an answer, and pauses.
+	opens, silences, pauses int
+
+	// What is known of datagrams.
+	quietFrom Time
+	heard     bool // some reply has come
+	served    bool // a reply to a sealed request has come
+	fellBack  bool // HTTPS is being opened since none has, and the request has not left by it
+	roomAt    int  // a gateway that has offered HTTPS, or -1
+
+	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
+	maybeLogged bool
+	deadline    uint64 // of the first acceptance
+	// The latest refusal, unless a try has been lost since.
+	refusal    pb.Refusal
+	retryAfter time.Duration
+	busy       bool // it came from a busy gateway, and no pause has followed
+	busyCount  int
+}
+
+// Start begins a request.
+func (r *Request) Start(c *Client, now Time, ask *Ask) {
+	at := c.Current()
+	*r = Request{
+		client: c, ask: *ask, began: now, giveUp: now + ask.Timeout, tries: r.tries[:0], actions: r.actions[:0],
+		carrier: ask.Carrier, cursor: at, seenAt: at, left: c.Gateways, quietFrom: now, roomAt: -1,
+	}
+	r.MinRound, r.unsettled = c.Sent.begin(ask)
+	if r.mayFallBack() && now < Time(c.blockedUntil.Load()) {
+		r.carrier = HTTPS
+	}
+	r.openNext(now)
+}
+
+// Next returns the next thing to do, if there is one. Step may be called between two calls.
+func (r *Request) Next() (Action, bool) {
+	if r.taken == len(r.actions) {
+		r.actions, r.taken = r.actions[:0], 0
+		return Action{}, false
+	}
+	r.taken++
+	return r.actions[r.taken-1], true
+}
+
+// Wake returns when the request needs a Tick.
+func (r *Request) Wake() Time {
+	if r.Ending.Outcome != Unfinished {
+		return Never
+	}
+	wake := min(r.giveUp, r.nextAt)
+	for i := range r.tries {
+		if t := &r.tries[i]; t.stage != closed {
+			wake = min(wake, t.repeatAt, t.limitAt)
+		}
+	}
+	return wake
+}
+
+// Step takes one event.
+func (r *Request) Step(now Time, e *Event) {
+	switch {
+	case r.Ending.Outcome != Unfinished:
+	case e.Kind == Cancel, e.Kind == Tick && now >= r.giveUp:
+		r.stop()
+	case e.Kind == Tick:
+		r.tick(now)
+	case e.Kind == Missed:
+		r.finish(WithAnswer, legacy{maybeLogged: true})
+	case e.Try < len(r.tries) && r.tries[e.Try].stage != closed:
+		r.stepTry(now, e)
+	}
+}
+
+func (r *Request) tick(now Time) {
+	for i := range r.tries {
+		switch t := &r.tries[i]; {
+		case t.stage == closed:
+		case now >= t.limitAt && t.stage == active && r.client.Gateways > 1:
+			t.limitAt = now + r.tryLimit()
+			r.fallSilent(now, i)
+		case now >= t.limitAt:
+			r.lose(now, i, t.stage == opening)
+		case now < t.repeatAt:
+		case t.unanswered < maxUnanswered:
+			r.transmit(now, i, Repeat)
+		case t.lastCall:
+			r.lose(now, i, false)
+		default:
+			r.fallSilent(now, i)
+		}
+	}
+	if r.Ending.Outcome == Unfinished && now >= r.nextAt {
+		r.openNext(now)
+	}
+}
+
+func (r *Request) stepTry(now Time, e *Event) {
+	i, t := e.Try, &r.tries[e.Try]
+	accepted := r.deadline == 0 && e.Deadline != 0 && !r.ask.Lookup
+	if accepted {
+		r.deadline, r.maybeLogged = e.Deadline, true
+	}
+	if t.carrier == Datagram && e.Kind != Ready && e.Kind != Lost {
+		r.hearDatagram(now, t, e.Kind)
+	}
+	switch e.Kind {
+	case Ready, Key:
+		r.ready(now, i, e.RoundTrip)
+	case Heard:
+		if t.stage == silent && t.carrier != Datagram { // a datagram that is not sealed could be anyone's
+			r.relyOn(i)
+		}
+	case Cookie:
+		if t.cookies < maxCookies {
+			t.cookies, t.unanswered = t.cookies+1, 0
+			r.transmit(now, i, Repeat)
+		}
+	case Notice:
+		r.notice(now, i, e.Expect, accepted)
+	case Part:
+		r.relyOn(i)
+		t.repeatAt = now + r.client.backOff(partWait, t.parts)
+		t.parts++
+	case Silent:
+		if t.stage == active {
+			r.fallSilent(now, i)
+		}
+	case Stale:
+		if t.openedAt == r.began { // a kept key that is out of date is no failure of the gateway
+			r.left = r.client.Gateways
+		}
+		r.lose(now, i, t.stage == opening)
+	case Lost:
+		r.lose(now, i, e.Unsent || t.stage == opening)
+	case Inconclusive:
+		r.inconclusive(now, i, e.RetryAfter)
+	case Refused:
+		r.refused(now, i, e)
+	case Answered:
+		r.answered(now, t, e)
+	}
+}
+
+// hearDatagram notes that datagrams get through, however late, and drops HTTPS unless the request has left by it.
+func (r *Request) hearDatagram(now Time, t *try, kind EventKind) {
+	if t.stage != opening && kind != Heard && kind != Cookie && kind != Stale {
+		r.served, r.silences = true, 0
+	} else if r.heard {
+		return
+	}
+	r.heard = true
+	r.client.blockedUntil.Store(0)
+	if r.fellBack {
+		r.fellBack, r.carrier, r.nextAt = false, Datagram, now+r.client.backOff(helloWait, r.opens)
+		r.closeOpening(HTTPS)
+	}
+}
+
+func (r *Request) ready(now Time, i int, roundTrip time.Duration) {
+	t := &r.tries[i]
+	switch {
+	case t.stage != opening:
+		return
+	case t.carrier != r.carrier, !t.extra && r.has(active):
+		r.close(i)
+		return
+	case r.mayFallBack() && !r.served && r.silences >= maxSilences:
+		r.closeOpening(Datagram)
+		r.fallBack(now)
+		return
+	}
+	if r.fellBack {
+		r.fellBack = false
+		r.client.blockedUntil.Store(int64(now + blockedFor))
+	}
+	t.roundTrip, t.sentAt, t.limitAt = roundTrip, now, now+r.tryLimit()
+	r.relyOn(i)
+	r.transmit(now, i, Send)
+	r.opens, r.cursor, r.nextAt = 0, t.gateway+1, Never
+	if t.extra {
+		return
+	}
+	if r.client.Gateways > 1 {
+		r.nextAt = now + r.overdueAfter(t)
+	}
+	if r.refusal == 0 || r.busy { // a shard's refusal says nothing against the gateway that passed it on
+		r.moveTo(t.gateway)
+	}
+}
+
+// relyOn makes a try one to wait for. If it was not, the search for another gateway stops.
+func (r *Request) relyOn(i int) {
+	t := &r.tries[i]
+	t.unanswered = 0
+	if t.stage != active {
+		t.stage, r.nextAt = active, Never
+		r.closeOpening(t.carrier)
+	}
+}
+
+func (r *Request) transmit(now Time, i int, kind ActionKind) {
+	r.actions = append(r.actions, Action{Kind: kind, Try: i})
+	if t := &r.tries[i]; t.carrier == Datagram && t.stage == active {
+		t.repeatAt = now + r.client.backOff(t.replyWait(), t.unanswered+max(r.silences-1, 0))
+		t.unanswered++
+	}
+}
+
+func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
+	t := &r.tries[i]
+	if r.ask.UntilAccepted && r.deadline != 0 {
+		r.moveTo(t.gateway)
+		r.finish(AsAccepted, legacy{maybeLogged: true})
+		return
+	}
+	r.relyOn(i)
+	if t.carrier != Datagram || t.parts > 0 { // or the answer has overtaken it
+		return
+	}
+	t.repeatAt = now + min(max(expect, t.replyWait()), maxExpect)
+	// Later notices answer repeats, so they come once the gateway has missed the time that it gave.
+	if accepted || !t.noticed {
+		r.nextAt = max(r.nextAt, t.repeatAt+t.replyWait())
+	}
+	t.noticed = true
+}
+
+func (r *Request) fallSilent(now Time, i int) {
+	t := &r.tries[i]
+	t.stage, t.repeatAt = silent, Never
+	if t.carrier == Datagram {
+		r.silences, r.quietFrom = r.silences+1, now
+	}
+	if !r.has(active) {
+		r.busy, r.cursor = false, t.gateway+1
+		r.openNext(now)
+	}
+}
+
+// lose ends a try that got no answer. If it never left, an earlier refusal still stands.
+func (r *Request) lose(now Time, i int, unsent bool) {
+	r.close(i)
+	if !unsent {
+		r.doubt(0)
+	}
+	r.afterFailure(now)
+}
+
+func (r *Request) doubt(retryAfter time.Duration) {
+	r.maybeLogged, r.refusal, r.retryAfter, r.busy = true, 0, retryAfter, false
+}
+
+func (r *Request) inconclusive(now Time, i int, retryAfter time.Duration) {
+	r.close(i)
+	r.doubt(retryAfter)
+	if r.carrier == Stream { // another gateway would cost a connection, and a change of leader is the usual cause
+		r.left = 0
+	}
+	r.afterFailure(now)
+}
+
+func (r *Request) refused(now Time, i int, e *Event) {
+	t := r.tries[i]
+	r.close(i)
+	r.refusal, r.retryAfter, r.busy = e.Refusal, e.RetryAfter, e.Busy
+	switch {
+	case e.Busy && e.HTTPSRoom && r.mayFallBack():
+		r.roomAt = t.gateway
+	case e.Busy:
+		r.client.throttles[t.gateway].noteBusy(now, &t, e.RetryAfter)
+	}
+	if e.Busy {
+		r.busyCount, r.cursor, r.left = r.busyCount+1, t.gateway+1, r.client.Gateways-1
+	}
+	switch {
+	case e.Refusal == pb.Refusal_REFUSAL_INVALID: // the caller has checked that it is forged, so no shard logs it
+		r.finish(AsRefused, legacy{})
+	case r.has(active): // a refusal speaks only for its own try, so the other decides
+	case e.Busy && r.busyCount < maxBusy:
+		r.closeOpening(t.carrier)
+		r.openNext(now)
+	default:
+		r.afterRefusal(now, t.gateway)
+	}
+}
+
+func (r *Request) answered(now Time, t *try, e *Event) {
+	// It may have had to connect first. A pending state shows nothing, as the first gateway may be waiting for its proof.
+	prompt := e.Finding != Pending && now-t.openedAt < lateBy+3*t.roundTrip
+	switch {
+	case e.Finding == Unproven:
+		r.moveTo(t.gateway + 1) // if this gateway lied, the next can show it
+	case !t.extra:
+		r.moveTo(t.gateway)
+	case prompt: // which shows room to spare. Otherwise the shard or the committee may be what is slow
+		r.client.budget.earn(extraTryCost)
+		r.moveTo(t.gateway)
+	}
+	r.client.answeredAt.Store(int64(now))
+	left := legacy{maybeLogged: e.Finding == Unproven}
+	if e.Finding == Bound {
+		left.boundTo = &e.Payload
+	}
+	r.finish(WithAnswer, left)
+}
+
+func (r *Request) moveTo(gateway int) {
+	gateway %= r.client.Gateways
+	if gateway != r.seenAt && r.client.Move(r.seenAt, gateway) {
+		r.seenAt = gateway
+	}
+}
+
+func (r *Request) has(s stage) bool {
+	for i := range r.tries {
+		if r.tries[i].stage == s {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *Request) close(i int) {
+	r.tries[i].stage = closed
+	r.actions = append(r.actions, Action{Kind: Close, Try: i})
+}
+
+func (r *Request) closeOpening(carrier Carrier) {
+	for i := range r.tries {
+		if t := &r.tries[i]; t.stage == opening && t.carrier == carrier {
+			r.close(i)
+		}
+	}
+}

@@ -1,0 +1,143 @@
+package machine
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Sent is what a client knows across requests: which states have a spend that
+// may have been logged. A gateway's refusal speaks only for one request, so without
+// this a spend could be Accepted, and then Refused when it is sent again.
+//
+// Its size is bounded, apart from one entry for each state with a request under way.
+// Past the bound it errs towards Unknown. It is safe for concurrent use.
+type Sent [sentParts]sentPart
+
+const (
+	// The states are spread over parts, so that many streams do not wait for one lock.
+	sentParts = 64
+	// A part keeps this many unsettled states, and this many of the latest certified spends.
+	keptInPart = 256
+	// spilledBits is the size of a part's filter.
+	spilledBits = 1 << 14
+)
+
+type sentPart struct {
+	mu       sync.Mutex
+	underWay map[proof.Hash]int // counts the requests for each state
+	// unsettled has the states that were left Accepted or Unknown, each with its deadline if that is known.
+	unsettled map[proof.Hash]uint64
+	// spilled has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared.
+	spilled *[spilledBits / 8]byte
+	// certified is a ring of fingerprints, whose oldest is at next.
+	certified []uint64
+	next      int
+}
+
+func (s *Sent) lock(id proof.Hash) *sentPart {
+	part := &s[id[len(id)-1]%sentParts]
+	part.mu.Lock()
+	return part
+}
+
+// begin notes a new request. It reports whether a spend of the state was left accepted
+// or unknown, and the deadline that it was promised, if any.
+func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
+	part := s.lock(ask.ID)
+	defer part.mu.Unlock()
+	deadline, unsettled = part.unsettled[ask.ID]
+	if ask.Lookup {
+		return 0, unsettled
+	}
+	if part.underWay == nil {
+		part.underWay, part.unsettled = map[proof.Hash]int{}, map[proof.Hash]uint64{}
+	}
+	part.underWay[ask.ID]++
+	if ask.LastRound != 0 {
+		deadline = min(deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
+	}
+	return deadline, unsettled
+}
+
+// legacy is what a request leaves behind. An expiry leaves nothing: another request
+// may have been accepted since its round.
+type legacy struct {
+	boundTo     *proof.Hash // if the state was proved spent
+	maybeLogged bool
+	deadline    uint64
+	refused     bool
+}
+
+// end notes that a request has ended. For one that was refused, it reports whether another may have been logged.
+func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
+	if ask.Lookup && left.boundTo == nil {
+		return false
+	}
+	part := s.lock(ask.ID)
+	defer part.mu.Unlock()
+	if ask.Lookup {
+		if _, unsettled := part.unsettled[ask.ID]; unsettled {
+			part.settle(ask.ID, *left.boundTo)
+		}
+		return false
+	}
+	if part.underWay[ask.ID] > 1 {
+		part.underWay[ask.ID]--
+	} else {
+		delete(part.underWay, ask.ID)
+	}
+	switch {
+	case left.boundTo != nil:
+		part.settle(ask.ID, *left.boundTo)
+	case left.maybeLogged:
+		part.keepUnsettled(ask.ID, left.deadline)
+	}
+	return left.refused && part.mayBeLogged(ask)
+}
+
+func (p *sentPart) mayBeLogged(ask *Ask) bool {
+	_, unsettled := p.unsettled[ask.ID]
+	index, bit := spilledBit(ask.ID)
+	spilled := p.spilled != nil && p.spilled[index]&bit != 0
+	return unsettled || spilled || p.underWay[ask.ID] > 0 || slices.Contains(p.certified, fingerprint(ask.ID, ask.Payload))
+}
+
+func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
+	earlier, known := p.unsettled[id]
+	if !known && len(p.unsettled) == keptInPart {
+		if p.spilled == nil {
+			p.spilled = new([spilledBits / 8]byte)
+		}
+		for old := range p.unsettled {
+			index, bit := spilledBit(old)
+			p.spilled[index] |= bit
+		}
+		clear(p.unsettled)
+	}
+	p.unsettled[id] = max(earlier, deadline)
+}
+
+// settle notes the payload that a state is bound to. After a Conflict, that may be an earlier request's.
+func (p *sentPart) settle(id, payload proof.Hash) {
+	delete(p.unsettled, id)
+	spend := fingerprint(id, payload)
+	if len(p.certified) < keptInPart {
+		p.certified = append(p.certified, spend)
+		return
+	}
+	p.certified[p.next] = spend
+	p.next = (p.next + 1) % keptInPart
+}
+
+func spilledBit(id proof.Hash) (index uint16, bit byte) {
+	place := binary.BigEndian.Uint16(id[8:]) % spilledBits
+	return place / 8, 1 << (place % 8)
+}
+
+// fingerprint tells a spend from its rivals, which a refusal does speak for.
+func fingerprint(id, payload proof.Hash) uint64 {
+	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(payload[:])
+}

@@ -1,0 +1,61 @@
+package machine
+
+import "time"
+
+const (
+	// A try that is still opening after this long gets another beside it.
+	helloWait, handshakeWait = 125 * time.Millisecond, 400 * time.Millisecond
+	// blockedAfter is how long datagrams may draw nothing at all before HTTPS is opened beside them.
+	blockedAfter = 600 * time.Millisecond
+	// blockedFor is how long a client then starts its requests by HTTPS.
+	blockedFor = 5 * time.Minute
+	// replyMargin is the least that a reply to a datagram may take beyond the round trip.
+	replyMargin = 80 * time.Millisecond
+	// partWait is how long after one part of an answer the rest count as lost.
+	partWait = 20 * time.Millisecond
+	// maxExpect bounds the wait that a notice may ask for. It keeps a NAT's mapping alive.
+	maxExpect = 5 * time.Second
+	// lateBy is how much longer than it must an answer may take before it is overdue.
+	lateBy = 250 * time.Millisecond
+	// retryWait is the first pause between tries that failed or were refused.
+	retryWait = 100 * time.Millisecond
+	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
+	maxBackOff, maxRetryAfter = time.Second, 2 * time.Second
+	// A stream retries at its own gateway for as long as it has had some proof within stayFor.
+	stayFor = 3 * time.Second
+)
+
+// backOff returns first, doubled so many times. The first wait is exact, since most
+// follow a chance loss. The later ones lose up to a quarter, so that a crowd spreads out.
+func (c *Client) backOff(first time.Duration, doublings int) time.Duration {
+	if doublings == 0 {
+		return first
+	}
+	wait := min(first<<min(doublings, 8), max(maxBackOff, 2*first))
+	return wait - c.jitter(wait)
+}
+
+// jitter returns up to a quarter of wait, in whole milliseconds.
+func (c *Client) jitter(wait time.Duration) time.Duration {
+	return time.Duration(c.Random()*float64(wait.Milliseconds())/4) * time.Millisecond
+}
+
+// replyWait is how long the reply to a datagram may take.
+func (t *try) replyWait() time.Duration { return t.roundTrip + max(t.roundTrip/2, replyMargin) }
+
+// overdueAfter is how long after it is sent a request is worth sending to another gateway too.
+func (r *Request) overdueAfter(t *try) time.Duration {
+	if r.ask.Lookup && !r.unsettled { // otherwise it waits for a spend that its gateway holds
+		return lateBy + t.roundTrip
+	}
+	return lateBy + t.roundTrip + r.client.Round
+}
+
+// tryLimit is how long a request relies on a gateway that shows life but gives no answer.
+func (r *Request) tryLimit() time.Duration {
+	if r.ask.Lookup {
+		return 4*time.Second + 2*r.client.Round
+	}
+	// Only its gateway knows a spend's deadline, so that gets time to report an expiry.
+	return 4*time.Second + 9*r.client.Round
+}
