@@ -24,17 +24,18 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 			p.hear(r, d.now)
 		}
 		switch {
+		case r.state.joined(): // it has asked nothing
 		case r.Lookup:
-			d.takeLookupAnswer(r, a, b.evidence, try == r.try && r.asked != 0)
+			d.takeLookupAnswer(r, a, b.evidence, try == r.try && r.toReader.open)
 		case try == probeTry:
 			d.takeProbeAnswer(r, a, b.evidence)
 		case a.Kind == wire.Accepted:
 			d.accept(r, rt, b.shard, a.Body)
 		default:
 			if a.Kind == wire.Refused || a.Kind == wire.Again {
-				r.untold &^= tryBit(try)
+				r.unanswered &^= tryBit(try)
 			}
-			d.takeSpendAnswer(r, rt, a, b.evidence, try == r.try && r.path != 0)
+			d.takeSpendAnswer(r, rt, a, b.evidence, try == r.try && r.toLeader.open)
 		}
 	}
 }
@@ -53,22 +54,22 @@ func (d *Dispatcher) takeSpendAnswer(r *request, rt *route, a wire.Answer, evide
 	case !present:
 	case a.Kind == wire.Expired && evidence != nil:
 		proved.Outcome = pb.Outcome_OUTCOME_EXPIRED
-		proved.Dead = r.accepted.Deadline == 0 && r.Spend.Dead(proof.Answer{ID: r.ID, AsOf: evidence.Round()})
+		proved.Dead = !r.state.logged() && r.Spend.Dead(proof.Answer{ID: r.ID, AsOf: evidence.Round()})
 		d.finish(r, proved, d.timing.BriefHold)
 	case a.Kind == wire.Refused && len(a.Body) == 1:
 		d.takeRefusal(r, rt, wire.Reason(a.Body[0]))
 	case a.Kind == wire.Again:
 		d.endTry(r, sweepEvery)
 	default:
-		r.doubt = true
+		r.apply(onDoubt)
 		d.endTry(r, sweepEvery)
 	}
 }
 
 // endTry puts off a spend's next try. A new leader cuts that wait short.
 func (d *Dispatcher) endTry(r *request, retryAfter time.Duration) {
-	r.path, d.table.due[r.slot] = 0, d.now+retryAfter
-	if r.accepted.Deadline != 0 {
+	r.toLeader.open, d.table.due[r.slot] = false, d.now+retryAfter
+	if r.state.logged() {
 		d.attend(r) // it will have no other try, and now waits for its round
 	}
 }
@@ -76,16 +77,18 @@ func (d *Dispatcher) endTry(r *request, retryAfter time.Duration) {
 // accept keeps the first acceptance, as its deadline is the one promised.
 func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 	position, deadline, err := wire.ParseAccepted(body)
-	r.doubt = true
-	if err != nil || deadline == 0 || r.accepted.Deadline != 0 {
+	if err != nil || deadline == 0 {
+		r.apply(onDoubt)
 		return
 	}
-	r.accepted = Acceptance{shard, position, deadline}
+	if r.state.logged() {
+		return
+	}
+	place := Acceptance{shard, position, deadline}
 	d.first[r.ID] = r.slot // ahead of any rival or forgery
-	d.tellAccepted(r)
+	d.notify(r, place)
 	for joined := range d.table.joined(r) {
-		joined.accepted, joined.doubt = r.accepted, true
-		d.tellAccepted(joined)
+		d.notify(joined, place)
 	}
 	if rt.withLeader(r) && deadline > d.tip.CutRound() {
 		d.awaitRound(r, deadline)
@@ -94,14 +97,18 @@ func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 	}
 }
 
-func (d *Dispatcher) tellAccepted(r *request) {
-	r.told = true
-	notice := Reply{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Accepted: r.accepted}
+// notify makes a spend accepted, and tells its client.
+func (d *Dispatcher) notify(r *request, place Acceptance) {
+	if !r.apply(onAccept) {
+		return
+	}
+	r.place = place
+	notice := Reply{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Accepted: place}
 	d.table.sinks[r.slot].Deliver(r.ClientTag, notice, d.now, d.timing.LongHold)
 }
 
 func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
-	forged := reason == wire.Invalid && r.accepted.Deadline == 0 // so no try can have been logged
+	forged := reason == wire.Invalid && !r.state.logged() // so no try can have been logged
 	// A leader that has since stood down does not speak for the next.
 	if forged || !r.maybeLogged() && rt.withLeader(r) {
 		d.finish(r, Refused(ShardRefusal(reason)), d.timing.BriefHold)
@@ -120,7 +127,7 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 	case isProof(a, evidence):
 		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: evidence, Proof: a.Body, Pending: a.Kind == wire.Pending})
 	case !present:
-	case a.Kind == wire.Refused && len(a.Body) == 1 && !r.poll:
+	case a.Kind == wire.Refused && len(a.Body) == 1 && r.state == lookingUp:
 		d.finish(r, Refused(ShardRefusal(wire.Reason(a.Body[0]))), d.timing.BriefHold)
 	default:
 		d.askAgainSoon(r)
@@ -141,12 +148,15 @@ func (d *Dispatcher) askAgainSoon(r *request) {
 
 // takeProbeAnswer reads the proof of what became of an accepted spend.
 func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round) {
+	if !r.state.logged() {
+		return // it has sent no probe
+	}
 	if !isProof(a, evidence) {
 		d.askAgainSoon(r)
 		return
 	}
 	proved := Reply{Evidence: evidence, Proof: a.Body}
-	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.accepted.Deadline})
+	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.place.Deadline})
 	switch {
 	case err != nil:
 		return
@@ -164,7 +174,7 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round)
 // arrive oldest spend first. Each may wait for half of its lead over the oldest,
 // so a busy stream needs a few writes a round, and its longest wait does not grow.
 func (d *Dispatcher) holdFor(r *request, evidence *Round) time.Duration {
-	if r.accepted.Deadline == 0 {
+	if !r.state.logged() {
 		return d.timing.BriefHold // a repeat of a spend that was certified before
 	}
 	rt, waited := d.owners[r.ID[0]], d.now-r.Born

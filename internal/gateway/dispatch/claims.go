@@ -33,7 +33,7 @@ func (cs *claims) keep(r *request, certified bool) {
 		clear(cs.older)
 		cs.newer, cs.older = cs.older, cs.newer
 	}
-	cs.newer[r.ID] = claim{maphash.Comparable(cs.seed, r.Spend), r.accepted, certified}
+	cs.newer[r.ID] = claim{maphash.Comparable(cs.seed, r.Spend), r.place, certified}
 }
 
 // find returns the claim that an order is a retry of, or a poll for. One that may

@@ -3,8 +3,9 @@
 //
 // A [Dispatcher] batches each request to its shard (route.go, pipe.go), acts on
 // the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
-// to a [Sink]. Lookups go to any replica (readers.go), and a request about a spend
-// in flight goes nowhere (join.go). It routes by a [View] of the rounds and the nodes.
+// to a [Sink]. What it does depends on the request's state, and state.go has them all.
+// Lookups go to any replica (readers.go), and a request about a spend in flight goes
+// nowhere (join.go). It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
 //
@@ -143,10 +144,10 @@ func (d *Dispatcher) Pending() int { return len(d.table.sinks) - len(d.table.fre
 
 // finish gives a request its final answer, and so too those that have joined it.
 func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
-	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.accepted.Deadline != 0 && !d.listening(r) {
+	if final.Outcome == pb.Outcome_OUTCOME_CERTIFIED && r.state.logged() && !d.listening(r) {
 		d.claims.keep(r, true)
 	}
-	final.ID, final.Accepted = r.ID, r.accepted
+	final.ID, final.Accepted = r.ID, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
 	d.meter.Finished(final, r.Lookup, d.now-r.Born)
 	d.finishJoined(r, final)

@@ -26,7 +26,7 @@ func (d *Dispatcher) begin(r *request) {
 	switch {
 	case !claimed:
 	case r.Lookup:
-		r.poll = true
+		r.apply(onPoll)
 	default:
 		d.shareAcceptance(r, c.accepted)
 	}
@@ -35,18 +35,20 @@ func (d *Dispatcher) begin(r *request) {
 
 // join reports whether r is a retry of first or a poll for it, and has joined it.
 func (d *Dispatcher) join(r, first *request) bool {
-	accepted := first.accepted.Deadline != 0
+	logged := first.state.logged()
 	switch {
+	case r.Lookup && !logged:
+		return false
 	case r.Lookup:
-		r.poll = accepted
-		if !accepted || d.view.Chain.Paused() {
+		r.apply(onPoll)
+		if d.view.Chain.Paused() {
 			return false
 		}
 		r.MinRound = max(r.MinRound, d.view.Chain.Tip().Newest.Round())
 	case r.Spend != first.Spend:
 		return false
-	case accepted:
-		d.shareAcceptance(r, first.accepted)
+	case logged:
+		d.shareAcceptance(r, first.place)
 	}
 	first.wantedAt = d.now
 	d.table.join(r, first)
@@ -56,10 +58,11 @@ func (d *Dispatcher) join(r, first *request) bool {
 
 // shareAcceptance gives a retry the place of its spend. It is told so only if it has a round to wait for.
 func (d *Dispatcher) shareAcceptance(r *request, a Acceptance) {
-	r.accepted, r.doubt = a, true
-	covered, passed := d.progress(a)
-	if !covered && !passed {
-		d.tellAccepted(r)
+	if covered, passed := d.progress(a); covered || passed {
+		r.apply(onLateRetry)
+		r.place, r.decidedAt = a, d.now
+	} else {
+		d.notify(r, a)
 	}
 }
 
@@ -67,10 +70,10 @@ func (d *Dispatcher) shareAcceptance(r *request, a Acceptance) {
 func (d *Dispatcher) attendJoined(r *request) {
 	leaveAt := r.Born + d.timing.PollWait
 	switch {
-	case !r.Lookup && r.accepted.Deadline != 0 && d.outlived(r):
+	case r.state.logged() && d.outlived(r):
 		d.table.leave(r)
 		d.giveUp(r, nil)
-	case !r.Lookup:
+	case r.state != joinedPolling:
 	case d.now < leaveAt:
 		d.table.due[r.slot] = leaveAt
 	default:

@@ -76,22 +76,22 @@ func (d *Dispatcher) ask(r *request, rt *route, p *pipe, try uint8) {
 	}
 	d.stopAsking(r) // only now, so that it counts against the one that did not answer
 	p.reader.unanswered++
-	r.asked, r.askedAt = p.reader.path, d.now
+	r.toReader = sent{open: true, path: p.reader.path, at: d.now}
 	d.push(rt, p, r, try, r.ID[:])
 }
 
 // asking reports whether a lookup for r is under way that may yet be answered.
 func (d *Dispatcher) asking(r *request) bool {
-	return d.readers[r.asked] != nil && d.now-r.askedAt < resendAfter
+	return r.toReader.open && d.readers[r.toReader.path] != nil && d.now-r.toReader.at < resendAfter
 }
 
 // stopAsking ends the wait for r's lookup, if it has one.
 func (d *Dispatcher) stopAsking(r *request) {
-	if r.asked == 0 {
+	if !r.toReader.open {
 		return
 	}
-	if asked := d.readers[r.asked]; asked != nil {
+	if asked := d.readers[r.toReader.path]; asked != nil {
 		asked.unanswered--
 	}
-	r.asked = 0
+	r.toReader.open = false
 }

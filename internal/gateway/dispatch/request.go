@@ -59,34 +59,36 @@ type Sink interface {
 // request is a pending order. It holds no pointers, so the collector skips the table.
 type request struct {
 	Order
-	accepted Acceptance
-	told     bool // of that
-	slot     uint32
-	table    uint32 // the dispatcher's number
-	serial   uint32 // tells it from the slot's earlier requests
-	try      uint8  // tells its present try from earlier ones; never probeTry
+	state state
+	try   uint8 // tells its present try from earlier ones; probeTry until the first
+	// unanswered has a bit for each try until the shard says that it logged nothing of it.
+	unanswered uint32
 
-	path   uint32 // the pipe.path that a spend's present try took; zero if that try is over
-	sentAt Instant
-	// asked is the reader.path that its present lookup or probe took; zero if it has none.
-	asked   uint32
-	askedAt Instant
-	awaited uint64 // the round at which it needs attention, or noRound
+	slot   uint32
+	table  uint32 // the dispatcher's number
+	serial uint32 // tells it from the slot's earlier requests
+
+	place     Acceptance // if its state is logged
+	decidedAt Instant    // when it became decided, or a lateRetry
+
+	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
+	// spend may have both open: the leader that accepted it still owes the proof.
+	toLeader, toReader sent
+	awaited            uint64 // the round at which it needs attention, or noRound
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32
 	pushedAs            uint64
-	// untold has a bit for each try until the shard says that it logged nothing of it.
-	untold uint32
-	// doubt is set once no such word can show that the spend is not logged.
-	doubt bool
-	// decidedAt is when a certified round was first seen to decide an accepted spend.
-	decidedAt Instant
 
 	// A spend and the requests that have joined it make a ring of slots.
 	before, after uint32
 	wantedAt      Instant // when it, or the latest to join it, arrived
-	joined        bool
-	poll          bool // it is a lookup of an accepted spend's state
+}
+
+// sent is the last message of one kind that a request went out in.
+type sent struct {
+	open bool   // its answer is still awaited
+	path uint32 // of the leader's pipe, or of the reader
+	at   Instant
 }
 
 func tryBit(try uint8) uint32 { return 1 << (try % 32) }
@@ -94,11 +96,14 @@ func tryBit(try uint8) uint32 { return 1 << (try % 32) }
 // nextTry starts a try.
 func (r *request) nextTry() {
 	r.try = max(r.try+1, probeTry+1)
-	r.doubt = r.doubt || r.untold&tryBit(r.try) != 0 // the two could not be told apart
-	r.untold |= tryBit(r.try)
+	if r.unanswered&tryBit(r.try) != 0 {
+		r.apply(onDoubt) // the two could not be told apart
+	}
+	r.unanswered |= tryBit(r.try)
 }
 
-func (r *request) maybeLogged() bool { return r.doubt || r.untold != 0 }
+// tried reports that r has been sent to a shard.
+func (r *request) tried() bool { return r.try != probeTry }
 
 // probeTry marks the lookup that asks what became of an accepted spend.
 const probeTry = 0

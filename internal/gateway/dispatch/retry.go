@@ -44,9 +44,9 @@ func (d *Dispatcher) attend(r *request) {
 	rt := d.owners[r.ID[0]]
 	d.table.due[r.slot], r.awaited = d.now+recheckEvery, noRound
 	switch {
-	case r.joined:
+	case r.state.joined():
 		d.attendJoined(r)
-	case r.accepted.Deadline != 0:
+	case r.state.logged():
 		d.attendAccepted(r, rt)
 	case !d.listening(r):
 		d.remove(r)
@@ -57,15 +57,15 @@ func (d *Dispatcher) attend(r *request) {
 	}
 }
 
-// turnedAway reports that a request has just arrived, at a pipe that is clogged.
-func (d *Dispatcher) turnedAway(r *request, p *pipe) bool {
-	justArrived := r.try == probeTry && r.waitingOn == 0 && !p.releasing
+// findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
+func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
+	justArrived := !r.tried() && r.waitingOn == 0 && !p.releasing
 	return justArrived && p.clogged(d.now)
 }
 
 func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	p := &rt.lookups
-	if r.poll {
+	if r.state == polling {
 		p = &rt.owed
 	}
 	early := r.MinRound > d.view.Chain.Tip().Newest.Round()
@@ -80,7 +80,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
-	case !r.poll && d.turnedAway(r, p):
+	case r.state == lookingUp && d.findsQueueFull(r, p):
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case !d.asking(r) && p.clear(r, d.now):
 		d.send(r, rt, p)
@@ -93,26 +93,28 @@ func (d *Dispatcher) leaderless(rt *route) bool {
 }
 
 // withLeader reports whether the replica that leads now was sent r's present try.
-func (rt *route) withLeader(r *request) bool { return rt.spends.open && r.path == rt.spends.path }
+func (rt *route) withLeader(r *request) bool {
+	return r.toLeader.open && rt.spends.open && r.toLeader.path == rt.spends.path
+}
 
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
 	switch {
 	case d.now > end || d.leaderless(rt):
 		d.giveUp(r, shardDown)
-	case d.turnedAway(r, p):
+	case d.findsQueueFull(r, p):
 		d.giveUp(r, Overloaded)
-	case rt.withLeader(r) && d.now-r.sentAt < resendAfter:
-		d.table.due[r.slot] = min(r.sentAt+resendAfter, end)
+	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
+		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
 	case p.clear(r, d.now):
 		d.send(r, rt, p)
-		d.table.due[r.slot] = min(r.sentAt+resendAfter, end)
+		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
 	}
 }
 
 // outlived reports that the client of an accepted spend has waited as long as it was promised.
 func (d *Dispatcher) outlived(r *request) bool {
-	if r.told {
+	if r.state.notified() {
 		return d.now-r.Born > d.timing.AcceptedLife
 	}
 	return d.now-r.Born > d.timing.UnacceptedLife
@@ -138,14 +140,14 @@ func (d *Dispatcher) progress(a Acceptance) (covered, passed bool) {
 // nothing. The leader that accepted it sends the proof unasked. If that one has
 // gone, or is overdue, any replica is asked as soon as a round has decided the spend.
 func (d *Dispatcher) attendAccepted(r *request, rt *route) {
-	covered, passed := d.progress(r.accepted)
-	decided := covered || passed
-	if decided && r.decidedAt == 0 {
+	covered, passed := d.progress(r.place)
+	settled := covered || passed
+	if settled && r.apply(onDecide) {
 		r.decidedAt = d.now
 	}
 	waitsForProof := rt.owed.open && d.now-r.decidedAt < expiryWait
 	switch {
-	case (decided || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
+	case (settled || d.now-r.wantedAt >= abandonedAfter) && !d.listening(r):
 		d.claims.keep(r, false) // a cut that covers it is no proof: a restart passes entries that it has lost
 		d.remove(r)
 	case passed && !covered && !waitsForProof:
@@ -153,9 +155,9 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
 	case d.outlived(r):
 		d.giveUp(r, nil)
-	case !decided && rt.withLeader(r):
-		d.awaitRound(r, r.accepted.Deadline)
-	case !decided:
+	case !settled && rt.withLeader(r):
+		d.awaitRound(r, r.place.Deadline)
+	case !settled:
 		d.awaitRound(r, d.tip.CutRound()+1)
 	case !passed && rt.withLeader(r) && d.now-r.decidedAt < resendAfter:
 	case !d.asking(r) && rt.owed.clear(r, d.now):

@@ -124,7 +124,7 @@ func (d *Dispatcher) awaitRound(r *request, round uint64) {
 
 // send starts a new try.
 func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
-	if r.try != probeTry {
+	if r.tried() {
 		d.meter.Resent()
 	}
 	r.nextTry()
@@ -132,7 +132,7 @@ func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 		d.ask(r, rt, p, r.try)
 		return
 	}
-	r.path, r.sentAt, p.to = p.path, d.now, rt.leader.name
+	r.toLeader, p.to = sent{open: true, path: p.path, at: d.now}, rt.leader.name
 	d.push(rt, p, r, r.try, r.Spend.Append(make([]byte, 0, proof.MaxSpendSize)))
 }
 

@@ -30,7 +30,7 @@ func (t *table) add(o *Order, to Sink) *request {
 	t.free = t.free[:len(t.free)-1]
 	t.serial++
 	r := t.at(slot)
-	*r = request{Order: *o, slot: slot, table: t.number, serial: t.serial, awaited: noRound, before: slot, after: slot}
+	*r = request{Order: *o, state: firstState(o), slot: slot, table: t.number, serial: t.serial, awaited: noRound, before: slot, after: slot}
 	t.sinks[slot] = to
 	return r
 }
@@ -52,14 +52,16 @@ func (t *table) remove(r *request) {
 
 // join puts r last in first's ring.
 func (t *table) join(r, first *request) {
-	r.joined, r.before, r.after = true, first.before, first.slot
+	r.apply(onJoin)
+	r.before, r.after = first.before, first.slot
 	t.at(r.before).after, first.before = r.slot, r.slot
 }
 
-// leave undoes join.
+// leave undoes join. A poll can go on alone, but a retry must now be ended.
 func (t *table) leave(r *request) {
 	t.at(r.before).after, t.at(r.after).before = r.after, r.before
-	r.joined, r.before, r.after = false, r.slot, r.slot
+	r.before, r.after = r.slot, r.slot
+	r.apply(onLeave)
 }
 
 // joined yields those that have joined first, oldest first. The one in hand may leave.
