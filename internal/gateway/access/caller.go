@@ -105,8 +105,10 @@ func (c *Caller) countOwnLimit(limit string) {
 // Refuse counts a refusal that is the caller's own fault. It returns why, or
 // Flooding once there have been too many: a refusal costs the gateway more than
 // its request cost the caller, so they cannot be handed out without end.
-func (c *Caller) Refuse(why *pb.Failure) *pb.Failure {
-	if allows(c.limits.Load().refusals, time.Now()) {
+func (c *Caller) Refuse(why *pb.Failure) *pb.Failure { return c.refuseN(why, 1) }
+
+func (c *Caller) refuseN(why *pb.Failure, requests int) *pb.Failure {
+	if refusals := c.limits.Load().refusals; refusals == nil || refusals.AllowN(time.Now(), requests) {
 		return why
 	}
 	return Flooding

@@ -215,7 +215,7 @@ func (g *Gate) addressee(address netip.Addr) *Caller {
 func (g *Gate) OpenStream(c *Caller) bool {
 	all := g.streams.Add(1)
 	room := int(c.streams.Add(1)) <= c.limits.Load().streams && all <= maxStreams
-	if crowd := g.crowdStreams(c); crowd != nil && crowd.Add(1) > maxStreams/4 {
+	if group := g.groupStreams(c); group != nil && group.Add(1) > maxStreams/4 {
 		room = false
 	}
 	openStreams.Inc()
@@ -229,13 +229,13 @@ func (g *Gate) OpenStream(c *Caller) bool {
 func (g *Gate) CloseStream(c *Caller) {
 	g.streams.Add(-1)
 	c.streams.Add(-1)
-	if crowd := g.crowdStreams(c); crowd != nil {
-		crowd.Add(-1)
+	if group := g.groupStreams(c); group != nil {
+		group.Add(-1)
 	}
 	openStreams.Dec()
 }
 
-func (g *Gate) crowdStreams(c *Caller) *atomic.Int32 {
+func (g *Gate) groupStreams(c *Caller) *atomic.Int32 {
 	switch {
 	case c.anonymous:
 		return &g.anonymousStreams

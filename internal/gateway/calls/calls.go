@@ -36,7 +36,7 @@ func New(in *intake.Intake, scheduler *conns.Scheduler, rounds *dispatch.Chain) 
 func (s *Service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, error) {
 	v := guard.CallOf(ctx)
 	a, err := s.spend(ctx, v.Caller, r)
-	v.Metered = !isMalformed(err)
+	v.Counted = !isMalformed(err)
 	return a, err
 }
 
@@ -44,7 +44,7 @@ func (s *Service) Spend(ctx context.Context, r *pb.SpendRequest) (*pb.Answer, er
 func (s *Service) Lookup(ctx context.Context, r *pb.LookupRequest) (*pb.Answer, error) {
 	v := guard.CallOf(ctx)
 	a, err := s.lookup(ctx, v.Caller, r)
-	v.Metered = !isMalformed(err)
+	v.Counted = !isMalformed(err)
 	return a, err
 }
 
@@ -119,21 +119,34 @@ func (c *call) send(r dispatch.Reply) {
 	}
 }
 
-// startCall submits an order without waiting for it. It may hang up on the caller, so
-// only the request's own handler may run it.
+// startCall submits an order without waiting for it.
 func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) *call {
-	c := &call{ctx: ctx, from: from, scheduler: s.scheduler, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
-	why := s.intake.Submit(from, o, c)
+	c := s.newCall(ctx, from, returnAccepted)
+	if why := s.intake.Submit(from, o, c); why != nil {
+		c.refuse(why)
+	}
+	return c
+}
+
+func (s *Service) newCall(ctx context.Context, from *access.Caller, returnAccepted bool) *call {
+	return &call{ctx: ctx, from: from, scheduler: s.scheduler, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
+}
+
+// refuse answers a call that reached no dispatcher.
+func (c *call) refuse(why *pb.Failure) {
+	noteRefusal(c.ctx, c.from, why)
+	c.send(dispatch.Refused(why))
+}
+
+// noteRefusal holds a refusal against the connection. It may hang up on the caller,
+// so only the request's own handler may run it.
+func noteRefusal(ctx context.Context, from *access.Caller, why *pb.Failure) {
 	switch why {
-	case nil:
-		return c
 	case access.Flooding:
 		conns.FromContext(ctx).HangUpOn(from)
 	case intake.Busy:
-		conns.FromContext(ctx).NoteBusy(o.Born)
+		conns.FromContext(ctx).NoteBusy(clock.Now())
 	}
-	c.send(dispatch.Refused(why))
-	return c
 }
 
 // await returns the answer to a call about the state id.

@@ -9,8 +9,10 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
+	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -22,19 +24,30 @@ var roundsKeepPassing = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "t
 
 // Prove looks every state up at once. A replica proves only at its newest round,
 // so if a round passes meanwhile, the states that it left behind are looked up again.
+// The caller pays for each state once, before any is looked up.
 func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
 	v := guard.CallOf(ctx)
 	ids, err := parseStateIDs(r.StateIds)
+	if most := v.Caller.MaxLookups(); err == nil && 0 < most && most < len(ids) {
+		err = fmt.Errorf("this caller's burst allows %d states at once; ask for fewer, or ask the gateway's operator to raise it", most)
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
-	v.Metered = true
+	v.Counted = true
 	cost := int64(len(ids) * proof.MaxStateProofSize)
 	affordable := v.Caller.Memory.Take(cost)
 	if !affordable {
 		return nil, guard.ErrOverBudget
 	}
 	defer v.Caller.Memory.Refund(cost)
+	if why := v.Caller.AdmitLookups(len(ids)); why != nil {
+		for range ids {
+			intake.CountRefusal(why, true)
+		}
+		noteRefusal(ctx, v.Caller, why)
+		return &pb.ProveResponse{Failure: why}, nil
+	}
 
 	answers, round := make([]*pb.Answer, len(ids)), r.MinRound
 	for range maxBundlePasses {
@@ -72,7 +85,7 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 	calls := make([]*call, len(ids))
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
-			calls[i] = s.startCall(ctx, from, &dispatch.Order{Lookup: true, ID: id, MinRound: round}, false)
+			calls[i] = s.startPaidLookup(ctx, from, id, round)
 		}
 	}
 	for i, c := range calls {
@@ -86,6 +99,16 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 		answers[i] = answer
 	}
 	return nil
+}
+
+// startPaidLookup is startCall for a lookup that has been counted against its caller's rate.
+func (s *Service) startPaidLookup(ctx context.Context, from *access.Caller, id proof.Hash, round uint64) *call {
+	c := s.newCall(ctx, from, false)
+	if why := s.intake.Offer(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, c); why != nil {
+		intake.CountRefusal(why, true)
+		c.refuse(why)
+	}
+	return c
 }
 
 // bundle packs answers that are all from one round.

@@ -51,8 +51,8 @@ type Call struct {
 	badToken *pb.Failure
 	Conn     *conns.Conn
 	Control  *http.ResponseController
-	// Metered is set by a handler that meters its own calls, once it has.
-	Metered bool
+	// Counted is set by a handler that meters its own calls, once it has.
+	Counted bool
 }
 
 type callKey struct{}

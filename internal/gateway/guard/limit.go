@@ -44,7 +44,7 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 			return
 		}
 		next.ServeHTTP(w, r)
-		if kind == SelfMetered && !v.Metered {
+		if kind == SelfMetered && !v.Counted {
 			CountRefusal(r, v.Caller)
 		}
 	})
