@@ -16,7 +16,8 @@ const (
 	// try that it logged nothing.
 	unaccepted
 	// inDoubt is a spend that may have been logged, whatever the shard says from now
-	// on. It is still tried, but ends as unknown where it would have been refused.
+	// on. It is still tried, but ends as unknown where it would have been refused. Only
+	// a bad signature still refuses it, as no try of that can have been logged.
 	inDoubt
 	// accepted is a spend that is in the shard's log, as its client has been told. It
 	// is never sent again, and waits for its round.
