@@ -1,12 +1,11 @@
 package datagram
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hpke"
 	"crypto/rand"
-	"crypto/sha256"
+	"crypto/subtle"
 	"errors"
 	"slices"
 
@@ -69,14 +68,15 @@ func SealRequest(seal Sealer, network proof.Hash, to [32]byte, id ID, contents C
 
 // Opener opens the requests that are sealed to one key. It is safe for concurrent use.
 type Opener struct {
-	Public  [32]byte
-	private *ecdh.PrivateKey
-	info    []byte
+	Public   [32]byte
+	private  *ecdh.PrivateKey
+	schedule *Schedule
 }
 
 // NewOpener takes an X25519 key.
 func NewOpener(network proof.Hash, private *ecdh.PrivateKey) *Opener {
-	return &Opener{[32]byte(private.PublicKey().Bytes()), private, requestInfo(network)}
+	public := [32]byte(private.PublicKey().Bytes())
+	return &Opener{public, private, NewSchedule(public, requestInfo(network), responseDomain)}
 }
 
 // Opened is a request's contents and the key to its answers, unless Err is set.
@@ -95,51 +95,23 @@ func (o *Opener) Open(requests []Message) []Opened {
 	x25519.Exchange(o.private, shared)
 	opened := make([]Opened, len(requests))
 	for i, m := range requests {
-		opened[i].Contents, opened[i].Key, opened[i].Err = o.open(m, exchanged{o.private, &shared[i]})
+		opened[i].Contents, opened[i].Key, opened[i].Err = o.open(m, &shared[i])
 	}
 	return opened
 }
 
-// exchanged hands the HPKE library an exchange that has already been done.
-type exchanged struct {
-	*ecdh.PrivateKey
-	shared *x25519.Point
-}
-
-func (e exchanged) ECDH(*ecdh.PublicKey) ([]byte, error) {
-	var union byte // looks at every byte, as the secret must not show in the time taken
-	for _, b := range e.shared {
-		union |= b
-	}
-	if union == 0 {
-		return nil, errors.New("the request's key has small order")
-	}
-	return e.shared[:], nil
-}
-
-func (o *Opener) open(m Message, exchange exchanged) (c Contents, k AnswerKey, err error) {
-	private, err := hpke.NewDHKEMPrivateKey(exchange)
-	if err != nil {
-		return c, k, err
+func (o *Opener) open(m Message, exchanged *x25519.Point) (Contents, AnswerKey, error) {
+	if subtle.ConstantTimeCompare(exchanged[:], new(x25519.Point)[:]) == 1 {
+		return Contents{}, AnswerKey{}, errors.New("the request's key has small order")
 	}
 	enc := m.Enc()
-	recipient, err := hpke.NewRecipient(enc[:], private, hpke.HKDFSHA256(), hpke.AES128GCM(), o.info)
+	aead, nonce, secret := o.schedule.Derive(&enc, exchanged)
+	plaintext, err := aead.Open(nil, nonce[:], m.Body[len(KeyID{})+len(enc):], associated(m.ID))
 	if err != nil {
-		return c, k, err
+		return Contents{}, AnswerKey{}, err
 	}
-	plaintext, err := recipient.Open(associated(m.ID), m.Body[len(KeyID{})+len(enc):])
-	if err != nil {
-		return c, k, err
-	}
-	c, err = ParseContents(plaintext)
-	if err != nil {
-		return c, k, err
-	}
-	secret, err := recipient.Export(responseDomain, secretSize)
-	if err != nil {
-		return c, k, err
-	}
-	return c, AnswerKey{m.ID, enc, [secretSize]byte(secret)}, nil
+	c, err := ParseContents(plaintext)
+	return c, AnswerKey{m.ID, enc, secret}, err
 }
 
 // Seal appends an Answer that holds p, under a nonce of its own.
@@ -162,25 +134,11 @@ func (k *AnswerKey) Open(m Message) (Part, error) {
 	return ParsePart(plaintext)
 }
 
-// derive is HKDF's Extract and two Expands of one block each. They are spelt out,
-// as crypto/hkdf's allocations were an eighth of all that a phone cost a gateway.
+// derive is HKDF's Extract, and two Expands of one block each.
 func (k *AnswerKey) derive(responseNonce [16]byte) (aead cipher.AEAD, nonce []byte) {
 	var salt [len(k.Enc) + len(responseNonce)]byte
 	copy(salt[copy(salt[:], k.Enc[:]):], responseNonce[:])
-	prk := shortHMAC(salt[:], k.Secret[:])
-	key, longNonce := shortHMAC(prk[:], []byte("key\x01")), shortHMAC(prk[:], []byte("nonce\x01"))
-	block, _ := aes.NewCipher(key[:16]) // neither fails with a key of this length
-	aead, _ = cipher.NewGCM(block)
-	return aead, longNonce[:aead.NonceSize()]
-}
-
-// shortHMAC is HMAC-SHA256 (RFC 2104) for a key of at most 64 bytes and a message of at most 32.
-func shortHMAC(key, message []byte) [sha256.Size]byte {
-	var inner, outer [sha256.BlockSize + sha256.Size]byte
-	copy(inner[:sha256.BlockSize], key)
-	for i, b := range inner[:sha256.BlockSize] {
-		inner[i], outer[i] = b^0x36, b^0x5c
-	}
-	sum := sha256.Sum256(append(inner[:sha256.BlockSize], message...))
-	return sha256.Sum256(append(outer[:sha256.BlockSize], sum[:]...))
+	prk := hmacOf(salt[:], k.Secret[:])
+	longNonce := hmacOf(prk[:], []byte("nonce\x01"))
+	return newAEAD(hmacOf(prk[:], []byte("key\x01"))), longNonce[:12]
 }

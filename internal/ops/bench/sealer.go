@@ -1,16 +1,12 @@
 package bench
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/sha256"
-	"encoding/binary"
-	"slices"
 	"sync"
 
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
+
+	"keelstone.example/keelstone/internal/datagram"
 )
 
 // A library takes two multiplications on the curve to seal a request, which would
@@ -56,41 +52,12 @@ func nextExchange(gatewayKey [32]byte) (enc, shared []byte, err error) {
 	return w.public.Add(&w.public, &w.publicStep).BytesMontgomery(), w.shared.Add(&w.shared, &w.sharedStep).BytesMontgomery(), nil
 }
 
-// suite names some algorithms in the labels of RFC 9180, section 4.
-type suite string
-
-const (
-	kemSuite  suite = "HPKE-v1KEM\x00\x20"
-	hpkeSuite suite = "HPKE-v1HPKE\x00\x20\x00\x01\x00\x01"
-)
-
-// Neither fails with the lengths used here.
-
-func (s suite) extract(salt []byte, label string, secret []byte) []byte {
-	key, _ := hkdf.Extract(sha256.New, append([]byte(string(s)+label), secret...), salt)
-	return key
-}
-
-func (s suite) expand(key []byte, label string, info []byte, length int) []byte {
-	prefix := binary.BigEndian.AppendUint16(nil, uint16(length))
-	out, _ := hkdf.Expand(sha256.New, key, string(prefix)+string(s)+label+string(info), length)
-	return out
-}
-
-// sealCheaply is a datagram.Sealer. It follows RFC 9180, sections 4.1 and 5.1, as
-// the library cannot be handed an exchange that is already done.
+// sealCheaply is a datagram.Sealer.
 func sealCheaply(gatewayKey [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error) {
 	enc, exchanged, err := nextExchange(gatewayKey)
 	if err != nil {
 		return nil, nil, nil, err
 	}
-	shared := kemSuite.expand(kemSuite.extract(nil, "eae_prk", exchanged), "shared_secret", slices.Concat(enc, gatewayKey[:]), 32)
-	context := slices.Concat([]byte{0}, noPresharedKey, hpkeSuite.extract(nil, "info_hash", info))
-	secret := hpkeSuite.extract(shared, "secret", nil)
-	block, _ := aes.NewCipher(hpkeSuite.expand(secret, "key", context, 16))
-	aead, _ := cipher.NewGCM(block)
-	ciphertext = aead.Seal(nil, hpkeSuite.expand(secret, "base_nonce", context, 12), plaintext, associated)
-	return enc, ciphertext, hpkeSuite.expand(hpkeSuite.expand(secret, "exp", context, 32), "sec", []byte(export), 16), nil
+	aead, nonce, secret := datagram.NewSchedule(gatewayKey, info, export).Derive((*[32]byte)(enc), (*[32]byte)(exchanged))
+	return enc, aead.Seal(nil, nonce[:], plaintext, associated), secret[:], nil
 }
-
-var noPresharedKey = hpkeSuite.extract(nil, "psk_id_hash", nil)
