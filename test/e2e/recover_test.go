@@ -331,6 +331,7 @@ func TestABackupStandsInForADamagedBase(t *testing.T) {
 	n.AwaitReady(n.Replicas(0)...)
 	n.spend(exitConflict, "archived", "carol")
 	n.spend(exitConflict, "last", "carol")
+	n.awaitArchive("current") // a mirror stops at the base until the new replicas have mended it
 	n.mirror()
 }
 
