@@ -40,6 +40,9 @@ const (
 	Busy                    // there is no room for the sender of that Hello
 )
 
+// TryHTTPS, as the first byte of a Busy's cookie, says that only the gateway's UDP socket is full.
+const TryHTTPS = 1
+
 // ID is drawn at random by the phone, and repeated in every reply.
 type ID [8]byte
 

@@ -212,6 +212,8 @@ type port struct {
 	closed  chan struct{}
 	// junk, while it is set, fills the rest of every batch, which takes a millisecond to read.
 	junk atomic.Bool
+	// crowded makes that junk the Hellos of other phones, whose replies go nowhere.
+	crowded atomic.Bool
 	// slow, while it is set, makes each write take seconds.
 	slow atomic.Bool
 }
@@ -223,6 +225,9 @@ func (p *port) Read(batch []udp.Datagram) (n int, _ error) {
 		time.Sleep(time.Millisecond)
 		for ; n < len(batch)-len(p.in); n++ {
 			batch[n].Data = batch[n].Data[:0]
+			if p.crowded.Load() {
+				batch[n] = udp.Datagram{Data: append(batch[n].Data, datagram.NewHello(datagram.ID{})...)}
+			}
 		}
 	}
 	for ; n == 0 || n < len(batch) && len(p.in) > 0; n++ {
@@ -242,6 +247,9 @@ func (p *port) Write(batch []udp.Datagram) {
 		time.Sleep(3 * time.Second)
 	}
 	for _, d := range batch {
+		if !d.Remote.IsValid() {
+			continue
+		}
 		p.air.carry(d.Remote, p.address.String(), d.Data, func(raw []byte) {
 			p.air.with(func() {
 				if receive := p.air.phones[d.Remote]; receive != nil {

@@ -11,10 +11,8 @@ import (
 )
 
 const (
-	// How often one request is answered, however often it is repeated.
+	// How often one request is answered at one address, however often it is repeated.
 	maxNotices, maxFinals = 48, 5
-	// certifyTime is about how long after a round's close its proofs have come.
-	certifyTime = 120 * time.Millisecond
 	// minExpect is the wait for a notice that has no better guess.
 	minExpect = 200 * time.Millisecond
 )
@@ -23,15 +21,24 @@ const (
 type Exchange struct {
 	server        *Server
 	key           datagram.AnswerKey
-	path          udp.Path // of the first copy; the only one that is answered
 	born, staleAt time.Time
 
-	mu     sync.Mutex
+	mu sync.Mutex
+	// first sent the first copy, and is told all news. other stands for any other port of its address,
+	// as after a NAT's rebinding, and is told only when it asks. So a replayer can use up none of first's answers.
+	first   listener
+	other   listener
+	reply   *dispatch.Reply // the latest, if any
+	finalAt time.Time       // zero until reply is final
+	queued  bool            // reply is a proof that waits for its turn
+}
+
+// listener is an address, and what it has been sent.
+type listener struct {
+	path   udp.Path
 	proven bool
 	// credit is the bytes that may still be sent, unless the address is proven.
 	credit          int
-	reply           *dispatch.Reply // the latest, if any
-	finalAt         time.Time       // zero until reply is final
 	notices, finals uint8
 }
 
@@ -43,15 +50,20 @@ func (x *Exchange) Deliver(r dispatch.Reply) {
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	x.mu.Lock()
 	x.reply = &r
+	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
-		x.finalAt = time.Now()
+		x.finalAt, x.queued = time.Now(), withItsRound
 	}
-	proven := x.proven
+	proven := x.first.proven
 	x.mu.Unlock()
 	if sendersFault(r.Failure.GetRefusal()) {
-		x.server.guard.waste(x.path.Remote, proven)
+		x.server.guard.waste(x.first.path.Remote, proven)
 	}
-	x.server.outbox.add(x, final && r.Accepted.Deadline != 0)
+	if withItsRound {
+		x.server.outbox.addProof(x)
+	} else {
+		x.server.outbox.addPrompt(x)
+	}
 }
 
 func sendersFault(why pb.Refusal) bool {
@@ -62,59 +74,76 @@ func sendersFault(why pb.Refusal) bool {
 func (x *Exchange) over(now time.Time) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.finalAt.IsZero() || now.Sub(x.finalAt) < linger {
+	if x.finalAt.IsZero() || x.queued || now.Sub(x.finalAt) < linger {
 		return false
 	}
-	x.reply, x.finals = nil, maxFinals
+	x.reply, x.first.finals, x.other.finals = nil, maxFinals, maxFinals
 	return true
 }
 
-// hear counts a further copy of the request from the exchange's own address.
-func (x *Exchange) hear(size int, proven bool) {
+// repeat answers a further copy of the request. One from another port must have shown a cookie.
+func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	x.credit += datagram.Amplification * size
-	x.proven = x.proven || proven
+	to := &x.first
+	if a.path.Remote != to.path.Remote {
+		to = &x.other
+		to.path = a.path
+	}
+	to.credit += datagram.Amplification * a.size
+	to.proven = to.proven || a.proven
+	if x.first.finals == 1 && to == &x.first && x.reply.Accepted.Deadline != 0 {
+		x.server.outbox.noteLost()
+	}
+	x.tell(to, out, now)
+}
+
+// push sends news that has had its turn in the outbox.
+func (x *Exchange) push(out *batch, now time.Time) {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.queued = false
+	x.tell(&x.first, out, now)
 }
 
 // tell adds to out the most that can be said so far. If that is more than the
-// address may be sent, it is asked to prove itself.
-func (x *Exchange) tell(out *batch, now time.Time) {
-	x.mu.Lock()
-	defer x.mu.Unlock()
-	parts, size := x.parts(out, now), 0
+// address may be sent, it is asked to prove itself. The caller holds mu.
+func (x *Exchange) tell(to *listener, out *batch, now time.Time) {
+	parts, size := x.parts(to, out, now), 0
 	for _, p := range parts {
 		size += p.AnswerSize()
 	}
-	paid := x.pay(size)
+	paid := to.pay(size)
 	if paid {
 		for _, p := range parts {
-			out.answer(x.path, &x.key, p)
+			out.answer(to.path, &x.key, p)
 		}
 		return
 	}
-	paid = x.pay(datagram.HeaderSize)
+	paid = to.pay(datagram.HeaderSize)
 	if paid {
-		out.retry(x.path, x.key.ID, now)
+		out.retry(to.path, x.key.ID, now)
 	}
 }
 
 // pay takes bytes from what the address may be sent, and reports whether it had them.
-func (x *Exchange) pay(size int) bool {
-	if !x.proven && size > x.credit {
+func (l *listener) pay(size int) bool {
+	if !l.proven && size > l.credit {
 		return false
 	}
-	x.credit -= size
+	l.credit -= size
 	return true
 }
 
-func (x *Exchange) parts(out *batch, now time.Time) []datagram.Part {
+// parts gives only a notice for a proof that waits, or asking again would pass the pace and double the proof.
+func (x *Exchange) parts(to *listener, out *batch, now time.Time) []datagram.Part {
+	final := !x.finalAt.IsZero() && !x.queued
 	switch {
-	case x.finalAt.IsZero() && x.notices < maxNotices:
-		x.notices++
+	case !final && to.notices < maxNotices:
+		to.notices++
 		return []datagram.Part{x.notice(now).Part()}
-	case !x.finalAt.IsZero() && x.finals < maxFinals:
-		x.finals++
+	case final && to.finals < maxFinals:
+		to.finals++
 		out.scratch = encodeFinal(out.scratch[:0], x.reply)
 		if x.reply.Evidence == nil {
 			return datagram.Split(out.scratch, 1)
@@ -126,13 +155,13 @@ func (x *Exchange) parts(out *batch, now time.Time) []datagram.Part {
 	return nil
 }
 
-// notice expects the proof a round after the request came. Once that has passed, the waits grow with the delay.
+// notice expects the proof when the forecast does. Once that has passed, the waits grow with the delay.
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
 	n := datagram.Notice{Expect: max(minExpect, waited/4)}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
-		if left := x.server.round + certifyTime - waited; left > 0 {
+		if left := x.server.outbox.expectedWait(x.born) - waited; left > 0 {
 			n.Expect = left
 		}
 	}

@@ -66,5 +66,6 @@ func (g *guard) shuns(from netip.AddrPort, behind bool) bool {
 		return false
 	}
 	port, address := g.counters(from)
-	return port.Load() >= wasteOfPort || behind && address.Load() >= wasteOfAddress
+	// Its address must have wasted as much, or one address could fill other senders' ports' counters.
+	return min(port.Load(), address.Load()) >= wasteOfPort || behind && address.Load() >= wasteOfAddress
 }

@@ -58,7 +58,7 @@ func (r rig) sendFrom(address string, b []byte) (replies []datagram.Message, siz
 	r.take([]udp.Datagram{{Path: udp.Path{Remote: netip.MustParseAddrPort(address)}, Data: b}}, false)
 	if r.table.count.Load() > before {
 		<-r.outbox.ready
-		r.outbox.take(nil)[0].tell(r.out, time.Now())
+		r.outbox.take(nil, time.Now())[0].push(r.out, time.Now())
 	}
 	for _, d := range r.out.datagrams {
 		m, _ := datagram.Parse(d.Data)
@@ -192,7 +192,7 @@ func TestAStallIsNoBacklog(t *testing.T) {
 			}
 			return backlogged
 		}
-		if after(2, time.Second) || !after(15, 10*time.Millisecond) {
+		if after(2, time.Second) || !after(35, 10*time.Millisecond) {
 			t.Fatal("want a backlog only after many full reads")
 		}
 	})

@@ -13,7 +13,7 @@ const (
 	greeted                // a Hello
 	busy                   // a Hello that there was no room for
 	repeated               // a known request, from its own address
-	replayed               // a known request, from another
+	replayed               // a known request, from another, as after a NAT's change of port
 	challenged             // asked for a cookie
 	stale                  // too old, or for a key that has gone
 	shunned                // from a sender that has wasted too much
@@ -28,6 +28,9 @@ var (
 	receivedTotal = countersByFate()
 	sentBytes     = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "keelstone_gateway_datagram_sent_bytes_total", Help: "Bytes sent to clients in datagrams.",
+	})
+	paceGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "keelstone_gateway_datagram_pace", Help: "Proofs a second that the gateway's link has shown it can carry to phones.",
 	})
 	exchangesGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "keelstone_gateway_datagram_exchanges", Help: "Sealed requests that are pending, or remembered against replays.",

@@ -22,9 +22,26 @@ func (a *air) flood(gateway string) (stop func()) {
 	return func() { p.junk.Store(false) }
 }
 
+// crowd is a flood of phones, and not of junk.
+func (a *air) crowd(gateway string) (stop func()) {
+	a.gateways[gateway].crowded.Store(true)
+	return a.flood(gateway)
+}
+
+func TestASocketThatIsFullOfJunkSendsPhonesToHTTPS(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		defer a.flood(gateway0)()
+		a.send(stranger, gateway0, datagram.NewHello(datagram.ID{}))
+		time.Sleep(2 * roundTrip)
+		if busy := a.seen(datagram.Busy); len(busy) != 1 || busy[0].Cookie[0] != datagram.TryHTTPS {
+			t.Fatalf("got %v", busy)
+		}
+	})
+}
+
 func TestABackloggedGatewayRefusesANewPhoneInOneRoundTrip(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		stop := a.flood("127.0.0.1:7400")
+		stop := a.crowd("127.0.0.1:7400")
 		defer stop()
 		result, took := a.spend(a.client(client.Options{}), 1, client.Refused)
 		if result.Refusal != client.Overloaded || took > roundTrip+10*time.Millisecond || len(a.seen(datagram.Request)) > 0 || a.https > 0 {
@@ -35,7 +52,7 @@ func TestABackloggedGatewayRefusesANewPhoneInOneRoundTrip(t *testing.T) {
 
 func TestAPhoneLeavesABusyGatewayForAnother(t *testing.T) {
 	scenario(t, 2, func(t *testing.T, a *air) {
-		stop := a.flood("127.0.0.1:7400")
+		stop := a.crowd("127.0.0.1:7400")
 		defer stop()
 		for i := 0; len(a.seen(datagram.Busy)) == 0 && i < 64; i++ { // each starts at either
 			a.spend(a.client(client.Options{}), i, client.Certified, 500*time.Millisecond)
@@ -49,6 +66,7 @@ func TestAPhoneLeavesABusyGatewayForAnother(t *testing.T) {
 func TestBusyDoesNotSpeakForARequestThatHasLeft(t *testing.T) {
 	scenario(t, 1, func(_ *testing.T, a *air) {
 		p := a.gateways["127.0.0.1:7400"]
+		p.crowded.Store(true)
 		defer p.junk.Store(false)
 		a.setLoss(func(f packet) bool {
 			if f.Kind == datagram.Request {

@@ -13,8 +13,8 @@ const (
 	// next batch, and a batch costs far less than its datagrams one by one.
 	gatherFor = 4 * time.Millisecond
 	// The readers are backlogged once the socket has not been empty for backloggedAfter,
-	// which is longer than a round's proofs hold them up on a gateway that has room.
-	backloggedAfter = 150 * time.Millisecond
+	// which is longer than a round's proofs and a collection hold them up on a gateway that has room.
+	backloggedAfter = 350 * time.Millisecond
 	// A gap between reads counts up to stallAfter. A longer one says nothing of the load.
 	stallAfter = 25 * time.Millisecond
 )
@@ -66,6 +66,8 @@ type reader struct {
 	sealed     []arrival // new requests, to be opened
 	opened     []Request
 	counts     [fates]int
+
+	mostlyJunk bool // little of the last batch was from phones
 }
 
 func newReader(s *Server) *reader {
@@ -80,6 +82,7 @@ func (r *reader) run() error {
 		}
 		r.take(r.in[:n], backlogged)
 		r.out.flush()
+		r.mostlyJunk = 4*(r.counts[taken]+r.counts[greeted]+r.counts[busy]+r.counts[repeated]) < n
 		count(&r.counts)
 	}
 }
@@ -129,8 +132,13 @@ func (r *reader) sort(d udp.Datagram) fate {
 // which needs no seal and no memory: the phone has yet to send its request.
 // A shunned sender is told here too, as silence would make it send dozens of copies.
 func (r *reader) greet(a arrival) fate {
-	if r.backlogged || r.guard.shuns(a.path.Remote, r.behind) || !r.backend.Greets() {
-		r.out.message(a.path, datagram.Message{Kind: datagram.Busy, ID: a.ID})
+	room := !r.guard.shuns(a.path.Remote, r.behind) && r.backend.Greets()
+	if r.backlogged || !room {
+		refusal := datagram.Message{Kind: datagram.Busy, ID: a.ID}
+		if room && r.mostlyJunk { // if phones fill the socket, ten times their cost is no way out
+			refusal.Cookie[0] = datagram.TryHTTPS
+		}
+		r.out.message(a.path, refusal)
 		return busy
 	}
 	size := 0
@@ -149,11 +157,18 @@ func (r *reader) greet(a arrival) fate {
 }
 
 func (r *reader) repeat(x *Exchange, a arrival) fate {
-	if a.path.Remote != x.path.Remote || a.ID != x.key.ID {
+	moved := a.path.Remote != x.first.path.Remote
+	switch {
+	case a.ID != x.key.ID || a.path.Remote.Addr() != x.first.path.Remote.Addr():
+		return replayed
+	case moved && !a.proven:
+		r.challenge(a)
+	default:
+		x.repeat(a, r.out, r.now)
+	}
+	if moved {
 		return replayed
 	}
-	x.hear(a.size, a.proven)
-	x.tell(r.out, r.now)
 	return repeated
 }
 
@@ -207,12 +222,12 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	// From the key's birth, so that every copy of a request gets the same time.
 	stamped := k.born.Add(time.Duration(opened.Stamp-k.born.UnixMilli()) * time.Millisecond)
 	x := &Exchange{
-		server: r.Server, key: opened.Key, path: a.path, born: r.now, staleAt: stamped.Add(maxAge),
-		proven: a.proven, credit: datagram.Amplification * a.size,
+		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge),
+		first: listener{path: a.path, proven: a.proven, credit: datagram.Amplification * a.size},
 	}
 	f := r.table.add(x)
 	if f == taken {
-		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(x.path.Remote.Addr()), opened.Asked, x})
+		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, x})
 	}
 	return f
 }

@@ -3,7 +3,9 @@
 //
 // Readers take turns at the socket (reader.go). Each answers what is cheap to
 // answer, and opens the rest. An opened request becomes an exchange (exchange.go),
-// goes to the Backend once, and has its replies sent by the writers (writer.go).
+// goes to the Backend once, and has its replies sent by the writers (writer.go). A round's
+// proofs wait in the outbox (outbox.go) and leave at the link's pace (pace.go), and each phone
+// is told when to expect its own (forecast.go).
 //
 // The invariants:
 //
@@ -58,7 +60,6 @@ type Request struct {
 type Server struct {
 	conn    udp.Conn
 	backend Backend
-	round   time.Duration
 	log     *slog.Logger
 
 	keys    keys
@@ -74,11 +75,13 @@ const maxWorkers = 8
 
 // New returns a server with a new key.
 func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logger) *Server {
-	return &Server{
-		conn: conn, backend: backend, round: network.RoundLength, log: log,
+	s := &Server{
+		conn: conn, backend: backend, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
-		turn: turn{taken: make(chan struct{}, 1)}, outbox: outbox{ready: make(chan struct{}, 1)},
+		turn: turn{taken: make(chan struct{}, 1)},
 	}
+	s.outbox.open(network.RoundLength)
+	return s
 }
 
 // Serve runs until ctx ends or the socket fails, and closes the socket.
@@ -111,6 +114,7 @@ func (s *Server) keepHouse(now time.Time) {
 		s.log.Error("phones cannot get this gateway's key, and will use HTTPS", "error", err)
 	}
 	s.guard.reset()
+	s.outbox.nextSecond()
 	s.table.sweep(now)
 	exchangesGauge.Set(float64(s.table.count.Load()))
 }

@@ -1,7 +1,6 @@
 package datagramserver
 
 import (
-	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
@@ -43,64 +42,6 @@ func (b *batch) flush() {
 	b.datagrams, b.bytes = b.datagrams[:0], b.bytes[:0]
 }
 
-// outbox holds the exchanges that have news. Each is added at most twice, so the table's bound is its bound.
-type outbox struct {
-	ready chan struct{}
-
-	mu sync.Mutex
-	// A round's proofs come all at once, oldest spend first. Other replies pass
-	// them, or their phones would take the gateway for dead.
-	prompt, proofs []*Exchange
-}
-
-func (o *outbox) add(x *Exchange, withItsRound bool) {
-	o.mu.Lock()
-	if withItsRound {
-		o.proofs = append(o.proofs, x)
-	} else {
-		o.prompt = append(o.prompt, x)
-	}
-	first := len(o.prompt)+len(o.proofs) == 1
-	o.mu.Unlock()
-	if first {
-		o.wake()
-	}
-}
-
-// Unsent returns how long the oldest proof has waited for a writer, and how many wait.
-func (s *Server) Unsent() (waited time.Duration, proofs int) {
-	o := &s.outbox
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if len(o.proofs) == 0 {
-		return 0, 0
-	}
-	return time.Since(o.proofs[0].finalAt), len(o.proofs) // finalAt was set, for good, before it was added
-}
-
-func (o *outbox) wake() {
-	select {
-	case o.ready <- struct{}{}:
-	default:
-	}
-}
-
-// take returns about a system call's worth, and wakes another writer if more are left.
-func (o *outbox) take(into []*Exchange) []*Exchange {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, queue := range []*[]*Exchange{&o.prompt, &o.proofs} {
-		n := min(len(*queue), udp.BatchSize/2)
-		into = append(into, (*queue)[:n]...)
-		clear((*queue)[:n])
-		*queue = (*queue)[n:]
-	}
-	if len(o.prompt)+len(o.proofs) > 0 {
-		o.wake()
-	}
-	return into
-}
-
 func (s *Server) write(stopped <-chan struct{}) {
 	out := s.newBatch()
 	var taken []*Exchange
@@ -110,10 +51,10 @@ func (s *Server) write(stopped <-chan struct{}) {
 		case <-stopped:
 			return
 		}
-		taken = s.outbox.take(taken[:0])
 		now := time.Now()
+		taken = s.outbox.take(taken[:0], now)
 		for _, x := range taken {
-			x.tell(out, now)
+			x.push(out, now)
 		}
 		clear(taken)
 		out.flush()

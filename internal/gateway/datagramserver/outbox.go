@@ -1,0 +1,147 @@
+package datagramserver
+
+import (
+	"container/heap"
+	"slices"
+	"sync"
+	"time"
+
+	"keelstone.example/keelstone/internal/sys/udp"
+)
+
+// paceStep is how much of the pace goes out at one time.
+const paceStep = 2 * time.Millisecond
+
+// outbox holds the exchanges that have news. Each is added at most twice, so the table's bound is its bound.
+//
+// A round's proofs come from the shards all at once. Sent as they came, they would queue in the
+// link, and every other reply would wait behind them until its phone asked again. So they
+// wait here, where other replies can pass them, and leave at the pace that the link carries.
+// The oldest go first: the rest have that much of a round in hand.
+type outbox struct {
+	ready chan struct{}
+	timer *time.Timer // wakes a writer when the next proofs are due
+	// longestHold is the most that the pace may hold a proof, so that a round's are gone before the next's.
+	longestHold time.Duration
+
+	mu     sync.Mutex
+	prompt []*Exchange
+	proofs oldestFirst
+	// sentUntil is when the proofs taken so far will have gone, at the pace.
+	sentUntil time.Time
+	pace      pace
+	forecast  forecast
+}
+
+type oldestFirst []*Exchange
+
+func (h oldestFirst) Len() int           { return len(h) }
+func (h oldestFirst) Less(i, j int) bool { return h[i].born.Before(h[j].born) }
+func (h oldestFirst) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *oldestFirst) Push(x any)        { *h = append(*h, x.(*Exchange)) }
+
+func (h *oldestFirst) Pop() any {
+	last := len(*h) - 1
+	x := (*h)[last]
+	*h = slices.Delete(*h, last, last+1)
+	return x
+}
+
+func (o *outbox) open(round time.Duration) {
+	o.longestHold = round * 3 / 5
+	o.pace.proofs, o.forecast.origin, o.forecast.round = firstPace, time.Now(), round
+	o.ready = make(chan struct{}, 1)
+	o.timer = time.AfterFunc(0, o.wake)
+}
+
+// addPrompt takes any reply but the proof of an accepted spend.
+func (o *outbox) addPrompt(x *Exchange) {
+	o.mu.Lock()
+	o.prompt = append(o.prompt, x)
+	first := len(o.prompt) == 1
+	o.mu.Unlock()
+	if first {
+		o.wake()
+	}
+}
+
+func (o *outbox) addProof(x *Exchange) {
+	o.mu.Lock()
+	heap.Push(&o.proofs, x)
+	first := len(o.proofs) == 1
+	o.mu.Unlock()
+	if first {
+		o.wake()
+	}
+}
+
+// Unsent returns how long the oldest proof has waited for a writer, and how many wait.
+func (s *Server) Unsent() (waited time.Duration, proofs int) {
+	o := &s.outbox
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if len(o.proofs) == 0 {
+		return 0, 0
+	}
+	return time.Since(o.proofs[0].finalAt), len(o.proofs)
+}
+
+// expectedWait returns how long after born a spend's proof should have been sent.
+func (o *outbox) expectedWait(born time.Time) time.Duration {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.forecast.wait(born)
+}
+
+// noteLost counts a proof that was sent, and that its phone has asked for again.
+func (o *outbox) noteLost() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pace.askedAgain++
+}
+
+func (o *outbox) nextSecond() {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.pace.nextSecond()
+	paceGauge.Set(o.pace.proofs)
+}
+
+func (o *outbox) wake() {
+	select {
+	case o.ready <- struct{}{}:
+	default:
+	}
+}
+
+// take returns about a system call's worth, and has a writer woken for the rest.
+func (o *outbox) take(into []*Exchange, now time.Time) []*Exchange {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	n := min(len(o.prompt), udp.BatchSize)
+	into = append(into, o.prompt[:n]...)
+	clear(o.prompt[:n])
+	o.prompt = o.prompt[n:]
+
+	if behind := now.Add(-paceStep); o.sentUntil.Before(behind) {
+		o.sentUntil = behind
+	}
+	due := func() bool { return len(o.proofs) > 0 && o.sentUntil.Before(now.Add(paceStep)) }
+	for range udp.BatchSize / 2 {
+		if !due() {
+			break
+		}
+		x := heap.Pop(&o.proofs).(*Exchange)
+		left := max(x.finalAt.Add(o.longestHold).Sub(now), 0) // finalAt was set, for good, before it was added
+		into, o.sentUntil = append(into, x), o.sentUntil.Add(min(o.pace.gap(), left/time.Duration(len(o.proofs)+1)))
+		o.pace.sent++
+		o.forecast.note(x.born, now.Sub(x.born))
+	}
+	switch {
+	case len(o.prompt) > 0 || due():
+		o.wake()
+	case len(o.proofs) > 0:
+		o.timer.Reset(o.sentUntil.Sub(now))
+	}
+	return into
+}

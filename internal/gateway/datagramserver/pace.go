@@ -1,0 +1,54 @@
+package datagramserver
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// firstPace is the proofs a second that a link is taken to carry until it shows otherwise.
+	firstPace = 25_000
+	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, or by its excess of loss, down to half.
+	speedUp, slowDown = 1.04, 0.88
+	// A second with fewer proofs than this says too little of the link.
+	minJudged = 200
+	// quickEnough is a time for a second's proofs that is not worth shortening.
+	quickEnough = 50 * time.Millisecond
+	// lossesKept is how many seconds the link's usual loss is judged by.
+	lossesKept = 30
+	// worstRadio is the most loss that is ever taken as usual.
+	worstRadio = 0.15
+)
+
+// pace finds how many proofs a second the link carries beside all else. The system does not
+// say when a queue further on overflows, but the phones do: they ask again for what they miss.
+// Radio links lose some at any pace, so only a loss well above the least of late counts.
+// Whoever asks again on purpose can only slow the pace, and the outbox bounds what that costs.
+type pace struct {
+	proofs float64 // a second
+
+	sent, askedAgain int       // in the second that is running
+	losses           []float64 // the share asked for again, in each of the last seconds that were judged
+}
+
+// gap is the time between two proofs.
+func (p *pace) gap() time.Duration { return time.Duration(float64(time.Second) / p.proofs) }
+
+// nextSecond sets the pace by the second that has ended.
+func (p *pace) nextSecond() {
+	if p.sent >= minJudged {
+		loss := float64(p.askedAgain) / float64(p.sent)
+		p.losses = append(p.losses[max(len(p.losses)+1-lossesKept, 0):], loss)
+		usual, sent := min(slices.Min(p.losses), worstRadio), float64(p.sent)
+		useful := sent / quickEnough.Seconds()
+		switch {
+		case loss > 1.5*usual+1.5/math.Sqrt(sent): // the second term allows for chance
+			p.proofs = min(p.proofs, useful) * max(min(slowDown, 1-loss+usual), 0.5)
+			p.proofs = max(p.proofs, sent) // a lower one would never be used
+		case p.proofs < useful:
+			p.proofs *= speedUp
+		}
+	}
+	p.sent, p.askedAgain = 0, 0
+}
