@@ -15,7 +15,7 @@
 //     dated after the request began, unless the result is Dead.
 //   - A request is retried, across gateways, until Options.Timeout. It is never
 //     reported Refused if one of its tries may have been logged, or another of this
-//     client's requests may have. See sentSpends for how much it remembers.
+//     client's requests may have. docs/requests.md says how much it remembers.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
@@ -32,12 +32,13 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	"keelstone.example/keelstone/client/internal/carrier"
+	"keelstone.example/keelstone/client/internal/machine"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/proof"
 )
@@ -49,6 +50,19 @@ type Carrier uint8
 const (
 	WebSocket Carrier = iota // about half the CPU of GRPC, at both ends
 	GRPC
+)
+
+// CallCarrier is what carries a single spend or lookup.
+type CallCarrier uint8
+
+// The carriers of single calls.
+const (
+	// Auto sends a sealed datagram, and uses HTTPS if datagrams do not get through.
+	// It also uses HTTPS for a call made while another is waiting, since many calls
+	// are cheaper on one connection, and if Options.Dial or a proxy is set.
+	Auto CallCarrier = iota
+	Datagrams
+	HTTPS
 )
 
 // Options configure a Client. The zero value suits a wallet.
@@ -84,32 +98,29 @@ type Options struct {
 type Client struct {
 	*shared
 	gateways []*gateway
-	order    []int // of gateways
-	// current counts moves from one gateway to the next.
-	current   atomic.Uint32
-	askHomeAt atomic.Pointer[time.Time]
-	allowance allowance
-
-	phone             *datagram.Phone
-	waitingCalls      atomic.Int32
-	datagramsFailedAt atomic.Pointer[time.Time]
-	borrowing         bool // it is one of Devices, and has no connections of its own yet
+	route    *route
+	// keys has each gateway's key for datagrams, if it is known. That saves a request a round trip.
+	keys         []atomic.Pointer[gatewayKey]
+	seal         datagram.Sealer
+	callToken    func() string
+	waitingCalls atomic.Int32
+	borrowing    bool // it is one of Devices, and has no connections of its own yet
 }
 
 // shared is what a client has in common with its forks.
 type shared struct {
 	network *proof.Network
 	options Options
-	proxy   func(*http.Request) (*url.URL, error) // nil with Options.Dial
-	token   atomic.Pointer[string]                // replaces options.Token
-	tls     *tls.Config
+	paths   carrier.Config
+	born    time.Time
+	token   atomic.Pointer[string] // replaces options.Token
 	rounds  *checkpoints
-	sent    sentSpends
+	sent    machine.Sent
 	wrong   atomic.Uint64
 	spread  atomic.Uint32 // deals forks and streams out among the gateways
 
 	trust            *datagram.Trust
-	datagramGateways []datagram.Gateway
+	datagramGateways []datagramGateway
 }
 
 // New returns a client. It connects when first used.
@@ -136,28 +147,43 @@ func New(network *proof.Network, o Options) (*Client, error) {
 	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
 	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
-	o.settleCalls()
-	var proxy func(*http.Request) (*url.URL, error)
-	if o.Dial == nil {
-		proxy = http.ProxyFromEnvironment
-		o.Dial = (&net.Dialer{Timeout: dialTimeout}).DialContext
-	}
+	paths := o.settlePaths()
 	s := &shared{
 		network: network,
 		options: o,
-		proxy:   proxy,
-		tls:     &tls.Config{RootCAs: o.RootCAs, MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+		paths:   paths,
+		born:    time.Now(),
 		rounds:  newCheckpoints(network),
 		trust:   &datagram.Trust{Network: network.ID, Roots: o.RootCAs},
 	}
 	for _, address := range o.Gateways {
-		s.datagramGateways = append(s.datagramGateways, datagramGateway(address))
+		s.datagramGateways = append(s.datagramGateways, newDatagramGateway(address))
 	}
 	if err := s.setToken(o.Token); err != nil {
 		return nil, err
 	}
 	s.spread.Store(rand.Uint32N(uint32(len(o.Gateways))))
 	return s.newClient(), nil
+}
+
+// settlePaths fills in how requests travel. Datagrams must not go round a tunnel or a proxy.
+func (o *Options) settlePaths() carrier.Config {
+	tunnelled := o.Dial != nil || slices.ContainsFunc(o.Gateways, carrier.BehindProxy)
+	if o.Calls == Auto && o.DialDatagram == nil && tunnelled {
+		o.Calls = HTTPS
+	}
+	addresses := carrier.NewAddresses()
+	paths := carrier.Config{
+		Dial: o.Dial, DialDatagram: o.DialDatagram,
+		TLS: &tls.Config{RootCAs: o.RootCAs, MinVersion: tls.VersionTLS12, ClientSessionCache: tls.NewLRUClientSessionCache(0)},
+	}
+	if o.Dial == nil {
+		paths.Dial, paths.Proxy = addresses.Dial, http.ProxyFromEnvironment
+	}
+	if o.DialDatagram == nil {
+		paths.DialDatagram = addresses.DialDatagram
+	}
+	return paths
 }
 
 // SetToken replaces the token of a client and its forks, as a wallet must before its
@@ -176,22 +202,17 @@ func (s *shared) setToken(token string) error {
 }
 
 func (s *shared) newClient() *Client {
-	c := &Client{shared: s, phone: s.newPhone()}
+	var gateways []*gateway
 	for _, url := range s.options.Gateways {
-		c.gateways = append(c.gateways, s.newGateway(url))
+		gateways = append(gateways, s.newGateway(url))
 	}
-	c.order = s.deal()
-	return c
+	return s.clientOf(gateways)
 }
 
-// deal returns the order in which a client or a stream tries the gateways. The
-// first is dealt in turn. The rest are shuffled, so that the clients of a lost
-// gateway do not all land on one other.
-func (s *shared) deal() []int {
-	order := rand.Perm(len(s.options.Gateways))
-	first := slices.Index(order, int(s.spread.Add(1)%uint32(len(order))))
-	order[0], order[first] = order[first], order[0]
-	return order
+func (s *shared) clientOf(gateways []*gateway) *Client {
+	c := &Client{shared: s, gateways: gateways, keys: make([]atomic.Pointer[gatewayKey], len(gateways)), seal: datagram.Seal, callToken: s.currentToken}
+	c.route = c.newRoute()
+	return c
 }
 
 // Fork returns a client with connections of its own, which starts at the next
@@ -201,7 +222,7 @@ func (c *Client) Fork() *Client { return c.newClient() }
 // Close drops the client's idle connections. Streams are closed on their own.
 func (c *Client) Close() {
 	for _, g := range c.gateways {
-		g.transport.closeIdle()
+		g.transport.CloseIdle()
 	}
 }
 
@@ -219,8 +240,4 @@ func (c *Client) Handovers() []proof.Handover { return c.rounds.verifier.Handove
 // Honest gateways never give one.
 func (c *Client) WrongAnswers() uint64 { return c.wrong.Load() }
 
-func (c *Client) gateway(turn uint32) *gateway { return c.gatewayIn(c.order, turn) }
-
-func (c *Client) gatewayIn(order []int, turn uint32) *gateway {
-	return c.gateways[order[turn%uint32(len(order))]]
-}
+func (c *Client) gateway(turn int) *gateway { return c.route.gateway(turn) }

@@ -2,35 +2,31 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
+	"io"
 	"net"
-	"net/http"
 	"net/url"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/machine"
 	"keelstone.example/keelstone/internal/datagram"
 )
 
-// CallCarrier is what carries a single spend or lookup.
-type CallCarrier uint8
-
-// The carriers of single calls.
-const (
-	// Auto sends a sealed datagram, and uses HTTPS if datagrams do not get through.
-	// It also uses HTTPS for a call made while another is waiting, since many calls
-	// are cheaper on one connection, and if Options.Dial or a proxy is set.
-	Auto CallCarrier = iota
-	Datagrams
-	HTTPS
+var (
+	errSocket = errors.New("the gateway takes no datagrams")
+	errStale  = errors.New("the gateway says that the request or its key is too old")
 )
 
-// datagramsRest is how long a client keeps to HTTPS once datagrams have failed it.
-const datagramsRest = 5 * time.Minute
+// datagramGateway is where a gateway takes datagrams.
+type datagramGateway struct {
+	address string // host:port
+	name    string // that its certificate must have; see datagram.Trust
+}
 
-// datagramGateway returns where the gateway with this checked URL takes datagrams.
-func datagramGateway(address string) datagram.Gateway {
+// newDatagramGateway takes a URL that has been checked.
+func newDatagramGateway(address string) datagramGateway {
 	u, _ := url.Parse(address)
 	name, port := u.Hostname(), "443"
 	if u.Scheme == "http" {
@@ -39,120 +35,179 @@ func datagramGateway(address string) datagram.Gateway {
 	if u.Port() != "" {
 		port = u.Port()
 	}
-	return datagram.Gateway{Address: net.JoinHostPort(u.Hostname(), port), Name: name}
+	return datagramGateway{net.JoinHostPort(u.Hostname(), port), name}
 }
 
-// settleCalls fills in how single calls travel. Datagrams must not go round a tunnel or a proxy.
-func (o *Options) settleCalls() {
-	if o.Calls == Auto && o.DialDatagram == nil {
-		tunnelled := o.Dial != nil || behindProxy(o.Gateways)
-		if tunnelled {
-			o.Calls = HTTPS
+// gatewayKey is a verified announcement, when it came, and how long it took.
+type gatewayKey struct {
+	key       [32]byte
+	time      int64
+	heard     time.Time
+	roundTrip time.Duration
+}
+
+// stamp is the time on the gateway's clock.
+func (k *gatewayKey) stamp() int64 { return k.time + time.Since(k.heard).Milliseconds() }
+
+// datagramTry carries a call's try in sealed datagrams, over a socket of its own.
+type datagramTry struct {
+	call          *call
+	index         int // of the client's gateways
+	mayUseKeptKey bool
+
+	id       datagram.ID
+	socket   io.WriteCloser
+	datagram []byte // the Hello, and later the Request
+	sentAt   time.Time
+	key      *gatewayKey
+	cookie   datagram.Cookie
+	sealed   bool
+	opener   datagram.AnswerKey
+	pieces   datagram.Pieces
+}
+
+func (t *datagramTry) open(ctx context.Context) {
+	c := t.call
+	_, _ = rand.Read(t.id[:]) // never fails
+	socket, err := c.client.paths.DialDatagram(ctx, c.client.datagramGateways[t.index].address, func(b []byte) {
+		select {
+		case c.arrivals <- arrival{try: t, datagram: b}:
+		default: // as good as lost
 		}
-	}
-	if o.DialDatagram == nil {
-		o.DialDatagram = datagram.DialUDP
-	}
-}
-
-func behindProxy(gateways []string) bool {
-	for _, address := range gateways {
-		u, _ := url.Parse(address)
-		if proxy, err := http.ProxyFromEnvironment(&http.Request{URL: u}); proxy != nil || err != nil {
-			return true
-		}
-	}
-	return false
-}
-
-// startsByDatagram chooses the carrier of a call that has just been counted among those waiting.
-func (c *Client) startsByDatagram(waiting int32) bool {
-	if c.options.Calls != Auto {
-		return c.options.Calls == Datagrams
-	}
-	failedAt := c.datagramsFailedAt.Load()
-	return waiting == 1 && (failedAt == nil || time.Since(*failedAt) > datagramsRest)
-}
-
-// oneTry makes one try, by datagram for as long as those serve, and otherwise over HTTPS.
-// It returns the turn at which it did, which is a later one if another gateway connected first.
-func (c *Client) oneTry(ctx context.Context, call *singleCall, turn uint32, result *Result) (verdict, uint32) {
-	if call.byDatagram {
-		v, served := c.hedgedDatagrams(ctx, call, turn, result)
-		if served || c.options.Calls == Datagrams {
-			return v, turn
-		}
-		call.byDatagram = false
-		c.datagramsFailedAt.Store(new(time.Now()))
-	}
-	c.connectDevice()
-	reached, err := c.reach(ctx, &call.request, turn)
-	if reached != turn {
-		c.move(turn, reached)
-	}
-	if err != nil {
-		return c.failedToConnect(&call.request, c.gateway(reached), err, result), reached
-	}
-	return c.hedgedTry(ctx, &call.request, reached, call.send, result), reached
-}
-
-// hedgedDatagrams is hedgedTry by datagram. The phone deals with silence by itself,
-// which leaves a gateway that still answers but is overdue.
-func (c *Client) hedgedDatagrams(ctx context.Context, call *singleCall, turn uint32, result *Result) (_ verdict, served bool) {
-	r := &call.request
-	ctx, cancel := context.WithTimeout(ctx, c.patience(r))
-	defer cancel()
-	if len(c.gateways) == 1 {
-		return c.tryDatagrams(ctx, r, call.returnAccepted, turn, result)
-	}
-	h := c.newHedge(ctx, cancel, r, turn, func(a *attempt) verdict {
-		v, _ := c.tryDatagrams(ctx, &a.request, call.returnAccepted, a.turn, &a.result)
-		return v
 	})
-	roundTrip := c.phone.RoundTrip(c.datagramGateways[c.order[int(turn)%len(c.order)]])
-	overdue := time.AfterFunc(c.overdueAfter(r, roundTrip), h.onOverdue)
-	v, served := c.tryDatagrams(ctx, r, call.returnAccepted, turn, result)
-	overdue.Stop()
-	v = h.settle(r, v, result)
-	return v, served || v != retry
+	if err != nil {
+		c.step(t, c.unsent(err))
+		return
+	}
+	t.socket = socket
+	if kept := c.client.keys[t.index].Load(); kept != nil && t.mayUseKeptKey && datagram.InDate(kept.time, time.Now()) {
+		t.key = kept
+		c.step(t, machine.Event{Kind: machine.Ready, RoundTrip: kept.roundTrip})
+		return
+	}
+	t.datagram = datagram.NewHello(t.id)
+	t.repeat()
 }
 
-// tryDatagrams starts at the gateway whose turn it is, and goes on to others if that is silent.
-func (c *Client) tryDatagrams(ctx context.Context, r *request, returnAccepted bool, turn uint32, result *Result) (_ verdict, served bool) {
-	asked := &pb.StreamRequest{StateId: r.id[:], MinRound: r.minRound}
-	if !r.lookup {
-		asked = &pb.StreamRequest{Spend: r.spend.Append(nil)}
+func (t *datagramTry) send(context.Context) {
+	c := t.call
+	asked := &pb.StreamRequest{StateId: c.id[:], MinRound: c.minRound}
+	if !c.lookup {
+		asked = &pb.StreamRequest{Spend: c.spend.Append(nil)}
 	}
-	gateways := make([]datagram.Gateway, len(c.gateways))
-	for i := range gateways {
-		gateways[i] = c.datagramGateways[c.order[(int(turn)+i)%len(c.order)]]
+	contents := datagram.Contents{Stamp: t.key.stamp(), Token: c.client.callToken(), Asked: asked}
+	sealed, opener, err := datagram.SealRequest(c.client.seal, c.client.network.ID, t.key.key, t.id, contents)
+	if err != nil {
+		c.step(t, c.unsent(err))
+		return
 	}
-	outcome := c.phone.Ask(ctx, gateways, asked, returnAccepted)
+	datagram.SetCookie(sealed, t.cookie)
+	t.datagram, t.opener, t.sealed, t.pieces = sealed, opener, true, nil
+	t.repeat()
+}
 
-	r.noteAcceptance(outcome.Accepted)
+func (t *datagramTry) repeat() {
+	t.sentAt = time.Now()
+	_, _ = t.socket.Write(t.datagram) // one that cannot be sent is as good as lost
+}
+
+func (t *datagramTry) close() {
+	if t.socket != nil {
+		t.socket.Close()
+	}
+}
+
+// take turns what has come into an event. Nil means that the socket has failed.
+func (t *datagramTry) take(ctx context.Context, b []byte) {
+	c := t.call
+	m, ok := datagram.Parse(b)
 	switch {
-	case outcome.Err == nil:
-		r.maybeLogged = r.maybeLogged || outcome.Unanswered
-	case outcome.Unanswered:
-		r.lost(fmt.Errorf("no answer by datagram: %w", outcome.Err))
+	case b == nil:
+		t.drop(machine.Lost, errSocket)
+	case !ok || m.ID != t.id:
+	case m.Kind == datagram.Retry:
+		datagram.SetCookie(t.datagram, m.Cookie)
+		c.step(t, machine.Event{Kind: machine.Cookie})
+	case m.Kind == datagram.Key && !t.sealed:
+		t.takeKey(m)
+	case m.Kind == datagram.Busy && !t.sealed: // anyone on the path can send one, so it never speaks for a Request
+		e := c.refused(busy)
+		e.HTTPSRoom = m.Cookie[0] == 1
+		c.step(t, e)
+	case m.Kind == datagram.Stale && t.sealed:
+		t.drop(machine.Stale, errStale)
+	case m.Kind == datagram.Answer && t.sealed:
+		t.takeAnswer(ctx, m)
 	default:
-		r.unsent(outcome.Err)
+		t.heard()
 	}
-	if outcome.Err != nil {
-		return retry, errors.Is(outcome.Err, ctx.Err())
+}
+
+func (t *datagramTry) heard() { t.call.step(t, machine.Event{Kind: machine.Heard}) }
+
+// drop ends a try that cannot lead to an answer, and forgets its gateway's key.
+func (t *datagramTry) drop(kind machine.EventKind, err error) {
+	c := t.call
+	c.client.keys[t.index].Store(nil)
+	if t.sealed {
+		c.step(t, c.failed(kind, err))
+	} else {
+		c.step(t, c.unsent(err))
 	}
-	from := turn + uint32(outcome.From)
-	if from != turn {
-		c.move(turn, from)
+}
+
+func (t *datagramTry) takeKey(m datagram.Message) {
+	c, now := t.call, time.Now()
+	var whole []byte
+	if part, err := datagram.ParsePart(m.Body); err == nil {
+		whole = t.pieces.Add(part)
 	}
+	if whole == nil {
+		t.heard()
+		return
+	}
+	a, err := c.client.trust.Verify(whole, c.client.datagramGateways[t.index].name, now)
+	if err != nil {
+		t.drop(machine.Lost, err)
+		return
+	}
+	t.key, t.cookie = &gatewayKey{a.Key, a.Time, now, now.Sub(t.sentAt)}, m.Cookie
+	c.client.keys[t.index].Store(t.key)
+	c.step(t, machine.Event{Kind: machine.Key, RoundTrip: t.key.roundTrip})
+}
+
+func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
+	c := t.call
+	part, err := t.opener.Open(m)
+	if err != nil {
+		t.heard()
+		return
+	}
+	if part.Count == 0 {
+		t.takeNotice(part.Piece)
+		return
+	}
+	whole := t.pieces.Add(part)
+	if whole == nil {
+		c.step(t, machine.Event{Kind: machine.Part})
+		return
+	}
+	g, a := c.client.gateways[t.index], new(pb.StreamAnswer)
 	var evidence *round
-	if len(outcome.Answer.Checkpoint) > 0 {
-		var err error
-		evidence, err = c.verifyRound(ctx, c.gateway(from), outcome.Answer.Checkpoint)
-		if err != nil {
-			r.lost(err)
-			return retry, true
-		}
+	err = a.UnmarshalVTUnsafe(whole)
+	if err == nil && len(a.Checkpoint) > 0 {
+		evidence, err = c.client.verifyRound(ctx, g, a.Checkpoint)
 	}
-	return c.judge(r, c.gateway(from), outcome.Answer, evidence, result), true
+	c.takeFinal(t, g, a, evidence, err)
+}
+
+func (t *datagramTry) takeNotice(piece []byte) {
+	c := t.call
+	notice, err := datagram.ParseNotice(piece)
+	if err != nil {
+		c.step(t, c.failed(machine.Inconclusive, err))
+		return
+	}
+	c.noteAcceptance(notice.Accepted)
+	c.step(t, machine.Event{Kind: machine.Notice, Expect: notice.Expect})
 }

@@ -32,39 +32,33 @@ type DeviceOptions struct {
 
 // Devices returns a crowd of phones for the client's network.
 func (c *Client) Devices(o DeviceOptions) *Devices {
-	s := &shared{network: c.network, options: c.options, proxy: c.proxy, tls: c.tls.Clone(), rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
+	s := &shared{network: c.network, options: c.options, paths: c.paths, born: c.born, rounds: c.rounds, trust: c.trust, datagramGateways: c.datagramGateways}
 	s.token.Store(c.token.Load())
 	s.options.Calls = o.Calls
 	if o.Dial != nil {
-		s.options.Dial, s.proxy = o.Dial, nil
+		s.paths.Dial, s.paths.Proxy = o.Dial, nil
 	}
 	if o.DialDatagram != nil {
-		s.options.DialDatagram = o.DialDatagram
+		s.paths.DialDatagram = o.DialDatagram
 	}
-	s.tls.ClientSessionCache = nil
+	s.paths.TLS = c.paths.TLS.Clone()
+	s.paths.TLS.ClientSessionCache = nil
 	// Plain HTTP is allowed only on loopback, where a gateway makes up its own certificate.
-	s.tls.InsecureSkipVerify = !slices.ContainsFunc(s.options.Gateways, func(url string) bool { return strings.HasPrefix(url, "https:") })
+	s.paths.TLS.InsecureSkipVerify = !slices.ContainsFunc(s.options.Gateways, func(url string) bool { return strings.HasPrefix(url, "https:") })
 	return &Devices{s.newClient(), o.Seal}
 }
 
 // newDevice borrows the common connections until it needs its own, which most never do.
 func (d *Devices) newDevice(token string) *Client {
-	s := d.common.shared
-	c := &Client{shared: s, order: s.deal(), borrowing: true, phone: s.newPhone()}
+	c := d.common.clientOf(d.common.gateways)
+	c.borrowing = true
 	if token != "" {
-		c.phone.Token = func() string { return token }
+		c.callToken = func() string { return token }
 	}
 	if d.seal != nil {
-		c.phone.Seal = d.seal
-	}
-	for _, g := range d.common.gateways {
-		c.gateways = append(c.gateways, &gateway{url: g.url, transport: g.transport, rpc: g.rpc})
+		c.seal = d.seal
 	}
 	return c
-}
-
-func (s *shared) newPhone() *datagram.Phone {
-	return &datagram.Phone{Trust: s.trust, Dial: s.options.DialDatagram, Seal: datagram.Seal, Token: s.currentToken}
 }
 
 // connectDevice gives a device connections of its own. It does nothing for any other client.
@@ -72,14 +66,14 @@ func (c *Client) connectDevice() {
 	if !c.borrowing {
 		return
 	}
-	c.borrowing = false
+	c.borrowing, c.gateways = false, slices.Clone(c.gateways)
 	for i, g := range c.gateways {
 		url := g.url
-		if c.tls.InsecureSkipVerify {
+		if c.paths.TLS.InsecureSkipVerify {
 			url = strings.Replace(url, "http:", "https:", 1)
 		}
 		c.gateways[i] = c.newGateway(url)
-		c.gateways[i].token = c.phone.Token
+		c.gateways[i].token = c.callToken
 	}
 }
 

@@ -2,16 +2,15 @@ package client
 
 import (
 	"context"
+	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/machine"
 )
 
 // Only the gateway that took a spend tells of its expiry, and only once. While the shard is
 // down, any other just refuses it. A caller that knows the deadline looks in the rounds instead.
 // That proves nothing, but ends the wait at the deadline: the result is Unknown and Unproven.
-
-// mayHaveExpired reports whether r was accepted, and its shard is now out of reach.
-func (r *request) mayHaveExpired() bool { return r.deadline != 0 && r.refusal == NoQuorum }
 
 // newestCut returns a gateway's newest round, and what it says is that round's cut. The round is nil if it gives none.
 func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.ShardCut) {
@@ -28,54 +27,29 @@ func (s *shared) newestCut(ctx context.Context, g *gateway) (*round, []*pb.Shard
 	return evidence, status.Cut
 }
 
-// findExpiry reports whether a gateway's newest round shows that a single call has expired.
-func (c *Client) findExpiry(ctx context.Context, r *request, turn uint32, result *Result) bool {
-	ctx, cancel := context.WithDeadline(ctx, r.giveUp)
-	defer cancel()
-	c.connectDevice()
-	evidence, cut := c.newestCut(ctx, c.gateway(turn))
-	return c.readCut(r, cut, evidence, result) == nil
+// missedDeadline reports whether a round shows that a request which waits for a retry has expired. It then fills in the result.
+func (s *shared) missedDeadline(r *request, evidence *round, cut []*pb.ShardCut, result *Result) bool {
+	return r.suspected && evidence != nil && r.deadline <= evidence.Round() && s.readCut(r, cut, evidence, result) == nil
 }
 
-// suspectExpiry has the stream ask g for its newest round. One question serves all its requests.
-func (s *Stream) suspectExpiry(g *gateway) {
-	select {
-	case s.suspicions <- g:
-	default:
-	}
-}
-
-// findExpiries asks those questions, a few a second at most, until ctx ends.
+// findExpiries asks gateways for their newest round until ctx ends. One question serves all the stream's requests, so a few a second do.
 func (s *Stream) findExpiries(ctx context.Context) {
 	for {
 		select {
 		case g := <-s.suspicions:
 			s.endExpired(s.client.newestCut(ctx, g))
-			pause(ctx, reviewEvery/2)
+			pause(ctx, 250*time.Millisecond)
 		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// endExpired finishes the requests that wait for a retry, and that this round shows to have expired.
 func (s *Stream) endExpired(evidence *round, cut []*pb.ShardCut) {
-	if evidence == nil {
-		return
-	}
-	s.judging.Lock()
-	defer s.judging.Unlock()
-	var suspects []*slot
-	s.mu.Lock()
-	for _, p := range s.slots {
-		if p.inUse && !p.inFlight() && p.mayHaveExpired() && p.deadline <= evidence.Round() {
-			suspects = append(suspects, p)
+	s.forEach(func(p *slot) {
+		if s.client.missedDeadline(&p.request, evidence, cut, &s.result) {
+			p.expiry = new(s.result)
+			s.step(p, 0, &machine.Event{Kind: machine.Missed})
 		}
-	}
-	s.mu.Unlock()
-	for _, p := range suspects {
-		if s.client.readCut(&p.request, cut, evidence, &s.result) == nil {
-			s.finish(p)
-		}
-	}
+	})
 }

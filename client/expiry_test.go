@@ -64,7 +64,7 @@ func TestAnExpiryIsNotBeforeTheDeadlineOfAnEarlierCall(t *testing.T) {
 		accepted := &pb.Answer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 10}}
 		c := s.client(t, accepted, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.rival))
 		first, _ := c.Submit(t.Context(), s.rival)
-		c.current.Store(1)
+		c.route.Move(c.route.Current(), 1)
 		if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Accepted || again.Outcome != Unknown {
 			t.Errorf("the spend was %v, and then %v as of round %d", first.Outcome, again.Outcome, again.AsOfRound)
 		}
@@ -81,7 +81,7 @@ func TestAMadeUpDeadlineDoesNotHideThatASpendIsDead(t *testing.T) {
 		accepted := &pb.Answer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 1 << 60}}
 		c := s.client(t, accepted, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
 		first, _ := c.SubmitSigned(t.Context(), spend)
-		c.current.Store(1)
+		c.route.Move(c.route.Current(), 1)
 		if again, _ := c.SpendSigned(t.Context(), spend); first.Outcome != Accepted || !again.Dead {
 			t.Errorf("the spend was %v, and then %v: %s", first.Outcome, again.Outcome, again.Reason)
 		}

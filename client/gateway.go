@@ -2,9 +2,7 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
@@ -15,10 +13,11 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/client/internal/carrier"
 )
 
 const (
-	dialTimeout = 3 * time.Second
+	dialTimeout = carrier.DialTimeout
 	// maxResponseBytes bounds a message from a gateway. An audit page is the largest.
 	maxResponseBytes = 4 << 20
 )
@@ -27,9 +26,8 @@ const (
 type gateway struct {
 	url       string
 	token     func() string
-	transport *transport
+	transport *carrier.Transport
 	rpc       keelstonev1connect.GatewayClient
-	throttle  throttle
 }
 
 func checkURL(address string) (string, error) {
@@ -46,7 +44,7 @@ func checkURL(address string) (string, error) {
 }
 
 func (s *shared) newGateway(url string) *gateway {
-	g := &gateway{url: url, token: s.currentToken, transport: s.newTransport(url)}
+	g := &gateway{url: url, token: s.currentToken, transport: s.paths.NewTransport(url)}
 	g.rpc = keelstonev1connect.NewGatewayClient(g, url, rpcOptions)
 	return g
 }
@@ -63,7 +61,7 @@ func (g *gateway) Do(r *http.Request) (*http.Response, error) {
 	g.authorize(r.Header)
 	// The client hangs up when its time is out, so the gateway need not keep a timer too.
 	delete(r.Header, "Connect-Timeout-Ms")
-	return g.transport.roundTrip(r)
+	return g.transport.RoundTrip(r)
 }
 
 func (g *gateway) authorize(h http.Header) {
@@ -72,10 +70,16 @@ func (g *gateway) authorize(h http.Header) {
 	}
 }
 
-// neverSent reports whether err shows that no byte of a request left this machine.
-func neverSent(err error) bool {
-	var op *net.OpError
-	return errors.As(err, &op) && (op.Op == "dial" || op.Op == "proxyconnect")
+// dialStream opens a stream to g. It may call hear for a sign of life short of a whole message.
+func (s *shared) dialStream(ctx context.Context, g *gateway, hear func()) (carrier.Stream, error) {
+	if s.options.Carrier == GRPC {
+		own := s.newGateway(g.url) // a connection of its own, as a WebSocket has
+		rpc := connect.NewClient[pb.Batch, pb.Batch](own, g.url+keelstonev1connect.GatewayExchangeProcedure, rpcOptions, connect.WithGRPC())
+		return carrier.DialGRPC(ctx, rpc, own.transport.CloseIdle)
+	}
+	header := http.Header{}
+	g.authorize(header)
+	return s.paths.DialWebSocket(ctx, g.url, header, hear)
 }
 
 // hopeless reports whether err blames the request or its token, so that trying again will not help.

@@ -12,6 +12,8 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
+	"keelstone.example/keelstone/client/internal/carrier"
+	"keelstone.example/keelstone/client/internal/machine"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
@@ -82,7 +84,7 @@ func (s *story) client(t *testing.T, answers ...*pb.Answer) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
-	slices.Sort(c.order)
+	slices.Sort(c.route.order)
 	t.Cleanup(c.Close)
 	return c
 }
@@ -181,7 +183,7 @@ func TestAnExpiryOlderThanARoundAlreadySeenIsNotTaken(t *testing.T) {
 		for _, replayed := range []*pb.Answer{proven, unproven} {
 			c := s.client(t, s.answer(pb.Outcome_OUTCOME_CERTIFIED, 2, s.rival), replayed)
 			first, _ := c.Spend(t.Context(), s.rival)
-			c.current.Store(1)
+			c.route.Move(c.route.Current(), 1)
 			if again, _ := c.Spend(t.Context(), s.rival); first.Outcome != Certified || again.Outcome != Certified {
 				t.Errorf("one spend was %v and then %v", first.Outcome, again.Outcome)
 			}
@@ -195,8 +197,8 @@ func FuzzStreamAnswers(f *testing.F) {
 	for round := range s.trees {
 		a := s.answer(0, round, s.mine)
 		f.Add([]byte(pb.Batch{}.
-			Append(&pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 1}}).
-			Append(&pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_EXPIRED, AsOfRound: uint64(round), Checkpoint: a.Checkpoint, Proof: a.Proof})))
+			Append(&pb.StreamAnswer{Tag: 1 << 32, Outcome: pb.Outcome_OUTCOME_ACCEPTED, Acceptance: &pb.Acceptance{Index: 1, Deadline: 1}}).
+			Append(&pb.StreamAnswer{Tag: 1 << 32, Outcome: pb.Outcome_OUTCOME_EXPIRED, AsOfRound: uint64(round), Checkpoint: a.Checkpoint, Proof: a.Proof})))
 	}
 	c, err := New(s.Network, Options{MaxAge: 100 * 365 * 24 * time.Hour})
 	if err != nil {
@@ -205,16 +207,21 @@ func FuzzStreamAnswers(f *testing.F) {
 	offline, cancel := context.WithCancel(context.Background())
 	cancel() // so that an unknown epoch is not asked about
 	f.Fuzz(func(t *testing.T, message []byte) {
-		stream := &Stream{client: c, options: StreamOptions{OnResult: func(r *Result) {
+		stream := c.newStream(StreamOptions{OnResult: func(r *Result) {
 			bound := r.Outcome == Conflict && r.Payload == s.rival.Payload() && r.Round == 2
 			missed := (r.Outcome == Expired && r.AsOfRound < 2 || r.Outcome == Unknown && r.Unproven) && r.AsOfRound >= r.Deadline
 			if !bound && !missed && r.Outcome != Refused && (r.Outcome != Unknown || r.Unproven) {
 				t.Fatalf("believed %+v", r)
 			}
-		}}}
-		l := &link{shared: c.shared, gateway: c.gateways[0], pulse: newPulse(nil, new(caution))}
-		stream.slots = []*slot{{request: request{spend: s.mine.Signed(), id: s.mine.StateID()}, inUse: true, on: [2]*link{l}}}
-		c.sent.begin(&stream.slots[0].request)
-		_ = l.readAnswers(offline, message, stream.take) // most messages are errors
+		}})
+		l := &link{stream: stream, gateway: c.gateways[0], up: true, redialAt: machine.Never, pulse: carrier.NewPulse(func() {}, &stream.caution)}
+		for turn := range stream.links {
+			stream.links[turn] = l
+		}
+		if err := stream.Spend(0, &s.mine); err != nil {
+			t.Fatal(err)
+		}
+		_ = l.readAnswers(offline, message) // most messages are errors
+		stream.Close()
 	})
 }

@@ -2,35 +2,49 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/carrier"
+	"keelstone.example/keelstone/client/internal/machine"
 )
 
 // maxSendBytes is where a message to the gateway is ended. It leaves room for one more request.
 const maxSendBytes = pb.MaxRequestBytes - 512
 
-// link is one connection of a Stream.
-type link struct {
-	shared  *shared
-	gateway *gateway
-	carrier carrier
-	turn    uint32
-	failed  chan error    // the first reason to drop it
-	ended   chan struct{} // closed once its tries have been ended
-	pulse   *pulse
+const (
+	// A link is dropped after this long found silent, or unused while the stream is at another gateway.
+	hangUpAfter = 2 * time.Second
+	// redialAfter is about how long a gateway is not dialled again after a failure.
+	redialAfter = 200 * time.Millisecond
+)
 
-	// Reviews in a row without a message, and without a proof.
-	silent, proofless atomic.Int32
-	// leaving takes no more requests. It is guarded by the stream's mu.
-	leaving bool
-	// Also guarded by that: the stream is moving on, and found it slower than another.
-	steered, slow bool
-	courses       chan course
+var (
+	errSilent = errors.New("the gateway has gone silent")
+	errUnused = errors.New("the stream has moved to another gateway")
+)
+
+// link is a Stream's connection to one gateway. It moves messages, and tells the
+// requests that have a try on it when it is ready, silent or lost.
+type link struct {
+	stream  *Stream
+	turn    int
+	gateway *gateway
+	conn    carrier.Stream
+	pulse   *carrier.Pulse
+	fail    context.CancelCauseFunc
+
+	// Guarded by the stream's mu.
+	up       bool
+	trouble  error        // why it takes no new try
+	redialAt machine.Time // Never until it has ended
+	tries    int
+	used     bool // since it was last checked
 
 	mu      sync.Mutex
 	unsent  []pb.Batch
@@ -43,76 +57,124 @@ type link struct {
 	answer pb.StreamAnswer
 }
 
-// dialLink connects to the gateway whose turn it is.
-func (s *Stream) dialLink(ctx context.Context, turn uint32) (*link, error) {
-	g, began := s.client.gatewayIn(s.order, turn), time.Now()
-	l := &link{
-		shared: s.client.shared, gateway: g, turn: turn,
-		failed: make(chan error, 1), ended: make(chan struct{}), wake: make(chan struct{}, 1), courses: make(chan course, 1),
+// linkTo returns the link to a gateway, which may be new, or may have just failed. The caller holds mu.
+func (s *Stream) linkTo(turn int) *link {
+	if l := s.links[turn]; l != nil && s.now < l.redialAt {
+		return l
 	}
-	l.pulse = newPulse(l.probe, &s.caution)
-	var err error
-	l.carrier, err = s.client.dial(ctx, g, l.hear)
+	ctx, fail := context.WithCancelCause(s.life)
+	l := &link{stream: s, turn: turn, gateway: s.route.gateway(turn), fail: fail, redialAt: machine.Never, wake: make(chan struct{}, 1)}
+	l.pulse = carrier.NewPulse(l.probe, &s.caution)
+	s.links[turn] = l
+	s.workers.Go(func() { l.end(l.serve(ctx)) })
+	return l
+}
+
+// serve connects, moves messages until the connection fails, and returns why.
+func (l *link) serve(ctx context.Context) (err error) {
+	began := time.Now()
+	l.conn, err = l.stream.client.dialStream(ctx, l.gateway, l.pulse.Hear)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	l.pulse.greeted(began.Add(time.Since(began) / 2)) // opening takes at least two round trips
-	l.pulse.hear()
-	return l, nil
-}
-
-// hear notes a sign of life.
-func (l *link) hear() {
-	l.silent.Store(0)
-	l.pulse.hear()
-}
-
-func (l *link) fail(err error) {
-	select {
-	case l.failed <- err:
-	default:
-	}
-}
-
-type takeFunc func(*link, *pb.StreamAnswer, *round) error
-
-// serve moves messages until the connection fails, and returns why. It calls
-// take for each answer.
-func (l *link) serve(ctx context.Context, take takeFunc) (err error) {
+	l.pulse.Greeted(began.Add(time.Since(began) / 2)) // opening takes at least two round trips
+	l.pulse.Hear()
 	var halves sync.WaitGroup
-	stop := make(chan struct{})
-	halves.Go(func() { l.fail(l.write(stop)) })
-	halves.Go(func() { l.fail(l.read(ctx, take)) })
-	select {
-	case err = <-l.failed:
-		err = fmt.Errorf("lost the stream to %s: %w", l.gateway.url, err)
-	case <-ctx.Done():
-		err = ErrClosed
-	}
-	close(stop)
+	halves.Go(func() { l.fail(l.write(ctx)) })
+	halves.Go(func() { l.fail(l.read(ctx)) })
+	l.tell(func() { l.up = true }, func(*slot, *streamTry) machine.Event { return l.ready() })
+	l.watch(ctx)
 	l.wakeWriter()
-	l.carrier.close()
+	l.conn.Close()
 	halves.Wait()
-	return err
+	return fmt.Errorf("lost the stream to %s: %w", l.gateway.url, context.Cause(ctx))
 }
 
-// review is called at intervals, and drops a gateway that is silent while
-// requests are waiting, or gives only answers that need retrying.
-func (l *link) review(retrying bool) {
-	if !l.pulse.waiting() {
-		l.silent.Store(0)
-	} else if l.silent.Add(1) > silentReviews {
-		l.fail(errSilent)
+func (l *link) ready() machine.Event {
+	return machine.Event{Kind: machine.Ready, RoundTrip: l.pulse.RoundTrip()}
+}
+
+// end tells the link's tries that it has failed.
+func (l *link) end(err error) {
+	l.fail(err)
+	l.tell(func() {
+		l.trouble, l.redialAt = err, l.stream.now+redialAfter/2+rand.N(redialAfter)
+		if errors.Is(err, errUnused) {
+			l.redialAt = 0
+		}
+	}, func(p *slot, t *streamTry) machine.Event {
+		switch {
+		case t.wireTag != 0:
+			return p.failed(machine.Lost, err)
+		case p.preparing && errors.Is(err, carrier.ErrUnauthorized):
+			return p.failed(machine.Cancel, err)
+		}
+		return p.unsent(err)
+	})
+}
+
+// tell changes the link's state, and gives an event to each try that is on it.
+func (l *link) tell(change func(), event func(*slot, *streamTry) machine.Event) {
+	s := l.stream
+	s.locked(func() {
+		change()
+		for _, p := range s.slots {
+			if i := slices.IndexFunc(p.tries, func(t streamTry) bool { return t.link == l }); i >= 0 {
+				s.step(p, i, new(event(p, &p.tries[i])))
+			}
+		}
+	})
+}
+
+// watch reports silence, and drops a link that is of no more use. It returns once ctx has ended.
+func (l *link) watch(ctx context.Context) {
+	s := l.stream
+	check := time.NewTicker(hangUpAfter)
+	defer check.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-l.pulse.Silent().Done():
+			l.sitOutSilence(ctx)
+		case <-check.C:
+			s.mu.Lock()
+			if l.tries == 0 && !l.used && l.turn != s.route.Current() {
+				l.trouble, l.redialAt = errUnused, 0
+				l.fail(errUnused)
+			}
+			l.used = false
+			s.mu.Unlock()
+		}
 	}
-	if l.leaving {
-		l.fail(errProofless)
+}
+
+// sitOutSilence returns once the gateway has spoken again, or the link is dropped.
+func (l *link) sitOutSilence(ctx context.Context) {
+	if !l.isSilent() {
+		return
 	}
-	// Tries in flight get one more interval, so that a refusal does not turn into Unknown.
-	l.leaving = l.leaving || (retrying && l.proofless.Add(1) >= prooflessReviews)
+	l.tell(func() { l.trouble = errSilent }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Silent} })
+	for since := time.Now(); pause(ctx, tickEvery); {
+		if !l.isSilent() {
+			l.tell(func() { l.trouble = nil }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Heard} })
+			return
+		}
+		if time.Since(since) >= hangUpAfter {
+			l.fail(errSilent)
+		}
+	}
+}
+
+// isSilent waits for any answer that is being reported, as the link is not read meanwhile.
+func (l *link) isSilent() bool {
+	l.stream.judging.Lock()
+	defer l.stream.judging.Unlock()
+	return l.pulse.Silent().Err() != nil
 }
 
 // queue hands a request to the writer.
-func (l *link) queue(p *slot) {
+func (l *link) queue(p *slot, wireTag uint64) {
 	l.mu.Lock()
 	idle := len(l.unsent) == 0
 	if n := len(l.unsent); idle || len(l.unsent[n-1]) > maxSendBytes {
@@ -124,7 +186,7 @@ func (l *link) queue(p *slot) {
 		}
 	}
 	r := &l.request
-	r.Tag, r.Spend, r.StateId, r.MinRound = p.wireTag, p.spend.Append(r.Spend[:0]), nil, 0
+	r.Tag, r.Spend, r.StateId, r.MinRound = wireTag, p.spend.Append(r.Spend[:0]), nil, 0
 	if p.lookup {
 		r.Spend, r.StateId, r.MinRound = r.Spend[:0], p.id[:], p.minRound
 	}
@@ -150,13 +212,11 @@ func (l *link) wakeWriter() {
 	}
 }
 
-func (l *link) write(stop <-chan struct{}) error {
+func (l *link) write(ctx context.Context) error {
 	var sending []pb.Batch
 	for range l.wake {
-		select {
-		case <-stop:
-			return ErrClosed
-		default:
+		if ctx.Err() != nil {
+			break
 		}
 		l.mu.Lock()
 		sending, l.unsent = l.unsent, sending[:0]
@@ -165,7 +225,7 @@ func (l *link) write(stop <-chan struct{}) error {
 		}
 		l.mu.Unlock()
 		for _, message := range sending {
-			if err := l.carrier.send(message); err != nil {
+			if err := l.conn.Send(message); err != nil {
 				return err
 			}
 		}
@@ -173,20 +233,20 @@ func (l *link) write(stop <-chan struct{}) error {
 	return nil
 }
 
-func (l *link) read(ctx context.Context, take takeFunc) error {
+func (l *link) read(ctx context.Context) error {
 	for {
-		message, err := l.carrier.receive()
+		message, err := l.conn.Receive()
 		if err != nil {
 			return err
 		}
-		l.hear()
-		if err := l.readAnswers(ctx, message, take); err != nil {
+		l.pulse.Hear()
+		if err := l.readAnswers(ctx, message); err != nil {
 			return err
 		}
 	}
 }
 
-func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc) error {
+func (l *link) readAnswers(ctx context.Context, message pb.Batch) error {
 	for {
 		item, rest, err := message.Next()
 		a := &l.answer
@@ -195,7 +255,7 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 			err = a.UnmarshalVTUnsafe(item)
 		}
 		if err != nil {
-			return l.shared.badAnswer(l.gateway, err)
+			return l.stream.client.badAnswer(l.gateway, err)
 		}
 		if item == nil {
 			return nil
@@ -204,10 +264,7 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 		if err != nil {
 			return err
 		}
-		if len(a.Proof) > 0 && l.proofless.Load() != 0 {
-			l.proofless.Store(0)
-		}
-		if err := take(l, a, evidence); err != nil {
+		if err := l.stream.take(l, a, evidence); err != nil {
 			return err
 		}
 		message = rest
@@ -218,7 +275,7 @@ func (l *link) readAnswers(ctx context.Context, message pb.Batch, take takeFunc)
 // have to ask the gateway for a new committee, so the caller holds no lock.
 func (l *link) evidence(ctx context.Context, a *pb.StreamAnswer) (*round, error) {
 	if len(a.Checkpoint) > 0 {
-		r, err := l.shared.verifyRound(ctx, l.gateway, a.Checkpoint)
+		r, err := l.stream.client.verifyRound(ctx, l.gateway, a.Checkpoint)
 		if err != nil {
 			return nil, err
 		}

@@ -13,13 +13,20 @@ import (
 // for its arguments or its token.
 var ErrRefused = errors.New("refused")
 
+// Bounds on the wait between reads, whatever a gateway asks for.
+const minRetryWait, maxRetryWait = 100 * time.Millisecond, 2 * time.Second
+
+// tryTimeout is how long a read waits for one gateway before it tries the next.
+func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network.RoundLength }
+
 // persist runs try on one gateway after another until it succeeds. It gives up
 // on a gateway after patience without progress, and altogether after
 // Options.Timeout without progress. No one gateway can end it, by what it says
 // or by using up the time.
 func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
 	run := newFailures(time.Now())
-	for turn := c.firstTurn(); ; turn++ {
+	c.route.askAfterHome()
+	for turn := c.route.Current(); ; turn = (turn + 1) % len(c.gateways) {
 		g := c.gateway(turn)
 		tryCtx, cancel := context.WithCancel(ctx)
 		watchdog := time.AfterFunc(patience, cancel)
@@ -37,7 +44,7 @@ func (c *Client) persist(ctx context.Context, patience time.Duration, try func(c
 			run = newFailures(progressed)
 		}
 		run.add(g, err)
-		c.move(turn, turn+1)
+		c.route.Move(turn, turn+1)
 		if len(run.refused) == len(c.gateways) {
 			return fmt.Errorf("%w by %w", ErrRefused, run.worst)
 		}

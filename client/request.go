@@ -3,70 +3,65 @@ package client
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 	"unicode"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/machine"
 	"keelstone.example/keelstone/proof"
-)
-
-// Bounds on the wait between tries, whatever a gateway asks for.
-const (
-	minRetryWait = 100 * time.Millisecond
-	maxRetryWait = 2 * time.Second
 )
 
 // maxReasonBytes bounds the text taken from a gateway.
 const maxReasonBytes = 300
 
-// request is one spend or lookup, across all its tries. Single calls and
-// streams share it, and so judge answers by the same rules.
+// request is one spend or lookup. Its machine decides what it does next. The rest is what
+// it takes to judge an answer and to word a result, for single calls and streams alike.
 type request struct {
-	streamed bool
-	lookup   bool
-	spend    proof.SignedSpend
-	id       proof.Hash
-	minRound uint64 // no earlier round can show the state unspent, or the spend expired
-	began    time.Time
-	giveUp   time.Time
+	machine.Request
+	lookup bool
+	// preparing is set if there is nothing to send: the request ends once a gateway is ready for it.
+	preparing bool
+	spend     proof.SignedSpend
+	id        proof.Hash
+	minRound  uint64 // no earlier round can show the state unspent, or the spend expired
+	began     time.Time
 
-	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
-	maybeLogged bool
+	sent bool // some try has got as far as sending
+	// suspected is set from CheckRounds until the next try is sent.
+	suspected bool
 	// The first acceptance. deadline is zero until then.
 	shard    uint16
 	position proof.Position
 	deadline uint64
 
-	// The latest failure, and the latest answer that failed verification.
-	refusal    Refusal
-	reason     string
-	retryAfter time.Duration
-	wrong      error
-	// busy is set while the latest failure is a busy gateway's refusal. busyAnswers counts those that were sent.
-	busy        bool
-	busyAnswers uint8
+	// The latest refusal and its text, the latest other failure, and the latest answer that failed verification.
+	refusal          pb.Refusal
+	refusalText, why string
+	wrong            error
 }
 
-// verdict says what to do after an answer.
-type verdict uint8
+// clock returns the machine's time.
+func (s *shared) clock() machine.Time { return time.Since(s.born) }
 
-const (
-	retry   verdict = iota // the try is over; make another
-	interim                // accepted; the result is filled in, and another will follow
-	final                  // the result is filled in
-)
-
-// answered reports whether a try got what the caller asked for, rather than a refusal or nothing.
-func answered(v verdict, result *Result) bool {
-	return v != retry && result.Outcome != Refused && (result.Outcome != Unknown || result.Unproven)
+// start begins a request for the spend or the state that r holds. ask says how it travels.
+func (r *request) start(by *route, ask *machine.Ask) {
+	by.askAfterHome()
+	ask.Lookup, ask.ID, ask.Payload, ask.LastRound = r.lookup, r.id, r.spend.Payload, r.spend.LastRound
+	r.began, r.why = time.Now(), "no gateway can be reached"
+	r.Start(by.Client, r.began.Sub(by.owner.born), ask)
+	r.minRound = max(r.minRound, r.MinRound, by.owner.rounds.newest.Load())
 }
 
-// judge takes one answer from g. evidence is the verified round that it refers to, if any.
-func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) verdict {
+// sending notes the action Send.
+func (r *request) sending() {
+	r.sent, r.suspected, r.why = true, false, "no final answer in time; send it again"
+}
+
+// judge turns an answer from g into an event. evidence is the verified round that it refers
+// to, if any. With Answered it fills in the result. It also returns why an answer is false, if it is.
+func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *round, result *Result) (machine.Event, error) {
 	r.noteAcceptance(a.Acceptance)
-	r.busy = false
 	var err error
 	switch {
 	case len(a.Proof) > 0:
@@ -74,32 +69,37 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 	case a.Outcome == pb.Outcome_OUTCOME_EXPIRED:
 		err = s.readCut(r, a.Failure.GetCut(), evidence, result)
 	case a.Outcome == pb.Outcome_OUTCOME_ACCEPTED && r.deadline != 0:
-		*result = r.result(Accepted)
-		return interim
+		return machine.Event{Kind: machine.Notice}, nil
 	case a.Outcome == pb.Outcome_OUTCOME_REFUSED && s.disproves(r, Refusal(a.Failure.GetRefusal())):
 		err = fmt.Errorf("the spend is refused as %v, which it is not", Refusal(a.Failure.GetRefusal()))
-	case a.Outcome == pb.Outcome_OUTCOME_REFUSED:
-		v := s.judgeRefusal(r, a.Failure, result)
-		if r.busy {
-			r.busyAnswers = min(r.busyAnswers+1, maxBusyAnswers)
-			g.throttle.noteBusy(r)
-		}
-		return v
+	case a.Outcome == pb.Outcome_OUTCOME_REFUSED && a.Failure.GetRefusal() != 0:
+		return r.refused(a.Failure), nil
 	case a.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
-		r.noteFailure(a.Failure)
-		r.refusal, r.maybeLogged = 0, true
-		return retry
+		r.why = printable(a.Failure.GetMessage())
+		return machine.Event{Kind: machine.Inconclusive, RetryAfter: retryAfter(a.Failure)}, nil
 	default:
 		err = fmt.Errorf("%v comes without its evidence", a.Outcome)
 	}
-	if err == nil {
-		return final
+	switch {
+	case err == nil:
+		return machine.Event{Kind: machine.Answered, Finding: findingOf(result), Payload: result.Payload}, nil
+	case errors.Is(err, proof.ErrStale):
+		return r.failed(machine.Inconclusive, err), nil
 	}
-	if !errors.Is(err, proof.ErrStale) {
-		err = s.badAnswer(g, err)
+	err = s.badAnswer(g, err)
+	return r.failed(machine.Inconclusive, err), err
+}
+
+func findingOf(result *Result) machine.Finding {
+	switch {
+	case result.Unproven:
+		return machine.Unproven
+	case result.Pending:
+		return machine.Pending
+	case result.Outcome == Unspent || result.Outcome == Expired:
+		return machine.Absent
 	}
-	r.lost(err)
-	return retry
+	return machine.Bound
 }
 
 func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, result *Result) error {
@@ -177,7 +177,6 @@ func (s *shared) readCut(r *request, shards []*pb.ShardCut, evidence *round, res
 }
 
 func (r *request) unprovenExpiry(evidence *round, why string) Result {
-	r.maybeLogged = true
 	result := r.result(Unknown)
 	result.Unproven, result.AsOfRound, result.Checkpoint = true, evidence.Round(), &evidence.checkpoint
 	result.Reason = "by the gateway's word it missed its deadline, which cannot be proved as " + why + "; send it again"
@@ -193,98 +192,75 @@ func (s *shared) disproves(r *request, refusal Refusal) bool {
 	return refusal == Invalid && r.spend.Verify(s.network.ID) == nil || refusal == TooLate && r.spend.LastRound == 0
 }
 
-func (s *shared) judgeRefusal(r *request, f *pb.Failure, result *Result) verdict {
-	r.noteFailure(f)
-	return s.afterRefusal(r, result)
-}
-
-// afterRefusal says whether the latest refusal ends the request.
-func (s *shared) afterRefusal(r *request, result *Result) verdict {
-	inDoubt := r.maybeLogged && !r.lookup
-	if inDoubt && r.refusal == Invalid {
-		r.maybeLogged, inDoubt = false, false // judge has checked that it is forged, so no shard logs it
-	}
-	busy := r.refusal == Overloaded || r.refusal == RateLimited
-	waitsOut := r.refusal == NoQuorum || (busy && s.options.RetryOverloaded)
-	if waitsOut || inDoubt {
-		return retry
-	}
-	*result = r.standing()
-	return final
-}
-
 func (r *request) noteAcceptance(a *pb.Acceptance) {
 	if a.GetDeadline() != 0 && r.deadline == 0 && !r.lookup {
 		r.shard, r.position, r.deadline = uint16(a.Shard), proof.Position{Term: a.Term, Index: a.Index}, a.Deadline
-		r.maybeLogged = true
 	}
 }
 
-func (r *request) noteFailure(f *pb.Failure) {
-	r.refusal, r.reason = Refusal(f.GetRefusal()), printable(f.GetMessage())
-	r.busy = f.GetGatewayBusy() && r.refusal == Overloaded
-	r.retryAfter = time.Duration(f.GetRetryAfterMs()) * time.Millisecond
+func retryAfter(f *pb.Failure) time.Duration {
+	return time.Duration(f.GetRetryAfterMs()) * time.Millisecond
 }
 
-// lost notes a try that was sent, and got no usable answer.
-func (r *request) lost(err error) {
-	r.maybeLogged, r.refusal, r.reason, r.retryAfter = true, 0, printable(err.Error()), 0
-	r.busy = false
+// busy is what a gateway means by a Busy, or by turning a handshake away.
+var busy = &pb.Failure{
+	Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
+	Message: "the gateway is overloaded; try another, or try again shortly",
+}
+
+func (r *request) refused(f *pb.Failure) machine.Event {
+	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
+	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && f.Refusal == busy.Refusal}
+}
+
+// failed notes a try that may have been sent, and got no usable answer.
+func (r *request) failed(kind machine.EventKind, err error) machine.Event {
+	r.why = printable(err.Error())
 	if errors.Is(err, ErrBadAnswer) {
 		r.wrong = err
 	}
+	return machine.Event{Kind: kind}
 }
 
-// absorb takes in what a copy of r learnt from tries made at the same time.
-func (r *request) absorb(other *request) {
-	r.maybeLogged = r.maybeLogged || other.maybeLogged
-	if r.deadline == 0 {
-		r.shard, r.position, r.deadline = other.shard, other.position, other.deadline
-	}
-	if r.refusal == 0 && other.refusal != 0 {
-		r.refusal, r.reason, r.retryAfter = other.refusal, other.reason, other.retryAfter
-	}
-	if r.wrong == nil {
-		r.wrong = other.wrong
-	}
+// unsent notes a try that never left.
+func (r *request) unsent(err error) machine.Event {
+	r.why = "no gateway can be reached: " + printable(err.Error())
+	return machine.Event{Kind: machine.Lost, Unsent: true}
 }
 
-// unsent notes a try that never left. An earlier refusal still stands.
-func (r *request) unsent(err error) {
-	if r.refusal == 0 {
-		r.reason = "no gateway can be reached: " + printable(err.Error())
+// conclude fills in the result of a request that has finished, unless an answer has done so.
+func (r *request) conclude(result *Result) {
+	end := r.Ending
+	switch end.Outcome {
+	case machine.WithAnswer:
+		return
+	case machine.AsAccepted:
+		*result = r.result(Accepted)
+		return
 	}
-}
-
-// standing returns the outcome that stands if no further try is made.
-func (r *request) standing() Result {
-	result := r.result(Unknown)
-	result.Reason, result.RetryAfter = r.reason, r.retryAfter
-	if r.refusal != 0 && (r.lookup || !r.maybeLogged) {
-		result.Outcome, result.Refusal = Refused, r.refusal
-		return result
+	*result = r.result(Unknown)
+	result.Reason, result.RetryAfter = r.refusalText, end.RetryAfter
+	if end.Refusal != r.refusal { // it was held back from a busy gateway
+		result.Reason = busy.Message
 	}
-	result.Err = r.wrong
-	if r.refusal != 0 {
-		result.Reason = "an earlier try may have got through, and the last was refused: " + r.reason
+	switch {
+	case end.Outcome == machine.AsRefused:
+		result.Outcome, result.Refusal = Refused, Refusal(end.Refusal)
+	case end.Outcome == machine.AsSentBefore:
+		result.Reason = "an earlier request may have got through, and this one was refused: " + result.Reason
+	case end.Refusal == 0:
+		result.Reason, result.Err = r.why, r.wrong
+	default:
+		result.Reason, result.Err = "an earlier try may have got through, and the last was refused: "+result.Reason, r.wrong
+		if Refusal(end.Refusal) == Unauthorized {
+			result.Refusal = Unauthorized
+		}
 	}
-	return result
 }
 
 func (r *request) result(outcome Outcome) Result {
 	return Result{Outcome: outcome, StateID: r.id, Shard: r.shard, Position: r.position, Deadline: r.deadline}
 }
-
-// nextTry returns when to try again, with jitter. It returns false if that try
-// would be cut off by the timeout, which would turn a refusal into Unknown.
-func (s *shared) nextTry(r *request, now time.Time) (time.Time, bool) {
-	wait := min(max(r.retryAfter, minRetryWait), maxRetryWait)
-	at := now.Add(wait + rand.N(wait/4))
-	return at, at.Add(min(time.Second, s.options.Timeout/8)).Before(r.giveUp)
-}
-
-// tryTimeout is how long a single call waits for one gateway before it tries the next.
-func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network.RoundLength }
 
 // printable returns a copy of a gateway's text that is safe to show on a terminal.
 func printable(text string) string {

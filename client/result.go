@@ -90,6 +90,7 @@ type Result struct {
 	Dead bool
 
 	// For Refused and Unknown. Reason is for a person, and may be the gateway's text.
+	// An Unknown has a Refusal only if that is Unauthorized: get a new token, and send the spend again.
 	Refusal    Refusal
 	Reason     string
 	RetryAfter time.Duration

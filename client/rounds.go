@@ -40,8 +40,8 @@ type NodeStatus struct {
 func (c *Client) Status(ctx context.Context) (Status, error) {
 	var best *Status
 	var failures []error
-	for turn := range uint32(len(c.gateways)) {
-		status, err := c.statusOf(ctx, c.gateway(c.current.Load()+turn))
+	for turn := range c.gateways {
+		status, err := c.statusOf(ctx, c.gateway(c.route.Current()+turn))
 		switch {
 		case err != nil:
 			failures = append(failures, err)

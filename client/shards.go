@@ -13,8 +13,8 @@ import (
 // split changes it, so it suits reports and not decisions.
 func (c *Client) Shards(ctx context.Context) (proof.Cut, error) {
 	var failures []error
-	for turn := range uint32(len(c.gateways)) {
-		g := c.gateway(c.current.Load() + turn)
+	for turn := range c.gateways {
+		g := c.gateway(c.route.Current() + turn)
 		cut, err := g.shards(ctx)
 		if err == nil {
 			return cut, nil

@@ -22,9 +22,10 @@ import (
 // KeyLife is how long after its announcement a key may be used.
 const KeyLife = 24 * time.Hour
 
-// inDate also bounds how far ahead an announcement may be dated. Otherwise whoever once
+// InDate reports whether a key that was announced at this time may still be used.
+// It also bounds how far ahead an announcement may be dated. Otherwise whoever once
 // had a gateway's TLS key could sign one that a phone keeps after the certificate has expired.
-func inDate(announced int64, now time.Time) bool {
+func InDate(announced int64, now time.Time) bool {
 	return now.Sub(time.UnixMilli(announced)).Abs() < KeyLife
 }
 
@@ -119,7 +120,7 @@ func (t *Trust) Verify(encoded []byte, name string, now time.Time) (Announcement
 		}
 		t.remember(announced{name, string(encoded)}, a)
 	}
-	if !inDate(a.Time, now) {
+	if !InDate(a.Time, now) {
 		return a, errors.New("the gateway's key has expired, or this clock is wrong")
 	}
 	return a, nil

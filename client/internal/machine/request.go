@@ -92,6 +92,9 @@ type Request struct {
 
 // Start begins a request.
 func (r *Request) Start(c *Client, now Time, ask *Ask) {
+	if r.actions == nil {
+		r.actions = make([]Action, 0, 4)
+	}
 	at := c.Current()
 	*r = Request{
 		client: c, ask: *ask, began: now, giveUp: now + ask.Timeout, tries: r.tries[:0], actions: r.actions[:0],

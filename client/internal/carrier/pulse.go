@@ -1,4 +1,4 @@
-package client
+package carrier
 
 import (
 	"context"
@@ -18,12 +18,12 @@ const (
 	stallAfter = 50 * time.Millisecond
 )
 
-// pulse tells a silent gateway from a slow one. A gateway answers a probe at
+// Pulse tells a silent gateway from a slow one. A gateway answers a probe at
 // once, however long its proofs take, so only one that owes answers and leaves
 // a probe overdue is silent.
-type pulse struct {
+type Pulse struct {
 	probe   func() // never blocks
-	caution *caution
+	caution *Caution
 
 	mu        sync.Mutex
 	owed      int       // tries in flight
@@ -39,14 +39,15 @@ type pulse struct {
 	declare   context.CancelFunc // ends silence
 }
 
-func newPulse(probe func(), c *caution) *pulse {
-	p := &pulse{probe: probe, caution: c}
+// NewPulse takes the way to send a probe.
+func NewPulse(probe func(), c *Caution) *Pulse {
+	p := &Pulse{probe: probe, caution: c}
 	p.silence, p.declare = context.WithCancel(context.Background())
 	return p
 }
 
-// begin notes a try, and end that it is over.
-func (p *pulse) begin() {
+// Begin notes a try.
+func (p *Pulse) Begin() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.owed++
@@ -56,27 +57,22 @@ func (p *pulse) begin() {
 	}
 }
 
-func (p *pulse) end() {
+// End notes that one is over.
+func (p *Pulse) End() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.owed--
 }
 
-func (p *pulse) waiting() bool {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	return p.owed > 0
-}
-
-// silent returns a context that ends when the gateway is found silent.
-func (p *pulse) silent() context.Context {
+// Silent returns a context that ends when the gateway is found silent.
+func (p *Pulse) Silent() context.Context {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.silence
 }
 
-// greeted notes that a new connection was greeted at this time. The reply gives its first round trip.
-func (p *pulse) greeted(at time.Time) {
+// Greeted notes that a new connection was greeted at this time. The reply gives its first round trip.
+func (p *Pulse) Greeted(at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.roundTrip, p.measured = 0, false
@@ -85,9 +81,9 @@ func (p *pulse) greeted(at time.Time) {
 	}
 }
 
-// hear notes a word from the gateway. The round trip rises at once and falls
+// Hear notes a word from the gateway. The round trip rises at once and falls
 // slowly, so a link that has been late is given longer.
-func (p *pulse) hear() {
+func (p *Pulse) Hear() {
 	now := time.Now()
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -107,27 +103,27 @@ func (p *pulse) hear() {
 }
 
 // heardLately reports whether the gateway has a connection, as even an idle one is pinged.
-func (p *pulse) heardLately() bool {
+func (p *Pulse) heardLately() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return time.Since(p.heardAt) < probeAfter+pingTimeout
 }
 
-// shortestRoundTrip is the distance to the gateway, without any queue.
-func (p *pulse) shortestRoundTrip() time.Duration {
+// RoundTrip is the distance to the gateway, without any queue.
+func (p *Pulse) RoundTrip() time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.shortest
 }
 
-func (p *pulse) restart(now time.Time) {
+func (p *Pulse) restart(now time.Time) {
 	p.quietFrom, p.probedAt = now, time.Time{}
 	if p.silence.Err() != nil {
 		p.silence, p.declare = context.WithCancel(context.Background())
 	}
 }
 
-func (p *pulse) checkAt(due time.Time) {
+func (p *Pulse) checkAt(due time.Time) {
 	p.due = due
 	if p.timer == nil {
 		p.timer = time.AfterFunc(time.Until(due), p.check)
@@ -136,7 +132,7 @@ func (p *pulse) checkAt(due time.Time) {
 	}
 }
 
-func (p *pulse) check() {
+func (p *Pulse) check() {
 	runtime.Gosched() // a timer jumps the queue in which the connection's reader may be waiting
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -158,7 +154,7 @@ func (p *pulse) check() {
 	}
 }
 
-func (p *pulse) grace() time.Duration {
+func (p *Pulse) grace() time.Duration {
 	if !p.measured {
 		return p.caution.extend(firstGrace)
 	}

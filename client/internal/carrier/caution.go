@@ -1,4 +1,4 @@
-package client
+package carrier
 
 import (
 	"sync/atomic"
@@ -11,14 +11,14 @@ const (
 	cautiousGrace = 2 * time.Second
 )
 
-// caution remembers that a gateway which was found silent spoke again. Its link
+// Caution remembers that a gateway which was found silent spoke again. Its link
 // is then likely to be full, and second tries would only add to the load.
-type caution struct{ until atomic.Pointer[time.Time] }
+type Caution struct{ until atomic.Pointer[time.Time] }
 
-func (c *caution) falseAlarm(now time.Time) { c.until.Store(new(now.Add(cautionFor))) }
+func (c *Caution) falseAlarm(now time.Time) { c.until.Store(new(now.Add(cautionFor))) }
 
 // extend returns a probe's grace, given the usual one.
-func (c *caution) extend(grace time.Duration) time.Duration {
+func (c *Caution) extend(grace time.Duration) time.Duration {
 	if until := c.until.Load(); until != nil && time.Now().Before(*until) {
 		return max(grace, cautiousGrace)
 	}

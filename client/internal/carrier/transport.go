@@ -1,4 +1,4 @@
-package client
+package carrier
 
 import (
 	"context"
@@ -25,17 +25,18 @@ const (
 
 var (
 	errOnlyHTTP1 = errors.New("the server does not speak HTTP/2")
-	// errNoHandshake is how a busy gateway turns away a new connection.
-	errNoHandshake = errors.New("the gateway refused to shake hands, as it does when overloaded; try another, or try again shortly")
+	// ErrNoHandshake is how a busy gateway turns away a new connection.
+	ErrNoHandshake = errors.New("the gateway refused to shake hands, as it does when overloaded; try another, or try again shortly")
 )
 
-// transport carries calls to one gateway.
-type transport struct {
+// Transport carries calls to one gateway.
+type Transport struct {
+	url string
 	// http2 dials one connection at a time. Otherwise each call that found no
 	// connection would shake hands for itself, a thousand at once in a failover.
 	http2 *http.Transport
 	// pulse's probes are the pings that http2 sends by itself.
-	pulse *pulse
+	pulse *Pulse
 	// http1 takes over behind a proxy that speaks nothing else. It has no pings,
 	// so its silence shows nothing.
 	http1     *http.Transport
@@ -44,10 +45,11 @@ type transport struct {
 	spokeHTTP2 atomic.Bool
 }
 
-func (s *shared) newTransport(gateway string) *transport {
+// NewTransport returns the transport to the gateway with this URL. It connects when first used.
+func (c *Config) NewTransport(gateway string) *Transport {
 	u, _ := url.Parse(gateway) // it has been checked
 	secure := u.Scheme == "https"
-	t := &transport{http1: s.newHTTP(), http2: s.newHTTP(), pulse: newPulse(func() {}, new(caution))}
+	t := &Transport{url: gateway, http1: c.newHTTP(), http2: c.newHTTP(), pulse: NewPulse(func() {}, new(Caution))}
 	t.http1.Protocols.SetHTTP1(true)
 	t.http1.MaxIdleConnsPerHost = maxIdleHTTP1
 	t.http2.Protocols.SetHTTP1(secure) // offered only to learn that it is all there is
@@ -66,32 +68,32 @@ func (s *shared) newTransport(gateway string) *transport {
 		if t.onlyHTTP1.Load() {
 			return nil, errOnlyHTTP1
 		}
-		conn, err := s.options.Dial(ctx, network, address)
+		conn, err := c.Dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
-		t.pulse.greeted(time.Now())
+		t.pulse.Greeted(time.Now())
 		if !secure {
 			conn = &sniffedConn{Conn: conn, transport: t}
 		}
 		corked := cork.New(conn)
 		corked.Cork()
-		return heardConn{corked, t.pulse.hear}, nil
+		return heardConn{corked, t.pulse.Hear}, nil
 	}
-	if s.proxy == nil || !behindProxy([]string{gateway}) {
+	if c.Proxy == nil || !BehindProxy(gateway) {
 		t.http2.DialTLSContext = t.shakeHands
 	}
 	return t
 }
 
-func (s *shared) newHTTP() *http.Transport {
+func (c *Config) newHTTP() *http.Transport {
 	return &http.Transport{
 		Protocols:              new(http.Protocols),
-		Proxy:                  s.proxy,
+		Proxy:                  c.Proxy,
 		OnProxyConnectResponse: checkTunnel,
-		DialContext:            s.options.Dial,
-		TLSClientConfig:        s.tls.Clone(),
-		TLSHandshakeTimeout:    2 * dialTimeout,
+		DialContext:            c.Dial,
+		TLSClientConfig:        c.TLS.Clone(),
+		TLSHandshakeTimeout:    2 * DialTimeout,
 		IdleConnTimeout:        idleTimeout,
 		DisableCompression:     true,
 	}
@@ -106,7 +108,7 @@ func checkTunnel(_ context.Context, proxy *url.URL, _ *http.Request, r *http.Res
 }
 
 // shakeHands does what the HTTP library would, but reports a failure as one to dial.
-func (t *transport) shakeHands(ctx context.Context, network, address string) (net.Conn, error) {
+func (t *Transport) shakeHands(ctx context.Context, network, address string) (net.Conn, error) {
 	conn, err := t.http2.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
@@ -125,14 +127,15 @@ func (t *transport) shakeHands(ctx context.Context, network, address string) (ne
 	// Package tls gives a received alert no type that can be named.
 	var alert *net.OpError
 	if errors.As(err, &alert) && alert.Op == "remote error" && alert.Err.Error() == tls.AlertError(internalErrorAlert).Error() {
-		err = errNoHandshake
+		err = ErrNoHandshake
 	}
 	return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 }
 
 const internalErrorAlert = 80
 
-func (t *transport) roundTrip(r *http.Request) (*http.Response, error) {
+// RoundTrip sends one HTTP request.
+func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if t.onlyHTTP1.Load() {
 		return t.http1.RoundTrip(r)
 	}
@@ -152,7 +155,8 @@ func (t *transport) roundTrip(r *http.Request) (*http.Response, error) {
 	return t.http1.RoundTrip(again)
 }
 
-func (t *transport) closeIdle() {
+// CloseIdle drops the connections that are not in use.
+func (t *Transport) CloseIdle() {
 	t.http2.CloseIdleConnections()
 	t.http1.CloseIdleConnections()
 }
@@ -161,7 +165,7 @@ func (t *transport) closeIdle() {
 // server speaks HTTP/1. Such a server has understood no request.
 type sniffedConn struct {
 	net.Conn
-	transport *transport
+	transport *Transport
 	sniffed   bool
 }
 

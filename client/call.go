@@ -1,0 +1,178 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/datagram"
+)
+
+// call runs the machine of a single spend or lookup, on the caller's goroutine.
+type call struct {
+	request
+	client        *Client
+	untilAccepted bool
+	result        Result
+	tries         []callTry // by the machine's numbers; nil once closed
+	arrivals      chan arrival
+	// ended is closed with the call. It is nil until a goroutine needs it.
+	ended chan struct{}
+}
+
+// callTry is one try's carrier. It does as it is told, and turns what comes back into events.
+type callTry interface {
+	open(ctx context.Context)
+	send(ctx context.Context)
+	repeat()
+	close()
+}
+
+// arrival is a datagram for a try, or else work that another goroutine hands back to the call's.
+type arrival struct {
+	try      *datagramTry
+	datagram []byte
+	work     func()
+}
+
+func (c *call) run(ctx context.Context) {
+	if ctx.Err() != nil {
+		c.result = Result{StateID: c.id, Reason: "cancelled before it was sent"}
+		return
+	}
+	o := &c.client.options
+	ask := machine.Ask{UntilAccepted: c.untilAccepted, MayUseHTTPS: o.Calls == Auto, Timeout: o.Timeout}
+	if deadline, ok := ctx.Deadline(); ok {
+		ask.Timeout = min(ask.Timeout, time.Until(deadline))
+	}
+	alone := true
+	if !c.preparing {
+		alone = c.client.waitingCalls.Add(1) == 1
+		defer c.client.waitingCalls.Add(-1)
+	}
+	if o.Calls == HTTPS || o.Calls == Auto && !alone {
+		ask.Carrier = machine.HTTPS
+	}
+	c.arrivals = make(chan arrival, datagram.MaxParts+4)
+	c.start(c.client.route, &ask)
+	timer := time.NewTimer(ask.Timeout)
+	defer timer.Stop()
+	for c.act(ctx) {
+		timer.Reset(c.Wake() - c.client.clock())
+		select {
+		case a := <-c.arrivals:
+			c.take(ctx, a)
+		case <-timer.C:
+			if len(c.arrivals) == 0 { // a caller that was itself held up must not blame the gateway
+				c.step(nil, machine.Event{Kind: machine.Tick})
+			}
+		case <-ctx.Done():
+			c.step(nil, machine.Event{Kind: machine.Cancel})
+		}
+	}
+	if c.ended != nil {
+		close(c.ended)
+	}
+	c.conclude(&c.result)
+}
+
+func (c *call) take(ctx context.Context, a arrival) {
+	switch {
+	case a.work != nil:
+		a.work()
+	case c.isOpen(a.try):
+		a.try.take(ctx, a.datagram)
+	}
+}
+
+// act does what the machine says, and reports whether the call goes on.
+func (c *call) act(ctx context.Context) bool {
+	for a, ok := c.Next(); ok; a, ok = c.Next() {
+		switch a.Kind {
+		case machine.Open:
+			c.open(ctx, a)
+		case machine.Send:
+			c.sending()
+			if c.preparing {
+				c.step(nil, machine.Event{Kind: machine.Cancel})
+			} else {
+				c.tries[a.Try].send(ctx)
+			}
+		case machine.Repeat:
+			c.tries[a.Try].repeat()
+		case machine.Close:
+			c.tries[a.Try].close()
+			c.tries[a.Try] = nil
+		case machine.CheckRounds:
+			c.checkRounds(ctx, a.Gateway)
+		case machine.Finish:
+			return false
+		}
+	}
+	return true
+}
+
+func (c *call) open(ctx context.Context, a machine.Action) {
+	first := len(c.tries) == 0
+	if a.Try == len(c.tries) {
+		c.tries = append(c.tries, nil)
+	}
+	if a.Carrier == machine.Datagram {
+		c.tries[a.Try] = &datagramTry{call: c, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
+	} else {
+		c.client.connectDevice()
+		c.tries[a.Try] = &httpsTry{call: c, gateway: c.client.gateway(a.Gateway)}
+	}
+	c.tries[a.Try].open(ctx)
+}
+
+func (c *call) isOpen(t callTry) bool { return slices.Contains(c.tries, t) }
+
+// step gives the machine an event about a try that is open, or about none.
+func (c *call) step(t callTry, e machine.Event) {
+	e.Try, e.Deadline = slices.Index(c.tries, t), c.deadline
+	c.Step(c.client.clock(), &e)
+}
+
+// mailbox returns the way for another goroutine to have work done on the call's, unless the call ends first.
+func (c *call) mailbox() func(work func()) {
+	if c.ended == nil {
+		c.ended = make(chan struct{})
+	}
+	ended := c.ended
+	return func(work func()) {
+		select {
+		case c.arrivals <- arrival{work: work}:
+		case <-ended:
+		}
+	}
+}
+
+func (c *call) checkRounds(ctx context.Context, turn int) {
+	c.suspected = true
+	c.client.connectDevice()
+	g, post := c.client.gateway(turn), c.mailbox()
+	go func() {
+		evidence, cut := c.client.newestCut(ctx, g)
+		post(func() {
+			if c.client.missedDeadline(&c.request, evidence, cut, &c.result) {
+				c.step(nil, machine.Event{Kind: machine.Missed})
+			}
+		})
+	}()
+}
+
+// takeFinal takes the last answer that a try will get. err says why its round could not be verified.
+func (c *call) takeFinal(t callTry, g *gateway, a *pb.StreamAnswer, evidence *round, err error) {
+	if err != nil {
+		c.step(t, c.failed(machine.Inconclusive, err))
+		return
+	}
+	e, _ := c.client.judge(&c.request, g, a, evidence, &c.result) // the request keeps the error
+	if e.Kind == machine.Notice && !c.untilAccepted {
+		e.Kind = machine.Inconclusive
+	}
+	c.step(t, e)
+}

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/client/internal/carrier"
+	"keelstone.example/keelstone/client/internal/machine"
+)
+
+// httpsTry carries a call's try as one RPC.
+type httpsTry struct {
+	call    *call
+	gateway *gateway
+	cancel  context.CancelFunc // ends what it is waiting for
+}
+
+// await runs wait on a goroutine of its own. That passes work back through report, which drops it once the try is closed.
+func (t *httpsTry) await(ctx context.Context, wait func(ctx context.Context, report func(func()))) {
+	t.close()
+	ctx, t.cancel = context.WithCancel(ctx)
+	post := t.call.mailbox()
+	go wait(ctx, func(work func()) {
+		post(func() {
+			if t.call.isOpen(t) && ctx.Err() == nil {
+				work()
+			}
+		})
+	})
+}
+
+func (t *httpsTry) open(ctx context.Context) {
+	if t.gateway.transport.Connected() {
+		t.connected(nil)
+		return
+	}
+	t.await(ctx, func(ctx context.Context, report func(func())) {
+		err := t.gateway.transport.Connect(ctx)
+		report(func() { t.connected(err) })
+	})
+}
+
+func (t *httpsTry) connected(err error) {
+	switch c := t.call; {
+	case err == nil:
+		c.step(t, machine.Event{Kind: machine.Ready, RoundTrip: t.gateway.transport.RoundTripTime()})
+	case errors.Is(err, carrier.ErrNoHandshake):
+		c.step(t, c.refused(busy))
+	default:
+		c.step(t, c.unsent(err))
+	}
+}
+
+func (t *httpsTry) send(ctx context.Context) {
+	c, g := t.call, t.gateway
+	t.await(ctx, func(ctx context.Context, report func(func())) {
+		if len(c.client.options.Gateways) > 1 {
+			defer g.transport.Watch(func() { report(func() { c.step(t, machine.Event{Kind: machine.Silent}) }) })()
+		}
+		a, err := t.ask(ctx)
+		if err != nil {
+			report(func() { t.failed(err) })
+			return
+		}
+		var evidence *round
+		if len(a.Checkpoint) > 0 {
+			evidence, err = c.client.verifyRound(ctx, g, a.Checkpoint)
+		}
+		report(func() {
+			c.takeFinal(t, g, &pb.StreamAnswer{Outcome: a.Outcome, Proof: a.Proof, Acceptance: a.Acceptance, Failure: a.Failure, Pending: a.Pending}, evidence, err)
+		})
+	})
+}
+
+// ask reads only fields of the call that never change once it has started.
+func (t *httpsTry) ask(ctx context.Context) (*pb.Answer, error) {
+	c := t.call
+	if c.lookup {
+		return t.gateway.rpc.Lookup(ctx, &pb.LookupRequest{StateId: c.id.String(), MinRound: c.minRound})
+	}
+	return t.gateway.rpc.Spend(ctx, &pb.SpendRequest{
+		Owner: c.spend.Owner.String(), Source: c.spend.Source.String(), Payload: c.spend.Payload.String(),
+		Signature: hex.EncodeToString(c.spend.Signature[:]), LastRound: c.spend.LastRound, ReturnAccepted: c.untilAccepted,
+	})
+}
+
+func (t *httpsTry) failed(err error) {
+	switch c := t.call; {
+	case carrier.NeverSent(err):
+		t.connected(err)
+	case connect.CodeOf(err) == connect.CodeUnauthenticated:
+		c.step(t, c.refused(&pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: strings.TrimPrefix(err.Error(), "unauthenticated: ")}))
+	default:
+		c.step(t, c.failed(machine.Lost, fmt.Errorf("no answer from %s: %w", t.gateway.url, err)))
+	}
+}
+
+func (*httpsTry) repeat() {} // TCP does
+
+func (t *httpsTry) close() {
+	if t.cancel != nil {
+		t.cancel()
+	}
+}

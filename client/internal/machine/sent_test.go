@@ -1,0 +1,68 @@
+package machine
+
+import (
+	"testing"
+
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestNoUnsettledSpendIsRefusedHoweverManyThereAre(t *testing.T) {
+	var sent Sent
+	end := func(i int, left legacy) (sentBefore bool) {
+		ask := &Ask{ID: chaintest.Hash(i)}
+		sent.begin(ask)
+		return sent.end(ask, left)
+	}
+	const many = 3 * sentParts * keptInPart
+	for i := range many {
+		end(i, legacy{maybeLogged: true})
+		end(-1-i, legacy{boundTo: new(proof.Hash)})
+	}
+	for i := range many {
+		if !end(i, legacy{refused: true}) {
+			t.Fatalf("spend %d was unknown, and then refused", i)
+		}
+	}
+	refused := 0
+	for i := range 1000 {
+		if !end(many+i, legacy{refused: true}) {
+			refused++
+		}
+	}
+	if refused < 900 {
+		t.Errorf("only %d of 1,000 new spends were reported refused", refused)
+	}
+	for i := range sent {
+		if part := &sent[i]; len(part.underWay) > 0 || len(part.unsettled) > keptInPart || len(part.certified) > keptInPart {
+			t.Fatalf("part %d holds %d, %d and %d spends", i, len(part.underWay), len(part.unsettled), len(part.certified))
+		}
+	}
+}
+
+// Each case ends another request for the state while a spend of it stands accepted.
+func TestAnotherRequestsResultDoesNotLetAnAcceptedSpendBeRefused(t *testing.T) {
+	id, mine, rival := proof.Hash{1}, proof.Hash{2}, proof.Hash{3}
+	spend, cancellation, lookup := &Ask{ID: id, Payload: mine}, &Ask{ID: id, Payload: rival}, &Ask{ID: id, Lookup: true}
+	for name, c := range map[string]struct {
+		other            *Ask
+		left             legacy
+		settled, refused bool
+	}{
+		"a cancellation loses to it":  {cancellation, legacy{boundTo: &mine}, true, false},
+		"a cancellation beats it":     {cancellation, legacy{boundTo: &rival}, true, true},
+		"an earlier try has expired":  {spend, legacy{}, false, false},
+		"a lookup shows it certified": {lookup, legacy{boundTo: &mine}, true, false},
+		"a lookup shows it unspent":   {lookup, legacy{}, false, false},
+	} {
+		var sent Sent
+		sent.begin(c.other)
+		sent.begin(spend)
+		sent.end(spend, legacy{maybeLogged: true, deadline: 21})
+		sent.end(c.other, c.left)
+		_, unsettled := sent.begin(spend)
+		if refused := !sent.end(spend, legacy{refused: true}); refused != c.refused || unsettled == c.settled {
+			t.Errorf("%s: sent again, refused is %v and unsettled is %v", name, refused, unsettled)
+		}
+	}
+}
