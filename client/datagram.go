@@ -132,7 +132,7 @@ func (t *datagramTry) take(ctx context.Context, b []byte) {
 		t.takeKey(m)
 	case m.Kind == datagram.Busy && !t.sealed: // anyone on the path can send one, so it never speaks for a Request
 		e := c.refused(busy)
-		e.HTTPSRoom = m.Cookie[0] == 1
+		e.HTTPSRoom = m.Cookie[0] == datagram.TryHTTPS
 		c.step(t, e)
 	case m.Kind == datagram.Stale && t.sealed:
 		t.drop(machine.Stale, errStale)

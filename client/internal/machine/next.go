@@ -170,6 +170,10 @@ func (r *Request) pause(now Time) {
 	wait := max(min(retryWait<<min(r.pauses, 8), maxBackOff), min(r.retryAfter, maxRetryAfter))
 	r.nextAt = now + wait + c.jitter(wait)
 	r.pauses, r.opens, r.left, r.busy = r.pauses+1, 0, c.Gateways, false
+	if r.fellBack { // HTTPS has failed too, so datagrams were not the trouble
+		r.fellBack, r.carrier, r.quietFrom = false, Datagram, r.nextAt
+		r.closeOpening(HTTPS)
+	}
 	gatewayIsUp := r.refusal != 0 || r.retryAfter != 0
 	if r.carrier == Stream && gatewayIsUp && now-max(r.began, Time(c.answeredAt.Load())) < stayFor {
 		r.seenAt = c.Current()

@@ -36,8 +36,10 @@ type try struct {
 	extra bool
 	// lastCall is set once it has been asked again after another's refusal.
 	lastCall bool
-	noticed  bool // a notice has come
-	gateway  int
+	// outstayed is set once it has passed its limit. Signs of life then no longer make it one to rely on.
+	outstayed bool
+	noticed   bool // a notice has come
+	gateway   int
 
 	openedAt, sentAt Time
 	repeatAt         Time // of an active datagram
@@ -135,11 +137,17 @@ func (r *Request) Wake() Time {
 func (r *Request) Step(now Time, e *Event) {
 	switch {
 	case r.Ending.Outcome != Unfinished:
-	case e.Kind == Cancel, e.Kind == Tick && now >= r.giveUp:
+	case e.Kind == Cancel:
+		r.stop()
+	case e.Kind == Tick && now >= r.giveUp:
+		if r.has(active) { // or a gateway that never answers would hold every request with a short timeout
+			r.moveTo(r.seenAt + 1)
+		}
 		r.stop()
 	case e.Kind == Tick:
 		r.tick(now)
 	case e.Kind == Missed:
+		r.moveTo(r.seenAt + 1) // as for any unproven expiry
 		r.finish(WithAnswer, legacy{maybeLogged: true})
 	case e.Try < len(r.tries) && r.tries[e.Try].stage != closed:
 		r.stepTry(now, e)
@@ -151,7 +159,7 @@ func (r *Request) tick(now Time) {
 		switch t := &r.tries[i]; {
 		case t.stage == closed:
 		case now >= t.limitAt && t.stage == active && r.client.Gateways > 1:
-			t.limitAt = now + r.tryLimit()
+			t.limitAt, t.outstayed = now+r.tryLimit(), true
 			r.fallSilent(now, i)
 		case now >= t.limitAt:
 			r.lose(now, i, t.stage == opening)
@@ -182,7 +190,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 	case Ready, Key:
 		r.ready(now, i, e.RoundTrip)
 	case Heard:
-		if t.stage == silent && t.carrier != Datagram { // a datagram that is not sealed could be anyone's
+		if t.stage == silent && t.carrier != Datagram && !t.outstayed { // a datagram that is not sealed could be anyone's
 			r.relyOn(i)
 		}
 	case Cookie:
@@ -286,6 +294,9 @@ func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
 	if r.ask.UntilAccepted && r.deadline != 0 {
 		r.moveTo(t.gateway)
 		r.finish(AsAccepted, legacy{maybeLogged: true})
+		return
+	}
+	if t.outstayed {
 		return
 	}
 	r.relyOn(i)

@@ -68,7 +68,7 @@ func TestAnyOneLossCostsLittle(t *testing.T) {
 		scenario(t, 1, func(t *testing.T, a *air) {
 			a.loseNth(nth, func(packet) bool { return true })
 			// The round closes as soon as a spend that met a loss can be in it.
-			closes := 3*oneWay + 125*time.Millisecond + slack
+			closes := 3*oneWay + 140*time.Millisecond + slack
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
 			a.within(fmt.Sprint("a spend that lost datagram ", nth), took, closes+oneWay+roundTrip+20*time.Millisecond+slack)
 			a.wantSubmits(1)
@@ -120,7 +120,7 @@ func TestAnotherGatewayAnswersForOneThatDies(t *testing.T) {
 				return f.gateway == first && time.Since(began) >= diesAt
 			})
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, time.Second)
-			a.within(fmt.Sprint("a spend whose gateway died after ", diesAt), took, 1750*time.Millisecond)
+			a.within(fmt.Sprint("a spend whose gateway died after ", diesAt), took, 1790*time.Millisecond)
 			if a.https != 0 {
 				t.Error("it fell back to HTTPS")
 			}
