@@ -201,9 +201,11 @@ func (r *Request) stepTry(now Time, e *Event) {
 	case Notice:
 		r.notice(now, i, e.Expect, accepted)
 	case Part:
-		r.relyOn(i)
-		t.repeatAt = now + r.client.backOff(partWait, t.parts)
-		t.parts++
+		if !t.outstayed {
+			r.relyOn(i)
+			t.repeatAt = now + r.client.backOff(partWait, t.parts)
+			t.parts++
+		}
 	case Silent:
 		if t.stage == active {
 			r.fallSilent(now, i)

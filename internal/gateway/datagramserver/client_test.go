@@ -1,0 +1,67 @@
+package datagramserver_test
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/gateway"
+)
+
+func TestPrepareFindsAGatewayAndSavesTheSpendARoundTrip(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		silent := ""
+		a.setLoss(func(f packet) bool {
+			if silent == "" {
+				silent = f.gateway
+			}
+			return f.gateway == silent
+		})
+		c := a.client(client.Options{})
+		if err := c.Prepare(t.Context()); err != nil || len(a.seen(datagram.Request)) != 0 {
+			t.Fatalf("%v, with %d requests", err, len(a.seen(datagram.Request)))
+		}
+		_, took := a.spend(c, 1, client.Certified, oneWay+slack)
+		a.within("the spend", took, roundTrip+2*slack)
+
+		a.setLoss(func(packet) bool { return true })
+		if err := a.client(client.Options{Calls: client.Datagrams, Timeout: time.Second}).Prepare(t.Context()); err == nil {
+			t.Error("it prepared with no gateway in reach")
+		}
+	})
+}
+
+func TestASlowLinkIsNoReasonForHTTPS(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		const delay = 250 * time.Millisecond
+		held := map[string]bool{}
+		a.setLoss(func(f packet) bool {
+			hold := f.fromPhone() && !held[string(f.raw)]
+			if hold {
+				held[string(f.raw)] = true
+				time.AfterFunc(delay, func() { a.send(f.phone, f.gateway, f.raw) })
+			}
+			return hold
+		})
+		a.spend(a.client(client.Options{}), 1, client.Certified, time.Second)
+		a.wantSubmits(1)
+		if a.https != 0 {
+			t.Error("it fell back to HTTPS")
+		}
+	})
+}
+
+func TestABadTokenIsReportedAtOnceEvenIfTheSpendIsInDoubt(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		c := a.client(client.Options{})
+		a.spend(c, 1, client.Certified, time.Second)
+		a.Stop(0) // it comes back with a new key, and knows no token
+		a.start(0, gateway.Config{TokensFile: t.TempDir() + "/tokens.json"})
+		result, took := a.spend(c, 2, client.Unknown) // anyone on the path could have sent the Stale
+		if result.Refusal != client.Unauthorized {
+			t.Errorf("the refusal is %q", result.Refusal)
+		}
+		a.within("the report", took, 3*roundTrip+slack)
+	})
+}
