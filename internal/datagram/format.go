@@ -3,7 +3,7 @@
 //
 // This package has what both ends share, which is the messages (format.go,
 // parts.go), the gateway's signed key (announcement.go) and the sealing
-// (seal.go), and it has the phone's side (phone.go, leg.go).
+// (seal.go). The phone's side is in package client, and its socket in dial.go.
 package datagram
 
 import (
