@@ -131,7 +131,7 @@ func (t *datagramTry) take(ctx context.Context, b []byte) {
 	case m.Kind == datagram.Key && !t.sealed:
 		t.takeKey(m)
 	case m.Kind == datagram.Busy && !t.sealed: // anyone on the path can send one, so it never speaks for a Request
-		e := c.refused(busy)
+		e := c.refused(busy(busyText))
 		e.HTTPSRoom = m.Cookie[0] == datagram.TryHTTPS
 		c.step(t, e)
 	case m.Kind == datagram.Stale && t.sealed:

@@ -51,7 +51,7 @@ func (t *httpsTry) connected(err error) {
 	case err == nil:
 		c.step(t, machine.Event{Kind: machine.Ready, RoundTrip: t.gateway.transport.RoundTripTime()})
 	case errors.Is(err, carrier.ErrNoHandshake):
-		c.step(t, c.refused(busy))
+		c.step(t, c.refused(busy(err.Error())))
 	default:
 		c.step(t, c.unsent(err))
 	}

@@ -202,15 +202,16 @@ func retryAfter(f *pb.Failure) time.Duration {
 	return time.Duration(f.GetRetryAfterMs()) * time.Millisecond
 }
 
-// busy is what a gateway means by a Busy, or by turning a handshake away.
-var busy = &pb.Failure{
-	Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true,
-	Message: "the gateway is overloaded; try another, or try again shortly",
+const busyText = "the gateway is overloaded; try another, or try again shortly"
+
+// busy returns what a gateway means by a Busy, or by turning a handshake away.
+func busy(text string) *pb.Failure {
+	return &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true, Message: text}
 }
 
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
-	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && f.Refusal == busy.Refusal}
+	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
 }
 
 // failed notes a try that may have been sent, and got no usable answer.
@@ -241,7 +242,7 @@ func (r *request) conclude(result *Result) {
 	*result = r.result(Unknown)
 	result.Reason, result.RetryAfter = r.refusalText, end.RetryAfter
 	if end.Refusal != r.refusal { // it was held back from a busy gateway
-		result.Reason = busy.Message
+		result.Reason = busyText
 	}
 	switch {
 	case end.Outcome == machine.AsRefused:
