@@ -1,6 +1,6 @@
 import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Client } from "./client/client.js";
-import type { CallOptions } from "./client/courier.js";
+import type { CallOptions } from "./client/options.js";
 import type { Certified, Conflict, Expired, Refused, Unknown } from "./client/result.js";
 import { fromHex, HASH_BYTES, type Hash, parseHash, toHex } from "./verify/bytes.js";
 import { check } from "./verify/errors.js";

@@ -1,9 +1,8 @@
 // verify/ works offline and imports nothing from client/.
 
 export type { Platform, Socket } from "./carriers/gateway.js";
-export { Client, type ClientOptions } from "./client/client.js";
-export type { CallOptions, LookupOptions } from "./client/courier.js";
-export type { CallCarrier } from "./client/datagrams.js";
+export { type CallCarrier, Client, type ClientOptions } from "./client/client.js";
+export type { CallOptions, LookupOptions } from "./client/options.js";
 export type {
   Acceptance,
   Accepted,
@@ -11,7 +10,6 @@ export type {
   Conflict,
   Expired,
   LookupResult,
-  Refusal,
   Refused,
   SpendResult,
   Unknown,
@@ -20,6 +18,7 @@ export { AnswerDiffersError, BadAnswerError, UnavailableError } from "./client/r
 export type { NodeStatus, Status } from "./client/rounds.js";
 export { NotTakenError, type Stream, type StreamOptions, type StreamSpendOptions } from "./client/stream.js";
 export { type Decision, Gate, type Scans, type TicketKey } from "./gate.js";
+export type { Refusal } from "./machine/events.js";
 export { type Bundle, encodeBundle, isBundle, MAX_BUNDLE_STATES, verifyBundle } from "./verify/bundle.js";
 export { fromHex, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 export { COMMITTEE_SIZE, type Header, QUORUM } from "./verify/checkpoint.js";

@@ -4,7 +4,7 @@ import { Agent, buildConnector, EnvHttpProxyAgent, fetch, WebSocket } from "undi
 import { Addresses } from "./carriers/addresses.js";
 import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
-import { Phone } from "./datagram/phone.js";
+import { datagrams } from "./datagram/phone.js";
 import type { Network } from "./verify/network.js";
 
 export { scansInFolder } from "./folder.js";
@@ -23,10 +23,10 @@ export class Client extends WebClient {
 }
 
 /** Datagrams must not go round a proxy, and off loopback a gateway's key can be checked only against the `ca`. */
-function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Phone | undefined {
+function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Platform["datagrams"] {
   const remote = gateways.some((url) => !url.startsWith("http:"));
   const proxied = remote && calls !== "datagram" && proxyIsSet();
-  return proxied || (remote && !network.ca) ? undefined : new Phone(network);
+  return proxied || (remote && !network.ca) ? undefined : datagrams(network, new Addresses());
 }
 
 function proxyIsSet(): boolean {

@@ -1,9 +1,5 @@
-/** Bounds on the wait between tries, whatever a gateway asks for. */
-export const MIN_RETRY_MS = 100;
-export const MAX_RETRY_MS = 2000;
-
 /** The longest delay that setTimeout takes. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
+export const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** A signal that aborts when its time is up, when its parent aborts, or when it is ended. */
 export class Watchdog {

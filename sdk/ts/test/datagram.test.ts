@@ -4,11 +4,13 @@ import { once } from "node:events";
 import { connect, createServer, type Server } from "node:net";
 import { after, before, type TestContext, test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
+import { Addresses } from "../src/carriers/addresses.js";
+import { webPlatform } from "../src/carriers/gateway.js";
 import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
 import { contents, Kind, openAnswer, parseMessage, parsePart, sealRequest, suite } from "../src/datagram/format.js";
-import { Phone } from "../src/datagram/phone.js";
+import { datagrams } from "../src/datagram/phone.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
-import { Client, type ClientOptions, fromHex, toHex } from "../src/node.js";
+import { Client, type ClientOptions, fromHex, hashOf, toHex } from "../src/node.js";
 import { LocalNetwork } from "./network.js";
 import { network, read } from "./vectors.js";
 
@@ -73,9 +75,14 @@ async function listenTwice(tcp: Server) {
 }
 
 /** Stands in front of a gateway. It passes on every connection, and each datagram that `passes`. */
-async function relay(t: TestContext, gateway: number, passes: (kind: number, size: number) => boolean = () => true) {
-  const port = Number(new URL(local.network.gateways[gateway] as string).port);
-  const seen = { kinds: [] as number[], connections: 0, url: "" };
+async function relay(
+  t: TestContext,
+  gateway: number,
+  passes: (kind: number, size: number) => boolean = () => true,
+  { network } = local,
+) {
+  const port = Number(new URL(network.gateways[gateway] as string).port);
+  const seen = { kinds: [] as number[], connections: 0 };
   const pass = (datagram: Buffer) => {
     seen.kinds.push(datagram.readUInt8(1));
     return passes(datagram.readUInt8(1), datagram.length);
@@ -99,8 +106,7 @@ async function relay(t: TestContext, gateway: number, passes: (kind: number, siz
   t.after(() => {
     for (const socket of [tcp, front, back]) socket.close();
   });
-  seen.url = `http://127.0.0.1:${own}`;
-  return seen;
+  return Object.assign(seen, { url: `http://127.0.0.1:${own}`, front });
 }
 
 function clientOf(t: TestContext, relays: { url: string }[], options: ClientOptions = {}) {
@@ -144,29 +150,76 @@ test("another gateway answers for one that falls silent", async (t) => {
 });
 
 test("a spend is refused once both its requests are", async (t) => {
+  // A missing token, since "invalid" shows by itself that no shard logs the spend.
+  const guarded = await LocalNetwork.init("--round", "250ms", "--replicas", "1", "--gateways", "2");
+  t.after(() => guarded.stop());
+  await guarded.command("token", "add", "--dir", guarded.dir, "wallet");
+  await guarded.up();
   // The first gateway is mute until the second has answered.
   const answering = new Set<number>();
   const passes = (gateway: number) => (kind: number) => kind !== Kind.answer || answering.add(gateway).size === 2;
-  const urls = [await relay(t, 0, passes(0)), await relay(t, 1, passes(1))].map(({ url }) => url);
-  const malformed = { urls, token: "", asked: { spend: Uint8Array.of(0) }, untilAccepted: false };
-  const outcome = await new Phone(local.network).ask(malformed, AbortSignal.timeout(60_000));
-  assert("reply" in outcome && outcome.reply.outcome === pb.Outcome.REFUSED);
-  assert.equal(outcome.unanswered, false);
+  const relays = [await relay(t, 0, passes(0), guarded), await relay(t, 1, passes(1), guarded)];
+  const client = new Client(guarded.network, { gateways: relays.map(({ url }) => url), calls: "datagram" });
+  t.after(() => client.close());
+  const result = await client.spend(guarded.fresh());
+  assert(result.outcome === "refused" && result.refusal === "unauthorized", result.outcome);
   assert.equal(answering.size, 2);
 });
 
-test("a hello that draws Busy is refused, and nothing is sealed", async (t) => {
-  const gateway = createSocket("udp4");
-  t.after(() => gateway.close());
-  gateway.on("message", (hello, from) => {
-    hello[1] = Kind.busy;
-    gateway.send(hello.subarray(0, 26), from.port, from.address);
+/** A gateway that answers each datagram with Busy. It passes connections on to a real one. */
+async function busy(t: TestContext, httpsRoom: boolean) {
+  const seen = await relay(t, 0, () => false);
+  seen.front.on("message", (datagram, from) => {
+    const answer = Buffer.from(datagram.subarray(0, 26)).fill(Kind.busy, 1, 2).fill(Number(httpsRoom), 10, 11);
+    seen.front.send(answer, from.port, from.address);
   });
-  await once(gateway.bind(0, "127.0.0.1"), "listening");
-  const urls = [`http://127.0.0.1:${gateway.address().port}`];
-  const request = { urls, token: "", asked: { spend: Uint8Array.of(0) }, untilAccepted: false };
-  const outcome = await new Phone(local.network).ask(request, AbortSignal.timeout(60_000));
-  assert("reply" in outcome && outcome.reply.failure?.gatewayBusy && !outcome.unanswered);
+  return seen;
+}
+
+test("a hello that draws Busy is refused, with nothing sealed and no call", async (t) => {
+  const seen = await busy(t, false);
+  const result = await clientOf(t, [seen]).spend(local.fresh());
+  assert(result.outcome === "refused" && result.refusal === "overloaded");
+  assert(seen.kinds.every((kind) => kind === Kind.hello) && seen.connections === 0);
+});
+
+test("a busy gateway that offers HTTPS is called", async (t) => {
+  assert.equal((await clientOf(t, [await busy(t, true)]).spend(local.fresh())).outcome, "certified");
+});
+
+test("a prepared client's first datagram is its request", async (t) => {
+  const seen = await relay(t, 0);
+  const client = clientOf(t, [seen]);
+  await client.prepare();
+  assert(seen.kinds.includes(Kind.key) && !seen.kinds.includes(Kind.request));
+  seen.kinds.length = 0;
+  assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert.equal(seen.kinds[0], Kind.request);
+});
+
+test("calls made together all go by datagram", async (t) => {
+  const seen = await relay(t, 0);
+  const client = clientOf(t, [seen]);
+  const results = await Promise.all(Array.from({ length: 20 }, () => client.spend(local.fresh())));
+  assert(results.every(({ outcome }) => outcome === "certified") && seen.connections === 0);
+});
+
+test("datagrams get past a silent address", async (t) => {
+  const seen = await relay(t, 0);
+  const mute = createSocket("udp4");
+  t.after(() => mute.close());
+  await once(mute.bind(Number(new URL(seen.url).port), "127.0.0.2"), "listening");
+  const addresses = new Addresses(async () => ["127.0.0.2", "127.0.0.1"].map((address) => ({ address, family: 4 })));
+  const platform = { ...webPlatform, datagrams: datagrams(local.network, addresses) };
+  const lookup = clientOf(t, [seen], { platform, calls: "datagram" }).lookup(hashOf("nobody's"));
+  await once(mute, "message");
+  assert.equal((await lookup).outcome, "unspent");
+});
+
+test("a token too long for a datagram goes by HTTPS", async (t) => {
+  const seen = await relay(t, 0);
+  await clientOf(t, [seen], { token: "x".repeat(1200) }).spend(local.fresh());
+  assert(seen.connections > 0 && !seen.kinds.includes(Kind.request));
 });
 
 test("blocked datagrams fall back to HTTPS, and are not tried again at once", async (t) => {

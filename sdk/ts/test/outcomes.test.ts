@@ -152,15 +152,12 @@ for (const carrier of ["single calls", "a stream"]) {
       },
     );
 
-    scenario(
-      "no quorum moves to the next gateway",
-      [refused(pb.Refusal.NO_QUORUM), certified.answer],
-      {},
-      async (via, tried) => {
-        assert.equal((await via.spend(spend)).outcome, "certified");
-        assert.deepEqual(tried.toSorted(), ["1", "2"]);
-      },
-    );
+    // Another gateway costs a stream a connection, so it first waits three seconds for a change of leader to pass.
+    const noQuorum = Array<Step>(carrier === "a stream" ? 7 : 1).fill(refused(pb.Refusal.NO_QUORUM));
+    scenario("no quorum moves to the next gateway", [...noQuorum, certified.answer], {}, async (via, tried) => {
+      assert.equal((await via.spend(spend)).outcome, "certified");
+      assert.deepEqual([tried.length, new Set(tried).size], [noQuorum.length + 1, 2]);
+    });
 
     const slow = (answer: Answer): Late => ({ afterMs: 2500, silent: false, answer });
     const silent = (answer: Answer): Late => ({ ...slow(answer), silent: true });
@@ -248,6 +245,20 @@ for (const carrier of ["single calls", "a stream"]) {
         assert.equal((await via.spend(spend)).outcome, "unknown");
       },
     );
+
+    const unauthorized = ["hang up" as const, refused(pb.Refusal.UNAUTHORIZED)];
+    scenario("a bad token after a lost try is told at once, as unknown", unauthorized, {}, async (via, tried) => {
+      const result = await via.spend(spend);
+      assert(result.outcome === "unknown" && result.refusal === "unauthorized" && tried.length === 2);
+    });
+
+    scenario("a call that is cancelled beforehand sends nothing", [certified.answer], {}, async (via, tried) => {
+      const signal = AbortSignal.abort(new Error("cancelled"));
+      assert.equal((await via.spend(spend, { signal })).outcome, "unknown");
+      await assert.rejects(via.lookup(certified.stateId, { signal }), /cancelled/);
+      await sleep(1000);
+      assert.deepEqual(tried, []);
+    });
 
     const doubts: Record<string, Step> = {
       "a lost connection": "hang up",

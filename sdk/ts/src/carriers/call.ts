@@ -1,18 +1,28 @@
 import { Code, ConnectError } from "@connectrpc/connect";
-import { NeverSentError, type Question, type Reply, unauthorized } from "./carrier.js";
+import { type Carrier, type Errand, type News, unauthorized } from "./carrier.js";
 import type { Gateway } from "./gateway.js";
 
-/** Carries a question as an HTTP request of its own. */
-export async function call(gateway: Gateway, question: Question, signal: AbortSignal): Promise<Reply> {
+/** Carries each try as an HTTP request of its own. */
+export const calls: Carrier<Gateway> = (gateway, errand) => {
+  void gateway.greet().then(errand.report);
+  return {
+    send() {
+      gateway.pulse.watch(errand);
+      void call(gateway, errand).then(errand.report);
+    },
+  };
+};
+
+async function call(gateway: Gateway, { question, signal }: Errand): Promise<News> {
   try {
-    if (!("spend" in question)) return await gateway.rpc.lookup(question, { signal });
+    if (!("spend" in question)) return { kind: "reply", reply: await gateway.rpc.lookup(question, { signal }) };
     const { spend, untilAccepted } = question;
-    const lastRound = BigInt(spend.lastRound ?? 0);
-    return await gateway.rpc.spend({ ...spend, lastRound, returnAccepted: untilAccepted }, { signal });
-  } catch (error) {
-    const { code, rawMessage, cause } = ConnectError.from(error);
+    const request = { ...spend, lastRound: BigInt(spend.lastRound ?? 0), returnAccepted: untilAccepted };
+    return { kind: "reply", reply: await gateway.rpc.spend(request, { signal }) };
+  } catch (failure) {
+    const { code, rawMessage, cause } = ConnectError.from(failure);
     if (code === Code.Unauthenticated) return unauthorized(rawMessage);
-    if (gateway.platform.neverSent(cause)) throw new NeverSentError(`cannot connect to ${gateway.url}`, { cause });
-    throw new Error(`no answer from ${gateway.url}: ${rawMessage}`, { cause });
+    const error = new Error(`no answer from ${gateway.url}: ${rawMessage}`, { cause });
+    return { kind: "lost", unsent: gateway.platform.neverSent(cause), error };
   }
 }

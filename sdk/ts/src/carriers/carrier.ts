@@ -1,6 +1,7 @@
 // What every carrier takes and gives. A carrier moves bytes: it neither verifies nor decides.
 
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import type { Sign } from "../machine/events.js";
 import { fromHex, type Hash } from "../verify/bytes.js";
 import { encodeSpend, type Spend } from "../verify/spend.js";
 
@@ -24,41 +25,42 @@ export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "accept
   readonly pending?: boolean;
 };
 
-export function refused(failure: NonNullable<Reply["failure"]>): Reply {
-  return { outcome: pb.Outcome.REFUSED, failure, proof: new Uint8Array(), checkpoint: new Uint8Array() };
+/** What a carrier reports of a try. A reply or a loss is its last word. */
+export type News =
+  | Exclude<Sign, { kind: "lost" }>
+  | { readonly kind: "lost"; readonly unsent: boolean; readonly error: unknown }
+  | { readonly kind: "notice"; readonly expectMs: number; readonly acceptance: pb.Acceptance | undefined }
+  /** `httpsRoom` comes with a Busy datagram, from a gateway that could still take a call. */
+  | { readonly kind: "reply"; readonly reply: Reply; readonly httpsRoom?: boolean };
+
+export function refused(refusal: pb.Refusal, message: string, retryAfterMs = 0, gatewayBusy = false) {
+  const failure = { refusal, message, retryAfterMs, gatewayBusy, cut: [] };
+  const reply: Reply = { outcome: pb.Outcome.REFUSED, failure, proof: new Uint8Array(), checkpoint: new Uint8Array() };
+  return { kind: "reply", reply } as const;
 }
 
-export function unauthorized(message: string): Reply {
-  return refused({ refusal: pb.Refusal.UNAUTHORIZED, message, retryAfterMs: 0, cut: [] });
+export const unauthorized = (message: string) => refused(pb.Refusal.UNAUTHORIZED, message);
+
+/** One try, as its carrier sees it. */
+export interface Errand {
+  readonly question: Question;
+  /** 0 for a request's first try. It differs for the next at any gateway, so it can choose among their addresses. */
+  readonly turn: number;
+  /** Aborts when the try is closed. */
+  readonly signal: AbortSignal;
+  report(news: News): void;
 }
 
-/** A request failed before any of it was sent. */
-export class NeverSentError extends Error {}
-
-/** What a carrier reports before a try ends. */
-export interface Progress {
-  /** A stream passes on the interim "accepted". */
-  interim(reply: Reply): void;
-  /** The gateway has fallen silent. The try goes on. */
-  silent(): void;
+export interface Channel {
+  send(): void;
+  /** Only datagrams are repeated. */
+  repeat?(): void;
 }
 
-export interface DatagramRequest {
-  /** The gateways, in the order to try them. */
-  readonly urls: readonly string[];
-  readonly token: string;
-  readonly asked: Streamed;
-  readonly untilAccepted: boolean;
+export interface Destination {
+  readonly url: string;
+  readonly token: string | undefined;
 }
 
-export type DatagramOutcome = ({ readonly reply: Reply; readonly from: string } | { readonly error: unknown }) & {
-  /** The first acceptance that was heard of. */
-  readonly accepted: pb.Acceptance | undefined;
-  /** A sealed request went out that the reply, if any, does not speak for. */
-  readonly unanswered: boolean;
-};
-
-/** A platform's sealed datagrams. */
-export interface Datagrams {
-  ask(request: DatagramRequest, signal: AbortSignal): Promise<DatagramOutcome>;
-}
+/** Opens a try, and reports "ready" or "key" once it can send. */
+export type Carrier<To extends Destination> = (gateway: To, errand: Errand) => Channel;

@@ -2,10 +2,8 @@ import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
 import { within } from "../time.js";
-import type { Datagrams, Reply } from "./carrier.js";
-import { Caution } from "./caution.js";
+import type { Carrier, Destination, News } from "./carrier.js";
 import { Pulse } from "./pulse.js";
-import { Throttle } from "./steering.js";
 
 /** The part of a WebSocket that a stream uses. */
 export type Socket = Pick<WebSocket, "binaryType" | "onopen" | "onmessage" | "onclose" | "onerror" | "send" | "close">;
@@ -17,7 +15,7 @@ export interface Platform {
   /** Whether an error from fetch shows that no byte of the request left this machine. */
   neverSent(error: unknown): boolean;
   /** Absent where there is no UDP, as in a browser. */
-  readonly datagrams?: Datagrams;
+  readonly datagrams?: Carrier<Destination>;
   close(): void;
 }
 
@@ -43,10 +41,9 @@ export class Gateway {
   readonly rpc: Rpc<typeof Service>;
   readonly platform: Platform;
   /** Watches the single calls. */
-  readonly pulse = new Pulse(PROBE_AFTER_MS, new Caution(), () => void this.#ping());
-  readonly throttle = new Throttle<Reply>();
+  readonly pulse = new Pulse(PROBE_AFTER_MS, () => void this.#ping().catch(() => {}));
   token: string | undefined;
-  #greeting: Promise<boolean> | undefined;
+  #greeting: Promise<News> | undefined;
 
   constructor(address: string, token: string | undefined, platform: Platform) {
     this.url = checkUrl(address);
@@ -70,28 +67,30 @@ export class Gateway {
     );
   }
 
-  /** Pings the gateway to learn its round trip, and says whether it answered. Calls made meanwhile share the ping. */
-  greet(): Promise<boolean> {
+  /**
+   * Opens a try. fetch hides its connections, so a ping stands in for the handshake with a gateway that is not known
+   * to be alive, and leaves a connection for the call. Tries that open meanwhile share it.
+   */
+  async greet(): Promise<News> {
+    const ready = () => ({ kind: "ready", roundTripMs: this.pulse.distanceMs }) as const;
+    if (this.pulse.alive) return ready();
     const began = performance.now();
-    this.#greeting ??= this.#ping().then((answered) => {
-      if (answered) this.pulse.measure(performance.now() - began);
-      this.#greeting = undefined;
-      return answered;
-    });
+    this.#greeting ??= this.#ping()
+      .then(() => this.pulse.measure(performance.now() - began))
+      // A proxy may pass calls and not pings, so only a failure to connect rules a gateway out.
+      .then(ready, (cause): News => {
+        const error = new Error(`cannot connect to ${this.url}`, { cause });
+        return this.platform.neverSent(cause) ? { kind: "lost", unsent: true, error } : ready();
+      })
+      .finally(() => (this.#greeting = undefined));
     return this.#greeting;
   }
 
   /** It carries no token, so a browser needs no preflight. Any response is a sign of life. */
-  #ping(): Promise<boolean> {
-    return within(ASK_TIMEOUT_MS, undefined, (signal) =>
-      this.platform.fetch(`${this.url}/ping`, { signal, redirect: "error" }),
-    ).then(
-      () => {
-        this.pulse.hear();
-        return true;
-      },
-      () => false,
-    );
+  async #ping(): Promise<void> {
+    const url = `${this.url}/ping`;
+    await within(ASK_TIMEOUT_MS, undefined, (signal) => this.platform.fetch(url, { signal, redirect: "error" }));
+    this.pulse.hear();
   }
 
   async #send(input: Parameters<typeof fetch>[0], init: RequestInit | undefined): Promise<Response> {

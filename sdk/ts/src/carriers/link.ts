@@ -3,16 +3,7 @@ import { Code, ConnectError } from "@connectrpc/connect";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import { unlessAborted, within } from "../time.js";
 import { check, InvalidError } from "../verify/errors.js";
-import {
-  NeverSentError,
-  type Progress,
-  type Question,
-  type Reply,
-  type Streamed,
-  streamed,
-  unauthorized,
-} from "./carrier.js";
-import type { Caution } from "./caution.js";
+import { type Channel, type Errand, type News, type Streamed, streamed, unauthorized } from "./carrier.js";
 import type { Gateway, Socket } from "./gateway.js";
 import { Pulse } from "./pulse.js";
 
@@ -27,19 +18,13 @@ const REVIEW_MS = 500;
 /** A gateway sends at least a heartbeat a second while it owes answers. */
 const MAX_SILENT_REVIEWS = 6;
 
-interface Waiter {
-  resolve(reply: Reply): void;
-  reject(error: unknown): void;
-  interim(reply: Reply): void;
-}
-
 /** One WebSocket to one gateway. It matches answers to tries, and neither verifies nor retries. */
 export class Link {
   readonly #gateway: Gateway;
   readonly #socket: Socket;
-  /** Settles once the socket is open, with nothing, or with the gateway's refusal to open it. */
-  readonly #opening: Promise<Reply | undefined>;
-  readonly #waiting = new Map<bigint, Waiter>();
+  /** Settles once the socket is open, with nothing, or with why it did not open. */
+  readonly #opening: Promise<News | undefined>;
+  readonly #waiting = new Map<bigint, Errand>();
   readonly #reviews: ReturnType<typeof setInterval>;
   readonly #pulse: Pulse;
   #unsent: (Streamed & { tag: bigint })[] = [];
@@ -51,9 +36,9 @@ export class Link {
   #closed = false;
 
   /** `wanted` says whether to stay open while idle. */
-  constructor(gateway: Gateway, caution: Caution, wanted: () => boolean) {
+  constructor(gateway: Gateway, wanted: () => boolean) {
     this.#gateway = gateway;
-    this.#pulse = new Pulse(PROBE_AFTER_MS, caution, () => this.#probe());
+    this.#pulse = new Pulse(PROBE_AFTER_MS, () => this.#probe());
     this.#socket = gateway.openSocket();
     this.#socket.binaryType = "arraybuffer";
     this.#socket.onmessage = (event) => this.#receive(event.data);
@@ -69,25 +54,29 @@ export class Link {
     return this.#closed;
   }
 
-  send(question: Question, signal: AbortSignal, progress: Progress): Promise<Reply> {
-    return this.#pulse.watch(progress.silent, () => this.#exchange(question, signal, progress.interim));
-  }
-
-  async #exchange(question: Question, signal: AbortSignal, interim: Waiter["interim"]): Promise<Reply> {
+  open(errand: Errand): Channel {
     const tag = this.#nextTag++;
     this.#users++;
-    try {
-      const refusal = await unlessAborted(this.#opening, signal).catch(() => undefined);
-      if (refusal) return refusal;
-      if (this.#closed || signal.aborted) throw new NeverSentError(`cannot open a stream to ${this.#gateway.url}`);
-      const reply = new Promise<Reply>((resolve, reject) => this.#waiting.set(tag, { resolve, reject, interim }));
-      if (this.#unsent.length === 0) queueMicrotask(() => this.#flush());
-      this.#unsent.push({ tag, ...streamed(question) });
-      return await unlessAborted(reply, signal);
-    } finally {
+    errand.signal.addEventListener("abort", () => {
       this.#users--;
       this.#waiting.delete(tag);
-    }
+    });
+    void this.#opening.then((refusal) =>
+      errand.report(refusal ?? { kind: "ready", roundTripMs: this.#pulse.distanceMs }),
+    );
+    return { send: () => this.#send(tag, errand) };
+  }
+
+  #send(tag: bigint, errand: Errand): void {
+    if (this.#closed) return void errand.report(this.#cannotOpen());
+    this.#waiting.set(tag, errand);
+    this.#pulse.watch(errand);
+    if (this.#unsent.length === 0) queueMicrotask(() => this.#flush());
+    this.#unsent.push({ tag, ...streamed(errand.question) });
+  }
+
+  #cannotOpen(): News {
+    return { kind: "lost", unsent: true, error: new Error(`cannot open a stream to ${this.#gateway.url}`) };
   }
 
   /** Ends the tries in flight with `error`. */
@@ -95,11 +84,11 @@ export class Link {
     if (this.#closed) return;
     this.#closed = true;
     clearInterval(this.#reviews);
-    for (const waiter of this.#waiting.values()) waiter.reject(error);
+    for (const errand of this.#waiting.values()) errand.report({ kind: "lost", unsent: false, error });
     this.#socket.close();
   }
 
-  async #open(signal: AbortSignal): Promise<Reply | undefined> {
+  async #open(signal: AbortSignal): Promise<News | undefined> {
     const began = performance.now();
     const opened = new Promise((resolve, reject) => {
       this.#socket.onopen = resolve;
@@ -112,23 +101,22 @@ export class Link {
       await unlessAborted(opened, signal);
       this.#opened = true;
       this.#pulse.measure((performance.now() - began) / 2); // opening takes at least two round trips
-      this.#gateway.pulse.noteDistance(this.#pulse.distanceMs);
       this.#pulse.hear();
       return undefined;
     } catch {
       const abandoned = this.#users === 0;
       this.close();
-      return abandoned ? undefined : this.#whyRefused(signal);
+      return abandoned ? this.#cannotOpen() : this.#whyRefused(signal);
     }
   }
 
   /** A WebSocket hides the HTTP status of a failed opening, so a single call finds out if the token was the cause. */
-  #whyRefused(signal: AbortSignal): Promise<Reply | undefined> {
+  #whyRefused(signal: AbortSignal): Promise<News> {
     return this.#gateway.rpc.getRound({}, { signal }).then(
-      () => undefined,
+      () => this.#cannotOpen(),
       (error) => {
         const { code, rawMessage } = ConnectError.from(error);
-        return code === Code.Unauthenticated ? unauthorized(rawMessage) : undefined;
+        return code === Code.Unauthenticated ? unauthorized(rawMessage) : this.#cannotOpen();
       },
     );
   }
@@ -165,12 +153,13 @@ export class Link {
         KEPT_CHECKPOINTS,
       );
     }
-    const waiter = this.#waiting.get(answer.tag);
+    const errand = this.#waiting.get(answer.tag);
     if (answer.outcome === pb.Outcome.ACCEPTED && answer.proof.length === 0) {
-      waiter?.interim(answer);
+      errand?.report({ kind: "notice", expectMs: 0, acceptance: answer.acceptance });
       return;
     }
+    this.#waiting.delete(answer.tag);
     const kept = this.#kept.find(({ round }) => round === answer.asOfRound);
-    waiter?.resolve({ ...answer, checkpoint: kept?.checkpoint ?? answer.checkpoint });
+    errand?.report({ kind: "reply", reply: { ...answer, checkpoint: kept?.checkpoint ?? answer.checkpoint } });
   }
 }

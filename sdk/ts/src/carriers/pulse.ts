@@ -1,10 +1,13 @@
-import type { Caution } from "./caution.js";
+import type { Errand } from "./carrier.js";
 
 /** A probe is overdue after this and two round trips, or after FIRST_GRACE_MS while the round trip is not known. */
 const MIN_GRACE_MS = 200;
 const FIRST_GRACE_MS = 1000;
 /** A timer this late shows that the program itself was held up. */
 const STALL_MS = 50;
+/** A gateway that was found silent and spoke again is likely to have a full link. For a while, it gets a longer grace. */
+const CAUTION_MS = 10_000;
+const CAUTIOUS_GRACE_MS = 2000;
 
 /**
  * Tells a silent gateway from a slow one. A gateway answers a probe at once, however long its proofs take, so only
@@ -12,55 +15,53 @@ const STALL_MS = 50;
  */
 export class Pulse {
   readonly #probeAfterMs: number;
-  readonly #caution: Caution;
   readonly #probe: () => void;
   /** One for each try in flight. */
-  readonly #watchers = new Set<{ onSilence(): void }>();
+  readonly #watchers = new Set<Errand>();
   #quietFrom = 0;
   #probedAt: number | undefined;
   #roundTripMs: number | undefined;
   #shortestMs: number | undefined;
   #silent = false;
-  #heard = false;
+  #alive = false;
+  #cautiousUntil = 0;
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   /** Calls `probe` when a gateway that owes answers has said nothing for `probeAfterMs`. */
-  constructor(probeAfterMs: number, caution: Caution, probe: () => void) {
+  constructor(probeAfterMs: number, probe: () => void) {
     this.#probeAfterMs = probeAfterMs;
-    this.#caution = caution;
     this.#probe = probe;
   }
 
-  /** Runs one try, and calls `onSilence` if the gateway is found silent before it ends. */
-  async watch<T>(onSilence: () => void, work: () => Promise<T>): Promise<T> {
-    const watcher = { onSilence };
-    if (this.#watchers.add(watcher).size === 1) this.#restart();
-    else if (this.#silent) onSilence();
-    try {
-      return await work();
-    } finally {
-      this.#watchers.delete(watcher);
-      if (this.#watchers.size === 0) {
-        clearTimeout(this.#timer);
-        this.#probedAt = undefined;
-      }
-    }
+  /** Tells a try, until it is closed, when the gateway is found silent and when it speaks again. */
+  watch(errand: Errand): void {
+    if (this.#watchers.add(errand).size === 1) this.#restart();
+    else if (this.#silent) errand.report({ kind: "silent" });
+    errand.signal.addEventListener("abort", () => {
+      this.#watchers.delete(errand);
+      if (this.#watchers.size > 0) return;
+      clearTimeout(this.#timer);
+      this.#probedAt = undefined;
+    });
   }
 
   /** Notes a word from the gateway. The round trip rises at once and falls slowly, so a late link is given longer. */
   hear(): void {
-    this.#heard = true;
+    this.#alive = true;
     this.#quietFrom = performance.now();
-    if (this.#silent) this.#caution.falseAlarm();
+    if (this.#silent) {
+      this.#cautiousUntil = this.#quietFrom + CAUTION_MS;
+      for (const errand of this.#watchers) errand.report({ kind: "heard" });
+    }
     this.#silent = false;
     if (this.#probedAt === undefined) return;
     this.measure(this.#quietFrom - this.#probedAt);
     this.#restart();
   }
 
-  /** Whether the gateway has ever spoken. */
-  get heard(): boolean {
-    return this.#heard;
+  /** Whether the gateway has spoken, and not been found silent since. */
+  get alive(): boolean {
+    return this.#alive;
   }
 
   /** The shortest round trip so far: the distance to the gateway, without any queue. */
@@ -68,12 +69,8 @@ export class Pulse {
     return this.#shortestMs ?? 0;
   }
 
-  noteDistance(roundTripMs: number): void {
-    this.#shortestMs = Math.min(roundTripMs, this.#shortestMs ?? Infinity);
-  }
-
   measure(roundTripMs: number): void {
-    this.noteDistance(roundTripMs);
+    this.#shortestMs = Math.min(roundTripMs, this.#shortestMs ?? Infinity);
     this.#roundTripMs = Math.max(roundTripMs, (this.#roundTripMs ?? 0) * 0.75);
   }
 
@@ -97,13 +94,14 @@ export class Pulse {
     } else if (this.#probedAt === undefined) {
       this.#probedAt = performance.now();
       const graceMs = this.#roundTripMs === undefined ? FIRST_GRACE_MS : MIN_GRACE_MS + 2 * this.#roundTripMs;
-      this.#checkIn(this.#caution.extend(graceMs));
+      this.#checkIn(performance.now() < this.#cautiousUntil ? Math.max(graceMs, CAUTIOUS_GRACE_MS) : graceMs);
       this.#probe();
     } else if (lateMs > STALL_MS) {
       this.#checkIn(MIN_GRACE_MS); // the reply may be waiting to be read
     } else {
       this.#silent = true;
-      for (const watcher of this.#watchers) watcher.onSilence();
+      this.#alive = false;
+      for (const errand of this.#watchers) errand.report({ kind: "silent" });
     }
   }
 }

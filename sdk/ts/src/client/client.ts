@@ -1,4 +1,6 @@
+import { calls as https } from "../carriers/call.js";
 import { Gateway, type Platform, webPlatform } from "../carriers/gateway.js";
+import { SentSpends } from "../machine/sent.js";
 import type { Bundle } from "../verify/bundle.js";
 import type { Hash } from "../verify/bytes.js";
 import type { ProofFile } from "../verify/file.js";
@@ -6,15 +8,20 @@ import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
-import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
-import { type CallCarrier, carrierOfCalls } from "./datagrams.js";
+import { Courier } from "./courier.js";
+import type { CallOptions, LookupOptions, Settings } from "./options.js";
 import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import { Rounds, type Status } from "./rounds.js";
-import { SentSpends } from "./sent.js";
 import { Stream, type StreamOptions } from "./stream.js";
 import { Trust } from "./trust.js";
+
+/**
+ * What carries a single spend or lookup. "auto" sends a sealed datagram where the platform can, and uses HTTPS only if
+ * datagrams are blocked or a gateway says so.
+ */
+export type CallCarrier = "auto" | "datagram" | "https";
 
 export interface ClientOptions {
   /** Replaces the URLs in the network file. */
@@ -60,7 +67,7 @@ export class Client {
   /** Connects when first used. */
   constructor(network: Network, options: ClientOptions = {}) {
     const { roundMs } = network;
-    const { gateways = network.gateways, token, platform = webPlatform } = options;
+    const { gateways = network.gateways, token, calls, platform = webPlatform } = options;
     checkToken(token);
     this.network = network;
     this.#settings = {
@@ -75,8 +82,12 @@ export class Client {
     this.#platform = platform;
     this.#gateways = gateways.map((url) => new Gateway(url, token, platform));
     const rotation = new Rotation(this.#gateways);
-    const carrier = carrierOfCalls(options.calls ?? "auto", platform.datagrams, rotation);
-    this.#courier = new Courier(this.#settings, this.#trust, this.#sent, rotation, carrier);
+    if (calls === "datagram" && !platform.datagrams) throw new TypeError("this platform cannot send datagrams");
+    const carriers = {
+      datagram: calls === "https" ? undefined : platform.datagrams,
+      https: calls === "datagram" ? undefined : https,
+    };
+    this.#courier = new Courier(this.#settings, this.#trust, this.#sent, rotation, carriers);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
   }
 
@@ -94,6 +105,14 @@ export class Client {
   /** How many answers have failed verification. Honest gateways never give one. */
   get wrongAnswers(): number {
     return this.#trust.wrongAnswers;
+  }
+
+  /**
+   * Fetches a gateway's key, or connects to it, so that the next spend or lookup saves a round trip. Call it while the
+   * user confirms. It sends nothing about the user, and never fails: without it, the next call does the same work.
+   */
+  prepare(options: CallOptions = {}): Promise<void> {
+    return this.#courier.prepare(options);
   }
 
   /**

@@ -3,9 +3,9 @@
 // the deadline: the result is "unknown" and `unproven`.
 
 import type { Gateway } from "../carriers/gateway.js";
-import { unlessAborted, within } from "../time.js";
+import { within } from "../time.js";
 import { check } from "../verify/errors.js";
-import type { CutRound, Request } from "./request.js";
+import type { CutRound } from "./request.js";
 import type { Trust } from "./trust.js";
 
 const ASK_TIMEOUT_MS = 3000;
@@ -20,19 +20,7 @@ export class Expiries {
     this.#trust = trust;
   }
 
-  /** Returns the request's result, if the gateway's newest round shows that it has expired. */
-  async find<T>(request: Request<T>, gateway: Gateway, signal: AbortSignal): Promise<T | undefined> {
-    if (!request.accepted || request.refusal !== "no quorum") return undefined;
-    try {
-      const newest = await unlessAborted(this.#newest(gateway), signal);
-      this.#trust.verifier.requireCurrent(newest.round);
-      return request.expiredIn(newest);
-    } catch {
-      return undefined; // the refusal stands
-    }
-  }
-
-  #newest(gateway: Gateway): Promise<CutRound> {
+  newest(gateway: Gateway): Promise<CutRound> {
     const asked = this.#asked.get(gateway);
     if (asked && performance.now() - asked.at < SHARE_MS) return asked.answer;
     const answer = within(ASK_TIMEOUT_MS, undefined, async (signal) => {

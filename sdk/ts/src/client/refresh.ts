@@ -4,7 +4,7 @@ import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import { type State, Verifier } from "../verify/verifier.js";
-import type { CallOptions } from "./courier.js";
+import type { CallOptions } from "./options.js";
 import { AnswerDiffersError } from "./result.js";
 import type { Rounds } from "./rounds.js";
 

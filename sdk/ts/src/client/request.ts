@@ -1,12 +1,14 @@
-// The outcome rules. Single calls and streams both judge every answer here.
+// What an answer proves. Every carrier's answers are judged here, and the state machine hears only the verdict.
 
 import type { Question, Reply } from "../carriers/carrier.js";
 import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
+import type { Answered, Ending, Refusal, Verdict } from "../machine/events.js";
 import type { Hash } from "../verify/bytes.js";
 import { cutHash } from "../verify/checkpoint.js";
 import { check, StaleError } from "../verify/errors.js";
 import { encodeSpend, isDead, parseSpend, type Spend, stateId, verifySpend } from "../verify/spend.js";
 import type { CertifiedRound, Freshness, State } from "../verify/verifier.js";
+import type { Settings } from "./options.js";
 import {
   type Acceptance,
   type Accepted,
@@ -14,10 +16,8 @@ import {
   type LookupResult,
   messageOf,
   printable,
-  type Refusal,
   type SpendResult,
   UnavailableError,
-  type Unknown,
 } from "./result.js";
 
 /** Whether a reply's checkpoint is its evidence. */
@@ -31,11 +31,7 @@ export interface CutRound {
   readonly cut: pb.ShardCut[];
 }
 
-export interface Rules {
-  readonly network: Hash;
-  readonly maxAgeMs: number;
-  readonly retryOverloaded: boolean;
-}
+type Rules = Pick<Settings, "network" | "maxAgeMs">;
 
 const REFUSALS: Readonly<Record<number, Refusal>> = {
   [pb.Refusal.INVALID]: "invalid",
@@ -51,77 +47,70 @@ export function refusalOf(failure: Pick<pb.Failure, "refusal"> | undefined): Ref
   return REFUSALS[failure?.refusal ?? 0] ?? "other";
 }
 
-/** One spend or lookup, across all its tries. */
+/** One spend or lookup, and what its answers have shown. */
 export abstract class Request<T> {
   readonly stateId: Hash;
-  /** The latest try's refusal, if it was refused. */
-  refusal: Refusal | undefined;
-  retryAfterMs = 0;
-  /** Whether that refusal was a busy gateway's, which another may not give. */
-  busy = false;
-  /** How many busy gateways it has been sent to. */
-  busyAnswers = 0;
+  abstract readonly question: Question;
+  /** No earlier round can show that the state is unspent. */
+  minRound: number;
   protected readonly rules: Rules;
-  protected reason = "cancelled before it was sent";
-  /** Set once a try has ended without the gateway's word that it logged nothing. */
-  maybeLogged = false;
+  /** From the answer that settles the request. */
+  protected result: T | undefined;
+  protected acceptance: Acceptance | undefined;
   protected wrong: BadAnswerError | undefined;
+  /** Why the latest try came to nothing, and what a gateway said with each refusal. */
+  protected failure = "no answer came before the timeout or the cancellation";
+  readonly #refusals = new Map<Refusal, string>();
 
-  constructor(id: Hash, rules: Rules) {
+  constructor(id: Hash, minRound: number, rules: Rules) {
     this.stateId = id;
+    this.minRound = minRound;
     this.rules = rules;
   }
 
-  /** Returns the result, or undefined if the request should go on. It throws if the reply is false or stale. */
-  judge(reply: Reply, evidence: CertifiedRound | undefined): T | undefined {
+  /** The deadline that it was promised, or 0. */
+  get deadline(): number {
+    return this.acceptance?.deadline ?? 0;
+  }
+
+  /** It throws if the reply is false or stale. */
+  judge(reply: Reply, evidence: CertifiedRound | undefined, httpsRoom: boolean): Verdict {
     const { outcome, failure, proof } = reply;
-    this.busy = false;
     if (proof.length > 0 || (outcome !== pb.Outcome.REFUSED && outcome !== pb.Outcome.UNKNOWN)) {
       return this.conclude(reply, evidence);
     }
-    this.refusal = outcome === pb.Outcome.REFUSED ? refusalOf(failure) : undefined;
-    this.reason = printable(failure?.message ?? "");
-    this.retryAfterMs = failure?.retryAfterMs ?? 0;
-    this.maybeLogged ||= !this.refusal;
-    this.busy = this.refusal === "overloaded" && failure?.gatewayBusy === true;
-    return undefined;
+    const [reason, retryAfterMs] = [printable(failure?.message ?? ""), failure?.retryAfterMs ?? 0];
+    if (outcome === pb.Outcome.UNKNOWN) {
+      this.failure = reason;
+      return { kind: "inconclusive", retryAfterMs };
+    }
+    const refusal = refusalOf(failure);
+    this.#refusals.set(refusal, reason);
+    const busy = refusal === "overloaded" && failure?.gatewayBusy === true;
+    return { kind: "refused", refusal, retryAfterMs, busy, httpsRoom };
   }
 
-  /** Whether a gateway has said that it is stored. */
-  get accepted(): boolean {
-    return false;
-  }
-
-  /** Whether the latest try's failure is one that another try may get past. */
-  worthRetrying(): boolean {
-    const busy = this.refusal === "overloaded" || this.refusal === "rate limited";
-    return !this.refusal || this.refusal === "no quorum" || (busy && this.rules.retryOverloaded);
-  }
-
-  /** Notes a try that was sent, and got no usable answer. */
-  lost(error: unknown): void {
-    this.maybeLogged = true;
-    this.refusal = undefined;
-    this.busy = false;
-    this.reason = messageOf(error);
-    this.retryAfterMs = 0;
+  /** Notes a try that got no usable answer. */
+  fail(error: unknown, unsent: boolean): void {
+    this.failure = `${unsent ? "no gateway can be reached: " : ""}${messageOf(error)}`;
     if (error instanceof BadAnswerError) this.wrong = error;
   }
 
-  /** Notes a try that never left. An earlier refusal still stands. */
-  unsent(error: unknown): void {
-    if (!this.refusal) this.reason = `no gateway can be reached: ${messageOf(error)}`;
+  /** Notes an acceptance, which is `interim` if it comes before the final answer. */
+  accept(_acceptance: pb.Acceptance | undefined, _interim: boolean): void {}
+
+  /** Sets the result if the round bears out that the request missed its deadline, and throws otherwise. */
+  abstract expiredIn(newest: CutRound): Answered;
+
+  /** Returns or throws what the caller is told. */
+  abstract end(ending: Ending): T;
+
+  protected abstract conclude(reply: Reply, evidence: CertifiedRound | undefined): Verdict;
+
+  /** The machine also refuses in the name of a gateway that has lately been busy. */
+  protected reasonFor({ refusal }: Ending): string {
+    return refusal ? (this.#refusals.get(refusal) ?? "the gateway is overloaded; try again shortly") : this.failure;
   }
-
-  /** Returns the result if the round bears out that the request missed its deadline, and throws otherwise. */
-  abstract expiredIn(newest: CutRound): T;
-
-  abstract get question(): Question;
-
-  /** Returns or throws what stands if no further try is made. */
-  abstract standing(): T;
-
-  protected abstract conclude(reply: Reply, evidence: CertifiedRound | undefined): T | undefined;
 
   protected prove(reply: Reply, evidence: CertifiedRound | undefined, freshness: Freshness): State {
     check(evidence && reply.proof.length > 0, "the outcome comes without its proof or its checkpoint");
@@ -131,40 +120,32 @@ export abstract class Request<T> {
 }
 
 export class LookupRequest extends Request<LookupResult> {
-  readonly minRound: number;
+  readonly question: Question = { stateId: this.stateId, minRound: BigInt(this.minRound) };
 
-  constructor(id: Hash, minRound: number, rules: Rules) {
-    super(id, rules);
-    this.minRound = minRound;
-  }
-
-  get question(): Question {
-    return { stateId: this.stateId, minRound: BigInt(this.minRound) };
-  }
-
-  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): LookupResult {
+  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): Answered {
     const state = this.prove(reply, evidence, { minRound: this.minRound, maxAgeMs: this.rules.maxAgeMs });
-    return { ...state, pending: state.outcome === "unspent" && reply.pending === true };
+    const pending = state.outcome === "unspent" && reply.pending === true;
+    this.result = { ...state, pending };
+    if (state.outcome === "spent") return { kind: "answered", finding: "bound", payload: state.payload };
+    return { kind: "answered", finding: pending ? "pending" : "absent" };
   }
 
   expiredIn(): never {
     throw new TypeError("a lookup does not expire");
   }
 
-  standing(): never {
-    throw this.wrong ?? new UnavailableError(`no proof for state ${this.stateId}: ${this.reason}`, this.refusal);
+  end(ending: Ending): LookupResult {
+    if (ending.outcome === "answer" && this.result) return this.result;
+    const message = `no proof for state ${this.stateId}: ${this.reasonFor(ending)}`;
+    throw this.wrong ?? new UnavailableError(message, ending.refusal);
   }
 }
 
 export class SpendRequest extends Request<SpendResult | Accepted> {
   readonly spend: Spend;
-  /** Whether acceptance ends the request. */
-  readonly untilAccepted: boolean;
+  readonly question: { spend: Spend; untilAccepted: boolean };
   readonly #onAccepted: ((accepted: Accepted) => void) | undefined;
-  /** No earlier round can show that the spend expired. */
-  readonly #minRound: number;
   readonly #beganMs = Date.now();
-  #acceptance: Acceptance | undefined;
 
   constructor(
     spend: Spend,
@@ -173,89 +154,80 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     untilAccepted: boolean,
     onAccepted?: (accepted: Accepted) => void,
   ) {
-    super(stateId(spend.owner, spend.source), rules);
+    super(stateId(spend.owner, spend.source), minRound, rules);
     this.spend = parseSpend(encodeSpend(spend)); // checked, lower case, and beyond the caller's reach
-    this.#minRound = minRound;
-    this.untilAccepted = untilAccepted;
+    this.question = { spend: this.spend, untilAccepted };
     this.#onAccepted = onAccepted;
   }
 
-  get question(): Question {
-    return { spend: this.spend, untilAccepted: this.untilAccepted };
+  override accept(acceptance: pb.Acceptance | undefined, interim: boolean): void {
+    if (!acceptance?.deadline || this.acceptance) return;
+    const { shard, term, index, deadline } = acceptance;
+    this.acceptance = { shard, term, index, deadline: Number(deadline) };
+    this.failure = "accepted, and not yet certified";
+    // Outside this call, so that the callback's own error is not taken for the gateway's.
+    if (interim) queueMicrotask(() => this.#onAccepted?.(this.#accepted()));
   }
 
-  override judge(reply: Reply, evidence: CertifiedRound | undefined): SpendResult | Accepted | undefined {
-    if (reply.acceptance?.deadline && !this.#acceptance) {
-      const { shard, term, index, deadline } = reply.acceptance;
-      this.#acceptance = { shard, term, index, deadline: Number(deadline) };
-      this.maybeLogged = true;
-      // Outside this call, so that the callback's own error is not taken for the gateway's.
-      const accepted = this.#accepted();
-      if (reply.outcome === pb.Outcome.ACCEPTED) queueMicrotask(() => this.#onAccepted?.(accepted));
-    }
+  override judge(reply: Reply, evidence: CertifiedRound | undefined, httpsRoom: boolean): Verdict {
+    this.accept(reply.acceptance, reply.outcome === pb.Outcome.ACCEPTED);
     const refusal = reply.outcome === pb.Outcome.REFUSED && refusalOf(reply.failure);
     // These two tell a wallet to give the spend up, while the gateway could still have it certified.
     const disproved =
       (refusal === "invalid" && verifySpend(this.rules.network, this.spend)) ||
       (refusal === "too late" && this.spend.lastRound === undefined);
     check(!disproved, `the spend is refused as ${refusal}, which it is not`);
-    const result = super.judge(reply, evidence);
-    if (this.refusal === "invalid") this.maybeLogged = false; // no shard logs a forged spend
-    return result;
+    return super.judge(reply, evidence, httpsRoom);
   }
 
-  /** The deadline that it was promised, or 0. */
-  get deadline(): number {
-    return this.#acceptance?.deadline ?? 0;
+  end(ending: Ending): SpendResult | Accepted {
+    const { outcome, refusal, retryAfterMs } = ending;
+    if (outcome === "answer" && this.result) return this.result;
+    if (outcome === "accepted") return this.#accepted();
+    const setback = { ...this.#about(), reason: this.reasonFor(ending), retryAfterMs };
+    if (outcome === "refused" && refusal) return { ...setback, outcome, refusal };
+    if (outcome === "unknown" && this.wrong) throw this.wrong;
+    if (!refusal) return { ...setback, outcome: "unknown" };
+    const earlier =
+      outcome === "sent before"
+        ? "request may have got through, and this one"
+        : "try may have got through, and the last";
+    const reason = `an earlier ${earlier} was refused: ${setback.reason}`;
+    return { ...setback, outcome: "unknown", reason, ...(refusal === "unauthorized" && { refusal }) };
   }
 
-  override get accepted(): boolean {
-    return this.#acceptance !== undefined;
-  }
-
-  override worthRetrying(): boolean {
-    return this.maybeLogged || super.worthRetrying();
-  }
-
-  standing(): SpendResult {
-    const { refusal, reason, retryAfterMs } = this;
-    if (refusal && !this.maybeLogged) return { ...this.#about(), outcome: "refused", refusal, reason, retryAfterMs };
-    if (this.wrong) throw this.wrong;
-    const why = refusal ? `an earlier try may have got through, and the last was refused: ${reason}` : reason;
-    return { ...this.#about(), outcome: "unknown", reason: why, retryAfterMs };
-  }
-
-  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): SpendResult | Accepted | undefined {
+  protected conclude(reply: Reply, evidence: CertifiedRound | undefined): Verdict {
     if (reply.proof.length === 0 && reply.outcome === pb.Outcome.ACCEPTED) {
-      const accepted = this.#accepted();
-      this.refusal = undefined;
-      this.reason = "accepted, and not yet certified";
-      return this.untilAccepted ? accepted : undefined;
+      check(this.acceptance, "an acceptance comes without its deadline");
+      return this.question.untilAccepted ? { kind: "notice", expectMs: 0 } : { kind: "inconclusive", retryAfterMs: 0 };
     }
     if (reply.proof.length === 0 && reply.outcome === pb.Outcome.EXPIRED) {
       check(evidence, "an expiry comes without its checkpoint");
       return this.expiredIn({ round: evidence, cut: reply.failure?.cut ?? [] });
     }
     // The spend may have been accepted twice, by way of two gateways. An expiry is as of the later deadline.
-    const minRound = Math.max(this.#minRound, this.#acceptance?.deadline ?? 0, Number(reply.acceptance?.deadline ?? 0));
+    const minRound = Math.max(this.minRound, this.deadline, Number(reply.acceptance?.deadline ?? 0));
     const state = this.prove(reply, evidence, { minRound, maxAgeMs: this.rules.maxAgeMs });
     if (state.outcome === "spent") {
-      return { ...state, ...this.#about(), outcome: state.payload === this.spend.payload ? "certified" : "conflict" };
+      const outcome = state.payload === this.spend.payload ? "certified" : "conflict";
+      this.result = { ...state, ...this.#about(), outcome };
+      return { kind: "answered", finding: "bound", payload: state.payload };
     }
     check(reply.outcome === pb.Outcome.EXPIRED, "the outcome comes with a proof that the state is unspent");
     const dead = isDead(this.spend, state);
     // The spend may have been sent before, and certified just after that round.
     if (state.asOf.header.time < this.#beganMs && !dead)
       return this.#unproven("its proof is dated before this request");
-    return { ...state, ...this.#about(), outcome: "expired", proven: true, dead };
+    this.result = { ...state, ...this.#about(), outcome: "expired", proven: true, dead };
+    return { kind: "answered", finding: "absent" };
   }
 
   /** Never "expired": the cut is certified, but the spend's place in the log is only the gateway's word. */
-  expiredIn({ round: evidence, cut }: CutRound): Unknown {
-    const at = this.#acceptance;
+  expiredIn({ round: evidence, cut }: CutRound): Answered {
+    const at = this.acceptance;
     check(at, "an expiry comes without its deadline");
     check(cut.length <= 256 && cutHash(cut) === evidence.header.cut, "an expiry comes with another round's cut");
-    evidence.requireFresh({ minRound: Math.max(at.deadline, this.#minRound), maxAgeMs: this.rules.maxAgeMs });
+    evidence.requireFresh({ minRound: Math.max(at.deadline, this.minRound), maxAgeMs: this.rules.maxAgeMs });
     const subtree = Number.parseInt(this.stateId.slice(0, 2), 16);
     const owner = cut.find((c) => c.first <= subtree && subtree <= c.last);
     if (owner?.shard !== at.shard || owner.index >= at.index) {
@@ -265,18 +237,18 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     return this.#unproven("its shard is down");
   }
 
-  #unproven(why: string): Unknown {
-    this.maybeLogged = true;
+  #unproven(why: string): Answered {
     const reason = `by the gateway's word it missed its deadline, which cannot be proved as ${why}; send it again`;
-    return { ...this.#about(), outcome: "unknown", unproven: true, reason, retryAfterMs: 0 };
+    this.result = { ...this.#about(), outcome: "unknown", unproven: true, reason, retryAfterMs: 0 };
+    return { kind: "answered", finding: "unproven" };
   }
 
   #accepted(): Accepted {
-    check(this.#acceptance, "an acceptance comes without its deadline");
-    return { ...this.#about(), outcome: "accepted", acceptance: this.#acceptance };
+    check(this.acceptance, "an acceptance comes without its deadline");
+    return { ...this.#about(), outcome: "accepted", acceptance: this.acceptance };
   }
 
   #about() {
-    return { stateId: this.stateId, spend: this.spend, acceptance: this.#acceptance };
+    return { stateId: this.stateId, spend: this.spend, acceptance: this.acceptance };
   }
 }

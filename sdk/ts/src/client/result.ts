@@ -1,10 +1,7 @@
+import type { Refusal } from "../machine/events.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { Binding, State, StateProof } from "../verify/verifier.js";
-
-/** Why a request was refused. */
-export type Refusal =
-  "invalid" | "overloaded" | "full" | "no quorum" | "unauthorized" | "rate limited" | "too late" | "other";
 
 /** Where a spend was first stored, by the gateway's word. */
 export interface Acceptance {
@@ -53,6 +50,8 @@ export type Unknown = About &
     readonly outcome: "unknown";
     /** The gateway says that the spend missed its deadline, but cannot prove it, as while the shard is down. */
     readonly unproven?: true;
+    /** The last try was refused for its token. Get a new one before you send the spend again. */
+    readonly refusal?: "unauthorized";
   };
 
 export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;

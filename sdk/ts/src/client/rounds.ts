@@ -1,11 +1,12 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
-import { MAX_RETRY_MS, MIN_RETRY_MS, pause, Watchdog, within } from "../time.js";
+import { MAX_RETRY_MS, MIN_RETRY_MS } from "../machine/waits.js";
+import { pause, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 import type { CertifiedRound, Consistency } from "../verify/verifier.js";
-import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./courier.js";
+import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./options.js";
 import { refusalOf } from "./request.js";
 import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
 import type { Rotation } from "./rotation.js";

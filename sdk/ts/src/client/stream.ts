@@ -1,12 +1,13 @@
-import { Caution } from "../carriers/caution.js";
+import type { Errand } from "../carriers/carrier.js";
 import type { Gateway } from "../carriers/gateway.js";
 import { Link } from "../carriers/link.js";
+import type { SentSpends } from "../machine/sent.js";
 import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
-import { type CallOptions, Courier, type LookupOptions, type Settings } from "./courier.js";
+import { Courier } from "./courier.js";
+import type { CallOptions, LookupOptions, Settings } from "./options.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
-import type { SentSpends } from "./sent.js";
 import type { Trust } from "./trust.js";
 
 /** The most that a gateway holds for one stream. */
@@ -44,15 +45,15 @@ export class Stream {
   ) {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
-    const caution = new Caution();
-    this.#courier = new Courier(settings, trust, sent, rotation, (gateway, request, signal, progress) => {
+    const stream = (gateway: Gateway, errand: Errand) => {
       let link = this.#links.get(gateway);
       if (!link || link.closed) {
-        link = new Link(gateway, caution, () => rotation.current === gateway);
+        link = new Link(gateway, () => rotation.at(rotation.current) === gateway);
         this.#links.set(gateway, link);
       }
-      return link.send(request.question, signal, progress);
-    });
+      return link.open(errand);
+    };
+    this.#courier = new Courier(settings, trust, sent, rotation, { stream });
   }
 
   get closed(): boolean {

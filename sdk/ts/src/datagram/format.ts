@@ -115,10 +115,6 @@ export function parsePart(bytes: Buffer): Part {
 export class Pieces {
   #have: (Buffer | undefined)[] = [];
 
-  get started(): boolean {
-    return this.#have.length > 0;
-  }
-
   /** Returns the whole, once it has every part. */
   add({ index, count, piece }: Part): Buffer | undefined {
     if (count === 0) return undefined;

@@ -1,17 +1,18 @@
 import type { Hash } from "../verify/bytes.js";
-import { type Spend, stateId } from "../verify/spend.js";
-import type { Accepted, SpendResult } from "./result.js";
+import type { Ask } from "./events.js";
 
 /** How many unsettled states are kept, and how many of the latest certified spends. */
 export const KEPT = 1 << 14;
 const SPILLED_BITS = 1 << 20;
 
-/** What is read of a request once it has ended. */
-export interface Tracked {
-  readonly stateId: Hash;
-  readonly spend: Pick<Spend, "payload">;
-  readonly maybeLogged: boolean;
-  readonly deadline: number;
+type About = Pick<Ask, "id" | "spend">;
+
+/** What a request leaves behind. An expiry leaves nothing: another request may have been accepted since its round. */
+export interface Legacy {
+  /** The payload, if the state was proved spent. */
+  readonly boundTo?: Hash;
+  readonly maybeLogged?: boolean;
+  readonly refused?: boolean;
 }
 
 /**
@@ -31,49 +32,27 @@ export class SentSpends {
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
 
-  /** Runs a request. It turns "refused" into "unknown" if another request may have been logged. */
-  async track(request: Tracked, run: () => Promise<SpendResult | Accepted>): Promise<SpendResult | Accepted> {
-    this.#count(request.stateId, 1);
-    let result: SpendResult | Accepted | undefined;
-    try {
-      result = await run();
-    } finally {
-      this.#count(request.stateId, -1);
-      this.#note(request, result);
-    }
-    // No shard logs a forged spend.
-    if (result.outcome !== "refused" || result.refusal === "invalid" || !this.#mayBeLogged(request)) return result;
-    const { refusal: _, ...rest } = result;
-    const reason = `an earlier request may have got through, and this one was refused: ${result.reason}`;
-    return { ...rest, outcome: "unknown", reason };
-  }
-
-  /** A gateway answers for a state that was left "accepted" or "unknown" even when it is busy. */
-  isUnsettled(id: Hash): boolean {
-    return this.#unsettled.has(id);
-  }
-
-  /** The deadline that an earlier request was promised, or 0. */
-  deadlineOf({ owner, source, lastRound }: Spend): number {
+  /** Notes a new request. If a spend of the state was left unsettled, returns the deadline that it was promised, or 0. */
+  begin({ id, spend }: About): number | undefined {
+    if (spend) this.#count(id, 1);
+    const deadline = this.#unsettled.get(id);
     // One after the last round is a lie, or was promised to another signature.
-    return Math.min(this.#unsettled.get(stateId(owner, source)) ?? 0, lastRound ?? Infinity);
+    return deadline && Math.min(deadline, spend?.lastRound ?? Infinity);
   }
 
-  /** Takes in a lookup's proof that a state is spent. */
-  noteSpent(id: Hash, payload: Hash): void {
-    if (this.#unsettled.has(id)) this.#settle(id, payload);
+  /** Notes that a request has ended. For one that was refused, it reports whether another may have been logged. */
+  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, deadline: number): boolean {
+    if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
+    if (!spend) return false;
+    this.#count(id, -1);
+    if (maybeLogged) this.#keepUnsettled(id, deadline);
+    return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
   #count(id: Hash, change: number): void {
     const count = (this.#underWay.get(id) ?? 0) + change;
     if (count > 0) this.#underWay.set(id, count);
     else this.#underWay.delete(id);
-  }
-
-  /** "expired" settles nothing, as another request may have been accepted since its round. */
-  #note({ stateId: id, maybeLogged, deadline }: Tracked, result: SpendResult | Accepted | undefined): void {
-    if (result?.outcome === "certified" || result?.outcome === "conflict") this.#settle(id, result.payload);
-    else if (maybeLogged && result?.outcome !== "expired") this.#keepUnsettled(id, deadline);
   }
 
   /** Notes the payload that a state is bound to. After a "conflict", that may be an earlier request's. */
@@ -96,10 +75,10 @@ export class SentSpends {
     this.#unsettled.set(id, Math.max(this.#unsettled.get(id) ?? 0, deadline));
   }
 
-  #mayBeLogged({ stateId: id, spend }: Tracked): boolean {
+  #mayBeLogged(id: Hash, payload: Hash): boolean {
     const [index, bit] = spilledBit(id);
     const spilled = ((this.#spilled?.[index] ?? 0) & bit) !== 0;
-    return spilled || this.#unsettled.has(id) || this.#underWay.has(id) || this.#certified.has(id + spend.payload);
+    return spilled || this.#unsettled.has(id) || this.#underWay.has(id) || this.#certified.has(id + payload);
   }
 }
 

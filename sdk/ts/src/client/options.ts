@@ -1,0 +1,26 @@
+import type { Hash } from "../verify/bytes.js";
+import type { Freshness } from "../verify/verifier.js";
+
+export interface CallOptions {
+  /** Stops trying. A spend then reports the outcome that stands, and a read throws the signal's reason. */
+  readonly signal?: AbortSignal;
+  /** Replaces the client's timeoutMs. */
+  readonly timeoutMs?: number;
+}
+
+export type LookupOptions = CallOptions & Freshness;
+
+export interface Settings {
+  readonly network: Hash;
+  readonly roundMs: number;
+  readonly timeoutMs: number;
+  readonly maxAgeMs: number;
+  readonly retryOverloaded: boolean;
+  /** How long a read of rounds waits for one gateway before it tries the next. */
+  readonly patienceMs: number;
+}
+
+export function checkRound(round: number): number {
+  if (!Number.isSafeInteger(round) || round < 0) throw new RangeError(`a round is a whole number, not ${round}`);
+  return round;
+}
