@@ -216,6 +216,12 @@ test("datagrams get past a silent address", async (t) => {
   assert.equal((await lookup).outcome, "unspent");
 });
 
+test("a first call by HTTPS uses the connection of its ping", async (t) => {
+  const seen = await relay(t, 0);
+  assert.equal((await clientOf(t, [seen], { calls: "https" }).lookup(hashOf("nobody's"))).outcome, "unspent");
+  assert.equal(seen.connections, 1);
+});
+
 test("a token too long for a datagram goes by HTTPS", async (t) => {
   const seen = await relay(t, 0);
   await clientOf(t, [seen], { token: "x".repeat(1200) }).spend(local.fresh());

@@ -46,6 +46,8 @@ export interface Errand {
   readonly question: Question;
   /** 0 for a request's first try. It differs for the next at any gateway, so it can choose among their addresses. */
   readonly turn: number;
+  /** Only a request's first try may. After silence or a failure, a gateway must be heard before it gets another copy. */
+  readonly mayUseKeptKey: boolean;
   /** Aborts when the try is closed. */
   readonly signal: AbortSignal;
   report(news: News): void;

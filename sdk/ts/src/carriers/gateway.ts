@@ -1,7 +1,7 @@
 import { createClient, type Client as Rpc } from "@connectrpc/connect";
 import { createConnectTransport } from "@connectrpc/connect-web";
 import { Gateway as Service } from "../generated/keelstone/v1/keelstone_pb.js";
-import { within } from "../time.js";
+import { pause, within } from "../time.js";
 import type { Carrier, Destination, News } from "./carrier.js";
 import { Pulse } from "./pulse.js";
 
@@ -77,6 +77,7 @@ export class Gateway {
     const began = performance.now();
     this.#greeting ??= this.#ping()
       .then(() => this.pulse.measure(performance.now() - began))
+      .then(() => pause(0)) // Node frees the ping's connection only on its next turn, and would open a second
       // A proxy may pass calls and not pings, so only a failure to connect rules a gateway out.
       .then(ready, (cause): News => {
         const error = new Error(`cannot connect to ${this.url}`, { cause });

@@ -152,10 +152,9 @@ class Trip {
     this.#turns.set(gateway, turn);
     const report = (news: News) => void this.#take(news, number, name, gateway, signal);
     const carrier = this.#depot.carriers[name] as Carrier<Gateway>; // the machine uses only those of its Ask
-    this.#tries[number] = {
-      stop,
-      channel: carrier(gateway, { question: this.#request.question, turn, signal, report }),
-    };
+    const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
+    const errand = { question: this.#request.question, turn, mayUseKeptKey, signal, report };
+    this.#tries[number] = { stop, channel: carrier(gateway, errand) };
   }
 
   /** Nothing is awaited between the verdict and its step, so the request's result is that of the answer that ends it. */

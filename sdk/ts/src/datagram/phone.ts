@@ -79,9 +79,8 @@ class Leg implements Channel {
   };
 
   async #open(): Promise<void> {
-    const { signal, turn, report } = this.#errand;
-    // After silence or a failure, a gateway must be heard before it gets another copy of the request.
-    const found = turn === 0 ? this.#phone.kept.get(this.#gateway.url) : undefined;
+    const { signal, turn, mayUseKeptKey, report } = this.#errand;
+    const found = mayUseKeptKey ? this.#phone.kept.get(this.#gateway.url) : undefined;
     const kept = found && keyInDate(found.timeMs, Date.now()) ? found : undefined;
     const addresses = kept ? [kept.address] : await this.#phone.addresses.of(this.#host);
     this.#address = addresses[turn % addresses.length] ?? "";
