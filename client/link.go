@@ -20,6 +20,8 @@ const maxSendBytes = pb.MaxRequestBytes - 512
 const (
 	// A link is dropped after this long found silent, or unused while the stream is at another gateway.
 	hangUpAfter = 2 * time.Second
+	// listenEvery is how often a silent link is checked for a word.
+	listenEvery = 10 * time.Millisecond
 	// redialAfter is about how long a gateway is not dialled again after a failure.
 	redialAfter = 200 * time.Millisecond
 )
@@ -41,6 +43,7 @@ type link struct {
 
 	// Guarded by the stream's mu.
 	up       bool
+	silent   bool
 	trouble  error        // why it takes no new try
 	redialAt machine.Time // Never until it has ended
 	tries    int
@@ -139,12 +142,29 @@ func (l *link) watch(ctx context.Context) {
 			l.sitOutSilence(ctx)
 		case <-check.C:
 			s.mu.Lock()
-			if l.tries == 0 && !l.used && l.turn != s.route.Current() {
-				l.trouble, l.redialAt = errUnused, 0
-				l.fail(errUnused)
+			if !l.used {
+				l.dropIfSpare()
 			}
 			l.used = false
 			s.mu.Unlock()
+		}
+	}
+}
+
+// dropIfSpare ends a link that has no tries, unless the stream is at its gateway. The caller holds mu.
+func (l *link) dropIfSpare() {
+	if l.trouble == nil && l.tries == 0 && l.turn != l.stream.route.Current() {
+		l.trouble, l.redialAt = errUnused, 0
+		l.fail(errUnused)
+	}
+}
+
+func (s *Stream) dropSpareLinks() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, l := range s.links {
+		if l != nil {
+			l.dropIfSpare()
 		}
 	}
 }
@@ -154,10 +174,11 @@ func (l *link) sitOutSilence(ctx context.Context) {
 	if !l.isSilent() {
 		return
 	}
-	l.tell(func() { l.trouble = errSilent }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Silent} })
-	for since := time.Now(); pause(ctx, tickEvery); {
+	l.tell(func() { l.silent = true }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Silent} })
+	for since := time.Now(); pause(ctx, listenEvery); {
 		if !l.isSilent() {
-			l.tell(func() { l.trouble = nil }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Heard} })
+			l.tell(func() { l.silent = false }, func(*slot, *streamTry) machine.Event { return machine.Event{Kind: machine.Heard} })
+			l.stream.dropSpareLinks() // or the next false alarm would find one ready, and send everything twice
 			return
 		}
 		if time.Since(since) >= hangUpAfter {

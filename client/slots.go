@@ -71,7 +71,7 @@ func (s *Stream) act(p *slot) {
 		case machine.Open:
 			s.open(p, a)
 		case machine.Send:
-			s.send(p, &p.tries[a.Try])
+			s.send(p, a.Try)
 		case machine.Close:
 			p.tries[a.Try].close()
 		case machine.CheckRounds:
@@ -107,16 +107,22 @@ func (s *Stream) open(p *slot, a machine.Action) {
 	p.Step(s.now, &e)
 }
 
-func (s *Stream) send(p *slot, t *streamTry) {
+func (s *Stream) send(p *slot, try int) {
 	p.sending()
 	if p.preparing {
 		p.Step(s.now, &machine.Event{Kind: machine.Cancel})
 		return
 	}
+	t := &p.tries[try]
 	p.sends = max(p.sends+1, 1)
 	t.wireTag = uint64(p.sends)<<32 | uint64(p.index)
 	t.link.pulse.Begin()
 	t.link.queue(p, t.wireTag)
+	// A silent link still takes new requests. It may only be full, and if they went
+	// elsewhere the stream would move at each false alarm, and fill the other link too.
+	if t.link.silent {
+		p.Step(s.now, &machine.Event{Kind: machine.Silent, Try: try})
+	}
 }
 
 func (t *streamTry) close() {
