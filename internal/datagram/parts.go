@@ -23,7 +23,7 @@ func Split(whole []byte, atLeast int) []Part {
 	}
 	parts := make([]Part, count)
 	for i := range parts {
-		parts[i] = Part{uint8(i), uint8(count), whole[(i*len(whole)+count-1)/count : ((i+1)*len(whole)+count-1)/count]}
+		parts[i] = Part{uint8(i), uint8(count), whole[i*len(whole)/count : (i+1)*len(whole)/count]}
 	}
 	return parts
 }

@@ -28,10 +28,6 @@ type mmsghdr struct {
 // envelope is what one mmsghdr points to.
 type envelope struct {
 	data    unix.Iovec
-	segment struct { // the size of the first datagram, if data is two
-		unix.Cmsghdr
-		size uint16
-	}
 	control struct { // the local address
 		unix.Cmsghdr
 		info [24]byte // an in_pktinfo or an in6_pktinfo
@@ -152,35 +148,12 @@ func (s *Socket) Write(batch []Datagram) {
 	c := calls.Get().(*call)
 	defer calls.Put(c)
 	for group := range slices.Chunk(batch, BatchSize) {
-		n := 0
-		for ; len(group) > 0; n++ {
-			d, pair := group[0], len(group) > 1 && follows(group[1], group[0])
-			c.point(n, d.Data)
-			c.address(n, d.Path, s.ipv6)
-			if pair {
-				c.join(n, len(group[1].Data))
-				group = group[1:]
-			}
-			group = group[1:]
+		for i, d := range group {
+			c.point(i, d.Data)
+			c.address(i, d.Path, s.ipv6)
 		}
-		s.send(c.headers[:n])
+		s.send(c.headers[:len(group)])
 	}
-}
-
-// follows reports whether the system can cut two datagrams out of one buffer.
-func follows(second, first Datagram) bool {
-	rest := first.Data[len(first.Data):cap(first.Data)]
-	return second.Path == first.Path && len(second.Data) <= len(first.Data) && len(rest) > 0 && unsafe.SliceData(rest) == unsafe.SliceData(second.Data)
-}
-
-// join adds the next bytes to the i-th message, as a datagram of their own.
-func (c *call) join(i, size int) {
-	e, h := &c.envelopes[i], &c.headers[i]
-	e.segment.Level, e.segment.Type, e.segment.size = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(e.data.Len)
-	e.segment.SetLen(unix.CmsgLen(2))
-	e.data.SetLen(int(e.data.Len) + size)
-	h.Control = (*byte)(unsafe.Pointer(&e.segment))
-	h.SetControllen(int(h.Controllen) + int(unsafe.Sizeof(e.segment)))
 }
 
 func (s *Socket) send(left []mmsghdr) {
