@@ -155,14 +155,16 @@ func (x *Exchange) parts(to *listener, out *batch, now time.Time) []datagram.Par
 	return nil
 }
 
-// notice expects the proof when the forecast does. Once that has passed, the waits grow with the delay.
+// notice expects the proof when the forecast does. Once that has passed, the waits
+// double: the proof will be sent unasked, and a late round makes every phone ask at once.
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
 	n := datagram.Notice{Expect: max(minExpect, waited/4)}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
-		if left := x.server.outbox.expectedWait(x.born) - waited; left > 0 {
-			n.Expect = left
+		n.Expect = x.server.outbox.expectedWait(x.born) - waited
+		if n.Expect <= 0 || x.queued {
+			n.Expect = max(x.server.outbox.forecast.round, waited)
 		}
 	}
 	n.Expect = min(n.Expect, datagram.MaxExpect)

@@ -12,6 +12,9 @@ import (
 // paceStep is how much of the pace goes out at one time.
 const paceStep = 2 * time.Millisecond
 
+// mostOfARound is the longest that the pace may hold a proof, so that a round's are gone before the next's.
+const mostOfARound = 0.6
+
 // outbox holds the exchanges that have news. Each is added at most twice, so the table's bound is its bound.
 //
 // A round's proofs come from the shards all at once. Sent as they came, they would queue in the
@@ -19,9 +22,8 @@ const paceStep = 2 * time.Millisecond
 // wait here, where other replies can pass them, and leave at the pace that the link carries.
 // The oldest go first: the rest have that much of a round in hand.
 type outbox struct {
-	ready chan struct{}
-	timer *time.Timer // wakes a writer when the next proofs are due
-	// longestHold is the most that the pace may hold a proof, so that a round's are gone before the next's.
+	ready       chan struct{}
+	timer       *time.Timer // wakes a writer when the next proofs are due
 	longestHold time.Duration
 
 	mu     sync.Mutex
@@ -29,6 +31,7 @@ type outbox struct {
 	proofs oldestFirst
 	// sentUntil is when the proofs taken so far will have gone, at the pace.
 	sentUntil time.Time
+	judgedAt  time.Time // when the pace was last set
 	pace      pace
 	forecast  forecast
 }
@@ -48,7 +51,7 @@ func (h *oldestFirst) Pop() any {
 }
 
 func (o *outbox) open(round time.Duration) {
-	o.longestHold = round * 3 / 5
+	o.longestHold = time.Duration(mostOfARound * float64(round))
 	o.pace.proofs, o.forecast.origin, o.forecast.round = firstPace, time.Now(), round
 	o.ready = make(chan struct{}, 1)
 	o.timer = time.AfterFunc(0, o.wake)
@@ -67,6 +70,12 @@ func (o *outbox) addPrompt(x *Exchange) {
 
 func (o *outbox) addProof(x *Exchange) {
 	o.mu.Lock()
+	// A second ends as a round's proofs begin, when the phones have asked for what they missed of the last.
+	if x.finalAt.Sub(o.judgedAt) > 900*time.Millisecond {
+		o.judgedAt = x.finalAt
+		o.pace.nextSecond()
+		paceGauge.Set(o.pace.proofs)
+	}
 	heap.Push(&o.proofs, x)
 	first := len(o.proofs) == 1
 	o.mu.Unlock()
@@ -86,11 +95,12 @@ func (s *Server) Unsent() (waited time.Duration, proofs int) {
 	return time.Since(o.proofs[0].finalAt), len(o.proofs)
 }
 
-// expectedWait returns how long after born a spend's proof should have been sent.
+// expectedWait returns how long after born a spend's proof should have left the link. Proofs
+// that are asked for again may only be late, in a queue further on, so phones are then told to wait longer.
 func (o *outbox) expectedWait(born time.Time) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.forecast.wait(born)
+	return o.forecast.wait(born) + time.Duration(o.pace.excess*float64(time.Second))
 }
 
 // noteLost counts a proof that was sent, and that its phone has asked for again.
@@ -98,13 +108,6 @@ func (o *outbox) noteLost() {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.pace.askedAgain++
-}
-
-func (o *outbox) nextSecond() {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.pace.nextSecond()
-	paceGauge.Set(o.pace.proofs)
 }
 
 func (o *outbox) wake() {

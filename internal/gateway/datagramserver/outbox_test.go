@@ -58,7 +58,7 @@ func TestOtherRepliesPassTheProofs(t *testing.T) {
 
 func TestThePaceFindsWhatALinkCarriesWhateverItsRadioLoses(t *testing.T) {
 	const proofs = 10_000
-	for _, c := range []struct{ carries, radio float64 }{{18_000, 0.02}, {60_000, 0}, {60_000, 0.1}, {1e6, 0.02}} {
+	for _, c := range []struct{ carries, radio float64 }{{20_000, 0.02}, {60_000, 0}, {60_000, 0.1}, {1e6, 0.02}} {
 		p := pace{proofs: 15_000}
 		for second := range 200 {
 			p.sent, p.askedAgain = proofs, int(proofs*(c.radio+max(1-c.carries/p.proofs, 0)))

@@ -9,7 +9,7 @@ import (
 const (
 	// firstPace is the proofs a second that a link is taken to carry until it shows otherwise.
 	firstPace = 25_000
-	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, or by its excess of loss, down to half.
+	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, and a very bad one as far as it goes.
 	speedUp, slowDown = 1.04, 0.88
 	// A second with fewer proofs than this says too little of the link.
 	minJudged = 200
@@ -27,6 +27,7 @@ const (
 // Whoever asks again on purpose can only slow the pace, and the outbox bounds what that costs.
 type pace struct {
 	proofs float64 // a second
+	excess float64 // the last second's loss, beyond the usual
 
 	sent, askedAgain int       // in the second that is running
 	losses           []float64 // the share asked for again, in each of the last seconds that were judged
@@ -42,13 +43,16 @@ func (p *pace) nextSecond() {
 		p.losses = append(p.losses[max(len(p.losses)+1-lossesKept, 0):], loss)
 		usual, sent := min(slices.Min(p.losses), worstRadio), float64(p.sent)
 		useful := sent / quickEnough.Seconds()
+		p.excess = min(loss-usual, 1)
 		switch {
+		case p.excess > worstRadio:
+			p.proofs = 0
 		case loss > 1.5*usual+1.5/math.Sqrt(sent): // the second term allows for chance
-			p.proofs = min(p.proofs, useful) * max(min(slowDown, 1-loss+usual), 0.5)
-			p.proofs = max(p.proofs, sent) // a lower one would never be used
+			p.proofs = min(p.proofs, useful) * slowDown
 		case p.proofs < useful:
 			p.proofs *= speedUp
 		}
+		p.proofs = max(p.proofs, sent/mostOfARound) // the outbox would not keep to a lower one
 	}
 	p.sent, p.askedAgain = 0, 0
 }

@@ -114,7 +114,6 @@ func (s *Server) keepHouse(now time.Time) {
 		s.log.Error("phones cannot get this gateway's key, and will use HTTPS", "error", err)
 	}
 	s.guard.reset()
-	s.outbox.nextSecond()
 	s.table.sweep(now)
 	exchangesGauge.Set(float64(s.table.count.Load()))
 }
