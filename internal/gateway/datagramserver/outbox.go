@@ -95,12 +95,11 @@ func (s *Server) Unsent() (waited time.Duration, proofs int) {
 	return time.Since(o.proofs[0].finalAt), len(o.proofs)
 }
 
-// expectedWait returns how long after born a spend's proof should have left the link. Proofs
-// that are asked for again may only be late, in a queue further on, so phones are then told to wait longer.
+// expectedWait returns how long after born a spend's proof should have been sent.
 func (o *outbox) expectedWait(born time.Time) time.Duration {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return o.forecast.wait(born) + time.Duration(o.pace.excess*float64(time.Second))
+	return o.forecast.wait(born)
 }
 
 // noteLost counts a proof that was sent, and that its phone has asked for again.

@@ -8,12 +8,13 @@ import (
 	"time"
 )
 
-const millisecond = time.Millisecond
+const millisecond, testPace = time.Millisecond, 25_000
 
 // queueRound gives an outbox the proofs of a round that has just been certified, in no order.
 func queueRound(proofs int) *outbox {
 	o, now := new(outbox), time.Now()
 	o.open(time.Second)
+	o.pace.proofs = testPace
 	time.Sleep(time.Second)
 	for _, i := range rand.Perm(proofs) {
 		o.addProof(&Exchange{born: now.Add(time.Duration(i) * time.Second / time.Duration(proofs)), finalAt: time.Now()})
@@ -32,7 +33,7 @@ func (o *outbox) drain(count int) (taken []*Exchange, took time.Duration) {
 }
 
 func TestProofsLeaveOldestFirstAtThePaceButAreNeverHeldForLong(t *testing.T) {
-	for proofs, want := range map[int]time.Duration{50: 0, firstPace / 5: 200 * millisecond, 4 * firstPace: 600 * millisecond} {
+	for proofs, want := range map[int]time.Duration{50: 0, testPace / 5: 200 * millisecond, 4 * testPace: 600 * millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			taken, took := queueRound(proofs).drain(proofs)
 			if !slices.IsSortedFunc(taken, func(a, b *Exchange) int { return a.born.Compare(b.born) }) {
@@ -59,7 +60,7 @@ func TestOtherRepliesPassTheProofs(t *testing.T) {
 func TestThePaceFindsWhatALinkCarriesWhateverItsRadioLoses(t *testing.T) {
 	const proofs = 10_000
 	for _, c := range []struct{ carries, radio float64 }{{20_000, 0.02}, {60_000, 0}, {60_000, 0.1}, {1e6, 0.02}} {
-		p := pace{proofs: 15_000}
+		p := pace{proofs: firstPace}
 		for second := range 200 {
 			p.sent, p.askedAgain = proofs, int(proofs*(c.radio+max(1-c.carries/p.proofs, 0)))
 			p.nextSecond()

@@ -8,9 +8,10 @@ import (
 
 const (
 	// firstPace is the proofs a second that a link is taken to carry until it shows otherwise.
-	firstPace = 25_000
+	// It is low because a link with little to spare may never work off one burst: late replies draw more requests.
+	firstPace = 500
 	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, and a very bad one as far as it goes.
-	speedUp, slowDown = 1.04, 0.88
+	speedUp, slowDown = 1.08, 0.85
 	// A second with fewer proofs than this says too little of the link.
 	minJudged = 200
 	// quickEnough is a time for a second's proofs that is not worth shortening.
@@ -27,7 +28,6 @@ const (
 // Whoever asks again on purpose can only slow the pace, and the outbox bounds what that costs.
 type pace struct {
 	proofs float64 // a second
-	excess float64 // the last second's loss, beyond the usual
 
 	sent, askedAgain int       // in the second that is running
 	losses           []float64 // the share asked for again, in each of the last seconds that were judged
@@ -38,21 +38,26 @@ func (p *pace) gap() time.Duration { return time.Duration(float64(time.Second) /
 
 // nextSecond sets the pace by the second that has ended.
 func (p *pace) nextSecond() {
-	if p.sent >= minJudged {
-		loss := float64(p.askedAgain) / float64(p.sent)
-		p.losses = append(p.losses[max(len(p.losses)+1-lossesKept, 0):], loss)
-		usual, sent := min(slices.Min(p.losses), worstRadio), float64(p.sent)
-		useful := sent / quickEnough.Seconds()
-		p.excess = min(loss-usual, 1)
-		switch {
-		case p.excess > worstRadio:
-			p.proofs = 0
-		case loss > 1.5*usual+1.5/math.Sqrt(sent): // the second term allows for chance
-			p.proofs = min(p.proofs, useful) * slowDown
-		case p.proofs < useful:
-			p.proofs *= speedUp
-		}
-		p.proofs = max(p.proofs, sent/mostOfARound) // the outbox would not keep to a lower one
+	sent := float64(p.sent)
+	useful := sent / quickEnough.Seconds()
+	switch excess := p.excessLoss(); {
+	case excess > worstRadio:
+		p.proofs = firstPace
+	case excess > 0:
+		p.proofs = min(p.proofs, useful) * slowDown
+	case p.proofs < useful:
+		p.proofs *= speedUp
 	}
+	p.proofs = max(p.proofs, sent/mostOfARound, firstPace) // the outbox would not keep to a lower one
 	p.sent, p.askedAgain = 0, 0
+}
+
+// excessLoss records the second's loss, and returns how far it is beyond what radio links and chance explain.
+func (p *pace) excessLoss() float64 {
+	if p.sent < minJudged {
+		return 0
+	}
+	loss := float64(p.askedAgain) / float64(p.sent)
+	p.losses = append(p.losses[max(len(p.losses)+1-lossesKept, 0):], loss)
+	return loss - 1.5*min(slices.Min(p.losses), worstRadio) - 1.5/math.Sqrt(float64(p.sent))
 }
