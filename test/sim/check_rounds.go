@@ -23,14 +23,15 @@ type rounds struct {
 	model    *model
 	verifier *proof.Verifier
 
-	chain   []proposal
-	blocks  map[proof.Hash]proposal
-	closed  map[ballot.Rank]time.Duration // when each round was first said to have closed
-	commits map[attempt][]*ballot.Prepared
-	votes   map[vote]ballot.Seats
-	parts   map[uint64][]sentPart // by round
-	checked map[string]*proof.Certified
-	issued  uint64 // the newest round whose certificate has been shown
+	chain       []proposal
+	blocks      map[proof.Hash]proposal
+	closed      map[ballot.Rank]time.Duration // when each round was first said to have closed
+	shortHanded map[ballot.Rank]bool          // under five certifiers were sound then
+	commits     map[attempt][]*ballot.Prepared
+	votes       map[vote]ballot.Seats
+	parts       map[uint64][]sentPart // by round
+	checked     map[string]*proof.Certified
+	issued      uint64 // the newest round whose certificate has been shown
 }
 
 // proposal is a header that a sequencer has proposed.
@@ -61,7 +62,8 @@ func newRounds(r *run, m *model) *rounds {
 	return &rounds{
 		run: r, model: m, verifier: proof.NewShapedVerifier(r.Network, r.Shape),
 		chain: []proposal{{Block: r.Genesis}}, blocks: map[proof.Hash]proposal{}, closed: map[ballot.Rank]time.Duration{},
-		commits: map[attempt][]*ballot.Prepared{}, votes: map[vote]ballot.Seats{},
+		shortHanded: map[ballot.Rank]bool{},
+		commits:     map[attempt][]*ballot.Prepared{}, votes: map[vote]ballot.Seats{},
 		parts: map[uint64][]sentPart{}, checked: map[string]*proof.Certified{},
 	}
 }
@@ -184,10 +186,22 @@ func (c *rounds) certify(b chain.Block) {
 	c.insertLeaves(b)
 	round := c.blocks[h.Hash()]
 	round.Block = b
+	c.excuseShardsThatFellFirst(round)
 	c.chain = append(c.chain, round)
 	c.run.saw("rounds")
 	c.run.notef("round %d is certified: epoch %d, %d leaves, cut %v", h.Round, h.Epoch, h.Leaves, b.Cut)
 	c.run.spends.settle()
+}
+
+// excuseShardsThatFellFirst follows the certifying of a round that closed while under five certifiers
+// were sound. No shard could reach it then, so it was a chance only for those that lasted until now.
+func (c *rounds) excuseShardsThatFellFirst(round proposal) {
+	if !c.shortHanded[ballot.Rank{Ballot: round.ballot, Round: round.Header.Round}] {
+		return
+	}
+	for shard, working := range round.working {
+		round.working[shard] = working && c.run.logOf(shard).downAt < round.closed
+	}
 }
 
 // insertLeaves brings the model to a block. The slices sent for its round only

@@ -130,6 +130,7 @@ func (r *run) noteClose(in proof.Ballot, round uint64) {
 			sound++
 		}
 	}
+	r.rounds.shortHanded[ballot.Rank{Ballot: in, Round: round}] = sound < quorum
 	if liars && sound < quorum {
 		for _, shard := range r.Roster.Shards() {
 			r.offers.excused[excuse{shardRound{shard, round}, in}] = true

@@ -54,6 +54,7 @@ var regressions = map[uint64]string{
 	Restarts + 2138:   "the whole committee lost power, and forgot the round that restarted shard 0",
 	30039652:          "a leader that was catching up made a proof from a round without roots",
 	70000006:          "steps lost while the committee was down had rounds skipped once it was back",
+	90000396:          "a shard that fell before the committee came back was blamed for the rounds between",
 	9070300062:        "a slice that was kept for a new ballot was not offered in it",
 	15070000020:       "a leader skipped round after round while certification was slow",
 	1000011239:        "a shard was booked rounds ahead because the committee was short",
