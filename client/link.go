@@ -18,8 +18,10 @@ import (
 const maxSendBytes = pb.MaxRequestBytes - 512
 
 const (
-	// A link is dropped after this long found silent, or unused while the stream is at another gateway.
+	// A link is dropped after this long found silent.
 	hangUpAfter = 2 * time.Second
+	// A spare link is dropped after one to two spareFor. While it is up, a false alarm sends everything twice.
+	spareFor = 250 * time.Millisecond
 	// listenEvery is how often a silent link is checked for a word.
 	listenEvery = 10 * time.Millisecond
 	// redialAfter is about how long a gateway is not dialled again after a failure.
@@ -132,7 +134,7 @@ func (l *link) tell(change func(), event func(*slot, *streamTry) machine.Event) 
 // watch reports silence, and drops a link that is of no more use. It returns once ctx has ended.
 func (l *link) watch(ctx context.Context) {
 	s := l.stream
-	check := time.NewTicker(hangUpAfter)
+	check := time.NewTicker(spareFor)
 	defer check.Stop()
 	for {
 		select {

@@ -17,7 +17,7 @@ costs budget only when it fires beside a try that is still relied on.
 
 A stream then needs no policy of its own. It dials a link when a try is opened at a gateway, tells the tries on a link
 when that is ready, silent or lost, and drops a link that is not used. The scout, steering, the stand-in and the second way
-of going home were deleted. The existing tests of streams passed unchanged at the first run.
+of going home were deleted.
 
 | Weighed on paper | Why not |
 |---|---|
@@ -27,9 +27,29 @@ of going home were deleted. The existing tests of streams passed unchanged at th
 | Every notice puts off the extra try | A gateway that has lost its shard gives notices for ever. Only the first notice and the acceptance do |
 | No HTTPS once any Key has come | A path that drops only Requests would never get through. Two silent tries and a third Key show that the link is not merely slow |
 
-**It is not shorter.** The client's Go, without tests or the gate, went from 4,612 lines to about 5,100. The choice among a
-gateway's addresses is 216 of those. The machine is 1,128, and its two drivers still have to turn sockets into events.
+**It is not shorter.** The client's Go, without tests or the gate, went from 4,612 lines to about 5,150. The choice among a
+gateway's addresses is 216 of those. The machine is about 1,130, and its two drivers still have to turn sockets into events.
 I had expected it to shrink. What fell is the number of places that decide.
+
+## False alarms on a full link
+
+The tests of streams all passed at the first run, but one failed on repeating. It puts 160 streams behind two links that
+are nearly full, where a gateway often seems silent, and wants 90% certified.
+
+| Variant | Runs | Least certified | Most sent to shards |
+|---|---|---|---|
+| The old engine | 16 | 98% | 106% |
+| The machine, at first | 16 | 88% | 128% |
+| With no extra tries, which was my first guess | 16 | 76% | 134% |
+| With a false alarm noticed in 1 ms, not 50 | 16 | 81% | 133% |
+| With spare links dropped after a false alarm | 12 | 84% | 130% |
+| With new requests still sent on a silent link | 12 | 98% | 117% |
+| With those three | 40 | 95% | 122% |
+| **And any spare link dropped within 0.5 s, not 4 s** | 32 | 97% | 117% |
+
+The last two rows notice a false alarm in 10 ms. The old engine had a safeguard that nothing named: a stream resent only
+if the silence outlasted a new handshake, which is slow exactly when links are full. New requests that left a silent link,
+and a spare link that was still open, both went round it. A few more are still sent twice than before.
 
 ## The phone's wait
 
