@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/intake"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -28,6 +29,9 @@ func (g *Gateway) Fill(share float64) { g.access.Memory.Charge(int64(share * acc
 
 // Admitted returns the rate that the gateway admits.
 func (g *Gateway) Admitted() float64 { return g.intake.Rate() }
+
+// Load returns what the carriers report to admission.
+func (g *Gateway) Load() intake.Load { return g.load(clock.Now()) }
 
 // UseUpRate sets a rate, and admits all that it has room for.
 func (g *Gateway) UseUpRate() {

@@ -248,3 +248,41 @@ func TestABadLinkToOneLeaderHoldsUpNoOtherShard(t *testing.T) {
 		}
 	})
 }
+
+// A request's tag is its serial number, its try (0 for a probe) and its slot, so a replica can guess them.
+func TestAnAnswerToAQuestionThatWasNeverAskedIsIgnored(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		const tryBits, nextRequest = 0xff << 24, 1<<32 + 1
+		spend := n.Spend("voucher", "bob")
+		term.send(lookupRequest(1, spend.StateID()))
+		absent := term.after(moment, outcomes{1: pb.Outcome_OUTCOME_PROOF})[1].Proof
+		var gateway, leader string
+		var tag uint64
+		n.Do(func() {
+			n.Lose = func(from, to string, m any) bool {
+				submit, is := m.(*wire.Submit)
+				if is {
+					gateway, leader, tag = from, to, submit.Tags[0]
+				}
+				return is
+			}
+		})
+		term.send(spendRequest(2, spend), spendRequest(3, spend)) // the second joins the first
+		term.after(moment, outcomes{})
+
+		stray := new(wire.Answers)
+		n.Do(func() {
+			stray.Checkpoint = new(n.Chain.Latest().Checkpoint())
+			stray.Data = wire.AppendAnswer(nil, tag&^tryBits, wire.Proof, absent) // read as a probe's, it says "expired"
+			stray.Data = wire.AppendAnswer(stray.Data, tag+nextRequest, wire.Refused, []byte{byte(wire.Invalid)})
+			stray.Data = wire.AppendAnswer(stray.Data, tag+nextRequest, wire.Accepted, wire.AcceptedBody(proof.Position{Term: 1, Index: 9}, 99))
+		})
+		n.Arrive(leader, gateway, stray)
+		term.after(moment, outcomes{})
+
+		heal(n)
+		n.Elect(0, 1)
+		n.Elect(1, 1)
+		term.after(time.Second, outcomes{2: accepted, 3: accepted})
+	})
+}

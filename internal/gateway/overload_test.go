@@ -282,6 +282,17 @@ func TestAGatewayIsHealthyThroughAPauseButNotCutOff(t *testing.T) {
 	})
 }
 
+func TestAdmissionIsToldOfAnAnswerThatWaitsForACore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := gatewaytest.New(t, 1, 1).Start(0, gateway.Config{})
+		g.Congest()
+		synctest.Wait()
+		if load := g.Load(); load.Reading != 0 || load.Answering == 0 || load.Unsent != 1 {
+			t.Fatalf("got %+v", load)
+		}
+	})
+}
+
 func TestAProgramThatIgnoresRefusalsIsReadLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 1)

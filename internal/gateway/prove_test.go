@@ -44,3 +44,32 @@ func TestProveOverItsRateSucceedsAfterTheWaitThatItNames(t *testing.T) {
 		}
 	})
 }
+
+func TestABusyGatewayRefusesALargeBundleNoMoreOftenThanOneLookupAndForFree(t *testing.T) {
+	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
+		const tries, wanted = 200, 30
+		shop := addToken(t, path, access.Token{Name: "shop", Rate: 0.001, Burst: wanted * proof.MaxBundleStates})
+		g := n.Start(0, gateway.Config{TokensFile: path})
+		transport, request := overHTTP2(n.Dial), new(pb.ProveRequest)
+		defer transport.CloseIdleConnections()
+		for i := range proof.MaxBundleStates {
+			request.StateIds = append(request.StateIds, proof.Hash{byte(i)}.String())
+		}
+		g.Fill(0.91) // about half of all requests are refused
+		time.Sleep(moment)
+		proved, refused := 0, 0
+		for proved < wanted && refused < tries {
+			switch r, err := rpcClient(transport, shop).Prove(t.Context(), request); {
+			case len(r.GetBundle()) > 0:
+				proved++
+			case r.GetFailure().GetRefusal() == pb.Refusal_REFUSAL_OVERLOADED:
+				refused++
+			default:
+				t.Fatalf("after %d bundles and %d refusals: %v, %v", proved, refused, r.GetFailure(), err)
+			}
+		}
+		if proved < wanted || refused == 0 {
+			t.Fatalf("%d were proved and %d refused", proved, refused)
+		}
+	})
+}

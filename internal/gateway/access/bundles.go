@@ -23,10 +23,11 @@ func (c *Caller) MaxLookups() int {
 
 // AdmitLookups counts n lookups, or none of them and says how long to wait. A bundle
 // needs them all, so to grant some would empty the caller's bucket at every retry.
-func (c *Caller) AdmitLookups(n int) *pb.Failure {
+// If the caller can afford them, it asks findRoom, whose refusal costs the caller nothing.
+func (c *Caller) AdmitLookups(n int, findRoom func() *pb.Failure) *pb.Failure {
 	l, now := c.limits.Load(), time.Now()
 	if l.own.rate == nil && !l.revoked {
-		return nil
+		return findRoom()
 	}
 	if lapsed := c.device.lapsed(now); lapsed != nil {
 		return c.refuseN(lapsed, n)
@@ -42,6 +43,9 @@ func (c *Caller) AdmitLookups(n int) *pb.Failure {
 	if sharedWait > 0 {
 		limitedTotal.WithLabelValues(l.holder, "rate").Inc()
 		return overRateFor(sharedWait)
+	}
+	if why := findRoom(); why != nil {
+		return why
 	}
 	own := l.own.rate.ReserveN(now, n)
 	if own.DelayFrom(now) > 0 || (l.shared.rate != nil && !l.shared.rate.AllowN(now, n)) {

@@ -193,6 +193,13 @@ func (c *Controller) Greets(now time.Duration, lot float64) bool {
 	return lot >= max(c.backlog(now), c.coreWait())-0.5
 }
 
+// ChargeRest counts the other n lookups of a bundle whose first was just admitted. They
+// may go beyond Charge's bound, or a flood of bundles would pay for few of its lookups.
+func (c *Controller) ChargeRest(n int) {
+	c.judged += int64(n)
+	c.paidUntil += time.Duration(float64(n) * float64(time.Second) / max(c.Rate(), minRate))
+}
+
 // Charge counts a request that is taken whatever the verdict.
 func (c *Controller) Charge(now time.Duration) {
 	c.paidUntil = min(max(c.paidUntil, now)+time.Duration(float64(time.Second)/c.Rate()), now+2*maxBurst)

@@ -265,3 +265,21 @@ func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfBundlesIsHeldToTheRate(t *testing.T) {
+	const states, seconds = 64, 10
+	c, admitted := admission.New(time.Second), 0
+	for range 20 {
+		c.Observe(0, admission.Signs{Requests: time.Second})
+	}
+	c.Observe(0, admission.Signs{})
+	for now := time.Duration(0); now < seconds*time.Second; now += time.Millisecond {
+		if c.Admit(now, 0, rand.Float64()) == admission.Admitted {
+			c.ChargeRest(states - 1)
+			admitted += states
+		}
+	}
+	if rate := int(c.Rate()); admitted < seconds*rate || admitted > (seconds+1)*rate {
+		t.Fatalf("%d lookups were admitted in %d s", admitted, seconds)
+	}
+}

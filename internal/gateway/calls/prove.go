@@ -24,7 +24,7 @@ var roundsKeepPassing = dispatch.Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "t
 
 // Prove looks every state up at once. A replica proves only at its newest round,
 // so if a round passes meanwhile, the states that it left behind are looked up again.
-// The caller pays for each state once, before any is looked up.
+// The bundle is admitted and paid for once, before any state is looked up.
 func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveResponse, error) {
 	v := guard.CallOf(ctx)
 	ids, err := parseStateIDs(r.StateIds)
@@ -41,7 +41,8 @@ func (s *Service) Prove(ctx context.Context, r *pb.ProveRequest) (*pb.ProveRespo
 		return nil, guard.ErrOverBudget
 	}
 	defer v.Caller.Memory.Refund(cost)
-	if why := v.Caller.AdmitLookups(len(ids)); why != nil {
+	findRoom := func() *pb.Failure { return s.intake.Admit(v.Caller, clock.Now(), ids...) }
+	if why := v.Caller.AdmitLookups(len(ids), findRoom); why != nil {
 		for range ids {
 			intake.CountRefusal(why, true)
 		}
@@ -85,7 +86,8 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 	calls := make([]*call, len(ids))
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
-			calls[i] = s.startPaidLookup(ctx, from, id, round)
+			calls[i] = s.newCall(ctx, from, false)
+			s.intake.Enter(&dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, calls[i])
 		}
 	}
 	for i, c := range calls {
@@ -99,16 +101,6 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 		answers[i] = answer
 	}
 	return nil
-}
-
-// startPaidLookup is startCall for a lookup that has been counted against its caller's rate.
-func (s *Service) startPaidLookup(ctx context.Context, from *access.Caller, id proof.Hash, round uint64) *call {
-	c := s.newCall(ctx, from, false)
-	if why := s.intake.Offer(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, c); why != nil {
-		intake.CountRefusal(why, true)
-		c.refuse(why)
-	}
-	return c
 }
 
 // bundle packs answers that are all from one round.

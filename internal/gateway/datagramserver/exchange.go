@@ -31,6 +31,9 @@ type Exchange struct {
 	reply   *dispatch.Reply // the latest, if any
 	finalAt time.Time       // zero until reply is final
 	queued  bool            // reply is a proof that waits for its turn
+	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
+	unquestioned bool
+	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
 }
 
 // listener is an address, and what it has been sent.
@@ -53,6 +56,7 @@ func (x *Exchange) Deliver(r dispatch.Reply) {
 	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
 		x.finalAt, x.queued = time.Now(), withItsRound
+		x.lingerAfter(x.finalAt)
 	}
 	proven := x.first.proven
 	x.mu.Unlock()
@@ -70,11 +74,18 @@ func sendersFault(why pb.Refusal) bool {
 	return why == pb.Refusal_REFUSAL_INVALID || why == pb.Refusal_REFUSAL_UNAUTHORIZED || why == pb.Refusal_REFUSAL_RATE_LIMITED
 }
 
+// lingerAfter keeps the final answer for a phone that may miss it at t. The caller holds mu.
+func (x *Exchange) lingerAfter(t time.Time) {
+	if until := t.Add(linger); until.After(x.keptUntil) {
+		x.keptUntil = until
+	}
+}
+
 // over reports whether the exchange has nothing more to say, and then lets go of its proof.
 func (x *Exchange) over(now time.Time) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	if x.finalAt.IsZero() || x.queued || now.Sub(x.finalAt) < linger {
+	if x.finalAt.IsZero() || x.queued || now.Before(x.keptUntil) {
 		return false
 	}
 	x.reply, x.first.finals, x.other.finals = nil, maxFinals, maxFinals
@@ -92,7 +103,8 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	}
 	to.credit += datagram.Amplification * a.size
 	to.proven = to.proven || a.proven
-	if x.first.finals == 1 && to == &x.first && x.reply.Accepted.Deadline != 0 {
+	if x.unquestioned && to == &x.first {
+		x.unquestioned = false
 		x.server.outbox.noteLost()
 	}
 	x.tell(to, out, now)
@@ -102,13 +114,18 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 func (x *Exchange) push(out *batch, now time.Time) {
 	x.mu.Lock()
 	defer x.mu.Unlock()
+	if x.first.finals > 0 {
+		return // it went in the turn of a notice that was still waiting, or the phone has asked for it
+	}
+	paced := x.queued
 	x.queued = false
-	x.tell(&x.first, out, now)
+	x.lingerAfter(now)
+	x.unquestioned = x.tell(&x.first, out, now) && paced
 }
 
 // tell adds to out the most that can be said so far. If that is more than the
-// address may be sent, it is asked to prove itself. The caller holds mu.
-func (x *Exchange) tell(to *listener, out *batch, now time.Time) {
+// address may be sent, it is asked to prove itself, and tell returns false. The caller holds mu.
+func (x *Exchange) tell(to *listener, out *batch, now time.Time) bool {
 	parts, size := x.parts(to, out, now), 0
 	for _, p := range parts {
 		size += p.AnswerSize()
@@ -118,12 +135,13 @@ func (x *Exchange) tell(to *listener, out *batch, now time.Time) {
 		for _, p := range parts {
 			out.answer(to.path, &x.key, p)
 		}
-		return
+		return true
 	}
 	paid = to.pay(datagram.HeaderSize)
 	if paid {
 		out.retry(to.path, x.key.ID, now)
 	}
+	return false
 }
 
 // pay takes bytes from what the address may be sent, and reports whether it had them.
@@ -168,6 +186,7 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 		}
 	}
 	n.Expect = min(n.Expect, datagram.MaxExpect)
+	x.lingerAfter(now.Add(n.Expect))
 	return n
 }
 

@@ -192,7 +192,7 @@ func TestAStallIsNoBacklog(t *testing.T) {
 			}
 			return backlogged
 		}
-		if after(2, time.Second) || !after(35, 10*time.Millisecond) {
+		if after(2, time.Second) || after(29, 10*time.Millisecond) || !after(2, 10*time.Millisecond) {
 			t.Fatal("want a backlog only after many full reads")
 		}
 	})

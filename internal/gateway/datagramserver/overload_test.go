@@ -36,6 +36,7 @@ func TestASocketThatIsFullOfJunkSendsPhonesToHTTPS(t *testing.T) {
 		if busy := a.seen(datagram.Busy); len(busy) != 1 || busy[0].Cookie[0] != datagram.TryHTTPS {
 			t.Fatalf("got %v", busy)
 		}
+		a.spend(a.client(client.Options{}), 1, client.Certified, 900*time.Millisecond)
 	})
 }
 

@@ -12,7 +12,7 @@ const (
 	// A request is taken if its stamp is no further than this behind or ahead of
 	// the gateway's clock. A kept key's clock drifts by a few seconds a day.
 	maxAge, maxLead = 5 * time.Second, 10 * time.Second
-	// linger is how long a final answer is kept for a phone that missed it.
+	// linger is how long a final answer is kept after its phone could first have missed it.
 	linger = 2 * time.Second
 	// maxExchanges is several seconds of what the largest machine can open.
 	maxExchanges = 1 << 20

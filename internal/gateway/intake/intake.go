@@ -9,6 +9,7 @@ package intake
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -18,6 +19,7 @@ import (
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
 )
 
 // maxPending bounds the requests without a final answer.
@@ -95,34 +97,44 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
 // limits, and that counts its own refusals.
 func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
-	why := in.admit(from, o)
-	if why == nil {
-		in.dispatchers.of(o).submit(o, to)
+	if why := in.Admit(from, o.Born, o.ID); why != nil {
+		return why
 	}
-	return why
+	if !o.Lookup {
+		in.passes.Grant(o.ID)
+	}
+	in.Enter(o, to)
+	return nil
 }
 
-// admit says why there is no room for an order that is within its caller's limits, or returns nil.
-func (in *Intake) admit(from *access.Caller, o *dispatch.Order) *pb.Failure {
+// Admit says why there is no room for a request about one or more states, or returns nil.
+// It draws one lot for them all: a bundle is useless if any of its states is refused.
+func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	in.mu.Lock()
-	verdict := in.controller.Admit(o.Born, from.Waste(), rand.Float64())
-	mayPass := verdict != admission.Admitted && !in.outOfMemory.Load()
-	passed := mayPass && in.passes.Use(o.ID)
-	if passed {
-		verdict = admission.Admitted
-		in.controller.Charge(o.Born)
-	}
-	in.mu.Unlock()
+	defer in.mu.Unlock()
+	verdict := in.controller.Admit(now, from.Waste(), rand.Float64())
 	switch {
-	case verdict == admission.Busy:
-		return Busy
+	case verdict == admission.Admitted:
+	case in.usePasses(ids):
+		in.controller.Charge(now)
 	case verdict == admission.Wasteful:
 		return wasteful
-	case !o.Lookup:
-		in.passes.Grant(o.ID)
+	default:
+		return Busy
+	}
+	if len(ids) > 1 {
+		in.controller.ChargeRest(len(ids) - 1)
 	}
 	return nil
 }
+
+// usePasses reports whether every one of the states had a pass.
+func (in *Intake) usePasses(ids []proof.Hash) bool {
+	return !in.outOfMemory.Load() && !slices.ContainsFunc(ids, func(id proof.Hash) bool { return !in.passes.Use(id) })
+}
+
+// Enter passes an order that Admit has let in to the shards.
+func (in *Intake) Enter(o *dispatch.Order, to dispatch.Sink) { in.dispatchers.of(o).submit(o, to) }
 
 // AdmitsHandshake reports whether there is room for a new client's key exchange.
 func (in *Intake) AdmitsHandshake() bool {

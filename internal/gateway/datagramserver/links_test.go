@@ -1,0 +1,81 @@
+package datagramserver_test
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+)
+
+func TestAPhoneWhosePortChangesGetsItsProofWhenItAsksAgain(t *testing.T) {
+	scenario(t, 1, func(_ *testing.T, a *air) {
+		var oldPort netip.AddrPort
+		newPort, changesAt := netip.MustParseAddrPort("192.0.2.1:60000"), time.Now().Add(200*time.Millisecond)
+		a.setLoss(func(f packet) bool {
+			if !oldPort.IsValid() {
+				oldPort = f.phone
+			}
+			gone := f.phone == oldPort && time.Now().After(changesAt)
+			if gone && f.fromPhone() {
+				a.phones[newPort] = a.phones[oldPort]
+				go a.send(newPort, f.gateway, f.raw)
+			}
+			return gone
+		})
+		_, took := a.spend(a.client(client.Options{}), 1, client.Certified, 500*time.Millisecond)
+		a.within("the spend", took, 1400*time.Millisecond)
+		a.wantSubmits(1)
+	})
+}
+
+// narrow loses 1% each way, and lets the gateway send one datagram in each gap, through a queue of half a second.
+func (a *air) narrow(gap time.Duration) {
+	var freeAt time.Time
+	a.setLoss(func(f packet) bool {
+		if lost := rand.Float64() < 0.01; lost || f.fromPhone() {
+			return lost
+		}
+		queue := max(time.Until(freeAt), 0)
+		if queue <= 500*time.Millisecond {
+			freeAt = time.Now().Add(queue + gap)
+			time.AfterFunc(queue+gap+oneWay, func() {
+				a.with(func() {
+					if receive := a.phones[f.phone]; receive != nil {
+						receive(f.raw)
+					}
+				})
+			})
+		}
+		return true
+	})
+}
+
+// A lookup and a spend draw six datagrams, which is 84% of the link.
+func TestPhonesThatAskAgainDoNotSwampALinkThatHasRoom(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		const rate, seconds = 400, 12
+		a.narrow(time.Second * 84 / 100 / (6 * rate))
+		a.Every(time.Second, a.Certify)
+		waits := make([]time.Duration, rate*seconds)
+		var phones sync.WaitGroup
+		for i := range waits {
+			phones.Go(func() {
+				due, phone, spend := time.Now().Add(2*time.Second), a.client(client.Options{Calls: client.Datagrams}), a.Spend(i, "payload")
+				_, _ = phone.Lookup(t.Context(), spend.StateID(), 0)
+				time.Sleep(time.Until(due))
+				r, _ := phone.Spend(t.Context(), spend)
+				if waits[i] = time.Since(due); r.Outcome != client.Certified {
+					waits[i] = time.Hour
+				}
+			})
+			time.Sleep(time.Second / rate)
+		}
+		phones.Wait()
+		slices.Sort(waits)
+		a.within("the 99th percentile", waits[len(waits)*99/100], 2*time.Second)
+	})
+}
