@@ -18,7 +18,9 @@ func (r *Replica) Ready() bool {
 
 // paused reports whether no spend of this shard could be certified: rounds have
 // stopped, or fewer than five seats have anybody to check it.
-func (r *Replica) paused() bool { return r.rounds.Paused() || r.routes.Unstaffed() }
+func (r *Replica) paused() bool {
+	return r.rounds.Paused() || r.routes.Unstaffed(r.rounds.Judge().Committee())
+}
 
 // caughtUp reports whether the tree is at the committee's newest round, or close
 // behind it, and the log at the leader's.

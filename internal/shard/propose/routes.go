@@ -22,7 +22,8 @@ const (
 // checker that the voter names. Followers keep it too, so that a new leader can start at once.
 type Routes struct {
 	env    loop.Env
-	roster *roster.Roster // that seats was last brought up to date with
+	roster *roster.Roster  // that seats was last brought up to date with
+	listed proof.Committee // that roster's keys
 	seats  [proof.CommitteeSize]route
 }
 
@@ -44,7 +45,7 @@ func (r *Routes) followRoster() {
 	if r.roster == r.env.Roster() {
 		return
 	}
-	r.roster = r.env.Roster()
+	r.roster, r.listed = r.env.Roster(), r.env.Roster().Committee()
 	for seat := range r.seats {
 		if len(r.roster.ServingCheckers(seat)) == 0 {
 			r.seats[seat].to = roster.CertifierName(seat)
@@ -89,12 +90,13 @@ func (r *Routes) possible(seat int, to string) bool {
 }
 
 // Unstaffed reports whether seats with nobody to check this shard leave fewer than five
-// that could. The log already sees it if too many voters are simply down.
-func (r *Routes) Unstaffed() bool {
+// that could. The log already sees it if too many voters are simply down. It does not
+// for a newcomer, who notes its marks but cannot vote until it is in the sitting committee.
+func (r *Routes) Unstaffed(sitting proof.Committee) bool {
 	vacant, working := 0, 0
-	for _, route := range r.seats {
+	for seat, route := range r.seats {
 		switch {
-		case route.to == "":
+		case route.to == "" || r.listed[seat] != sitting[seat]:
 			vacant++
 		case r.env.Elapsed()-route.asked < voterSilence:
 			working++
