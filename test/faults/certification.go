@@ -2,16 +2,19 @@ package main
 
 import (
 	"maps"
+	"slices"
 	"time"
 )
 
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
-		"certification-slow":      func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 4, Duration: "3s"}) },
-		"certification-times-out": func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 1, Duration: "5s"}) },
-		"certification-fails":     func(e *episode) { e.misbehave("sequencer.fail", fault{Times: 1 + e.rng.IntN(3)}) },
-		"certificate-lost":        func(e *episode) { e.misbehave("sequencer.lose", fault{Times: 1}) },
-		"requeue":                 requeue,
+		"certification-slow":          func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 4, Duration: "3s"}) },
+		"certification-times-out":     func(e *episode) { e.misbehave("sequencer.slow", fault{Times: 1, Duration: "5s"}) },
+		"certification-fails":         func(e *episode) { e.misbehave("sequencer.fail", fault{Times: 1 + e.rng.IntN(3)}) },
+		"certificate-lost":            func(e *episode) { e.misbehave("sequencer.lose", fault{Times: 1}) },
+		"certification-keeps-failing": keepFailing,
+		"requeue":                     requeue,
+		"lie-slice-far-cut":           signFarCut,
 		"lie-two-roots": func(e *episode) {
 			e.corruptTwoCertifiers()
 			e.misbehave("sequencer.two-roots", fault{Times: 1})
@@ -32,7 +35,7 @@ func init() {
 		})
 	}
 	for _, lie := range []string{"unsigned", "rewrite", "delete"} {
-		scenarios["lie-slice-"+lie] = func(e *episode) { e.lieInSlices("slice." + lie) }
+		scenarios["lie-slice-"+lie] = func(e *episode) { e.lieInSlices(e.anyShard(), "slice."+lie) }
 	}
 }
 
@@ -43,6 +46,24 @@ func (e *episode) misbehave(control string, f fault) {
 	sequencer.Set(control, f)
 	sequencer.AwaitFired(control)
 	e.progress()
+}
+
+// keepFailing fails every attempt of whichever replica leads, three times over, for
+// longer than ten rounds would take. No round passes, so no spend may expire.
+func keepFailing(e *episode) {
+	for _, late := range []string{"0s", "1s", "2.8s"} {
+		set(e.Replicas(0), "sequencer.slow", fault{Duration: late})
+		set(e.Replicas(0), "sequencer.fail", fault{})
+		time.Sleep((deadlineRounds + 2) * time.Second)
+		if !slices.ContainsFunc(e.Replicas(0), func(n *node) bool { return n.Faults()["sequencer.fail"].Fired > 0 }) {
+			e.Fatalf("no attempt failed")
+		}
+		for _, n := range e.Replicas(0) {
+			n.Clear("sequencer.fail")
+			n.Clear("sequencer.slow")
+		}
+		e.linger(2 * time.Second)
+	}
 }
 
 // requeue drops at least two rounds' worth of spends: 300,000 at --rate 150000.
@@ -62,10 +83,9 @@ func (e *episode) corruptTwoCertifiers() {
 
 // lieInSlices has a leader lie for a while, with two certifiers on its side.
 // Progress assumes honest aggregators, so spends may expire.
-func (e *episode) lieInSlices(control string) {
+func (e *episode) lieInSlices(shard int, control string) {
 	e.mayExpire(false)
 	e.corruptTwoCertifiers()
-	shard := e.anyShard()
 	e.Await("a leader to lie", func() bool { // the lead may move before it has a slice to lie in
 		liar := e.Leader(shard)
 		if _, armed := liar.Faults()[control]; !armed {
@@ -76,6 +96,16 @@ func (e *episode) lieInSlices(control string) {
 	})
 	time.Sleep(time.Second)
 	e.linger(2 * time.Second)
+}
+
+// signFarCut has a leader sign a cut that its log does not reach. That may stop its
+// own shard, but a recovery must bring it back with all that was certified.
+func signFarCut(e *episode) {
+	e.startArchive()
+	shard := []int{e.anyShard()}
+	e.lieInSlices(shard[0], "slice.far-cut")
+	e.loseLogs(shard)
+	e.recoverShards(shard, func() {})
 }
 
 func (e *episode) jumpClocks(nodes []*node, forward bool) {

@@ -6,23 +6,29 @@ import (
 	"strings"
 	"time"
 
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/test/promises"
 	"keelstone.example/keelstone/test/testnet"
 )
 
 // maxShards keeps a network within its block of ports, and its shards within reach of the probes.
 const maxShards = 5
 
+// loggedAfterLoss is how long, by docs/guarantees.md, spends may be logged after a quorum is lost.
+const loggedAfterLoss = 1500 * time.Millisecond
+
 func init() {
 	maps.Copy(scenarios, map[string]scenario{
-		"split":             func(e *episode) { e.split(func([]*node) {}) },
-		"split-and-kill":    func(e *episode) { e.split(e.killDuringChange) },
-		"move":              func(e *episode) { e.move(func([]*node) {}) },
-		"move-and-kill":     func(e *episode) { e.move(e.killDuringChange) },
-		"grow":              func(e *episode) { e.grow(func([]*node) {}) },
-		"grow-and-kill":     func(e *episode) { e.grow(e.killDuringChange) },
-		"replace-certifier": replaceCertifier,
-		"rotate-operator":   func(e *episode) { e.rotate(nil) },
-		"rotate-and-kill":   func(e *episode) { e.rotate(append(e.pick(2, e.Nodes("certifier")), e.Leader(e.anyShard()))) },
+		"split":              func(e *episode) { e.split(func([]*node) {}) },
+		"split-and-kill":     func(e *episode) { e.split(e.killDuringChange) },
+		"move":               func(e *episode) { e.move(func([]*node) {}) },
+		"move-and-kill":      func(e *episode) { e.move(e.killDuringChange) },
+		"grow":               func(e *episode) { e.grow(func([]*node) {}) },
+		"grow-and-kill":      func(e *episode) { e.grow(e.killDuringChange) },
+		"replace-certifier":  replaceCertifier,
+		"replace-and-cancel": cancelStalledReplacement,
+		"rotate-operator":    func(e *episode) { e.rotate(nil) },
+		"rotate-and-kill":    func(e *episode) { e.rotate(append(e.pick(2, e.Nodes("certifier")), e.Leader(e.anyShard()))) },
 	})
 }
 
@@ -96,6 +102,39 @@ func replaceCertifier(e *episode) {
 			e.approveCheckers(joined[0], e.checkersOf(joined[0])...)
 		}
 	}, "certifier", "replace", "--seat", seat)
+}
+
+// cancelStalledReplacement has five certifiers approve a newcomer, and two fail before
+// the handover, so that rounds stop. Calling it off must resume them while those two are down.
+func cancelStalledReplacement(e *episode) {
+	number := e.rng.IntN(7)
+	seat, sitting := strconv.Itoa(number), e.Nodes("certifier")[number]
+	sitting.MayDie()
+	replace := e.Go("certifier", "replace", "--dir", e.Folder(), "--seat", seat)
+	var joined []*node
+	e.Await("the newcomer's folder", func() bool {
+		joined = e.Adopt()
+		return len(joined) > 0
+	})
+	replace.Interrupt()
+	others := e.pick(6, without(e.Nodes("certifier"), joined...))
+	e.logf("%s is being replaced, and %s fail", sitting.Name, names(others[:2]))
+	testnet.Kill(others[:2]...)
+	// Five certifiers still run, so what is logged until the leader notices is accepted, and waits.
+	pause := promises.Window{From: time.Now().Add(loggedAfterLoss)}
+	for _, n := range others[1:] {
+		e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
+	}
+	time.Sleep(noticeTime)
+	e.probes.refused(client.NoQuorum)
+	pause.To = time.Now()
+	e.pauses = append(e.pauses, pause)
+	joined[0].MayDie()
+	e.change(1, func([]*node) {}, "certifier", "replace", "--seat", seat, "--cancel")
+	if back := e.Nodes("certifier")[number]; back.Key != sitting.Key {
+		e.Fatalf("seat %s has the key %s, and had %s", seat, back.Key, sitting.Key)
+	}
+	e.progress()
 }
 
 // rotate replaces the operator's keys, while victims crash and miss it. The new keys must then move a replica.

@@ -164,6 +164,6 @@ func showCheckersABadLeaf(e *episode) {
 		return sum
 	}
 	before := objections()
-	e.lieInSlices("slice.unsigned")
+	e.lieInSlices(e.anyShard(), "slice.unsigned")
 	e.Await("a checker to refuse the slice", func() bool { return objections() > before })
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -17,13 +16,7 @@ func init() {
 		"lose-shard":                   func(e *episode) { e.lose(func() {}, e.Shards()-1) },
 		"lose-shard-zero":              func(e *episode) { e.lose(func() {}, 0) },
 		"lose-shard-and-four-memories": func(e *episode) { e.lose(e.restartFourSeats, e.anyShard()) },
-		"lose-all-shards": func(e *episode) {
-			var all []int
-			for shard := range e.Shards() {
-				all = append(all, shard)
-			}
-			e.lose(func() {}, all...)
-		},
+		"lose-all-shards":              func(e *episode) { e.lose(func() {}, e.allShards()...) },
 	})
 }
 
@@ -32,17 +25,7 @@ func init() {
 // It excuses no expiry: the promise checker sets aside what the lost logs had accepted.
 func (e *episode) lose(meanwhile func(), shards ...int) {
 	place, away := e.Path("archive"), e.Path("archive.away")
-	e.MustRun("archive", "set", "--dir", e.Folder(), "--archive", place)
-	e.Await("the archive to be current", func() bool {
-		var status struct{ Archive struct{ State string } }
-		out := e.Run("status", "--json", "--network", e.File())
-		return json.Unmarshal([]byte(out.Stdout), &status) == nil && status.Archive.State == "current"
-	})
-	var lost []*node
-	var numbers []string
-	for _, shard := range shards {
-		lost, numbers = append(lost, e.Replicas(shard)...), append(numbers, fmt.Sprint(shard))
-	}
+	e.startArchive()
 	e.must(os.Rename(place, away))
 	e.progress()
 
@@ -50,16 +33,41 @@ func (e *episode) lose(meanwhile func(), shards ...int) {
 		e.logf("the committee has locked a round that nobody has the certificate of")
 		e.KillLeaderAt(0, "sequencer.kill.certified", nil)
 	}
+	e.loseLogs(shards)
+	e.recoverShards(shards, func() {
+		meanwhile()
+		e.must(os.Rename(away, place))
+	})
+}
+
+func (e *episode) replicasOf(shards []int) (replicas []*node) {
+	for _, shard := range shards {
+		replicas = append(replicas, e.Replicas(shard)...)
+	}
+	return replicas
+}
+
+// loseLogs kills the shards' replicas, and tells the promise checker that their logs end here.
+func (e *episode) loseLogs(shards []int) {
+	lost := e.replicasOf(shards)
 	e.logf("destroying %s", names(lost))
 	testnet.Kill(lost...)
 	for _, shard := range shards {
 		e.losses = append(e.losses, promises.Loss{Shard: uint16(shard), At: time.Now()})
 	}
+}
+
+// recoverShards deletes the folders of the shards' replicas, which must be down, and after meanwhile recovers them.
+func (e *episode) recoverShards(shards []int, meanwhile func()) {
+	lost := e.replicasOf(shards)
 	for _, n := range lost {
 		e.must(os.RemoveAll(n.Dir))
 	}
 	meanwhile()
-	e.must(os.Rename(away, place))
+	var numbers []string
+	for _, shard := range shards {
+		numbers = append(numbers, fmt.Sprint(shard))
+	}
 	e.change(len(lost), func([]*node) {}, "recover", "--shard", strings.Join(numbers, ","))
 }
 

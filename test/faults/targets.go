@@ -42,6 +42,13 @@ func forEach(name string, targetNames []string, run func(*episode, []*node)) {
 // anyShard favours shard 0, whose leader is the sequencer.
 func (e *episode) anyShard() int { return max(0, e.rng.IntN(e.Shards()+1)-1) }
 
+func (e *episode) allShards() (all []int) {
+	for shard := range e.Shards() {
+		all = append(all, shard)
+	}
+	return all
+}
+
 // minority is how many replicas a shard can do without.
 func (e *episode) minority(shard int) int { return len(e.Replicas(shard)) / 2 }
 

@@ -123,6 +123,9 @@ var doctorings = []struct {
 	}},
 	{"a spend is certified after its deadline", Unanswered, certifiedIn("expired", 15)},
 	{"an expiry before the deadline", FalseExpiry, func(s *story) { s.requests["expired"].asOf = 13 }},
+	{"an expiry by a proof from before the request", FalseExpiry, func(s *story) {
+		s.requests["replayed"] = &exchange{spend: signSpend(20, 1), sent: 6.2, ended: 6.3, outcome: expired, asOf: 5}
+	}},
 	{"an unproven expiry of a certified spend", FalseExpiry, func(s *story) {
 		s.bind("expired", 14)
 		s.requests["expired"].says = object{"outcome": unknown, "unproven": true}

@@ -15,7 +15,7 @@ const (
 	Deadline    Rule = "deadline"     // a deadline is over ten rounds after the acceptance
 	Lost        Rule = "lost"         // an accepted spend is not in the round that covers its log position
 	Unanswered  Rule = "unanswered"   // an accepted spend missed its deadline, and its client was not told in time
-	FalseExpiry Rule = "false-expiry" // a spend was called expired too early, or was in fact certified
+	FalseExpiry Rule = "false-expiry" // a spend was called expired too early or by an old proof, or was in fact certified
 )
 
 // A state binds to at most one payload, for ever.

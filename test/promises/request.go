@@ -103,6 +103,8 @@ func (c *Checker) judgeSpend(q *request) {
 		c.broke(FalseExpiry, "%v is called expired with no proof", q)
 	case q.toldOfExpiry() && (q.evidence == nil || q.accepted != nil && q.evidence.Round < q.accepted.Deadline):
 		c.broke(FalseExpiry, "%v expired before its deadline", q)
+	case r.Outcome == expired && q.evidence.Round < s.lastRound() && q.evidence.Time*1000 < q.sent.At-c.options.ClockSkew.Microseconds():
+		c.broke(FalseExpiry, "%v is called expired by round %d, which closed before it was sent", q, q.evidence.Round)
 	}
 	// A state that was bound later is another signature's doing, if anyone's.
 	itsOwn := r.Outcome == certified && r.Payload == s.payload() && r.Round <= s.lastRound()
