@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ type call struct {
 	request
 	client        *Client
 	untilAccepted bool
+	giveUp        time.Time
 	result        Result
 	tries         []callTry // by the machine's numbers; nil once closed
 	arrivals      chan arrival
@@ -57,6 +59,7 @@ func (c *call) run(ctx context.Context) {
 	}
 	c.arrivals = make(chan arrival, datagram.MaxParts+4)
 	c.start(c.client.route, &ask)
+	c.giveUp = c.began.Add(ask.Timeout)
 	timer := time.NewTimer(ask.Timeout)
 	defer timer.Stop()
 	for c.act(ctx) {
@@ -69,6 +72,9 @@ func (c *call) run(ctx context.Context) {
 				c.step(nil, machine.Event{Kind: machine.Tick})
 			}
 		case <-ctx.Done():
+			if errors.Is(ctx.Err(), context.DeadlineExceeded) { // that is the timeout, a moment before the timer says so
+				c.Step(c.giveUp.Sub(c.client.born), &machine.Event{Kind: machine.Tick})
+			}
 			c.step(nil, machine.Event{Kind: machine.Cancel})
 		}
 	}

@@ -196,6 +196,8 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 	var evidence *round
 	err = a.UnmarshalVTUnsafe(whole)
 	if err == nil && len(a.Checkpoint) > 0 {
+		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a new committee, and no tick comes meanwhile
+		defer cancel()
 		evidence, err = c.client.verifyRound(ctx, g, a.Checkpoint)
 	}
 	c.takeFinal(t, g, a, evidence, err)

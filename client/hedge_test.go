@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 // watchSubmits returns a function that lists the gateways which have passed on spends since it was last called.
@@ -174,5 +176,23 @@ func TestAClientGoesHomeOnlyOnceItsGatewayIsFit(t *testing.T) {
 
 		w.Do(func() { w.Lose = watch })
 		endsUpAt("back", home)
+	})
+}
+
+func TestAGatewayThatHoldsACallUntilItsContextsDeadlineIsLeft(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		submitters := w.watchSubmits()
+		var by []int
+		for i := range 20 { // no round closes
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			r, _ := w.client.Spend(ctx, w.Spend(i, "bob"))
+			cancel()
+			w.want(r, client.Unknown, 0)
+			by = append(by, submitters()...)
+		}
+		if len(slices.Compact(slices.Clone(by))) != 20 {
+			t.Errorf("the spends went by gateways %v", by)
+		}
 	})
 }

@@ -225,3 +225,28 @@ func TestAStreamThatMissesAnExpiryFindsItInTheRounds(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamDoesNotWaitForAGatewayThatHangsInItsHandshake(t *testing.T) {
+	for _, carrier := range []client.Carrier{client.WebSocket, client.GRPC} {
+		bubble.Test(t, func(t *testing.T) {
+			w := newWorld(t, client.Options{Carrier: carrier})
+			w.wires[0].frozen.Store(true)
+			for range 2 { // each gateway is dealt first once
+				stream, _ := w.openStream(client.StreamOptions{})
+				began := time.Now()
+				stream.Close()
+				if took := time.Since(began); took > moment {
+					t.Errorf("closing took %v", took)
+				}
+			}
+			w.wires[1].frozen.Store(true)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			began := time.Now()
+			_, err := w.client.OpenStream(ctx, client.StreamOptions{OnResult: func(*client.Result) {}})
+			if took := time.Since(began); err == nil || took > time.Second+moment {
+				t.Errorf("opening took %v: %v", took, err)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -33,11 +34,18 @@ type Stream interface {
 	Close()
 }
 
-// DialWebSocket opens a stream. It calls hear whenever bytes arrive, as a message may
-// take seconds to cross a full link.
+// DialWebSocket opens a stream, which lasts until ctx ends. It calls hear whenever bytes
+// arrive, as a message may take seconds to cross a full link.
 func (c *Config) DialWebSocket(ctx context.Context, gateway string, header http.Header, hear func()) (Stream, error) {
+	dial := func(dialling context.Context, network, address string) (net.Conn, error) {
+		conn, err := c.Dial(dialling, network, address)
+		if err == nil { // the library waits for the reply to its upgrade even once ctx has ended
+			context.AfterFunc(ctx, func() { conn.Close() })
+		}
+		return conn, err
+	}
 	dialer := websocket.Dialer{
-		NetDialContext:   heardDial(c.Dial, hear),
+		NetDialContext:   heardDial(dial, hear),
 		TLSClientConfig:  c.TLS,
 		Proxy:            c.Proxy,
 		HandshakeTimeout: 2 * DialTimeout,

@@ -101,6 +101,15 @@ func (r *Request) mayFallBack() bool { return r.carrier == Datagram && r.ask.May
 
 func (r *Request) seemsBlocked() bool { return r.mayFallBack() && !r.heard }
 
+// dropsRequests reports whether the path seems to pass Hellos and nothing else.
+func (r *Request) dropsRequests() bool {
+	enough := maxSilences
+	if r.lossy {
+		enough = maxSilencesIfLossy
+	}
+	return r.mayFallBack() && !r.served && r.silences >= enough
+}
+
 // fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to.
 func (r *Request) fallBack(now Time) {
 	r.fellBack = true

@@ -1,94 +1,168 @@
 package machine
 
 import (
+	"fmt"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 )
 
-// observer is what a carrier knows of a request, from its actions alone.
-type observer struct {
-	t        *testing.T
-	carriers map[int]Carrier // of the open tries
-	sent     map[int]bool    // the request has left on these, and is not refused
-	inDoubt  bool            // it left on a try that was closed unanswered, or was accepted
-	finished bool
+// modelTry is what a carrier knows of an open try.
+type modelTry struct {
+	carrier     Carrier
+	ready, sent bool
+	cleared     bool // the gateway has refused it, or it is known not to have left
 }
 
-func (o *observer) watch(r *Request) {
-	for a, ok := r.Next(); ok; a, ok = r.Next() {
-		_, open := o.carriers[a.Try]
-		if o.finished || a.Kind <= Close && open == (a.Kind == Open) || a.Kind == Send && o.sent[a.Try] {
-			o.t.Fatalf("%+v makes no sense after %+v", a, o)
+// model drives one request with random events, and judges it from its actions alone.
+type model struct {
+	t    *testing.T
+	rng  *rand.Rand
+	ask  Ask
+	r    Request
+	now  Time
+	log  []any
+	open map[int]*modelTry
+
+	inDoubt, finished bool
+	// news counts the events about tries. Without any, a request must send and open little.
+	news, transmitted, opened int
+}
+
+func (m *model) require(ok bool, what string) {
+	if !ok {
+		m.t.Fatalf("%s: %+v\n%+v", what, m.ask, m.log)
+	}
+}
+
+func (m *model) step(e *Event) {
+	m.log = append(m.log, m.now, *e)
+	m.r.Step(m.now, e)
+}
+
+// tell gives a try an event that its carrier could give.
+func (m *model) tell(number int, kinds ...EventKind) {
+	t, rng := m.open[number], m.rng
+	e := &Event{Kind: kinds[rng.IntN(len(kinds))], Try: number, RoundTrip: ms(rng.Int64N(300)), Expect: ms(rng.Int64N(7000))}
+	switch e.Kind {
+	case Ready, Key:
+		t.ready = true
+	case Lost:
+		e.Unsent = !t.sent
+	case Refused:
+		e.Refusal, e.RetryAfter = pb.Refusal_REFUSAL_OVERLOADED+pb.Refusal(rng.IntN(6)), ms(rng.Int64N(3)*1500)
+		if !t.sent { // a Busy, which anyone can forge
+			e.Refusal = pb.Refusal_REFUSAL_OVERLOADED
 		}
+		e.Busy = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && (!t.sent || rng.IntN(2) == 0)
+		e.HTTPSRoom, t.cleared = e.Busy && rng.IntN(2) == 0, true
+	case Notice:
+		if rng.IntN(4) == 0 {
+			e.Deadline, m.inDoubt = 11, true
+		}
+	default:
+	}
+	m.news++
+	m.step(e)
+}
+
+func (m *model) tellAny() {
+	numbers := slices.Sorted(maps.Keys(m.open))
+	number := numbers[m.rng.IntN(len(numbers))]
+	switch t := m.open[number]; {
+	case t.sent && t.carrier == Datagram:
+		m.tell(number, Heard, Cookie, Notice, Part, Stale, Lost, Inconclusive, Refused, Refused)
+	case t.sent:
+		m.tell(number, Heard, Notice, Silent, Silent, Lost, Inconclusive, Refused, Refused)
+	case t.carrier == Datagram:
+		m.tell(number, Key, Key, Key, Key, Cookie, Heard, Lost, Refused)
+	default:
+		m.tell(number, Ready, Ready, Heard, Silent, Lost, Refused)
+	}
+}
+
+// act follows the actions. Like a real carrier, it may answer one before it has read the next.
+func (m *model) act() {
+	for a, ok := m.r.Next(); ok; a, ok = m.r.Next() {
+		m.log = append(m.log, a)
+		t := m.open[a.Try]
+		m.require(!m.finished && (a.Kind > Close || (t == nil) == (a.Kind == Open)), "an action makes no sense")
 		switch a.Kind {
 		case Open:
-			o.carriers[a.Try] = a.Carrier
+			m.open[a.Try] = &modelTry{carrier: a.Carrier}
+			m.opened++
+			if m.rng.IntN(4) == 0 && a.Carrier == Datagram {
+				m.tell(a.Try, Lost)
+			} else if m.rng.IntN(3) == 0 && a.Carrier != Datagram {
+				m.tell(a.Try, Ready, Lost)
+			}
 		case Send:
-			o.sent[a.Try] = true
+			m.require(t.ready && !t.sent, "a try is sent twice, or before it is ready")
+			t.sent = true
+			m.transmitted++
+			if t.carrier == Stream && m.rng.IntN(4) == 0 {
+				m.tell(a.Try, Silent)
+			}
+		case Repeat:
+			m.require(t.carrier == Datagram, "a connection is told to repeat")
+			m.transmitted++
 		case Close:
-			o.inDoubt = o.inDoubt || o.sent[a.Try]
-			delete(o.carriers, a.Try)
-			delete(o.sent, a.Try)
+			m.inDoubt = m.inDoubt || t.sent && !t.cleared
+			delete(m.open, a.Try)
+		case CheckRounds:
 		case Finish:
-			o.finished = true
+			m.finished = true
 		}
 	}
 }
 
-// draw returns an event that a carrier could give for a try.
-func (o *observer) draw(rng *rand.Rand, try int) *Event {
-	kinds := []EventKind{Ready, Ready, Heard, Lost, Refused}
-	switch sent, datagram := o.sent[try], o.carriers[try] == Datagram; {
-	case sent && datagram:
-		kinds = []EventKind{Heard, Cookie, Notice, Part, Stale, Lost, Inconclusive, Refused, Refused}
-	case sent:
-		kinds = []EventKind{Heard, Notice, Silent, Silent, Lost, Inconclusive, Refused, Refused}
-	case datagram:
-		kinds = append(kinds, Key, Key, Cookie)
+// run plays the request to its end. gap is the longest time between events, and stall the most by which a tick is late.
+func (m *model) run(c *Client, gap, stall time.Duration) {
+	giveUp := m.now + m.ask.Timeout
+	m.r.Start(c, m.now, &m.ask)
+	for m.act(); !m.finished; m.act() {
+		wake := m.r.Wake()
+		m.require(m.now < wake && wake <= giveUp, "it wakes in the past, or after its timeout")
+		m.require(len(m.open) <= maxTries && (len(m.open) > 0 || m.r.nextAt != Never), "it has too many tries, or waits for nothing")
+		m.now += 1 + time.Duration(m.rng.Int64N(int64(gap)))
+		switch {
+		case m.now >= wake:
+			m.now = wake + time.Duration(m.rng.Int64N(int64(stall)+1))
+			m.step(&Event{Kind: Tick})
+		case m.rng.IntN(200) == 0:
+			m.step(&Event{Kind: Cancel})
+		case len(m.open) > 0:
+			m.tellAny()
+		}
 	}
-	e := &Event{Kind: kinds[rng.IntN(len(kinds))], Try: try, RoundTrip: ms(rng.Int64N(300)), Expect: ms(rng.Int64N(2000))}
-	switch {
-	case e.Kind == Refused:
-		e.Refusal = pb.Refusal_REFUSAL_OVERLOADED + pb.Refusal(rng.IntN(6))
-		e.Busy, e.HTTPSRoom = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED, rng.IntN(2) == 0
-		delete(o.sent, try)
-	case e.Kind == Notice && rng.IntN(4) == 0:
-		e.Deadline, o.inDoubt = 11, true
-	}
-	return e
+	allowed := 10 + 2*int(m.ask.Timeout/time.Second) + m.news
+	m.require(m.opened <= allowed && m.transmitted <= allowed, fmt.Sprint("it opened ", m.opened, " and sent ", m.transmitted))
+	m.require(len(m.open) == 0 && m.r.Wake() == Never, "it left a try open")
 }
 
 func TestWhateverHappensARequestEndsInTimeAndIsRefusedOnlyIfEveryTryWas(t *testing.T) {
-	const timeout = 20 * time.Second
 	refused := 0
-	for seed := range uint64(20_000) {
+	for seed := range uint64(10_000) {
 		rng := rand.New(rand.NewPCG(seed, 0))
-		c := NewClient(Settings{1 + rng.IntN(4), time.Second, rng.IntN(4) == 0, rng.Float64, new(Sent)})
-		c.budget.earn(rng.Int32N(2 * extraTryCost))
-		o, now := &observer{t: t, carriers: map[int]Carrier{}, sent: map[int]bool{}}, Time(0)
-		var r Request
-		r.Start(c, now, &Ask{Carrier: Carrier(rng.IntN(3)), MayUseHTTPS: rng.IntN(2) == 0, Timeout: timeout})
-		for o.watch(&r); !o.finished; o.watch(&r) {
-			idle := len(o.carriers) == 0 && r.nextAt == Never
-			if r.Wake() <= now || r.Wake() > timeout || len(o.carriers) > maxTries || idle {
-				t.Fatalf("seed %d: at %v it waits until %v, with %d tries", seed, now, r.Wake(), len(o.carriers))
+		c := NewClient(Settings{1 + rng.IntN(10), time.Second, rng.IntN(4) == 0, rng.Float64, new(Sent)})
+		c.budget.earn(rng.Int32N(4 * extraTryCost))
+		gap, stall := ms(20<<rng.IntN(9)), ms(rng.Int64N(2)*rng.Int64N(16_000))
+		now, inDoubt := Time(0), false
+		for range 3 { // the same spend each time, or a lookup of it
+			m := &model{t: t, rng: rng, now: now, open: map[int]*modelTry{}, log: []any{"seed", seed}, ask: Ask{
+				Lookup: rng.IntN(5) == 0, UntilAccepted: rng.IntN(5) == 0,
+				Carrier: Carrier(rng.IntN(3)), MayUseHTTPS: rng.IntN(2) == 0, Timeout: ms(1 + rng.Int64N(60_000)),
+			}}
+			m.run(c, gap, stall)
+			now, inDoubt = m.now, inDoubt || m.inDoubt && !m.ask.Lookup
+			if m.r.Ending.Outcome == AsRefused && !m.ask.Lookup {
+				m.require(!inDoubt, "it is refused, but may have been logged")
+				refused++
 			}
-			now = min(now+ms(rng.Int64N(200)), r.Wake())
-			try := rng.IntN(4)
-			if _, open := o.carriers[try]; now == r.Wake() {
-				r.Step(now, &Event{Kind: Tick})
-			} else if open {
-				r.Step(now, o.draw(rng, try))
-			}
-		}
-		if r.Ending.Outcome == AsRefused {
-			refused++
-		}
-		if len(o.carriers) > 0 || r.Ending.Outcome == AsRefused && o.inDoubt {
-			t.Fatalf("seed %d: it ended as %+v after %+v", seed, r.Ending, o)
 		}
 	}
 	if refused < 1000 {

@@ -1,6 +1,7 @@
 package machine
 
 import (
+	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -12,7 +13,8 @@ const (
 	// maxCookies bounds the Retries that one try obeys, as anyone on the path can send one.
 	maxCookies = 3
 	// After maxSilences tries whose Hellos drew keys and whose requests drew nothing, the path is taken to drop requests.
-	maxSilences = 2
+	// If it has lost a Hello too, it may only be congested, which HTTPS would make worse.
+	maxSilences, maxSilencesIfLossy = 2, 5
 	// maxBusy is how many busy gateways a request asks before it takes their refusal.
 	maxBusy = 2
 	// maxTries bounds the tries that are open at once.
@@ -79,6 +81,7 @@ type Request struct {
 	quietFrom Time
 	heard     bool // some reply has come
 	served    bool // a reply to a sealed request has come
+	lossy     bool // a Hello has drawn a key before an earlier one did
 	fellBack  bool // HTTPS is being opened since none has, and the request has not left by it
 	roomAt    int  // a gateway that has offered HTTPS, or -1
 
@@ -243,13 +246,16 @@ func (r *Request) hearDatagram(now Time, t *try, kind EventKind) {
 
 func (r *Request) ready(now Time, i int, roundTrip time.Duration) {
 	t := &r.tries[i]
-	switch {
-	case t.stage != opening:
+	if t.stage != opening {
 		return
+	}
+	overtaken := func(other try) bool { return other.stage == opening && other.openedAt < t.openedAt }
+	r.lossy = r.lossy || t.carrier == Datagram && slices.ContainsFunc(r.tries, overtaken)
+	switch {
 	case t.carrier != r.carrier, !t.extra && r.has(active):
 		r.close(i)
 		return
-	case r.mayFallBack() && !r.served && r.silences >= maxSilences:
+	case r.dropsRequests():
 		r.closeOpening(Datagram)
 		r.fallBack(now)
 		return

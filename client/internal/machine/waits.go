@@ -10,7 +10,7 @@ const (
 	// blockedFor is how long a client then starts its requests by HTTPS.
 	blockedFor = 5 * time.Minute
 	// replyMargin is the least that a reply to a datagram may take beyond the round trip.
-	replyMargin = 80 * time.Millisecond
+	replyMargin = 60 * time.Millisecond
 	// partWait is how long after one part of an answer the rest count as lost.
 	partWait = 20 * time.Millisecond
 	// maxExpect bounds the wait that a notice may ask for. It keeps a NAT's mapping alive.

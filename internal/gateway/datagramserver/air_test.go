@@ -35,6 +35,8 @@ type air struct {
 	packets  []packet // all that were sent, lost or not
 	submits  int      // spends that gateways sent to a shard
 	https    int      // connections
+
+	hangsHTTPS bool // no connection opens
 }
 
 type packet struct {
@@ -156,6 +158,10 @@ func (a *air) client(o client.Options) *client.Client {
 	}
 	o.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
 		a.with(func() { a.https++ })
+		if a.hangsHTTPS {
+			<-a.t.Context().Done()
+			return nil, net.ErrClosed
+		}
 		return a.Dial(ctx, network, address)
 	}
 	o.DialDatagram = func(_ context.Context, to string, receive func([]byte)) (io.WriteCloser, error) {

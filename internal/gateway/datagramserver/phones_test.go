@@ -68,7 +68,7 @@ func TestAnyOneLossCostsLittle(t *testing.T) {
 		scenario(t, 1, func(t *testing.T, a *air) {
 			a.loseNth(nth, func(packet) bool { return true })
 			// The round closes as soon as a spend that met a loss can be in it.
-			closes := 3*oneWay + 140*time.Millisecond + slack
+			closes := 3*oneWay + 125*time.Millisecond + slack
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
 			a.within(fmt.Sprint("a spend that lost datagram ", nth), took, closes+oneWay+roundTrip+20*time.Millisecond+slack)
 			a.wantSubmits(1)
@@ -120,7 +120,7 @@ func TestAnotherGatewayAnswersForOneThatDies(t *testing.T) {
 				return f.gateway == first && time.Since(began) >= diesAt
 			})
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, time.Second)
-			a.within(fmt.Sprint("a spend whose gateway died after ", diesAt), took, 1790*time.Millisecond)
+			a.within(fmt.Sprint("a spend whose gateway died after ", diesAt), took, 1750*time.Millisecond)
 			if a.https != 0 {
 				t.Error("it fell back to HTTPS")
 			}
@@ -166,6 +166,20 @@ func TestBlockedDatagramsFallBackOnce(t *testing.T) {
 		a.spend(c, 1, client.Certified)
 		if len(a.seen(datagram.Request)) != 1 {
 			t.Error("it never went back to datagrams")
+		}
+	})
+}
+
+func TestALinkThatLosesHellosTooIsNotLeftForHTTPS(t *testing.T) {
+	scenario(t, 2, func(t *testing.T, a *air) {
+		toLose := map[datagram.Kind]int{datagram.Hello: 1, datagram.Request: 6}
+		a.setLoss(func(f packet) bool {
+			toLose[f.Kind]--
+			return toLose[f.Kind] >= 0
+		})
+		a.spend(a.client(client.Options{}), 1, client.Certified, 4*time.Second)
+		if a.https != 0 {
+			t.Error("it fell back to HTTPS")
 		}
 	})
 }
@@ -344,5 +358,15 @@ func TestNewPhonesGetPastALostGatewayWithinTwoSeconds(t *testing.T) {
 		p99 := waits[len(waits)*99/100-1]
 		t.Logf("p99 %v, longest %v", p99, waits[len(waits)-1])
 		a.within("the 99th percentile", p99, 2*time.Second)
+	})
+}
+
+func TestACallEndsByItsTimeoutThoughTheNewCommitteeCannotBeFetched(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.hangsHTTPS = true
+		c := a.client(client.Options{Calls: client.Datagrams, Timeout: time.Second})
+		a.HandOver()
+		_, took := a.spend(c, 1, client.Unknown, 500*time.Millisecond)
+		a.within("the spend", took, time.Second)
 	})
 }

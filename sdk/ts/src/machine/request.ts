@@ -12,6 +12,8 @@ const MAX_UNANSWERED = 2;
 const MAX_COOKIES = 3;
 /** After this many tries whose Hellos drew keys and whose requests drew nothing, the path is taken to drop requests. */
 const MAX_SILENCES = 2;
+/** If it has lost a Hello too, it may only be congested, which HTTPS would make worse. */
+const MAX_SILENCES_IF_LOSSY = 5;
 /** How many busy gateways a request asks before it takes their refusal. */
 const MAX_BUSY = 2;
 const MAX_OPEN_TRIES = 8;
@@ -72,6 +74,8 @@ export class Machine {
   #quietFrom: number;
   #heard = false;
   #served = false;
+  /** A Hello has drawn a key before an earlier one did. */
+  #lossy = false;
   /** HTTPS is being opened since none has, and the request has not left by it. */
   #fellBack = false;
   /** A gateway that has offered HTTPS. */
@@ -214,9 +218,12 @@ export class Machine {
   }
 
   #ready(t: Try, roundTripMs: number): void {
+    const overtaken = (other: Try) => other.stage === "opening" && other.openedAt < t.openedAt;
+    this.#lossy ||= t.carrier === "datagram" && this.#tries.some(overtaken);
+    const maxSilences = this.#lossy ? MAX_SILENCES_IF_LOSSY : MAX_SILENCES;
     if (t.carrier !== this.#carrier || (!t.extra && this.#has("active"))) {
       this.#close(t);
-    } else if (this.#mayFallBack && !this.#served && this.#silences >= MAX_SILENCES) {
+    } else if (this.#mayFallBack && !this.#served && this.#silences >= maxSilences) {
       this.#closeOpening("datagram");
       this.#fallBack();
     } else {

@@ -36,7 +36,7 @@ export function pauseMs(policy: Policy, pauses: number, retryAfterMs: number): n
 }
 
 /** How long the reply to a datagram may take. */
-export const replyMs = (roundTripMs: number) => roundTripMs + Math.max(roundTripMs / 2, 80);
+export const replyMs = (roundTripMs: number) => roundTripMs + Math.max(roundTripMs / 2, 60);
 
 /**
  * How long a request relies on a gateway that shows life but gives no answer. Only its gateway knows a spend's
