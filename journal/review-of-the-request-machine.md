@@ -1,6 +1,7 @@
 # Review of the machine for a request
 
 A second reader tried to break [the machine](one-machine-for-a-request.md) and its Go drivers.
+A third then tried [the TypeScript drivers](#the-typescript-drivers).
 
 ## What held
 
@@ -52,3 +53,27 @@ In a profile, the machine's steps and its memory of sent spends take about 1.2 Â
 
 A bad token on a spend in doubt ends as *unknown*, which is true and tells the caller what to mend. While a call fetches a new
 committee for a datagram, it does not hear its other tries.
+
+## The TypeScript drivers
+
+Of Go's three faults, two were absent. A call by datagram ends on time while it waits for a committee, and a hung upgrade holds
+neither a signal nor `close`. Each spend on a stream was reported once, through repeated answers and lost sockets.
+No test left a rejection unhandled. These broke, and each has a test that failed before its fix. The machine is unchanged.
+
+| Fault | Seen | Fix |
+|---|---|---|
+| `AbortSignal.timeout` counted as a cancellation | Two calls in a row went to the same gateway that held them | It counts as the timeout |
+| A read of rounds that ran out of time did not move the client on, even with `timeoutMs` | The same, for `latest` and `status` | Any failure but a cancellation moves it |
+| `Client.close` ended only the requests on streams | Single calls and `watchRounds` went on, with their timers and sockets | It cancels them all |
+| undici's WebSocket waits for the reply to its close, with no limit | A silent gateway kept Node running | The connection is dropped after the close is written |
+| Destroying undici's dispatcher leaves a socket that is still connecting | A hung TLS handshake kept Node running after `close` | The sockets take a signal |
+| A browser may throw as it makes a WebSocket | With a mock that does so, the exception escaped from a timer | The try is lost, unsent |
+| A try that was closed while it looked up a name | It dropped the key that another try had fetched | A closed try reports nothing |
+| A timeout of `NaN` | The call never timed out | It is up at once |
+
+The signal for sockets was not enough by itself: Node 20 still connects if the signal has already aborted, so the race of
+addresses checks it too. Node 20 also collects an `AbortSignal.timeout` that only `AbortSignal.any` refers to, and it then never
+aborts. So the list of pending requests holds each caller's signal. That was checked by hand, with forced collections.
+
+Left: closing only a stream, and not its client, leaves a hung TLS handshake to its 3 s limit. A fetch of a committee is shared, so
+it may outlast its callers by up to 5 s, unless the client is closed under Node.

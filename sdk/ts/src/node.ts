@@ -1,6 +1,8 @@
 // The entry point under Node, whose global fetch cannot take a CA and whose version 20 has no WebSocket.
 
-import { Agent, buildConnector, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
+import { setMaxListeners } from "node:events";
+import type { Duplex } from "node:stream";
+import { Agent, buildConnector, type Dispatcher, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
 import { Addresses } from "./carriers/addresses.js";
 import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
@@ -34,11 +36,14 @@ function proxyIsSet(): boolean {
 }
 
 function nodePlatform(ca: string | undefined): Platform {
-  const tls = { ca, timeout: CONNECT_TIMEOUT_MS };
+  // Destroying the dispatcher leaves the sockets that are still connecting. Each listens to this instead.
+  const closing = new AbortController();
+  setMaxListeners(0, closing.signal);
+  const tls = { ca, timeout: CONNECT_TIMEOUT_MS, signal: closing.signal };
   // Plain HTTP is for loopback, which no proxy can reach.
   const dispatcher = proxyIsSet()
     ? new EnvHttpProxyAgent({ connect: tls, requestTls: tls, httpProxy: "" })
-    : new Agent({ connect: new Addresses().racing(buildConnector(tls)) });
+    : new Agent({ connect: new Addresses().racing(buildConnector(tls), closing.signal) });
   // Failures to connect, TLS handshakes among them. No request was written to such a connection.
   const unconnected = new WeakSet<object>();
   dispatcher.on("connectionError", (_origin, _targets, error) => unconnected.add(error));
@@ -46,8 +51,31 @@ function nodePlatform(ca: string | undefined): Platform {
   const send = (url: string, init: object) => fetch(url, { ...init, dispatcher });
   return {
     fetch: send as unknown as Platform["fetch"],
-    openSocket: (url, protocols) => new WebSocket(url, { protocols, dispatcher }) as unknown as Socket,
+    openSocket: (url, protocols) => openSocket(url, protocols, dispatcher),
     neverSent: (error) => error instanceof Error && error.cause instanceof Error && unconnected.has(error.cause),
-    close: () => void dispatcher.destroy(),
+    close() {
+      void dispatcher.destroy();
+      closing.abort();
+    },
   };
+}
+
+/** A WebSocket that hangs up when closed. undici's waits for the gateway's reply, which would keep Node running for ever. */
+function openSocket(url: string, protocols: string[], dispatcher: Dispatcher): Socket {
+  let connection: Duplex | undefined;
+  const noting = dispatcher.compose((dispatch) => (options, handler) => {
+    const upgrade = handler.onRequestUpgrade?.bind(handler);
+    handler.onRequestUpgrade = (controller, status, headers, socket) => {
+      connection = socket;
+      upgrade?.(controller, status, headers, socket);
+    };
+    return dispatch(options, handler);
+  });
+  const socket = new WebSocket(url, { protocols, dispatcher: noting });
+  const sayGoodbye = socket.close.bind(socket);
+  socket.close = () => {
+    sayGoodbye();
+    connection?.destroy();
+  };
+  return socket as unknown as Socket;
 }

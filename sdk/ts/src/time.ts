@@ -24,6 +24,11 @@ export class Watchdog {
   }
 }
 
+/** Whether a signal has aborted as AbortSignal.timeout does. That counts against a gateway, and a cancellation does not. */
+export function timedOut(signal: AbortSignal | undefined): boolean {
+  return signal?.reason?.name === "TimeoutError";
+}
+
 /** Runs `work` with a signal that aborts after `ms`. */
 export async function within<T>(
   ms: number,

@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { connect, createServer, type Server } from "node:net";
+import { connect, createServer } from "node:net";
 import { after, before, type TestContext, test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Addresses } from "../src/carriers/addresses.js";
@@ -11,7 +11,8 @@ import { contents, Kind, openAnswer, parseMessage, parsePart, sealRequest, suite
 import { datagrams } from "../src/datagram/phone.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import { Client, type ClientOptions, fromHex, hashOf, toHex } from "../src/node.js";
-import { LocalNetwork } from "./network.js";
+import { sleep } from "./clock.js";
+import { LocalNetwork, listenTwice } from "./network.js";
 import { network, read } from "./vectors.js";
 
 const file = JSON.parse(read("datagram"));
@@ -57,22 +58,6 @@ before(async () => {
   local = await LocalNetwork.start("--round", "250ms", "--replicas", "1", "--gateways", "2");
 });
 after(() => local.stop());
-
-/** Takes a port that is free for both TCP and UDP. */
-async function listenTwice(tcp: Server) {
-  for (;;) {
-    await once(tcp.listen(0, "127.0.0.1"), "listening");
-    const own = (tcp.address() as { port: number }).port;
-    const front = createSocket("udp4");
-    try {
-      await once(front.bind(own, "127.0.0.1"), "listening");
-      return { front, own };
-    } catch {
-      front.close();
-      await once(tcp.close(), "close");
-    }
-  }
-}
 
 /** Stands in front of a gateway. It passes on every connection, and each datagram that `passes`. */
 async function relay(
@@ -194,6 +179,27 @@ test("a prepared client's first datagram is its request", async (t) => {
   assert(seen.kinds.includes(Kind.key) && !seen.kinds.includes(Kind.request));
   seen.kinds.length = 0;
   assert.equal((await client.spend(local.fresh())).outcome, "certified");
+  assert.equal(seen.kinds[0], Kind.request);
+});
+
+test("a call that is cancelled while it looks up a name leaves the kept key", async (t) => {
+  const seen = await relay(t, 0);
+  const found = [{ address: "127.0.0.1", family: 4 }];
+  let answerFirst: (() => void) | undefined;
+  const addresses = new Addresses(async () => {
+    if (!answerFirst) await new Promise<void>((resolve) => (answerFirst = resolve));
+    return found;
+  });
+  const platform = { ...webPlatform, datagrams: datagrams(local.network, addresses) };
+  const client = clientOf(t, [seen], { platform, calls: "datagram" });
+  const stop = new AbortController();
+  const cancelled = client.prepare({ signal: stop.signal });
+  stop.abort();
+  await Promise.all([cancelled, client.prepare()]);
+  answerFirst?.();
+  await sleep(50);
+  seen.kinds.length = 0;
+  await client.lookup(hashOf("nobody's"));
   assert.equal(seen.kinds[0], Kind.request);
 });
 

@@ -2,8 +2,10 @@
 
 import { type ChildProcess, execFile, spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
+import type { Server } from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -96,5 +98,21 @@ export class LocalNetwork {
 export async function until(what: string, holds: () => Promise<boolean>): Promise<void> {
   for (const giveUp = Date.now() + 60_000; !(await holds()); await sleep(100)) {
     if (Date.now() > giveUp) throw new Error(`gave up waiting until ${what}`);
+  }
+}
+
+/** Takes a port that is free for both TCP and UDP. */
+export async function listenTwice(tcp: Server) {
+  for (;;) {
+    await once(tcp.listen(0, "127.0.0.1"), "listening");
+    const own = (tcp.address() as { port: number }).port;
+    const front = createSocket("udp4");
+    try {
+      await once(front.bind(own, "127.0.0.1"), "listening");
+      return { front, own };
+    } catch {
+      front.close();
+      await once(tcp.close(), "close");
+    }
   }
 }

@@ -56,6 +56,20 @@ function assertUntold(result: sdk.SpendResult): void {
   assert(result.outcome === "unknown" && !result.unproven);
 }
 
+/** "TimeoutError" is the reason that AbortSignal.timeout gives, which ignores a simulated clock. */
+function abortsAfter(ms: number, reason: "TimeoutError" | "AbortError"): AbortSignal {
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(new DOMException("stopped", reason)), ms);
+  return controller.signal;
+}
+
+async function takes<T>(ms: number, work: Promise<T>): Promise<T> {
+  const began = performance.now();
+  const result = await work;
+  assert.equal(Math.round((performance.now() - began) / 10) * 10, ms);
+  return result;
+}
+
 function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
   const tried: string[] = [];
   const silences = new Map<string, Promise<unknown>>();
@@ -258,6 +272,26 @@ for (const carrier of ["single calls", "a stream"]) {
       await assert.rejects(via.lookup(certified.stateId, { signal }), /cancelled/);
       await sleep(1000);
       assert.deepEqual(tried, []);
+    });
+
+    const held: Late = { afterMs: 60_000, silent: false, answer: certified.answer };
+    for (const [reason, gateways] of [
+      ["TimeoutError", 2],
+      ["AbortError", 1],
+    ] as const) {
+      scenario(`two calls that end by ${reason} try ${gateways} of the gateways`, [held], {}, async (via, tried) => {
+        for (let i = 0; i < 2; i++) assertUntold(await via.spend(spend, { signal: abortsAfter(1000, reason) }));
+        assert.deepEqual([tried.length, new Set(tried).size], [2, gateways]);
+      });
+    }
+
+    scenario("closing the client ends a spend at once, as unknown", [held], {}, async (via, _, client) => {
+      setTimeout(() => client.close(), 500);
+      assertUntold(await takes(500, via.spend(spend)));
+    });
+
+    scenario("a timeout that is not a number ends a call at once", [held], { timeoutMs: Number.NaN }, async (via) => {
+      assertUntold(await takes(0, via.spend(spend)));
     });
 
     const doubts: Record<string, Step> = {
@@ -465,6 +499,103 @@ test("a new phone sends its spend once, however slow the rounds or its link", ()
   simulated(async () => {
     const [slowRounds, slowLink] = [await newPhone(60, 4000, "well"), await newPhone(300, 1050, "well")];
     assert.deepEqual([slowRounds.sent, slowRounds.gateways, slowLink.sent], [1, 1, 1]);
+  }));
+
+/** Gateways that take connections, and answer neither a call nor an upgrade. */
+function hung(overrides: Partial<sdk.Platform> = {}) {
+  const called: string[] = [];
+  const platform: sdk.Platform = {
+    fetch(url, init) {
+      called.push(new URL(String(url)).port);
+      return new Promise((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
+    },
+    openSocket: () => ({ close() {} }) as sdk.Socket,
+    neverSent: () => false,
+    close() {},
+    ...overrides,
+  };
+  return { called, client: scripted([], { platform }).client };
+}
+
+test("a call by datagram ends on time while it waits for a new committee", () =>
+  simulated(async () => {
+    const reply = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED).answer;
+    const { client, called } = hung({
+      datagrams(_, { report }) {
+        report({ kind: "ready", roundTripMs: 0 });
+        return { send: () => report({ kind: "reply", reply }) };
+      },
+    });
+    assertUntold(await takes(1000, client.spend(spend, { timeoutMs: 1000 })));
+    assert(called.length > 0);
+  }));
+
+test("a hung upgrade holds a spend past neither its signal nor the stream's close", () =>
+  simulated(async () => {
+    const stream = hung().client.stream();
+    assertUntold(await takes(1000, stream.spend(spend, { signal: abortsAfter(1000, "AbortError") })));
+    setTimeout(() => stream.close(), 500);
+    assertUntold(await takes(500, stream.spend(spend)));
+  }));
+
+test("each spend on a stream is reported once, through repeated answers and lost sockets", () =>
+  simulated(async () => {
+    let sockets = 0;
+    function openSocket(): sdk.Socket {
+      const hangsUp = sockets++ < 3;
+      const fire = (handler: unknown, event = {}) => setTimeout(() => (handler as (event: object) => void)(event));
+      function send(message: unknown) {
+        const { requests } = fromBinary(pb.ExchangeRequestSchema, message as Uint8Array);
+        const answers = requests.flatMap(({ tag }, i) => {
+          const [notice, proof] = [
+            { tag, outcome: pb.Outcome.ACCEPTED, acceptance },
+            { ...certified.answer, tag },
+          ];
+          return hangsUp && i % 2 ? [notice] : [notice, notice, proof, notice, proof];
+        });
+        fire(socket.onmessage, {
+          data: toBinary(pb.ExchangeResponseSchema, create(pb.ExchangeResponseSchema, { answers })).buffer,
+        });
+        if (hangsUp) fire(socket.onclose);
+      }
+      const socket = { send, close() {} } as sdk.Socket;
+      queueMicrotask(() => fire(socket.onopen));
+      return socket;
+    }
+    const stream = hung({ openSocket }).client.stream();
+    const heard = Array.from({ length: 16 }, (): string[] => []);
+    const follow = async (log: string[]) =>
+      log.push((await stream.spend(spend, { onAccepted: ({ outcome }) => log.push(outcome) })).outcome);
+    await Promise.all(heard.map(follow));
+    await sleep(1000);
+    stream.close();
+    assert.deepEqual(heard, Array(16).fill(["accepted", "certified"]));
+    assert(sockets > 3);
+  }));
+
+test("a WebSocket that the browser forbids is a gateway that cannot be reached", () =>
+  simulated(async () => {
+    let sockets = 0;
+    const openSocket = () => (sockets++ === 0 ? ({ close() {} } as sdk.Socket) : assert.fail("forbidden"));
+    const stream = hung({ openSocket }).client.stream();
+    const result = await stream.spend(spend).finally(() => stream.close());
+    assert(result.outcome === "unknown" && /no gateway can be reached/.test(result.reason));
+  }));
+
+test("a read that runs out of time leaves its gateway, and one that is cancelled does not", () =>
+  simulated(async () => {
+    async function gatewaysAsked(read: (client: sdk.Client) => Promise<unknown>): Promise<number> {
+      const { client, called } = hung();
+      for (let i = 0; i < 2; i++) await assert.rejects(read(client));
+      return new Set(called).size;
+    }
+    const asked = [
+      await gatewaysAsked((client) => client.latest({ timeoutMs: 1000 })),
+      await gatewaysAsked((client) => client.latest({ signal: abortsAfter(1000, "TimeoutError") })),
+      await gatewaysAsked((client) => client.status({ signal: abortsAfter(1000, "TimeoutError") })),
+      await gatewaysAsked((client) => client.latest({ signal: abortsAfter(1000, "AbortError") })),
+    ];
+    assert.deepEqual(asked, [2, 2, 2, 1]);
   }));
 
 test("gateways off loopback need TLS", () => {

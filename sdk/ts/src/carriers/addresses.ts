@@ -37,8 +37,9 @@ export class Addresses {
   /**
    * Makes a connector try each address, and keep the first to finish its handshake. Node's own search would hang up on
    * a slow address to try the next, and would stay with one that takes the connection and then says nothing.
+   * It dials no more once `closed` aborts, as Node connects even with a signal that has already aborted.
    */
-  racing(connect: buildConnector.connector): buildConnector.connector {
+  racing(connect: buildConnector.connector, closed?: AbortSignal): buildConnector.connector {
     return (options, done) => {
       const race = (addresses: string[]) => {
         const sockets: Socket[] = [];
@@ -48,7 +49,7 @@ export class Addresses {
         const dialNext = () => {
           clearTimeout(timer);
           const hostname = addresses[sockets.length];
-          if (hostname === undefined) return;
+          if (hostname === undefined || closed?.aborted) return;
           timer = setTimeout(dialNext, NEXT_ADDRESS_MS);
           // The certificate is still checked against `options.host`. The connector returns its socket, untyped.
           const dialled: unknown = connect({ ...options, hostname }, (error, socket) => {

@@ -10,6 +10,7 @@ import type { Spend } from "../verify/spend.js";
 import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
 import { Courier } from "./courier.js";
 import type { CallOptions, LookupOptions, Settings } from "./options.js";
+import { Pending } from "./pending.js";
 import { refresh, refreshBundle } from "./refresh.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
@@ -62,6 +63,7 @@ export class Client {
   readonly #courier: Courier;
   readonly #rounds: Rounds;
   readonly #sent = new SentSpends();
+  readonly #pending = new Pending();
   #streams: Stream[] = [];
 
   /** Connects when first used. */
@@ -112,7 +114,7 @@ export class Client {
    * user confirms. It sends nothing about the user, and never fails: without it, the next call does the same work.
    */
   prepare(options: CallOptions = {}): Promise<void> {
-    return this.#courier.prepare(options);
+    return this.#pending.run(options, (o) => this.#courier.prepare(o));
   }
 
   /**
@@ -120,32 +122,32 @@ export class Client {
    * It throws InvalidError if a field is not hex of the right length, and BadAnswerError if gateways only lied.
    */
   spend(spend: Spend, options: CallOptions = {}): Promise<SpendResult> {
-    return this.#courier.spend(spend, options);
+    return this.#pending.run(options, (o) => this.#courier.spend(spend, o));
   }
 
   /** As spend, but returns as soon as the spend is accepted. Call spend later for the proof. */
   submit(spend: Spend, options: CallOptions = {}): Promise<SpendResult | Accepted> {
-    return this.#courier.submit(spend, options);
+    return this.#pending.run(options, (o) => this.#courier.submit(spend, o));
   }
 
   /** Proves a state spent or unspent, or throws. */
   lookup(stateId: Hash, options: LookupOptions = {}): Promise<LookupResult> {
-    return this.#courier.lookup(stateId, options);
+    return this.#pending.run(options, (o) => this.#courier.lookup(stateId, o));
   }
 
   /** Proves up to 64 states at one round, or throws. `encodeBundle` gives the compact form to pass on. */
   prove(stateIds: readonly Hash[], options: LookupOptions = {}): Promise<Bundle> {
-    return this.#rounds.prove(stateIds, options);
+    return this.#pending.run(options, (o) => this.#rounds.prove(stateIds, o));
   }
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
   refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
-    return refresh(this.#rounds, this.network, file, options);
+    return this.#pending.run(options, (o) => refresh(this.#rounds, this.network, file, o));
   }
 
   /** As refresh, for a bundle. */
   refreshBundle(bundle: Uint8Array, options: CallOptions = {}): Promise<Bundle> {
-    return refreshBundle(this.#rounds, this.verifier, bundle, options);
+    return this.#pending.run(options, (o) => refreshBundle(this.#rounds, this.verifier, bundle, o));
   }
 
   /** Opens a stream, for a terminal or server with many requests. */
@@ -157,30 +159,36 @@ export class Client {
 
   /** Asks each gateway at most once, and reports a pause only if none that answers sees fresh rounds. */
   status(options: CallOptions = {}): Promise<Status> {
-    return this.#rounds.status(options);
+    return this.#pending.run(options, (o) => this.#rounds.status(o));
   }
 
   /** The newest certified round. It is no older than any that this client has verified. */
   latest(options: CallOptions = {}): Promise<CertifiedRound> {
-    return this.#rounds.round(undefined, options);
+    return this.#pending.run(options, (o) => this.#rounds.round(undefined, o));
   }
 
   round(number: number, options: CallOptions = {}): Promise<CertifiedRound> {
-    return this.#rounds.round(number, options);
+    return this.#pending.run(options, (o) => this.#rounds.round(number, o));
   }
 
   /** The short proof that round `to` descends from round `from`. */
   consistency(from: number, to: number, options: CallOptions = {}): Promise<Consistency> {
-    return this.#rounds.consistency(from, to, options);
+    return this.#pending.run(options, (o) => this.#rounds.consistency(from, to, o));
   }
 
   /** Every round from `from` on, each naming the one before. It rides out pauses, and ends when the signal aborts. */
-  watchRounds(from: number, options: CallOptions = {}): AsyncGenerator<CertifiedRound, void> {
-    return this.#rounds.watch(from, options);
+  async *watchRounds(from: number, options: CallOptions = {}): AsyncGenerator<CertifiedRound, void> {
+    const { signal, end } = this.#pending.begin(options);
+    try {
+      yield* this.#rounds.watch(from, { ...options, signal });
+    } finally {
+      end();
+    }
   }
 
-  /** Closes the client's streams and connections. */
+  /** Cancels the requests that are under way, and closes the client's streams and connections. */
   close(): void {
+    this.#pending.abort(new Error("the client was closed"));
     for (const stream of this.#streams) stream.close();
     this.#platform.close();
   }

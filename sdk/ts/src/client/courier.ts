@@ -4,7 +4,7 @@ import type { Action, Ask, CarrierName, Ending, Event, Sign, Verdict } from "../
 import { Memory } from "../machine/memory.js";
 import { Machine } from "../machine/request.js";
 import type { SentSpends } from "../machine/sent.js";
-import { MAX_TIMER_MS } from "../time.js";
+import { MAX_TIMER_MS, timedOut } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { CertifiedRound } from "../verify/verifier.js";
@@ -69,7 +69,7 @@ export class Courier {
       id: request.stateId,
       carrier: carriers.datagram ? "datagram" : carriers.stream ? "stream" : "https",
       mayUseHttps: carriers.https !== undefined,
-      timeoutMs: options.timeoutMs ?? this.#settings.timeoutMs,
+      timeoutMs: (options.timeoutMs ?? this.#settings.timeoutMs) || 0, // NaN would never be up
     };
     rotation.start();
     return new Promise((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done));
@@ -84,7 +84,7 @@ class Trip {
   readonly #openOnly: boolean;
   readonly #done: (ending: Ending) => void;
   readonly #machine: Machine;
-  readonly #tries: { channel: Channel; stop: AbortController }[] = [];
+  readonly #tries: { channel?: Channel; stop: AbortController }[] = [];
   /** The latest turn at each gateway: see Errand. */
   readonly #turns = new Map<Gateway, number>();
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -109,10 +109,14 @@ class Trip {
     else this.#act();
   }
 
-  readonly #cancel = () => this.#step({ kind: "cancel" });
+  readonly #cancel = () => {
+    // A tick later than any timeout ends the request as its own timeout would.
+    if (timedOut(this.#signal)) this.#step({ kind: "tick" }, Infinity);
+    else this.#step({ kind: "cancel" });
+  };
 
-  #step(event: Event): void {
-    this.#machine.step(performance.now(), event);
+  #step(event: Event, now = performance.now()): void {
+    this.#machine.step(now, event);
     this.#act();
   }
 
@@ -140,7 +144,7 @@ class Trip {
     } else if (action.kind === "send" && this.#openOnly) {
       this.#cancel();
     } else {
-      this.#tries[action.try]?.channel[action.kind]?.();
+      this.#tries[action.try]?.channel?.[action.kind]?.();
     }
   }
 
@@ -154,7 +158,13 @@ class Trip {
     const carrier = this.#depot.carriers[name] as Carrier<Gateway>; // the machine uses only those of its Ask
     const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
     const errand = { question: this.#request.question, turn, mayUseKeptKey, signal, report };
-    this.#tries[number] = { stop, channel: carrier(gateway, errand) };
+    try {
+      this.#tries[number] = { stop, channel: carrier(gateway, errand) };
+    } catch (error) {
+      // A browser throws at once for a WebSocket that the page may not open.
+      this.#tries[number] = { stop };
+      report({ kind: "lost", unsent: true, error });
+    }
   }
 
   /** Nothing is awaited between the verdict and its step, so the request's result is that of the answer that ends it. */

@@ -1,7 +1,7 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
 import { MAX_RETRY_MS, MIN_RETRY_MS } from "../machine/waits.js";
-import { pause, Watchdog, within } from "../time.js";
+import { pause, timedOut, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
@@ -63,7 +63,7 @@ export class Rounds {
         if (!status.paused) return status;
         if (!best || status.latest.header.round > best.latest.header.round) best = status;
       } catch (error) {
-        signal?.throwIfAborted();
+        this.#leave(gateway, signal);
         failures.add(gateway, error);
       }
       gateway = this.#rotation.after(gateway);
@@ -193,6 +193,12 @@ export class Rounds {
     };
   }
 
+  /** Moves the client on from a gateway that failed, unless the caller cancelled. It throws if the signal has aborted. */
+  #leave(gateway: Gateway, signal: AbortSignal | undefined): void {
+    if (!signal?.aborted || timedOut(signal)) this.#rotation.after(gateway);
+    signal?.throwIfAborted();
+  }
+
   /** Runs `ask` on one gateway after another, until it succeeds or time is up. */
   async #persist<T>(options: CallOptions, ask: (gateway: Gateway, signal: AbortSignal) => Promise<T>): Promise<T> {
     const { signal, timeoutMs = this.#settings.timeoutMs } = options;
@@ -203,7 +209,7 @@ export class Rounds {
           ask(gateway, s),
         );
       } catch (error) {
-        signal?.throwIfAborted();
+        this.#leave(gateway, signal);
         failures.add(gateway, error);
       }
       const all = this.#rotation.gateways.length;

@@ -6,6 +6,7 @@ import type { Hash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import { Courier } from "./courier.js";
 import type { CallOptions, LookupOptions, Settings } from "./options.js";
+import { Pending } from "./pending.js";
 import type { Accepted, LookupResult, SpendResult } from "./result.js";
 import { Rotation } from "./rotation.js";
 import type { Trust } from "./trust.js";
@@ -32,7 +33,7 @@ export class NotTakenError extends Error {
 export class Stream {
   readonly #courier: Courier;
   readonly #links = new Map<Gateway, Link>();
-  readonly #pending = new Set<AbortController>();
+  readonly #pending = new Pending();
   readonly #maxPending: number;
   #closed = false;
 
@@ -62,32 +63,26 @@ export class Stream {
 
   /** As Client.spend. */
   spend(spend: Spend, options: StreamSpendOptions = {}): Promise<SpendResult> {
-    return this.#take(options, (signal) => this.#courier.spend(spend, { ...options, signal }, options.onAccepted));
+    return this.#take(options, (o) => this.#courier.spend(spend, o, o.onAccepted));
   }
 
   /** As Client.lookup. */
   lookup(stateId: Hash, options: LookupOptions = {}): Promise<LookupResult> {
-    return this.#take(options, (signal) => this.#courier.lookup(stateId, { ...options, signal }));
+    return this.#take(options, (o) => this.#courier.lookup(stateId, o));
   }
 
   /** Ends the stream. Each pending spend reports the outcome that stands, which is "unknown" if it was sent. */
   close(): void {
     this.#closed = true;
-    for (const pending of this.#pending) pending.abort(new Error("the stream was closed"));
+    this.#pending.abort(new Error("the stream was closed"));
     for (const link of this.#links.values()) link.close();
   }
 
-  async #take<T>({ signal }: CallOptions, run: (signal: AbortSignal) => Promise<T>): Promise<T> {
+  async #take<O extends CallOptions, T>(options: O, work: (options: O) => Promise<T>): Promise<T> {
     if (this.#closed) throw new NotTakenError("the stream is closed");
     if (this.#pending.size >= this.#maxPending) {
       throw new NotTakenError("too many requests are pending on this stream; wait for some results");
     }
-    const stop = new AbortController();
-    this.#pending.add(stop);
-    try {
-      return await run(signal ? AbortSignal.any([signal, stop.signal]) : stop.signal);
-    } finally {
-      this.#pending.delete(stop);
-    }
+    return this.#pending.run(options, work);
   }
 }

@@ -74,6 +74,7 @@ class Leg implements Channel {
   }
 
   readonly #fail = (error: unknown) => {
+    if (this.#errand.signal.aborted) return; // a closed try says nothing against a key that another has fetched
     this.#phone.kept.delete(this.#gateway.url);
     this.#errand.report({ kind: "lost", unsent: !this.#answerKey, error });
   };

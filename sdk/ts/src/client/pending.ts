@@ -1,0 +1,35 @@
+import type { CallOptions } from "./options.js";
+
+/** The requests that are under way, so that closing can end them. */
+export class Pending {
+  /** It holds each caller's signal too. Node would collect one from AbortSignal.timeout, which would then never abort. */
+  readonly #stops = new Map<AbortController, AbortSignal | undefined>();
+
+  get size(): number {
+    return this.#stops.size;
+  }
+
+  /** Runs `work` with a signal that `abort` aborts too. */
+  async run<O extends CallOptions, T>(options: O, work: (options: O) => Promise<T>): Promise<T> {
+    const { signal, end } = this.begin(options);
+    try {
+      return await work({ ...options, signal });
+    } finally {
+      end();
+    }
+  }
+
+  /** As run, for work that is not one promise. The caller must call `end`. */
+  begin({ signal }: CallOptions): { signal: AbortSignal; end(): void } {
+    const stop = new AbortController();
+    this.#stops.set(stop, signal);
+    return {
+      signal: signal ? AbortSignal.any([signal, stop.signal]) : stop.signal,
+      end: () => this.#stops.delete(stop),
+    };
+  }
+
+  abort(reason: Error): void {
+    for (const stop of this.#stops.keys()) stop.abort(reason);
+  }
+}
