@@ -25,8 +25,12 @@ On 117731d with one change applied:
 
 The third change also passes the first seed, but only by moving its messages: any change of timing takes a seed elsewhere. So each rule has a direct test as well (`TestStepsLostWhileTheCommitteeWasAwayCauseNoSkip`, `TestAStepFollowsASkippedRoundAtOnce`, `TestASliceThatIsKeptForANewBallotIsOfferedAtItsFirstAgenda`). 1,500 new seeds passed with all three.
 
+## A fourth seed
+
+A later sweep of 6,000 new seeds failed once, at 90000396. Three certifiers were down from 4.4 s to 6.6 s, three rounds closed meanwhile, and the shard was killed at 5.8 s for longer than the spend's deadline. It never had a committee to offer anything to, so this one was the check's fault. A round that closes with under five sound certifiers now counts as a chance only for a shard that lasts until it is certified. That still counts the rounds of 70000006. [A second reader](review-of-the-gateway-for-phones.md) checked it.
+
 ## What we did not do
 
-For 70000006 the check could have excused a round that closes with no committee. That would have passed the seed, and hidden that the leader went on skipping after the committee was back. No check was changed.
+For 70000006 the check could have excused a round that closes with no committee. That would have passed the seed, and hidden that the leader went on skipping after the committee was back. No check was changed for the three.
 
 The second fault is the one that users would meet: slow certification is an ordinary event, and it needs only a step that takes about as long as a round.

@@ -1,0 +1,65 @@
+# Pacing a round's proofs, and telling each phone when to expect its own
+
+## The problem
+
+A round's proofs reach a gateway within 30 ms, and it sent them as fast as its cores could. Phones' p99 was 1.45 s where the floor is 1.2, and they repeated a third of their requests.
+
+We worked on one gateway of 8 cores, with the rest of the network on a second machine and `bench` on three more, over 60 ms with 1% loss each way. Four requests in five came from new phones. The gateway's link passed about 100,000 datagrams a second each way, bare, so we offered 14,100 spends a second. At 18,750 the link is full whatever the order ([the roofline](roofline.md)).
+
+A bare UDP echo, run beside the load, showed where the time went. Its p99 rose by only 35 ms, but it lost 4% of its packets on a path that otherwise lost none. So the link has a short queue, and drops a fifth of all that is sent during a burst. We had expected a long queue. An execution trace showed the gateway's cores under 7 of 8 throughout.
+
+## Each change by itself
+
+One run of 20 to 40 s each, with the released client. The machines' hosts took cores away at times, so differences under 50 ms mean little. *Pace* is in multiples of the rate of spends.
+
+| Gateway | p50, ms | p99, ms | Repeats a request | Refused |
+|---|---|---|---|---|
+| 117731d | 900 | endless | 0.38 | 1.5% |
+| Only: expect the proof after the longest recent wait | 917 | endless | 0.43 | 1.5% |
+| Only: oldest first, at a pace of 5 | 870 | 1,450 | 0.32 | 0.07% |
+| Both, and a repeat does not pass the queue | 899 | 1,510 | 0.38 | 0.09% |
+| That, at a pace of 3 | 847 | 1,393 | 0.15 | 0.09% |
+| Cheaper opening, and a backlog counts after 350 ms, not 150. Pace 3, on a disturbed host | 935 | 1,620 | 0.46 | None |
+| Pace 2.3 | 884 | 1,364 | 0.15 | None |
+| Pace 1.7 | 931 | 1,247 | 0.11 | None |
+| Pace 2.3, and a forecast for each spend | 882 | 1,236 | 0.15 | None |
+| A learned pace, and that forecast | 841 | 1,206 | 0.12 | None |
+
+**The forecast was worth 128 ms of p99.** A proof goes in two parts so that either shows the other's loss. But an overflowing queue drops both together. The phone then waited until the time in its notice, which was the same for all: a round and 120 ms after its request. So every such loss landed above the p99. An earlier entry set predicting the round aside, since "only a wholly lost proof gains". That was right for random loss, and wrong for a full link.
+
+The forecast knows nothing of rounds. It takes the longest wait of the spends that came one to six rounds earlier, to a thirty-second of a round. So it also covers a slow committee, and the outbox's own hold.
+
+**The refusals were false alarms.** Readers called themselves backlogged after 150 ms of full reads. A burst of proofs and a collection together last that long, with a queue of only milliseconds.
+
+## Why the pace is learned
+
+A fixed pace is wrong for most links. At 1.7 it costs a gateway on a wide link 290 ms of median wait for nothing, and at 3 it overflowed this one. The system gives no signal, since the queue that overflows is beyond the socket.
+
+| Signal | Verdict |
+|---|---|
+| Unsent bytes in the socket | Shows only this machine's queue. Not built |
+| The time from a Key to its Request, carried in the cookie | Shows a long queue, and this one was short. Not built |
+| The share of proofs that phones ask for again | Chosen. It shows both loss and delay, and costs nothing to measure |
+
+Radio loss looks the same, so only loss well above the least of the last 30 s counts. No proof is held for more than 0.6 of a round, which bounds what a wrong pace, or a caller who repeats on purpose, can cost.
+
+Three first attempts failed:
+
+- **Judging by the clock's seconds.** A second that ended in mid-round counted proofs but not their repeats. That made the usual loss 0, and every later second bad: the pace fell to 5,700, and p50 rose to 962 ms. A second now ends when a round's proofs begin.
+- **Starting at 25,000 proofs a second.** In a simulated link with 16% to spare and a queue of 500 ms, one unpaced round was never worked off: the queue drew second Hellos, which kept it full. p99 was 7.5 s. Dropping to the least pace at once, and lengthening the forecast by the loss, left it at 8.0 s. Starting at 500 gave 1.16 s. The price is a median up to 300 ms higher for a gateway's first half minute.
+- **Waits of a quarter of the delay, once a proof was overdue.** With `--certify-delay 1.5s` and no forecast yet, every phone asked three more times. The link overflowed, phones turned to HTTPS, and the run never recovered, as on 117731d. Overdue waits now double from a round, and that run refused nothing.
+
+## Processor time
+
+| Change | Gain |
+|---|---|
+| The key schedule of HPKE without the library's allocations | Opening a request: 21.4 to 12.3 µs, and 117 allocations to 8. About 5% of the gateway |
+| Fewer repeats | Not separable from the hosts' noise |
+| Segmentation offload for a proof's two parts (commit bbf0291) | 2.61 and 2.70 cores against 2.72 and 2.84, and no fewer packets. Taken out: a system that refuses it would lose every proof, so it needs a fallback |
+| One key for all of a request's answers | Not built. It would save about 2.5% by the profile, and needs a new format |
+
+## What is still wrong
+
+**A link that is too full still collapses.** The pace orders what is admitted, and nothing admits less. At 18,750 spends a second, late Keys drew more Hellos, unanswered phones turned to HTTPS, and `bench` fell 10 s behind in its own calls of `connect`. Old and new did the same.
+
+Refusing Hellos cannot be the whole cure. A Hello is padded to 800 bytes, so at three times a link's capacity the Hellos alone fill its inward side. The next steps that we would try are a short Hello for a short certificate chain, and then an admitted rate that follows the pace once that is at its floor.
