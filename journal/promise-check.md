@@ -2,7 +2,7 @@
 
 The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the others on 32.
 
-**Result, from bd240d8 to 7e35e90.** No record held a wrong proof, a second binding, a fork or a lost spend. **Once, 65 accepted spends expired with no shard down,** while every sync on the machine took about a second; their clients were told. **A burst of costly spends could shut a shard's door for 16 s,** which is fixed. The promise checker itself raised false alarms about recovered shards, and is fixed too. No run had a quiet machine, none passed 10,000 spends a second, and `--sick` was left out.
+The newest is [the eighth check](#the-eighth-check-at-4ca4add). **Result, from bd240d8 to 7e35e90.** No record held a wrong proof, a second binding, a fork or a lost spend. **Once, 65 accepted spends expired with no shard down,** while every sync on the machine took about a second; their clients were told. **A burst of costly spends could shut a shard's door for 16 s,** which is fixed. The promise checker itself raised false alarms about recovered shards, and is fixed too. No run had a quiet machine, none passed 10,000 spends a second, and `--sick` was left out.
 
 ## The promises, and what checks each
 
@@ -38,6 +38,38 @@ A name in `code` is a rule of the promise checker, and one in *italics* a scenar
 | Tokens, TLS, the datagram's secrecy, audits, backups, S3 and long archive outages, the TypeScript SDK | Not checked here |
 
 The checker sees an acceptance by datagram or single call only with its result, so `paused` and `deadline` are looser for those than for streams.
+
+## The eighth check, at 4ca4add
+
+This came after the changes to whom nodes believe, to starts after a full stop, to the archive's read-back, and to the clients' retries and the datagram path. The machine's load was 21 to 150. All three runs passed at the first try, and no record broke a promise.
+
+| Flags | Faults passed | Spends | Of those, bench's phones; wallets | Lookups | Proofs |
+|---|---|---|---|---|---|
+| `--seed 94009 --rate 1000` W: every scenario | 127 | 1,099,673 | 203,224; 27,369 | 308,976 | 1,269,734 |
+| `--seed 94008 --rate 500 --checkers` W: every scenario | 137 | 579,902 | 104,585; 28,943 | 161,807 | 669,235 |
+| `--seed 94006 --sick --wallets 20`: every scenario | 38 | 307,276 | 51,878; 32,594 | 91,149 | 390,997 |
+
+W is `--archive --wallets 20`. A fifth of bench's requests were single calls. Another 255 faults passed on earlier commits, with 1.8 million spends (seeds 94001, 94004, 94005 and 94007).
+
+| Promise that no recorded run covered | Now checked by |
+|---|---|
+| Old disks certify nothing again that the archive remembers, and `recover` loses nothing certified | *old-disk-all*. It stops the rounds first, to stay outside the window of loss |
+| One replica of each shard with its newest disk is enough, with no operator | *old-disk-all-but-leaders* |
+| A stalled replacement can be called off | *replace-and-cancel* |
+| Replicas mend deleted and damaged rounds, bases, leaves and signed spends | *archive-loses-objects*, which then recovers every shard, and the mirror |
+| Long runs of failed attempts kill no node, and let nothing expire | *certification-keeps-failing* |
+| A shard's own far cut cannot end it | *lie-slice-far-cut* |
+| *Expired* rests on a round dated after the request, unless its last round has passed | A new case of `false-expiry` |
+
+Only their authors' tests cover retired keys, lying gateways, the SDKs' gate, a client's memory across requests, unreadable sectors, S3, tokens and the TypeScript SDK. No run here passed 1,000 spends a second, or used `--upgrade-from`.
+
+**One fault was found, and is fixed.** In *replace-and-cancel*, four sitting certifiers and the newcomer were up. The newcomer notes marks before it can vote, so leaders saw five. They accepted spends for 3 s, refused them as *overloaded* for 2 s, and only then said *no quorum*. The record by the half second and the failed attempts showed that this was not the machine's load. A seat whose listed key does not sit yet now counts as vacant, like one with no checker.
+
+The scenario at first allowed no acceptance at all after the two failed, as *kill-three-certifiers* does. With the fix, all four episodes still broke that rule; the three that were read had 407 to 472 spends. Its window now starts after 1.5 s, for which the guarantees allow spends to be logged. Those are stored, and are certified once rounds resume. To withhold their acceptance, the log would have to ignore a newcomer's notes, and the spends would be logged and wait all the same. That was not tried.
+
+This repeats 16 scenarios in two minutes:
+
+    go run ./test/faults --seed 94010 --rate 500 --archive --wallets 20 --parallel 4 --hand 4 --only '^(kill-(all|gateway|leader|three-certifiers)|(pause|mute)-gateway|requeue|lie-two-roots|power-loss-all|shard-down-past-deadline|old-disk-all.*|replace-and-cancel|certification-keeps-failing|lose-shard|partition)$'
 
 ## The seventh check, at 645d4ea
 
