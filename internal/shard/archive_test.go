@@ -138,6 +138,7 @@ func (n *network) must(err error) {
 }
 
 func TestTheArchiveFollowsChangesOfLeader(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	b := n.startArchive()
 	var bound []*request
@@ -153,6 +154,7 @@ func TestTheArchiveFollowsChangesOfLeader(t *testing.T) {
 }
 
 func TestTheArchiveCatchesUpAfterTenMinutesAndARestart(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b := n.startArchive()
 	bound := n.certify(3, 40)
@@ -194,6 +196,7 @@ func TestAFollowerArchivesForALeaderThatCannot(t *testing.T) {
 }
 
 func TestTheArchiveFollowsASplit(t *testing.T) {
+	t.Parallel()
 	for _, outage := range []bool{false, true} {
 		n := newNetwork(t, 1)
 		b := n.startArchive()
@@ -219,6 +222,7 @@ func TestTheArchiveFollowsASplit(t *testing.T) {
 }
 
 func TestAnOutageThatFillsTheDisksRefusesSpendsAndLosesNone(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b := n.startArchive()
 	signed := n.certify(3, 40)
@@ -242,6 +246,7 @@ func TestAnOutageThatFillsTheDisksRefusesSpendsAndLosesNone(t *testing.T) {
 }
 
 func TestALogThatIsHeldTooLongRefusesSpendsUntilTheArchiveIsBack(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	n.holdEntries = 500
 	b := n.startArchive()
@@ -264,6 +269,7 @@ func TestALogThatIsHeldTooLongRefusesSpendsUntilTheArchiveIsBack(t *testing.T) {
 }
 
 func TestGivingUpOnTheArchiveFreesTheLogAndLeavesAGapThatBasesCover(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b := n.startArchive()
 	signed := n.certify(3, 40)
@@ -289,6 +295,7 @@ func TestGivingUpOnTheArchiveFreesTheLogAndLeavesAGapThatBasesCover(t *testing.T
 }
 
 func TestAnArchiveCanBeAddedToAnOldNetwork(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	n.certify(30, 40)
 	b := n.startArchive()
@@ -313,6 +320,7 @@ func TestALoggedSpendThatLostIsNotArchived(t *testing.T) {
 }
 
 func TestAnIdleShardsLogIsNotHeldTooLong(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	n.holdEntries = 300
 	b := n.startArchive()

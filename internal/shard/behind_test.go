@@ -107,6 +107,7 @@ func effortsAfter(t *testing.T, rounds int) map[string]effort {
 }
 
 func TestCatchingUpFollowsTheDataAndNotTheRounds(t *testing.T) {
+	t.Parallel()
 	few, many := effortsAfter(t, 80), effortsAfter(t, 400)
 	for who := range few {
 		t.Logf("%s: %v after 80 rounds, and %v after 400", who, few[who], many[who])
@@ -138,6 +139,7 @@ func TestANewShardFetchesTheRoundsThatItMissedInOnePass(t *testing.T) {
 
 // Each skip takes so long that the replica is again far behind when it ends.
 func TestANewShardThatLoadsSlowlyIsStillBorn(t *testing.T) {
+	t.Parallel()
 	n := newNetworkOf(t, simloop.Options{RoundLength: 100 * time.Millisecond})
 	children := n.copyAndStop(0, splitAt)
 	bound := n.spread(80)

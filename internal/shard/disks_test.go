@@ -93,6 +93,7 @@ func (n *network) victims() []func() *simloop.Node {
 }
 
 func TestSmallDamageToAnyFileIsMended(t *testing.T) {
+	t.Parallel()
 	const offsets = 8 // in each kind of file, and each both while it runs and while it is stopped
 	for how, spoil := range map[string]func(*disk.Mem, string, int64) error{
 		"flipped bit": func(m *disk.Mem, name string, at int64) error { return m.FlipBit(name, 8*at+3) },
@@ -214,6 +215,7 @@ type diskUse struct {
 // Each kind of change that a node makes to its disk fails once, for each cause. Some
 // happen only on an empty disk or at a start, so each trial has both.
 func TestAfterAnyFailedChangeANodeStopsOrResumes(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO} {
 		t.Run(cause.Error(), func(t *testing.T) {
 			t.Parallel()

@@ -58,6 +58,7 @@ func TestSpendsThatWaitToBeScreenedAreBoundedInNumber(t *testing.T) {
 }
 
 func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
+	t.Parallel()
 	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
 	n.memoryCap = 60 << 20
 	n.Node(n.leader(0)).Restart()

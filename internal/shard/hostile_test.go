@@ -54,6 +54,7 @@ func TestACopyTakesEachLeafOnceInPagesOfBoundedSize(t *testing.T) {
 
 // The first source's pages all point back at where they started.
 func TestACopyLeavesASourceWhosePagesGoNowhere(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	bound := n.certify(60, 40)
 	name, stuck := n.follower(0), ""

@@ -62,6 +62,7 @@ func (n *network) watch(f func()) {
 }
 
 func TestASickLeaderCostsNobodyTheirSpend(t *testing.T) {
+	t.Parallel()
 	for name, sicken := range sicknesses {
 		for shard, role := range []string{"the sequencer ", "a leader "} {
 			t.Run(role+name, func(t *testing.T) {
@@ -83,6 +84,7 @@ func TestASickLeaderCostsNobodyTheirSpend(t *testing.T) {
 }
 
 func TestASickFollowerChangesNothingAndIsPassedOver(t *testing.T) {
+	t.Parallel()
 	for name, sicken := range sicknesses {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -195,6 +197,7 @@ func TestAReplicaWhoseTreeLagsLeadsOnlyIfItMustAndNotForLong(t *testing.T) {
 
 // No other replica can take over from these, so they must do the best that they can.
 func TestADistantLeaderDelaysOnlyItsOwnSpends(t *testing.T) {
+	t.Parallel()
 	for _, delay := range []time.Duration{150 * time.Millisecond, 400 * time.Millisecond, 1100 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
 			t.Parallel()

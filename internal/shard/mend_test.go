@@ -164,6 +164,7 @@ func (b *timingOut) Read(ctx context.Context, name string, limit int) ([]byte, e
 }
 
 func TestARunThatCannotBeReadForAWhileIsNotDestroyed(t *testing.T) {
+	t.Parallel()
 	n, b, lastRun := idleAndLogless(t)
 	before, err := b.Read(t.Context(), lastRun, 1<<20)
 	n.must(err)
@@ -273,6 +274,7 @@ func (f *forgetful) Create(ctx context.Context, name string, data []byte) error 
 }
 
 func TestWritesThatAreAcknowledgedAndDroppedAreMadeAgainAcrossASplit(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b := n.startArchive()
 	store := &forgetful{Memory: b}
@@ -287,6 +289,7 @@ func TestWritesThatAreAcknowledgedAndDroppedAreMadeAgainAcrossASplit(t *testing.
 }
 
 func TestABaseIsNotWrittenFromLeavesThatMissTheirRoot(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	bound := n.certify(30, 60)
 	n.Run(time.Minute)
@@ -307,6 +310,7 @@ func TestABaseIsNotWrittenFromLeavesThatMissTheirRoot(t *testing.T) {
 }
 
 func TestAReplicaThatCannotReachTheArchiveTrimsItsLogOnItsPeersWord(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b, cutOff, follower := n.startArchive(), new(buckettest.Memory), n.follower(0)
 	cutOff.SetDown(true)
@@ -321,6 +325,7 @@ func TestAReplicaThatCannotReachTheArchiveTrimsItsLogOnItsPeersWord(t *testing.T
 }
 
 func TestNoLogIsTrimmedOnTheWordOfANewReplicaThatLeftAGap(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	b, cutOff, newcomer := n.startArchive(), new(buckettest.Memory), n.follower(0)
 	signed := n.certify(120, 40) // so that no log starts at the genesis

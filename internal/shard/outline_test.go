@@ -78,6 +78,7 @@ func TestWrongLeavesBehindAnOutlineAreFoundUnasked(t *testing.T) {
 }
 
 func TestCopiedLeavesAreCheckedBeforeTheTreeIsLoaded(t *testing.T) {
+	t.Parallel()
 	n, node, bound := outlined(t)
 	node.Restart()
 	n.proves(node.Name, bound[:1])

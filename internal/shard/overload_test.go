@@ -118,6 +118,7 @@ func TestMostOfASliceIsSentBeforeItsRoundCloses(t *testing.T) {
 
 // The leader is then far from the committee, and not short of anything.
 func TestSlowWordFromTheCertifiersRefusesNothing(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
@@ -132,6 +133,7 @@ func TestSlowWordFromTheCertifiersRefusesNothing(t *testing.T) {
 }
 
 func TestALeaderRecoversFromTheLowestRate(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	// A step of one spend that took twenty seconds leaves the smallest window and rate.
 	n.Run(20 * time.Second)
@@ -148,6 +150,7 @@ func TestALeaderRecoversFromTheLowestRate(t *testing.T) {
 // Spends cannot be marked without a follower and five certifiers. At 1.5 s the
 // leader would take the committee for lost.
 func TestAShortStallOfTheLogRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for name, stalled := range map[string]func(*network) []roster.Node{
 		"followers": func(n *network) []roster.Node {
 			return slices.DeleteFunc(slices.Clone(n.Roster.Replicas(1)), func(r roster.Node) bool { return r.Name == n.leader(1) })

@@ -11,6 +11,7 @@ import (
 )
 
 func TestOneStallRefusesNothing(t *testing.T) {
+	t.Parallel()
 	for _, stall := range []time.Duration{300 * time.Millisecond, time.Second} {
 		n := newNetwork(t, 2)
 		n.flood(4000, 3)
@@ -28,6 +29,7 @@ func TestOneStallRefusesNothing(t *testing.T) {
 }
 
 func TestTheWholeLoadIsAdmittedOnceTheLinkHasRoom(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	n.narrowLinks(1, 4_500_000)
 	n.flood(4000, 6)

@@ -104,6 +104,7 @@ func TestAcceptedSpendsSurviveLosingPowerEverywhere(t *testing.T) {
 }
 
 func TestReplicaCatchesUpBeforeItAnswers(t *testing.T) {
+	t.Parallel()
 	for name, spoil := range map[string]func(node *simloop.Node, backup *disk.Mem){
 		"empty disk": func(node *simloop.Node, _ *disk.Mem) { node.Disk = disk.NewMem() },
 		"old disk":   func(node *simloop.Node, backup *disk.Mem) { node.Disk = backup },

@@ -47,6 +47,7 @@ func TestShardsThatLeaveDifferentCertifiersBehindWaitForNone(t *testing.T) {
 }
 
 func TestTwoSlowCertifiersHoldUpNoShard(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 2)
 	n.narrowPairs(100_000, map[uint16][]int{0: {0, 1}, 1: {0, 1}})
 	flooded, worst := n.flood(2500, 10)

@@ -139,6 +139,7 @@ func TestAWrongCopyOfACededRangeIsFetchedAgain(t *testing.T) {
 
 // A backup of a running replica has only the range that it still owns.
 func TestAReplicaThatLacksOnlyACededRangeWorksButIsNotReady(t *testing.T) {
+	t.Parallel()
 	n := newNetwork(t, 1)
 	n.splitAndLoseChild()
 	node := n.Node(n.follower(0))
