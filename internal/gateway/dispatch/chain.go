@@ -109,10 +109,16 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 		*kept = r
 	}
 	if t := *ch.Tip(); t.Newest == nil || c.Round > t.Newest.Round() {
-		t.since = ch.clock.Elapsed()
-		if t.Cut == nil {
-			// Nothing has been seen to arrive yet, so only the header can tell its age.
-			t.since -= max(0, ch.clock.Now().Sub(time.UnixMilli(c.Time)))
+		arrived := ch.clock.Elapsed()
+		// A gateway that is catching up has not seen the round arrive, so only the header can tell its age.
+		byHeader := arrived - max(0, ch.clock.Now().Sub(time.UnixMilli(c.Time)))
+		switch {
+		case t.Cut == nil:
+			t.since = byHeader
+		case c.Round > t.Newest.Round()+1:
+			t.since = max(t.since, byHeader)
+		default:
+			t.since = arrived
 		}
 		t.Newest = r
 		ch.replace(t)

@@ -38,3 +38,26 @@ func TestTheTrueHandoversFreeAGatewayFromRetiredKeys(t *testing.T) {
 		t.Errorf("the gateway is at round %d, want %d and no later one kept", tip.Newest.Round(), honest.Latest().Header.Round)
 	}
 }
+
+// hourLater is a gateway that starts long after the last round.
+type hourLater struct{ muteHost }
+
+func (hourLater) Now() time.Time { return chaintest.GenesisTime.Add(time.Hour) }
+
+func TestCatchingUpWithOldRoundsEndsNoPause(t *testing.T) {
+	c := chaintest.New("net", proof.EmptyRoots(), 0)
+	for range 12 {
+		c.Idle()
+	}
+	view, err := NewView(c.Network, proof.Standard, hourLater{}, slog.New(slog.DiscardHandler))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, round := range []uint64{7, 11, 12} {
+		view.Handle(roster.NewNode(roster.Certifier, 0, 0), &wire.Latest{Round: c.Rounds[round]})
+		// The next round is believed to be new whatever its date, as the gateway's clock may be wrong.
+		if got := view.Chain.Tip().Newest.Round(); got != round || view.Chain.Paused() != (round != 12) {
+			t.Fatalf("given round %d, it has round %d, and paused is %v", round, got, view.Chain.Paused())
+		}
+	}
+}
