@@ -47,7 +47,7 @@ Three first attempts failed:
 
 - **Judging by the clock's seconds.** A second that ended in mid-round counted proofs but not their repeats. That made the usual loss 0, and every later second bad: the pace fell to 5,700, and p50 rose to 962 ms. A second now ends when a round's proofs begin.
 - **Starting at 25,000 proofs a second.** In a simulated link with 16% to spare and a queue of 500 ms, one unpaced round was never worked off: the queue drew second Hellos, which kept it full. p99 was 7.5 s. Dropping to the least pace at once, and lengthening the forecast by the loss, left it at 8.0 s. Starting at 500 gave 1.16 s. The price is a median up to 300 ms higher for a gateway's first half minute.
-- **Waits of a quarter of the delay, once a proof was overdue.** With `--certify-delay 1.5s` and no forecast yet, every phone asked three more times. The link overflowed, phones turned to HTTPS, and the run never recovered, as on 117731d. Overdue waits now double from a round, and that run refused nothing.
+- **Waits of a quarter of the delay, once a proof was overdue.** With `--certify-delay 1.5s` and no forecast yet, every phone asked three more times. The link overflowed, phones turned to HTTPS, and the run never recovered, as on 117731d. Overdue waits now double from a round. One run then refused nothing, with p99 2.84 s and 0.29 repeats a request. A second, on other machines, collapsed as before, so this is not cured.
 
 ## Processor time
 
@@ -57,6 +57,30 @@ Three first attempts failed:
 | Fewer repeats | Not separable from the hosts' noise |
 | Segmentation offload for a proof's two parts (commit bbf0291) | 2.61 and 2.70 cores against 2.72 and 2.84, and no fewer packets. Taken out: a system that refuses it would lose every proof, so it needs a fallback |
 | One key for all of a request's answers | Not built. It would save about 2.5% by the profile, and needs a new format |
+
+## Old against new
+
+With the new client too, alternately, on a second set of machines; 14,100 spends a second for 20 s:
+
+| | p50, ms | p99, ms | Refused | Repeats a request | Gateway, µs a spend |
+|---|---|---|---|---|---|
+| 117731d | 909, 945, 932 | 1,449, 1,495, 3,062 | 0, 0.45%, 1.0% | 0.41, 0.40, 0.34 | 228, 220, 222 |
+| 300f045 | 883, 888, 911 | 1,224, 1,234, 1,254 | None | 0.12, 0.13, 0.17 | 215, 210, 209 |
+
+With eight gateways and eight shards, for 24 s. The hosts took up to three cores of eight from some machines, and more as time went on, so only neighbouring runs compare:
+
+| Spends a second | 117731d: p50, p99 | New: p50, p99 |
+|---|---|---|
+| 50,000 | 870, 1,490; 0.16% refused | 945, 1,398 |
+| 75,000 | 1,029, 1,526 | 952, 1,434. Earlier, 891, 1,277 |
+| 100,000 | 1,336, endless; 3.4% refused or unknown | Earlier, 991, 1,423 and 1,073, 1,761 |
+| 150,000 | Not run | Collapsed |
+
+The median at 50,000 is worse: a short run is all within the pace's slow start.
+
+On streams, on one 32-core machine without IFMA, at 60,000 a second with an archive, the servers took 213, 211 and 192 µs a spend at 117731d, and 221, 200 and 192 after all of this release's changes. p99 was 1,078, 1,165 and 1,062 ms against 1,208, 1,068 and 1,068. `bench`, which is the Go client, took 13% more.
+
+Some early runs counted wrong answers. Our script had wiped the network and started it again under the same keys while a late `bench` was still asking, and `bench` rightly saw a state bound in a round from before its run.
 
 ## What is still wrong
 

@@ -42,7 +42,7 @@ The notice, 0.78, is the other candidate. Without it a lost Request would cost a
 
 ## Processor time
 
-From a profile of 10 s. The process used 193 µs a spend in that run, where 117731d used 246.
+From a profile of 10 s. The process used 193 µs a spend in that run. Timed alternately on other machines, it used 209 to 215, and 117731d 220 to 228.
 
 | For each spend | µs | Floor, and what sets it |
 |---|---|---|
