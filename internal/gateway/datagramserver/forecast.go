@@ -41,11 +41,11 @@ func (f *forecast) note(born time.Time, waited time.Duration) {
 
 // wait returns the forecast for a spend that came at born.
 func (f *forecast) wait(born time.Time) time.Duration {
-	longest := time.Duration(0)
+	own, longest := f.slotAt(born), time.Duration(0)
 	for back := int64(1); back <= roundsKept; back++ {
 		// The next slot too, in case this spend is the first to miss the close.
 		for next := range int64(2) {
-			number := f.slotAt(born) - back*slotsInRound + next
+			number := own - back*slotsInRound + next
 			if s := f.slots[number%int64(len(f.slots))]; s.number == number {
 				longest = max(longest, s.longest)
 			}
