@@ -6,7 +6,7 @@ A round's proofs reach a gateway within 30 ms, and it sent them as fast as its c
 
 We worked on one gateway of 8 cores, with the rest of the network on a second machine and `bench` on three more, over 60 ms with 1% loss each way. Four requests in five came from new phones. The gateway's link passed about 100,000 datagrams a second each way, bare, so we offered 14,100 spends a second. At 18,750 the link is full whatever the order ([the roofline](roofline.md)).
 
-A bare UDP echo, run beside the load, showed where the time went. Its p99 rose by only 35 ms, but it lost 4% of its packets on a path that otherwise lost none. So the link has a short queue, and drops a fifth of all that is sent during a burst. We had expected a long queue. An execution trace showed the gateway's cores under 7 of 8 throughout.
+A bare UDP echo, run beside the load, showed where the time went. Its p99 rose by only 35 ms, but it lost 4% of its packets on a path that otherwise lost none. So the link has a short queue, and drops a fifth of all that is sent during a burst. We had expected a long queue. An execution trace showed the gateway using 3 of its 8 cores between rounds, and 5 to 7 during a burst or a collection.
 
 ## Each change by itself
 

@@ -8,9 +8,9 @@ import (
 )
 
 // This is the key schedule of RFC 9180, sections 4.1 and 5.1, for one message in
-// base mode. crypto/hpke cannot be handed an exchange that is already done, and its
-// allocations cost a gateway twice what the exchange does. Phones use the library,
-// so every request checks one against the other.
+// base mode. The allocations of crypto/hpke's cost a gateway more than the key exchange
+// does, and its sender cannot be handed an exchange that is already done, as bench needs.
+// The SDKs use their libraries, so each of their requests checks this code against those.
 
 // The suites that the labels name.
 const (
