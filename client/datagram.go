@@ -86,6 +86,9 @@ func (t *datagramTry) open(ctx context.Context) {
 		return
 	}
 	t.datagram = datagram.NewHello(t.id)
+	if c.client.trust.Roots == nil { // a public authority's chain is long
+		t.datagram = append(t.datagram, make([]byte, datagram.LongAskSize-len(t.datagram))...)
+	}
 	t.repeat()
 }
 
@@ -95,7 +98,7 @@ func (t *datagramTry) send(context.Context) {
 	if !c.lookup {
 		asked = &pb.StreamRequest{Spend: c.spend.Append(nil)}
 	}
-	contents := datagram.Contents{Stamp: t.key.stamp(), Token: c.client.callToken(), Asked: asked}
+	contents := datagram.Contents{Stamp: t.key.stamp(), Token: c.client.callToken(), Asked: asked, Proven: t.cookie != datagram.Cookie{}}
 	sealed, opener, err := datagram.SealRequest(c.client.seal, c.client.network.ID, t.key.key, t.id, contents)
 	if err != nil {
 		c.step(t, c.unsent(err))
@@ -192,9 +195,9 @@ func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {
 		c.step(t, machine.Event{Kind: machine.Part})
 		return
 	}
-	g, a := c.client.gateways[t.index], new(pb.StreamAnswer)
+	g := c.client.gateways[t.index]
 	var evidence *round
-	err = a.UnmarshalVTUnsafe(whole)
+	a, err := datagram.ParseFinal(whole, c.client.network.ID, c.id, c.spend.Payload)
 	if err == nil && len(a.Checkpoint) > 0 {
 		ctx, cancel := context.WithDeadline(ctx, c.giveUp) // it may have to fetch a new committee, and no tick comes meanwhile
 		defer cancel()

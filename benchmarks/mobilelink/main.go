@@ -82,7 +82,7 @@ func listenUDP(port int) *udp.Socket {
 func carry(from *udp.Socket, deliver func(udp.Datagram)) {
 	line := make(chan delayed, 1<<16)
 	go runLine(line)
-	batch := udp.NewBatch(datagram.MaxSize)
+	batch := udp.NewBatch(datagram.MaxWholeSize)
 	for {
 		n, err := from.Read(batch)
 		if err != nil {

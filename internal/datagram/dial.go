@@ -20,7 +20,7 @@ func DialUDP(ctx context.Context, address string, receive func([]byte)) (io.Writ
 	}
 	go func() {
 		for {
-			buffer := make([]byte, MaxSize+1)
+			buffer := make([]byte, MaxWholeSize+1)
 			n, err := conn.Read(buffer)
 			if err != nil {
 				receive(nil)

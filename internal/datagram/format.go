@@ -2,7 +2,7 @@
 // back, in sealed UDP datagrams. docs/datagram.md specifies the protocol.
 //
 // This package has what both ends share, which is the messages (format.go,
-// parts.go), the gateway's signed key (announcement.go) and the sealing
+// parts.go, final.go), the gateway's signed key (announcement.go) and the sealing
 // (seal.go). The phone's side is in package client, and its socket in dial.go.
 package datagram
 
@@ -15,15 +15,22 @@ import (
 )
 
 // Version is the first byte of every datagram.
-const Version = 1
+const Version = 2
 
-// Sizes of whole datagrams. The largest crosses any IPv6 path unfragmented.
+// Sizes of whole datagrams.
 const (
+	// MaxSize crosses any path unfragmented. Only a final answer may be larger.
 	MaxSize = 1200
-	// MinAskSize is the least that a phone sends. Three times that holds a usual answer.
-	MinAskSize = 800
+	// MaxWholeSize fills an IPv4 packet on Ethernet. It holds most proofs of a tree of two billion leaves.
+	MaxWholeSize = 1472
 	// Amplification is how many times its own bytes an unproven address may be sent.
 	Amplification = 3
+	// MinAskSize is the least that a phone sends. It pays for a key with one short certificate.
+	MinAskSize = 256
+	// LongAskSize pays for a key with a public authority's chain, or for a usual answer.
+	LongAskSize = 800
+	// provenRequestSize holds a spend with a usual device token.
+	provenRequestSize = 600
 )
 
 // Kind is the second byte of every datagram.
@@ -56,8 +63,7 @@ type KeyID [4]byte
 type Enc = [32]byte
 
 const (
-	// HeaderSize covers the version, the kind, the ID and the cookie, in whose
-	// place an Answer has its nonce.
+	// HeaderSize covers the version, the kind, the ID and the cookie. An Answer has no cookie.
 	HeaderSize   = cookieOffset + len(Cookie{})
 	cookieOffset = 2 + len(ID{})
 	tagSize      = 16
@@ -80,15 +86,17 @@ type Message struct {
 
 // Parse reads a datagram's header and checks its size. The body is not copied.
 func Parse(b []byte) (m Message, ok bool) {
-	if len(b) < HeaderSize || len(b) > MaxSize || b[0] != Version {
+	if len(b) < HeaderSize || b[0] != Version {
 		return m, false
 	}
 	m = Message{Kind(b[1]), ID(b[2:]), Cookie(b[cookieOffset:]), b[HeaderSize:]}
 	switch m.Kind {
 	case Hello, Request:
-		return m, len(b) >= MinAskSize
-	case Key, Answer:
-		return m, len(m.Body) > 0
+		return m, len(b) >= MinAskSize && len(b) <= MaxSize
+	case Key:
+		return m, len(m.Body) > 0 && len(b) <= MaxSize
+	case Answer:
+		return Message{Kind: Answer, ID: m.ID, Body: b[cookieOffset:]}, len(b) <= MaxWholeSize
 	case Retry, Stale, Busy:
 		return m, len(m.Body) == 0
 	}
@@ -98,7 +106,10 @@ func Parse(b []byte) (m Message, ok bool) {
 // Append appends the datagram.
 func (m Message) Append(dst []byte) []byte {
 	dst = append(append(dst, Version, byte(m.Kind)), m.ID[:]...)
-	return append(append(dst, m.Cookie[:]...), m.Body...)
+	if m.Kind != Answer {
+		dst = append(dst, m.Cookie[:]...)
+	}
+	return append(dst, m.Body...)
 }
 
 // KeyID names the key that a Request is sealed to.
@@ -107,7 +118,7 @@ func (m Message) KeyID() KeyID { return KeyID(m.Body) }
 // Enc returns a Request's one-time key.
 func (m Message) Enc() Enc { return Enc(m.Body[len(KeyID{}):]) }
 
-// NewHello returns a Hello with no cookie.
+// NewHello returns the shortest Hello, with no cookie. Zeros may be appended.
 func NewHello(id ID) []byte {
 	return Message{Kind: Hello, ID: id}.Append(make([]byte, 0, MinAskSize))[:MinAskSize]
 }
@@ -122,18 +133,21 @@ type Contents struct {
 	Stamp int64
 	Token string
 	Asked *pb.StreamRequest
+	// Proven says that a cookie will go with it. That only sets its padding, and is not sent.
+	Proven bool
 }
 
-// Encode pads to one of two sizes, so that a datagram's size says next to nothing of its sender.
+// Encode pads to one of a few sizes, so that a datagram's size says next to nothing of its
+// sender. A Request that will show no cookie must be long enough to pay for its answer.
 func (c Contents) Encode() ([]byte, error) {
 	asked, err := c.Asked.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, MinAskSize), uint64(c.Stamp))
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, LongAskSize), uint64(c.Stamp))
 	b = appendField(appendField(b, []byte(c.Token)), asked)
-	for _, size := range []int{MinAskSize, MaxSize} {
-		if padding := size - requestOverhead - len(b); padding >= 0 {
+	for _, size := range []int{provenRequestSize, LongAskSize, MaxSize} {
+		if padding := size - requestOverhead - len(b); padding >= 0 && (c.Proven || size >= LongAskSize) {
 			return append(b, make([]byte, padding)...), nil
 		}
 	}
@@ -150,7 +164,7 @@ func ParseContents(b []byte) (Contents, error) {
 	if !tokenOK || !askedOK {
 		return Contents{}, errMalformed
 	}
-	c := Contents{int64(binary.BigEndian.Uint64(b)), string(token), new(pb.StreamRequest)}
+	c := Contents{Stamp: int64(binary.BigEndian.Uint64(b)), Token: string(token), Asked: new(pb.StreamRequest)}
 	return c, c.Asked.UnmarshalVTUnsafe(asked)
 }
 

@@ -5,9 +5,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/ecdh"
-	"crypto/hkdf"
 	"crypto/rand"
-	"crypto/sha256"
 	"testing"
 	"time"
 
@@ -18,7 +16,7 @@ import (
 func sealed(t testing.TB) (request []byte, key AnswerKey, opener *Opener) {
 	private, _ := ecdh.X25519().GenerateKey(rand.Reader)
 	opener = NewOpener(proof.Hash{1}, private)
-	request, key, err := SealRequest(Seal, proof.Hash{1}, opener.Public, ID{2}, Contents{3, "token", &pb.StreamRequest{MinRound: 4}})
+	request, key, err := SealRequest(Seal, proof.Hash{1}, opener.Public, ID{2}, Contents{Stamp: 3, Token: "token", Asked: &pb.StreamRequest{MinRound: 4}})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,7 +26,8 @@ func sealed(t testing.TB) (request []byte, key AnswerKey, opener *Opener) {
 // FuzzDatagram checks that whatever parses is written back the same, and that nothing but the original opens.
 func FuzzDatagram(f *testing.F) {
 	request, key, opener := sealed(f)
-	answer := key.Seal(nil, Part{0, 1, []byte("answer")})
+	sealer := key
+	answer := sealer.Seal(nil, Part{0, 1, []byte("answer")})
 	for _, seed := range [][]byte{request, answer, NewHello(ID{}), Message{Kind: Retry}.Append(nil)} {
 		f.Add(seed)
 	}
@@ -48,7 +47,7 @@ func FuzzDatagram(f *testing.F) {
 				t.Fatalf("the original: %v; opening: %v", same, opened.Err)
 			}
 		case Answer:
-			if _, err := key.Open(m); (err == nil) != bytes.Equal(b[cookieOffset:], answer[cookieOffset:]) {
+			if _, err := key.Open(m); (err == nil) != bytes.Equal(b, answer) {
 				t.Fatal("opening:", err)
 			}
 		default:
@@ -58,12 +57,18 @@ func FuzzDatagram(f *testing.F) {
 
 // FuzzPlaintexts gives the same bytes to each parser of what a sender with a good key may choose.
 func FuzzPlaintexts(f *testing.F) {
-	contents, _ := Contents{1, "token", &pb.StreamRequest{Spend: make([]byte, proof.SpendSize)}}.Encode()
+	contents, _ := Contents{Stamp: 1, Token: "token", Asked: &pb.StreamRequest{Spend: make([]byte, proof.SpendSize)}}.Encode()
 	f.Add(contents)
 	f.Add(Notice{time.Second, &pb.Acceptance{Deadline: 9}}.Part().Piece)
 	f.Add(Part{1, 2, []byte{3}}.Append(nil))
 	f.Add(Announcement{Signature: []byte{1}, Chain: [][]byte{{0x30, 0}}}.Encode())
+	f.Add(AppendFinal(nil, &pb.StreamAnswer{}, &proof.Checkpoint{Certificate: proof.Certificate{Votes: make([]proof.Vote, 1)}}, proof.Hash{}))
 	f.Fuzz(func(t *testing.T, b []byte) {
+		if a, err := ParseFinal(b, proof.Hash{}, proof.Hash{}, proof.Hash{}); err == nil && len(a.Checkpoint) > 0 {
+			if _, err := proof.ParseCheckpoint(a.Checkpoint); err != nil {
+				t.Fatal("a short checkpoint became a malformed one:", err)
+			}
+		}
 		if c, err := ParseContents(b); err == nil && len(c.Token)+len(c.Asked.Spend) > len(b) {
 			t.Fatal("the contents are larger than their bytes")
 		}
@@ -84,18 +89,17 @@ func FuzzPlaintexts(f *testing.F) {
 	})
 }
 
-func TestAnswersOpenWithTheLibrarysHKDF(t *testing.T) {
-	for range 100 {
-		_, key, _ := sealed(t)
-		m, _ := Parse(key.Seal(nil, Part{0, 1, []byte("answer")}))
-		salt := append(key.Enc[:], m.Cookie[:]...)
-		aesKey, _ := hkdf.Key(sha256.New, key.Secret[:], salt, "key", 16)
-		nonce, _ := hkdf.Key(sha256.New, key.Secret[:], salt, "nonce", 12)
-		block, _ := aes.NewCipher(aesKey)
-		aead, _ := cipher.NewGCM(block)
-		if got, err := aead.Open(nil, nonce, m.Body, nil); err != nil || string(got) != "\x00\x01answer" {
-			t.Fatalf("it opens as %q, %v", got, err)
+func TestNoTwoAnswersShareANonce(t *testing.T) {
+	_, key, _ := sealed(t)
+	block, _ := aes.NewCipher(key.Secret[:])
+	aead, _ := cipher.NewGCM(block)
+	nonces := map[string]bool{}
+	for range 1000 {
+		b := key.Seal(nil, Part{0, 1, []byte("answer")})
+		if got, err := aead.Open(nil, b[:12], b[12:], nil); err != nil || string(got) != "\x00\x01answer" || nonces[string(b[:12])] {
+			t.Fatalf("answer %d opens as %q, %v", len(nonces), got, err)
 		}
+		nonces[string(b[:12])] = true
 	}
 }
 
@@ -104,12 +108,12 @@ func TestPartsFitAndJoinInAnyOrder(t *testing.T) {
 	for _, size := range []int{2, maxPiece, 2 * maxPiece, 2*maxPiece + 1, MaxParts * maxPiece} {
 		whole := make([]byte, size)
 		_, _ = rand.Read(whole)
-		parts, pieces := Split(whole, 2), new(Pieces)
+		parts, pieces := Split(nil, whole, 0), new(Pieces)
 		for i := len(parts) - 1; i >= 0; i-- {
 			b := key.Seal(nil, parts[i])
 			m, ok := Parse(b)
 			part, err := key.Open(m)
-			if !ok || err != nil || len(b) != part.AnswerSize() {
+			if !ok || err != nil || len(b) != part.AnswerSize() || len(b) > MaxSize {
 				t.Fatalf("part %d of %d bytes is %d long: %v", i, size, len(b), err)
 			}
 			pieces.Add(part)
@@ -118,7 +122,7 @@ func TestPartsFitAndJoinInAnyOrder(t *testing.T) {
 			}
 		}
 	}
-	if Split(make([]byte, MaxParts*maxPiece+1), 1) != nil {
+	if Split(nil, make([]byte, MaxParts*maxPiece+1), MaxWholeSize) != nil {
 		t.Fatal("too much was split")
 	}
 }

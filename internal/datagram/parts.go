@@ -5,8 +5,9 @@ import "bytes"
 const (
 	// MaxParts holds the largest proof that a tree can have, with its checkpoint.
 	MaxParts = 16
-	// maxPiece fills an Answer.
-	maxPiece = MaxSize - HeaderSize - 2 - tagSize
+	// answerOverhead is all of an Answer but its piece. A Key has a little less.
+	answerOverhead = cookieOffset + numberSize + 2 + tagSize
+	maxPiece       = MaxSize - answerOverhead
 )
 
 // Part is one datagram's share of an announcement or of a final answer.
@@ -15,15 +16,18 @@ type Part struct {
 	Piece        []byte
 }
 
-// Split cuts whole into at least this many even parts. It returns nil if MaxParts cannot hold it.
-func Split(whole []byte, atLeast int) []Part {
-	count := max(atLeast, (len(whole)+maxPiece-1)/maxPiece)
-	if count > MaxParts {
-		return nil
+// Split appends whole as one part, if that makes a datagram of at most room bytes, and
+// otherwise as two or more that cross any path. It appends none if MaxParts cannot hold it.
+func Split(parts []Part, whole []byte, room int) []Part {
+	count := max(2, (len(whole)+maxPiece-1)/maxPiece)
+	if len(whole)+answerOverhead <= room {
+		count = 1
 	}
-	parts := make([]Part, count)
-	for i := range parts {
-		parts[i] = Part{uint8(i), uint8(count), whole[i*len(whole)/count : (i+1)*len(whole)/count]}
+	if count > MaxParts {
+		return parts
+	}
+	for i := range count {
+		parts = append(parts, Part{uint8(i), uint8(count), whole[i*len(whole)/count : (i+1)*len(whole)/count]})
 	}
 	return parts
 }
@@ -33,7 +37,7 @@ func (p Part) Append(dst []byte) []byte { return append(append(dst, p.Index, p.C
 
 // KeySize and AnswerSize are the sizes of the datagrams that would hold p.
 func (p Part) KeySize() int    { return HeaderSize + 2 + len(p.Piece) }
-func (p Part) AnswerSize() int { return p.KeySize() + tagSize }
+func (p Part) AnswerSize() int { return answerOverhead + len(p.Piece) }
 
 // ParsePart reads the binary form. The piece is not copied.
 func ParsePart(b []byte) (Part, error) {

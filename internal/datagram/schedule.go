@@ -41,7 +41,7 @@ func (s *Schedule) Derive(enc, exchanged *[32]byte) (aead cipher.AEAD, nonce [12
 	key := expand(secret, hpkeSuite+"key", s.context, 16)
 	longNonce := expand(secret, hpkeSuite+"base_nonce", s.context, byte(len(nonce)))
 	longSecret := expand(expand(secret, hpkeSuite+"exp", s.context, 32), hpkeSuite+"sec", s.export, byte(secretSize))
-	return newAEAD(key), [12]byte(longNonce[:]), [secretSize]byte(longSecret[:])
+	return newAEAD(key[:16]), [12]byte(longNonce[:]), [secretSize]byte(longSecret[:])
 }
 
 type digest = [sha256.Size]byte
@@ -70,9 +70,9 @@ func hmacOf(key, message []byte) digest {
 	return sha256.Sum256(append(outer[:sha256.BlockSize], sum[:]...))
 }
 
-// newAEAD returns AES-128-GCM under the first half of key.
-func newAEAD(key digest) cipher.AEAD {
-	block, _ := aes.NewCipher(key[:16]) // neither fails with a key of this length
+// newAEAD returns AES-128-GCM.
+func newAEAD(key []byte) cipher.AEAD {
+	block, _ := aes.NewCipher(key) // neither fails with a key of 16 bytes
 	aead, _ := cipher.NewGCM(block)
 	return aead
 }

@@ -1,11 +1,10 @@
 package datagram
 
 import (
-	"crypto/cipher"
 	"crypto/ecdh"
 	"crypto/hpke"
-	"crypto/rand"
 	"crypto/subtle"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -14,20 +13,25 @@ import (
 )
 
 // A request is sealed by RFC 9180's base mode, with DHKEM(X25519, HKDF-SHA256),
-// HKDF-SHA256 and AES-128-GCM. Its answers are sealed as in RFC 9458, section 4.4.
+// HKDF-SHA256 and AES-128-GCM. Its answers are sealed with a key that is exported from it.
 const (
-	requestDomain  = "keelstone/datagram1 request\x00"
-	responseDomain = "keelstone/datagram1 response"
+	requestDomain  = "keelstone/datagram2 request\x00"
+	responseDomain = "keelstone/datagram2 response"
 )
 
 func requestInfo(network proof.Hash) []byte { return append([]byte(requestDomain), network[:]...) }
 
-// AnswerKey seals and opens the answers to one request.
+// AnswerKey seals and opens the answers to one request. It numbers those that it seals,
+// so only one copy of it may ever seal, one answer at a time, and fewer than 65,536.
 type AnswerKey struct {
 	ID     ID
 	Enc    Enc
 	Secret [16]byte
+	sealed uint16
 }
+
+// An Answer's nonce is its first bytes: the version, the kind, the ID and its number.
+const numberSize, nonceSize = 2, cookieOffset + 2
 
 const secretSize = len(AnswerKey{}.Secret)
 
@@ -63,7 +67,7 @@ func SealRequest(seal Sealer, network proof.Hash, to [32]byte, id ID, contents C
 		return nil, AnswerKey{}, err
 	}
 	request := slices.Concat(Message{Kind: Request, ID: id}.Append(nil), to[:len(KeyID{})], enc, ciphertext)
-	return request, AnswerKey{id, Enc(enc), [secretSize]byte(secret)}, nil
+	return request, AnswerKey{ID: id, Enc: Enc(enc), Secret: [secretSize]byte(secret)}, nil
 }
 
 // Opener opens the requests that are sealed to one key. It is safe for concurrent use.
@@ -111,34 +115,24 @@ func (o *Opener) open(m Message, exchanged *x25519.Point) (Contents, AnswerKey, 
 		return Contents{}, AnswerKey{}, err
 	}
 	c, err := ParseContents(plaintext)
-	return c, AnswerKey{m.ID, enc, secret}, err
+	return c, AnswerKey{ID: m.ID, Enc: enc, Secret: secret}, err
 }
 
-// Seal appends an Answer that holds p, under a nonce of its own.
+// Seal appends an Answer that holds p, under the next number.
 func (k *AnswerKey) Seal(dst []byte, p Part) []byte {
-	m := Message{Kind: Answer, ID: k.ID}
-	_, _ = rand.Read(m.Cookie[:]) // never fails
-	aead, nonce := k.derive(m.Cookie)
-	dst = m.Append(slices.Grow(dst, p.AnswerSize()))
+	dst = Message{Kind: Answer, ID: k.ID}.Append(slices.Grow(dst, p.AnswerSize()))
+	dst = binary.BigEndian.AppendUint16(dst, k.sealed)
+	k.sealed++
 	plaintext := p.Append(dst[len(dst):]) // sealed where it lies
-	return aead.Seal(dst, nonce, plaintext, nil)
+	return newAEAD(k.Secret[:]).Seal(dst, dst[len(dst)-nonceSize:], plaintext, nil)
 }
 
 // Open opens an Answer.
 func (k *AnswerKey) Open(m Message) (Part, error) {
-	aead, nonce := k.derive(m.Cookie)
-	plaintext, err := aead.Open(nil, nonce, m.Body, nil)
+	nonce := Message{Kind: Answer, ID: m.ID, Body: m.Body[:numberSize]}.Append(make([]byte, 0, nonceSize))
+	plaintext, err := newAEAD(k.Secret[:]).Open(nil, nonce, m.Body[numberSize:], nil)
 	if err != nil {
 		return Part{}, err
 	}
 	return ParsePart(plaintext)
-}
-
-// derive is HKDF's Extract, and two Expands of one block each.
-func (k *AnswerKey) derive(responseNonce [16]byte) (aead cipher.AEAD, nonce []byte) {
-	var salt [len(k.Enc) + len(responseNonce)]byte
-	copy(salt[copy(salt[:], k.Enc[:]):], responseNonce[:])
-	prk := hmacOf(salt[:], k.Secret[:])
-	longNonce := hmacOf(prk[:], []byte("nonce\x01"))
-	return newAEAD(hmacOf(prk[:], []byte("key\x01"))), longNonce[:12]
 }

@@ -11,9 +11,11 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/binary"
 	"encoding/json"
 	"encoding/pem"
 	"os"
+	"slices"
 	"testing"
 	"testing/cryptotest"
 	"time"
@@ -31,6 +33,7 @@ type datagramFile struct {
 	Announcements []announcementCase `json:"announcements"`
 	Request       requestCase        `json:"request"`
 	Answers       []answerCase       `json:"answers"`
+	Finals        []finalCase        `json:"finals"`
 }
 
 type announcementCase struct {
@@ -59,6 +62,14 @@ type answerCase struct {
 	verdict
 	Datagram proof.HexBytes `json:"datagram"`
 	Part     proof.HexBytes `json:"part,omitzero"`
+}
+
+// finalCase is about the spend in the file's request.
+type finalCase struct {
+	verdict
+	Final      proof.HexBytes `json:"final"`
+	Checkpoint proof.HexBytes `json:"checkpoint,omitzero"`
+	Proof      proof.HexBytes `json:"proof,omitzero"`
 }
 
 const gatewayHost = "gateway.example"
@@ -148,16 +159,61 @@ func buildDatagramFile(t *testing.T) (f datagramFile) {
 	add("notice: accepted with deadline 51, ask again in 1100 ms",
 		datagram.Notice{Expect: 1100 * time.Millisecond, Accepted: &pb.Acceptance{Term: 1, Index: 7, Deadline: 51}}.Part())
 	refusal := &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_REFUSED, Failure: &pb.Failure{Refusal: pb.Refusal_REFUSAL_FULL, Message: "full"}}
-	parts := datagram.Split(must(refusal.MarshalVT()), 2)
+	parts := datagram.Split(nil, datagram.AppendFinal(nil, refusal, nil, spend.StateID()), 0)
 	add("refused as full: first part", parts[0])
 	add("refused as full: second part", parts[1])
-	spoil("changed nonce", changed(f.Answers[0].Datagram, 10))
+	spoil("changed ID", changed(f.Answers[0].Datagram, 2))
+	spoil("changed number", changed(f.Answers[0].Datagram, 10))
 	spoil("changed ciphertext", changed(f.Answers[0].Datagram, -1))
 	spoil("another version", changed(f.Answers[0].Datagram, 0))
 	spoil("part 2 of 2", key.Seal(nil, datagram.Part{Index: 2, Count: 2, Piece: []byte{0}}))
 	spoil("17 parts", key.Seal(nil, datagram.Part{Count: 17, Piece: []byte{0}}))
 	spoil("empty piece", key.Seal(nil, datagram.Part{Count: 1}))
+	add("the largest", datagram.Part{Count: 1, Piece: make([]byte, datagram.MaxWholeSize-datagram.Part{}.AnswerSize())})
+	spoil("too large", key.Seal(nil, datagram.Part{Count: 1, Piece: make([]byte, datagram.MaxWholeSize-datagram.Part{}.AnswerSize()+1)}))
+	f.buildFinals(network, spend.StateID(), chaintest.Hash("payload"))
 	return f
+}
+
+// buildFinals makes answers that are well formed or not. None is meant to verify.
+func (f *datagramFile) buildFinals(network, id, payload proof.Hash) {
+	c := proof.Checkpoint{
+		Header: proof.Header{
+			Network: network, Epoch: 200, Round: 1 << 40, Time: announcedAt.UnixMilli(), Leaves: 2e9,
+			Previous: proof.Hash{1}, Root: proof.Hash{2}, History: proof.Hash{3}, Cut: proof.Hash{4},
+		},
+		Certificate: proof.Certificate{Ballot: proof.Ballot{Term: 1<<64 - 1, Attempt: 6}},
+	}
+	for _, seat := range []uint8{0, 2, 3, 5, 6} {
+		c.Votes = append(c.Votes, proof.Vote{Signer: seat, Signature: proof.Signature{seat, 7}})
+	}
+	add := func(name string, outcome pb.Outcome, c proof.Checkpoint, boundIn uint64) []byte {
+		stateProof := binary.BigEndian.AppendUint64(slices.Concat([]byte("siblings and tags"), id[:], payload[:]), boundIn)
+		final := datagram.AppendFinal(nil, &pb.StreamAnswer{Outcome: outcome, Proof: stateProof}, &c, id)
+		f.Finals = append(f.Finals, finalCase{verdict{Name: name, Valid: true}, final, c.Append(nil), stateProof})
+		return final
+	}
+	spoil := func(name string, form byte, short []byte) {
+		final := append([]byte{form}, must((&pb.StreamAnswer{Checkpoint: short, Proof: []byte{1}}).MarshalVT())...)
+		f.Finals = append(f.Finals, finalCase{verdict: verdict{Name: name}, Final: final})
+	}
+	var good pb.StreamAnswer
+	_ = good.UnmarshalVTUnsafe(add("certified in this round", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round)[1:])
+	add("certified in an earlier round", pb.Outcome_OUTCOME_CERTIFIED, c, 9)
+	add("a lookup", pb.Outcome_OUTCOME_PROOF, c, c.Round)
+	handover, genesis := c, proof.Checkpoint{Header: proof.Header{Network: network, Time: -1}}
+	handover.NextCommittee = proof.Hash{5}
+	add("an epoch's last round", pb.Outcome_OUTCOME_CERTIFIED, handover, c.Round)
+	add("no votes, and a time before 1970", pb.Outcome_OUTCOME_PROOF, genesis, 0)
+	short, seats := good.Checkpoint, len(good.Checkpoint)-5*64-1
+	spoil("unknown form", 2, short)
+	spoil("a leaf left out, and no checkpoint", 1, nil)
+	spoil("cut short", 0, short[:len(short)-1])
+	spoil("no seats", 0, short[:seats])
+	spoil("leftover byte", 0, longer(short))
+	spoil("seat 7", 0, slices.Concat(short[:seats], []byte{0xf8}, short[seats+1:]))
+	spoil("epoch of 33 bits", 0, slices.Concat(binary.AppendUvarint(nil, 1<<32), short[2:]))
+	spoil("round of 65 bits", 0, slices.Concat(short[:2], bytes.Repeat([]byte{0x80}, 9), []byte{2}, short[8:]))
 }
 
 func TestDatagram(t *testing.T) {
@@ -188,6 +244,12 @@ func TestDatagram(t *testing.T) {
 	}
 	if m.Enc() != [32]byte(must(ecdh.X25519().NewPrivateKey(r.OneTimePrivate)).PublicKey().Bytes()) {
 		t.Error("the request was sealed with another one-time key")
+	}
+	for _, c := range f.Finals {
+		a, err := datagram.ParseFinal(c.Final, network, (*proof.Spend)(r.Spend).StateID(), chaintest.Hash("payload"))
+		if (err == nil) != c.Valid || !bytes.Equal(a.GetCheckpoint(), c.Checkpoint) || !bytes.Equal(a.GetProof(), c.Proof) {
+			t.Errorf("final answer %q reads as %v, %v", c.Name, a, err)
+		}
 	}
 	for _, c := range f.Answers {
 		var part []byte

@@ -33,6 +33,7 @@ type Exchange struct {
 	queued  bool            // reply is a proof that waits for its turn
 	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
 	unquestioned bool
+	guessed      bool      // the time in the last notice rested on no forecast
 	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
 }
 
@@ -47,11 +48,11 @@ type listener struct {
 
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) {
-	if fuller := r.WithLateVotes(); fuller.Evidence != r.Evidence && fitsTwoDatagrams(&fuller) {
-		r = fuller
-	}
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	x.mu.Lock()
+	if fuller := r.WithLateVotes(); fuller.Evidence != r.Evidence && x.first.datagramsFor(&fuller) == x.first.datagramsFor(&r) {
+		r = fuller
+	}
 	x.reply = &r
 	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
@@ -159,18 +160,32 @@ func (x *Exchange) parts(to *listener, out *batch, now time.Time) []datagram.Par
 	switch {
 	case !final && to.notices < maxNotices:
 		to.notices++
-		return []datagram.Part{x.notice(now).Part()}
+		return append(out.parts[:0], x.notice(now).Part())
 	case final && to.finals < maxFinals:
-		to.finals++
-		out.scratch = encodeFinal(out.scratch[:0], x.reply)
-		if x.reply.Evidence == nil {
-			return datagram.Split(out.scratch, 1)
+		room := to.room()
+		if x.guessed {
+			room = 0 // the gateway is nearly idle, and either of two parts shows the other's loss long before that time
 		}
-		// A proof goes in two parts even if one would hold it: either then tells
-		// the phone that the other is lost, a round trip before any timer could.
-		return datagram.Split(out.scratch, 2)
+		to.finals++
+		out.scratch = appendFinal(out.scratch[:0], x.reply)
+		return datagram.Split(out.parts[:0], out.scratch, room)
 	}
 	return nil
+}
+
+// room is the largest datagram for the next copy of the final answer. A narrow IPv4 path
+// fragments a large one, but IPv6 drops it. So do some firewalls, and a later copy allows for those.
+func (l *listener) room() int {
+	if l.finals == 0 && l.path.Remote.Addr().Is4() {
+		return datagram.MaxWholeSize
+	}
+	return datagram.MaxSize
+}
+
+func (l *listener) datagramsFor(r *dispatch.Reply) int {
+	var whole [2 * datagram.MaxSize]byte
+	var parts [datagram.MaxParts]datagram.Part
+	return len(datagram.Split(parts[:0], appendFinal(whole[:0], r), l.room()))
 }
 
 // notice expects the proof when the forecast does. Once that has passed, the waits
@@ -180,7 +195,8 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 	n := datagram.Notice{Expect: max(minExpect, waited/4)}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
-		n.Expect = x.server.outbox.expectedWait(x.born) - waited
+		wait, known := x.server.outbox.expectedWait(x.born)
+		n.Expect, x.guessed = wait-waited, !known
 		if n.Expect <= 0 || x.queued {
 			n.Expect = max(x.server.outbox.forecast.round, waited)
 		}
@@ -190,25 +206,11 @@ func (x *Exchange) notice(now time.Time) datagram.Notice {
 	return n
 }
 
-// fitsTwoDatagrams reports whether r needs no more datagrams than the smallest proof.
-// A third is more than a new address may be sent, and costs the phone a round trip.
-func fitsTwoDatagrams(r *dispatch.Reply) bool {
-	var a pb.StreamAnswer
-	fillFinal(&a, r)
-	return a.SizeVT() <= 2*(datagram.MaxSize-datagram.Part{}.AnswerSize())
-}
-
-func fillFinal(a *pb.StreamAnswer, r *dispatch.Reply) {
-	*a = pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
-	if r.Evidence != nil {
-		a.AsOfRound, a.Checkpoint = r.Evidence.Round(), r.Evidence.Encoded
+func appendFinal(dst []byte, r *dispatch.Reply) []byte {
+	a := pb.StreamAnswer{Outcome: r.Outcome, Proof: r.Proof, Acceptance: r.Accepted.Encode(new(pb.Acceptance)), Failure: r.Failure, Pending: r.Pending}
+	if r.Evidence == nil {
+		return datagram.AppendFinal(dst, &a, nil, r.ID)
 	}
-}
-
-func encodeFinal(dst []byte, r *dispatch.Reply) []byte {
-	var a pb.StreamAnswer
-	fillFinal(&a, r)
-	dst = append(dst, make([]byte, a.SizeVT())...)
-	_, _ = a.MarshalToSizedBufferVT(dst) // fails only on a short buffer
-	return dst
+	checkpoint := r.Evidence.Checkpoint()
+	return datagram.AppendFinal(dst, &a, &checkpoint, r.ID)
 }

@@ -12,7 +12,7 @@ import (
 
 var (
 	acceptance = dispatch.Reply{Outcome: pb.Outcome_OUTCOME_ACCEPTED, Accepted: dispatch.Acceptance{Deadline: 1}}
-	// certification fits in one datagram, which is longer than any notice.
+	// certification is far longer than any notice.
 	certification = dispatch.Reply{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Accepted: acceptance.Accepted, Proof: make([]byte, 1000)}
 )
 
@@ -24,12 +24,7 @@ func (r rig) exchange() *Exchange {
 func (r rig) proofsSent(send func(*batch)) (proofs int) {
 	out := r.newBatch()
 	send(out)
-	for _, d := range out.datagrams {
-		if len(d.Data) > len(certification.Proof) {
-			proofs++
-		}
-	}
-	return proofs
+	return len(out.bytes) / len(certification.Proof)
 }
 
 // writeAll does a writer's work for all that the outbox lets go now.

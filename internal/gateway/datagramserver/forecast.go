@@ -39,8 +39,8 @@ func (f *forecast) note(born time.Time, waited time.Duration) {
 	}
 }
 
-// wait returns the forecast for a spend that came at born.
-func (f *forecast) wait(born time.Time) time.Duration {
+// wait returns the forecast for a spend that came at born, or a guess if no earlier spend came at such a time.
+func (f *forecast) wait(born time.Time) (wait time.Duration, known bool) {
 	own, longest := f.slotAt(born), time.Duration(0)
 	for back := int64(1); back <= roundsKept; back++ {
 		// The next slot too, in case this spend is the first to miss the close.
@@ -52,7 +52,7 @@ func (f *forecast) wait(born time.Time) time.Duration {
 		}
 	}
 	if longest == 0 {
-		return f.round + certifyTime
+		return f.round + certifyTime, false
 	}
-	return longest + forecastMargin
+	return longest + forecastMargin, true
 }

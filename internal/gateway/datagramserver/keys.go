@@ -62,7 +62,7 @@ func announce(network proof.Hash, k *key, now time.Time, certificate *tls.Certif
 	if err != nil {
 		return nil, err
 	}
-	parts := datagram.Split(a.Encode(), 1)
+	parts := datagram.Split(nil, a.Encode(), datagram.MaxSize)
 	if parts == nil {
 		return nil, errors.New("the certificate chain is too long")
 	}

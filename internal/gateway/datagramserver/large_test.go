@@ -152,7 +152,7 @@ func FuzzReplies(f *testing.F) {
 		if hello {
 			b = datagram.NewHello(datagram.ID{})
 		}
-		b = append(b, make([]byte, 500)...)[:length%1300]
+		b = append(b, make([]byte, 1300)...)[:length%1300]
 		for i := range min(len(b), len(changes)) {
 			b[i] ^= changes[i]
 		}

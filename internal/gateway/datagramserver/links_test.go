@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -77,5 +78,34 @@ func TestPhonesThatAskAgainDoNotSwampALinkThatHasRoom(t *testing.T) {
 		phones.Wait()
 		slices.Sort(waits)
 		a.within("the 99th percentile", waits[len(waits)*99/100], 2*time.Second)
+	})
+}
+
+func TestABusyGatewaySendsAProofOnceAndItsLossCostsLittle(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		const rate, warmSeconds, seconds = 100, 3, 6
+		a.Every(time.Second, a.Certify)
+		var phones sync.WaitGroup
+		var warm, proofs, lost atomic.Int32
+		a.setLoss(func(f packet) bool { return f.isProof() && warm.Load() > 0 && proofs.Add(1)%10 == 0 && lost.Add(1) > 0 })
+		for i := range rate * seconds {
+			if i == rate*warmSeconds {
+				warm.Store(1)
+			}
+			phones.Go(func() {
+				began := time.Now()
+				r, _ := a.client(client.Options{}).Spend(t.Context(), a.Spend(i, "payload"))
+				// Only a second loss may cost more than the forecast's margin and a round trip.
+				if took := time.Since(began); r.Outcome != client.Certified || i >= rate*warmSeconds && took > time.Second+3*roundTrip+250*time.Millisecond {
+					t.Errorf("spend %d is %v after %v", i, r.Outcome, took)
+				}
+			})
+			time.Sleep(time.Second / rate)
+		}
+		phones.Wait()
+		const underWay = rate * 11 / 10
+		if sent, most := proofs.Load()-lost.Load(), int32(rate*(seconds-warmSeconds)+underWay); lost.Load() == 0 || sent > most {
+			t.Errorf("%d datagrams of proofs came, want at most %d, and %d were lost", sent, most, lost.Load())
+		}
 	})
 }

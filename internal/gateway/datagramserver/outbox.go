@@ -96,7 +96,7 @@ func (s *Server) Unsent() (waited time.Duration, proofs int) {
 }
 
 // expectedWait returns how long after born a spend's proof should have been sent.
-func (o *outbox) expectedWait(born time.Time) time.Duration {
+func (o *outbox) expectedWait(born time.Time) (wait time.Duration, known bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.forecast.wait(born)

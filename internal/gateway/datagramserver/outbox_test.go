@@ -79,7 +79,7 @@ func TestAProofIsForecastByTheSpendsOfEarlierRounds(t *testing.T) {
 		wait := func(at time.Duration) time.Duration {
 			return time.Second - (at+time.Second-closesAt)%time.Second + certify
 		}
-		if got := f.wait(f.origin); got != time.Second+certifyTime {
+		if got, known := f.wait(f.origin); known || got != time.Second+certifyTime {
 			t.Fatalf("with nothing to go by, it expects %v", got)
 		}
 		for now := time.Duration(0); now < 20*time.Second; now += millisecond {
@@ -89,7 +89,8 @@ func TestAProofIsForecastByTheSpendsOfEarlierRounds(t *testing.T) {
 				}
 			}
 			nearTheClose := wait(now)-certify < 2*time.Second/slotsInRound // it may miss that round
-			early := f.wait(f.origin.Add(now)) - wait(now)
+			expected, _ := f.wait(f.origin.Add(now))
+			early := expected - wait(now)
 			if now > 10*time.Second && (early < forecastMargin || early > 100*millisecond && !nearTheClose && wait(now)-certify < 960*millisecond) {
 				t.Fatalf("certifying in %v, the proof of a spend at %v comes %v before it is expected", certify, now, early)
 			}

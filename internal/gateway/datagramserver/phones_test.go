@@ -250,7 +250,7 @@ func TestNothingInTheClearLinksTwoSpends(t *testing.T) {
 		a.spend(c, 2, client.Certified, time.Second)
 		a.spend(a.client(client.Options{Token: "another"}), 3, client.Certified, time.Second)
 		sent := a.seen(datagram.Request)
-		if sent[0].phone == sent[1].phone || len(sent[0].raw) != len(sent[2].raw) || sent[0].KeyID() != sent[2].KeyID() {
+		if another := sent[len(sent)-1]; sent[0].phone == sent[1].phone || len(sent[0].raw) != len(another.raw) || sent[0].KeyID() != another.KeyID() {
 			t.Fatal("the port, the size or the key's ID tells the phones apart")
 		}
 		// The key's ID is every phone's, so a run of seven bytes is more than it and chance can give.

@@ -14,6 +14,7 @@ type batch struct {
 	datagrams []udp.Datagram
 	bytes     []byte // of all the datagrams
 	scratch   []byte
+	parts     [datagram.MaxParts]datagram.Part
 }
 
 func (s *Server) newBatch() *batch { return &batch{conn: s.conn, cookies: s.cookies.maker()} }

@@ -74,7 +74,7 @@ func (s *sharedSockets) close() {
 }
 
 func (s *sharedSocket) read() {
-	batch := udp.NewBatch(datagram.MaxSize + 1)
+	batch := udp.NewBatch(datagram.MaxWholeSize + 1)
 	for {
 		n, err := s.Read(batch)
 		if err != nil {

@@ -58,6 +58,8 @@ func (s *Socket) prepare() (err error) {
 		} else {
 			optionErr = unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_PKTINFO, 1)
 		}
+		// A router on a narrow IPv4 path then fragments a large datagram, and does not drop it.
+		optionErr = errors.Join(optionErr, unix.SetsockoptInt(fd, unix.SOL_IP, unix.IP_MTU_DISCOVER, unix.IP_PMTUDISC_OMIT))
 		doubled, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 		s.readBuffer = doubled / 2
 	})
