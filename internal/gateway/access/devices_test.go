@@ -286,6 +286,21 @@ func BenchmarkNewDevice(b *testing.B) {
 	}
 }
 
+// BenchmarkIdentifyAll is the same for datagrams, which come in batches of about this size at the peak.
+func BenchmarkIdentifyAll(b *testing.B) {
+	const size = 64
+	tokens, g := mintAll(0, 1<<17), gateWith(b, Maker{Rate: maxTokenRate})
+	visitors := make([]Visitor, size)
+	done := 0
+	for ; b.Loop(); done += size {
+		for i := range visitors {
+			visitors[i] = Visitor{Token: tokens[(done+i)%len(tokens)]}
+		}
+		g.IdentifyAll(visitors)
+	}
+	b.ReportMetric(b.Elapsed().Seconds()*1e6/float64(done), "µs/device")
+}
+
 func processorTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)

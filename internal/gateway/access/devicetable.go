@@ -2,6 +2,7 @@ package access
 
 import (
 	"hash/maphash"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -13,38 +14,48 @@ import (
 //
 // A device that has used little of its limits is as good as new, so forgetting it
 // loses nothing but its checked token. A newcomer therefore takes the place of the
-// one in its row that has used least, and an abuser is the last to be forgotten.
+// first such device in its row, or else of the one that has used least. An abuser
+// is the last to be forgotten.
 type deviceTable struct {
 	seed maphash.Seed // so that nobody can choose whose row to share
 	rows []deviceRow
 }
 
-const deviceRows, devicesInRow = 1 << 13, 4
+const (
+	deviceRows, devicesInRow = 1 << 13, 4
+	// asGoodAsNew is a share of a limit: one spend of the default quota, but not two.
+	asGoodAsNew = 1.5 / DefaultDeviceQuota
+)
 
+// deviceRow fills one cache line. Most devices are seen once, and reading any of
+// them costs several cache misses, so a newcomer reads only the one that it replaces.
 type deviceRow struct {
 	mu      sync.Mutex
+	tags    [devicesInRow]uint32 // more bits of each name's hash
 	devices [devicesInRow]*Caller
+	next    int // the place after the last newcomer's, which is likely to hold the oldest
 }
 
 func newDeviceTable() deviceTable {
 	return deviceTable{maphash.MakeSeed(), make([]deviceRow, deviceRows)}
 }
 
-func (t deviceTable) row(name deviceName) *deviceRow {
-	return &t.rows[maphash.Comparable(t.seed, name)%uint64(len(t.rows))]
+func (t deviceTable) row(name deviceName) (row *deviceRow, tag uint32) {
+	hash := maphash.Comparable(t.seed, name)
+	return &t.rows[hash%deviceRows], uint32(hash >> 32)
 }
 
 // find returns a device, or nil.
 func (t deviceTable) find(name deviceName) *Caller {
-	row := t.row(name)
+	row, tag := t.row(name)
 	row.mu.Lock()
 	defer row.mu.Unlock()
-	return row.find(name)
+	return row.find(name, tag)
 }
 
-func (r *deviceRow) find(name deviceName) *Caller {
-	for _, c := range r.devices {
-		if c != nil && c.device.deviceName == name {
+func (r *deviceRow) find(name deviceName, tag uint32) *Caller {
+	for i, c := range r.devices {
+		if r.tags[i] == tag && c != nil && c.device.deviceName == name {
 			return c
 		}
 	}
@@ -54,10 +65,10 @@ func (r *deviceRow) find(name deviceName) *Caller {
 // add returns the newcomer, or the same device if another request has just added it.
 // One whose token has lapsed hands its limits to the newcomer, so that its open streams stay lapsed.
 func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
-	row := t.row(newcomer.device.deviceName)
+	row, tag := t.row(newcomer.device.deviceName)
 	row.mu.Lock()
 	defer row.mu.Unlock()
-	if known := row.find(newcomer.device.deviceName); known != nil {
+	if known := row.find(newcomer.device.deviceName, tag); known != nil {
 		if known.device.lapsed(now) == nil {
 			return known
 		}
@@ -66,14 +77,20 @@ func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
 		row.devices[slices.Index(row.devices[:], known)] = newcomer
 		return newcomer
 	}
-	place, least := 0, row.devices[0].used(now)
-	for i := 1; i < devicesInRow; i++ {
-		if used := row.devices[i].used(now); used < least {
-			place, least = i, used
+	place := row.placeToTake(now)
+	row.tags[place], row.devices[place], row.next = tag, newcomer, (place+1)%devicesInRow
+	return newcomer
+}
+
+func (r *deviceRow) placeToTake(now time.Time) (place int) {
+	least := math.Inf(1)
+	for i := 0; i < devicesInRow && least > asGoodAsNew; i++ {
+		at := (r.next + i) % devicesInRow
+		if used := r.devices[at].used(now); used < least {
+			place, least = at, used
 		}
 	}
-	row.devices[place] = newcomer
-	return newcomer
+	return place
 }
 
 // used returns the largest share that a device has used of any limit, or -1 if c is nil.
@@ -82,7 +99,8 @@ func (c *Caller) used(now time.Time) float64 {
 		return -1
 	}
 	spent := func(l *rate.Limiter) float64 {
-		return (float64(l.Burst()) - l.TokensAt(now)) / float64(max(l.Burst(), 1))
+		burst := float64(l.Burst())
+		return (burst - l.TokensAt(now)) / max(burst, 1)
 	}
 	l := c.limits.Load()
 	return max(spent(l.own.rate), spent(l.own.quota), c.Memory.Used(), float64(c.streams.Load())/deviceStreams)
