@@ -228,7 +228,7 @@ TEXT ·squareIFMA(SB), $0-16
 
 // func ladderStepIFMA(l *[6][5][8]uint64, swap uint64)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·ladderStepIFMA(SB), $1344-16
+TEXT ·ladderStepIFMA(SB), $1664-16
 	MOVQ             l+0(FP), AX
 	LEAQ             63(SP), CX
 	ANDQ             $-64, CX
@@ -449,206 +449,206 @@ TEXT ·ladderStepIFMA(SB), $1344-16
 	VMOVDQU64        1088(CX), Z2
 	VMOVDQU64        1152(CX), Z3
 	VMOVDQU64        1216(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      256(CX), Z0, Z5
-	VPMADD52HUQ      256(CX), Z1, Z7
-	VPMADD52HUQ      256(CX), Z2, Z9
-	VPMADD52HUQ      256(CX), Z3, Z11
-	VPMADD52HUQ      256(CX), Z4, Z6
-	VPMADD52HUQ      192(CX), Z1, Z5
-	VPMADD52HUQ      192(CX), Z2, Z7
-	VPMADD52HUQ      192(CX), Z3, Z9
-	VPMADD52HUQ      192(CX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      128(CX), Z2, Z5
-	VPMADD52HUQ      128(CX), Z3, Z7
-	VPMADD52HUQ      128(CX), Z4, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      64(CX), Z3, Z5
-	VPMADD52HUQ      64(CX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      256(CX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      (CX), Z4, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      256(CX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      192(CX), Z0, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      256(CX), Z2, Z7
-	VPMADD52LUQ      192(CX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      128(CX), Z1, Z13
-	VPMADD52LUQ      256(CX), Z1, Z5
-	VPMADD52LUQ      192(CX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      128(CX), Z0, Z12
-	VPMADD52HUQ      64(CX), Z2, Z13
-	VPMADD52LUQ      192(CX), Z2, Z5
-	VPMADD52LUQ      128(CX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      64(CX), Z1, Z12
-	VPMADD52HUQ      (CX), Z3, Z13
-	VPMADD52LUQ      128(CX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      64(CX), Z0, Z10
-	VPMADD52HUQ      (CX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      64(CX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      (CX), Z1, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      (CX), Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      256(CX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      192(CX), Z0, Z12
-	VPMADD52LUQ      192(CX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      128(CX), Z0, Z10
-	VPMADD52LUQ      128(CX), Z1, Z12
-	VPMADD52LUQ      128(CX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      64(CX), Z0, Z8
-	VPMADD52LUQ      64(CX), Z1, Z10
-	VPMADD52LUQ      64(CX), Z2, Z12
-	VPMADD52LUQ      64(CX), Z3, Z13
-	VPMADD52LUQ      (CX), Z0, Z6
-	VPMADD52LUQ      (CX), Z1, Z8
-	VPMADD52LUQ      (CX), Z2, Z10
-	VPMADD52LUQ      (CX), Z3, Z12
-	VPMADD52LUQ      (CX), Z4, Z13
-	VMOVDQU64        640(CX), Z0
-	VMOVDQU64        704(CX), Z1
-	VMOVDQU64        768(CX), Z2
-	VMOVDQU64        832(CX), Z3
-	VMOVDQU64        896(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z9, Z9, Z9
+	VMOVDQU64        640(CX), Z5
+	VMOVDQU64        704(CX), Z6
+	VMOVDQU64        768(CX), Z7
+	VMOVDQU64        832(CX), Z8
+	VMOVDQU64        896(CX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
 	VPXORQ           Z14, Z14, Z14
 	VPXORQ           Z16, Z16, Z16
-	VPXORQ           Z7, Z7, Z7
-	VPMADD52HUQ      576(CX), Z0, Z5
-	VPMADD52HUQ      576(CX), Z1, Z9
-	VPMADD52HUQ      576(CX), Z2, Z14
-	VPMADD52HUQ      576(CX), Z3, Z16
-	VPMADD52HUQ      576(CX), Z4, Z7
-	VPMADD52HUQ      512(CX), Z1, Z5
-	VPMADD52HUQ      512(CX), Z2, Z9
-	VPMADD52HUQ      512(CX), Z3, Z14
-	VPMADD52HUQ      512(CX), Z4, Z16
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      448(CX), Z2, Z5
-	VPMADD52HUQ      448(CX), Z3, Z9
-	VPMADD52HUQ      448(CX), Z4, Z14
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z24, Z24, Z24
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      256(CX), Z0, Z10
+	VPMADD52HUQ      256(CX), Z1, Z12
+	VPMADD52HUQ      256(CX), Z2, Z14
+	VPMADD52HUQ      256(CX), Z3, Z16
+	VPMADD52HUQ      256(CX), Z4, Z11
+	VPMADD52HUQ      576(CX), Z5, Z19
+	VPMADD52HUQ      576(CX), Z6, Z20
+	VPMADD52HUQ      576(CX), Z7, Z22
+	VPMADD52HUQ      576(CX), Z8, Z24
+	VPMADD52HUQ      576(CX), Z9, Z27
+	VPMADD52HUQ      192(CX), Z1, Z10
+	VPMADD52HUQ      192(CX), Z2, Z12
+	VPMADD52HUQ      192(CX), Z3, Z14
+	VPMADD52HUQ      192(CX), Z4, Z16
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52HUQ      512(CX), Z6, Z19
+	VPMADD52HUQ      512(CX), Z7, Z20
+	VPMADD52HUQ      512(CX), Z8, Z22
+	VPMADD52HUQ      512(CX), Z9, Z24
+	VPADDQ           Z27, Z27, Z27
+	VPMADD52HUQ      128(CX), Z2, Z10
+	VPMADD52HUQ      128(CX), Z3, Z12
+	VPMADD52HUQ      128(CX), Z4, Z14
 	VPADDQ           Z16, Z16, Z16
-	VPSLLQ           $0x03, Z7, Z18
-	VPMADD52HUQ      384(CX), Z3, Z5
-	VPMADD52HUQ      384(CX), Z4, Z9
+	VPSLLQ           $0x03, Z11, Z18
+	VPMADD52HUQ      448(CX), Z7, Z19
+	VPMADD52HUQ      448(CX), Z8, Z20
+	VPMADD52HUQ      448(CX), Z9, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPSLLQ           $0x03, Z27, Z26
+	VPMADD52HUQ      64(CX), Z3, Z10
+	VPMADD52HUQ      64(CX), Z4, Z12
 	VPADDQ           Z14, Z14, Z14
-	VPMADD52LUQ      576(CX), Z4, Z16
-	VPADDQ           Z7, Z18, Z18
-	VPMADD52HUQ      320(CX), Z4, Z5
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      576(CX), Z3, Z14
+	VPMADD52LUQ      256(CX), Z4, Z16
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52HUQ      384(CX), Z8, Z19
+	VPMADD52HUQ      384(CX), Z9, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52LUQ      576(CX), Z9, Z24
+	VPADDQ           Z27, Z26, Z26
+	VPMADD52HUQ      (CX), Z4, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52LUQ      256(CX), Z3, Z14
 	VPSLLQ           $0x03, Z16, Z17
-	VPMADD52HUQ      512(CX), Z0, Z18
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      576(CX), Z2, Z9
-	VPMADD52LUQ      512(CX), Z4, Z14
+	VPMADD52HUQ      192(CX), Z0, Z18
+	VPMADD52HUQ      320(CX), Z9, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPMADD52LUQ      576(CX), Z8, Z22
+	VPSLLQ           $0x03, Z24, Z25
+	VPMADD52HUQ      512(CX), Z5, Z26
+	VPADDQ           Z10, Z10, Z10
+	VPMADD52LUQ      256(CX), Z2, Z12
+	VPMADD52LUQ      192(CX), Z4, Z14
 	VPADDQ           Z16, Z17, Z17
-	VPMADD52HUQ      448(CX), Z1, Z18
-	VPMADD52LUQ      576(CX), Z1, Z5
-	VPMADD52LUQ      512(CX), Z3, Z9
+	VPMADD52HUQ      128(CX), Z1, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      576(CX), Z7, Z20
+	VPMADD52LUQ      512(CX), Z9, Z22
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52HUQ      448(CX), Z6, Z26
+	VPMADD52LUQ      256(CX), Z1, Z10
+	VPMADD52LUQ      192(CX), Z3, Z12
 	VPSLLQ           $0x03, Z14, Z15
-	VPMADD52HUQ      448(CX), Z0, Z17
-	VPMADD52HUQ      384(CX), Z2, Z18
-	VPMADD52LUQ      512(CX), Z2, Z5
-	VPMADD52LUQ      448(CX), Z4, Z9
+	VPMADD52HUQ      128(CX), Z0, Z17
+	VPMADD52HUQ      64(CX), Z2, Z18
+	VPMADD52LUQ      576(CX), Z6, Z19
+	VPMADD52LUQ      512(CX), Z8, Z20
+	VPSLLQ           $0x03, Z22, Z23
+	VPMADD52HUQ      448(CX), Z5, Z25
+	VPMADD52HUQ      384(CX), Z7, Z26
+	VPMADD52LUQ      192(CX), Z2, Z10
+	VPMADD52LUQ      128(CX), Z4, Z12
 	VPADDQ           Z14, Z15, Z15
-	VPMADD52HUQ      384(CX), Z1, Z17
-	VPMADD52HUQ      320(CX), Z3, Z18
-	VPMADD52LUQ      448(CX), Z3, Z5
-	VPSLLQ           $0x03, Z9, Z11
-	VPMADD52HUQ      384(CX), Z0, Z15
-	VPMADD52HUQ      320(CX), Z2, Z17
+	VPMADD52HUQ      64(CX), Z1, Z17
+	VPMADD52HUQ      (CX), Z3, Z18
+	VPMADD52LUQ      512(CX), Z7, Z19
+	VPMADD52LUQ      448(CX), Z9, Z20
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52HUQ      384(CX), Z6, Z25
+	VPMADD52HUQ      320(CX), Z8, Z26
+	VPMADD52LUQ      128(CX), Z3, Z10
+	VPSLLQ           $0x03, Z12, Z13
+	VPMADD52HUQ      64(CX), Z0, Z15
+	VPMADD52HUQ      (CX), Z2, Z17
 	VPADDQ           Z18, Z18, Z18
-	VPMADD52LUQ      384(CX), Z4, Z5
-	VPADDQ           Z9, Z11, Z11
-	VPMADD52HUQ      320(CX), Z1, Z15
+	VPMADD52LUQ      448(CX), Z8, Z19
+	VPSLLQ           $0x03, Z20, Z21
+	VPMADD52HUQ      384(CX), Z5, Z23
+	VPMADD52HUQ      320(CX), Z7, Z25
+	VPADDQ           Z26, Z26, Z26
+	VPMADD52LUQ      64(CX), Z4, Z10
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52HUQ      (CX), Z1, Z15
 	VPADDQ           Z17, Z17, Z17
-	VPADDQ           Z7, Z18, Z18
-	VPSLLQ           $0x03, Z5, Z7
-	VPMADD52HUQ      320(CX), Z0, Z11
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52LUQ      384(CX), Z9, Z19
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52HUQ      320(CX), Z6, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z27, Z26, Z26
+	VPSLLQ           $0x03, Z10, Z11
+	VPMADD52HUQ      (CX), Z0, Z13
 	VPADDQ           Z15, Z15, Z15
 	VPADDQ           Z16, Z17, Z17
-	VPMADD52LUQ      576(CX), Z0, Z18
-	VPADDQ           Z5, Z7, Z7
-	VPADDQ           Z11, Z11, Z11
+	VPMADD52LUQ      256(CX), Z0, Z18
+	VPSLLQ           $0x03, Z19, Z16
+	VPMADD52HUQ      320(CX), Z5, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52LUQ      576(CX), Z5, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
 	VPADDQ           Z14, Z15, Z15
-	VPMADD52LUQ      512(CX), Z0, Z17
-	VPMADD52LUQ      512(CX), Z1, Z18
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z9, Z11, Z11
-	VPMADD52LUQ      448(CX), Z0, Z15
-	VPMADD52LUQ      448(CX), Z1, Z17
-	VPMADD52LUQ      448(CX), Z2, Z18
-	VPADDQ           Z5, Z7, Z7
-	VPMADD52LUQ      384(CX), Z0, Z11
-	VPMADD52LUQ      384(CX), Z1, Z15
-	VPMADD52LUQ      384(CX), Z2, Z17
-	VPMADD52LUQ      384(CX), Z3, Z18
-	VPMADD52LUQ      320(CX), Z0, Z7
-	VPMADD52LUQ      320(CX), Z1, Z11
-	VPMADD52LUQ      320(CX), Z2, Z15
-	VPMADD52LUQ      320(CX), Z3, Z17
-	VPMADD52LUQ      320(CX), Z4, Z18
-	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z6, Z0
-	VPSUBQ           Z7, Z0, Z0
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z8, Z1
-	VPSUBQ           Z11, Z1, Z1
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z10, Z2
-	VPSUBQ           Z15, Z2, Z2
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z12, Z3
-	VPSUBQ           Z17, Z3, Z3
-	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z13, Z4
-	VPSUBQ           Z18, Z4, Z4
+	VPMADD52LUQ      192(CX), Z0, Z17
+	VPMADD52LUQ      192(CX), Z1, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52LUQ      512(CX), Z5, Z25
+	VPMADD52LUQ      512(CX), Z6, Z26
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      128(CX), Z0, Z15
+	VPMADD52LUQ      128(CX), Z1, Z17
+	VPMADD52LUQ      128(CX), Z2, Z18
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52LUQ      448(CX), Z5, Z23
+	VPMADD52LUQ      448(CX), Z6, Z25
+	VPMADD52LUQ      448(CX), Z7, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52LUQ      64(CX), Z0, Z13
+	VPMADD52LUQ      64(CX), Z1, Z15
+	VPMADD52LUQ      64(CX), Z2, Z17
+	VPMADD52LUQ      64(CX), Z3, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPMADD52LUQ      384(CX), Z5, Z21
+	VPMADD52LUQ      384(CX), Z6, Z23
+	VPMADD52LUQ      384(CX), Z7, Z25
+	VPMADD52LUQ      384(CX), Z8, Z26
+	VPMADD52LUQ      (CX), Z0, Z11
+	VPMADD52LUQ      (CX), Z1, Z13
+	VPMADD52LUQ      (CX), Z2, Z15
+	VPMADD52LUQ      (CX), Z3, Z17
+	VPMADD52LUQ      (CX), Z4, Z18
+	VPMADD52LUQ      320(CX), Z5, Z16
+	VPMADD52LUQ      320(CX), Z6, Z21
+	VPMADD52LUQ      320(CX), Z7, Z23
+	VPMADD52LUQ      320(CX), Z8, Z25
+	VPMADD52LUQ      320(CX), Z9, Z26
+	VPADDQ.BCST      word1fffffffffffb400<>+0(SB), Z11, Z0
+	VPSUBQ           Z16, Z0, Z0
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z13, Z1
+	VPSUBQ           Z21, Z1, Z1
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z15, Z2
+	VPSUBQ           Z23, Z2, Z2
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z17, Z3
+	VPSUBQ           Z25, Z3, Z3
+	VPADDQ.BCST      word1ffffffffffffc00<>+0(SB), Z18, Z4
+	VPSUBQ           Z26, Z4, Z4
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z9
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z14
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z16
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z19
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z3, Z8
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z9
 	VPSRLQ           $0x33, Z4, Z4
 	VPMADD52LUQ.BCST word13<>+0(SB), Z4, Z5
 	VPSRLQ           $0x33, Z0, Z0
-	VPADDQ           Z0, Z9, Z9
+	VPADDQ           Z0, Z6, Z6
 	VPSRLQ           $0x33, Z1, Z0
-	VPADDQ           Z0, Z14, Z14
+	VPADDQ           Z0, Z7, Z7
 	VPSRLQ           $0x33, Z2, Z0
-	VPADDQ           Z0, Z16, Z16
+	VPADDQ           Z0, Z8, Z8
 	VPSRLQ           $0x33, Z3, Z0
-	VPADDQ           Z0, Z19, Z19
+	VPADDQ           Z0, Z9, Z9
 	VMOVDQU64        Z5, 960(CX)
-	VMOVDQU64        Z9, 1024(CX)
-	VMOVDQU64        Z14, 1088(CX)
-	VMOVDQU64        Z16, 1152(CX)
-	VMOVDQU64        Z19, 1216(CX)
-	VPADDQ           Z7, Z6, Z0
-	VPADDQ           Z11, Z8, Z1
-	VPADDQ           Z15, Z10, Z2
-	VPADDQ           Z17, Z12, Z3
-	VPADDQ           Z18, Z13, Z4
+	VMOVDQU64        Z6, 1024(CX)
+	VMOVDQU64        Z7, 1088(CX)
+	VMOVDQU64        Z8, 1152(CX)
+	VMOVDQU64        Z9, 1216(CX)
+	VPADDQ           Z16, Z11, Z0
+	VPADDQ           Z21, Z13, Z1
+	VPADDQ           Z23, Z15, Z2
+	VPADDQ           Z25, Z17, Z3
+	VPADDQ           Z26, Z18, Z4
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
@@ -674,482 +674,189 @@ TEXT ·ladderStepIFMA(SB), $1344-16
 	VMOVDQU64        128(CX), Z2
 	VMOVDQU64        192(CX), Z3
 	VMOVDQU64        256(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z0, Z5
-	VPMADD52HUQ      Z4, Z1, Z7
-	VPMADD52HUQ      Z4, Z2, Z9
-	VPMADD52HUQ      Z4, Z3, Z11
-	VPMADD52HUQ      Z4, Z4, Z13
-	VPMADD52HUQ      Z3, Z1, Z5
-	VPMADD52HUQ      Z3, Z2, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z11, Z11, Z11
+	VMOVDQU64        320(CX), Z5
+	VMOVDQU64        384(CX), Z6
+	VMOVDQU64        448(CX), Z7
+	VMOVDQU64        512(CX), Z8
+	VMOVDQU64        576(CX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z23, Z23, Z23
+	VPXORQ           Z25, Z25, Z25
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      Z4, Z0, Z10
+	VPMADD52HUQ      Z4, Z1, Z12
+	VPMADD52HUQ      Z4, Z2, Z14
+	VPMADD52HUQ      Z4, Z3, Z16
+	VPMADD52HUQ      Z4, Z4, Z18
+	VPMADD52HUQ      Z9, Z5, Z20
+	VPMADD52HUQ      Z9, Z6, Z21
+	VPMADD52HUQ      Z9, Z7, Z23
+	VPMADD52HUQ      Z9, Z8, Z25
+	VPMADD52HUQ      Z9, Z9, Z27
+	VPMADD52HUQ      Z3, Z1, Z10
+	VPMADD52HUQ      Z3, Z2, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z8, Z6, Z20
+	VPMADD52HUQ      Z8, Z7, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z27, Z27, Z27
+	VPADDQ           Z10, Z10, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52HUQ      Z3, Z3, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x02, Z18, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z8, Z8, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPSLLQ           $0x02, Z27, Z28
+	VPMADD52LUQ      Z4, Z1, Z10
+	VPMADD52LUQ      Z4, Z2, Z12
+	VPMADD52LUQ      Z4, Z3, Z14
+	VPMADD52LUQ      Z4, Z4, Z16
+	VPMADD52HUQ      Z3, Z0, Z19
+	VPMADD52LUQ      Z9, Z6, Z20
+	VPMADD52LUQ      Z9, Z7, Z21
+	VPMADD52LUQ      Z9, Z8, Z23
+	VPMADD52LUQ      Z9, Z9, Z25
+	VPMADD52HUQ      Z8, Z5, Z28
+	VPMADD52HUQ      Z2, Z2, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPSLLQ           $0x02, Z16, Z17
+	VPMADD52HUQ      Z2, Z1, Z19
+	VPMADD52HUQ      Z7, Z7, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPSLLQ           $0x02, Z25, Z26
+	VPMADD52HUQ      Z7, Z6, Z28
+	VPMADD52LUQ      Z3, Z2, Z10
+	VPMADD52LUQ      Z3, Z3, Z12
+	VPSLLQ           $0x02, Z14, Z15
+	VPMADD52HUQ      Z2, Z0, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z8, Z7, Z20
+	VPMADD52LUQ      Z8, Z8, Z21
+	VPSLLQ           $0x02, Z23, Z24
+	VPMADD52HUQ      Z7, Z5, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPADDQ           Z10, Z10, Z10
+	VPSLLQ           $0x02, Z12, Z13
+	VPMADD52HUQ      Z1, Z0, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPSLLQ           $0x02, Z21, Z22
+	VPMADD52HUQ      Z6, Z5, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPADDQ           Z27, Z28, Z28
+	VPSLLQ           $0x02, Z10, Z11
 	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z9
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z4, Z0, Z19
+	VPSLLQ           $0x02, Z20, Z4
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPADDQ           Z25, Z26, Z26
+	VPMADD52LUQ      Z9, Z5, Z28
 	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z4, Z1, Z5
-	VPMADD52LUQ      Z4, Z2, Z7
-	VPMADD52LUQ      Z4, Z3, Z9
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMADD52HUQ      Z3, Z0, Z14
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z2, Z1, Z14
-	VPMADD52LUQ      Z3, Z2, Z5
-	VPMADD52LUQ      Z3, Z3, Z7
-	VPSLLQ           $0x02, Z9, Z10
-	VPMADD52HUQ      Z2, Z0, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z5, Z5, Z5
-	VPSLLQ           $0x02, Z7, Z8
-	VPMADD52HUQ      Z1, Z0, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z5, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z4, Z0, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      Z3, Z0, Z12
-	VPMADD52LUQ      Z3, Z1, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52HUQ      Z0, Z0, Z8
-	VPMADD52LUQ      Z2, Z0, Z10
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z1, Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z1, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
-	VPSRLQ           $0x33, Z14, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
+	VPADDQ           Z12, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      Z3, Z0, Z17
+	VPMADD52LUQ      Z3, Z1, Z19
+	VPADDQ           Z4, Z4, Z4
+	VPADDQ           Z21, Z22, Z22
+	VPADDQ           Z23, Z24, Z24
+	VPMADD52LUQ      Z8, Z5, Z26
+	VPMADD52LUQ      Z8, Z6, Z28
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52HUQ      Z0, Z0, Z13
+	VPMADD52LUQ      Z2, Z0, Z15
+	VPMADD52HUQ      Z1, Z1, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z20, Z4, Z4
+	VPMADD52HUQ      Z5, Z5, Z22
+	VPMADD52LUQ      Z7, Z5, Z24
+	VPMADD52HUQ      Z6, Z6, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52LUQ      Z1, Z0, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPMADD52LUQ      Z2, Z1, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z4, Z4, Z4
+	VPMADD52LUQ      Z6, Z5, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z7, Z6, Z26
+	VPADDQ           Z27, Z28, Z28
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPMADD52LUQ      Z2, Z2, Z19
+	VPADDQ           Z20, Z4, Z4
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z24, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPMADD52LUQ      Z7, Z7, Z28
+	VPMADD52LUQ      Z0, Z0, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      Z1, Z1, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z5, Z5, Z4
+	VPADDQ           Z21, Z22, Z22
+	VPMADD52LUQ      Z6, Z6, Z24
+	VPADDQ           Z25, Z26, Z26
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z19, Z5
+	VPSRLQ           $0x33, Z19, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z0
+	VPSRLQ           $0x33, Z11, Z6
+	VPADDQ           Z6, Z1, Z1
+	VPSRLQ           $0x33, Z13, Z6
+	VPADDQ           Z6, Z2, Z2
+	VPSRLQ           $0x33, Z15, Z6
+	VPADDQ           Z6, Z3, Z3
+	VPSRLQ           $0x33, Z17, Z6
+	VPADDQ           Z6, Z5, Z5
 	VMOVDQU64        Z0, (CX)
 	VMOVDQU64        Z1, 64(CX)
 	VMOVDQU64        Z2, 128(CX)
 	VMOVDQU64        Z3, 192(CX)
-	VMOVDQU64        Z4, 256(CX)
-	VMOVDQU64        320(CX), Z0
-	VMOVDQU64        384(CX), Z1
-	VMOVDQU64        448(CX), Z2
-	VMOVDQU64        512(CX), Z3
-	VMOVDQU64        576(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z0, Z5
-	VPMADD52HUQ      Z4, Z1, Z7
-	VPMADD52HUQ      Z4, Z2, Z9
-	VPMADD52HUQ      Z4, Z3, Z11
-	VPMADD52HUQ      Z4, Z4, Z13
-	VPMADD52HUQ      Z3, Z1, Z5
-	VPMADD52HUQ      Z3, Z2, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z4, Z1, Z5
-	VPMADD52LUQ      Z4, Z2, Z7
-	VPMADD52LUQ      Z4, Z3, Z9
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMADD52HUQ      Z3, Z0, Z14
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z2, Z1, Z14
-	VPMADD52LUQ      Z3, Z2, Z5
-	VPMADD52LUQ      Z3, Z3, Z7
-	VPSLLQ           $0x02, Z9, Z10
-	VPMADD52HUQ      Z2, Z0, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z5, Z5, Z5
-	VPSLLQ           $0x02, Z7, Z8
-	VPMADD52HUQ      Z1, Z0, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z5, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z4, Z0, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      Z3, Z0, Z12
-	VPMADD52LUQ      Z3, Z1, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52HUQ      Z0, Z0, Z8
-	VPMADD52LUQ      Z2, Z0, Z10
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z1, Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z1, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
-	VPSRLQ           $0x33, Z14, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
+	VMOVDQU64        Z5, 256(CX)
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z22, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z24, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z26, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z28, Z5
+	VPSRLQ           $0x33, Z28, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z0
+	VPSRLQ           $0x33, Z4, Z4
+	VPADDQ           Z4, Z1, Z1
+	VPSRLQ           $0x33, Z22, Z4
+	VPADDQ           Z4, Z2, Z2
+	VPSRLQ           $0x33, Z24, Z4
+	VPADDQ           Z4, Z3, Z3
+	VPSRLQ           $0x33, Z26, Z4
+	VPADDQ           Z4, Z5, Z5
 	VMOVDQU64        Z0, 320(CX)
 	VMOVDQU64        Z1, 384(CX)
 	VMOVDQU64        Z2, 448(CX)
 	VMOVDQU64        Z3, 512(CX)
-	VMOVDQU64        Z4, 576(CX)
-	VMOVDQU64        640(CX), Z0
-	VMOVDQU64        704(CX), Z1
-	VMOVDQU64        768(CX), Z2
-	VMOVDQU64        832(CX), Z3
-	VMOVDQU64        896(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z0, Z5
-	VPMADD52HUQ      Z4, Z1, Z7
-	VPMADD52HUQ      Z4, Z2, Z9
-	VPMADD52HUQ      Z4, Z3, Z11
-	VPMADD52HUQ      Z4, Z4, Z13
-	VPMADD52HUQ      Z3, Z1, Z5
-	VPMADD52HUQ      Z3, Z2, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z4, Z1, Z5
-	VPMADD52LUQ      Z4, Z2, Z7
-	VPMADD52LUQ      Z4, Z3, Z9
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMADD52HUQ      Z3, Z0, Z14
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z2, Z1, Z14
-	VPMADD52LUQ      Z3, Z2, Z5
-	VPMADD52LUQ      Z3, Z3, Z7
-	VPSLLQ           $0x02, Z9, Z10
-	VPMADD52HUQ      Z2, Z0, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z5, Z5, Z5
-	VPSLLQ           $0x02, Z7, Z8
-	VPMADD52HUQ      Z1, Z0, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z5, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z4, Z0, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      Z3, Z0, Z12
-	VPMADD52LUQ      Z3, Z1, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52HUQ      Z0, Z0, Z8
-	VPMADD52LUQ      Z2, Z0, Z10
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z1, Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z1, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
-	VPSRLQ           $0x33, Z14, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
-	VMOVDQU64        Z0, 960(AX)
-	VMOVDQU64        Z1, 1024(AX)
-	VMOVDQU64        Z2, 1088(AX)
-	VMOVDQU64        Z3, 1152(AX)
-	VMOVDQU64        Z4, 1216(AX)
-	VMOVDQU64        960(CX), Z0
-	VMOVDQU64        1024(CX), Z1
-	VMOVDQU64        1088(CX), Z2
-	VMOVDQU64        1152(CX), Z3
-	VMOVDQU64        1216(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z13, Z13, Z13
-	VPMADD52HUQ      Z4, Z0, Z5
-	VPMADD52HUQ      Z4, Z1, Z7
-	VPMADD52HUQ      Z4, Z2, Z9
-	VPMADD52HUQ      Z4, Z3, Z11
-	VPMADD52HUQ      Z4, Z4, Z13
-	VPMADD52HUQ      Z3, Z1, Z5
-	VPMADD52HUQ      Z3, Z2, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPADDQ           Z13, Z13, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52HUQ      Z3, Z3, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x02, Z13, Z14
-	VPMADD52LUQ      Z4, Z1, Z5
-	VPMADD52LUQ      Z4, Z2, Z7
-	VPMADD52LUQ      Z4, Z3, Z9
-	VPMADD52LUQ      Z4, Z4, Z11
-	VPMADD52HUQ      Z3, Z0, Z14
-	VPMADD52HUQ      Z2, Z2, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPSLLQ           $0x02, Z11, Z12
-	VPMADD52HUQ      Z2, Z1, Z14
-	VPMADD52LUQ      Z3, Z2, Z5
-	VPMADD52LUQ      Z3, Z3, Z7
-	VPSLLQ           $0x02, Z9, Z10
-	VPMADD52HUQ      Z2, Z0, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z5, Z5, Z5
-	VPSLLQ           $0x02, Z7, Z8
-	VPMADD52HUQ      Z1, Z0, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPSLLQ           $0x02, Z5, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      Z4, Z0, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      Z3, Z0, Z12
-	VPMADD52LUQ      Z3, Z1, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52HUQ      Z0, Z0, Z8
-	VPMADD52LUQ      Z2, Z0, Z10
-	VPMADD52HUQ      Z1, Z1, Z12
-	VPADDQ           Z14, Z14, Z14
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52LUQ      Z1, Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPMADD52LUQ      Z2, Z1, Z12
-	VPADDQ           Z13, Z14, Z14
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPMADD52LUQ      Z2, Z2, Z14
-	VPMADD52LUQ      Z0, Z0, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      Z1, Z1, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z14, Z4
-	VPSRLQ           $0x33, Z14, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
-	VMOVDQU64        Z0, 960(CX)
-	VMOVDQU64        Z1, 1024(CX)
-	VMOVDQU64        Z2, 1088(CX)
-	VMOVDQU64        Z3, 1152(CX)
-	VMOVDQU64        Z4, 1216(CX)
-	VMOVDQU64        (CX), Z0
-	VMOVDQU64        64(CX), Z1
-	VMOVDQU64        128(CX), Z2
-	VMOVDQU64        192(CX), Z3
-	VMOVDQU64        256(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      576(CX), Z0, Z5
-	VPMADD52HUQ      576(CX), Z1, Z7
-	VPMADD52HUQ      576(CX), Z2, Z9
-	VPMADD52HUQ      576(CX), Z3, Z11
-	VPMADD52HUQ      576(CX), Z4, Z6
-	VPMADD52HUQ      512(CX), Z1, Z5
-	VPMADD52HUQ      512(CX), Z2, Z7
-	VPMADD52HUQ      512(CX), Z3, Z9
-	VPMADD52HUQ      512(CX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      448(CX), Z2, Z5
-	VPMADD52HUQ      448(CX), Z3, Z7
-	VPMADD52HUQ      448(CX), Z4, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      384(CX), Z3, Z5
-	VPMADD52HUQ      384(CX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      576(CX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      320(CX), Z4, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      576(CX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      512(CX), Z0, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      576(CX), Z2, Z7
-	VPMADD52LUQ      512(CX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      448(CX), Z1, Z13
-	VPMADD52LUQ      576(CX), Z1, Z5
-	VPMADD52LUQ      512(CX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      448(CX), Z0, Z12
-	VPMADD52HUQ      384(CX), Z2, Z13
-	VPMADD52LUQ      512(CX), Z2, Z5
-	VPMADD52LUQ      448(CX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      384(CX), Z1, Z12
-	VPMADD52HUQ      320(CX), Z3, Z13
-	VPMADD52LUQ      448(CX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      384(CX), Z0, Z10
-	VPMADD52HUQ      320(CX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      384(CX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      320(CX), Z1, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      320(CX), Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      576(CX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      512(CX), Z0, Z12
-	VPMADD52LUQ      512(CX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      448(CX), Z0, Z10
-	VPMADD52LUQ      448(CX), Z1, Z12
-	VPMADD52LUQ      448(CX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      384(CX), Z0, Z8
-	VPMADD52LUQ      384(CX), Z1, Z10
-	VPMADD52LUQ      384(CX), Z2, Z12
-	VPMADD52LUQ      384(CX), Z3, Z13
-	VPMADD52LUQ      320(CX), Z0, Z6
-	VPMADD52LUQ      320(CX), Z1, Z8
-	VPMADD52LUQ      320(CX), Z2, Z10
-	VPMADD52LUQ      320(CX), Z3, Z12
-	VPMADD52LUQ      320(CX), Z4, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
-	VPSRLQ           $0x33, Z13, Z5
-	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
-	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
-	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
-	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
-	VPADDQ           Z5, Z4, Z4
-	VMOVDQU64        Z0, 320(AX)
-	VMOVDQU64        Z1, 384(AX)
-	VMOVDQU64        Z2, 448(AX)
-	VMOVDQU64        Z3, 512(AX)
-	VMOVDQU64        Z4, 576(AX)
+	VMOVDQU64        Z5, 576(CX)
 	VMOVDQU64        (CX), Z0
 	VMOVDQU64        64(CX), Z1
 	VMOVDQU64        128(CX), Z2
@@ -1180,101 +887,374 @@ TEXT ·ladderStepIFMA(SB), $1344-16
 	VPADDQ           Z0, Z8, Z8
 	VPSRLQ           $0x33, Z3, Z0
 	VPADDQ           Z0, Z9, Z9
-	VMOVDQU64        Z5, 320(CX)
-	VMOVDQU64        Z6, 384(CX)
-	VMOVDQU64        Z7, 448(CX)
-	VMOVDQU64        Z8, 512(CX)
-	VMOVDQU64        Z9, 576(CX)
-	VMOVDQU64        320(CX), Z0
-	VMOVDQU64        384(CX), Z1
-	VMOVDQU64        448(CX), Z2
-	VMOVDQU64        512(CX), Z3
-	VMOVDQU64        576(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      1856(AX), Z0, Z5
-	VPMADD52HUQ      1856(AX), Z1, Z7
-	VPMADD52HUQ      1856(AX), Z2, Z9
-	VPMADD52HUQ      1856(AX), Z3, Z11
-	VPMADD52HUQ      1856(AX), Z4, Z6
-	VPMADD52HUQ      1792(AX), Z1, Z5
-	VPMADD52HUQ      1792(AX), Z2, Z7
-	VPMADD52HUQ      1792(AX), Z3, Z9
-	VPMADD52HUQ      1792(AX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      1728(AX), Z2, Z5
-	VPMADD52HUQ      1728(AX), Z3, Z7
-	VPMADD52HUQ      1728(AX), Z4, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      1664(AX), Z3, Z5
-	VPMADD52HUQ      1664(AX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      1856(AX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      1600(AX), Z4, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      1856(AX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      1792(AX), Z0, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      1856(AX), Z2, Z7
-	VPMADD52LUQ      1792(AX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      1728(AX), Z1, Z13
-	VPMADD52LUQ      1856(AX), Z1, Z5
-	VPMADD52LUQ      1792(AX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      1728(AX), Z0, Z12
-	VPMADD52HUQ      1664(AX), Z2, Z13
-	VPMADD52LUQ      1792(AX), Z2, Z5
-	VPMADD52LUQ      1728(AX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      1664(AX), Z1, Z12
-	VPMADD52HUQ      1600(AX), Z3, Z13
-	VPMADD52LUQ      1728(AX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      1664(AX), Z0, Z10
-	VPMADD52HUQ      1600(AX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      1664(AX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      1600(AX), Z1, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      1600(AX), Z0, Z8
+	VMOVDQU64        Z5, 1280(CX)
+	VMOVDQU64        Z6, 1344(CX)
+	VMOVDQU64        Z7, 1408(CX)
+	VMOVDQU64        Z8, 1472(CX)
+	VMOVDQU64        Z9, 1536(CX)
+	VMOVDQU64        640(CX), Z0
+	VMOVDQU64        704(CX), Z1
+	VMOVDQU64        768(CX), Z2
+	VMOVDQU64        832(CX), Z3
+	VMOVDQU64        896(CX), Z4
+	VMOVDQU64        960(CX), Z5
+	VMOVDQU64        1024(CX), Z6
+	VMOVDQU64        1088(CX), Z7
+	VMOVDQU64        1152(CX), Z8
+	VMOVDQU64        1216(CX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z18, Z18, Z18
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z21, Z21, Z21
+	VPXORQ           Z23, Z23, Z23
+	VPXORQ           Z25, Z25, Z25
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      Z4, Z0, Z10
+	VPMADD52HUQ      Z4, Z1, Z12
+	VPMADD52HUQ      Z4, Z2, Z14
+	VPMADD52HUQ      Z4, Z3, Z16
+	VPMADD52HUQ      Z4, Z4, Z18
+	VPMADD52HUQ      Z9, Z5, Z20
+	VPMADD52HUQ      Z9, Z6, Z21
+	VPMADD52HUQ      Z9, Z7, Z23
+	VPMADD52HUQ      Z9, Z8, Z25
+	VPMADD52HUQ      Z9, Z9, Z27
+	VPMADD52HUQ      Z3, Z1, Z10
+	VPMADD52HUQ      Z3, Z2, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z18, Z18, Z18
+	VPMADD52HUQ      Z8, Z6, Z20
+	VPMADD52HUQ      Z8, Z7, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z27, Z27, Z27
 	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      1856(AX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      1792(AX), Z0, Z12
-	VPMADD52LUQ      1792(AX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      1728(AX), Z0, Z10
-	VPMADD52LUQ      1728(AX), Z1, Z12
-	VPMADD52LUQ      1728(AX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      1664(AX), Z0, Z8
-	VPMADD52LUQ      1664(AX), Z1, Z10
-	VPMADD52LUQ      1664(AX), Z2, Z12
-	VPMADD52LUQ      1664(AX), Z3, Z13
-	VPMADD52LUQ      1600(AX), Z0, Z6
-	VPMADD52LUQ      1600(AX), Z1, Z8
-	VPMADD52LUQ      1600(AX), Z2, Z10
-	VPMADD52LUQ      1600(AX), Z3, Z12
-	VPMADD52LUQ      1600(AX), Z4, Z13
-	VPADDQ           (CX), Z6, Z0
-	VPADDQ           64(CX), Z8, Z1
-	VPADDQ           128(CX), Z10, Z2
-	VPADDQ           192(CX), Z12, Z3
-	VPADDQ           256(CX), Z13, Z4
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52HUQ      Z3, Z3, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x02, Z18, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPMADD52HUQ      Z8, Z8, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPSLLQ           $0x02, Z27, Z28
+	VPMADD52LUQ      Z4, Z1, Z10
+	VPMADD52LUQ      Z4, Z2, Z12
+	VPMADD52LUQ      Z4, Z3, Z14
+	VPMADD52LUQ      Z4, Z4, Z16
+	VPMADD52HUQ      Z3, Z0, Z19
+	VPMADD52LUQ      Z9, Z6, Z20
+	VPMADD52LUQ      Z9, Z7, Z21
+	VPMADD52LUQ      Z9, Z8, Z23
+	VPMADD52LUQ      Z9, Z9, Z25
+	VPMADD52HUQ      Z8, Z5, Z28
+	VPMADD52HUQ      Z2, Z2, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPSLLQ           $0x02, Z16, Z17
+	VPMADD52HUQ      Z2, Z1, Z19
+	VPMADD52HUQ      Z7, Z7, Z20
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPSLLQ           $0x02, Z25, Z26
+	VPMADD52HUQ      Z7, Z6, Z28
+	VPMADD52LUQ      Z3, Z2, Z10
+	VPMADD52LUQ      Z3, Z3, Z12
+	VPSLLQ           $0x02, Z14, Z15
+	VPMADD52HUQ      Z2, Z0, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      Z8, Z7, Z20
+	VPMADD52LUQ      Z8, Z8, Z21
+	VPSLLQ           $0x02, Z23, Z24
+	VPMADD52HUQ      Z7, Z5, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPADDQ           Z10, Z10, Z10
+	VPSLLQ           $0x02, Z12, Z13
+	VPMADD52HUQ      Z1, Z0, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPSLLQ           $0x02, Z21, Z22
+	VPMADD52HUQ      Z6, Z5, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPADDQ           Z27, Z28, Z28
+	VPSLLQ           $0x02, Z10, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z4, Z0, Z19
+	VPSLLQ           $0x02, Z20, Z4
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPADDQ           Z25, Z26, Z26
+	VPMADD52LUQ      Z9, Z5, Z28
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      Z3, Z0, Z17
+	VPMADD52LUQ      Z3, Z1, Z19
+	VPADDQ           Z4, Z4, Z4
+	VPADDQ           Z21, Z22, Z22
+	VPADDQ           Z23, Z24, Z24
+	VPMADD52LUQ      Z8, Z5, Z26
+	VPMADD52LUQ      Z8, Z6, Z28
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52HUQ      Z0, Z0, Z13
+	VPMADD52LUQ      Z2, Z0, Z15
+	VPMADD52HUQ      Z1, Z1, Z17
+	VPADDQ           Z19, Z19, Z19
+	VPADDQ           Z20, Z4, Z4
+	VPMADD52HUQ      Z5, Z5, Z22
+	VPMADD52LUQ      Z7, Z5, Z24
+	VPMADD52HUQ      Z6, Z6, Z26
+	VPADDQ           Z28, Z28, Z28
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52LUQ      Z1, Z0, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPMADD52LUQ      Z2, Z1, Z17
+	VPADDQ           Z18, Z19, Z19
+	VPADDQ           Z4, Z4, Z4
+	VPMADD52LUQ      Z6, Z5, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPMADD52LUQ      Z7, Z6, Z26
+	VPADDQ           Z27, Z28, Z28
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPMADD52LUQ      Z2, Z2, Z19
+	VPADDQ           Z20, Z4, Z4
+	VPADDQ           Z22, Z22, Z22
+	VPADDQ           Z23, Z24, Z24
+	VPADDQ           Z26, Z26, Z26
+	VPMADD52LUQ      Z7, Z7, Z28
+	VPMADD52LUQ      Z0, Z0, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      Z1, Z1, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      Z5, Z5, Z4
+	VPADDQ           Z21, Z22, Z22
+	VPMADD52LUQ      Z6, Z6, Z24
+	VPADDQ           Z25, Z26, Z26
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z19, Z5
+	VPSRLQ           $0x33, Z19, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z0
+	VPSRLQ           $0x33, Z11, Z6
+	VPADDQ           Z6, Z1, Z1
+	VPSRLQ           $0x33, Z13, Z6
+	VPADDQ           Z6, Z2, Z2
+	VPSRLQ           $0x33, Z15, Z6
+	VPADDQ           Z6, Z3, Z3
+	VPSRLQ           $0x33, Z17, Z6
+	VPADDQ           Z6, Z5, Z5
+	VMOVDQU64        Z0, 960(AX)
+	VMOVDQU64        Z1, 1024(AX)
+	VMOVDQU64        Z2, 1088(AX)
+	VMOVDQU64        Z3, 1152(AX)
+	VMOVDQU64        Z5, 1216(AX)
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z4, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z22, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z24, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z26, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z28, Z5
+	VPSRLQ           $0x33, Z28, Z6
+	VPMADD52LUQ.BCST word13<>+0(SB), Z6, Z0
+	VPSRLQ           $0x33, Z4, Z4
+	VPADDQ           Z4, Z1, Z1
+	VPSRLQ           $0x33, Z22, Z4
+	VPADDQ           Z4, Z2, Z2
+	VPSRLQ           $0x33, Z24, Z4
+	VPADDQ           Z4, Z3, Z3
+	VPSRLQ           $0x33, Z26, Z4
+	VPADDQ           Z4, Z5, Z5
+	VMOVDQU64        Z0, 960(CX)
+	VMOVDQU64        Z1, 1024(CX)
+	VMOVDQU64        Z2, 1088(CX)
+	VMOVDQU64        Z3, 1152(CX)
+	VMOVDQU64        Z5, 1216(CX)
+	VMOVDQU64        (CX), Z0
+	VMOVDQU64        64(CX), Z1
+	VMOVDQU64        128(CX), Z2
+	VMOVDQU64        192(CX), Z3
+	VMOVDQU64        256(CX), Z4
+	VMOVDQU64        1280(CX), Z5
+	VMOVDQU64        1344(CX), Z6
+	VMOVDQU64        1408(CX), Z7
+	VMOVDQU64        1472(CX), Z8
+	VMOVDQU64        1536(CX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
+	VPXORQ           Z11, Z11, Z11
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z24, Z24, Z24
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      576(CX), Z0, Z10
+	VPMADD52HUQ      576(CX), Z1, Z12
+	VPMADD52HUQ      576(CX), Z2, Z14
+	VPMADD52HUQ      576(CX), Z3, Z16
+	VPMADD52HUQ      576(CX), Z4, Z11
+	VPMADD52HUQ      1856(AX), Z5, Z19
+	VPMADD52HUQ      1856(AX), Z6, Z20
+	VPMADD52HUQ      1856(AX), Z7, Z22
+	VPMADD52HUQ      1856(AX), Z8, Z24
+	VPMADD52HUQ      1856(AX), Z9, Z27
+	VPMADD52HUQ      512(CX), Z1, Z10
+	VPMADD52HUQ      512(CX), Z2, Z12
+	VPMADD52HUQ      512(CX), Z3, Z14
+	VPMADD52HUQ      512(CX), Z4, Z16
+	VPADDQ           Z11, Z11, Z11
+	VPMADD52HUQ      1792(AX), Z6, Z19
+	VPMADD52HUQ      1792(AX), Z7, Z20
+	VPMADD52HUQ      1792(AX), Z8, Z22
+	VPMADD52HUQ      1792(AX), Z9, Z24
+	VPADDQ           Z27, Z27, Z27
+	VPMADD52HUQ      448(CX), Z2, Z10
+	VPMADD52HUQ      448(CX), Z3, Z12
+	VPMADD52HUQ      448(CX), Z4, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x03, Z11, Z18
+	VPMADD52HUQ      1728(AX), Z7, Z19
+	VPMADD52HUQ      1728(AX), Z8, Z20
+	VPMADD52HUQ      1728(AX), Z9, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPSLLQ           $0x03, Z27, Z26
+	VPMADD52HUQ      384(CX), Z3, Z10
+	VPMADD52HUQ      384(CX), Z4, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPMADD52LUQ      576(CX), Z4, Z16
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52HUQ      1664(AX), Z8, Z19
+	VPMADD52HUQ      1664(AX), Z9, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52LUQ      1856(AX), Z9, Z24
+	VPADDQ           Z27, Z26, Z26
+	VPMADD52HUQ      320(CX), Z4, Z10
+	VPADDQ           Z12, Z12, Z12
+	VPMADD52LUQ      576(CX), Z3, Z14
+	VPSLLQ           $0x03, Z16, Z17
+	VPMADD52HUQ      512(CX), Z0, Z18
+	VPMADD52HUQ      1600(AX), Z9, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPMADD52LUQ      1856(AX), Z8, Z22
+	VPSLLQ           $0x03, Z24, Z25
+	VPMADD52HUQ      1792(AX), Z5, Z26
+	VPADDQ           Z10, Z10, Z10
+	VPMADD52LUQ      576(CX), Z2, Z12
+	VPMADD52LUQ      512(CX), Z4, Z14
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52HUQ      448(CX), Z1, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      1856(AX), Z7, Z20
+	VPMADD52LUQ      1792(AX), Z9, Z22
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52HUQ      1728(AX), Z6, Z26
+	VPMADD52LUQ      576(CX), Z1, Z10
+	VPMADD52LUQ      512(CX), Z3, Z12
+	VPSLLQ           $0x03, Z14, Z15
+	VPMADD52HUQ      448(CX), Z0, Z17
+	VPMADD52HUQ      384(CX), Z2, Z18
+	VPMADD52LUQ      1856(AX), Z6, Z19
+	VPMADD52LUQ      1792(AX), Z8, Z20
+	VPSLLQ           $0x03, Z22, Z23
+	VPMADD52HUQ      1728(AX), Z5, Z25
+	VPMADD52HUQ      1664(AX), Z7, Z26
+	VPMADD52LUQ      512(CX), Z2, Z10
+	VPMADD52LUQ      448(CX), Z4, Z12
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52HUQ      384(CX), Z1, Z17
+	VPMADD52HUQ      320(CX), Z3, Z18
+	VPMADD52LUQ      1792(AX), Z7, Z19
+	VPMADD52LUQ      1728(AX), Z9, Z20
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52HUQ      1664(AX), Z6, Z25
+	VPMADD52HUQ      1600(AX), Z8, Z26
+	VPMADD52LUQ      448(CX), Z3, Z10
+	VPSLLQ           $0x03, Z12, Z13
+	VPMADD52HUQ      384(CX), Z0, Z15
+	VPMADD52HUQ      320(CX), Z2, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPMADD52LUQ      1728(AX), Z8, Z19
+	VPSLLQ           $0x03, Z20, Z21
+	VPMADD52HUQ      1664(AX), Z5, Z23
+	VPMADD52HUQ      1600(AX), Z7, Z25
+	VPADDQ           Z26, Z26, Z26
+	VPMADD52LUQ      384(CX), Z4, Z10
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52HUQ      320(CX), Z1, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52LUQ      1664(AX), Z9, Z19
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52HUQ      1600(AX), Z6, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z27, Z26, Z26
+	VPSLLQ           $0x03, Z10, Z11
+	VPMADD52HUQ      320(CX), Z0, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      576(CX), Z0, Z18
+	VPSLLQ           $0x03, Z19, Z16
+	VPMADD52HUQ      1600(AX), Z5, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52LUQ      1856(AX), Z5, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      512(CX), Z0, Z17
+	VPMADD52LUQ      512(CX), Z1, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52LUQ      1792(AX), Z5, Z25
+	VPMADD52LUQ      1792(AX), Z6, Z26
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      448(CX), Z0, Z15
+	VPMADD52LUQ      448(CX), Z1, Z17
+	VPMADD52LUQ      448(CX), Z2, Z18
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52LUQ      1728(AX), Z5, Z23
+	VPMADD52LUQ      1728(AX), Z6, Z25
+	VPMADD52LUQ      1728(AX), Z7, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52LUQ      384(CX), Z0, Z13
+	VPMADD52LUQ      384(CX), Z1, Z15
+	VPMADD52LUQ      384(CX), Z2, Z17
+	VPMADD52LUQ      384(CX), Z3, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPMADD52LUQ      1664(AX), Z5, Z21
+	VPMADD52LUQ      1664(AX), Z6, Z23
+	VPMADD52LUQ      1664(AX), Z7, Z25
+	VPMADD52LUQ      1664(AX), Z8, Z26
+	VPMADD52LUQ      320(CX), Z0, Z11
+	VPMADD52LUQ      320(CX), Z1, Z13
+	VPMADD52LUQ      320(CX), Z2, Z15
+	VPMADD52LUQ      320(CX), Z3, Z17
+	VPMADD52LUQ      320(CX), Z4, Z18
+	VPMADD52LUQ      1600(AX), Z5, Z16
+	VPMADD52LUQ      1600(AX), Z6, Z21
+	VPMADD52LUQ      1600(AX), Z7, Z23
+	VPMADD52LUQ      1600(AX), Z8, Z25
+	VPMADD52LUQ      1600(AX), Z9, Z26
+	VPADDQ           (CX), Z16, Z0
+	VPADDQ           64(CX), Z21, Z1
+	VPADDQ           128(CX), Z23, Z2
+	VPADDQ           192(CX), Z25, Z3
+	VPADDQ           256(CX), Z26, Z4
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z0, Z5
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z1, Z6
 	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z2, Z7
@@ -1295,210 +1275,230 @@ TEXT ·ladderStepIFMA(SB), $1344-16
 	VMOVDQU64        Z7, 768(CX)
 	VMOVDQU64        Z8, 832(CX)
 	VMOVDQU64        Z9, 896(CX)
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z18, Z4
+	VPSRLQ           $0x33, Z18, Z5
+	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
+	VPSRLQ           $0x33, Z11, Z5
+	VPADDQ           Z5, Z1, Z1
+	VPSRLQ           $0x33, Z13, Z5
+	VPADDQ           Z5, Z2, Z2
+	VPSRLQ           $0x33, Z15, Z5
+	VPADDQ           Z5, Z3, Z3
+	VPSRLQ           $0x33, Z17, Z5
+	VPADDQ           Z5, Z4, Z4
+	VMOVDQU64        Z0, 320(AX)
+	VMOVDQU64        Z1, 384(AX)
+	VMOVDQU64        Z2, 448(AX)
+	VMOVDQU64        Z3, 512(AX)
+	VMOVDQU64        Z4, 576(AX)
 	VMOVDQU64        960(CX), Z0
 	VMOVDQU64        1024(CX), Z1
 	VMOVDQU64        1088(CX), Z2
 	VMOVDQU64        1152(CX), Z3
 	VMOVDQU64        1216(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
+	VMOVDQU64        1280(CX), Z5
+	VMOVDQU64        1344(CX), Z6
+	VMOVDQU64        1408(CX), Z7
+	VMOVDQU64        1472(CX), Z8
+	VMOVDQU64        1536(CX), Z9
+	VPXORQ           Z10, Z10, Z10
+	VPXORQ           Z12, Z12, Z12
+	VPXORQ           Z14, Z14, Z14
+	VPXORQ           Z16, Z16, Z16
 	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      256(AX), Z0, Z5
-	VPMADD52HUQ      256(AX), Z1, Z7
-	VPMADD52HUQ      256(AX), Z2, Z9
-	VPMADD52HUQ      256(AX), Z3, Z11
-	VPMADD52HUQ      256(AX), Z4, Z6
-	VPMADD52HUQ      192(AX), Z1, Z5
-	VPMADD52HUQ      192(AX), Z2, Z7
-	VPMADD52HUQ      192(AX), Z3, Z9
-	VPMADD52HUQ      192(AX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      128(AX), Z2, Z5
-	VPMADD52HUQ      128(AX), Z3, Z7
-	VPMADD52HUQ      128(AX), Z4, Z9
+	VPXORQ           Z19, Z19, Z19
+	VPXORQ           Z20, Z20, Z20
+	VPXORQ           Z22, Z22, Z22
+	VPXORQ           Z24, Z24, Z24
+	VPXORQ           Z27, Z27, Z27
+	VPMADD52HUQ      256(AX), Z0, Z10
+	VPMADD52HUQ      256(AX), Z1, Z12
+	VPMADD52HUQ      256(AX), Z2, Z14
+	VPMADD52HUQ      256(AX), Z3, Z16
+	VPMADD52HUQ      256(AX), Z4, Z11
+	VPMADD52HUQ      896(CX), Z5, Z19
+	VPMADD52HUQ      896(CX), Z6, Z20
+	VPMADD52HUQ      896(CX), Z7, Z22
+	VPMADD52HUQ      896(CX), Z8, Z24
+	VPMADD52HUQ      896(CX), Z9, Z27
+	VPMADD52HUQ      192(AX), Z1, Z10
+	VPMADD52HUQ      192(AX), Z2, Z12
+	VPMADD52HUQ      192(AX), Z3, Z14
+	VPMADD52HUQ      192(AX), Z4, Z16
 	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      64(AX), Z3, Z5
-	VPMADD52HUQ      64(AX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      256(AX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      (AX), Z4, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      256(AX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      192(AX), Z0, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      256(AX), Z2, Z7
-	VPMADD52LUQ      192(AX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      128(AX), Z1, Z13
-	VPMADD52LUQ      256(AX), Z1, Z5
-	VPMADD52LUQ      192(AX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      128(AX), Z0, Z12
-	VPMADD52HUQ      64(AX), Z2, Z13
-	VPMADD52LUQ      192(AX), Z2, Z5
-	VPMADD52LUQ      128(AX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      64(AX), Z1, Z12
-	VPMADD52HUQ      (AX), Z3, Z13
-	VPMADD52LUQ      128(AX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      64(AX), Z0, Z10
-	VPMADD52HUQ      (AX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      64(AX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      (AX), Z1, Z10
+	VPMADD52HUQ      832(CX), Z6, Z19
+	VPMADD52HUQ      832(CX), Z7, Z20
+	VPMADD52HUQ      832(CX), Z8, Z22
+	VPMADD52HUQ      832(CX), Z9, Z24
+	VPADDQ           Z27, Z27, Z27
+	VPMADD52HUQ      128(AX), Z2, Z10
+	VPMADD52HUQ      128(AX), Z3, Z12
+	VPMADD52HUQ      128(AX), Z4, Z14
+	VPADDQ           Z16, Z16, Z16
+	VPSLLQ           $0x03, Z11, Z18
+	VPMADD52HUQ      768(CX), Z7, Z19
+	VPMADD52HUQ      768(CX), Z8, Z20
+	VPMADD52HUQ      768(CX), Z9, Z22
+	VPADDQ           Z24, Z24, Z24
+	VPSLLQ           $0x03, Z27, Z26
+	VPMADD52HUQ      64(AX), Z3, Z10
+	VPMADD52HUQ      64(AX), Z4, Z12
+	VPADDQ           Z14, Z14, Z14
+	VPMADD52LUQ      256(AX), Z4, Z16
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52HUQ      704(CX), Z8, Z19
+	VPMADD52HUQ      704(CX), Z9, Z20
+	VPADDQ           Z22, Z22, Z22
+	VPMADD52LUQ      896(CX), Z9, Z24
+	VPADDQ           Z27, Z26, Z26
+	VPMADD52HUQ      (AX), Z4, Z10
 	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      (AX), Z0, Z8
+	VPMADD52LUQ      256(AX), Z3, Z14
+	VPSLLQ           $0x03, Z16, Z17
+	VPMADD52HUQ      192(AX), Z0, Z18
+	VPMADD52HUQ      640(CX), Z9, Z19
+	VPADDQ           Z20, Z20, Z20
+	VPMADD52LUQ      896(CX), Z8, Z22
+	VPSLLQ           $0x03, Z24, Z25
+	VPMADD52HUQ      832(CX), Z5, Z26
 	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      256(AX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      192(AX), Z0, Z12
-	VPMADD52LUQ      192(AX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      128(AX), Z0, Z10
-	VPMADD52LUQ      128(AX), Z1, Z12
-	VPMADD52LUQ      128(AX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      64(AX), Z0, Z8
-	VPMADD52LUQ      64(AX), Z1, Z10
-	VPMADD52LUQ      64(AX), Z2, Z12
-	VPMADD52LUQ      64(AX), Z3, Z13
-	VPMADD52LUQ      (AX), Z0, Z6
-	VPMADD52LUQ      (AX), Z1, Z8
-	VPMADD52LUQ      (AX), Z2, Z10
-	VPMADD52LUQ      (AX), Z3, Z12
-	VPMADD52LUQ      (AX), Z4, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
-	VPSRLQ           $0x33, Z13, Z5
+	VPMADD52LUQ      256(AX), Z2, Z12
+	VPMADD52LUQ      192(AX), Z4, Z14
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52HUQ      128(AX), Z1, Z18
+	VPADDQ           Z19, Z19, Z19
+	VPMADD52LUQ      896(CX), Z7, Z20
+	VPMADD52LUQ      832(CX), Z9, Z22
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52HUQ      768(CX), Z6, Z26
+	VPMADD52LUQ      256(AX), Z1, Z10
+	VPMADD52LUQ      192(AX), Z3, Z12
+	VPSLLQ           $0x03, Z14, Z15
+	VPMADD52HUQ      128(AX), Z0, Z17
+	VPMADD52HUQ      64(AX), Z2, Z18
+	VPMADD52LUQ      896(CX), Z6, Z19
+	VPMADD52LUQ      832(CX), Z8, Z20
+	VPSLLQ           $0x03, Z22, Z23
+	VPMADD52HUQ      768(CX), Z5, Z25
+	VPMADD52HUQ      704(CX), Z7, Z26
+	VPMADD52LUQ      192(AX), Z2, Z10
+	VPMADD52LUQ      128(AX), Z4, Z12
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52HUQ      64(AX), Z1, Z17
+	VPMADD52HUQ      (AX), Z3, Z18
+	VPMADD52LUQ      832(CX), Z7, Z19
+	VPMADD52LUQ      768(CX), Z9, Z20
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52HUQ      704(CX), Z6, Z25
+	VPMADD52HUQ      640(CX), Z8, Z26
+	VPMADD52LUQ      128(AX), Z3, Z10
+	VPSLLQ           $0x03, Z12, Z13
+	VPMADD52HUQ      64(AX), Z0, Z15
+	VPMADD52HUQ      (AX), Z2, Z17
+	VPADDQ           Z18, Z18, Z18
+	VPMADD52LUQ      768(CX), Z8, Z19
+	VPSLLQ           $0x03, Z20, Z21
+	VPMADD52HUQ      704(CX), Z5, Z23
+	VPMADD52HUQ      640(CX), Z7, Z25
+	VPADDQ           Z26, Z26, Z26
+	VPMADD52LUQ      64(AX), Z4, Z10
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52HUQ      (AX), Z1, Z15
+	VPADDQ           Z17, Z17, Z17
+	VPADDQ           Z11, Z18, Z18
+	VPMADD52LUQ      704(CX), Z9, Z19
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52HUQ      640(CX), Z6, Z23
+	VPADDQ           Z25, Z25, Z25
+	VPADDQ           Z27, Z26, Z26
+	VPSLLQ           $0x03, Z10, Z11
+	VPMADD52HUQ      (AX), Z0, Z13
+	VPADDQ           Z15, Z15, Z15
+	VPADDQ           Z16, Z17, Z17
+	VPMADD52LUQ      256(AX), Z0, Z18
+	VPSLLQ           $0x03, Z19, Z16
+	VPMADD52HUQ      640(CX), Z5, Z21
+	VPADDQ           Z23, Z23, Z23
+	VPADDQ           Z24, Z25, Z25
+	VPMADD52LUQ      896(CX), Z5, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPADDQ           Z13, Z13, Z13
+	VPADDQ           Z14, Z15, Z15
+	VPMADD52LUQ      192(AX), Z0, Z17
+	VPMADD52LUQ      192(AX), Z1, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPADDQ           Z21, Z21, Z21
+	VPADDQ           Z22, Z23, Z23
+	VPMADD52LUQ      832(CX), Z5, Z25
+	VPMADD52LUQ      832(CX), Z6, Z26
+	VPADDQ           Z11, Z11, Z11
+	VPADDQ           Z12, Z13, Z13
+	VPMADD52LUQ      128(AX), Z0, Z15
+	VPMADD52LUQ      128(AX), Z1, Z17
+	VPMADD52LUQ      128(AX), Z2, Z18
+	VPADDQ           Z16, Z16, Z16
+	VPADDQ           Z20, Z21, Z21
+	VPMADD52LUQ      768(CX), Z5, Z23
+	VPMADD52LUQ      768(CX), Z6, Z25
+	VPMADD52LUQ      768(CX), Z7, Z26
+	VPADDQ           Z10, Z11, Z11
+	VPMADD52LUQ      64(AX), Z0, Z13
+	VPMADD52LUQ      64(AX), Z1, Z15
+	VPMADD52LUQ      64(AX), Z2, Z17
+	VPMADD52LUQ      64(AX), Z3, Z18
+	VPADDQ           Z19, Z16, Z16
+	VPMADD52LUQ      704(CX), Z5, Z21
+	VPMADD52LUQ      704(CX), Z6, Z23
+	VPMADD52LUQ      704(CX), Z7, Z25
+	VPMADD52LUQ      704(CX), Z8, Z26
+	VPMADD52LUQ      (AX), Z0, Z11
+	VPMADD52LUQ      (AX), Z1, Z13
+	VPMADD52LUQ      (AX), Z2, Z15
+	VPMADD52LUQ      (AX), Z3, Z17
+	VPMADD52LUQ      (AX), Z4, Z18
+	VPMADD52LUQ      640(CX), Z5, Z16
+	VPMADD52LUQ      640(CX), Z6, Z21
+	VPMADD52LUQ      640(CX), Z7, Z23
+	VPMADD52LUQ      640(CX), Z8, Z25
+	VPMADD52LUQ      640(CX), Z9, Z26
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z11, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z15, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z17, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z18, Z4
+	VPSRLQ           $0x33, Z18, Z5
 	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
+	VPSRLQ           $0x33, Z11, Z5
 	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
+	VPSRLQ           $0x33, Z13, Z5
 	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
+	VPSRLQ           $0x33, Z15, Z5
 	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
+	VPSRLQ           $0x33, Z17, Z5
 	VPADDQ           Z5, Z4, Z4
 	VMOVDQU64        Z0, 1280(AX)
 	VMOVDQU64        Z1, 1344(AX)
 	VMOVDQU64        Z2, 1408(AX)
 	VMOVDQU64        Z3, 1472(AX)
 	VMOVDQU64        Z4, 1536(AX)
-	VMOVDQU64        640(CX), Z0
-	VMOVDQU64        704(CX), Z1
-	VMOVDQU64        768(CX), Z2
-	VMOVDQU64        832(CX), Z3
-	VMOVDQU64        896(CX), Z4
-	VPXORQ           Z5, Z5, Z5
-	VPXORQ           Z7, Z7, Z7
-	VPXORQ           Z9, Z9, Z9
-	VPXORQ           Z11, Z11, Z11
-	VPXORQ           Z6, Z6, Z6
-	VPMADD52HUQ      576(CX), Z0, Z5
-	VPMADD52HUQ      576(CX), Z1, Z7
-	VPMADD52HUQ      576(CX), Z2, Z9
-	VPMADD52HUQ      576(CX), Z3, Z11
-	VPMADD52HUQ      576(CX), Z4, Z6
-	VPMADD52HUQ      512(CX), Z1, Z5
-	VPMADD52HUQ      512(CX), Z2, Z7
-	VPMADD52HUQ      512(CX), Z3, Z9
-	VPMADD52HUQ      512(CX), Z4, Z11
-	VPADDQ           Z6, Z6, Z6
-	VPMADD52HUQ      448(CX), Z2, Z5
-	VPMADD52HUQ      448(CX), Z3, Z7
-	VPMADD52HUQ      448(CX), Z4, Z9
-	VPADDQ           Z11, Z11, Z11
-	VPSLLQ           $0x03, Z6, Z13
-	VPMADD52HUQ      384(CX), Z3, Z5
-	VPMADD52HUQ      384(CX), Z4, Z7
-	VPADDQ           Z9, Z9, Z9
-	VPMADD52LUQ      576(CX), Z4, Z11
-	VPADDQ           Z6, Z13, Z13
-	VPMADD52HUQ      320(CX), Z4, Z5
-	VPADDQ           Z7, Z7, Z7
-	VPMADD52LUQ      576(CX), Z3, Z9
-	VPSLLQ           $0x03, Z11, Z12
-	VPMADD52HUQ      512(CX), Z0, Z13
-	VPADDQ           Z5, Z5, Z5
-	VPMADD52LUQ      576(CX), Z2, Z7
-	VPMADD52LUQ      512(CX), Z4, Z9
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52HUQ      448(CX), Z1, Z13
-	VPMADD52LUQ      576(CX), Z1, Z5
-	VPMADD52LUQ      512(CX), Z3, Z7
-	VPSLLQ           $0x03, Z9, Z10
-	VPMADD52HUQ      448(CX), Z0, Z12
-	VPMADD52HUQ      384(CX), Z2, Z13
-	VPMADD52LUQ      512(CX), Z2, Z5
-	VPMADD52LUQ      448(CX), Z4, Z7
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52HUQ      384(CX), Z1, Z12
-	VPMADD52HUQ      320(CX), Z3, Z13
-	VPMADD52LUQ      448(CX), Z3, Z5
-	VPSLLQ           $0x03, Z7, Z8
-	VPMADD52HUQ      384(CX), Z0, Z10
-	VPMADD52HUQ      320(CX), Z2, Z12
-	VPADDQ           Z13, Z13, Z13
-	VPMADD52LUQ      384(CX), Z4, Z5
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52HUQ      320(CX), Z1, Z10
-	VPADDQ           Z12, Z12, Z12
-	VPADDQ           Z6, Z13, Z13
-	VPSLLQ           $0x03, Z5, Z6
-	VPMADD52HUQ      320(CX), Z0, Z8
-	VPADDQ           Z10, Z10, Z10
-	VPADDQ           Z11, Z12, Z12
-	VPMADD52LUQ      576(CX), Z0, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPADDQ           Z8, Z8, Z8
-	VPADDQ           Z9, Z10, Z10
-	VPMADD52LUQ      512(CX), Z0, Z12
-	VPMADD52LUQ      512(CX), Z1, Z13
-	VPADDQ           Z6, Z6, Z6
-	VPADDQ           Z7, Z8, Z8
-	VPMADD52LUQ      448(CX), Z0, Z10
-	VPMADD52LUQ      448(CX), Z1, Z12
-	VPMADD52LUQ      448(CX), Z2, Z13
-	VPADDQ           Z5, Z6, Z6
-	VPMADD52LUQ      384(CX), Z0, Z8
-	VPMADD52LUQ      384(CX), Z1, Z10
-	VPMADD52LUQ      384(CX), Z2, Z12
-	VPMADD52LUQ      384(CX), Z3, Z13
-	VPMADD52LUQ      320(CX), Z0, Z6
-	VPMADD52LUQ      320(CX), Z1, Z8
-	VPMADD52LUQ      320(CX), Z2, Z10
-	VPMADD52LUQ      320(CX), Z3, Z12
-	VPMADD52LUQ      320(CX), Z4, Z13
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z6, Z0
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z8, Z1
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z10, Z2
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z12, Z3
-	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z13, Z4
-	VPSRLQ           $0x33, Z13, Z5
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z16, Z0
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z21, Z1
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z23, Z2
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z25, Z3
+	VPANDQ.BCST      word7ffffffffffff<>+0(SB), Z26, Z4
+	VPSRLQ           $0x33, Z26, Z5
 	VPMADD52LUQ.BCST word13<>+0(SB), Z5, Z0
-	VPSRLQ           $0x33, Z6, Z5
+	VPSRLQ           $0x33, Z16, Z5
 	VPADDQ           Z5, Z1, Z1
-	VPSRLQ           $0x33, Z8, Z5
+	VPSRLQ           $0x33, Z21, Z5
 	VPADDQ           Z5, Z2, Z2
-	VPSRLQ           $0x33, Z10, Z5
+	VPSRLQ           $0x33, Z23, Z5
 	VPADDQ           Z5, Z3, Z3
-	VPSRLQ           $0x33, Z12, Z5
+	VPSRLQ           $0x33, Z25, Z5
 	VPADDQ           Z5, Z4, Z4
 	VMOVDQU64        Z0, 640(AX)
 	VMOVDQU64        Z1, 704(AX)
@@ -2163,7 +2163,7 @@ half:
 
 // func ladderStepAVX2(l *[6][5][8]uint64, swap uint64)
 // Requires: AVX, AVX2
-TEXT ·ladderStepAVX2(SB), $12224-16
+TEXT ·ladderStepAVX2(SB), $12544-16
 	MOVQ $0x00000000, AX
 
 half:
@@ -2686,7 +2686,7 @@ half:
 	VMOVDQU      Y7, 1184(DX)
 	VMOVDQU      Y8, 1216(DX)
 	VMOVDQU      Y9, 1248(DX)
-	LEAQ         1407(SP), BX
+	LEAQ         1727(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      32(DX), Y11
 	VPMULUDQ     four13<>+0(SB), Y11, Y11
@@ -2920,7 +2920,7 @@ half:
 	VPADDQ       Y11, Y6, Y6
 	VPMULUDQ     608(BX), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         2111(SP), BX
+	LEAQ         2431(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y0, (BX)
 	VMOVDQU      Y1, 32(BX)
@@ -2932,7 +2932,7 @@ half:
 	VMOVDQU      Y7, 224(BX)
 	VMOVDQU      Y8, 256(BX)
 	VMOVDQU      Y9, 288(BX)
-	LEAQ         2495(SP), SI
+	LEAQ         2815(SP), SI
 	ANDQ         $-64, SI
 	VMOVDQU      352(DX), Y11
 	VPMULUDQ     four13<>+0(SB), Y11, Y11
@@ -3166,7 +3166,7 @@ half:
 	VPADDQ       Y11, Y6, Y6
 	VPMULUDQ     608(SI), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         3199(SP), SI
+	LEAQ         3519(SP), SI
 	ANDQ         $-64, SI
 	VMOVDQU      Y0, (SI)
 	VMOVDQU      Y1, 32(SI)
@@ -3334,7 +3334,7 @@ half:
 	VMOVDQU      Y7, 864(DX)
 	VMOVDQU      Y8, 896(DX)
 	VMOVDQU      Y9, 928(DX)
-	LEAQ         3583(SP), BX
+	LEAQ         3903(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      160(DX), Y11
 	VPMULUDQ     four13<>+0(SB), Y11, Y11
@@ -3475,7 +3475,7 @@ half:
 	VPADDQ       Y10, Y10, Y10
 	VPMULUDQ     608(BX), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         4287(SP), BX
+	LEAQ         4607(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y0, (BX)
 	VMOVDQU      Y1, 32(BX)
@@ -3487,6 +3487,159 @@ half:
 	VMOVDQU      Y7, 224(BX)
 	VMOVDQU      Y8, 256(BX)
 	VMOVDQU      Y9, 288(BX)
+	LEAQ         4991(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      480(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(SI)
+	VMOVDQU      512(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(SI)
+	VMOVDQU      544(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(SI)
+	VMOVDQU      576(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(SI)
+	VMOVDQU      608(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(SI)
+	VMOVDQU      320(DX), Y10
+	VPMULUDQ     320(DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y1
+	VPMULUDQ     384(DX), Y10, Y2
+	VPMULUDQ     416(DX), Y10, Y3
+	VPMULUDQ     448(DX), Y10, Y4
+	VPMULUDQ     480(DX), Y10, Y5
+	VPMULUDQ     512(DX), Y10, Y6
+	VPMULUDQ     544(DX), Y10, Y7
+	VPMULUDQ     576(DX), Y10, Y8
+	VPMULUDQ     608(DX), Y10, Y9
+	VMOVDQU      352(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     576(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      384(DX), Y10
+	VPMULUDQ     384(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      416(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     416(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     512(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      448(DX), Y10
+	VPMULUDQ     448(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      480(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      512(DX), Y10
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      544(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      576(DX), Y10
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      608(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         5695(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      Y0, (SI)
+	VMOVDQU      Y1, 32(SI)
+	VMOVDQU      Y2, 64(SI)
+	VMOVDQU      Y3, 96(SI)
+	VMOVDQU      Y4, 128(SI)
+	VMOVDQU      Y5, 160(SI)
+	VMOVDQU      Y6, 192(SI)
+	VMOVDQU      Y7, 224(SI)
+	VMOVDQU      Y8, 256(SI)
+	VMOVDQU      Y9, 288(SI)
 	VMOVDQU      (BX), Y0
 	VMOVDQU      32(BX), Y1
 	VMOVDQU      64(BX), Y2
@@ -3550,169 +3703,16 @@ half:
 	VMOVDQU      Y7, 224(DX)
 	VMOVDQU      Y8, 256(DX)
 	VMOVDQU      Y9, 288(DX)
-	LEAQ         4671(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      480(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 480(BX)
-	VMOVDQU      512(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 512(BX)
-	VMOVDQU      544(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 544(BX)
-	VMOVDQU      576(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 576(BX)
-	VMOVDQU      608(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 608(BX)
-	VMOVDQU      320(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y0
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y1
-	VPMULUDQ     384(DX), Y10, Y2
-	VPMULUDQ     416(DX), Y10, Y3
-	VPMULUDQ     448(DX), Y10, Y4
-	VPMULUDQ     480(DX), Y10, Y5
-	VPMULUDQ     512(DX), Y10, Y6
-	VPMULUDQ     544(DX), Y10, Y7
-	VPMULUDQ     576(DX), Y10, Y8
-	VPMULUDQ     608(DX), Y10, Y9
-	VMOVDQU      352(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     576(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     544(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      384(DX), Y10
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      416(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      448(DX), Y10
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      480(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      512(DX), Y10
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      544(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      576(DX), Y10
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      608(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	LEAQ         5375(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      Y0, (BX)
-	VMOVDQU      Y1, 32(BX)
-	VMOVDQU      Y2, 64(BX)
-	VMOVDQU      Y3, 96(BX)
-	VMOVDQU      Y4, 128(BX)
-	VMOVDQU      Y5, 160(BX)
-	VMOVDQU      Y6, 192(BX)
-	VMOVDQU      Y7, 224(BX)
-	VMOVDQU      Y8, 256(BX)
-	VMOVDQU      Y9, 288(BX)
-	VMOVDQU      (BX), Y0
-	VMOVDQU      32(BX), Y1
-	VMOVDQU      64(BX), Y2
-	VMOVDQU      96(BX), Y3
-	VMOVDQU      128(BX), Y4
-	VMOVDQU      160(BX), Y5
-	VMOVDQU      192(BX), Y6
-	VMOVDQU      224(BX), Y7
-	VMOVDQU      256(BX), Y8
-	VMOVDQU      288(BX), Y9
+	VMOVDQU      (SI), Y0
+	VMOVDQU      32(SI), Y1
+	VMOVDQU      64(SI), Y2
+	VMOVDQU      96(SI), Y3
+	VMOVDQU      128(SI), Y4
+	VMOVDQU      160(SI), Y5
+	VMOVDQU      192(SI), Y6
+	VMOVDQU      224(SI), Y7
+	VMOVDQU      256(SI), Y8
+	VMOVDQU      288(SI), Y9
 	VPSRLQ       $0x1a, Y0, Y11
 	VPAND        four3ffffff<>+0(SB), Y0, Y0
 	VPADDQ       Y11, Y1, Y1
@@ -3766,7 +3766,90 @@ half:
 	VMOVDQU      Y7, 544(DX)
 	VMOVDQU      Y8, 576(DX)
 	VMOVDQU      Y9, 608(DX)
-	LEAQ         5759(SP), BX
+	VMOVDQU      (DX), Y0
+	VPADDQ       fourfffffb4<>+0(SB), Y0, Y0
+	VPSUBQ       320(DX), Y0, Y0
+	VMOVDQU      32(DX), Y1
+	VPADDQ       four7fffffc<>+0(SB), Y1, Y1
+	VPSUBQ       352(DX), Y1, Y1
+	VMOVDQU      64(DX), Y2
+	VPADDQ       fourffffffc<>+0(SB), Y2, Y2
+	VPSUBQ       384(DX), Y2, Y2
+	VMOVDQU      96(DX), Y3
+	VPADDQ       four7fffffc<>+0(SB), Y3, Y3
+	VPSUBQ       416(DX), Y3, Y3
+	VMOVDQU      128(DX), Y4
+	VPADDQ       fourffffffc<>+0(SB), Y4, Y4
+	VPSUBQ       448(DX), Y4, Y4
+	VMOVDQU      160(DX), Y5
+	VPADDQ       four7fffffc<>+0(SB), Y5, Y5
+	VPSUBQ       480(DX), Y5, Y5
+	VMOVDQU      192(DX), Y6
+	VPADDQ       fourffffffc<>+0(SB), Y6, Y6
+	VPSUBQ       512(DX), Y6, Y6
+	VMOVDQU      224(DX), Y7
+	VPADDQ       four7fffffc<>+0(SB), Y7, Y7
+	VPSUBQ       544(DX), Y7, Y7
+	VMOVDQU      256(DX), Y8
+	VPADDQ       fourffffffc<>+0(SB), Y8, Y8
+	VPSUBQ       576(DX), Y8, Y8
+	VMOVDQU      288(DX), Y9
+	VPADDQ       four7fffffc<>+0(SB), Y9, Y9
+	VPSUBQ       608(DX), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 1280(DX)
+	VMOVDQU      Y1, 1312(DX)
+	VMOVDQU      Y2, 1344(DX)
+	VMOVDQU      Y3, 1376(DX)
+	VMOVDQU      Y4, 1408(DX)
+	VMOVDQU      Y5, 1440(DX)
+	VMOVDQU      Y6, 1472(DX)
+	VMOVDQU      Y7, 1504(DX)
+	VMOVDQU      Y8, 1536(DX)
+	VMOVDQU      Y9, 1568(DX)
+	LEAQ         6079(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      800(DX), Y11
 	VPMULUDQ     four13<>+0(SB), Y11, Y11
@@ -3907,7 +3990,7 @@ half:
 	VPADDQ       Y10, Y10, Y10
 	VPMULUDQ     608(BX), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         6463(SP), BX
+	LEAQ         6783(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y0, (BX)
 	VMOVDQU      Y1, 32(BX)
@@ -3919,6 +4002,159 @@ half:
 	VMOVDQU      Y7, 224(BX)
 	VMOVDQU      Y8, 256(BX)
 	VMOVDQU      Y9, 288(BX)
+	LEAQ         7167(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      1120(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(SI)
+	VMOVDQU      1152(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(SI)
+	VMOVDQU      1184(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(SI)
+	VMOVDQU      1216(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(SI)
+	VMOVDQU      1248(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(SI)
+	VMOVDQU      960(DX), Y10
+	VPMULUDQ     960(DX), Y10, Y0
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     992(DX), Y10, Y1
+	VPMULUDQ     1024(DX), Y10, Y2
+	VPMULUDQ     1056(DX), Y10, Y3
+	VPMULUDQ     1088(DX), Y10, Y4
+	VPMULUDQ     1120(DX), Y10, Y5
+	VPMULUDQ     1152(DX), Y10, Y6
+	VPMULUDQ     1184(DX), Y10, Y7
+	VPMULUDQ     1216(DX), Y10, Y8
+	VPMULUDQ     1248(DX), Y10, Y9
+	VMOVDQU      992(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     992(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     1024(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1216(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1184(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1024(DX), Y10
+	VPMULUDQ     1024(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     1184(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1056(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1056(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     1152(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1088(DX), Y10
+	VPMULUDQ     1088(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     1120(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1120(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1152(DX), Y10
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1184(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1216(DX), Y10
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1248(DX), Y10
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         7871(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      Y0, (SI)
+	VMOVDQU      Y1, 32(SI)
+	VMOVDQU      Y2, 64(SI)
+	VMOVDQU      Y3, 96(SI)
+	VMOVDQU      Y4, 128(SI)
+	VMOVDQU      Y5, 160(SI)
+	VMOVDQU      Y6, 192(SI)
+	VMOVDQU      Y7, 224(SI)
+	VMOVDQU      Y8, 256(SI)
+	VMOVDQU      Y9, 288(SI)
 	VMOVDQU      (BX), Y0
 	VMOVDQU      32(BX), Y1
 	VMOVDQU      64(BX), Y2
@@ -3987,169 +4223,16 @@ half:
 	VPSLLQ       $0x1a, Y9, Y11
 	VPOR         Y8, Y11, Y11
 	VMOVDQU      Y11, 1216(CX)
-	LEAQ         6847(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      1120(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 480(BX)
-	VMOVDQU      1152(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 512(BX)
-	VMOVDQU      1184(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 544(BX)
-	VMOVDQU      1216(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 576(BX)
-	VMOVDQU      1248(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 608(BX)
-	VMOVDQU      960(DX), Y10
-	VPMULUDQ     960(DX), Y10, Y0
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     992(DX), Y10, Y1
-	VPMULUDQ     1024(DX), Y10, Y2
-	VPMULUDQ     1056(DX), Y10, Y3
-	VPMULUDQ     1088(DX), Y10, Y4
-	VPMULUDQ     1120(DX), Y10, Y5
-	VPMULUDQ     1152(DX), Y10, Y6
-	VPMULUDQ     1184(DX), Y10, Y7
-	VPMULUDQ     1216(DX), Y10, Y8
-	VPMULUDQ     1248(DX), Y10, Y9
-	VMOVDQU      992(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     992(DX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     1024(DX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     1088(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     1152(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1216(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     1056(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     1120(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1184(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      1024(DX), Y10
-	VPMULUDQ     1024(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     1056(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     1088(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1120(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1152(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     1184(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      1056(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     1056(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     1088(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     1152(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     1120(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      1088(DX), Y10
-	VPMULUDQ     1088(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     1120(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      1120(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      1152(DX), Y10
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      1184(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      1216(DX), Y10
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      1248(DX), Y10
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	LEAQ         7551(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      Y0, (BX)
-	VMOVDQU      Y1, 32(BX)
-	VMOVDQU      Y2, 64(BX)
-	VMOVDQU      Y3, 96(BX)
-	VMOVDQU      Y4, 128(BX)
-	VMOVDQU      Y5, 160(BX)
-	VMOVDQU      Y6, 192(BX)
-	VMOVDQU      Y7, 224(BX)
-	VMOVDQU      Y8, 256(BX)
-	VMOVDQU      Y9, 288(BX)
-	VMOVDQU      (BX), Y0
-	VMOVDQU      32(BX), Y1
-	VMOVDQU      64(BX), Y2
-	VMOVDQU      96(BX), Y3
-	VMOVDQU      128(BX), Y4
-	VMOVDQU      160(BX), Y5
-	VMOVDQU      192(BX), Y6
-	VMOVDQU      224(BX), Y7
-	VMOVDQU      256(BX), Y8
-	VMOVDQU      288(BX), Y9
+	VMOVDQU      (SI), Y0
+	VMOVDQU      32(SI), Y1
+	VMOVDQU      64(SI), Y2
+	VMOVDQU      96(SI), Y3
+	VMOVDQU      128(SI), Y4
+	VMOVDQU      160(SI), Y5
+	VMOVDQU      192(SI), Y6
+	VMOVDQU      224(SI), Y7
+	VMOVDQU      256(SI), Y8
+	VMOVDQU      288(SI), Y9
 	VPSRLQ       $0x1a, Y0, Y11
 	VPAND        four3ffffff<>+0(SB), Y0, Y0
 	VPADDQ       Y11, Y1, Y1
@@ -4203,7 +4286,7 @@ half:
 	VMOVDQU      Y7, 1184(DX)
 	VMOVDQU      Y8, 1216(DX)
 	VMOVDQU      Y9, 1248(DX)
-	LEAQ         7935(SP), BX
+	LEAQ         8255(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      352(DX), Y11
 	VPMULUDQ     four13<>+0(SB), Y11, Y11
@@ -4437,7 +4520,7 @@ half:
 	VPADDQ       Y11, Y6, Y6
 	VPMULUDQ     608(BX), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         8639(SP), BX
+	LEAQ         8959(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y0, (BX)
 	VMOVDQU      Y1, 32(BX)
@@ -4449,6 +4532,346 @@ half:
 	VMOVDQU      Y7, 224(BX)
 	VMOVDQU      Y8, 256(BX)
 	VMOVDQU      Y9, 288(BX)
+	LEAQ         9343(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      1600(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, (SI)
+	VMOVDQU      1600(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 32(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 352(SI)
+	VMOVDQU      1664(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 64(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 384(SI)
+	VMOVDQU      1664(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 96(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 416(SI)
+	VMOVDQU      1728(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 128(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 448(SI)
+	VMOVDQU      1728(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 160(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 480(SI)
+	VMOVDQU      1792(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 192(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 512(SI)
+	VMOVDQU      1792(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 224(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 544(SI)
+	VMOVDQU      1856(CX), Y12
+	VPAND        four3ffffff<>+0(SB), Y12, Y12
+	VMOVDQU      Y12, 256(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 576(SI)
+	VMOVDQU      1856(CX), Y12
+	VPSRLQ       $0x1a, Y12, Y12
+	VMOVDQU      Y12, 288(SI)
+	VPMULUDQ     four13<>+0(SB), Y12, Y11
+	VMOVDQU      Y11, 608(SI)
+	VMOVDQU      1280(DX), Y10
+	VPMULUDQ     (SI), Y10, Y0
+	VPMULUDQ     32(SI), Y10, Y1
+	VPMULUDQ     64(SI), Y10, Y2
+	VPMULUDQ     96(SI), Y10, Y3
+	VPMULUDQ     128(SI), Y10, Y4
+	VPMULUDQ     160(SI), Y10, Y5
+	VPMULUDQ     192(SI), Y10, Y6
+	VPMULUDQ     224(SI), Y10, Y7
+	VPMULUDQ     256(SI), Y10, Y8
+	VPMULUDQ     288(SI), Y10, Y9
+	VMOVDQU      1312(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     128(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     192(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     256(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     160(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     224(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1344(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     224(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1376(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     128(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     192(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     160(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1408(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     160(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1440(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     128(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1472(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     96(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1504(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     64(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1536(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     32(SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1568(DX), Y10
+	VPMULUDQ     (SI), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         10047(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      Y0, (SI)
+	VMOVDQU      Y1, 32(SI)
+	VMOVDQU      Y2, 64(SI)
+	VMOVDQU      Y3, 96(SI)
+	VMOVDQU      Y4, 128(SI)
+	VMOVDQU      Y5, 160(SI)
+	VMOVDQU      Y6, 192(SI)
+	VMOVDQU      Y7, 224(SI)
+	VMOVDQU      Y8, 256(SI)
+	VMOVDQU      Y9, 288(SI)
+	VMOVDQU      (SI), Y0
+	VPADDQ       (DX), Y0, Y0
+	VMOVDQU      32(SI), Y1
+	VPADDQ       32(DX), Y1, Y1
+	VMOVDQU      64(SI), Y2
+	VPADDQ       64(DX), Y2, Y2
+	VMOVDQU      96(SI), Y3
+	VPADDQ       96(DX), Y3, Y3
+	VMOVDQU      128(SI), Y4
+	VPADDQ       128(DX), Y4, Y4
+	VMOVDQU      160(SI), Y5
+	VPADDQ       160(DX), Y5, Y5
+	VMOVDQU      192(SI), Y6
+	VPADDQ       192(DX), Y6, Y6
+	VMOVDQU      224(SI), Y7
+	VPADDQ       224(DX), Y7, Y7
+	VMOVDQU      256(SI), Y8
+	VPADDQ       256(DX), Y8, Y8
+	VMOVDQU      288(SI), Y9
+	VPADDQ       288(DX), Y9, Y9
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x19, Y1, Y11
+	VPAND        four1ffffff<>+0(SB), Y1, Y1
+	VPADDQ       Y11, Y2, Y2
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VPSRLQ       $0x1a, Y2, Y11
+	VPAND        four3ffffff<>+0(SB), Y2, Y2
+	VPADDQ       Y11, Y3, Y3
+	VPSRLQ       $0x19, Y7, Y11
+	VPAND        four1ffffff<>+0(SB), Y7, Y7
+	VPADDQ       Y11, Y8, Y8
+	VPSRLQ       $0x19, Y3, Y11
+	VPAND        four1ffffff<>+0(SB), Y3, Y3
+	VPADDQ       Y11, Y4, Y4
+	VPSRLQ       $0x1a, Y8, Y11
+	VPAND        four3ffffff<>+0(SB), Y8, Y8
+	VPADDQ       Y11, Y9, Y9
+	VPSRLQ       $0x1a, Y4, Y11
+	VPAND        four3ffffff<>+0(SB), Y4, Y4
+	VPADDQ       Y11, Y5, Y5
+	VPSRLQ       $0x19, Y9, Y11
+	VPAND        four1ffffff<>+0(SB), Y9, Y9
+	VPADDQ       Y11, Y0, Y0
+	VPADDQ       Y11, Y11, Y10
+	VPSLLQ       $0x04, Y11, Y11
+	VPADDQ       Y10, Y0, Y0
+	VPADDQ       Y11, Y0, Y0
+	VPSRLQ       $0x19, Y5, Y11
+	VPAND        four1ffffff<>+0(SB), Y5, Y5
+	VPADDQ       Y11, Y6, Y6
+	VPSRLQ       $0x1a, Y0, Y11
+	VPAND        four3ffffff<>+0(SB), Y0, Y0
+	VPADDQ       Y11, Y1, Y1
+	VPSRLQ       $0x1a, Y6, Y11
+	VPAND        four3ffffff<>+0(SB), Y6, Y6
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      Y0, 640(DX)
+	VMOVDQU      Y1, 672(DX)
+	VMOVDQU      Y2, 704(DX)
+	VMOVDQU      Y3, 736(DX)
+	VMOVDQU      Y4, 768(DX)
+	VMOVDQU      Y5, 800(DX)
+	VMOVDQU      Y6, 832(DX)
+	VMOVDQU      Y7, 864(DX)
+	VMOVDQU      Y8, 896(DX)
+	VMOVDQU      Y9, 928(DX)
 	VMOVDQU      (BX), Y0
 	VMOVDQU      32(BX), Y1
 	VMOVDQU      64(BX), Y2
@@ -4517,430 +4940,7 @@ half:
 	VPSLLQ       $0x1a, Y9, Y11
 	VPOR         Y8, Y11, Y11
 	VMOVDQU      Y11, 576(CX)
-	VMOVDQU      (DX), Y0
-	VPADDQ       fourfffffb4<>+0(SB), Y0, Y0
-	VPSUBQ       320(DX), Y0, Y0
-	VMOVDQU      32(DX), Y1
-	VPADDQ       four7fffffc<>+0(SB), Y1, Y1
-	VPSUBQ       352(DX), Y1, Y1
-	VMOVDQU      64(DX), Y2
-	VPADDQ       fourffffffc<>+0(SB), Y2, Y2
-	VPSUBQ       384(DX), Y2, Y2
-	VMOVDQU      96(DX), Y3
-	VPADDQ       four7fffffc<>+0(SB), Y3, Y3
-	VPSUBQ       416(DX), Y3, Y3
-	VMOVDQU      128(DX), Y4
-	VPADDQ       fourffffffc<>+0(SB), Y4, Y4
-	VPSUBQ       448(DX), Y4, Y4
-	VMOVDQU      160(DX), Y5
-	VPADDQ       four7fffffc<>+0(SB), Y5, Y5
-	VPSUBQ       480(DX), Y5, Y5
-	VMOVDQU      192(DX), Y6
-	VPADDQ       fourffffffc<>+0(SB), Y6, Y6
-	VPSUBQ       512(DX), Y6, Y6
-	VMOVDQU      224(DX), Y7
-	VPADDQ       four7fffffc<>+0(SB), Y7, Y7
-	VPSUBQ       544(DX), Y7, Y7
-	VMOVDQU      256(DX), Y8
-	VPADDQ       fourffffffc<>+0(SB), Y8, Y8
-	VPSUBQ       576(DX), Y8, Y8
-	VMOVDQU      288(DX), Y9
-	VPADDQ       four7fffffc<>+0(SB), Y9, Y9
-	VPSUBQ       608(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y11
-	VPAND        four1ffffff<>+0(SB), Y1, Y1
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y11
-	VPAND        four3ffffff<>+0(SB), Y2, Y2
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y11
-	VPAND        four1ffffff<>+0(SB), Y7, Y7
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y11
-	VPAND        four1ffffff<>+0(SB), Y3, Y3
-	VPADDQ       Y11, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y11
-	VPAND        four3ffffff<>+0(SB), Y8, Y8
-	VPADDQ       Y11, Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y11
-	VPAND        four3ffffff<>+0(SB), Y4, Y4
-	VPADDQ       Y11, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y11
-	VPAND        four1ffffff<>+0(SB), Y9, Y9
-	VPADDQ       Y11, Y0, Y0
-	VPADDQ       Y11, Y11, Y10
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y10, Y0, Y0
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      Y0, 320(DX)
-	VMOVDQU      Y1, 352(DX)
-	VMOVDQU      Y2, 384(DX)
-	VMOVDQU      Y3, 416(DX)
-	VMOVDQU      Y4, 448(DX)
-	VMOVDQU      Y5, 480(DX)
-	VMOVDQU      Y6, 512(DX)
-	VMOVDQU      Y7, 544(DX)
-	VMOVDQU      Y8, 576(DX)
-	VMOVDQU      Y9, 608(DX)
-	LEAQ         9023(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      1600(CX), Y12
-	VPAND        four3ffffff<>+0(SB), Y12, Y12
-	VMOVDQU      Y12, (BX)
-	VMOVDQU      1600(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      Y12, 32(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 352(BX)
-	VMOVDQU      1664(CX), Y12
-	VPAND        four3ffffff<>+0(SB), Y12, Y12
-	VMOVDQU      Y12, 64(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 384(BX)
-	VMOVDQU      1664(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      Y12, 96(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 416(BX)
-	VMOVDQU      1728(CX), Y12
-	VPAND        four3ffffff<>+0(SB), Y12, Y12
-	VMOVDQU      Y12, 128(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 448(BX)
-	VMOVDQU      1728(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      Y12, 160(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 480(BX)
-	VMOVDQU      1792(CX), Y12
-	VPAND        four3ffffff<>+0(SB), Y12, Y12
-	VMOVDQU      Y12, 192(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 512(BX)
-	VMOVDQU      1792(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      Y12, 224(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 544(BX)
-	VMOVDQU      1856(CX), Y12
-	VPAND        four3ffffff<>+0(SB), Y12, Y12
-	VMOVDQU      Y12, 256(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 576(BX)
-	VMOVDQU      1856(CX), Y12
-	VPSRLQ       $0x1a, Y12, Y12
-	VMOVDQU      Y12, 288(BX)
-	VPMULUDQ     four13<>+0(SB), Y12, Y11
-	VMOVDQU      Y11, 608(BX)
-	VMOVDQU      320(DX), Y10
-	VPMULUDQ     (BX), Y10, Y0
-	VPMULUDQ     32(BX), Y10, Y1
-	VPMULUDQ     64(BX), Y10, Y2
-	VPMULUDQ     96(BX), Y10, Y3
-	VPMULUDQ     128(BX), Y10, Y4
-	VPMULUDQ     160(BX), Y10, Y5
-	VPMULUDQ     192(BX), Y10, Y6
-	VPMULUDQ     224(BX), Y10, Y7
-	VPMULUDQ     256(BX), Y10, Y8
-	VPMULUDQ     288(BX), Y10, Y9
-	VMOVDQU      352(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     128(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     192(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     256(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     160(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     224(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      384(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     128(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     160(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     192(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     224(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      416(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     128(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     192(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     160(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      448(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     128(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     160(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      480(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     128(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      512(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     96(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      544(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     64(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      576(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     32(BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     384(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      608(DX), Y10
-	VPMULUDQ     (BX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     384(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	LEAQ         9727(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      Y0, (BX)
-	VMOVDQU      Y1, 32(BX)
-	VMOVDQU      Y2, 64(BX)
-	VMOVDQU      Y3, 96(BX)
-	VMOVDQU      Y4, 128(BX)
-	VMOVDQU      Y5, 160(BX)
-	VMOVDQU      Y6, 192(BX)
-	VMOVDQU      Y7, 224(BX)
-	VMOVDQU      Y8, 256(BX)
-	VMOVDQU      Y9, 288(BX)
-	VMOVDQU      (BX), Y0
-	VPADDQ       (DX), Y0, Y0
-	VMOVDQU      32(BX), Y1
-	VPADDQ       32(DX), Y1, Y1
-	VMOVDQU      64(BX), Y2
-	VPADDQ       64(DX), Y2, Y2
-	VMOVDQU      96(BX), Y3
-	VPADDQ       96(DX), Y3, Y3
-	VMOVDQU      128(BX), Y4
-	VPADDQ       128(DX), Y4, Y4
-	VMOVDQU      160(BX), Y5
-	VPADDQ       160(DX), Y5, Y5
-	VMOVDQU      192(BX), Y6
-	VPADDQ       192(DX), Y6, Y6
-	VMOVDQU      224(BX), Y7
-	VPADDQ       224(DX), Y7, Y7
-	VMOVDQU      256(BX), Y8
-	VPADDQ       256(DX), Y8, Y8
-	VMOVDQU      288(BX), Y9
-	VPADDQ       288(DX), Y9, Y9
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x19, Y1, Y11
-	VPAND        four1ffffff<>+0(SB), Y1, Y1
-	VPADDQ       Y11, Y2, Y2
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VPSRLQ       $0x1a, Y2, Y11
-	VPAND        four3ffffff<>+0(SB), Y2, Y2
-	VPADDQ       Y11, Y3, Y3
-	VPSRLQ       $0x19, Y7, Y11
-	VPAND        four1ffffff<>+0(SB), Y7, Y7
-	VPADDQ       Y11, Y8, Y8
-	VPSRLQ       $0x19, Y3, Y11
-	VPAND        four1ffffff<>+0(SB), Y3, Y3
-	VPADDQ       Y11, Y4, Y4
-	VPSRLQ       $0x1a, Y8, Y11
-	VPAND        four3ffffff<>+0(SB), Y8, Y8
-	VPADDQ       Y11, Y9, Y9
-	VPSRLQ       $0x1a, Y4, Y11
-	VPAND        four3ffffff<>+0(SB), Y4, Y4
-	VPADDQ       Y11, Y5, Y5
-	VPSRLQ       $0x19, Y9, Y11
-	VPAND        four1ffffff<>+0(SB), Y9, Y9
-	VPADDQ       Y11, Y0, Y0
-	VPADDQ       Y11, Y11, Y10
-	VPSLLQ       $0x04, Y11, Y11
-	VPADDQ       Y10, Y0, Y0
-	VPADDQ       Y11, Y0, Y0
-	VPSRLQ       $0x19, Y5, Y11
-	VPAND        four1ffffff<>+0(SB), Y5, Y5
-	VPADDQ       Y11, Y6, Y6
-	VPSRLQ       $0x1a, Y0, Y11
-	VPAND        four3ffffff<>+0(SB), Y0, Y0
-	VPADDQ       Y11, Y1, Y1
-	VPSRLQ       $0x1a, Y6, Y11
-	VPAND        four3ffffff<>+0(SB), Y6, Y6
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      Y0, 640(DX)
-	VMOVDQU      Y1, 672(DX)
-	VMOVDQU      Y2, 704(DX)
-	VMOVDQU      Y3, 736(DX)
-	VMOVDQU      Y4, 768(DX)
-	VMOVDQU      Y5, 800(DX)
-	VMOVDQU      Y6, 832(DX)
-	VMOVDQU      Y7, 864(DX)
-	VMOVDQU      Y8, 896(DX)
-	VMOVDQU      Y9, 928(DX)
-	LEAQ         10111(SP), BX
+	LEAQ         10431(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      (CX), Y12
 	VPAND        four3ffffff<>+0(SB), Y12, Y12
@@ -5195,7 +5195,7 @@ half:
 	VPADDQ       Y11, Y6, Y6
 	VPMULUDQ     608(BX), Y10, Y11
 	VPADDQ       Y11, Y8, Y8
-	LEAQ         10815(SP), BX
+	LEAQ         11135(SP), BX
 	ANDQ         $-64, BX
 	VMOVDQU      Y0, (BX)
 	VMOVDQU      Y1, 32(BX)
@@ -5207,6 +5207,252 @@ half:
 	VMOVDQU      Y7, 224(BX)
 	VMOVDQU      Y8, 256(BX)
 	VMOVDQU      Y9, 288(BX)
+	LEAQ         11519(SP), SI
+	ANDQ         $-64, SI
+	VMOVDQU      672(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 352(SI)
+	VMOVDQU      704(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 384(SI)
+	VMOVDQU      736(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 416(SI)
+	VMOVDQU      768(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 448(SI)
+	VMOVDQU      800(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 480(SI)
+	VMOVDQU      832(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 512(SI)
+	VMOVDQU      864(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 544(SI)
+	VMOVDQU      896(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 576(SI)
+	VMOVDQU      928(DX), Y11
+	VPMULUDQ     four13<>+0(SB), Y11, Y11
+	VMOVDQU      Y11, 608(SI)
+	VMOVDQU      1280(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y0
+	VPMULUDQ     672(DX), Y10, Y1
+	VPMULUDQ     704(DX), Y10, Y2
+	VPMULUDQ     736(DX), Y10, Y3
+	VPMULUDQ     768(DX), Y10, Y4
+	VPMULUDQ     800(DX), Y10, Y5
+	VPMULUDQ     832(DX), Y10, Y6
+	VPMULUDQ     864(DX), Y10, Y7
+	VPMULUDQ     896(DX), Y10, Y8
+	VPMULUDQ     928(DX), Y10, Y9
+	VMOVDQU      1312(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     896(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     864(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VMOVDQU      1344(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     864(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VMOVDQU      1376(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     832(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VMOVDQU      1408(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     800(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VMOVDQU      1440(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     768(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VMOVDQU      1472(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     736(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VMOVDQU      1504(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPMULUDQ     704(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VMOVDQU      1536(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	VPMULUDQ     672(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VMOVDQU      1568(DX), Y10
+	VPMULUDQ     640(DX), Y10, Y11
+	VPADDQ       Y11, Y9, Y9
+	VPMULUDQ     384(SI), Y10, Y11
+	VPADDQ       Y11, Y1, Y1
+	VPMULUDQ     448(SI), Y10, Y11
+	VPADDQ       Y11, Y3, Y3
+	VPMULUDQ     512(SI), Y10, Y11
+	VPADDQ       Y11, Y5, Y5
+	VPMULUDQ     576(SI), Y10, Y11
+	VPADDQ       Y11, Y7, Y7
+	VPADDQ       Y10, Y10, Y10
+	VPMULUDQ     352(SI), Y10, Y11
+	VPADDQ       Y11, Y0, Y0
+	VPMULUDQ     416(SI), Y10, Y11
+	VPADDQ       Y11, Y2, Y2
+	VPMULUDQ     480(SI), Y10, Y11
+	VPADDQ       Y11, Y4, Y4
+	VPMULUDQ     544(SI), Y10, Y11
+	VPADDQ       Y11, Y6, Y6
+	VPMULUDQ     608(SI), Y10, Y11
+	VPADDQ       Y11, Y8, Y8
+	LEAQ         12223(SP), DX
+	ANDQ         $-64, DX
+	VMOVDQU      Y0, (DX)
+	VMOVDQU      Y1, 32(DX)
+	VMOVDQU      Y2, 64(DX)
+	VMOVDQU      Y3, 96(DX)
+	VMOVDQU      Y4, 128(DX)
+	VMOVDQU      Y5, 160(DX)
+	VMOVDQU      Y6, 192(DX)
+	VMOVDQU      Y7, 224(DX)
+	VMOVDQU      Y8, 256(DX)
+	VMOVDQU      Y9, 288(DX)
 	VMOVDQU      (BX), Y0
 	VMOVDQU      32(BX), Y1
 	VMOVDQU      64(BX), Y2
@@ -5275,252 +5521,6 @@ half:
 	VPSLLQ       $0x1a, Y9, Y11
 	VPOR         Y8, Y11, Y11
 	VMOVDQU      Y11, 1536(CX)
-	LEAQ         11199(SP), BX
-	ANDQ         $-64, BX
-	VMOVDQU      352(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 352(BX)
-	VMOVDQU      384(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 384(BX)
-	VMOVDQU      416(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 416(BX)
-	VMOVDQU      448(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 448(BX)
-	VMOVDQU      480(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 480(BX)
-	VMOVDQU      512(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 512(BX)
-	VMOVDQU      544(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 544(BX)
-	VMOVDQU      576(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 576(BX)
-	VMOVDQU      608(DX), Y11
-	VPMULUDQ     four13<>+0(SB), Y11, Y11
-	VMOVDQU      Y11, 608(BX)
-	VMOVDQU      640(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y0
-	VPMULUDQ     352(DX), Y10, Y1
-	VPMULUDQ     384(DX), Y10, Y2
-	VPMULUDQ     416(DX), Y10, Y3
-	VPMULUDQ     448(DX), Y10, Y4
-	VPMULUDQ     480(DX), Y10, Y5
-	VPMULUDQ     512(DX), Y10, Y6
-	VPMULUDQ     544(DX), Y10, Y7
-	VPMULUDQ     576(DX), Y10, Y8
-	VPMULUDQ     608(DX), Y10, Y9
-	VMOVDQU      672(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     576(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     544(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VMOVDQU      704(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VMOVDQU      736(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     512(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VMOVDQU      768(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     480(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VMOVDQU      800(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     448(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VMOVDQU      832(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     416(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VMOVDQU      864(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPMULUDQ     384(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VMOVDQU      896(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	VPMULUDQ     352(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     384(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VMOVDQU      928(DX), Y10
-	VPMULUDQ     320(DX), Y10, Y11
-	VPADDQ       Y11, Y9, Y9
-	VPMULUDQ     384(BX), Y10, Y11
-	VPADDQ       Y11, Y1, Y1
-	VPMULUDQ     448(BX), Y10, Y11
-	VPADDQ       Y11, Y3, Y3
-	VPMULUDQ     512(BX), Y10, Y11
-	VPADDQ       Y11, Y5, Y5
-	VPMULUDQ     576(BX), Y10, Y11
-	VPADDQ       Y11, Y7, Y7
-	VPADDQ       Y10, Y10, Y10
-	VPMULUDQ     352(BX), Y10, Y11
-	VPADDQ       Y11, Y0, Y0
-	VPMULUDQ     416(BX), Y10, Y11
-	VPADDQ       Y11, Y2, Y2
-	VPMULUDQ     480(BX), Y10, Y11
-	VPADDQ       Y11, Y4, Y4
-	VPMULUDQ     544(BX), Y10, Y11
-	VPADDQ       Y11, Y6, Y6
-	VPMULUDQ     608(BX), Y10, Y11
-	VPADDQ       Y11, Y8, Y8
-	LEAQ         11903(SP), DX
-	ANDQ         $-64, DX
-	VMOVDQU      Y0, (DX)
-	VMOVDQU      Y1, 32(DX)
-	VMOVDQU      Y2, 64(DX)
-	VMOVDQU      Y3, 96(DX)
-	VMOVDQU      Y4, 128(DX)
-	VMOVDQU      Y5, 160(DX)
-	VMOVDQU      Y6, 192(DX)
-	VMOVDQU      Y7, 224(DX)
-	VMOVDQU      Y8, 256(DX)
-	VMOVDQU      Y9, 288(DX)
 	VMOVDQU      (DX), Y0
 	VMOVDQU      32(DX), Y1
 	VMOVDQU      64(DX), Y2

@@ -205,6 +205,10 @@ func (*avx2) carry(e number) number {
 func (v *avx2) mul(a, b number) number { return v.spill(v.product(a, b, false)) }
 func (v *avx2) square(a number) number { return v.spill(v.product(a, a, true)) }
 
+// There are registers for only one product at a time.
+func (v *avx2) mulTwo(a, b, c, d number) (ab, cd number) { return v.mul(a, b), v.mul(c, d) }
+func (v *avx2) squareTwo(a, b number) (aa, bb number)    { return v.square(a), v.square(b) }
+
 // spill moves a number from the accumulators to the stack.
 func (v *avx2) spill(e number) number {
 	kept := v.spareAt(scratch(elementSize))

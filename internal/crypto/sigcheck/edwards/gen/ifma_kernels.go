@@ -21,6 +21,22 @@ func (ifma) mul(a, b element) element     { return mul(a, b) }
 func (ifma) square(a element) element     { return square(a) }
 func (ifma) carry(e element) element      { return carry(e) }
 
+func (ifma) mulTwo(a, b, c, d element) (ab, cd element) {
+	return twoProducts(load(a), b, load(c), d, false)
+}
+
+func (ifma) squareTwo(a, b element) (aa, bb element) {
+	a, b = load(a), load(b)
+	return twoProducts(a, a, b, b, true)
+}
+
+func twoProducts(a, b, c, d element, squaring bool) (ab, cd element) {
+	ab, first := product(a, b, squaring)
+	cd, second := product(c, d, squaring)
+	interleave(append(first, second...))
+	return ab, cd
+}
+
 func (ifma) constant(value [limbs]uint64) element {
 	k := element{max: limbMask}
 	for i, l := range value {
@@ -53,13 +69,11 @@ func laneKernels() {
 
 // squarePair squares two elements over and over. One alone would leave the
 // multiplier idle during each carry.
-func (ifma) squarePair() {
+func (k ifma) squarePair() {
 	out, a := pointer("out"), pointer("a")
 	pair := []element{load(at(a)), load(at(a.Offset(elementSize)))}
 	repeat("times", func() {
-		x, xChains := product(pair[0], pair[0], true)
-		y, yChains := product(pair[1], pair[1], true)
-		interleave(append(xChains, yChains...))
+		x, y := k.squareTwo(pair[0], pair[1])
 		carryInto(pair[0], x)
 		carryInto(pair[1], y)
 	})

@@ -39,6 +39,9 @@ type arithmetic[E any] interface {
 	mul(a, b E) E
 	square(a E) E
 	carry(e E) E
+	// mulTwo returns a*b and c*d, and squareTwo a*a and b*b. One product alone leaves the multiplier idle half the time.
+	mulTwo(a, b, c, d E) (ab, cd E)
+	squareTwo(a, b E) (aa, bb E)
 
 	// gatherRows writes the words of addRows' picked rows as vectors, and prefetches the next rows.
 	gatherRows(out Mem)

@@ -14,7 +14,7 @@ func x25519Kernels[E any](a arithmetic[E]) {
 
 // ladderStep is the body of the loop in RFC 7748, section 5, with its names.
 func (k curve[E]) ladderStep() {
-	state, space := k.vectors("l"), scratch(4*elementSize)
+	state, space := k.vectors("l"), scratch(5*elementSize)
 	nth := func(i int) Mem { return state.Offset(i * elementSize) }
 	spare := func(i int) E { return k.spareAt(space.Offset(i * elementSize)) }
 	set := func(dst, e E) E {
@@ -28,15 +28,18 @@ func (k curve[E]) ladderStep() {
 	b := set(spare(1), k.sub(x2, z2))
 	c := set(spare(2), k.add(x3, z3))
 	d := set(spare(3), k.sub(x3, z3))
-	da, cb := k.mul(d, a), k.mul(c, b)
+	da, cb := k.mulTwo(d, a, c, b)
 	k.butterfly(d, c, da, cb)
-	aa := set(a, k.square(a))
-	bb := set(b, k.square(b))
-	set(x3, k.square(c))
-	set(d, k.square(d))
-	set(x2, k.mul(aa, bb))
-	e := set(b, k.sub(aa, bb))
-	set(c, k.add(k.mul(e, a24), aa))
-	set(z3, k.mul(d, x1))
-	set(z2, k.mul(c, e))
+	aa, bb := k.squareTwo(a, b)
+	aa, bb = set(a, aa), set(b, bb)
+	e := set(spare(4), k.sub(aa, bb))
+	cc, dd := k.squareTwo(c, d)
+	set(x3, cc)
+	dd = set(d, dd)
+	aabb, ea24 := k.mulTwo(aa, bb, e, a24)
+	set(c, k.add(ea24, aa))
+	set(x2, aabb)
+	ddx1, ce := k.mulTwo(dd, x1, e, c)
+	set(z3, ddx1)
+	set(z2, ce)
 }
