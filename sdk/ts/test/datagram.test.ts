@@ -7,10 +7,12 @@ import { create, toBinary } from "@bufbuild/protobuf";
 import { Addresses } from "../src/carriers/addresses.js";
 import { webPlatform } from "../src/carriers/gateway.js";
 import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
+import { parseFinal } from "../src/datagram/final.js";
 import { contents, Kind, openAnswer, parseMessage, parsePart, sealRequest, suite } from "../src/datagram/format.js";
 import { datagrams } from "../src/datagram/phone.js";
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import { Client, type ClientOptions, fromHex, hashOf, toHex } from "../src/node.js";
+import { parseSpend } from "../src/verify/spend.js";
 import { sleep } from "./clock.js";
 import { LocalNetwork, listenTwice } from "./network.js";
 import { network, read } from "./vectors.js";
@@ -30,7 +32,7 @@ test("the vectors' announcements", () => {
 test("the vectors' request, and its answers", async () => {
   const r = file.request;
   const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, { spend: fromHex(r.spend) }));
-  const plaintext = contents(r.stamp_ms, r.token, asked);
+  const plaintext = contents(r.stamp_ms, r.token, asked, false);
   assert.equal(toHex(plaintext), r.plaintext);
   const sent = fromHex(r.datagram);
   const oneTime = {
@@ -39,18 +41,27 @@ test("the vectors' request, and its answers", async () => {
   };
   const sealed = await sealRequest(network.id, fromHex(r.gateway_public_key), sent.slice(2, 10), plaintext, oneTime);
   assert.equal(toHex(sealed.datagram), r.datagram);
-  assert.equal(toHex(sealed.key.secret), r.secret);
+  assert.equal(toHex(sealed.secret), r.secret);
 
   for (const c of file.answers) {
     const open = () => {
-      const message = parseMessage(bytes(c.datagram));
-      assert(message);
-      const { index, count, piece } = parsePart(openAnswer(sealed.key, message));
+      assert(parseMessage(bytes(c.datagram)));
+      const { index, count, piece } = parsePart(openAnswer(sealed.secret, bytes(c.datagram)));
       return toHex(Uint8Array.of(index, count, ...piece));
     };
     if (c.valid) assert.equal(open(), c.part, c.name);
     else assert.throws(open, c.name);
   }
+});
+
+test("the vectors' final answers", () => {
+  const spend = parseSpend(fromHex(file.request.spend));
+  for (const c of file.finals) {
+    const parse = () => parseFinal(bytes(c.final), network.id, spend);
+    if (c.valid) assert.deepEqual([parse().checkpoint, parse().proof].map(toHex), [c.checkpoint, c.proof], c.name);
+    else assert.throws(parse, c.name);
+  }
+  assert.throws(() => parseFinal(bytes(file.finals[0].final), network.id, undefined), /without its leaf/);
 });
 
 let local: LocalNetwork;

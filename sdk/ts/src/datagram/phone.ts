@@ -16,6 +16,7 @@ import * as pb from "../generated/keelstone/v1/keelstone_pb.js";
 import type { Network } from "../verify/network.js";
 import { type Announcement, keyInDate, parseAuthorities, verifyAnnouncement } from "./announcement.js";
 import type { Certificate } from "./certificate.js";
+import { parseFinal } from "./final.js";
 import * as format from "./format.js";
 
 const BUSY = refused(pb.Refusal.OVERLOADED, "the gateway is overloaded; try another, or try again shortly", 1000, true);
@@ -59,7 +60,7 @@ class Leg implements Channel {
   /** Set once the try is ready. */
   #sealingKey: KeptKey | undefined;
   /** Set once the request has left. */
-  #answerKey: format.AnswerKey | undefined;
+  #answerKey: Uint8Array | undefined;
 
   constructor(phone: Phone, gateway: Destination, errand: Errand) {
     this.#phone = phone;
@@ -93,7 +94,7 @@ class Leg implements Channel {
     this.#socket = socket;
     this.#sealingKey = kept;
     if (kept) return report({ kind: "ready", roundTripMs: kept.roundTripMs });
-    this.#datagram = format.hello(this.#id);
+    this.#datagram = format.hello(this.#id, Boolean(this.#phone.network.ca));
     this.repeat();
   }
 
@@ -106,10 +107,10 @@ class Leg implements Channel {
   async #seal({ key, timeMs, heardAt }: KeptKey): Promise<void> {
     const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, streamed(this.#errand.question)));
     const stampMs = timeMs + Math.floor(performance.now() - heardAt);
-    const plaintext = format.contents(stampMs, this.#gateway.token ?? "", asked);
+    const plaintext = format.contents(stampMs, this.#gateway.token ?? "", asked, this.#cookie.length > 0);
     const sealed = await format.sealRequest(this.#phone.network.id, key, this.#id, plaintext);
     this.#datagram = sealed.datagram;
-    this.#answerKey = sealed.key;
+    this.#answerKey = sealed.secret;
     this.repeat();
   }
 
@@ -125,14 +126,14 @@ class Leg implements Channel {
     if (!message?.id.equals(this.#id)) return;
     let news: News | undefined;
     try {
-      news = this.#read(message);
+      news = this.#read(message, datagram);
     } catch {
       // Anyone can send a datagram, so one that is false shows only that datagrams get through.
     }
     this.#errand.report(news ?? { kind: "heard" });
   }
 
-  #read(message: format.Message): News | undefined {
+  #read(message: format.Message, datagram: Buffer): News | undefined {
     const ready = this.#sealingKey !== undefined;
     switch (message.kind) {
       case format.Kind.retry:
@@ -146,7 +147,7 @@ class Leg implements Channel {
         this.#phone.kept.delete(this.#gateway.url);
         return { kind: "stale" };
       case format.Kind.answer:
-        return this.#answerKey && this.#readPart(format.parsePart(format.openAnswer(this.#answerKey, message)));
+        return this.#answerKey && this.#readPart(format.parsePart(format.openAnswer(this.#answerKey, datagram)));
       default:
         return undefined;
     }
@@ -177,9 +178,9 @@ class Leg implements Channel {
       return { kind: "notice", expectMs: part.piece.readUInt16BE(), acceptance };
     }
     const whole = this.#pieces.add(part);
-    // A copy, as a Buffer's slices share memory.
-    return whole
-      ? { kind: "reply", reply: fromBinary(pb.StreamAnswerSchema, Uint8Array.from(whole)) }
-      : { kind: "part" };
+    if (!whole) return { kind: "part" };
+    const { question } = this.#errand;
+    const spend = "spend" in question ? question.spend : undefined;
+    return { kind: "reply", reply: parseFinal(whole, this.#phone.network.id, spend) };
   }
 }
