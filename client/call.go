@@ -68,6 +68,7 @@ func (c *call) run(ctx context.Context) {
 		case a := <-c.arrivals:
 			c.take(ctx, a)
 		case <-timer.C:
+			c.catchUp()
 			if len(c.arrivals) == 0 { // a caller that was itself held up must not blame the gateway
 				c.step(nil, machine.Event{Kind: machine.Tick})
 			}
@@ -127,6 +128,8 @@ func (c *call) open(ctx context.Context, a machine.Action) {
 	}
 	if a.Carrier == machine.Datagram {
 		c.tries[a.Try] = &datagramTry{call: c, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
+	} else if !c.client.mayConnect(ctx) {
+		c.tries[a.Try] = forbiddenTry{c, a.Try}
 	} else {
 		c.client.connectDevice()
 		c.tries[a.Try] = &httpsTry{call: c, gateway: c.client.gateway(a.Gateway)}

@@ -104,7 +104,8 @@ type Client struct {
 	seal         datagram.Sealer
 	callToken    func() string
 	waitingCalls atomic.Int32
-	borrowing    bool // it is one of Devices, and has no connections of its own yet
+	crowd        *Devices // nil unless it is one of them
+	borrowing    bool     // it is one of Devices, and has no connections of its own yet
 }
 
 // shared is what a client has in common with its forks.

@@ -2,12 +2,12 @@ package client
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net"
 	"slices"
 	"strings"
 
-	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -17,15 +17,20 @@ import (
 //
 // A gateway on loopback is called over TLS even if its URL says http.
 type Devices struct {
-	common *Client // its connections fetch changes of committee
-	seal   datagram.Sealer
+	common  *Client // its connections fetch changes of committee
+	options DeviceOptions
 }
 
 // DeviceOptions replace the client's Options of the same names, where they are set.
 type DeviceOptions struct {
-	Calls        CallCarrier
-	Dial         func(ctx context.Context, network, address string) (net.Conn, error)
+	Calls CallCarrier
+	Dial  func(ctx context.Context, network, address string) (net.Conn, error)
+	// DialDatagram may return a socket with a method CatchUp(), which delivers all that
+	// has come. A device calls that before it takes a gateway to be silent.
 	DialDatagram func(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error)
+	// MayConnect, if set, is asked before each try by HTTPS, with the call's context.
+	// If it says no, the try fails as one that could not connect, at almost no cost.
+	MayConnect func(ctx context.Context) bool
 	// Seal, if set, stands in for the HPKE library: it seals one message, and exports 16 bytes.
 	Seal func(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error)
 }
@@ -45,18 +50,18 @@ func (c *Client) Devices(o DeviceOptions) *Devices {
 	s.paths.TLS.ClientSessionCache = nil
 	// Plain HTTP is allowed only on loopback, where a gateway makes up its own certificate.
 	s.paths.TLS.InsecureSkipVerify = !slices.ContainsFunc(s.options.Gateways, func(url string) bool { return strings.HasPrefix(url, "https:") })
-	return &Devices{s.newClient(), o.Seal}
+	return &Devices{s.newClient(), o}
 }
 
 // newDevice borrows the common connections until it needs its own, which most never do.
 func (d *Devices) newDevice(token string) *Client {
 	c := d.common.clientOf(d.common.gateways)
-	c.borrowing = true
+	c.crowd, c.borrowing = d, true
 	if token != "" {
 		c.callToken = func() string { return token }
 	}
-	if d.seal != nil {
-		c.seal = d.seal
+	if d.options.Seal != nil {
+		c.seal = d.options.Seal
 	}
 	return c
 }
@@ -74,6 +79,34 @@ func (c *Client) connectDevice() {
 		}
 		c.gateways[i] = c.newGateway(url)
 		c.gateways[i].token = c.callToken
+	}
+}
+
+func (c *Client) mayConnect(ctx context.Context) bool {
+	return c.crowd == nil || c.crowd.options.MayConnect == nil || c.crowd.options.MayConnect(ctx)
+}
+
+var errForbidden = errors.New("the load test has no room for another connection")
+
+// forbiddenTry stands in for a try that MayConnect did not allow.
+type forbiddenTry struct {
+	call   *call
+	number int // tells it from the call's other tries
+}
+
+func (t forbiddenTry) open(context.Context) { t.call.step(t, t.call.unsent(errForbidden)) }
+func (forbiddenTry) send(context.Context)   {}
+func (forbiddenTry) repeat()                {}
+func (forbiddenTry) close()                 {}
+
+// catchUp fetches what lies unread in sockets that the call shares with other devices.
+func (c *call) catchUp() {
+	for _, t := range c.tries {
+		if t, ok := t.(*datagramTry); ok {
+			if socket, ok := t.socket.(interface{ CatchUp() }); ok {
+				socket.CatchUp()
+			}
+		}
 	}
 }
 

@@ -31,10 +31,10 @@ type connection struct {
 	free    []uint32
 }
 
-func (c *connection) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result)) error {
+func (c *connection) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result, *trip)) error {
 	s, err := t.open(ctx, c.calls, client.StreamOptions{
 		Interim: interim, MaxPending: maxInFlight,
-		OnResult: func(result *client.Result) { onResult(c, result) },
+		OnResult: func(result *client.Result) { onResult(c, result, nil) },
 	})
 	if err == nil {
 		c.sender = s
@@ -85,7 +85,7 @@ func newConnections(count int, callShare float64) *connections {
 	return c
 }
 
-func (c *connections) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result)) error {
+func (c *connections) open(ctx context.Context, t target, interim bool, onResult func(*connection, *client.Result, *trip)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxOpening)
 	for _, conn := range c.all {
@@ -102,12 +102,12 @@ func (c *connections) open(ctx context.Context, t target, interim bool, onResult
 	return group.Wait()
 }
 
-func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, onResult func(*connection, *client.Result)) error {
-	var onResults []func(*client.Result)
+func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, onResult func(*connection, *client.Result, *trip)) error {
+	var onResults []func(*client.Result, *trip)
 	for range phoneGroups {
 		conn := &connection{number: len(c.all) + 1, calls: true, phones: true}
 		c.phones = append(c.phones, conn)
-		onResults = append(onResults, func(result *client.Result) { onResult(conn, result) })
+		onResults = append(onResults, func(result *client.Result, t *trip) { onResult(conn, result, t) })
 	}
 	senders, err := t.openPhones(config, tallies, onResults)
 	for i, s := range senders {

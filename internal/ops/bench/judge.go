@@ -17,6 +17,7 @@ type expectation struct {
 	at      time.Duration // when it was due, from the start of the run
 	serial  uint64        // names it in the history
 	contest *contest      // set if the state is spent more than once
+	carried *Tally        // of a phone's fresh spend that has ended: the one for its carrier
 	// The binding that a recent or old lookup must show.
 	payload proof.Hash
 	round   uint64

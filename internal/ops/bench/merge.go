@@ -48,6 +48,9 @@ func (r *Report) add(other *Report, offset time.Duration) {
 		sum, part := &r.Seconds[shift+i], &other.Seconds[i]
 		sum.Fresh.add(&part.Fresh)
 		sum.Phones.add(&part.Phones)
+		for c := range carriers {
+			sum.Carriers[c].add(&part.Carriers[c])
+		}
 		sum.Proofs += part.Proofs
 		for place := range sum.Shards {
 			sum.Shards[place].add(&part.Shards[place])

@@ -7,10 +7,13 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -25,6 +28,12 @@ const (
 	phoneGroups = 64
 	// maxPhonesInFlight each have a goroutine: about 8 GB.
 	maxPhonesInFlight = 1 << 19
+	// fallbacksPerCore is how many connections a second phones may open when they turn
+	// to HTTPS. A call on a new one costs bench over a millisecond, so this is a fifth of a core.
+	fallbacksPerCore = 150
+	// maxOpenForFallback keeps connect quick. Once half of Linux's 28,000 ephemeral ports
+	// are taken, each call searches through all of that half.
+	maxOpenForFallback = 10_000
 	// spareFiles are left for all but the standing connections and the phones'.
 	spareFiles = 64 + phoneSockets
 )
@@ -38,6 +47,9 @@ type PhoneTallies struct {
 	// Starved counts the connections that were not opened for want of files.
 	Starved uint64 `json:"starved"`
 	Flood   uint64 `json:"flood"` // hostile datagrams
+	// HeldBack counts the phones that turned to HTTPS and were denied a connection; see mayFallBack.
+	HeldBack uint64  `json:"held_back"`
+	Repeats  Repeats `json:"repeats"`
 }
 
 func (p *PhoneTallies) add(other *PhoneTallies) {
@@ -45,27 +57,48 @@ func (p *PhoneTallies) add(other *PhoneTallies) {
 	p.Connections += other.Connections
 	p.Starved += other.Starved
 	p.Flood += other.Flood
+	p.HeldBack += other.HeldBack
+	p.Repeats.add(other.Repeats)
+}
+
+// PhoneSpends describe the phones' fresh spends, together and by how they travelled.
+type PhoneSpends struct {
+	Figures
+	Carriers map[string]Figures `json:"carriers,omitempty"`
 }
 
 // PhoneFigures describe the phones' fresh spends, and then the rest of what they did.
 type PhoneFigures struct {
-	Figures
-	Lookups     Figures `json:"lookups"`
-	Connections uint64  `json:"https_connections"`
-	Starved     uint64  `json:"starved,omitzero"`
-	Flood       uint64  `json:"flood,omitzero"`
+	PhoneSpends
+	Repeats           Repeats `json:"repeats"`
+	RepeatsPerRequest float64 `json:"repeats_per_request"`
+	HeldBack          uint64  `json:"held_back,omitzero"`
+	Lookups           Figures `json:"lookups"`
+	Connections       uint64  `json:"https_connections"`
+	Starved           uint64  `json:"starved,omitzero"`
+	Flood             uint64  `json:"flood,omitzero"`
 }
 
 // phoneFigures returns those of the phones' fresh spends that were due in seconds from to to-1, or nil if there were none.
-func (r *Report) phoneFigures(from, to int) *Figures {
-	var tallies []*Tally
+func (r *Report) phoneFigures(from, to int) *PhoneSpends {
+	var all []*Tally
+	var carried [carriers][]*Tally
 	for i := from; i < to; i++ {
-		tallies = append(tallies, &r.Seconds[i].Phones)
+		all = append(all, &r.Seconds[i].Phones)
+		for c := range carriers {
+			carried[c] = append(carried[c], &r.Seconds[i].Carriers[c])
+		}
 	}
-	if f := figuresOf(tallies...); f.Offered > 0 {
-		return &f
+	spends := &PhoneSpends{figuresOf(all...), map[string]Figures{}}
+	if spends.Offered == 0 {
+		return nil
 	}
-	return nil
+	for c, name := range carrierNames {
+		if f := figuresOf(carried[c]...); f.Offered > 0 {
+			spends.Carriers[name] = f
+		}
+	}
+	return spends
 }
 
 // crowd is every phone of a run. Each sends one request, as a new device, and is gone.
@@ -76,7 +109,9 @@ type crowd struct {
 	tallies        *PhoneTallies
 	maker          ed25519.PrivateKey // nil if they all show bench's own token
 	network        proof.Hash
-	files          atomic.Int64 // that may still be opened
+	files          int64 // how many connections may be open
+	open           atomic.Int64
+	fallbacks      *rate.Limiter
 	inFlight       atomic.Int64
 }
 
@@ -94,21 +129,34 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies) (*crowd, e
 	p := &crowd{sockets: sockets, tallies: tallies, maker: config.PhoneMaker, network: config.Network.ID}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
-	p.files.Store(int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles)
+	p.files = int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles
+	perSecond := fallbacksPerCore * runtime.GOMAXPROCS(0)
+	p.fallbacks = rate.NewLimiter(rate.Limit(perSecond), perSecond/4)
 	carrier := phoneCarriers[config.PhoneCarrier]
-	if carrier == client.Auto {
-		p.browserShare = browserShare
-	}
-	p.apps = c.Devices(client.DeviceOptions{Calls: carrier, Dial: p.dial, DialDatagram: sockets.dial, Seal: sealCheaply})
+	p.browserShare = map[client.CallCarrier]float64{client.Auto: browserShare, client.HTTPS: 1}[carrier]
+	p.apps = c.Devices(client.DeviceOptions{Calls: carrier, Dial: p.dial, DialDatagram: sockets.dial, MayConnect: p.mayFallBack, Seal: sealCheaply})
 	p.browsers = c.Devices(client.DeviceOptions{Calls: client.HTTPS, Dial: p.dial})
 	return p, nil
 }
 
-func (p *crowd) devices() *client.Devices {
+// pick is a picker of new phones.
+func (p *crowd) pick(ctx context.Context) (context.Context, singleCalls, *trip) {
+	devices, t := p.apps, new(trip)
 	if rand.Float64() < p.browserShare {
-		return p.browsers
+		devices, t.carrier = p.browsers, byHTTPS
 	}
-	return p.apps
+	return t.attach(ctx), phoneCalls{devices, p.newToken()}, t
+}
+
+// mayFallBack decides whether a phone that began by datagram gets a connection. Real phones
+// each have a processor for the handshake. Here thousands at once would take all of bench's,
+// so that the other phones went unserved and turned to HTTPS too. One that is held back
+// goes on by datagram, and its wait counts as usual.
+func (p *crowd) mayFallBack(ctx context.Context) bool {
+	t := tripOf(ctx)
+	allowed := p.open.Load() < min(maxOpenForFallback, p.files/2) && p.fallbacks.Allow()
+	t.carrier, t.heldBack = byFallback, t.heldBack || !allowed
+	return allowed
 }
 
 // newToken does what a wallet maker's server does for a new device.
@@ -130,20 +178,20 @@ func (p *crowd) close() {
 var errNoFiles = &net.OpError{Op: "dial", Net: "tcp", Err: errors.New("bench has too many connections open")}
 
 func (p *crowd) dial(ctx context.Context, network, address string) (net.Conn, error) {
-	if p.files.Add(-1) < 0 {
-		p.files.Add(1)
+	if p.open.Add(1) > p.files {
+		p.open.Add(-1)
 		atomic.AddUint64(&p.tallies.Starved, 1)
 		return nil, errNoFiles
 	}
 	conn, err := (&net.Dialer{Timeout: 3 * time.Second, KeepAlive: -1}).DialContext(ctx, network, address)
 	if err != nil {
-		p.files.Add(1)
+		p.open.Add(-1)
 		return nil, err
 	}
 	atomic.AddUint64(&p.tallies.Connections, 1)
 	// A port that waited out a minute after each phone would allow 470 of them a second.
 	_ = conn.(*net.TCPConn).SetLinger(0)
-	return phoneConn{conn, sync.OnceFunc(func() { p.files.Add(1) })}, nil
+	return phoneConn{conn, sync.OnceFunc(func() { p.open.Add(-1) })}, nil
 }
 
 type phoneConn struct {
@@ -157,14 +205,15 @@ func (c phoneConn) Close() error {
 }
 
 // phoneCalls are the calls of a client, each made by another phone.
-type phoneCalls struct{ *crowd }
+type phoneCalls struct {
+	devices *client.Devices
+	token   string
+}
 
 func (p phoneCalls) SpendSigned(ctx context.Context, spend proof.SignedSpend) (client.Result, error) {
-	return p.devices().SpendSigned(ctx, p.newToken(), spend)
+	return p.devices.SpendSigned(ctx, p.token, spend)
 }
 
 func (p phoneCalls) Lookup(ctx context.Context, id proof.Hash, minRound uint64) (client.Result, error) {
-	return p.devices().Lookup(ctx, p.newToken(), id, minRound)
+	return p.devices.Lookup(ctx, p.token, id, minRound)
 }
-
-func (phoneCalls) Close() {}

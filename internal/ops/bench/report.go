@@ -65,7 +65,9 @@ type Second struct {
 	Fresh  Tally   `json:"fresh"`            // the fresh spends that were due in it
 	Shards []Tally `json:"shards,omitempty"` // the same spends, for each of the report's Shards
 	Phones Tally   `json:"phones"`           // those of them that came from phones
-	Proofs uint64  `json:"proofs"`           // the certified answers that arrived in it, to fresh spends and rivals
+	// Carriers divides the phones' spends by how they travelled. Those that bench never sent are in none.
+	Carriers [carriers]Tally `json:"carriers"`
+	Proofs   uint64          `json:"proofs"` // the certified answers that arrived in it, to fresh spends and rivals
 }
 
 // Report is the raw result of one run, or of several merged. While a run lasts,
@@ -119,6 +121,9 @@ func (r *Report) update(e *expectation, change func(*Tally)) {
 	change(&second.Fresh)
 	if e.phone {
 		change(&second.Phones)
+	}
+	if e.carried != nil {
+		change(e.carried)
 	}
 	if place := r.shardOf(e.subtree); place >= 0 {
 		change(&second.Shards[place])

@@ -223,12 +223,16 @@ func (r *run) unsent(e *expectation) {
 	r.inFlight.Add(-1)
 }
 
-func (r *run) receive(conn *connection, result *client.Result) {
+// receive takes a result, and the trip of the phone that got it, if one did.
+func (r *run) receive(conn *connection, result *client.Result, phone *trip) {
 	now, final := r.now(), result.Outcome != client.Accepted
 	e := conn.recall(result.Tag, final)
 	if !final {
 		r.history.received(now, &e, result, "")
 		return
+	}
+	if phone != nil {
+		r.report.recordTrip(&e, phone)
 	}
 	fault := e.fault(result, r.before.Round)
 	if c := result.Checkpoint; c != nil && c != conn.seen.Load() {

@@ -33,6 +33,9 @@ type sharedSockets struct {
 
 type sharedSocket struct {
 	*udp.Socket
+	reading sync.Mutex // held from when a datagram leaves the socket until its phone has it
+	batch   []udp.Datagram
+
 	mu     sync.Mutex
 	phones map[datagram.ID]func([]byte)
 }
@@ -45,9 +48,9 @@ func openSharedSockets() (*sharedSockets, error) {
 			s.close()
 			return nil, err
 		}
-		socket := &sharedSocket{Socket: opened, phones: map[datagram.ID]func([]byte){}}
+		socket := &sharedSocket{Socket: opened, batch: udp.NewBatch(datagram.MaxWholeSize + 1), phones: map[datagram.ID]func([]byte){}}
 		s.all = append(s.all, socket)
-		s.readers.Go(socket.read)
+		s.readers.Go(func() { socket.Watch(socket.deliver) })
 	}
 	return s, nil
 }
@@ -73,14 +76,13 @@ func (s *sharedSockets) close() {
 	s.readers.Wait()
 }
 
-func (s *sharedSocket) read() {
-	batch := udp.NewBatch(datagram.MaxWholeSize + 1)
-	for {
-		n, err := s.Read(batch)
-		if err != nil {
-			return
-		}
-		for _, d := range batch[:n] {
+// deliver hands all that has come to the phones that it is for.
+func (s *sharedSocket) deliver() {
+	s.reading.Lock()
+	defer s.reading.Unlock()
+	for n := len(s.batch); n == len(s.batch); {
+		n = s.Poll(s.batch)
+		for _, d := range s.batch[:n] {
 			m, ok := datagram.Parse(d.Data)
 			s.mu.Lock()
 			receive := s.phones[m.ID]
@@ -92,7 +94,7 @@ func (s *sharedSocket) read() {
 	}
 }
 
-func (s *sharedSockets) dial(_ context.Context, address string, receive func([]byte)) (io.WriteCloser, error) {
+func (s *sharedSockets) dial(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error) {
 	to, known := s.addresses.Load(address)
 	if !known {
 		found, err := net.ResolveUDPAddr("udp", address)
@@ -103,11 +105,12 @@ func (s *sharedSockets) dial(_ context.Context, address string, receive func([]b
 		s.addresses.Store(address, to)
 	}
 	socket := s.all[s.turn.Add(1)/phonesInARow%phoneSockets]
-	return &phoneSocket{shared: socket, to: udp.Path{Remote: to.(netip.AddrPort)}, receive: receive, flooder: s.flooder}, nil
+	return &phoneSocket{trip: tripOf(ctx), shared: socket, to: udp.Path{Remote: to.(netip.AddrPort)}, receive: receive, flooder: s.flooder}, nil
 }
 
 // phoneSocket is one phone's use of a shared socket. It gets the datagrams that have the ID of its first.
 type phoneSocket struct {
+	trip    *trip
 	shared  *sharedSocket
 	to      udp.Path
 	receive func([]byte) // nil once it is registered
@@ -123,6 +126,7 @@ func (p *phoneSocket) Write(b []byte) (int, error) {
 		p.shared.mu.Unlock()
 		p.id, p.receive = m.ID, nil
 	}
+	p.trip.sent(m.Kind)
 	d := udp.Datagram{Path: p.to, Data: b}
 	p.shared.Write([]udp.Datagram{d})
 	if p.flooder != nil && m.Kind == datagram.Request {
@@ -131,6 +135,9 @@ func (p *phoneSocket) Write(b []byte) (int, error) {
 	}
 	return len(b), nil
 }
+
+// CatchUp keeps a phone from blaming the gateway when it is bench's reader that is late.
+func (p *phoneSocket) CatchUp() { p.shared.deliver() }
 
 func (p *phoneSocket) Close() error {
 	p.shared.mu.Lock()

@@ -42,7 +42,7 @@ type Period struct {
 	Figures
 	Proofs uint64         `json:"proofs"`           // certified answers that arrived in the period, whenever they were due
 	Shards []ShardFigures `json:"shards,omitempty"` // of a window
-	Phones *Figures       `json:"phones,omitzero"`  // of a window
+	Phones *PhoneSpends   `json:"phones,omitzero"`  // of a window
 }
 
 // Window is Period with each shard's figures too, and the phones'.
@@ -115,7 +115,11 @@ func (r *Report) Summary() *Summary {
 		Start: r.Start, Duration: r.Duration.Seconds(), Interrupted: r.Interrupted, Connections: r.Connections, Seed: r.Seed,
 	}
 	if whole.Phones != nil {
-		s.Phones = &PhoneFigures{*whole.Phones, figuresOf(&r.Phones.Lookups), r.Phones.Connections, r.Phones.Starved, r.Phones.Flood}
+		p := &r.Phones
+		s.Phones = &PhoneFigures{
+			PhoneSpends: *whole.Phones, Repeats: p.Repeats, RepeatsPerRequest: p.Repeats.perRequest(), HeldBack: p.HeldBack,
+			Lookups: figuresOf(&p.Lookups), Connections: p.Connections, Starved: p.Starved, Flood: p.Flood,
+		}
 	}
 	s.add(&k[rival].Counts)
 	s.Wrong += r.Unverified

@@ -20,7 +20,7 @@ type target interface {
 	// at the latest when it is closed.
 	open(ctx context.Context, calls bool, o client.StreamOptions) (sender, error)
 	// openPhones returns a sender for each of onResults, whose requests each come from a new phone.
-	openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result)) ([]sender, error)
+	openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result, *trip)) ([]sender, error)
 }
 
 // sender is a client.Stream, or single calls made to look like one.
@@ -43,13 +43,13 @@ func (t *liveTarget) WrongAnswers() uint64 {
 	return t.Client.WrongAnswers() + t.crowd.wrongAnswers()
 }
 
-func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result)) (senders []sender, err error) {
+func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result, *trip)) (senders []sender, err error) {
 	t.crowd, err = newCrowd(t.Client, c, tallies)
 	if err != nil {
 		return nil, err
 	}
 	for _, onResult := range onResults {
-		senders = append(senders, newCaller(phoneCalls{t.crowd}, &t.crowd.inFlight, maxPhonesInFlight, onResult))
+		senders = append(senders, newCaller(t.crowd.pick, &t.crowd.inFlight, maxPhonesInFlight, onResult))
 	}
 	return senders, nil
 }
@@ -69,56 +69,62 @@ func (t *liveTarget) open(ctx context.Context, calls bool, o client.StreamOption
 		own.Close()
 		return nil, err
 	}
-	return newCaller(own, &t.calls, maxCallsInFlight, o.OnResult), nil
+	same := func(ctx context.Context) (context.Context, singleCalls, *trip) { return ctx, own, nil }
+	c := newCaller(same, &t.calls, maxCallsInFlight, func(result *client.Result, _ *trip) { o.OnResult(result) })
+	c.closeClient = own.Close
+	return c, nil
 }
 
 // singleCalls are those of a client.Client.
 type singleCalls interface {
 	SpendSigned(context.Context, proof.SignedSpend) (client.Result, error)
 	Lookup(ctx context.Context, id proof.Hash, minRound uint64) (client.Result, error)
-	Close()
 }
 
-func newCaller(calls singleCalls, inFlight *atomic.Int64, limit int64, onResult func(*client.Result)) *caller {
-	c := &caller{client: calls, inFlight: inFlight, limit: limit, onResult: onResult}
+// picker returns the client for one call, the context to call it with, and its trip if it is a phone.
+type picker func(context.Context) (context.Context, singleCalls, *trip)
+
+func newCaller(pick picker, inFlight *atomic.Int64, limit int64, onResult func(*client.Result, *trip)) *caller {
+	c := &caller{pick: pick, closeClient: func() {}, inFlight: inFlight, limit: limit, onResult: onResult}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
 
 // caller sends each request as a single call, in a goroutine of its own.
 type caller struct {
-	client   singleCalls
-	inFlight *atomic.Int64
-	limit    int64
-	onResult func(*client.Result)
-	ctx      context.Context
-	cancel   context.CancelFunc
-	calls    sync.WaitGroup
+	pick        picker
+	closeClient func()
+	inFlight    *atomic.Int64
+	limit       int64
+	onResult    func(*client.Result, *trip)
+	ctx         context.Context
+	cancel      context.CancelFunc
+	calls       sync.WaitGroup
 }
 
 var errTooManyCalls = errors.New("too many single calls are waiting for answers")
 
 func (c *caller) SpendSigned(tag uint64, spend *proof.SignedSpend) error {
 	own := *spend
-	return c.call(tag, func(result *client.Result) { *result, _ = c.client.SpendSigned(c.ctx, own) })
+	return c.call(tag, func(ctx context.Context, by singleCalls) (client.Result, error) { return by.SpendSigned(ctx, own) })
 }
 
 func (c *caller) Lookup(tag uint64, id proof.Hash, minRound uint64) error {
-	return c.call(tag, func(result *client.Result) { *result, _ = c.client.Lookup(c.ctx, id, minRound) })
+	return c.call(tag, func(ctx context.Context, by singleCalls) (client.Result, error) { return by.Lookup(ctx, id, minRound) })
 }
 
-// call runs fill, which may drop its error: the result says the same.
-func (c *caller) call(tag uint64, fill func(*client.Result)) error {
+// call runs ask, and drops its error: the result says the same.
+func (c *caller) call(tag uint64, ask func(context.Context, singleCalls) (client.Result, error)) error {
 	if c.inFlight.Add(1) > c.limit {
 		c.inFlight.Add(-1)
 		return errTooManyCalls
 	}
 	c.calls.Go(func() {
 		defer c.inFlight.Add(-1)
-		result := new(client.Result)
-		fill(result)
+		ctx, by, phone := c.pick(c.ctx)
+		result, _ := ask(ctx, by)
 		result.Tag = tag
-		c.onResult(result)
+		c.onResult(&result, phone)
 	})
 	return nil
 }
@@ -126,5 +132,5 @@ func (c *caller) call(tag uint64, fill func(*client.Result)) error {
 func (c *caller) Close() {
 	c.cancel()
 	c.calls.Wait()
-	c.client.Close()
+	c.closeClient()
 }

@@ -45,6 +45,13 @@ func (s *Summary) String() string {
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
 	}
+	byCarrier := func(p *PhoneSpends) {
+		for _, name := range carrierNames {
+			if f, used := p.Carriers[name]; used {
+				line("  "+name, "%v", f)
+			}
+		}
+	}
 	line("spends", "%v", s.Counts)
 	line("rate", "%.0f certified a second, over %.1f s and %d connections", s.Rate, s.Duration, s.Connections)
 	line("wait", "%v", s.Waits)
@@ -55,6 +62,8 @@ func (s *Summary) String() string {
 	}
 	if p := s.Phones; p != nil {
 		line("phones", "%v; %d HTTPS connections", p.Figures, p.Connections)
+		byCarrier(&p.PhoneSpends)
+		line("  repeats", "%.3f datagrams a request: %d hellos, %d sealed requests", p.RepeatsPerRequest, p.Repeats.Hellos, p.Repeats.Requests)
 		line("  lookups", "%v", p.Lookups)
 		if p.Flood > 0 {
 			line("  flood", "%d datagrams", p.Flood)
@@ -64,7 +73,8 @@ func (s *Summary) String() string {
 	if w := s.Window; w != nil {
 		line(fmt.Sprintf("%d-%d s", w.From, w.To), "%v", w.Figures)
 		if w.Phones != nil {
-			line("  phones", "%v", w.Phones)
+			line("  phones", "%v", w.Phones.Figures)
+			byCarrier(w.Phones)
 		}
 		shards = w.Shards
 	}
@@ -109,6 +119,9 @@ func (s *Summary) notes() (notes []string) {
 	}
 	if s.Phones != nil && s.Phones.Starved > 0 {
 		notes = append(notes, fmt.Sprintf("%d times a phone waited because bench could open no more files: raise ulimit -n, or run several", s.Phones.Starved))
+	}
+	if s.Phones != nil && s.Phones.HeldBack > 0 {
+		notes = append(notes, fmt.Sprintf("%d phones turned to HTTPS faster than bench can shake hands, and went on by datagram: real ones would have connected", s.Phones.HeldBack))
 	}
 	if s.Unground > 0 {
 		notes = append(notes, fmt.Sprintf(`%d of the "full" spends found no full bucket to aim at`, s.Unground))

@@ -72,3 +72,11 @@ func (s *Socket) Address() netip.AddrPort { return s.conn.LocalAddr().(*net.UDPA
 
 // Close makes Read fail.
 func (s *Socket) Close() error { return s.conn.Close() }
+
+// Watch calls arrived at once, and then whenever more datagrams may have come, until the socket
+// is closed. arrived must Poll until it gets less than a full batch. It takes the place of Read.
+func (s *Socket) Watch(arrived func()) {
+	if raw, err := s.conn.SyscallConn(); err == nil {
+		_ = raw.Read(func(uintptr) (done bool) { arrived(); return false }) // fails once the socket is closed
+	}
+}

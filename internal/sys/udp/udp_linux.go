@@ -89,7 +89,15 @@ func move(trap, fd uintptr, headers []mmsghdr) (int, syscall.Errno) {
 }
 
 // Read implements Conn.
-func (s *Socket) Read(batch []Datagram) (n int, err error) {
+func (s *Socket) Read(batch []Datagram) (int, error) { return s.receive(batch, true) }
+
+// Poll is Read without the wait: it returns 0 if nothing has come.
+func (s *Socket) Poll(batch []Datagram) int {
+	n, _ := s.receive(batch, false)
+	return n
+}
+
+func (s *Socket) receive(batch []Datagram, wait bool) (n int, err error) {
 	c := calls.Get().(*call)
 	defer calls.Put(c)
 	batch = batch[:min(len(batch), BatchSize)]
@@ -97,10 +105,14 @@ func (s *Socket) Read(batch []Datagram) (n int, err error) {
 		c.point(i, d.Data[:cap(d.Data)])
 	}
 	var errno syscall.Errno
-	err = s.raw.Read(func(fd uintptr) (done bool) {
-		n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)])
-		return errno != unix.EAGAIN
-	})
+	if wait {
+		err = s.raw.Read(func(fd uintptr) (done bool) {
+			n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)])
+			return errno != unix.EAGAIN
+		})
+	} else {
+		err = s.raw.Control(func(fd uintptr) { n, errno = move(unix.SYS_RECVMMSG, fd, c.headers[:len(batch)]) })
+	}
 	if err != nil {
 		return 0, err
 	}

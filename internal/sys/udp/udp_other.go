@@ -2,7 +2,10 @@
 
 package udp
 
-import "net/netip"
+import (
+	"net/netip"
+	"syscall"
+)
 
 type system struct{}
 
@@ -20,6 +23,25 @@ func (s *Socket) Read(batch []Datagram) (int, error) {
 	}
 	batch[0] = Datagram{Path{Remote: netip.AddrPortFrom(from.Addr().Unmap(), from.Port())}, buffer[:n]}
 	return 1, nil
+}
+
+// Poll is Read without the wait: it returns 0 if nothing has come. It does not say who sent them.
+func (s *Socket) Poll(batch []Datagram) (n int) {
+	raw, err := s.conn.SyscallConn()
+	if err != nil {
+		return 0
+	}
+	_ = raw.Control(func(fd uintptr) { // fails once the socket is closed
+		for ; n < len(batch); n++ {
+			buffer := batch[n].Data[:cap(batch[n].Data)]
+			size, err := syscall.Read(int(fd), buffer)
+			if err != nil {
+				return
+			}
+			batch[n] = Datagram{Data: buffer[:size]}
+		}
+	})
+	return n
 }
 
 // Write implements Conn.
