@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/bench"
-	"keelstone.example/keelstone/internal/sys/hugeheap"
 )
 
 func init() { register(groupUse, newBenchCommand) }
@@ -121,11 +119,7 @@ func (f *benchFlags) run(cmd *cobra.Command) (err error) {
 		}
 		defer stop()
 	}
-	if f.config.CallShare+f.config.PhoneShare > 0 && os.Getenv("GOGC") == "" {
-		// The heap is then mostly waiting calls, which the default would scan several times a round.
-		defer debug.SetGCPercent(debug.SetGCPercent(400))
-	}
-	hugeheap.Reserve()
+	defer bench.PrepareHeap(f.config)()
 	report, err := bench.Run(cmd.Context(), c, f.config)
 	bar.clear()
 	if report == nil {

@@ -28,3 +28,11 @@ func TestCheapSealsOpenAndDiffer(t *testing.T) {
 		}
 	}
 }
+
+func BenchmarkSeal(b *testing.B) {
+	private, _ := ecdh.X25519().GenerateKey(rand.Reader)
+	key := [32]byte(private.PublicKey().Bytes())
+	for b.Loop() {
+		_, _, _, _ = sealCheaply(key, []byte("info"), nil, make([]byte, 400), "export")
+	}
+}
