@@ -129,9 +129,9 @@ func (c *call) open(ctx context.Context, a machine.Action) {
 	if a.Carrier == machine.Datagram {
 		c.tries[a.Try] = &datagramTry{call: c, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
 	} else if !c.client.mayConnect(ctx) {
-		c.tries[a.Try] = forbiddenTry{c, a.Try}
+		c.tries[a.Try] = forbiddenTry{c, a.Try, c.client.route.order[a.Gateway]}
 	} else {
-		c.client.connectDevice()
+		c.client.connectDevice(a.Gateway)
 		c.tries[a.Try] = &httpsTry{call: c, gateway: c.client.gateway(a.Gateway)}
 	}
 	c.tries[a.Try].open(ctx)
@@ -161,7 +161,7 @@ func (c *call) mailbox() func(work func()) {
 
 func (c *call) checkRounds(ctx context.Context, turn int) {
 	c.suspected = true
-	c.client.connectDevice()
+	c.client.connectDevice(turn)
 	g, post := c.client.gateway(turn), c.mailbox()
 	go func() {
 		evidence, cut := c.client.newestCut(ctx, g)

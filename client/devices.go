@@ -66,20 +66,21 @@ func (d *Devices) newDevice(token string) *Client {
 	return c
 }
 
-// connectDevice gives a device connections of its own. It does nothing for any other client.
-func (c *Client) connectDevice() {
-	if !c.borrowing {
+// connectDevice gives a device its own connection to a gateway. It does nothing for any other client.
+func (c *Client) connectDevice(turn int) {
+	i := c.route.order[turn%len(c.gateways)]
+	if c.crowd == nil || c.gateways[i] != c.crowd.common.gateways[i] {
 		return
 	}
-	c.borrowing, c.gateways = false, slices.Clone(c.gateways)
-	for i, g := range c.gateways {
-		url := g.url
-		if c.paths.TLS.InsecureSkipVerify {
-			url = strings.Replace(url, "http:", "https:", 1)
-		}
-		c.gateways[i] = c.newGateway(url)
-		c.gateways[i].token = c.callToken
+	if c.borrowing {
+		c.borrowing, c.gateways = false, slices.Clone(c.gateways)
 	}
+	url := c.gateways[i].url
+	if c.paths.TLS.InsecureSkipVerify {
+		url = strings.Replace(url, "http:", "https:", 1)
+	}
+	c.gateways[i] = c.newGateway(url)
+	c.gateways[i].token = c.callToken
 }
 
 func (c *Client) mayConnect(ctx context.Context) bool {
@@ -92,12 +93,24 @@ var errForbidden = errors.New("the load test has no room for another connection"
 type forbiddenTry struct {
 	call   *call
 	number int // tells it from the call's other tries
+	index  int // of the client's gateways
 }
 
-func (t forbiddenTry) open(context.Context) { t.call.step(t, t.call.unsent(errForbidden)) }
-func (forbiddenTry) send(context.Context)   {}
-func (forbiddenTry) repeat()                {}
-func (forbiddenTry) close()                 {}
+// open says Hello again in place of the handshake. A real device would have got through
+// by HTTPS, so it has no rule of its own for Hellos that were lost before it turned.
+func (t forbiddenTry) open(context.Context) {
+	for _, other := range t.call.tries {
+		if d, ok := other.(*datagramTry); ok && d.index == t.index && !d.sealed {
+			d.repeat()
+			break
+		}
+	}
+	t.call.step(t, t.call.unsent(errForbidden))
+}
+
+func (forbiddenTry) send(context.Context) {}
+func (forbiddenTry) repeat()              {}
+func (forbiddenTry) close()               {}
 
 // catchUp fetches what lies unread in sockets that the call shares with other devices.
 func (c *call) catchUp() {
@@ -111,8 +124,10 @@ func (c *call) catchUp() {
 }
 
 func (c *Client) closeDevice() {
-	if !c.borrowing {
-		c.Close()
+	for i, g := range c.gateways {
+		if g != c.crowd.common.gateways[i] {
+			g.transport.CloseIdle()
+		}
 	}
 }
 

@@ -102,14 +102,14 @@ func (c *connections) open(ctx context.Context, t target, interim bool, onResult
 	return group.Wait()
 }
 
-func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, onResult func(*connection, *client.Result, *trip)) error {
+func (c *connections) openPhones(t target, config Config, tallies *PhoneTallies, behind func() bool, onResult func(*connection, *client.Result, *trip)) error {
 	var onResults []func(*client.Result, *trip)
 	for range phoneGroups {
 		conn := &connection{number: len(c.all) + 1, calls: true, phones: true}
 		c.phones = append(c.phones, conn)
 		onResults = append(onResults, func(result *client.Result, t *trip) { onResult(conn, result, t) })
 	}
-	senders, err := t.openPhones(config, tallies, onResults)
+	senders, err := t.openPhones(config, tallies, behind, onResults)
 	for i, s := range senders {
 		c.phones[i].sender = s
 	}

@@ -60,6 +60,7 @@ func fill(batch []request, plan planner) (_ []request, more bool) {
 func (l *lane) pace(ctx context.Context, r *run) {
 	nap := time.NewTimer(0)
 	defer func() {
+		r.nextDue.Store(int64(never))
 		for range l.planned { // until the planner has stopped too
 		}
 	}()
@@ -67,6 +68,7 @@ func (l *lane) pace(ctx context.Context, r *run) {
 		for i := range batch {
 			request := &batch[i]
 			now := r.now()
+			r.nextDue.Store(int64(request.at))
 			if now < request.at {
 				nap.Reset(max(request.at-now, minNap))
 				select {

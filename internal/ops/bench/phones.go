@@ -112,10 +112,11 @@ type crowd struct {
 	files          int64 // how many connections may be open
 	open           atomic.Int64
 	fallbacks      *rate.Limiter
+	behind         func() bool // whether bench is sending late
 	inFlight       atomic.Int64
 }
 
-func newCrowd(c *client.Client, config Config, tallies *PhoneTallies) (*crowd, error) {
+func newCrowd(c *client.Client, config Config, tallies *PhoneTallies, behind func() bool) (*crowd, error) {
 	sockets, err := openSharedSockets()
 	if err != nil {
 		return nil, err
@@ -126,7 +127,7 @@ func newCrowd(c *client.Client, config Config, tallies *PhoneTallies) (*crowd, e
 			return nil, err
 		}
 	}
-	p := &crowd{sockets: sockets, tallies: tallies, maker: config.PhoneMaker, network: config.Network.ID}
+	p := &crowd{sockets: sockets, tallies: tallies, behind: behind, maker: config.PhoneMaker, network: config.Network.ID}
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // cannot fail with these arguments
 	p.files = int64(min(files.Cur, 1<<30)) - int64(config.Connections) - spareFiles
@@ -154,7 +155,7 @@ func (p *crowd) pick(ctx context.Context) (context.Context, singleCalls, *trip) 
 // goes on by datagram, and its wait counts as usual.
 func (p *crowd) mayFallBack(ctx context.Context) bool {
 	t := tripOf(ctx)
-	allowed := p.open.Load() < min(maxOpenForFallback, p.files/2) && p.fallbacks.Allow()
+	allowed := !p.behind() && p.open.Load() < min(maxOpenForFallback, p.files/2) && p.fallbacks.Allow()
 	t.carrier, t.heldBack = byFallback, t.heldBack || !allowed
 	return allowed
 }

@@ -16,6 +16,7 @@ import (
 
 const (
 	watchEvery     = 20 * time.Millisecond
+	behindBy       = 10 * time.Millisecond
 	progressEvery  = time.Second
 	interruptGrace = 3 * time.Second // for the answers to what has been sent
 )
@@ -35,7 +36,8 @@ type run struct {
 	history     *history     // nil without one
 	report      *Report
 	inFlight    atomic.Int64
-	examples    sync.Mutex // guards report.Examples
+	nextDue     atomic.Int64 // of the request that some lane is about to send
+	examples    sync.Mutex   // guards report.Examples
 }
 
 // Run loads the network through c, which retries for as long as its own
@@ -75,7 +77,7 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	}
 	err = r.connections.open(ctx, t, r.history != nil, r.receive)
 	if err == nil && config.PhoneShare > 0 {
-		err = r.connections.openPhones(t, config, &r.report.Phones, r.receive)
+		err = r.connections.openPhones(t, config, &r.report.Phones, r.behind, r.receive)
 	}
 	if err == nil {
 		err = r.startClock(ctx)
@@ -89,6 +91,9 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 }
 
 func (r *run) now() time.Duration { return time.Since(r.start) }
+
+// behind reports whether bench is short of processor time.
+func (r *run) behind() bool { return r.now()-time.Duration(r.nextDue.Load()) > behindBy }
 
 func (r *run) startLanes(ctx context.Context) ([]*lane, error) {
 	seeds := rand.New(rand.NewPCG(r.Seed, 0))

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/sys/udp"
@@ -18,6 +19,8 @@ const (
 	phoneSockets = 64
 	// phonesInARow use the same socket, so that their answers are read in batches.
 	phonesInARow = 32
+	// A socket that was emptied within justRead is not read again for a timer.
+	justRead = time.Millisecond
 )
 
 // sharedSockets carry all the phones' datagrams, as a carrier's NAT would. A
@@ -35,6 +38,8 @@ type sharedSocket struct {
 	*udp.Socket
 	reading sync.Mutex // held from when a datagram leaves the socket until its phone has it
 	batch   []udp.Datagram
+	opened  time.Time
+	emptied atomic.Int64 // all that came up to this long after opened has been delivered
 
 	mu     sync.Mutex
 	phones map[datagram.ID]func([]byte)
@@ -48,7 +53,7 @@ func openSharedSockets() (*sharedSockets, error) {
 			s.close()
 			return nil, err
 		}
-		socket := &sharedSocket{Socket: opened, batch: udp.NewBatch(datagram.MaxWholeSize + 1), phones: map[datagram.ID]func([]byte){}}
+		socket := &sharedSocket{Socket: opened, opened: time.Now(), batch: udp.NewBatch(datagram.MaxWholeSize + 1), phones: map[datagram.ID]func([]byte){}}
 		s.all = append(s.all, socket)
 		s.readers.Go(func() { socket.Watch(socket.deliver) })
 	}
@@ -80,6 +85,8 @@ func (s *sharedSockets) close() {
 func (s *sharedSocket) deliver() {
 	s.reading.Lock()
 	defer s.reading.Unlock()
+	began := time.Now()
+	defer func() { s.emptied.Store(int64(began.Sub(s.opened))) }()
 	for n := len(s.batch); n == len(s.batch); {
 		n = s.Poll(s.batch)
 		for _, d := range s.batch[:n] {
@@ -137,7 +144,11 @@ func (p *phoneSocket) Write(b []byte) (int, error) {
 }
 
 // CatchUp keeps a phone from blaming the gateway when it is bench's reader that is late.
-func (p *phoneSocket) CatchUp() { p.shared.deliver() }
+func (p *phoneSocket) CatchUp() {
+	if s := p.shared; time.Since(s.opened)-time.Duration(s.emptied.Load()) > justRead {
+		s.deliver()
+	}
+}
 
 func (p *phoneSocket) Close() error {
 	p.shared.mu.Lock()

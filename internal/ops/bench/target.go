@@ -20,7 +20,7 @@ type target interface {
 	// at the latest when it is closed.
 	open(ctx context.Context, calls bool, o client.StreamOptions) (sender, error)
 	// openPhones returns a sender for each of onResults, whose requests each come from a new phone.
-	openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result, *trip)) ([]sender, error)
+	openPhones(c Config, tallies *PhoneTallies, behind func() bool, onResults []func(*client.Result, *trip)) ([]sender, error)
 }
 
 // sender is a client.Stream, or single calls made to look like one.
@@ -43,8 +43,8 @@ func (t *liveTarget) WrongAnswers() uint64 {
 	return t.Client.WrongAnswers() + t.crowd.wrongAnswers()
 }
 
-func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, onResults []func(*client.Result, *trip)) (senders []sender, err error) {
-	t.crowd, err = newCrowd(t.Client, c, tallies)
+func (t *liveTarget) openPhones(c Config, tallies *PhoneTallies, behind func() bool, onResults []func(*client.Result, *trip)) (senders []sender, err error) {
+	t.crowd, err = newCrowd(t.Client, c, tallies, behind)
 	if err != nil {
 		return nil, err
 	}
