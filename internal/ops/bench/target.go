@@ -85,7 +85,7 @@ type singleCalls interface {
 type picker func(context.Context) (context.Context, singleCalls, *trip)
 
 func newCaller(pick picker, inFlight *atomic.Int64, limit int64, onResult func(*client.Result, *trip)) *caller {
-	c := &caller{pick: pick, closeClient: func() {}, inFlight: inFlight, limit: limit, onResult: onResult}
+	c := &caller{idle: make(chan func()), pick: pick, closeClient: func() {}, inFlight: inFlight, limit: limit, onResult: onResult}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	return c
 }
@@ -99,6 +99,7 @@ type caller struct {
 	onResult    func(*client.Result, *trip)
 	ctx         context.Context
 	cancel      context.CancelFunc
+	idle        chan func()
 	calls       sync.WaitGroup
 }
 
@@ -119,7 +120,7 @@ func (c *caller) call(tag uint64, ask func(context.Context, singleCalls) (client
 		c.inFlight.Add(-1)
 		return errTooManyCalls
 	}
-	c.calls.Go(func() {
+	c.start(func() {
 		defer c.inFlight.Add(-1)
 		ctx, by, phone := c.pick(c.ctx)
 		result, _ := ask(ctx, by)
@@ -127,6 +128,24 @@ func (c *caller) call(tag uint64, ask func(context.Context, singleCalls) (client
 		c.onResult(&result, phone)
 	})
 	return nil
+}
+
+// start runs work on a goroutine that an earlier call has left, if there is one. A new one would have to grow its stack.
+func (c *caller) start(work func()) {
+	select {
+	case c.idle <- work:
+	default:
+		c.calls.Go(func() {
+			for work(); ; {
+				select {
+				case next := <-c.idle:
+					next()
+				case <-c.ctx.Done():
+					return
+				}
+			}
+		})
+	}
 }
 
 func (c *caller) Close() {
