@@ -17,7 +17,18 @@ import (
 // sealingWalks holds maps from a gateway's key to a *sealingWalk.
 var sealingWalks = sync.Pool{New: func() any { return map[[32]byte]*sealingWalk{} }}
 
-type sealingWalk struct{ public, publicStep, shared, sharedStep edwards25519.Point }
+// exchangeBatch exchanges share one field inversion.
+const exchangeBatch = 32
+
+type sealingWalk struct {
+	public, publicStep, shared, sharedStep edwards25519.Point
+
+	encoded [2 * exchangeBatch][32]byte // each one-time key, and then its shared secret
+	left    int                         // unused ones
+
+	schedule     *datagram.Schedule
+	info, export string // that the schedule is for
+}
 
 func newSealingWalk(gatewayKey [32]byte) (*sealingWalk, error) {
 	// On the Edwards curve y = (u-1)/(u+1). Either sign of x gives the same secrets.
@@ -38,26 +49,50 @@ func newSealingWalk(gatewayKey [32]byte) (*sealingWalk, error) {
 	return w, nil
 }
 
-func nextExchange(gatewayKey [32]byte) (enc, shared []byte, err error) {
+// refill steps both points, and encodes each as u = (Z+Y)/(Z-Y) with Montgomery's trick.
+func (w *sealingWalk) refill() {
+	var points [len(w.encoded)]struct{ above, below, before field.Element }
+	product := new(field.Element).One()
+	for i := range points {
+		point, step := &w.public, &w.publicStep
+		if i%2 == 1 {
+			point, step = &w.shared, &w.sharedStep
+		}
+		_, y, z, _ := point.Add(point, step).ExtendedCoordinates()
+		p := &points[i]
+		p.above.Add(z, y)
+		p.before = *product
+		product.Multiply(product, p.below.Subtract(z, y))
+	}
+	inverse := product.Invert(product)
+	for i := len(points) - 1; i >= 0; i-- {
+		p := &points[i]
+		copy(w.encoded[i][:], p.above.Multiply(&p.above, p.before.Multiply(&p.before, inverse)).Bytes())
+		inverse.Multiply(inverse, &p.below)
+	}
+	w.left = len(points)
+}
+
+// sealCheaply is a datagram.Sealer.
+func sealCheaply(gatewayKey [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error) {
 	walks := sealingWalks.Get().(map[[32]byte]*sealingWalk)
 	defer sealingWalks.Put(walks)
 	w := walks[gatewayKey]
 	if w == nil {
 		w, err = newSealingWalk(gatewayKey)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, nil, err
 		}
 		walks[gatewayKey] = w
 	}
-	return w.public.Add(&w.public, &w.publicStep).BytesMontgomery(), w.shared.Add(&w.shared, &w.sharedStep).BytesMontgomery(), nil
-}
-
-// sealCheaply is a datagram.Sealer.
-func sealCheaply(gatewayKey [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error) {
-	enc, exchanged, err := nextExchange(gatewayKey)
-	if err != nil {
-		return nil, nil, nil, err
+	if w.schedule == nil || w.info != string(info) || w.export != export {
+		w.schedule, w.info, w.export = datagram.NewSchedule(gatewayKey, info, export), string(info), export
 	}
-	aead, nonce, secret := datagram.NewSchedule(gatewayKey, info, export).Derive((*[32]byte)(enc), (*[32]byte)(exchanged))
-	return enc, aead.Seal(nil, nonce[:], plaintext, associated), secret[:], nil
+	if w.left == 0 {
+		w.refill()
+	}
+	w.left -= 2
+	public := w.encoded[w.left]
+	aead, nonce, secret := w.schedule.Derive(&public, &w.encoded[w.left+1])
+	return public[:], aead.Seal(nil, nonce[:], plaintext, associated), secret[:], nil
 }
