@@ -45,6 +45,10 @@ type sharedSocket struct {
 	phones map[datagram.ID]func([]byte)
 }
 
+func newSharedSocket(opened *udp.Socket) *sharedSocket {
+	return &sharedSocket{Socket: opened, opened: time.Now(), batch: udp.NewBatch(datagram.MaxWholeSize + 1), phones: map[datagram.ID]func([]byte){}}
+}
+
 func openSharedSockets() (*sharedSockets, error) {
 	s := new(sharedSockets)
 	for range phoneSockets {
@@ -53,7 +57,7 @@ func openSharedSockets() (*sharedSockets, error) {
 			s.close()
 			return nil, err
 		}
-		socket := &sharedSocket{Socket: opened, opened: time.Now(), batch: udp.NewBatch(datagram.MaxWholeSize + 1), phones: map[datagram.ID]func([]byte){}}
+		socket := newSharedSocket(opened)
 		s.all = append(s.all, socket)
 		s.readers.Go(func() { socket.Watch(socket.deliver) })
 	}
