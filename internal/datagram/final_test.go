@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
@@ -37,9 +39,10 @@ func TestAFreshProofComesBackWholeAndMostlyInOneDatagram(t *testing.T) {
 		for i := range samples {
 			own := proof.Leaf{ID: chaintest.Hash(i), Payload: proof.Hash{2}, Round: c.Round}
 			whole := freshProof(rng, float64(leaves), own)
-			final := AppendFinal(nil, &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Proof: whole}, &c, own.ID)
+			accepted := &pb.Acceptance{Shard: 3, Term: 100, Index: leaves / 4, Deadline: c.Round + 10}
+			final := AppendFinal(nil, &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Proof: whole, Acceptance: accepted}, &c, own.ID)
 			a, err := ParseFinal(final, c.Network, own.ID, own.Payload)
-			if err != nil || !bytes.Equal(a.Proof, whole) || !bytes.Equal(a.Checkpoint, c.Append(nil)) {
+			if err != nil || !bytes.Equal(a.Proof, whole) || !bytes.Equal(a.Checkpoint, c.Append(nil)) || !proto.Equal(a.Acceptance, accepted) {
 				t.Fatalf("it came back as %v, %v", a, err)
 			}
 			size += len(final) + answerOverhead

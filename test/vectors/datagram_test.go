@@ -70,6 +70,7 @@ type finalCase struct {
 	Final      proof.HexBytes `json:"final"`
 	Checkpoint proof.HexBytes `json:"checkpoint,omitzero"`
 	Proof      proof.HexBytes `json:"proof,omitzero"`
+	Acceptance proof.HexBytes `json:"acceptance,omitzero"`
 }
 
 const gatewayHost = "gateway.example"
@@ -187,31 +188,43 @@ func (f *datagramFile) buildFinals(network, id, payload proof.Hash) {
 	for _, seat := range []uint8{0, 2, 3, 5, 6} {
 		c.Votes = append(c.Votes, proof.Vote{Signer: seat, Signature: proof.Signature{seat, 7}})
 	}
-	add := func(name string, outcome pb.Outcome, c proof.Checkpoint, boundIn uint64) []byte {
+	accepted := &pb.Acceptance{Shard: 200, Term: 3, Index: 1 << 33, Deadline: c.Round + 9}
+	add := func(name string, outcome pb.Outcome, c proof.Checkpoint, boundIn uint64, at *pb.Acceptance) []byte {
 		stateProof := binary.BigEndian.AppendUint64(slices.Concat([]byte("siblings and tags"), id[:], payload[:]), boundIn)
-		final := datagram.AppendFinal(nil, &pb.StreamAnswer{Outcome: outcome, Proof: stateProof}, &c, id)
-		f.Finals = append(f.Finals, finalCase{verdict{Name: name, Valid: true}, final, c.Append(nil), stateProof})
+		final := datagram.AppendFinal(nil, &pb.StreamAnswer{Outcome: outcome, Proof: stateProof, Acceptance: at}, &c, id)
+		f.Finals = append(f.Finals, finalCase{verdict{Name: name, Valid: true}, final, c.Append(nil), stateProof, must(at.MarshalVT())})
 		return final
 	}
-	spoil := func(name string, form byte, short []byte) {
-		final := append([]byte{form}, must((&pb.StreamAnswer{Checkpoint: short, Proof: []byte{1}}).MarshalVT())...)
-		f.Finals = append(f.Finals, finalCase{verdict: verdict{Name: name}, Final: final})
+	invalid := func(name string, final ...[]byte) {
+		f.Finals = append(f.Finals, finalCase{verdict: verdict{Name: name}, Final: slices.Concat(final...)})
 	}
-	var good pb.StreamAnswer
-	_ = good.UnmarshalVTUnsafe(add("certified in this round", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round)[1:])
-	add("certified in an earlier round", pb.Outcome_OUTCOME_CERTIFIED, c, 9)
-	add("a lookup", pb.Outcome_OUTCOME_PROOF, c, c.Round)
+	spoil := func(name string, form byte, short []byte) {
+		invalid(name, []byte{form}, must((&pb.StreamAnswer{Checkpoint: short, Proof: []byte{1}}).MarshalVT()))
+	}
+	add("certified in this round", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round, accepted)
+	var earlier pb.StreamAnswer
+	_ = earlier.UnmarshalVTUnsafe(add("certified in an earlier round", pb.Outcome_OUTCOME_CERTIFIED, c, 9, accepted)[1:])
+	short := earlier.Checkpoint
+	upToAcceptance := slices.Concat([]byte{1}, short)
+	add("certified with no acceptance", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round, nil)
+	add("certified after this acceptance's deadline", pb.Outcome_OUTCOME_CERTIFIED, c, c.Round, &pb.Acceptance{Deadline: c.Round - 1})
+	add("a conflict in this round", pb.Outcome_OUTCOME_CONFLICT, c, c.Round, accepted)
+	add("a lookup", pb.Outcome_OUTCOME_PROOF, c, c.Round, nil)
 	handover, genesis := c, proof.Checkpoint{Header: proof.Header{Network: network, Time: -1}}
 	handover.NextCommittee = proof.Hash{5}
-	add("an epoch's last round", pb.Outcome_OUTCOME_CERTIFIED, handover, c.Round)
-	add("no votes, and a time before 1970", pb.Outcome_OUTCOME_PROOF, genesis, 0)
-	short, seats := good.Checkpoint, len(good.Checkpoint)-5*64-1
+	add("an epoch's last round", pb.Outcome_OUTCOME_CERTIFIED, handover, c.Round, accepted)
+	add("a lookup in an epoch's last round", pb.Outcome_OUTCOME_PROOF, handover, c.Round, nil)
+	add("no votes, and a time before 1970", pb.Outcome_OUTCOME_PROOF, genesis, 0, nil)
+	seats := len(short) - 5*64 - 1
 	spoil("unknown form", 2, short)
-	spoil("a leaf left out, and no checkpoint", 1, nil)
+	invalid("a leaf left out, and no checkpoint", []byte{1, 1, 1, 1, 1, 1})
+	invalid("an acceptance cut short", upToAcceptance, []byte{1, 1, 1})
+	invalid("shard of 17 bits", binary.AppendUvarint(slices.Clone(upToAcceptance), 1<<16), []byte{1, 1, 1, 1})
+	invalid("deadline of 65 bits", upToAcceptance, binary.AppendUvarint([]byte{1, 1, 1}, 1<<64-1), []byte{1})
 	spoil("cut short", 0, short[:len(short)-1])
 	spoil("no seats", 0, short[:seats])
 	spoil("leftover byte", 0, longer(short))
-	spoil("seat 7", 0, slices.Concat(short[:seats], []byte{0xf8}, short[seats+1:]))
+	spoil("no next committee after its bit", 0, slices.Concat(short[:seats], []byte{short[seats] | 0x80}, short[seats+1:]))
 	spoil("epoch of 33 bits", 0, slices.Concat(binary.AppendUvarint(nil, 1<<32), short[2:]))
 	spoil("round of 65 bits", 0, slices.Concat(short[:2], bytes.Repeat([]byte{0x80}, 9), []byte{2}, short[8:]))
 }
@@ -247,7 +260,8 @@ func TestDatagram(t *testing.T) {
 	}
 	for _, c := range f.Finals {
 		a, err := datagram.ParseFinal(c.Final, network, (*proof.Spend)(r.Spend).StateID(), chaintest.Hash("payload"))
-		if (err == nil) != c.Valid || !bytes.Equal(a.GetCheckpoint(), c.Checkpoint) || !bytes.Equal(a.GetProof(), c.Proof) {
+		if (err == nil) != c.Valid || !bytes.Equal(a.GetCheckpoint(), c.Checkpoint) || !bytes.Equal(a.GetProof(), c.Proof) ||
+			!bytes.Equal(must(a.GetAcceptance().MarshalVT()), c.Acceptance) {
 			t.Errorf("final answer %q reads as %v, %v", c.Name, a, err)
 		}
 	}

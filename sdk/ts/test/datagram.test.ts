@@ -57,8 +57,11 @@ test("the vectors' request, and its answers", async () => {
 test("the vectors' final answers", () => {
   const spend = parseSpend(fromHex(file.request.spend));
   for (const c of file.finals) {
-    const parse = () => parseFinal(bytes(c.final), network.id, spend);
-    if (c.valid) assert.deepEqual([parse().checkpoint, parse().proof].map(toHex), [c.checkpoint, c.proof], c.name);
+    const parse = () => {
+      const { checkpoint, proof, acceptance } = parseFinal(bytes(c.final), network.id, spend);
+      return [checkpoint, proof, toBinary(pb.AcceptanceSchema, create(pb.AcceptanceSchema, acceptance))].map(toHex);
+    };
+    if (c.valid) assert.deepEqual(parse(), [c.checkpoint, c.proof, c.acceptance ?? ""], c.name);
     else assert.throws(parse, c.name);
   }
   assert.throws(() => parseFinal(bytes(file.finals[0].final), network.id, undefined), /without its leaf/);
@@ -131,6 +134,12 @@ test("losing the first of every kind of datagram loses no spend", async (t) => {
   const client = clientOf(t, [seen], { calls: "datagram" });
   assert.equal((await client.spend(local.fresh())).outcome, "certified");
   assert(lost.size >= 5 && seen.connections === 0);
+});
+
+test("a certified spend has its acceptance, though no notice came", async (t) => {
+  const seen = await relay(t, 0, (kind, size) => kind !== Kind.answer || size > 200);
+  const result = await clientOf(t, [seen], { calls: "datagram" }).spend(local.fresh());
+  assert(result.outcome === "certified" && result.acceptance?.deadline);
 });
 
 test("another gateway answers for one that falls silent", async (t) => {

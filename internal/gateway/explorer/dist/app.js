@@ -604,7 +604,7 @@ if(!t)throw new Ye(e)}var Tn=32,wt="00".repeat(Tn);var Se={historyLeaf:0,history
 s`);let r=t.replace(/^0x/i,"");return N(!/[^0-9a-f]/i.test(r),`${e} must hold only hex digits`),n===void 0?N(r.length%2===0,`${e} must have an even number of hex digits`):N(r.length===2*n,`${e} must b\
 e ${2*n} hex digits, not ${r.length}`),Ht(r)}function se(t,e="a hash"){return me(Be(t,e,Tn))}function An(...t){return me(In(Nn(...t.map(e=>typeof e=="string"?dt(e):e))))}function Xe(...t){return Nn(...t.
 map(e=>typeof e=="string"?Ht(e):e))}function Ne(t,...e){return An(Xe(Uint8Array.of(t),...e))}function de(t,e){let n=new Uint8Array(8);return new DataView(n.buffer).setBigUint64(0,BigInt(t)),n.subarray(
-8-e)}var Ke=class t{#e;#t;constructor(e,n){this.#e=e,this.#t=n}static whole(e,n,r){let o=new t(e,n),s=r(o);return N(o.done,`the ${n} has bytes left over`),s}get done(){return this.#e.length===0}bytes(e){
+8-e)}var Ke=class t{#e;#t;constructor(e,n){this.#e=e,this.#t=n}static whole(e,n,r){let o=new t(e,n),s=r(o);return N(o.left===0,`the ${n} has bytes left over`),s}get left(){return this.#e.length}bytes(e){
 N(e<=this.#e.length,`the ${this.#t} is cut short`);let n=this.#e.subarray(0,e);return this.#e=this.#e.subarray(e),n}withBytes(e){let n=this.#e;return[e(),n.subarray(0,n.length-this.#e.length)]}hash(){
 return me(this.bytes(Tn))}list(e,n){return Array.from({length:e},n)}version(){let e=this.number(1);N(e===1,`the ${this.#t} has version ${e}, and this SDK reads only version 1`)}uint64(){return BigInt(
 `0x${me(this.bytes(8))}`)}number(e){return this.#n(this.bytes(e).reduce((n,r)=>n*256+r,0))}signed(){return this.#n(Number(BigInt.asIntN(64,this.uint64())))}#n(e){return N(Number.isSafeInteger(e),`the ${this.#t}\

@@ -74,12 +74,12 @@ export class Reader {
   static whole<T>(bytes: Uint8Array, what: string, read: (reader: Reader) => T): T {
     const reader = new Reader(bytes, what);
     const value = read(reader);
-    check(reader.done, `the ${what} has bytes left over`);
+    check(reader.left === 0, `the ${what} has bytes left over`);
     return value;
   }
 
-  get done(): boolean {
-    return this.#rest.length === 0;
+  get left(): number {
+    return this.#rest.length;
   }
 
   bytes(count: number): Uint8Array {
