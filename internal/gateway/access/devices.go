@@ -1,6 +1,7 @@
 package access
 
 import (
+	"crypto/sha256"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -141,7 +142,7 @@ func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	if !listed {
 		return nil, unknownMaker
 	}
-	t, shown := key.maker.terms.Load(), &grant{hashSecret(text), key.public, token.expires}
+	t, shown := key.maker.terms.Load(), &grant{sha256.Sum256(token.text), key.public, token.expires}
 	if why := t.judge(token.device, shown, now); why != nil {
 		return nil, why
 	}
@@ -149,7 +150,7 @@ func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	if token.notBefore.After(latest) || token.expires.Sub(latest) > time.Duration(t.MaxLife)*time.Second {
 		return nil, earlyDeviceToken
 	}
-	signed := sigcheck.Signed{Key: key.public, Message: []byte(token.signed), Signature: token.signature}
+	signed := sigcheck.Signed{Key: key.public, Message: token.signed, Signature: token.signature}
 	return &claim{deviceName{key.maker, token.device}, shown, t, signed}, nil
 }
 

@@ -247,7 +247,7 @@ func FuzzDeviceToken(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string) {
 		if c, _ := g.Identify(text, netip.Addr{}); c.Device() {
 			token, _ := parseDeviceToken(text)
-			if !ed25519.Verify(makersKey.Public().(ed25519.PublicKey), []byte(token.signed), token.signature[:]) || c.device.id != "phone" {
+			if !ed25519.Verify(makersKey.Public().(ed25519.PublicKey), token.signed, token.signature[:]) || c.device.id != "phone" {
 				t.Fatalf("%q was admitted", text)
 			}
 		}

@@ -20,6 +20,7 @@ import (
 const (
 	maxDeviceTokenBytes = 900
 	maxDeviceIDBytes    = 64
+	usualPartBytes      = 256 // a longer header or set of claims costs an allocation
 )
 
 // deviceToken is one that is well formed. Its signature has not been checked.
@@ -27,7 +28,7 @@ type deviceToken struct {
 	keyID, device      string
 	audience           gjson.Result
 	notBefore, expires time.Time
-	signed             string
+	text, signed       []byte // all of it, and what its signature covers
 	signature          proof.Signature
 }
 
@@ -56,14 +57,16 @@ func parseDeviceToken(text string) (t deviceToken, ok bool) {
 	if len(text) > maxDeviceTokenBytes || strings.Count(text, ".") != 2 {
 		return t, false
 	}
-	parts := strings.Split(text, ".")
+	whole := []byte(text)
+	firstDot, lastDot := strings.IndexByte(text, '.'), strings.LastIndexByte(text, '.')
 	var header, claims [4]gjson.Result
-	if !decodePart(parts[0], header[:], "alg", "kid", "crit") || !decodePart(parts[1], claims[:], "sub", "aud", "exp", "nbf") {
+	if !decodePart(whole[:firstDot], header[:], "alg", "kid", "crit") ||
+		!decodePart(whole[firstDot+1:lastDot], claims[:], "sub", "aud", "exp", "nbf") {
 		return t, false
 	}
 	algorithm, keyID, extensions := header[0], header[1], header[2]
 	device, audience, expires, notBefore := claims[0], claims[1], claims[2], claims[3]
-	signature, err := tokenEncoding.DecodeString(parts[2])
+	signature, err := tokenEncoding.AppendDecode(make([]byte, 0, len(t.signature)), whole[lastDot+1:])
 	edwards := algorithm.Str == "EdDSA" || algorithm.Str == "Ed25519" // RFC 8037's name, and its newer one
 	if err != nil || len(signature) != len(t.signature) || !edwards || keyID.Str == "" || extensions.Exists() {
 		return t, false
@@ -74,14 +77,14 @@ func parseDeviceToken(text string) (t deviceToken, ok bool) {
 	return deviceToken{
 		keyID: keyID.Str, device: strings.Clone(device.Str), audience: audience,
 		notBefore: time.Unix(int64(notBefore.Num), 0), expires: time.Unix(int64(expires.Num), 0),
-		signed: text[:len(parts[0])+1+len(parts[1])], signature: proof.Signature(signature),
+		text: whole, signed: whole[:lastDot], signature: proof.Signature(signature),
 	}, true
 }
 
 // decodePart finds the members that have exactly these names. It fails if one comes twice.
 // encoding/json would match names in either case, so that a claim "SUB" could replace sub.
-func decodePart(text string, into []gjson.Result, names ...string) (ok bool) {
-	data, err := tokenEncoding.DecodeString(text)
+func decodePart(text []byte, into []gjson.Result, names ...string) (ok bool) {
+	data, err := tokenEncoding.AppendDecode(make([]byte, 0, usualPartBytes), text)
 	if err != nil || !gjson.ValidBytes(data) {
 		return false
 	}
