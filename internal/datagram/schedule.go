@@ -4,6 +4,7 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/sha256"
+	"encoding/binary"
 	"slices"
 )
 
@@ -63,8 +64,10 @@ func expand(key digest, label string, info []byte, length byte) digest {
 func hmacOf(key, message []byte) digest {
 	var inner, outer [sha256.BlockSize + maxHashed]byte
 	copy(inner[:sha256.BlockSize], key)
-	for i, b := range inner[:sha256.BlockSize] {
-		inner[i], outer[i] = b^0x36, b^0x5c
+	for i := 0; i < sha256.BlockSize; i += 8 {
+		word := binary.LittleEndian.Uint64(inner[i:])
+		binary.LittleEndian.PutUint64(inner[i:], word^0x3636363636363636)
+		binary.LittleEndian.PutUint64(outer[i:], word^0x5c5c5c5c5c5c5c5c)
 	}
 	sum := sha256.Sum256(append(inner[:sha256.BlockSize], message...))
 	return sha256.Sum256(append(outer[:sha256.BlockSize], sum[:]...))
