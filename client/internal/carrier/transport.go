@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/sys/cork"
+	"keelstone.example/keelstone/internal/sys/tcpopt"
 )
 
 const (
@@ -72,6 +73,7 @@ func (c *Config) NewTransport(gateway string) *Transport {
 		if err != nil {
 			return nil, err
 		}
+		tcpopt.DelayAcks(conn)
 		t.pulse.Greeted(time.Now())
 		if !secure {
 			conn = &sniffedConn{Conn: conn, transport: t}

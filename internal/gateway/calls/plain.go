@@ -11,6 +11,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/guard"
 )
 
@@ -39,7 +40,7 @@ func servePlain[Request any](answer func(context.Context, *access.Caller, *Reque
 			a, err = answer(r.Context(), from, request)
 		}
 		if err == nil {
-			err = writePlain(w, a)
+			err = writePlain(w, r, a)
 		}
 		if isMalformed(err) {
 			guard.CountRefusal(r, from)
@@ -67,12 +68,15 @@ func readPlain(r *http.Request, into any) error {
 	return nil
 }
 
-func writePlain(w http.ResponseWriter, a *pb.Answer) (err error) {
+func writePlain(w http.ResponseWriter, r *http.Request, a *pb.Answer) (err error) {
 	buffer := bodyPool.Get().(*[]byte)
 	defer bodyPool.Put(buffer)
 	*buffer, err = (pb.Codec{}).MarshalAppend((*buffer)[:0], a)
 	if err != nil {
 		return err
+	}
+	if a.Proof != nil { // any other answer may be shorter than its headers, which would then leave alone
+		conns.FromContext(r.Context()).ExpectAnswer(len(*buffer))
 	}
 	w.Header()["Content-Type"] = protoHeader
 	_, _ = w.Write(*buffer) // the caller may have gone

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/cork"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/internal/sys/paced"
+	"keelstone.example/keelstone/internal/sys/tcpopt"
 )
 
 // table holds the clients' sockets, from their accepting to their close.
@@ -69,8 +70,9 @@ type Conn struct {
 	refusedIn, paidAt atomic.Int64
 
 	// These belong to the goroutine that reads.
-	turnBegan clock.Instant
-	turnUsed  int // bytes
+	turnBegan    clock.Instant
+	turnUsed     int  // bytes
+	offeredHTTP2 bool // in its TLS hello, and the server always takes that offer
 
 	// These are guarded by all.mu.
 	gone   bool
@@ -89,7 +91,8 @@ func (l clientListener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	dropIfVanished(socket)
+	// WebSockets and HTTP/2 have pings for this, but a stream over HTTP/1.1 has nothing else.
+	tcpopt.GiveUpAfter(socket, VanishedAfter)
 	beneath := paced.New(socket)
 	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now()}
 	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // no proxy, if it is not an IP address
@@ -142,6 +145,9 @@ func (all *table) forget(c *Conn) {
 // Read charges for handshakes and HTTP/1's headers, which are held before any
 // handler runs, and so before anyone is known to pay. HTTP/2 bounds its own.
 func (c *Conn) Read(p []byte) (int, error) {
+	if c.offeredHTTP2 {
+		c.Cork() // the hello has been answered, and the server's first frames can share a packet
+	}
 	n, err := c.Conn.Read(p)
 	c.takeTurn(n)
 	if c.calls.Load() == 0 && !c.http2.Load() {
@@ -158,6 +164,14 @@ func (c *Conn) Read(p []byte) (int, error) {
 func (c *Conn) SpeaksHTTP2() {
 	c.http2.Store(true)
 	c.Cork() // HTTP/1.1 and WebSockets already write each answer whole
+}
+
+// ExpectAnswer notes the size of an answer that is about to be written. If the connection has no other call,
+// it leaves in one piece and at once. Otherwise it may as well wait a moment for their answers.
+func (c *Conn) ExpectAnswer(bytes int) {
+	if c.calls.Load() == 1 {
+		c.Expect(bytes)
+	}
 }
 
 // BeginCall notes that a request's headers have arrived, and from whom. It

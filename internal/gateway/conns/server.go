@@ -18,7 +18,10 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"time"
+
+	"keelstone.example/keelstone/internal/sys/tcpopt"
 )
 
 // Config configures a Server.
@@ -85,9 +88,10 @@ func OnLoopback(l net.Listener) bool {
 
 // Serve takes clients from l until Shutdown, and then returns nil.
 func (s *Server) Serve(l net.Listener) (err error) {
+	tcpopt.DelayAcks(l)
 	switch {
 	case s.config.KeyPair != nil:
-		acceptOnHello(l)
+		tcpopt.AcceptOnData(l)
 		err = s.http.ServeTLS(clientListener{handshakeLimiter{l, s.admitsHandshake}, s.table}, "", "")
 	case OnLoopback(l):
 		config := s.tlsConfig()
@@ -123,14 +127,16 @@ func (s *Server) Connections() int {
 func (s *Server) tlsConfig() *tls.Config {
 	certificate := func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.config.KeyPair.Certificate(), nil }
 	return &tls.Config{
-		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: settleHello,
+		MinVersion: tls.VersionTLS12, GetCertificate: certificate, GetConfigForClient: noteHello,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // an answer is of no use until it is whole
 	}
 }
 
-// settleHello keeps a whole hello's bytes from being taken for headers.
-func settleHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	hello.Conn.(*Conn).settle()
+// noteHello keeps a whole hello's bytes from being taken for headers, and tells the connection what will follow.
+func noteHello(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	c := hello.Conn.(*Conn)
+	c.settle()
+	c.offeredHTTP2 = slices.Contains(hello.SupportedProtos, "h2")
 	return nil, nil //nolint:nilnil // this keeps the server's configuration
 }

@@ -1,0 +1,14 @@
+package tcpopt
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	deferAccept, quickAck, holdSegments = lacking, lacking, lacking
+
+	giveUp     = unix.TCP_RXT_CONNDROPTIME
+	giveUpUnit = time.Second
+)

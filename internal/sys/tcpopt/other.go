@@ -1,0 +1,13 @@
+//go:build !linux && !darwin
+
+package tcpopt
+
+import "time"
+
+const (
+	deferAccept, quickAck, holdSegments, giveUp = lacking, lacking, lacking, lacking
+
+	giveUpUnit = time.Second
+)
+
+func set(any, int, int) {}
