@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -45,6 +47,27 @@ func TestPlainCallsAreAnsweredAsTheLibraryWould(t *testing.T) {
 			_, wantKind, want := post(test.call, test.body, http.Header{"Connect-Timeout-Ms": {"9000"}})
 			if status != test.status || kind != wantKind || answer != strings.Replace(want, "unmarshal message: ", "", 1) {
 				t.Errorf("%s: got %d %s %q, want %d %s %q", name, status, kind, answer, test.status, wantKind, want)
+			}
+		}
+	})
+}
+
+func TestAWebPageMayReadTheAnswerToAPlainCall(t *testing.T) {
+	withTokens(t, func(t *testing.T, n *gatewaytest.Network, path string) {
+		shop := addToken(t, path, access.Token{Name: "shop"})
+		n.Start(0, gateway.Config{TokensFile: path})
+		transport := &http.Transport{DialContext: n.Dial, DisableKeepAlives: true}
+		body, _ := pb.Codec{}.Marshal(&pb.LookupRequest{StateId: proof.Hash{1}.String()})
+		for who, token := range map[string]string{"no token": "", "a token": shop} {
+			request, _ := http.NewRequest(http.MethodPost, base+"Lookup", bytes.NewReader(body))
+			request.Header = http.Header{"Content-Type": {"application/proto"}, "Origin": {"https://wallet.example"}}
+			response, err := bearer{transport, token}.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			response.Body.Close()
+			if response.StatusCode != http.StatusOK || response.Header.Get("Access-Control-Allow-Origin") != "*" {
+				t.Errorf("with %s: status %d, headers %v", who, response.StatusCode, response.Header)
 			}
 		}
 	})

@@ -40,7 +40,7 @@ func servePlain[Request any](answer func(context.Context, *access.Caller, *Reque
 			a, err = answer(r.Context(), from, request)
 		}
 		if err == nil {
-			err = writePlain(w, r, a)
+			err = writePlain(w, r, from, a)
 		}
 		if isMalformed(err) {
 			guard.CountRefusal(r, from)
@@ -68,14 +68,16 @@ func readPlain(r *http.Request, into any) error {
 	return nil
 }
 
-func writePlain(w http.ResponseWriter, r *http.Request, a *pb.Answer) (err error) {
+func writePlain(w http.ResponseWriter, r *http.Request, from *access.Caller, a *pb.Answer) (err error) {
 	buffer := bodyPool.Get().(*[]byte)
 	defer bodyPool.Put(buffer)
 	*buffer, err = (pb.Codec{}).MarshalAppend((*buffer)[:0], a)
 	if err != nil {
 		return err
 	}
-	if a.Proof != nil { // any other answer may be shorter than its headers, which would then leave alone
+	// An answer with no proof may be shorter than its headers, and one to a caller with no
+	// token is followed by a frame from guard.Finish. Sent at once, either would take two packets.
+	if a.Proof != nil && !from.Anonymous() {
 		conns.FromContext(r.Context()).ExpectAnswer(len(*buffer))
 	}
 	w.Header()["Content-Type"] = protoHeader

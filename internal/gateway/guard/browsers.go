@@ -17,14 +17,16 @@ func Uncached(next http.HandlerFunc) http.HandlerFunc {
 	}
 }
 
+var anyPage = cors.New(cors.Options{
+	AllowedMethods: []string{http.MethodGet, http.MethodPost},
+	AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
+	ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
+	MaxAge:         int(2 * time.Hour / time.Second),
+})
+
 // allowBrowsers lets any web page call next.
 func allowBrowsers(next http.Handler) http.Handler {
-	browsers := cors.New(cors.Options{
-		AllowedMethods: []string{http.MethodGet, http.MethodPost},
-		AllowedHeaders: []string{"Authorization", "Content-Type", "Connect-Protocol-Version", "Connect-Timeout-Ms", "Grpc-Timeout", "X-Grpc-Web", "X-User-Agent"},
-		ExposedHeaders: []string{"Grpc-Status", "Grpc-Message", "Grpc-Status-Details-Bin"},
-		MaxAge:         int(2 * time.Hour / time.Second),
-	}).Handler(next)
+	browsers := anyPage.Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if needsCORS(r) {
 			browsers.ServeHTTP(w, r)

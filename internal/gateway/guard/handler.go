@@ -93,7 +93,10 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 	// A plain call within its token's rate does without Finish, which would add a
 	// frame to each answer. That rate and the write timeout bound what it leaves.
-	if plain := h.plain[r.URL.Path]; plain != nil && !from.Anonymous() && IsPlain(r) && !needsCORS(r) {
+	if plain := h.plain[r.URL.Path]; plain != nil && !from.Anonymous() && IsPlain(r) {
+		if needsCORS(r) {
+			anyPage.HandlerFunc(w, r) // only sets headers
+		}
 		plain(w, r, from)
 		return
 	}
