@@ -76,13 +76,9 @@ func NewServer(config Config, handler http.Handler) *Server {
 	}
 	if config.KeyPair != nil {
 		s.http.TLSConfig = s.tlsConfig()
-		experiment(s.http)
 	}
 	return s
 }
-
-// experiment is set under the build tag "lean".
-var experiment = func(*http.Server) {}
 
 // OnLoopback reports whether only this machine can reach l.
 func OnLoopback(l net.Listener) bool {
