@@ -61,6 +61,7 @@ type datagramTry struct {
 	sentAt   time.Time
 	key      *gatewayKey
 	cookie   datagram.Cookie
+	quiet    bool // it asks for no notice, and has had no Reminder
 	sealed   bool
 	opener   datagram.AnswerKey
 	pieces   datagram.Pieces
@@ -98,6 +99,9 @@ func (t *datagramTry) send(context.Context) {
 	if !c.lookup {
 		asked = &pb.StreamRequest{Spend: c.spend.Append(nil)}
 	}
+	if t.quiet {
+		asked.Tag = datagram.Quiet
+	}
 	contents := datagram.Contents{Stamp: t.key.stamp(), Token: c.client.callToken(), Asked: asked, Proven: t.cookie != datagram.Cookie{}}
 	sealed, opener, err := datagram.SealRequest(c.client.seal, c.client.network.ID, t.key.key, t.id, contents)
 	if err != nil {
@@ -131,6 +135,9 @@ func (t *datagramTry) take(ctx context.Context, b []byte) {
 	case m.Kind == datagram.Retry:
 		datagram.SetCookie(t.datagram, m.Cookie)
 		c.step(t, machine.Event{Kind: machine.Cookie})
+	case m.Kind == datagram.Reminder && t.sealed && t.quiet:
+		t.quiet = false
+		c.step(t, machine.Event{Kind: machine.Cookie})
 	case m.Kind == datagram.Key && !t.sealed:
 		t.takeKey(m)
 	case m.Kind == datagram.Busy && !t.sealed: // anyone on the path can send one, so it never speaks for a Request
@@ -162,7 +169,8 @@ func (t *datagramTry) drop(kind machine.EventKind, err error) {
 func (t *datagramTry) takeKey(m datagram.Message) {
 	c, now := t.call, time.Now()
 	var whole []byte
-	if part, err := datagram.ParsePart(m.Body); err == nil {
+	expect, body := datagram.CutExpect(m.Body)
+	if part, err := datagram.ParsePart(body); err == nil {
 		whole = t.pieces.Add(part)
 	}
 	if whole == nil {
@@ -176,7 +184,11 @@ func (t *datagramTry) takeKey(m datagram.Message) {
 	}
 	t.key, t.cookie = &gatewayKey{a.Key, a.Time, now, now.Sub(t.sentAt)}, m.Cookie
 	c.client.keys[t.index].Store(t.key)
-	c.step(t, machine.Event{Kind: machine.Key, RoundTrip: t.key.roundTrip})
+	e := machine.Event{Kind: machine.Key, RoundTrip: t.key.roundTrip}
+	if t.quiet = expect > 0 && e.RoundTrip <= datagram.QuietRoundTrip && !c.lookup && !c.untilAccepted; t.quiet {
+		e.Expect = expect
+	}
+	c.step(t, e)
 }
 
 func (t *datagramTry) takeAnswer(ctx context.Context, m datagram.Message) {

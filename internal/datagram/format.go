@@ -38,13 +38,23 @@ type Kind uint8
 
 // A phone sends the first two kinds, and a gateway the rest.
 const (
-	Hello   Kind = iota + 1 // asks for the gateway's key
-	Request                 // a sealed spend or lookup
-	Key                     // a part of the gateway's announcement
-	Answer                  // a sealed notice, or a part of the final answer
-	Retry                   // send that again, with this cookie
-	Stale                   // that request is too old, or its key is: start with a Hello
-	Busy                    // there is no room for the sender of that Hello
+	Hello    Kind = iota + 1 // asks for the gateway's key
+	Request                  // a sealed spend or lookup
+	Key                      // a part of the gateway's announcement
+	Answer                   // a sealed notice, or a part of the final answer
+	Retry                    // send that again, with this cookie
+	Stale                    // that request is too old, or its key is: start with a Hello
+	Busy                     // there is no room for the sender of that Hello
+	Reminder                 // no Request has followed that Key
+)
+
+const (
+	// RemindAfter is how long after a Key that gives a wait its gateway sends a Reminder, if no Request has come.
+	RemindAfter = 150 * time.Millisecond
+	// QuietRoundTrip is the longest with which a Request is likely to come before that.
+	QuietRoundTrip = 120 * time.Millisecond
+	// Quiet, as the tag of a spend's StreamRequest, asks for no notice: the phone relies on the Key's wait and the Reminder.
+	Quiet = 1
 )
 
 // TryHTTPS, as the first byte of a Busy's cookie, says that only the gateway's UDP socket is full.
@@ -94,10 +104,10 @@ func Parse(b []byte) (m Message, ok bool) {
 	case Hello, Request:
 		return m, len(b) >= MinAskSize && len(b) <= MaxSize
 	case Key:
-		return m, len(m.Body) > 0 && len(b) <= MaxSize
+		return m, len(m.Body) > expectSize && len(b) <= MaxSize
 	case Answer:
 		return Message{Kind: Answer, ID: m.ID, Body: b[cookieOffset:]}, len(b) <= MaxWholeSize
-	case Retry, Stale, Busy:
+	case Retry, Stale, Busy, Reminder:
 		return m, len(m.Body) == 0
 	}
 	return m, false
@@ -179,21 +189,32 @@ type Notice struct {
 // Part returns the notice as the part of an Answer.
 func (n Notice) Part() Part {
 	accepted, _ := n.Accepted.MarshalVT() // cannot fail, and is empty for nil
-	expect := binary.BigEndian.AppendUint16(nil, uint16(min(n.Expect.Milliseconds(), 1<<16-1)))
-	return Part{Piece: append(expect, accepted...)}
+	return Part{Piece: append(AppendExpect(nil, n.Expect), accepted...)}
 }
 
 // ParseNotice reads the piece of a part whose Count is zero.
 func ParseNotice(b []byte) (n Notice, err error) {
-	if len(b) < 2 {
+	if len(b) < expectSize {
 		return n, errMalformed
 	}
-	n.Expect = time.Duration(binary.BigEndian.Uint16(b)) * time.Millisecond
-	if len(b) > 2 {
+	n.Expect, b = CutExpect(b)
+	if len(b) > 0 {
 		n.Accepted = new(pb.Acceptance)
-		err = n.Accepted.UnmarshalVTUnsafe(b[2:])
+		err = n.Accepted.UnmarshalVTUnsafe(b)
 	}
 	return n, err
+}
+
+const expectSize = 2
+
+// AppendExpect appends the wait that starts a notice, and a Key's body.
+func AppendExpect(dst []byte, expect time.Duration) []byte {
+	return binary.BigEndian.AppendUint16(dst, uint16(min(expect.Milliseconds(), 1<<16-1)))
+}
+
+// CutExpect reads that wait from two or more bytes.
+func CutExpect(b []byte) (expect time.Duration, rest []byte) {
+	return time.Duration(binary.BigEndian.Uint16(b)) * time.Millisecond, b[expectSize:]
 }
 
 // appendField appends two bytes of length, and then the field.

@@ -5,7 +5,7 @@ import "bytes"
 const (
 	// MaxParts holds the largest proof that a tree can have, with its checkpoint.
 	MaxParts = 16
-	// answerOverhead is all of an Answer but its piece. A Key has a little less.
+	// answerOverhead is all of an Answer but its piece. A Key has no more.
 	answerOverhead = cookieOffset + numberSize + 2 + tagSize
 	maxPiece       = MaxSize - answerOverhead
 )
@@ -36,7 +36,7 @@ func Split(parts []Part, whole []byte, room int) []Part {
 func (p Part) Append(dst []byte) []byte { return append(append(dst, p.Index, p.Count), p.Piece...) }
 
 // KeySize and AnswerSize are the sizes of the datagrams that would hold p.
-func (p Part) KeySize() int    { return HeaderSize + 2 + len(p.Piece) }
+func (p Part) KeySize() int    { return HeaderSize + expectSize + 2 + len(p.Piece) }
 func (p Part) AnswerSize() int { return answerOverhead + len(p.Piece) }
 
 // ParsePart reads the binary form. The piece is not copied.

@@ -64,7 +64,7 @@ const (
 	Ready        // the try has a connection, or a key that was kept
 	Key          // its Hello has drawn a key that verifies
 	Heard        // a sign of life that is none of the others
-	Cookie       // a Retry has come, and its cookie is now in the datagram
+	Cookie       // a Reminder has come, or a Retry whose cookie is now in the datagram
 	Notice       // the gateway has the request, and has accepted it if Deadline is set
 	Part         // some of the final answer has come
 	Silent       // the connection has left a probe unanswered
@@ -94,7 +94,7 @@ type Event struct {
 	Deadline uint64
 
 	RoundTrip time.Duration // Ready, Key: zero if it is not known
-	Expect    time.Duration // Notice
+	Expect    time.Duration // Notice; and Key, if the request is to draw no notice
 	Unsent    bool          // Lost: no byte of the request has left
 
 	Refusal    pb.Refusal    // Refused

@@ -40,7 +40,7 @@ type try struct {
 	lastCall bool
 	// outstayed is set once it has passed its limit. Signs of life then no longer make it one to rely on.
 	outstayed bool
-	noticed   bool // a notice has come
+	noticed   bool // it has been told when its answer is due
 	gateway   int
 
 	openedAt, sentAt Time
@@ -191,7 +191,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 	}
 	switch e.Kind {
 	case Ready, Key:
-		r.ready(now, i, e.RoundTrip)
+		r.ready(now, i, e.RoundTrip, e.Expect)
 	case Heard:
 		if t.stage == silent && t.carrier != Datagram && !t.outstayed { // a datagram that is not sealed could be anyone's
 			r.relyOn(i)
@@ -244,7 +244,7 @@ func (r *Request) hearDatagram(now Time, t *try, kind EventKind) {
 	}
 }
 
-func (r *Request) ready(now Time, i int, roundTrip time.Duration) {
+func (r *Request) ready(now Time, i int, roundTrip, expect time.Duration) {
 	t := &r.tries[i]
 	if t.stage != opening {
 		return
@@ -268,11 +268,14 @@ func (r *Request) ready(now Time, i int, roundTrip time.Duration) {
 	r.relyOn(i)
 	r.transmit(now, i, Send)
 	r.opens, r.cursor, r.nextAt = 0, t.gateway+1, Never
+	if !t.extra && r.client.Gateways > 1 {
+		r.nextAt = now + r.overdueAfter(t)
+	}
+	if expect > 0 && t.carrier == Datagram {
+		r.expect(now, t, expect, true)
+	}
 	if t.extra {
 		return
-	}
-	if r.client.Gateways > 1 {
-		r.nextAt = now + r.overdueAfter(t)
 	}
 	if r.refusal == 0 || r.busy { // a shard's refusal says nothing against the gateway that passed it on
 		r.moveTo(t.gateway)
@@ -311,12 +314,17 @@ func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
 	if t.carrier != Datagram || t.parts > 0 { // or the answer has overtaken it
 		return
 	}
-	t.repeatAt = now + min(max(expect, t.replyWait()), maxExpect)
 	// Later notices answer repeats, so they come once the gateway has missed the time that it gave.
-	if accepted || !t.noticed {
+	r.expect(now, t, expect, accepted || !t.noticed)
+}
+
+// expect takes a gateway's word on when its answer is due. Only its first word puts off asking another.
+func (r *Request) expect(now Time, t *try, wait time.Duration, first bool) {
+	t.repeatAt = now + min(max(wait, t.replyWait()), maxExpect)
+	if first {
 		r.nextAt = max(r.nextAt, t.repeatAt+t.replyWait())
 	}
-	t.noticed = true
+	t.noticed, t.unanswered = true, 0
 }
 
 func (r *Request) fallSilent(now Time, i int) {

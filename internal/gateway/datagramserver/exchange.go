@@ -33,6 +33,7 @@ type Exchange struct {
 	queued  bool            // reply is a proof that waits for its turn
 	// unquestioned is set from when a proof leaves at the pace until first asks for it again.
 	unquestioned bool
+	quiet        bool      // its phone wants no notice unless it asks again
 	guessed      bool      // the time in the last notice rested on no forecast
 	keptUntil    time.Time // when the phone has had its chance to ask for a final answer again
 }
@@ -44,6 +45,13 @@ type listener struct {
 	// credit is the bytes that may still be sent, unless the address is proven.
 	credit          int
 	notices, finals uint8
+}
+
+// keepQuiet leaves out the notice if the phone does not want it, and its Key has told it to ask again at asksAt.
+func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
+	if x.quiet = !asksAt.IsZero() && asked.Tag == datagram.Quiet; x.quiet {
+		x.lingerAfter(asksAt)
+	}
 }
 
 // Deliver takes the acceptance or the final answer. It never blocks.
@@ -59,14 +67,14 @@ func (x *Exchange) Deliver(r dispatch.Reply) {
 		x.finalAt, x.queued = time.Now(), withItsRound
 		x.lingerAfter(x.finalAt)
 	}
-	proven := x.first.proven
+	proven, quiet := x.first.proven, x.quiet
 	x.mu.Unlock()
 	if sendersFault(r.Failure.GetRefusal()) {
 		x.server.guard.waste(x.first.path.Remote, proven)
 	}
 	if withItsRound {
 		x.server.outbox.addProof(x)
-	} else {
+	} else if final || !quiet {
 		x.server.outbox.addPrompt(x)
 	}
 }
@@ -103,7 +111,7 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 		to.path = a.path
 	}
 	to.credit += datagram.Amplification * a.size
-	to.proven = to.proven || a.proven
+	to.proven, x.quiet = to.proven || a.proven, false
 	if x.unquestioned && to == &x.first {
 		x.unquestioned = false
 		x.server.outbox.noteLost()

@@ -42,7 +42,8 @@ func (a *air) greet(from netip.AddrPort, id datagram.ID) (datagram.Announcement,
 	time.Sleep(roundTrip)
 	keys := a.seen(datagram.Key)
 	reply := keys[len(keys)-1]
-	part, _ := datagram.ParsePart(reply.Body)
+	_, body := datagram.CutExpect(reply.Body)
+	part, _ := datagram.ParsePart(body)
 	announcement, err := datagram.ParseAnnouncement(part.Piece)
 	if err != nil {
 		a.t.Fatal(err)

@@ -86,7 +86,8 @@ func TestLargeRepliesWaitForACookie(t *testing.T) {
 		var pieces datagram.Pieces
 		var whole []byte
 		for _, m := range replies {
-			part, err := datagram.ParsePart(m.Body)
+			_, body := datagram.CutExpect(m.Body)
+			part, err := datagram.ParsePart(body)
 			if m.Kind == datagram.Answer {
 				part, err = answerKey.Open(m)
 			}

@@ -29,6 +29,9 @@ var (
 	sentBytes     = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "keelstone_gateway_datagram_sent_bytes_total", Help: "Bytes sent to clients in datagrams.",
 	})
+	remindersTotal = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "keelstone_gateway_datagram_reminders_total", Help: "Phones that were told that their request had not arrived.",
+	})
 	paceGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "keelstone_gateway_datagram_pace", Help: "Proofs a second that the gateway's link has shown it can carry to phones.",
 	})

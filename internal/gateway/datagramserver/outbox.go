@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/sys/udp"
 )
 
@@ -100,6 +101,16 @@ func (o *outbox) expectedWait(born time.Time) (wait time.Duration, known bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	return o.forecast.wait(born)
+}
+
+// expectedAfterKey returns how long from now it is until a spend that follows a Key in time
+// should have had its proof sent, or zero if that is not known.
+func (o *outbox) expectedAfterKey(now time.Time) time.Duration {
+	wait, known := o.expectedWait(now.Add(datagram.QuietRoundTrip))
+	if !known {
+		return 0
+	}
+	return min(datagram.QuietRoundTrip+wait, datagram.MaxExpect)
 }
 
 // noteLost counts a proof that was sent, and that its phone has asked for again.

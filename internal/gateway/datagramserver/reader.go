@@ -61,9 +61,10 @@ type reader struct {
 	// Of the batch in hand.
 	now        time.Time
 	ring       *keyRing
-	backlogged bool      // the socket fills faster than it is read
-	behind     bool      // that, or the gateway is short of anything else
-	sealed     []arrival // new requests, to be opened
+	expect     time.Duration // for a Key to give, or zero
+	backlogged bool          // the socket fills faster than it is read
+	behind     bool          // that, or the gateway is short of anything else
+	sealed     []arrival     // new requests, to be opened
 	opened     []Request
 	counts     [fates]int
 
@@ -89,7 +90,7 @@ func (r *reader) run() error {
 
 func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 	r.now, r.ring, r.sealed = time.Now(), r.keys.ring.Load(), r.sealed[:0]
-	r.backlogged = backlogged
+	r.backlogged, r.expect = backlogged, r.outbox.expectedAfterKey(r.now)
 	r.behind = backlogged || r.table.count.Load() > maxExchanges/2 || r.backend.Strained()
 	for _, d := range batch {
 		r.counts[r.sort(d)]++
@@ -141,7 +142,7 @@ func (r *reader) greet(a arrival) fate {
 		r.out.message(a.path, refusal)
 		return busy
 	}
-	size := 0
+	size := datagram.HeaderSize // of a Reminder
 	for _, p := range r.ring.announcement {
 		size += p.KeySize()
 	}
@@ -149,8 +150,9 @@ func (r *reader) greet(a arrival) fate {
 		return r.challenge(a)
 	}
 	cookie := r.out.cookies.issue(a.path.Remote, a.ID, r.now)
+	expect := r.reminders.await(a, cookie, r.expect, r.now)
 	for _, p := range r.ring.announcement {
-		r.out.scratch = p.Append(r.out.scratch[:0])
+		r.out.scratch = p.Append(datagram.AppendExpect(r.out.scratch[:0], expect))
 		r.out.message(a.path, datagram.Message{Kind: datagram.Key, ID: a.ID, Cookie: cookie, Body: r.out.scratch})
 	}
 	return greeted
@@ -224,6 +226,9 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	x := &Exchange{
 		server: r.Server, key: opened.Key, born: r.now, staleAt: stamped.Add(maxAge),
 		first: listener{path: a.path, proven: a.proven, credit: datagram.Amplification * a.size},
+	}
+	if a.proven {
+		x.keepQuiet(r.reminders.arrived(a.Cookie), opened.Asked)
 	}
 	f := r.table.add(x)
 	if f == taken {

@@ -5,7 +5,7 @@
 // answer, and opens the rest. An opened request becomes an exchange (exchange.go),
 // goes to the Backend once, and has its replies sent by the writers (writer.go). A round's
 // proofs wait in the outbox (outbox.go) and leave at the link's pace (pace.go), and each phone
-// is told when to expect its own (forecast.go).
+// is told when to expect its own (forecast.go), by a notice or already by its Key (reminders.go).
 //
 // The invariants:
 //
@@ -68,6 +68,8 @@ type Server struct {
 	table   table
 	turn    turn
 	outbox  outbox
+
+	reminders *reminders
 }
 
 // maxWorkers bounds the readers, and the writers. One of each serves about 30,000 phones a second.
@@ -78,7 +80,7 @@ func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logge
 	s := &Server{
 		conn: conn, backend: backend, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
-		turn: turn{taken: make(chan struct{}, 1)},
+		turn: turn{taken: make(chan struct{}, 1)}, reminders: newReminders(),
 	}
 	s.outbox.open(network.RoundLength)
 	return s
@@ -94,6 +96,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		workers.Go(func() { stop(newReader(s).run()) })
 		workers.Go(func() { s.write(ctx.Done()) })
 	}
+	workers.Go(func() { s.remind(ctx.Done()) })
 	for tick := time.Tick(time.Second); ctx.Err() == nil; {
 		select {
 		case <-tick:

@@ -6,7 +6,10 @@ import { type Hash, integer, join } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
 
 const VERSION = 2;
-export const Kind = { hello: 1, request: 2, key: 3, answer: 4, retry: 5, stale: 6, busy: 7 } as const;
+export const Kind = { hello: 1, request: 2, key: 3, answer: 4, retry: 5, stale: 6, busy: 7, reminder: 8 } as const;
+
+/** As a spend's tag, this asks for no notice. The round trip must be short enough for a request to forestall its reminder. */
+export const [QUIET_TAG, QUIET_ROUND_TRIP_MS] = [1n, 120];
 
 export const ID_BYTES = 8;
 const COOKIE_AT = 2 + ID_BYTES;

@@ -61,6 +61,8 @@ class Leg implements Channel {
   #sealingKey: KeptKey | undefined;
   /** Set once the request has left. */
   #answerKey: Uint8Array | undefined;
+  /** It asks for no notice, and has had no reminder. */
+  #quiet = false;
 
   constructor(phone: Phone, gateway: Destination, errand: Errand) {
     this.#phone = phone;
@@ -105,7 +107,8 @@ class Leg implements Channel {
   }
 
   async #seal({ key, timeMs, heardAt }: KeptKey): Promise<void> {
-    const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, streamed(this.#errand.question)));
+    const fields = { ...streamed(this.#errand.question), tag: this.#quiet ? format.QUIET_TAG : 0n };
+    const asked = toBinary(pb.StreamRequestSchema, create(pb.StreamRequestSchema, fields));
     const stampMs = timeMs + Math.floor(performance.now() - heardAt);
     const plaintext = format.contents(stampMs, this.#gateway.token ?? "", asked, this.#cookie.length > 0);
     const sealed = await format.sealRequest(this.#phone.network.id, key, this.#id, plaintext);
@@ -139,6 +142,10 @@ class Leg implements Channel {
       case format.Kind.retry:
         this.#cookie = message.cookie;
         return { kind: "cookie" };
+      case format.Kind.reminder:
+        if (!this.#quiet || !this.#answerKey) return undefined;
+        this.#quiet = false;
+        return { kind: "cookie" };
       case format.Kind.key:
         return ready ? undefined : this.#readKey(message);
       case format.Kind.busy: // which is not sealed, and so speaks for no request that has left
@@ -155,7 +162,7 @@ class Leg implements Channel {
 
   #readKey(message: format.Message): News | undefined {
     const heardAt = performance.now();
-    const whole = this.#pieces.add(format.parsePart(message.body));
+    const whole = this.#pieces.add(format.parsePart(message.body.subarray(2)));
     if (!whole) return undefined;
     const phone = this.#phone;
     phone.authorities ??= parseAuthorities(phone.network.ca);
@@ -169,7 +176,10 @@ class Leg implements Channel {
     this.#cookie = message.cookie;
     phone.kept.set(this.#gateway.url, this.#sealingKey);
     phone.addresses.noteAnswer(this.#host, this.#address);
-    return { kind: "key", roundTripMs: this.#sealingKey.roundTripMs };
+    const [{ roundTripMs }, { question }, expectMs] = [this.#sealingKey, this.#errand, message.body.readUInt16BE()];
+    const awaitsProof = "spend" in question && !question.untilAccepted;
+    this.#quiet = awaitsProof && expectMs > 0 && roundTripMs <= format.QUIET_ROUND_TRIP_MS;
+    return { kind: "key", roundTripMs, expectMs: this.#quiet ? expectMs : 0 };
   }
 
   #readPart(part: format.Part): News {

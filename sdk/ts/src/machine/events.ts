@@ -26,7 +26,8 @@ export interface Ask {
 /** What a carrier can tell of a try without reading an answer. */
 export type Sign =
   /** It has a connection or a kept key; or its Hello has drawn a key that verifies. */
-  | { readonly kind: "ready" | "key"; readonly roundTripMs: number }
+  /** A key gives `expectMs` if the request is to draw no notice. */
+  | { readonly kind: "ready" | "key"; readonly roundTripMs: number; readonly expectMs?: number }
   /** A sign of life that is none of the others; a Retry; some of the final answer; an unanswered probe; a Stale. */
   | { readonly kind: "heard" | "cookie" | "part" | "silent" | "stale" }
   /** The socket or the connection has failed. `unsent` if no byte of the request has left. */

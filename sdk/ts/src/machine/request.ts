@@ -159,7 +159,7 @@ export class Machine {
     switch (event.kind) {
       case "ready":
       case "key":
-        if (t.stage === "opening") this.#ready(t, event.roundTripMs);
+        if (t.stage === "opening") this.#ready(t, event.roundTripMs, event.expectMs);
         break;
       case "heard":
         // A datagram that is not sealed could be anyone's.
@@ -217,7 +217,7 @@ export class Machine {
     this.#closeOpening("https");
   }
 
-  #ready(t: Try, roundTripMs: number): void {
+  #ready(t: Try, roundTripMs: number, expectMs = 0): void {
     const overtaken = (other: Try) => other.stage === "opening" && other.openedAt < t.openedAt;
     this.#lossy ||= t.carrier === "datagram" && this.#tries.some(overtaken);
     const maxSilences = this.#lossy ? MAX_SILENCES_IF_LOSSY : MAX_SILENCES;
@@ -229,6 +229,7 @@ export class Machine {
     } else {
       t.roundTripMs = roundTripMs;
       this.#send(t);
+      if (expectMs && t.carrier === "datagram") this.#expect(t, expectMs, true);
     }
   }
 
@@ -271,11 +272,16 @@ export class Machine {
     if (t.outstayed) return;
     this.#relyOn(t);
     if (t.carrier !== "datagram" || t.parts > 0) return; // or the answer has overtaken it
+    // Later notices answer repeats, so they come once the gateway has missed the time that it gave.
+    this.#expect(t, expectMs, accepted || !t.noticed);
+  }
+
+  /** Takes a gateway's word on when its answer is due. Only its first word puts off asking another. */
+  #expect(t: Try, expectMs: number, first: boolean): void {
     const replyMs = waits.replyMs(t.roundTripMs);
     t.repeatAt = this.#now + Math.min(Math.max(expectMs, replyMs), waits.MAX_EXPECT_MS);
-    // Later notices answer repeats, so they come once the gateway has missed the time that it gave.
-    if (accepted || !t.noticed) this.#nextAt = Math.max(this.#nextAt, t.repeatAt + replyMs);
-    t.noticed = true;
+    if (first) this.#nextAt = Math.max(this.#nextAt, t.repeatAt + replyMs);
+    [t.noticed, t.unanswered] = [true, 0];
   }
 
   #fallSilent(t: Try): void {
