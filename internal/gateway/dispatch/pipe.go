@@ -78,6 +78,17 @@ func (p *pipe) hear(r *request, now Instant) {
 	}
 }
 
+// behindOthers reports that answers are coming, and that r's turn has not. Its answer
+// is then late and not lost, and sending it again would only add to a full link.
+func (d *Dispatcher) behindOthers(r *request) bool {
+	for _, p := range d.owners[r.ID[0]].pipes() {
+		if r.pushedOn == p.path {
+			return r.pushedAs > p.heard && d.now-p.heardAt < resendAfter
+		}
+	}
+	return false
+}
+
 // take empties the batch into memory that the transport may keep.
 func (p *pipe) take() ([]uint64, wire.Bulk) {
 	tags, data := slices.Clone(p.tags), slices.Clone(p.data)

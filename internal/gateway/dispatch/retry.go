@@ -106,6 +106,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 		d.giveUp(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
+	case rt.withLeader(r) && d.behindOthers(r):
 	case p.clear(r, d.now):
 		d.send(r, rt, p)
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
