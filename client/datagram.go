@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -86,11 +87,21 @@ func (t *datagramTry) open(ctx context.Context) {
 		c.step(t, machine.Event{Kind: machine.Ready, RoundTrip: kept.roundTrip})
 		return
 	}
-	t.datagram = datagram.NewHello(t.id)
-	if c.client.trust.Roots == nil { // a public authority's chain is long
-		t.datagram = append(t.datagram, make([]byte, datagram.LongAskSize-len(t.datagram))...)
+	hello := datagram.NewHello(t.id)
+	switch {
+	case slices.ContainsFunc(c.tries, awaitsKey):
+		// That Key may only be late. A bare Hello draws a Retry, so it adds next to nothing to a full link.
+		hello = hello[:datagram.HeaderSize]
+	case c.client.trust.Roots == nil: // a public authority's chain is long
+		hello = append(hello, make([]byte, datagram.LongAskSize-len(hello))...)
 	}
+	t.datagram = hello
 	t.repeat()
+}
+
+func awaitsKey(t callTry) bool {
+	d, ok := t.(*datagramTry)
+	return ok && d.datagram != nil && !d.sealed
 }
 
 func (t *datagramTry) send(context.Context) {

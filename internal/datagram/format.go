@@ -101,7 +101,9 @@ func Parse(b []byte) (m Message, ok bool) {
 	}
 	m = Message{Kind(b[1]), ID(b[2:]), Cookie(b[cookieOffset:]), b[HeaderSize:]}
 	switch m.Kind {
-	case Hello, Request:
+	case Hello:
+		return m, len(b) <= MaxSize
+	case Request:
 		return m, len(b) >= MinAskSize && len(b) <= MaxSize
 	case Key:
 		return m, len(m.Body) > expectSize && len(b) <= MaxSize

@@ -164,7 +164,7 @@ func TestJunkDrawsNothing(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
 		key, _ := a.greet(netip.MustParseAddrPort("192.0.2.9:9"), datagram.ID{})
 		hello, request := datagram.NewHello(datagram.ID{}), a.seal(key, 0, "any", 1)
-		junk := [][]byte{nil, hello[:len(hello)-1], append(bytes.Clone(hello), make([]byte, datagram.MaxSize+1-len(hello))...), a.seen(datagram.Key)[0].raw}
+		junk := [][]byte{nil, hello[:datagram.HeaderSize-1], request[:datagram.MinAskSize-1], append(bytes.Clone(hello), make([]byte, datagram.MaxSize+1-len(hello))...), a.seen(datagram.Key)[0].raw}
 		// The version, the ID, the one-time key and the ciphertext.
 		for _, at := range []int{0, 2, 30, 62, len(request) - 1} {
 			junk = append(junk, bytes.Clone(request))

@@ -69,6 +69,9 @@ func TestAnyOneLossCostsLittle(t *testing.T) {
 			a.loseNth(nth, func(packet) bool { return true })
 			// The round closes as soon as a spend that met a loss can be in it.
 			closes := 3*oneWay + 125*time.Millisecond + slack
+			if nth < 2 {
+				closes += roundTrip // the second Hello is bare, and draws a Retry first
+			}
 			_, took := a.spend(a.client(client.Options{}), 1, client.Certified, closes)
 			a.within(fmt.Sprint("a spend that lost datagram ", nth), took, closes+oneWay+roundTrip+20*time.Millisecond+slack)
 			a.wantSubmits(1)

@@ -48,12 +48,16 @@ export interface Errand {
   readonly turn: number;
   /** Only a request's first try may. After silence or a failure, a gateway must be heard before it gets another copy. */
   readonly mayUseKeptKey: boolean;
+  /** Another try has sent a Hello, whose key may only be late. */
+  readonly awaitsKey: boolean;
   /** Aborts when the try is closed. */
   readonly signal: AbortSignal;
   report(news: News): void;
 }
 
 export interface Channel {
+  /** It has sent a Hello, and has no key yet. */
+  readonly awaitsKey?: boolean;
   send(): void;
   /** Only datagrams are repeated. */
   repeat?(): void;

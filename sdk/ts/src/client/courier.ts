@@ -157,7 +157,8 @@ class Trip {
     const report = (news: News) => void this.#take(news, number, name, gateway, signal);
     const carrier = this.#depot.carriers[name] as Carrier<Gateway>; // the machine uses only those of its Ask
     const mayUseKeptKey = turn === 0 && !this.#openOnly; // the gateway may have restarted since
-    const errand = { question: this.#request.question, turn, mayUseKeptKey, signal, report };
+    const awaitsKey = this.#tries.some((other) => !other.stop.signal.aborted && other.channel?.awaitsKey);
+    const errand = { question: this.#request.question, turn, mayUseKeptKey, awaitsKey, signal, report };
     try {
       this.#tries[number] = { stop, channel: carrier(gateway, errand) };
     } catch (error) {

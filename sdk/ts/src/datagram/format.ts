@@ -54,6 +54,9 @@ const field = (bytes: Uint8Array) => join(integer(bytes.length, 2), bytes);
 export const hello = (id: Uint8Array, ownAuthority: boolean) =>
   padTo(ownAuthority ? SHORT_HELLO_BYTES : LONG_ASK_BYTES, start(Kind.hello, id));
 
+/** This draws a Retry in place of the key, so it adds next to nothing to a full link. */
+export const bareHello = (id: Uint8Array) => padTo(HEADER_BYTES, start(Kind.hello, id));
+
 /** The seal does not cover the cookie, so a request that is sent again with one is still the same request. */
 export const setCookie = (datagram: Uint8Array, cookie: Uint8Array) => datagram.set(cookie, COOKIE_AT);
 

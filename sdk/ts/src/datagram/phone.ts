@@ -72,6 +72,10 @@ class Leg implements Channel {
     this.#open().catch(this.#fail);
   }
 
+  get awaitsKey(): boolean {
+    return this.#datagram !== undefined && !this.#sealingKey;
+  }
+
   get #host(): string {
     return this.#url.hostname.replace(/^\[|\]$/g, "");
   }
@@ -96,7 +100,8 @@ class Leg implements Channel {
     this.#socket = socket;
     this.#sealingKey = kept;
     if (kept) return report({ kind: "ready", roundTripMs: kept.roundTripMs });
-    this.#datagram = format.hello(this.#id, Boolean(this.#phone.network.ca));
+    const { awaitsKey } = this.#errand;
+    this.#datagram = awaitsKey ? format.bareHello(this.#id) : format.hello(this.#id, Boolean(this.#phone.network.ca));
     this.repeat();
   }
 
