@@ -32,6 +32,7 @@ type datagramBackend struct{ *Gateway }
 
 func (b datagramBackend) Certificate() *tls.Certificate { return b.keyPair.Certificate() }
 func (b datagramBackend) Greets() bool                  { return b.intake.AdmitsHandshake() }
+func (b datagramBackend) Repeated()                     { b.intake.NoteRepeat() }
 func (b datagramBackend) Strained() bool                { return b.intake.Strained() }
 
 func (b datagramBackend) Submit(requests []datagramserver.Request) {
@@ -41,22 +42,27 @@ func (b datagramBackend) Submit(requests []datagramserver.Request) {
 	}
 	b.access.IdentifyAll(visitors)
 	for i, r := range requests {
-		b.submit(visitors[i].Caller, visitors[i].Refusal, r.Asked, r.To)
+		b.submit(visitors[i].Caller, visitors[i].Refusal, r)
 	}
 }
 
-func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, asked *pb.StreamRequest, to *datagramserver.Exchange) {
+func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagramserver.Request) {
 	var o dispatch.Order
 	if why == nil {
-		why = intake.ParseOrder(asked, &o)
+		why = intake.ParseOrder(r.Asked, &o)
 	}
 	if why != nil {
-		intake.CountRefusal(why, len(asked.StateId) > 0)
+		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {
-		why = b.intake.Submit(from, &o, datagramSink{from, to})
+		why = b.intake.Submit(from, &o, datagramSink{from, r.To})
 	}
 	if why != nil {
-		to.Deliver(dispatch.Refused(why))
+		r.To.Deliver(dispatch.Refused(why))
+		return
+	}
+	r.To.Taken()
+	if r.Trip > 0 {
+		b.intake.NoteTrip(r.Trip)
 	}
 }
 

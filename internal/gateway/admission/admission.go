@@ -8,6 +8,8 @@
 // admitted, and refusing a call costs half as much as serving it. So a gateway that
 // lets its clients overshoot spends seconds on nothing but refusals.
 //
+// Its network link may fill before its cores do. link.go finds that rate, and the lower holds.
+//
 // It reads no clock and starts no goroutine. The gateway measures the [Signs].
 package admission
 
@@ -63,6 +65,7 @@ type Controller struct {
 	recent [4 * samples]sample // newest first
 	judged int64               // requests, admitted or not
 	rate   float64
+	link   link
 	// paidUntil is when the requests admitted so far would end, at that rate.
 	paidUntil time.Duration
 }
@@ -76,7 +79,7 @@ type sample struct {
 
 // New returns a controller that has no limit yet.
 func New(round time.Duration) *Controller {
-	return &Controller{window: max(round, time.Second), rate: math.Inf(1), paidUntil: math.MinInt64 / 2}
+	return &Controller{window: max(round, time.Second), rate: math.Inf(1), link: link{rate: math.Inf(1)}, paidUntil: math.MinInt64 / 2}
 }
 
 // Interval is how often to call Observe.
@@ -84,7 +87,7 @@ func (c *Controller) Interval() time.Duration { return c.window / samples }
 
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up,
 // and lower while answers are late, or they would stay so.
-func (c *Controller) Rate() float64 { return c.rate / max(c.lateness(), 1) }
+func (c *Controller) Rate() float64 { return min(c.rate/max(c.lateness(), 1), c.link.limit()) }
 
 // Observe takes the newest signs, and sets the rate.
 func (c *Controller) Observe(now time.Duration, s Signs) {
@@ -92,6 +95,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	newest := &c.recent[0]
 	*newest = sample{Signs: s, judged: c.judged, limited: c.backlog(now) > 0.5}
 	newest.strain = c.strain()
+	c.link.observe(c.window, newest.limited)
 	worst, limited := 0.0, false
 	for _, s := range c.recent {
 		worst, limited = max(worst, s.strain), limited || s.limited
@@ -137,7 +141,10 @@ func (c *Controller) strain() float64 { return max(c.coreWait(), c.lateness()) }
 func (c *Controller) lateness() float64 {
 	// A queue that is gone by the next sign came from a stall, not from the load.
 	answers := min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())
-	return float64(max(answers, 2*c.recent[0].Link)) / float64(c.window)
+	if math.IsInf(c.link.rate, 1) { // or phones have shown the full link already, and sooner
+		answers = max(answers, 2*c.recent[0].Link)
+	}
+	return float64(answers) / float64(c.window)
 }
 
 // coreWait is how long requests wait for a core, in units of maxWait. It too must last for two signs.
@@ -174,6 +181,7 @@ func (c *Controller) Admit(now time.Duration, waste, lot float64) Verdict {
 	fullness := c.fullness(now)
 	switch {
 	case lot < chance(fullness):
+		c.link.now.refused++
 		return Busy
 	case lot < chance(fullness*(1+waste)):
 		return Wasteful
@@ -190,17 +198,23 @@ func chance(fullness float64) float64 {
 // Greets judges a newcomer's hello. Those are refused sooner than requests, and
 // for far less, so that few requests are refused whose key exchange has been paid for.
 func (c *Controller) Greets(now time.Duration, lot float64) bool {
-	return lot >= max(c.backlog(now), c.coreWait())-0.5
+	room := lot >= max(c.backlog(now), c.coreWait())-0.5
+	if !room {
+		c.link.now.refused++
+	}
+	return room
 }
 
 // ChargeRest counts the other n lookups of a bundle whose first was just admitted. They
 // may go beyond Charge's bound, or a flood of bundles would pay for few of its lookups.
 func (c *Controller) ChargeRest(n int) {
 	c.judged += int64(n)
+	c.link.now.admitted += float64(n)
 	c.paidUntil += time.Duration(float64(n) * float64(time.Second) / max(c.Rate(), minRate))
 }
 
 // Charge counts a request that is taken whatever the verdict.
 func (c *Controller) Charge(now time.Duration) {
+	c.link.now.admitted++
 	c.paidUntil = min(max(c.paidUntil, now)+time.Duration(float64(time.Second)/c.Rate()), now+2*maxBurst)
 }

@@ -12,8 +12,11 @@ import (
 	"keelstone.example/keelstone/internal/datagram"
 )
 
-// A cookie is good in the period in which it was made, and in the next.
-const cookiePeriod = 8 * time.Second
+const (
+	cookieLife = 12 * time.Second
+	// A cookie is a MAC, and from byte timeAt the low 16 bits of its time in milliseconds.
+	timeAt = 14
+)
 
 type cookieSecret [32]byte
 
@@ -31,25 +34,26 @@ type cookieMaker struct {
 
 func (s *cookieSecret) maker() cookieMaker { return cookieMaker{mac: hmac.New(sha256.New, s[:])} }
 
-func (c *cookieMaker) issue(to netip.AddrPort, id datagram.ID, now time.Time) datagram.Cookie {
+func (c *cookieMaker) issue(to netip.AddrPort, id datagram.ID, now time.Time) (cookie datagram.Cookie) {
 	address := to.Addr().As16()
-	b := binary.BigEndian.AppendUint64(c.scratch[:0], uint64(now.UnixNano()/int64(cookiePeriod)))
+	b := binary.BigEndian.AppendUint64(c.scratch[:0], uint64(now.UnixMilli()))
 	b = append(binary.BigEndian.AppendUint16(append(b, address[:]...), to.Port()), id[:]...)
 	c.mac.Reset()
 	c.mac.Write(b)
 	c.scratch = c.mac.Sum(b[:0])
-	return datagram.Cookie(c.scratch)
+	copy(cookie[:], c.scratch)
+	binary.BigEndian.PutUint16(cookie[timeAt:], uint16(now.UnixMilli()))
+	return cookie
 }
 
-// proves reports whether a message's cookie was lately sent to this address.
-func (c *cookieMaker) proves(from netip.AddrPort, m datagram.Message, now time.Time) bool {
-	if m.Cookie == (datagram.Cookie{}) {
-		return false
+// age returns how long ago a message's cookie was sent, and whether that was lately and to this address.
+func (c *cookieMaker) age(from netip.AddrPort, m datagram.Message, now time.Time) (age time.Duration, proven bool) {
+	age = time.Duration(uint16(now.UnixMilli())-binary.BigEndian.Uint16(m.Cookie[timeAt:])) * time.Millisecond
+	if m.Cookie == (datagram.Cookie{}) || age > cookieLife {
+		return 0, false
 	}
-	for _, at := range [...]time.Time{now, now.Add(-cookiePeriod)} {
-		if want := c.issue(from, m.ID, at); hmac.Equal(want[:], m.Cookie[:]) {
-			return true
-		}
+	if want := c.issue(from, m.ID, now.Add(-age)); !hmac.Equal(want[:], m.Cookie[:]) {
+		return 0, false
 	}
-	return false
+	return age, true
 }

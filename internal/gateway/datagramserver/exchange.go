@@ -2,6 +2,7 @@ package datagramserver
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -22,6 +23,10 @@ type Exchange struct {
 	server        *Server
 	key           datagram.AnswerKey
 	born, staleAt time.Time
+	// taken is set from when the Backend takes the request until its first repeat.
+	taken atomic.Bool
+	// reassured is set once the phone needs no notice to know that its Request has arrived.
+	reassured atomic.Bool
 
 	mu sync.Mutex
 	// first sent the first copy, and is told all news. other stands for any other port of its address,
@@ -51,12 +56,17 @@ type listener struct {
 func (x *Exchange) keepQuiet(asksAt time.Time, asked *pb.StreamRequest) {
 	if x.quiet = !asksAt.IsZero() && asked.Tag == datagram.Quiet; x.quiet {
 		x.lingerAfter(asksAt)
+		x.reassured.Store(true)
 	}
 }
+
+// Taken notes that the request is within its caller's limits, and has been admitted.
+func (x *Exchange) Taken() { x.taken.Store(true) }
 
 // Deliver takes the acceptance or the final answer. It never blocks.
 func (x *Exchange) Deliver(r dispatch.Reply) {
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
+	x.reassured.Store(true)
 	x.mu.Lock()
 	if fuller := r.WithLateVotes(); fuller.Evidence != r.Evidence && x.first.datagramsFor(&fuller) == x.first.datagramsFor(&r) {
 		r = fuller
@@ -115,6 +125,9 @@ func (x *Exchange) repeat(a arrival, out *batch, now time.Time) {
 	if x.unquestioned && to == &x.first {
 		x.unquestioned = false
 		x.server.outbox.noteLost()
+	}
+	if x.taken.Swap(false) {
+		x.server.backend.Repeated()
 	}
 	x.tell(to, out, now)
 }
@@ -200,7 +213,7 @@ func (l *listener) datagramsFor(r *dispatch.Reply) int {
 // double: the proof will be sent unasked, and a late round makes every phone ask at once.
 func (x *Exchange) notice(now time.Time) datagram.Notice {
 	waited := now.Sub(x.born)
-	n := datagram.Notice{Expect: max(minExpect, waited/4)}
+	n := datagram.Notice{Expect: max(minExpect, waited)}
 	if x.reply != nil {
 		n.Accepted = x.reply.Accepted.Encode(new(pb.Acceptance))
 		wait, known := x.server.outbox.expectedWait(x.born)

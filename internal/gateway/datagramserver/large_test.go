@@ -34,6 +34,7 @@ func (g giant) Submit(requests []Request) {
 }
 func (g giant) Greets() bool                  { return !g.full }
 func (g giant) Strained() bool                { return false }
+func (giant) Repeated()                       {}
 func (g giant) Certificate() *tls.Certificate { return g.certificate }
 
 // rig is a server whose reader and writer the test drives by hand.

@@ -13,10 +13,14 @@ import (
 // paceStep is how much of the pace goes out at one time.
 const paceStep = 2 * time.Millisecond
 
-// mostOfARound is the longest that the pace may hold a proof, so that a round's are gone before the next's.
-const mostOfARound = 0.6
+// noticeAfter is how long a request may go unanswered before its phone is told that it has arrived.
+// The phone would soon send it again, which costs the link six times what the notice does.
+const noticeAfter = 40 * time.Millisecond
 
-// outbox holds the exchanges that have news. Each is added at most twice, so the table's bound is its bound.
+// mostOfARound is the longest that the pace may hold a proof, so that a round's are gone before the next's.
+const mostOfARound = 0.85
+
+// outbox holds the exchanges that have news. Each is added at most three times, so the table's bound is its bound.
 //
 // A round's proofs come from the shards all at once. Sent as they came, they would queue in the
 // link, and every other reply would wait behind them until its phone asked again. So they
@@ -29,6 +33,8 @@ type outbox struct {
 
 	mu     sync.Mutex
 	prompt []*Exchange
+	// young holds new exchanges in order, until it is time to send a notice to those that have heard nothing.
+	young  []*Exchange
 	proofs oldestFirst
 	// sentUntil is when the proofs taken so far will have gone, at the pace.
 	sentUntil time.Time
@@ -65,6 +71,19 @@ func (o *outbox) addPrompt(x *Exchange) {
 	first := len(o.prompt) == 1
 	o.mu.Unlock()
 	if first {
+		o.wake()
+	}
+}
+
+// addYoung takes requests that have just been opened.
+func (o *outbox) addYoung(requests []Request) {
+	o.mu.Lock()
+	first := len(o.young) == 0
+	for _, r := range requests {
+		o.young = append(o.young, r.To)
+	}
+	o.mu.Unlock()
+	if first && len(requests) > 0 {
 		o.wake()
 	}
 }
@@ -135,6 +154,12 @@ func (o *outbox) take(into []*Exchange, now time.Time) []*Exchange {
 	into = append(into, o.prompt[:n]...)
 	clear(o.prompt[:n])
 	o.prompt = o.prompt[n:]
+	for len(o.young) > 0 && now.Sub(o.young[0].born) >= noticeAfter {
+		if !o.young[0].reassured.Load() {
+			into = append(into, o.young[0])
+		}
+		o.young[0], o.young = nil, o.young[1:]
+	}
 
 	if behind := now.Add(-paceStep); o.sentUntil.Before(behind) {
 		o.sentUntil = behind
@@ -154,7 +179,9 @@ func (o *outbox) take(into []*Exchange, now time.Time) []*Exchange {
 	case len(o.prompt) > 0 || due():
 		o.wake()
 	case len(o.proofs) > 0:
-		o.timer.Reset(o.sentUntil.Sub(now))
+		o.timer.Reset(min(o.sentUntil.Sub(now), 2*paceStep))
+	case len(o.young) > 0:
+		o.timer.Reset(noticeAfter - now.Sub(o.young[0].born))
 	}
 	return into
 }

@@ -12,6 +12,8 @@ const (
 	firstPace = 500
 	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, and a very bad one as far as it goes.
 	speedUp, slowDown = 1.08, 0.85
+	// Until the first bad second, a good one raises it by startUp instead.
+	startUp = 1.6
 	// A second with fewer proofs than this says too little of the link.
 	minJudged = 200
 	// quickEnough is a time for a second's proofs that is not worth shortening.
@@ -28,6 +30,7 @@ const (
 // Whoever asks again on purpose can only slow the pace, and the outbox bounds what that costs.
 type pace struct {
 	proofs float64 // a second
+	tested bool    // a second has been bad
 
 	sent, askedAgain int       // in the second that is running
 	losses           []float64 // the share asked for again, in each of the last seconds that were judged
@@ -40,11 +43,15 @@ func (p *pace) gap() time.Duration { return time.Duration(float64(time.Second) /
 func (p *pace) nextSecond() {
 	sent := float64(p.sent)
 	useful := sent / quickEnough.Seconds()
-	switch excess := p.excessLoss(); {
+	excess := p.excessLoss()
+	p.tested = p.tested || excess > 0
+	switch {
 	case excess > worstRadio:
 		p.proofs = firstPace
 	case excess > 0:
 		p.proofs = min(p.proofs, useful) * slowDown
+	case p.proofs < useful && !p.tested:
+		p.proofs = min(p.proofs*startUp, useful)
 	case p.proofs < useful:
 		p.proofs *= speedUp
 	}

@@ -50,6 +50,7 @@ type arrival struct {
 	path   udp.Path
 	size   int
 	proven bool
+	trip   time.Duration // since its cookie was sent, or zero
 }
 
 // reader belongs to one goroutine.
@@ -99,6 +100,7 @@ func (r *reader) take(batch []udp.Datagram, backlogged bool) {
 		r.openAll(k)
 	}
 	r.backend.Submit(r.opened)
+	r.outbox.addYoung(r.opened)
 	clear(r.opened)
 	r.opened = r.opened[:0]
 }
@@ -109,7 +111,8 @@ func (r *reader) sort(d udp.Datagram) fate {
 	if !ok || m.Kind != datagram.Hello && m.Kind != datagram.Request {
 		return malformed
 	}
-	a := arrival{m, d.Path, len(d.Data), r.out.cookies.proves(d.Remote, m, r.now)}
+	a := arrival{Message: m, path: d.Path, size: len(d.Data)}
+	a.trip, a.proven = r.out.cookies.age(d.Remote, m, r.now)
 	if m.Kind == datagram.Hello {
 		return r.greet(a)
 	}
@@ -232,7 +235,7 @@ func (r *reader) start(a arrival, opened datagram.Opened, k *key) fate {
 	}
 	f := r.table.add(x)
 	if f == taken {
-		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, x})
+		r.opened = append(r.opened, Request{opened.Token, lobby.HostOf(a.path.Remote.Addr()), opened.Asked, a.trip, x})
 	}
 	return f
 }

@@ -44,6 +44,8 @@ type Backend interface {
 	Greets() bool
 	// Strained reports that the gateway is behind.
 	Strained() bool
+	// Repeated is told when a request that it took is first sent again.
+	Repeated()
 	// Certificate returns the present TLS certificate, whose key signs the announcements.
 	Certificate() *tls.Certificate
 }
@@ -53,7 +55,9 @@ type Request struct {
 	Token string
 	From  netip.Addr
 	Asked *pb.StreamRequest
-	To    *Exchange
+	// Trip is the time since its cookie was sent, or zero if it shows none.
+	Trip time.Duration
+	To   *Exchange
 }
 
 // Server serves one socket.

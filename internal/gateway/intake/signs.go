@@ -103,6 +103,20 @@ func (w *shardWatch) refusing(now clock.Instant) bool {
 	return refusedAt != 0 && now-refusedAt < time.Second
 }
 
+// NoteTrip takes the time from a Key's sending to the arrival of a Request that was admitted.
+func (in *Intake) NoteTrip(trip time.Duration) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.controller.NoteTrip(trip)
+}
+
+// NoteRepeat counts an admitted request that its phone has sent again.
+func (in *Intake) NoteRepeat() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.controller.NoteRepeat()
+}
+
 // Rate returns the requests that are admitted in a second.
 func (in *Intake) Rate() float64 {
 	in.mu.Lock()

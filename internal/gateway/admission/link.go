@@ -1,0 +1,133 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// minTrips are judged together. The quickest of fewer says too little.
+	minTrips = 8
+	// The link has a queue if even the quickest trip takes minQueue longer than is usual.
+	minQueue = 15 * time.Millisecond
+	// usualRounds is how far back the usual trip is looked for.
+	usualRounds = 30
+
+	// A link is first found full only if phones repeat lossyShare of all requests, and at least
+	// minRepeats in a round, which is all that three ordinary tokens may send.
+	lossyShare, minRepeats = 0.15, 300
+	// That share, times the rounds for which the queue has stood, must also reach provenFull.
+	provenFull = 0.6
+
+	// While the link is full, its rate falls by fallInRound in each round. It stops at firstFall of
+	// the rate that first filled it, which may be several times too high, and later at laterFall.
+	fallInRound, firstFall, laterFall = 0.6, 0.3, 0.85
+	// Until the queue has gone, each round also leaves only drainShare of that, down to minLinkRate.
+	drainShare, minLinkRate = 0.02, 64
+	// riseInRound is the most by which the rate rises, on an empty link with few refused.
+	riseInRound = 0.75
+)
+
+// link finds the rate that the gateway's network link carries. Its queue is beyond the
+// socket, so it shows only in phones' trips: the time from a Key to its Request.
+//
+// A round's proofs fill the queue for part of each round on any link, and a far phone's trip
+// is always long. So the link is full only when every trip is late for a whole round. Before
+// anything is refused, phones must also be repeating their requests, since all trips grow
+// too when the near phones leave. journal/full-link.md has the measurements.
+type link struct {
+	rate   float64 // infinite until the link has been full
+	lowest float64 // to which rate may fall before the queue has gone
+
+	signs  int
+	now    moment
+	recent [samples]moment // newest first
+	trips  []time.Duration // that have yet to be judged
+	// usual holds the least lower quartile of the trips in each round, or zero.
+	usual [usualRounds]time.Duration
+
+	// Counts of signs: since trips were judged, with a queue, with a full link, and with the rate not reached.
+	unjudged, queuedFor, fullFor, unusedFor int
+}
+
+// moment is what happened between two signs.
+type moment struct{ admitted, refused, repeats, queued float64 }
+
+// NoteTrip takes the time from a Key's sending to the arrival of its Request, if that was admitted.
+func (c *Controller) NoteTrip(trip time.Duration) { c.link.trips = append(c.link.trips, trip) }
+
+// NoteRepeat counts an admitted request that its phone has sent again, once for each request.
+func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
+
+// limit is the rate to admit now.
+func (l *link) limit() float64 {
+	if math.IsInf(l.rate, 1) {
+		return l.rate
+	}
+	return max(l.rate*math.Pow(drainShare, float64(l.fullFor)/samples), minLinkRate)
+}
+
+// observe ends a moment. limited is whether requests were coming as fast as the rate.
+func (l *link) observe(window time.Duration, limited bool) {
+	queued := l.hasQueue()
+	round := l.endMoment(queued)
+	l.queuedFor, l.unusedFor = countWhile(queued, l.queuedFor), countWhile(!limited, l.unusedFor)
+	rounds, unlimited := float64(l.queuedFor)/samples, math.IsInf(l.rate, 1)
+	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
+	l.fullFor = countWhile(rounds >= 1 && (lossy || !unlimited), l.fullFor)
+	switch {
+	case l.fullFor > 0 && unlimited:
+		l.rate, l.unusedFor = max(round.admitted/window.Seconds(), minLinkRate), 0
+		l.lowest = firstFall * l.rate
+	case l.fullFor > 0:
+		l.rate = max(l.rate*(1-fallInRound/samples), l.lowest, minLinkRate)
+	case l.unusedFor > 4*samples:
+		l.rate = math.Inf(1)
+	default:
+		// Most of a spend's bytes leave a round later, so it rises gently while the link is busy or the crowd large.
+		idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
+		l.rate *= 1 + riseInRound*idle*idle*served/samples
+		l.lowest = laterFall * l.rate
+	}
+}
+
+func countWhile(holds bool, count int) int {
+	if holds {
+		return count + 1
+	}
+	return 0
+}
+
+// endMoment returns the sums of the last round.
+func (l *link) endMoment(queued bool) (round moment) {
+	if queued {
+		l.now.queued = 1
+	}
+	copy(l.recent[1:], l.recent[:])
+	l.recent[0], l.now = l.now, moment{}
+	for _, m := range l.recent {
+		round = moment{round.admitted + m.admitted, round.refused + m.refused, round.repeats + m.repeats, round.queued + m.queued}
+	}
+	return round
+}
+
+// hasQueue judges the newest trips. While they are too few, the last verdict stands for up to a round.
+func (l *link) hasQueue() bool {
+	l.signs++
+	usual := &l.usual[l.signs/samples%usualRounds]
+	if l.signs%samples == 0 {
+		*usual = 0
+	}
+	l.unjudged = countWhile(len(l.trips) < minTrips, l.unjudged)
+	if l.unjudged > 0 {
+		return l.queuedFor > 0 && l.unjudged < samples
+	}
+	slices.Sort(l.trips)
+	quickest, quartile := l.trips[0], l.trips[len(l.trips)/4]
+	l.trips = l.trips[:0]
+	if *usual == 0 || quartile < *usual {
+		*usual = quartile
+	}
+	return slices.ContainsFunc(l.usual[:], func(usual time.Duration) bool { return usual > 0 && quickest > usual+minQueue })
+}
