@@ -192,17 +192,17 @@ func (p *crowd) dial(ctx context.Context, network, address string) (net.Conn, er
 	atomic.AddUint64(&p.tallies.Connections, 1)
 	// A port that waited out a minute after each phone would allow 470 of them a second.
 	_ = conn.(*net.TCPConn).SetLinger(0)
-	return phoneConn{conn, sync.OnceFunc(func() { p.open.Add(-1) })}, nil
+	return phoneConn{conn.(*net.TCPConn), sync.OnceFunc(func() { p.open.Add(-1) })}, nil
 }
 
 type phoneConn struct {
-	net.Conn
-	release func()
+	*net.TCPConn // so that the SDK can set its options
+	release      func()
 }
 
 func (c phoneConn) Close() error {
 	defer c.release()
-	return c.Conn.Close()
+	return c.TCPConn.Close()
 }
 
 // phoneCalls are the calls of a client, each made by another phone.
