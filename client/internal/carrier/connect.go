@@ -36,7 +36,7 @@ func (t *Transport) Watch(silent func()) (stop func()) {
 // Connect waits for a connection, and leaves it for the next call. The HTTP library
 // connects only for a request, so this makes one and cancels it before it is written.
 func (t *Transport) Connect(ctx context.Context) error {
-	asking, cancel := context.WithCancelCause(ctx)
+	asking, cancel := context.WithCancelCause(context.WithValue(ctx, wantedKey{}, ctx))
 	defer cancel(nil)
 	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { cancel(errConnected) }}
 	ping, err := http.NewRequestWithContext(httptrace.WithClientTrace(asking, trace), http.MethodGet, t.url+"/ping", nil)
@@ -54,6 +54,10 @@ func (t *Transport) Connect(ctx context.Context) error {
 	}
 	return &net.OpError{Op: "dial", Net: "tcp", Err: err}
 }
+
+// wantedKey finds the context of the Connect that began a dial. The HTTP library hides its
+// end, and would finish a handshake that nobody waits for, on a link that may be full.
+type wantedKey struct{}
 
 var errConnected = errors.New("connected")
 

@@ -111,6 +111,9 @@ func checkTunnel(_ context.Context, proxy *url.URL, _ *http.Request, r *http.Res
 
 // shakeHands does what the HTTP library would, but reports a failure as one to dial.
 func (t *Transport) shakeHands(ctx context.Context, network, address string) (net.Conn, error) {
+	if wanted, ok := ctx.Value(wantedKey{}).(context.Context); ok {
+		ctx = wanted
+	}
 	conn, err := t.http2.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
