@@ -141,7 +141,7 @@ func (c *Controller) strain() float64 { return max(c.coreWait(), c.lateness()) }
 func (c *Controller) lateness() float64 {
 	// A queue that is gone by the next sign came from a stall, not from the load.
 	answers := min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())
-	if math.IsInf(c.link.rate, 1) { // or phones have shown the full link already, and sooner
+	if !c.LinkLimited() { // or phones have shown the full link already, and sooner
 		answers = max(answers, 2*c.recent[0].Link)
 	}
 	return float64(answers) / float64(c.window)

@@ -60,6 +60,9 @@ func (c *Controller) NoteTrip(trip time.Duration) { c.link.trips = append(c.link
 // NoteRepeat counts an admitted request that its phone has sent again, once for each request.
 func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 
+// LinkLimited reports whether the link has lately been full.
+func (c *Controller) LinkLimited() bool { return !math.IsInf(c.link.rate, 1) }
+
 // limit is the rate to admit now.
 func (l *link) limit() float64 {
 	if math.IsInf(l.rate, 1) {

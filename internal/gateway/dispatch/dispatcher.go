@@ -40,8 +40,10 @@ type Host interface {
 	Send(to string, m any)
 }
 
-// Meter counts what a Dispatcher does.
+// Meter counts what a Dispatcher does, and knows what holds the gateway back.
 type Meter interface {
+	// LinkLimited reports whether the gateway's link has lately been full.
+	LinkLimited() bool
 	Resent()
 	Finished(final Reply, lookup bool, waited time.Duration)
 }

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
@@ -78,15 +79,13 @@ func (p *pipe) hear(r *request, now Instant) {
 	}
 }
 
-// behindOthers reports that answers are coming, and that r's turn has not. Its answer
-// is then late and not lost, and sending it again would only add to a full link.
-func (d *Dispatcher) behindOthers(r *request) bool {
-	for _, p := range d.owners[r.ID[0]].pipes() {
-		if r.pushedOn == p.path {
-			return r.pushedAs > p.heard && d.now-p.heardAt < resendAfter
-		}
+// patience is how long a try may go unanswered before it counts as lost. On a full link
+// its answer is only late, and a second copy would draw a second proof into the same queue.
+func (d *Dispatcher) patience() time.Duration {
+	if d.meter.LinkLimited() {
+		return resendAfterOnFullLink
 	}
-	return false
+	return resendAfter
 }
 
 // take empties the batch into memory that the transport may keep.

@@ -82,7 +82,7 @@ func (d *Dispatcher) ask(r *request, rt *route, p *pipe, try uint8) {
 
 // asking reports whether a lookup for r is under way that may yet be answered.
 func (d *Dispatcher) asking(r *request) bool {
-	return r.toReader.open && d.readers[r.toReader.path] != nil && (d.now-r.toReader.at < resendAfter || d.behindOthers(r))
+	return r.toReader.open && d.readers[r.toReader.path] != nil && d.now-r.toReader.at < d.patience()
 }
 
 // stopAsking ends the wait for r's lookup, if it has one.

@@ -106,7 +106,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 		d.giveUp(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
-	case rt.withLeader(r) && d.behindOthers(r):
+	case rt.withLeader(r) && d.now-r.toLeader.at < d.patience():
 	case p.clear(r, d.now):
 		d.send(r, rt, p)
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
@@ -160,7 +160,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.awaitRound(r, r.place.Deadline)
 	case !settled:
 		d.awaitRound(r, d.tip.CutRound()+1)
-	case !passed && rt.withLeader(r) && d.now-r.decidedAt < resendAfter:
+	case !passed && rt.withLeader(r) && d.now-r.decidedAt < d.patience():
 	case !d.asking(r) && rt.owed.clear(r, d.now):
 		d.ask(r, rt, &rt.owed, probeTry)
 	}
