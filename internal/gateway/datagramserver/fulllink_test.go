@@ -1,0 +1,81 @@
+package datagramserver_test
+
+import (
+	"testing"
+	"time"
+)
+
+// The links have 10 Mbit/s each way, or 2,000 packets a second, and carry about this many requests a second.
+const capacity, packetCapacity = 550, 460
+
+var (
+	longQueue  = conditions{perByte: 800, queue: 500 * time.Millisecond}
+	shortQueue = conditions{perByte: 800, queue: 30 * time.Millisecond}
+	clientSide = conditions{perByte: 800, queue: 500 * time.Millisecond, shardsApart: true}
+	fewPackets = conditions{perPacket: 500 * time.Microsecond, queue: 35 * time.Millisecond}
+)
+
+// The Hellos and handshakes of the refused take a third of the link's inward side, so it cannot serve all that it did.
+// It serves a half to five sixths. A gateway that admits all serves next to none.
+func TestAFullLinkKeepsServingAndRecovers(t *testing.T) {
+	for name, c := range map[string]struct {
+		conditions
+		calm int // seconds before the crowd comes
+	}{
+		"a long queue, from a cold start": {longQueue, 0},
+		"a short queue, in a surge":       {shortQueue, 3},
+		"the clients' side, in a surge":   {clientSide, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, c.conditions, func(t *testing.T, w *town) {
+				const crowded, judged = 24, 10
+				w.offer(capacity/2, c.calm)
+				w.offer(3*capacity, crowded)
+				w.offer(capacity/2, 6)
+				end := c.calm + crowded
+				during, after := w.between(end-judged, end), w.between(end+3, end+6)
+				t.Logf("during: %v\nafter: %v", during, after)
+				if during.served < judged*capacity/3 || during.fallbacks > during.offered/10 {
+					t.Error("it collapsed")
+				}
+				// A stream holds back for 2.5 s after its last refusal, which may come while the queue drains.
+				if after.served < after.offered*99/100 || after.wait(0.9) > 1500*time.Millisecond {
+					t.Error("it has not recovered")
+				}
+			})
+		})
+	}
+}
+
+func TestALinkWithRoomRefusesNobody(t *testing.T) {
+	far, stalled, slow := shortQueue, longQueue, longQueue
+	far.farthest, stalled.stalls = 400*time.Millisecond, true
+	slow.certifyIn = func(second int) time.Duration {
+		if second/4 == 1 {
+			return 3 * time.Second
+		}
+		return 1500 * time.Millisecond
+	}
+	for name, c := range map[string]struct {
+		conditions
+		perSecond float64
+	}{
+		"nearly full of bytes":   {longQueue, 0.9 * capacity},
+		"nearly full of packets": {fewPackets, 0.85 * packetCapacity},
+		"near and far phones":    {far, 0.65 * capacity},
+		"a host that stalls":     {stalled, 0.65 * capacity},
+		"a slow committee":       {slow, 0.65 * capacity},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inTown(t, c.conditions, func(t *testing.T, w *town) {
+				const seconds = 12
+				w.offer(c.perSecond, seconds)
+				all := w.between(0, seconds)
+				t.Log(all)
+				if all.refused > 0 || all.served < all.offered*999/1000 {
+					t.Error("not all were served")
+				}
+			})
+		})
+	}
+}
