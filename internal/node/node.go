@@ -134,6 +134,9 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	shareCores(n.folder.Self(), n.rosters.current())
+	if n.folder.Self().Role == roster.Gateway {
+		slackenTimers()
+	}
 	admin, err := listen(n.folder.AdminListen)
 	if err != nil {
 		return err
