@@ -146,7 +146,7 @@ func (t *datagramTry) take(ctx context.Context, b []byte) {
 	case m.Kind == datagram.Retry:
 		datagram.SetCookie(t.datagram, m.Cookie)
 		c.step(t, machine.Event{Kind: machine.Cookie})
-	case m.Kind == datagram.Reminder && t.sealed && t.quiet:
+	case m.Kind == datagram.Reminder && t.quiet:
 		t.quiet = false
 		c.step(t, machine.Event{Kind: machine.Cookie})
 	case m.Kind == datagram.Key && !t.sealed:

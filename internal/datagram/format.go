@@ -45,7 +45,7 @@ const (
 	Retry                    // send that again, with this cookie
 	Stale                    // that request is too old, or its key is: start with a Hello
 	Busy                     // there is no room for the sender of that Hello
-	Reminder                 // no Request has followed that Key
+	Reminder                 // do not wait as that Key said: no Request has come, or it has been answered
 )
 
 const (

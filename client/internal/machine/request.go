@@ -41,6 +41,7 @@ type try struct {
 	// outstayed is set once it has passed its limit. Signs of life then no longer make it one to rely on.
 	outstayed bool
 	noticed   bool // it has been told when its answer is due
+	quiet     bool // only its Key has told it so
 	gateway   int
 
 	openedAt, sentAt Time
@@ -198,7 +199,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 		}
 	case Cookie:
 		if t.cookies < maxCookies {
-			t.cookies, t.unanswered = t.cookies+1, 0
+			t.cookies, t.unanswered, t.quiet = t.cookies+1, 0, false
 			r.transmit(now, i, Repeat)
 		}
 	case Notice:
@@ -272,7 +273,9 @@ func (r *Request) ready(now Time, i int, roundTrip, expect time.Duration) {
 		r.nextAt = now + r.overdueAfter(t)
 	}
 	if expect > 0 && t.carrier == Datagram {
-		r.expect(now, t, expect, true)
+		// It asks again in time to hear of a refusal or the acceptance before it gives up.
+		r.expect(now, t, min(expect, r.giveUp-now-2*t.replyWait()), true)
+		t.quiet = true
 	}
 	if t.extra {
 		return
@@ -315,7 +318,8 @@ func (r *Request) notice(now Time, i int, expect time.Duration, accepted bool) {
 		return
 	}
 	// Later notices answer repeats, so they come once the gateway has missed the time that it gave.
-	r.expect(now, t, expect, accepted || !t.noticed)
+	r.expect(now, t, expect, accepted && !t.quiet || !t.noticed)
+	t.quiet = false
 }
 
 // expect takes a gateway's word on when its answer is due. Only its first word puts off asking another.

@@ -143,6 +143,9 @@ func (x *Exchange) push(out *batch, now time.Time) {
 	x.queued = false
 	x.lingerAfter(now)
 	x.unquestioned = x.tell(&x.first, out, now) && paced
+	if x.quiet && !paced { // it waited for no round, and nor should a phone that misses it
+		out.message(x.first.path, datagram.Message{Kind: datagram.Reminder, ID: x.key.ID})
+	}
 }
 
 // tell adds to out the most that can be said so far. If that is more than the

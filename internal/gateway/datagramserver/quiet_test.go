@@ -1,12 +1,15 @@
 package datagramserver_test
 
 import (
+	"context"
 	"fmt"
+	"math/bits"
 	"sync"
 	"testing"
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/datagram"
 )
 
@@ -87,6 +90,86 @@ func TestAFloodOfHellosDrawsFewRemindersAndPhonesGetNotices(t *testing.T) {
 		}
 		if answers := a.seen(datagram.Answer); len(answers) != 2 || answers[0].isProof() {
 			t.Errorf("the phone got %d answers, want a notice and a proof", len(answers))
+		}
+	})
+}
+
+// The gateway answers a spend that is already certified at once, and so would never send a notice.
+func TestALostAnswerThatWaitedForNoRoundCostsOneRoundTrip(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.warm()
+		a.spend(a.client(client.Options{}), 1, client.Certified)
+		a.loseNth(0, packet.isProof)
+		_, took := a.spend(a.client(client.Options{}), 1, client.Certified)
+		a.within("the second spend", took, 3*roundTrip+2*slack)
+	})
+}
+
+func TestALostRefusalCostsAQuietSpendOneRoundTrip(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.warm()
+		a.loseNth(0, func(f packet) bool { return f.Kind == datagram.Answer })
+		a.Do(func() { a.Shards[0].Refusing = wire.Full })
+		_, took := a.spend(a.client(client.Options{}), 1, client.Refused)
+		a.within("the refusal", took, 3*roundTrip+2*slack)
+	})
+}
+
+func TestAPhoneThatCannotWaitForTheRoundStillLearnsItsDeadline(t *testing.T) {
+	for _, limits := range [][2]time.Duration{{500 * time.Millisecond, time.Hour}, {time.Hour, 500 * time.Millisecond}} {
+		scenario(t, 1, func(t *testing.T, a *air) {
+			a.warm()
+			ctx, cancel := context.WithTimeout(t.Context(), limits[0])
+			defer cancel()
+			result, _ := a.client(client.Options{Timeout: limits[1]}).Spend(ctx, a.Spend(1, "payload"))
+			if result.Outcome != client.Unknown || result.Deadline == 0 {
+				t.Errorf("with the limits %v it is %v, with the deadline %d", limits, result.Outcome, result.Deadline)
+			}
+		})
+	}
+}
+
+// Only the loss of a Request and of its Reminder costs the round: the phone then waits as its Key said.
+func TestAnyTwoLossesLoseNoQuietSpend(t *testing.T) {
+	for lost := range 1 << 6 {
+		if bits.OnesCount(uint(lost)) != 2 {
+			continue
+		}
+		scenario(t, 1, func(t *testing.T, a *air) {
+			a.warm()
+			time.Sleep(100 * time.Millisecond)
+			rest := lost << 1
+			a.setLoss(func(packet) bool { rest >>= 1; return rest&1 == 1 })
+			limit := 1300 * time.Millisecond
+			if lost == 0b1100 {
+				limit = 2 * time.Second
+			}
+			result, took := a.spend(a.client(client.Options{}), 1, client.Certified)
+			a.within(fmt.Sprintf("a spend that lost the datagrams %06b, from the right,", lost), took, limit)
+			if a.wantSubmits(1); result.Deadline == 0 {
+				t.Error("it has no deadline")
+			}
+		})
+	}
+}
+
+func TestASlowAcceptanceDrawsNoNoticeForAQuietSpend(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		a.warm()
+		held := false
+		a.Do(func() {
+			a.Lose = func(from, to string, m any) bool {
+				_, late := m.(*wire.Answers)
+				if late = late && !held; late {
+					held = true
+					time.AfterFunc(300*time.Millisecond, func() { a.Arrive(from, to, m) })
+				}
+				return late
+			}
+		})
+		a.spend(a.client(client.Options{}), 1, client.Certified)
+		if answers, requests := len(a.seen(datagram.Answer)), len(a.seen(datagram.Request)); answers != 1 || requests != 1 {
+			t.Errorf("it took %d requests and %d answers", requests, answers)
 		}
 	})
 }

@@ -56,7 +56,9 @@ func (rs *reminders) await(to arrival, cookie datagram.Cookie, expect time.Durat
 		}
 	}
 	if expect == 0 || rs.missed > maxMissed {
-		rs.awaited[cookie] = rs.awaited[cookie] // a copy of the Hello takes no promise back
+		if _, again := rs.awaited[cookie]; !again { // a copy of the Hello takes no promise back
+			rs.awaited[cookie] = time.Time{}
+		}
 		return 0
 	}
 	rs.awaited[cookie] = now.Add(expect)

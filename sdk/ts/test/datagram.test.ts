@@ -1,10 +1,11 @@
 import assert from "node:assert/strict";
 import { createSocket } from "node:dgram";
-import { once } from "node:events";
+import { EventEmitter, on, once } from "node:events";
 import { connect, createServer } from "node:net";
 import { after, before, type TestContext, test } from "node:test";
 import { create, toBinary } from "@bufbuild/protobuf";
 import { Addresses } from "../src/carriers/addresses.js";
+import type { News } from "../src/carriers/carrier.js";
 import { webPlatform } from "../src/carriers/gateway.js";
 import { parseAuthorities, verifyAnnouncement } from "../src/datagram/announcement.js";
 import { parseFinal } from "../src/datagram/final.js";
@@ -77,14 +78,14 @@ after(() => local.stop());
 async function relay(
   t: TestContext,
   gateway: number,
-  passes: (kind: number, size: number) => boolean = () => true,
+  passes: (kind: number, size: number, datagram: Buffer) => boolean = () => true,
   { network } = local,
 ) {
   const port = Number(new URL(network.gateways[gateway] as string).port);
   const seen = { kinds: [] as number[], connections: 0 };
   const pass = (datagram: Buffer) => {
     seen.kinds.push(datagram.readUInt8(1));
-    return passes(datagram.readUInt8(1), datagram.length);
+    return passes(datagram.readUInt8(1), datagram.length, datagram);
   };
   const tcp = createServer((near) => {
     seen.connections++;
@@ -140,6 +141,74 @@ test("a certified spend has its acceptance, though no notice came", async (t) =>
   const seen = await relay(t, 0, (kind, size) => kind !== Kind.answer || size > 200);
   const result = await clientOf(t, [seen], { calls: "datagram" }).spend(local.fresh());
   assert(result.outcome === "certified" && result.acceptance?.deadline);
+});
+
+/** Makes the gateway seem busy: its Key gives a wait, and `remind` sends the Reminder for the last Key. */
+async function quietRelay(t: TestContext, passes: (kind: number) => boolean) {
+  let reminder = Buffer.alloc(0);
+  let phone = 0;
+  const remind = () => seen.front.send(reminder, phone, "127.0.0.1");
+  const seen = await relay(t, 0, (kind, _, datagram) => {
+    if (kind === Kind.key) {
+      datagram.writeUInt16BE(5000, 26);
+      reminder = Buffer.from(datagram.subarray(0, 26)).fill(Kind.reminder, 1, 2).fill(0, 10);
+    }
+    return kind !== Kind.reminder && passes(kind);
+  });
+  seen.front.on("message", (_, from) => (phone = from.port));
+  return Object.assign(seen, { remind });
+}
+
+/** Makes every round trip short enough for a quiet request. */
+const stopClock = (t: TestContext) => t.mock.method(performance, "now", () => 0);
+
+/** Opens one try of a spend, and gives its news one by one. */
+function tryOf(t: TestContext, { url }: { url: string }, untilAccepted: boolean) {
+  const [stop, reports] = [new AbortController(), new EventEmitter()];
+  t.after(() => stop.abort());
+  const news = on(reports, "news");
+  const errand = {
+    question: { spend: local.fresh(), untilAccepted },
+    turn: 0,
+    mayUseKeptKey: true,
+    awaitsKey: false,
+    signal: stop.signal,
+    report: (said: News) => void reports.emit("news", said),
+  };
+  const channel = datagrams(local.network, new Addresses())({ url, token: undefined }, errand);
+  return { channel, next: async (): Promise<News> => (await news.next()).value[0] };
+}
+
+test("a key's wait is taken only by a spend that waits for its proof", async (t) => {
+  stopClock(t);
+  const seen = await quietRelay(t, () => true);
+  assert.deepEqual(await tryOf(t, seen, false).next(), { kind: "key", roundTripMs: 0, expectMs: 5000 });
+  assert.deepEqual(await tryOf(t, seen, true).next(), { kind: "key", roundTripMs: 0, expectMs: 0 });
+});
+
+test("one reminder is obeyed, though the request is not sealed yet", async (t) => {
+  stopClock(t);
+  const seen = await quietRelay(t, () => true);
+  const { channel, next } = tryOf(t, seen, false);
+  assert.equal((await next()).kind, "key");
+  for (const kind of ["cookie", "heard"]) {
+    seen.remind();
+    assert.equal((await next()).kind, kind);
+  }
+  channel.send();
+  assert.match((await next()).kind, /notice|part|reply/);
+});
+
+test("a quiet spend whose request is lost is certified after its reminder", async (t) => {
+  let lost = false;
+  const seen = await quietRelay(t, (kind) => {
+    if (kind !== Kind.request || lost) return true;
+    lost = true;
+    seen.remind();
+    return false;
+  });
+  const result = await clientOf(t, [seen], { calls: "datagram" }).spend(local.fresh());
+  assert(lost && result.outcome === "certified" && result.acceptance?.deadline);
 });
 
 test("another gateway answers for one that falls silent", async (t) => {

@@ -148,7 +148,7 @@ class Leg implements Channel {
         this.#cookie = message.cookie;
         return { kind: "cookie" };
       case format.Kind.reminder:
-        if (!this.#quiet || !this.#answerKey) return undefined;
+        if (!this.#quiet) return undefined;
         this.#quiet = false;
         return { kind: "cookie" };
       case format.Kind.key:

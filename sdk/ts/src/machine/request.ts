@@ -32,6 +32,8 @@ interface Try {
   /** It showed life but gave no answer within its limit, so only an answer counts now. */
   outstayed?: boolean;
   noticed?: boolean;
+  /** Only its Key has told it when its answer is due. */
+  quiet?: boolean;
   sentAt: number;
   repeatAt: number;
   limitAt: number;
@@ -167,7 +169,7 @@ export class Machine {
         break;
       case "cookie":
         if (t.cookies++ >= MAX_COOKIES) break;
-        t.unanswered = 0;
+        [t.unanswered, t.quiet] = [0, false];
         this.#transmit(t, "repeat");
         break;
       case "notice":
@@ -229,7 +231,10 @@ export class Machine {
     } else {
       t.roundTripMs = roundTripMs;
       this.#send(t);
-      if (expectMs && t.carrier === "datagram") this.#expect(t, expectMs, true);
+      if (!expectMs || t.carrier !== "datagram") return;
+      // It asks again in time to hear of a refusal or the acceptance before it gives up.
+      this.#expect(t, Math.min(expectMs, this.#giveUpAt - this.#now - 2 * waits.replyMs(roundTripMs)), true);
+      t.quiet = true;
     }
   }
 
@@ -273,7 +278,8 @@ export class Machine {
     this.#relyOn(t);
     if (t.carrier !== "datagram" || t.parts > 0) return; // or the answer has overtaken it
     // Later notices answer repeats, so they come once the gateway has missed the time that it gave.
-    this.#expect(t, expectMs, accepted || !t.noticed);
+    this.#expect(t, expectMs, (accepted && !t.quiet) || !t.noticed);
+    t.quiet = false;
   }
 
   /** Takes a gateway's word on when its answer is due. Only its first word puts off asking another. */
