@@ -84,6 +84,6 @@ Some early runs counted wrong answers. Our script had wiped the network and star
 
 ## What is still wrong
 
-**A link that is too full still collapses.** The pace orders what is admitted, and nothing admits less. At 18,750 spends a second, late Keys drew more Hellos, unanswered phones turned to HTTPS, and `bench` fell 10 s behind in its own calls of `connect`. Old and new did the same.
+**A link that is too full still collapses** ([a later entry](full-link.md) takes this up). The pace orders what is admitted, and nothing admits less. At 18,750 spends a second, late Keys drew more Hellos, unanswered phones turned to HTTPS, and `bench` fell 10 s behind in its own calls of `connect`. Old and new did the same.
 
 Refusing Hellos cannot be the whole cure. A Hello is padded to 800 bytes, so at three times a link's capacity the Hellos alone fill its inward side. The next steps that we would try are a short Hello for a short certificate chain, and then an admitted rate that follows the pace once that is at its floor.

@@ -18,7 +18,7 @@ const paceStep = 2 * time.Millisecond
 const noticeAfter = 40 * time.Millisecond
 
 // mostOfARound is the longest that the pace may hold a proof, so that a round's are gone before the next's.
-const mostOfARound = 0.85
+const mostOfARound = 0.6
 
 // outbox holds the exchanges that have news. Each is added at most three times, so the table's bound is its bound.
 //

@@ -33,7 +33,7 @@ func (o *outbox) drain(count int) (taken []*Exchange, took time.Duration) {
 }
 
 func TestProofsLeaveOldestFirstAtThePaceButAreNeverHeldForLong(t *testing.T) {
-	for proofs, want := range map[int]time.Duration{50: 0, testPace / 5: 200 * millisecond, 4 * testPace: 850 * millisecond} {
+	for proofs, want := range map[int]time.Duration{50: 0, testPace / 5: 200 * millisecond, 4 * testPace: 600 * millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			taken, took := queueRound(proofs).drain(proofs)
 			if !slices.IsSortedFunc(taken, func(a, b *Exchange) int { return a.born.Compare(b.born) }) {

@@ -1,0 +1,62 @@
+# A gateway whose link is full
+
+## The problem
+
+Offered three times what its link carries, a gateway certified next to nothing. Nothing admitted less, and every late answer drew more traffic. The aim was to certify as much as at capacity, and to be normal 3 s after. **We reach a half to five sixths, after a bad start of 5 to 15 s.**
+
+We worked in a simulation with the real gateway and client, a model of TCP, and a link of 10 Mbit/s that carries about 550 requests a second (`datagramserver/town_test.go`). We checked with real processes in network namespaces: `tbf` at 40 Mbit/s, which carries about 1,500 spends a second, and a TUN device for 60 ms and 1% loss. The machine was shared and busy, and most figures are of one run.
+
+## What a refusal costs
+
+A spend takes about 2,850 bytes inward, with its shard's proof. About 440 of those are the Hello or ClientHello, which a refused phone sends too. At three times capacity those alone take 40% of the inward side, which leaves room for **about 80% of capacity**, by calculation. If packets are what is capped, a Hello costs as much as a proof, and the bound is nearer a quarter.
+
+## The sign
+
+| Sign | Verdict |
+|---|---|
+| The quickest answer from a shard | It came 4 s late, and then held the rate down for 4 s more. It sees nothing if only the clients' side is full. Kept for gateways without phones, and ignored once phones have shown the link |
+| The lower quartile of the time from Key to Request | With round trips from 15 to 400 ms it varies by as much as a short queue. Not built |
+| The quickest such time in 50 ms, against the least quartile of 30 s | Chosen. A round's proofs make a queue on any link, so it must stand for a whole round |
+| Repeats | Alone, a slow shard looks the same. With the queue, it keeps near callers who leave from looking like a full link |
+
+With a queue for one round and a fifth repeated, three of five links at about 85% refused 14 to 29%. So the share repeated, times the rounds, must reach 0.6.
+
+## Each change
+
+Requests served a second in the simulation, at three times capacity, with a queue of 500 ms. Each row includes those above it.
+
+| Change | All traffic capped | Clients' side capped |
+|---|---|---|
+| A rate for the link, and an empty Hello while another is unanswered | 0 | 40 |
+| An abandoned handshake stops, a notice goes after 40 ms, later notices double their waits, and fewer copies go to shards. The model of TCP was corrected too | 179 | 312 |
+| The rate rises by about 5% a second and not 30%, and a cut has a floor. Judged from the 12th second, not the 5th | 345 | 390 |
+| As landed, but with proofs held for up to 0.85 of a round; three runs | 306 to 359 | 415 to 462 |
+
+- **Admission alone did nothing.** With 3% admitted, the link stayed full of Hellos and ClientHellos. A phone sent three Hellos in 500 ms, and Go's HTTP library finished each handshake that the client had given up. An empty Hello takes 68 bytes and not 298. The price is one more round trip when a Hello is really lost, or its gateway is dead.
+- **The gateway repeated itself too.** A shard's answers ran over 2 s late, so it asked again: 44,922 times in one real run, which certified nothing for 15 s. Judging loss by the order of answers did not stop that. Waiting 8 s while the link is limited left 1,224 and 0.
+- **Holding proofs for 0.85 of a round** served up to a sixth more, and was taken out. When the pace fell to that floor, proofs came long after their forecast, phones asked again, and a link with room refused 7 to 16% in two runs of four.
+- **The pace starts at 1.6 times a second,** until its first bad second. On a wide link, phones' median over the first 12 s was 863 ms, against 929 over 15 s before. A stall ends the fast start: one such run, with the hold of 0.85, had 1,055.
+
+With real processes and that hold, at 4,500 spends a second:
+
+| Link | Certified a second, after the start | Until then |
+|---|---|---|
+| All traffic, 500 ms | 730 to 900 from cold; 710 to 1,260 in a surge | 10 to 17 s |
+| All traffic, 30 ms | 910 to 1,230 | 5 s |
+| Clients' side, 500 ms | 1,380 to 1,460 | 12 s |
+
+In the 6 s after, at 900 a second, 2 to 8% were refused. At 1,480 a second none was.
+
+## Wrong guesses
+
+- That a relay could stand in for a slow link. `mobilelink` accepts a connection at once, so each phone's ClientHello left before a late Key could stop it, and every run collapsed.
+- That a long queue is the easy case. It is the hard one, since delay alone makes clients and the gateway repeat.
+
+## What is still wrong
+
+- **A cap in packets still collapses at three times.** The Hellos and their repeats fill it with nothing admitted.
+- The first 1.5 s admit several seconds' work, and the shard's TCP then competes with the flood for the link. A queue that forms before a round's proofs could be acted on sooner.
+- With round trips from 15 to 400 ms, the simulation served only 35 to 40% of capacity.
+- A link that drops without a queue is not seen. Callers who together repeat 300 requests a second, and a sixth of all, can pretend that a link is full if they first lower the usual time.
+- Heavy loss can still turn a phone to HTTPS: three lost Hellos do.
+- With `--certify-delay 1.5s`, a run of 25 s had 0.23 repeats a request. The forecast knows nothing in the first seconds, or when certification slows.
