@@ -11,7 +11,7 @@ const (
 	// It is low because a link with little to spare may never work off one burst: late replies draw more requests.
 	firstPace = 500
 	// A good second raises the pace by speedUp. A bad one lowers it by slowDown, and a very bad one as far as it goes.
-	speedUp, slowDown = 1.08, 0.85
+	speedUp, slowDown = 1.07, 0.85
 	// Until the first bad second, a good one raises it by startUp instead.
 	startUp = 1.6
 	// A second with fewer proofs than this says too little of the link.
