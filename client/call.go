@@ -129,7 +129,7 @@ func (c *call) open(ctx context.Context, a machine.Action) {
 	if a.Carrier == machine.Datagram {
 		c.tries[a.Try] = &datagramTry{call: c, index: c.client.route.order[a.Gateway], mayUseKeptKey: first && !c.preparing}
 	} else if !c.client.mayConnect(ctx) {
-		c.tries[a.Try] = forbiddenTry{c, a.Try, c.client.route.order[a.Gateway]}
+		c.tries[a.Try] = &forbiddenTry{c, c.client.route.order[a.Gateway]}
 	} else {
 		c.client.connectDevice(a.Gateway)
 		c.tries[a.Try] = &httpsTry{call: c, gateway: c.client.gateway(a.Gateway)}

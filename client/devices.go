@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -91,26 +92,33 @@ var errForbidden = errors.New("the load test has no room for another connection"
 
 // forbiddenTry stands in for a try that MayConnect did not allow.
 type forbiddenTry struct {
-	call   *call
-	number int // tells it from the call's other tries
-	index  int // of the client's gateways
+	call  *call
+	index int // of the client's gateways
 }
 
 // open says Hello again in place of the handshake. A real device would have got through
 // by HTTPS, so it has no rule of its own for Hellos that were lost before it turned.
-func (t forbiddenTry) open(context.Context) {
+func (t *forbiddenTry) open(context.Context) {
 	for _, other := range t.call.tries {
 		if d, ok := other.(*datagramTry); ok && d.index == t.index && !d.sealed {
 			d.repeat()
 			break
 		}
 	}
-	t.call.step(t, t.call.unsent(errForbidden))
+	// It fails no sooner than a lost SYN would be sent again, or the device would send more than a real one.
+	post := t.call.mailbox()
+	time.AfterFunc(time.Second, func() {
+		post(func() {
+			if t.call.isOpen(t) {
+				t.call.step(t, t.call.unsent(errForbidden))
+			}
+		})
+	})
 }
 
-func (forbiddenTry) send(context.Context) {}
-func (forbiddenTry) repeat()              {}
-func (forbiddenTry) close()               {}
+func (*forbiddenTry) send(context.Context) {}
+func (*forbiddenTry) repeat()              {}
+func (*forbiddenTry) close()               {}
 
 // catchUp fetches what lies unread in sockets that the call shares with other devices.
 func (c *call) catchUp() {
