@@ -46,6 +46,18 @@ func (r *Request) openNext(now Time) {
 	}
 }
 
+// leaveBusy asks another gateway, unless one is being asked: on a full link, its reply is only late.
+func (r *Request) leaveBusy(now Time, busy *try) {
+	for i := range r.tries {
+		if t := &r.tries[i]; t.stage == opening && t.carrier == busy.carrier && t.gateway == busy.gateway {
+			r.close(i)
+		}
+	}
+	if !r.has(opening) || r.nextAt == Never {
+		r.openNext(now)
+	}
+}
+
 // isTrying reports whether another try at a gateway would add nothing. One by datagram
 // may: it has a new socket, and goes to another of the gateway's addresses.
 func (r *Request) isTrying(gateway int) bool {

@@ -383,8 +383,7 @@ func (r *Request) refused(now Time, i int, e *Event) {
 		r.finish(AsRefused, legacy{})
 	case r.has(active): // a refusal speaks only for its own try, so the other decides
 	case e.Busy && r.busyCount < maxBusy:
-		r.closeOpening(t.carrier)
-		r.openNext(now)
+		r.leaveBusy(now, &t)
 	default:
 		r.afterRefusal(now, t.gateway)
 	}

@@ -323,8 +323,9 @@ export class Machine {
     } else if (this.#has("active")) {
       // A refusal speaks only for its own try, so the other decides.
     } else if (busy && this.#busyCount < MAX_BUSY) {
-      this.#closeOpening(t.carrier);
-      this.#openNext();
+      this.#closeOpening(t.carrier, t.gateway);
+      // If another gateway is being asked on a full link, its reply is only late.
+      if (!this.#has("opening") || this.#nextAt === Infinity) this.#openNext();
     } else {
       this.#afterRefusal(t.gateway);
     }
@@ -503,8 +504,10 @@ export class Machine {
     this.actions.push({ kind: "close", try: t.number });
   }
 
-  #closeOpening(carrier: CarrierName): void {
-    for (const t of this.#tries) if (t.stage === "opening" && t.carrier === carrier) this.#close(t);
+  #closeOpening(carrier: CarrierName, gateway?: number): void {
+    for (const t of this.#tries) {
+      if (t.stage === "opening" && t.carrier === carrier && t.gateway === (gateway ?? t.gateway)) this.#close(t);
+    }
   }
 
   #has(stage: Try["stage"]): boolean {
