@@ -207,10 +207,14 @@ func (l *listener) room() int {
 }
 
 func (l *listener) datagramsFor(r *dispatch.Reply) int {
-	var whole [2 * datagram.MaxSize]byte
+	whole := sizing.Get().(*[]byte)
+	defer sizing.Put(whole)
+	*whole = appendFinal((*whole)[:0], r)
 	var parts [datagram.MaxParts]datagram.Part
-	return len(datagram.Split(parts[:0], appendFinal(whole[:0], r), l.room()))
+	return len(datagram.Split(parts[:0], *whole, l.room()))
 }
+
+var sizing = sync.Pool{New: func() any { return new([]byte) }}
 
 // notice expects the proof when the forecast does. Once that has passed, the waits
 // double: the proof will be sent unasked, and a late round makes every phone ask at once.

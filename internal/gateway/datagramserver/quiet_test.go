@@ -173,3 +173,19 @@ func TestASlowAcceptanceDrawsNoNoticeForAQuietSpend(t *testing.T) {
 		}
 	})
 }
+
+func TestASurgeIsQuietBeforeItsFirstProof(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		const phones, early = 1000, 64 // those come before the surge shows. They ask twice more, and get three notices and two parts
+		time.AfterFunc(2500*time.Millisecond, a.Certify) // a slow committee
+		var crowd sync.WaitGroup
+		for i := range phones {
+			crowd.Go(func() { a.spend(a.client(client.Options{}), i, client.Certified) })
+			time.Sleep(500 * time.Microsecond)
+		}
+		crowd.Wait()
+		if requests, answers := len(a.seen(datagram.Request)), len(a.seen(datagram.Answer)); requests > phones+2*early || answers > phones+5*early {
+			t.Errorf("%d phones sent %d requests, and got %d answers", phones, requests, answers)
+		}
+	})
+}

@@ -13,6 +13,9 @@ const (
 	reminderStep = 8 * time.Millisecond
 	// maxAwaited is the Hellos of a gateway that greets 400,000 phones a second.
 	maxAwaited = 1 << 16
+	// A crowd of Keys, in the time of a reminder, shows a surge that the forecast has yet to learn from.
+	// Its link can least afford notices then, so phones are told to wait blindRounds, which covers a slow committee.
+	crowd, blindRounds = 64, 3
 	// Reminders save packets while under this share of Keys draws no Request in time. That is
 	// judged over about the last keysJudged, and fails in a flood of Hellos or on slow paths.
 	maxMissed, keysJudged = 0.25, 1024
@@ -22,7 +25,8 @@ const (
 // says when to expect the proof, which a Key can say as well, and that the Request has arrived.
 // Nearly all do arrive, so the gateway instead tells the few phones whose Request has not.
 type reminders struct {
-	added chan struct{}
+	added     chan struct{}
+	blindWait time.Duration
 
 	mu      sync.Mutex
 	queue   []reminder                    // oldest first
@@ -37,8 +41,8 @@ type reminder struct {
 	due    time.Time
 }
 
-func newReminders() *reminders {
-	return &reminders{added: make(chan struct{}, 1), awaited: map[datagram.Cookie]time.Time{}}
+func newReminders(round time.Duration) *reminders {
+	return &reminders{added: make(chan struct{}, 1), blindWait: min(blindRounds*round, datagram.MaxExpect), awaited: map[datagram.Cookie]time.Time{}}
 }
 
 // await notes a Key that is about to leave, and returns the wait to put in it. Zero promises no reminder.
@@ -54,6 +58,9 @@ func (rs *reminders) await(to arrival, cookie datagram.Cookie, expect time.Durat
 		case rs.added <- struct{}{}:
 		default:
 		}
+	}
+	if expect == 0 && len(rs.queue) >= crowd {
+		expect = rs.blindWait
 	}
 	if expect == 0 || rs.missed > maxMissed {
 		if _, again := rs.awaited[cookie]; !again { // a copy of the Hello takes no promise back

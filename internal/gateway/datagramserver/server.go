@@ -84,7 +84,7 @@ func New(conn udp.Conn, backend Backend, network *proof.Network, log *slog.Logge
 	s := &Server{
 		conn: conn, backend: backend, log: log,
 		keys: keys{network: network.ID}, cookies: newCookieSecret(), guard: newGuard(),
-		turn: turn{taken: make(chan struct{}, 1)}, reminders: newReminders(),
+		turn: turn{taken: make(chan struct{}, 1)}, reminders: newReminders(network.RoundLength),
 	}
 	s.outbox.open(network.RoundLength)
 	return s
