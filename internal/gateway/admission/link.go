@@ -19,23 +19,30 @@ const (
 	lossyShare, minRepeats = 0.15, 300
 	// That share, times the rounds for which the queue has stood, must also reach provenFull.
 	provenFull = 0.6
+	// It is found full sooner if its queue grows at floodSigns in a row, to floodQueue. A round's proofs
+	// make one grow for less long. As many phones must then show trips as would have to repeat.
+	floodSigns, floodQueue = samples / 2, 100 * time.Millisecond
+	// Once the link has a rate, deepQueue shows it full at once. Within a round, phones would turn to HTTPS.
+	deepQueue = 200 * time.Millisecond
 
 	// While the link is full, its rate falls by fallInRound in each round. It stops at firstFall of
-	// the rate that first filled it, which may be several times too high, and later at laterFall.
-	fallInRound, firstFall, laterFall = 0.6, 0.3, 0.85
+	// the rate that first filled it, which may be several times too high, and later at laterFall,
+	// or at deepFall if a deep queue showed it full.
+	fallInRound, firstFall, laterFall, deepFall = 0.6, 0.3, 0.85, 0.7
 	// Until the queue has gone, each round also leaves only drainShare of that, down to minLinkRate.
 	drainShare, minLinkRate = 0.02, 64
 	// riseInRound is the most by which the rate rises, on an empty link with few refused.
-	riseInRound = 0.75
+	// It is scaled by the share that is served, to the power crowdPower.
+	riseInRound, crowdPower = 0.75, 1.3
 )
 
 // link finds the rate that the gateway's network link carries. Its queue is beyond the
 // socket, so it shows only in phones' trips: the time from a Key to its Request.
 //
 // A round's proofs fill the queue for part of each round on any link, and a far phone's trip
-// is always long. So the link is full only when every trip is late for a whole round. Before
-// anything is refused, phones must also be repeating their requests, since all trips grow
-// too when the near phones leave. journal/full-link.md has the measurements.
+// is always long. So the link is full only when every trip is late for a whole round, or ever
+// later for half of one. All are late too when the near phones leave, so a steady queue first counts
+// only if phones are repeating their requests. journal/full-link.md has the measurements.
 type link struct {
 	rate   float64 // infinite until the link has been full
 	lowest float64 // to which rate may fall before the queue has gone
@@ -46,16 +53,20 @@ type link struct {
 	trips  []time.Duration // that have yet to be judged
 	// usual holds the least lower quartile of the trips in each round, or zero.
 	usual [usualRounds]time.Duration
+	queue time.Duration // by which the quickest of the trips last judged was late
 
-	// Counts of signs: since trips were judged, with a queue, with a full link, and with the rate not reached.
-	unjudged, queuedFor, fullFor, unusedFor int
+	// Counts of signs: since trips were judged, with a queue, with a growing one, with a full link, and with the rate not reached.
+	unjudged, queuedFor, grownFor, fullFor, unusedFor int
 }
 
 // moment is what happened between two signs.
-type moment struct{ admitted, refused, repeats, queued float64 }
+type moment struct{ admitted, refused, trips, repeats, queued float64 }
 
 // NoteTrip takes the time from a Key's sending to the arrival of its Request, if that was admitted.
-func (c *Controller) NoteTrip(trip time.Duration) { c.link.trips = append(c.link.trips, trip) }
+func (c *Controller) NoteTrip(trip time.Duration) {
+	c.link.trips = append(c.link.trips, trip)
+	c.link.now.trips++
+}
 
 // NoteRepeat counts an admitted request that its phone has sent again, once for each request.
 func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
@@ -78,7 +89,12 @@ func (l *link) observe(window time.Duration, limited bool) {
 	l.queuedFor, l.unusedFor = countWhile(queued, l.queuedFor), countWhile(!limited, l.unusedFor)
 	rounds, unlimited := float64(l.queuedFor)/samples, math.IsInf(l.rate, 1)
 	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
-	l.fullFor = countWhile(rounds >= 1 && (lossy || !unlimited), l.fullFor)
+	flooded := unlimited && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
+	deep := !unlimited && queued && l.queue > deepQueue
+	if deep && l.fullFor == 0 {
+		l.lowest = deepFall * l.rate
+	}
+	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || !unlimited), l.fullFor)
 	switch {
 	case l.fullFor > 0 && unlimited:
 		l.rate, l.unusedFor = max(round.admitted/window.Seconds(), minLinkRate), 0
@@ -90,7 +106,7 @@ func (l *link) observe(window time.Duration, limited bool) {
 	default:
 		// Most of a spend's bytes leave a round later, so it rises gently while the link is busy or the crowd large.
 		idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
-		l.rate *= 1 + riseInRound*idle*idle*served/samples
+		l.rate *= 1 + riseInRound*idle*idle*math.Pow(served, crowdPower)/samples
 		l.lowest = laterFall * l.rate
 	}
 }
@@ -110,7 +126,7 @@ func (l *link) endMoment(queued bool) (round moment) {
 	copy(l.recent[1:], l.recent[:])
 	l.recent[0], l.now = l.now, moment{}
 	for _, m := range l.recent {
-		round = moment{round.admitted + m.admitted, round.refused + m.refused, round.repeats + m.repeats, round.queued + m.queued}
+		round = moment{round.admitted + m.admitted, round.refused + m.refused, round.trips + m.trips, round.repeats + m.repeats, round.queued + m.queued}
 	}
 	return round
 }
@@ -132,5 +148,12 @@ func (l *link) hasQueue() bool {
 	if *usual == 0 || quartile < *usual {
 		*usual = quartile
 	}
-	return slices.ContainsFunc(l.usual[:], func(usual time.Duration) bool { return usual > 0 && quickest > usual+minQueue })
+	var queue time.Duration
+	for _, usual := range l.usual {
+		if usual > 0 {
+			queue = max(queue, quickest-usual)
+		}
+	}
+	l.queue, l.grownFor = queue, countWhile(queue > max(l.queue, minQueue), l.grownFor)
+	return queue > minQueue
 }

@@ -16,8 +16,12 @@ type traffic struct {
 
 // carry returns the rate after some seconds of these clients.
 func (o *observer) carry(seconds int, clients ...traffic) float64 {
+	return o.carryFor(time.Duration(seconds)*time.Second, clients...)
+}
+
+func (o *observer) carryFor(span time.Duration, clients ...traffic) float64 {
 	signs := int(time.Second / o.Interval())
-	for range seconds * signs {
+	for range span / o.Interval() {
 		o.now += o.Interval()
 		for _, c := range clients {
 			for range c.requests / signs {
@@ -57,5 +61,43 @@ func TestALinkIsFullOnlyIfAllTripsAreLateAndManyRepeat(t *testing.T) {
 		if rate := o.carry(6, traffic{40, 0, usual}); !math.IsInf(rate, 1) {
 			t.Errorf("%s: afterwards the rate is %.0f", name, rate)
 		}
+	}
+}
+
+func TestAQueueThatKeepsGrowingIsActedOnInHalfARound(t *testing.T) {
+	const usual = 60 * time.Millisecond
+	for name, c := range map[string]struct {
+		phones, streams, signs int
+		step                   time.Duration
+		full                   bool
+	}{
+		"a flood":                    {2000, 0, 10, 20 * time.Millisecond, true},
+		"a round's proofs":           {2000, 0, 7, 40 * time.Millisecond, false},
+		"trips drift":                {2000, 0, 30, 2 * time.Millisecond, false},
+		"three tokens pretend":       {300, 200, 40, 20 * time.Millisecond, false},
+		"a tenth of callers pretend": {1000, 9000, 40, 20 * time.Millisecond, false},
+	} {
+		o, streams := observer{Controller: admission.New(time.Second)}, traffic{requests: c.streams}
+		o.carry(2, traffic{c.phones, 0, usual}, streams)
+		for sign := range c.signs {
+			o.carryFor(o.Interval(), traffic{c.phones, 0, usual + time.Duration(sign+1)*c.step}, streams)
+		}
+		if o.LinkLimited() != c.full {
+			t.Errorf("%s: the rate is %.0f", name, o.Rate())
+		}
+	}
+}
+
+func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
+	const usual = 60 * time.Millisecond
+	o := observer{Controller: admission.New(time.Second)}
+	o.carry(2, traffic{2000, 80, usual})
+	o.carry(2, traffic{2000, 1000, 2 * usual})
+	known := o.carry(1, traffic{2000, 80, usual})
+	if rate := o.carryFor(4*o.Interval(), traffic{2000, 80, 3 * usual}); rate < known {
+		t.Errorf("a round's proofs took the rate from %.0f to %.0f", known, rate)
+	}
+	if rate := o.carryFor(4*o.Interval(), traffic{2000, 80, 5 * usual}); rate >= known*2/3 {
+		t.Errorf("a deep queue took the rate from %.0f only to %.0f", known, rate)
 	}
 }
