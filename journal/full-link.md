@@ -2,7 +2,7 @@
 
 ## The problem
 
-Offered three times what its link carries, a gateway certified next to nothing. Nothing admitted less, and every late answer drew more traffic. The aim was to certify as much as at capacity, and to be normal 3 s after. **We reach a half to five sixths, after a bad start of 5 to 15 s.**
+Offered three times what its link carries, a gateway certified next to nothing. Nothing admitted less, and every late answer drew more traffic. The aim was to certify as much as at capacity, and to be normal 3 s after. **We reach a half to three quarters, after a bad start of 5 to 15 s.**
 
 We worked in a simulation with the real gateway and client, a model of TCP, and a link of 10 Mbit/s that carries about 550 requests a second (`datagramserver/town_test.go`). We checked with real processes in network namespaces: `tbf` at 40 Mbit/s, which carries about 1,500 spends a second, and a TUN device for 60 ms and 1% loss. The machine was shared and busy, and most figures are of one run.
 
@@ -47,6 +47,24 @@ With real processes and that hold, at 4,500 spends a second:
 
 In the 6 s after, at 900 a second, 2 to 8% were refused. At 1,480 a second none was.
 
+## Overshooting a long queue
+
+With the clients' side full, the test failed 6 runs of 25. A trace showed the rate climbing from cut to cut, 470, 600, 690, 800, on a link for 550: a cut took 15%, and the empty link after each drain gave back more. The queue then passed 600 ms, at which phones turn to HTTPS. The figures are requests served a second in the test's last 10 s.
+
+| Change | Clients' side: failed | Served | Long queue | Short queue |
+|---|---|---|---|---|
+| None | 6 of 25 | 411 | 318 | 424 |
+| A queue of 200 ms cuts at once | Up to 3,255 still turned to HTTPS, in 20 runs | | | |
+| That cut may take 30% | 0 of 30, but up to 1,233 turned | 400 | 274 | 425 |
+| The rise is scaled by the share served to the power 1.3. **Chosen** | 0 of 28, and at most 15 turned | 405 | 276 | 385 |
+| Only the power, at 2 | 0 of 30 | 400 | 285 | 315 |
+
+So we pay about a tenth on two links to stop the collapses on the third. None of this was run with real processes.
+
+- **Acting on a queue that has grown for half a round** finds a flood about a second sooner. It served only 3 to 5 points more of capacity in the flood's first 12 s (46% against 43%, and 66% against 61%, ten runs each), and nothing can grow in a short queue. It also needs no repeats, so it is easier to fool. It is in every row above but the first. We kept it, as without it the chosen row served 346 and not 405 with the clients' side full.
+- **Forgetting the usual trip** after four full rounds with few repeats was meant for near phones that leave. It forgot a real queue of 30 ms, and 6 runs of 30 then served nothing, even after the flood.
+- Cookies were timed by the wall clock. Setting it voided them, or made trips look late or quick.
+
 ## Wrong guesses
 
 - That a relay could stand in for a slow link. `mobilelink` accepts a connection at once, so each phone's ClientHello left before a late Key could stop it, and every run collapsed.
@@ -55,8 +73,11 @@ In the 6 s after, at 900 a second, 2 to 8% were refused. At 1,480 a second none 
 ## What is still wrong
 
 - **A cap in packets still collapses at three times.** The Hellos and their repeats fill it with nothing admitted.
-- The first 1.5 s admit several seconds' work, and the shard's TCP then competes with the flood for the link. A queue that forms before a round's proofs could be acted on sooner.
+- The first 1.5 s admit several seconds' work, and the shard's TCP then competes with the flood for the link.
 - With round trips from 15 to 400 ms, the simulation served only 35 to 40% of capacity.
+- If the near phones leave while the link is limited, the rest look like a queue. The rate stays at 64 a second until the usual trip is forgotten, in up to 30 s.
+- While the link is limited, a lost lookup is not sent again: it lives 5 s, and the wait is 8 s.
+- An empty Hello with a good cookie draws a whole Key. Whoever has seen a cookie can aim Keys at its address for 12 s, for 68 bytes each.
 - A link that drops without a queue is not seen. Callers who together repeat 300 requests a second, and a sixth of all, can pretend that a link is full if they first lower the usual time.
 - Heavy loss can still turn a phone to HTTPS: three lost Hellos do.
 - With `--certify-delay 1.5s`, a run of 25 s had 0.23 repeats a request. The forecast knows nothing in the first seconds, or when certification slows.
