@@ -176,7 +176,7 @@ func TestASlowAcceptanceDrawsNoNoticeForAQuietSpend(t *testing.T) {
 
 func TestASurgeIsQuietBeforeItsFirstProof(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
-		const phones, early = 1000, 64 // those come before the surge shows. They ask twice more, and get three notices and two parts
+		const phones, early = 1000, 64                   // those come before the surge shows. They ask twice more, and get three notices and two parts
 		time.AfterFunc(2500*time.Millisecond, a.Certify) // a slow committee
 		var crowd sync.WaitGroup
 		for i := range phones {
