@@ -38,7 +38,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client/internal/carrier"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/proof"
 )

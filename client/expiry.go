@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 )
 
 // Only the gateway that took a spend tells of its expiry, and only once. While the shard is

@@ -13,7 +13,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/client/internal/carrier"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"

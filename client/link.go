@@ -11,7 +11,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client/internal/carrier"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 )
 
 // maxSendBytes is where a message to the gateway is ended. It leaves room for one more request.

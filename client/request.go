@@ -8,7 +8,7 @@ import (
 	"unicode"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 )
 
 // route is the order in which a client or a stream tries the gateways, and what its

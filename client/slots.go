@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 )
 
 // This file runs the machines of a stream's requests, with no goroutine, timer or allocation for any one.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client/internal/carrier"
-	"keelstone.example/keelstone/client/internal/machine"
+	"keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/proof"
 )
 

@@ -6,7 +6,7 @@ its own account of whether a spend might have been logged. They also made a late
 interval, and 600 ms of quiet meant HTTPS. On a simulated link that was 84% full, phones sent and drew 135 datagrams each,
 and 3,914 of 7,200 were never certified.
 
-**Decision.** One pure machine, in `client/internal/machine`, with traces that both SDKs pass.
+**Decision.** One pure machine, in `internal/client/machine`, with traces that both SDKs pass.
 [The rules](../docs/requests.md) are in the docs.
 
 ## What made one machine possible

@@ -37,7 +37,7 @@ var layers = [][]string{
 	{"internal/consensus"},
 	{"internal/store", "internal/cluster"},
 	{"client"},
-	{"internal/datagram"},
+	{"internal/datagram", "internal/client"},
 	{"api"},
 	{"internal/crypto", "proof"}, // see shareCrypto
 	{"internal/sys"},
