@@ -37,6 +37,15 @@ func newBenchCommand() *cobra.Command {
 and times each from when it was due to its verified proof. Exits with 1 if any
 answer is wrong. The spends stay in the tree for ever, so use a test network.
 
+Traffic can be uneven. A setting of a burst or an upload is one value, or a range
+to draw from each time. gap= repeats it, and at= is the time of the first:
+  --burst times=2,for=0s..500ms,gap=3s..10s
+  --burst times=4,for=10s,at=30s
+  --upload spends=1000..5000,gap=1s..5s
+Each kind of read is a share for each spend, which rises in a burst, or a steady
+rate. A replay is a spend from 10 s before, sent again:
+  --reads recent=0.5,old=15000/s,replay=5000/s
+
 Hostile spends are reported apart. Their kinds are:
   forged    well formed, so only the full signature check can refuse it
   replayed  the first 10 s of spends, again and again
@@ -61,6 +70,12 @@ with a limit of 20,000 open files.`,
 	flags.Float64Var(&c.Rate, "rate", 0, "fresh `spends` a second")
 	flags.DurationVar(&c.Duration, "duration", 0, "how long to send, such as 30s or 10m")
 	flags.Uint64Var(&c.Seed, "seed", 0, "fixes the schedule and the mix; the states are new on every run (default random)")
+	flags.Func("burst", "multiply the rate now and then, by these `settings`; may be repeated", appendParsed(&c.Bursts, bench.ParseBurst))
+	flags.Func("upload", "have a terminal send many spends at once, by these `settings`; may be repeated", appendParsed(&c.Uploads, bench.ParseUpload))
+	flags.Func("reads", "the `mix` of reads (default recent=0.135,unspent=0.135,old=0.03,replay=0)", func(text string) (err error) {
+		c.Reads, err = bench.ParseReads(text)
+		return err
+	})
 	flags.IntVar(&c.Connections, "connections", 0, "how many to open (default rate/37.5, from 4 to 4000)")
 	flags.Float64Var(&c.CallShare, "call-share", 0, "the `share` of requests sent as single calls, from 0 to 1; the rest go on streams")
 	flags.Float64Var(&c.PhoneShare, "phone-share", 0, "the `share` of requests that each come from a new phone, with nothing kept from any before")
@@ -83,6 +98,15 @@ with a limit of 20,000 open files.`,
 	require(cmd, "rate", "duration")
 	cmd.AddCommand(newBenchMergeCommand())
 	return cmd
+}
+
+// appendParsed returns the setter of a flag that may be repeated.
+func appendParsed[T any](list *[]T, parse func(string) (T, error)) func(string) error {
+	return func(text string) error {
+		item, err := parse(text)
+		*list = append(*list, item)
+		return err
+	}
 }
 
 func (f *benchFlags) run(cmd *cobra.Command) (err error) {

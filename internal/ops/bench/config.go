@@ -29,12 +29,10 @@ import (
 
 // The default mix, for each fresh spend unless it says otherwise.
 const (
-	retryShare  = 0.02
-	rivalShare  = 0.01
-	lookupShare = 0.3
+	retryShare = 0.02
+	rivalShare = 0.01
 
-	oldLookupShare    = 0.1 // of lookups; the rest are half recent, half unspent
-	maxRivals         = 7   // of one hot state
+	maxRivals         = 7 // of one hot state
 	meanRivalDelay    = 150 * time.Millisecond
 	maxRetryDelay     = 3 * time.Second
 	busyShare         = 0.2 // of spends come from busyOwners, and of requests use the busiest 1% of connections
@@ -62,6 +60,10 @@ type Config struct {
 	Connections int
 	CallShare   float64   // of requests sent as single calls; the rest go on streams
 	Start       time.Time // zero: as soon as everything is ready
+
+	Bursts  []Burst
+	Uploads []Upload
+	Reads   *Reads // nil for the default mix
 
 	Hostile      float64  // share of all spends; they come on top of Rate
 	HostileKinds []string // default: all that the network allows
@@ -120,6 +122,7 @@ func (c Config) Check() error {
 		return errors.New("--hostile-prefix-bits must be from 1 to 24")
 	}
 	return cmp.Or(
+		c.checkTraffic(),
 		checkChoices("--hostile-kinds", c.HostileKinds, kindNames[firstHostile:firstUnruly]),
 		checkChoices("--phone-carrier", []string{cmp.Or(c.PhoneCarrier, "auto")}, slices.Sorted(maps.Keys(phoneCarriers))),
 		checkChoices("--unruly-habits", c.UnrulyHabits, habitNames))

@@ -129,6 +129,12 @@ func (c *connections) close() {
 	_ = group.Wait() // no member fails
 }
 
+// ofTerminal returns a terminal's own connection, which is a stream if there are any.
+func (c *connections) ofTerminal(terminal uint32) *connection {
+	among := c.all[c.callers%len(c.all):]
+	return among[int(terminal)%len(among)]
+}
+
 // pick chooses a connection for one request.
 func (c *connections) pick(rng *rand.Rand) *connection {
 	if c.phoneShare > 0 && rng.Float64() < c.phoneShare {

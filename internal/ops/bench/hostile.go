@@ -36,7 +36,7 @@ func (r *run) planHostile(ctx context.Context, newRand func() *rand.Rand) ([]pla
 			return nil, fmt.Errorf("hostile kind %q: %w", k, err)
 		}
 		for _, count := range shares(r.count(rate), rate/hostileLaneRate) {
-			times, makeSpend := newArrivals(newRand(), count, r.Duration), newMaker(newSigner(r.Network.ID).withP256(r.P256Share))
+			times, makeSpend := newArrivals(newRand(), count, steady(r.Duration)), newMaker(newSigner(r.Network.ID).withP256(r.P256Share))
 			planners = append(planners, func(q *request) bool {
 				if times.next == never {
 					return false

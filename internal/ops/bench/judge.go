@@ -3,6 +3,7 @@ package bench
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/client"
@@ -11,13 +12,15 @@ import (
 
 // expectation is what bench remembers of a request until its answer.
 type expectation struct {
-	kind    kind
-	phone   bool
-	subtree uint8         // of a fresh spend: the first byte of its ID
-	at      time.Duration // when it was due, from the start of the run
-	serial  uint64        // names it in the history
-	contest *contest      // set if the state is spent more than once
-	carried *Tally        // of a phone's fresh spend that has ended: the one for its carrier
+	kind     kind
+	phone    bool
+	replay   bool          // a retry of a spend that is old by now
+	accepted bool          // of an unruly request: its client had heard that the spend was accepted
+	subtree  uint8         // of a fresh spend: the first byte of its ID
+	at       time.Duration // when it was due, from the start of the run
+	serial   uint64        // names it in the history
+	contest  *contest      // set if the state is spent more than once
+	carried  *Tally        // of a phone's fresh spend that has ended: the one for its carrier
 	// The binding that a recent or old lookup must show.
 	payload proof.Hash
 	round   uint64
@@ -26,6 +29,7 @@ type expectation struct {
 // contest is a state that is retried, raced for, polled or replayed.
 type contest struct {
 	payloads []proof.Hash // all that were signed for it; fixed before the first is sent
+	accepted atomic.Bool  // a stream has said so
 
 	mu      sync.Mutex
 	payload proof.Hash

@@ -42,7 +42,7 @@ func (r *Report) add(other *Report, offset time.Duration) {
 
 	shift := int(offset.Round(time.Second) / time.Second)
 	for len(r.Seconds) < shift+len(other.Seconds) {
-		r.Seconds = append(r.Seconds, Second{Shards: make([]Tally, len(r.Shards))})
+		r.Seconds = append(r.Seconds, Second{Shards: make([]Tally, len(r.Shards)), Detail: new(Detail)})
 	}
 	for i := range other.Seconds {
 		sum, part := &r.Seconds[shift+i], &other.Seconds[i]
@@ -52,6 +52,11 @@ func (r *Report) add(other *Report, offset time.Duration) {
 			sum.Carriers[c].add(&part.Carriers[c])
 		}
 		sum.Proofs += part.Proofs
+		if part.Detail == nil {
+			sum.Detail = nil
+		} else if sum.Detail != nil {
+			sum.Detail.add(part.Detail)
+		}
 		for place := range sum.Shards {
 			sum.Shards[place].add(&part.Shards[place])
 		}
@@ -62,6 +67,7 @@ func (r *Report) add(other *Report, offset time.Duration) {
 	for why, count := range other.Refusals {
 		r.Refusals[why] += count
 	}
+	r.Replays.add(&other.Replays)
 	r.Phones.add(&other.Phones)
 	r.RefusalWait.add(&other.RefusalWait)
 	r.SendLag.add(&other.SendLag)

@@ -1,10 +1,12 @@
 package bench
 
 import (
+	"cmp"
 	"container/heap"
 	"encoding/binary"
-	"math"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -17,80 +19,82 @@ type request struct {
 	spend proof.SignedSpend
 	id    proof.Hash // of a lookup
 	habit kind       // what a fresh spend's client sends while it has no proof; fresh for nothing
+	// terminal is the same for all the spends of one upload, which share a connection. It is 0 for other requests.
+	terminal uint32
 }
 
 // A planner fills in its next request, in order of time, or returns false.
 type planner func(*request) bool
 
-const never = time.Duration(math.MaxInt64)
-
-// arrivals is a Poisson process that is known to have a given number of events:
-// that many uniform times, drawn in increasing order.
-type arrivals struct {
-	rng  *rand.Rand
-	left uint64
-	rest float64 // of the run, in nanoseconds
-	end  time.Duration
-	next time.Duration // or never
-}
-
-func newArrivals(rng *rand.Rand, count uint64, duration time.Duration) *arrivals {
-	a := &arrivals{rng: rng, left: count, rest: float64(duration), end: duration}
-	a.take()
-	return a
-}
-
-// take returns next, and draws the one after.
-func (a *arrivals) take() time.Duration {
-	at := a.next
-	a.next = never
-	if a.left > 0 {
-		a.rest *= math.Exp(-a.rng.ExpFloat64() / float64(a.left))
-		a.next = min(a.end-time.Duration(a.rest), a.end-1)
-		a.left--
-	}
-	return at
-}
-
 // mix plans one lane's share of the ordinary traffic.
 type mix struct {
-	rng             *rand.Rand
-	signer          *signer
-	busy            []keyPair
-	generated       genesis.Generated
-	spends, lookups *arrivals
-	later           delayed
-	unruly          float64
-	habits          []kind
-	strangers       *rand.ChaCha8 // IDs of states that nobody has
+	rng       *rand.Rand
+	signer    *signer
+	busy      []keyPair
+	generated genesis.Generated
+	end       time.Duration
+	sources   []source
+	later     delayed
+	unruly    float64
+	habits    []kind
+	strangers *rand.ChaCha8 // IDs of states that nobody has
+
+	// Each replay has one later spend kept, so every replay is of another state.
+	originals []original // oldest first
+	toKeep    int
 }
 
-func newMix(c Config, rng *rand.Rand, spends uint64, busy []keyPair) *mix {
-	return &mix{
+// source is the times at which one kind of request is due.
+type source struct {
+	*arrivals
+	kind kind
+}
+
+// original is a fresh spend that is kept to be replayed.
+type original struct {
+	at      time.Duration
+	spend   proof.SignedSpend
+	contest *contest
+}
+
+// newMix plans lane's part of the traffic, which is shared among lanes.
+func newMix(c Config, s shape, rng *rand.Rand, lane, lanes int, busy []keyPair) *mix {
+	m := &mix{
 		rng: rng, signer: newSigner(c.Network.ID).withP256(c.P256Share), busy: busy, generated: genesis.Generated(c.Network.Generated),
-		spends:  newArrivals(rng, spends, c.Duration),
-		lookups: newArrivals(rng, uint64(math.Round(lookupShare*float64(spends))), c.Duration),
-		unruly:  c.Unruly, habits: c.habits(),
-		strangers: rand.NewChaCha8(randomHash()),
+		end: c.Duration, unruly: c.Unruly, habits: c.habits(), strangers: rand.NewChaCha8(randomHash()),
 	}
+	add := func(k kind, s shape, rate float64) {
+		if rate > 0 {
+			m.sources = append(m.sources, source{newArrivals(rng, (s.count(rate)+uint64(lane))/uint64(lanes), s), k})
+		}
+	}
+	add(fresh, s, c.Rate)
+	reads := c.reads().byKind()
+	for _, k := range slices.Sorted(maps.Keys(reads)) {
+		add(k, s, reads[k].Share*c.Rate)
+		add(k, steady(c.Duration), reads[k].Rate)
+	}
+	return m
 }
 
 func (m *mix) next(r *request) bool {
-	soonest := min(m.spends.next, m.lookups.next)
+	soonest := slices.MinFunc(m.sources, func(a, b source) int { return cmp.Compare(a.next, b.next) })
 	switch {
-	case len(m.later) > 0 && m.later[0].at <= soonest:
+	case len(m.later) > 0 && m.later[0].at <= soonest.next:
 		*r = *heap.Pop(&m.later).(*request)
-	case soonest == never:
+	case soonest.next == never:
 		return false
-	case soonest == m.spends.next:
-		m.planSpend(r)
+	case soonest.kind == fresh:
+		m.planSpend(r, soonest.take())
+	case soonest.kind == retry:
+		m.planReplay(r, soonest.take())
 	default:
-		m.planLookup(r)
+		m.planLookup(r, soonest.kind, soonest.take())
 	}
 	return true
 }
 
-func (m *mix) planSpend(r *request) {
+func (m *mix) planSpend(r *request, at time.Duration) {
 	var owner keyPair
 	if m.rng.Float64() < busyShare {
 		owner = m.busy[m.rng.IntN(1+m.rng.IntN(len(m.busy)))] // the first few are the busiest
@@ -98,17 +102,22 @@ func (m *mix) planSpend(r *request) {
 		owner = m.signer.newOwner()
 	}
 	source := m.signer.newHash()
-	*r = request{expectation: expectation{kind: fresh, at: m.spends.take()}, spend: m.signer.sign(&owner, source)}
+	*r = request{expectation: expectation{kind: fresh, at: at}, spend: m.signer.sign(&owner, source)}
 	r.subtree = r.spend.StateID()[0]
 
 	retried, raced := m.rng.Float64() < retryShare, m.rng.Float64() < rivalShare/((1+maxRivals)/2.0)
 	if m.unruly > 0 && m.rng.Float64() < m.unruly {
 		r.habit = m.habits[m.rng.IntN(len(m.habits))]
 	}
-	if !retried && !raced && r.habit == fresh {
+	kept := m.toKeep > 0
+	if !retried && !raced && !kept && r.habit == fresh {
 		return
 	}
 	r.contest = &contest{payloads: []proof.Hash{r.spend.Payload}}
+	if kept {
+		m.toKeep--
+		m.originals = append(m.originals, original{at, r.spend, r.contest})
+	}
 	if retried {
 		m.follow(r, retry, time.Duration(m.rng.Int64N(int64(maxRetryDelay))), r.spend)
 	}
@@ -123,26 +132,67 @@ func (m *mix) planSpend(r *request) {
 
 // follow plans another spend of first's state, unless the run will be over.
 func (m *mix) follow(first *request, k kind, delay time.Duration, spend proof.SignedSpend) {
-	if at := first.at + delay; at < m.spends.end {
+	if at := first.at + delay; at < m.end {
 		heap.Push(&m.later, &request{expectation: expectation{kind: k, at: at, contest: first.contest}, spend: spend})
 	}
 }
 
-// planLookup leaves a recent lookup's state to be chosen when it is sent. Until
-// there is one to choose, it stays a lookup of the stranger's ID given here.
-func (m *mix) planLookup(r *request) {
-	*r = request{expectation: expectation{kind: lookupRecent, at: m.lookups.take()}}
-	draw, index := m.rng.Float64(), m.rng.Uint64N(max(m.generated.Leaves, 1))
-	if draw < oldLookupShare && m.generated.Leaves > 0 {
-		leaf := m.generated.Leaf(index)
-		r.kind, r.id, r.payload = lookupOld, leaf.ID, leaf.Payload
+// planReplay sends a spend again once it is replayAge old. A generated leaf cannot
+// be replayed, since no key hashes to its ID. While no spend is old enough,
+// a lookup of one takes the replay's place, and reads the disk as much.
+func (m *mix) planReplay(r *request, at time.Duration) {
+	m.toKeep++
+	if len(m.originals) == 0 || at-m.originals[0].at < replayAge {
+		m.planLookup(r, lookupOld, at)
 		return
 	}
-	if draw >= (1+oldLookupShare)/2 {
-		r.kind = lookupUnspent
+	first := &m.originals[0]
+	*r = request{expectation: expectation{kind: retry, replay: true, at: at, contest: first.contest}, spend: first.spend}
+	m.originals = m.originals[1:]
+}
+
+// planLookup leaves a recent lookup's state to be chosen when it is sent. Until
+// there is one to choose, it stays a lookup of the stranger's ID given here.
+func (m *mix) planLookup(r *request, k kind, at time.Duration) {
+	*r = request{expectation: expectation{kind: k, at: at}}
+	if k == lookupOld && m.generated.Leaves > 0 {
+		leaf := m.generated.Leaf(m.rng.Uint64N(m.generated.Leaves))
+		r.id, r.payload = leaf.ID, leaf.Payload
+		return
+	}
+	if k == lookupOld {
+		r.kind = lookupRecent
 	}
 	for at := 0; at < len(r.id); at += 8 {
 		binary.LittleEndian.PutUint64(r.id[at:], m.strangers.Uint64())
+	}
+}
+
+// planUploads returns a planner of one kind of upload.
+func planUploads(c Config, u Upload, rng *rand.Rand) planner {
+	type upload struct {
+		at       time.Duration
+		left     int
+		terminal uint32
+	}
+	var uploads []upload
+	u.each(rng, c.Duration, func(at time.Duration) time.Duration {
+		uploads = append(uploads, upload{at, int(u.Spends.draw(rng)), 1 + rng.Uint32N(1<<31)})
+		return 0
+	})
+	s := newSigner(c.Network.ID).withP256(c.P256Share)
+	return func(r *request) bool {
+		if len(uploads) == 0 {
+			return false
+		}
+		first := &uploads[0]
+		*r = request{expectation: expectation{kind: fresh, at: first.at}, spend: s.signNew(), terminal: first.terminal}
+		r.subtree = r.spend.StateID()[0]
+		first.left--
+		if first.left == 0 {
+			uploads = uploads[1:]
+		}
+		return true
 	}
 }
 

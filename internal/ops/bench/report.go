@@ -67,7 +67,8 @@ type Second struct {
 	Phones Tally   `json:"phones"`           // those of them that came from phones
 	// Carriers divides the phones' spends by how they travelled. Those that bench never sent are in none.
 	Carriers [carriers]Tally `json:"carriers"`
-	Proofs   uint64          `json:"proofs"` // the certified answers that arrived in it, to fresh spends and rivals
+	Proofs   uint64          `json:"proofs"`          // the certified answers that arrived in it, to fresh spends and rivals
+	Detail   *Detail         `json:"detail,omitzero"` // nil in a very long run
 }
 
 // Report is the raw result of one run, or of several merged. While a run lasts,
@@ -85,7 +86,8 @@ type Report struct {
 
 	Shards      []Shard                        `json:"shards,omitempty"`
 	Seconds     []Second                       `json:"seconds"`
-	Kinds       Tallies                        `json:"kinds"` // of all but fresh spends
+	Kinds       Tallies                        `json:"kinds"`   // of all but fresh spends
+	Replays     Tally                          `json:"replays"` // not among the retries in Kinds
 	Phones      PhoneTallies                   `json:"phones"`
 	Refusals    [client.RateLimited + 1]uint64 `json:"refusals"`
 	RefusalWait Histogram                      `json:"refusal_wait"`
@@ -100,10 +102,16 @@ type Report struct {
 }
 
 func newReport(c Config) *Report {
-	return &Report{
+	r := &Report{
 		Version: reportVersion, Network: c.Network.ID, Runs: []proof.Hash{randomHash()}, Seed: c.Seed,
 		Duration: c.Duration, Connections: c.Connections, Seconds: make([]Second, wholeSeconds(c.Duration)),
 	}
+	if len(r.Seconds) <= maxDetailSeconds {
+		for i := range r.Seconds {
+			r.Seconds[i].Detail = new(Detail)
+		}
+	}
+	return r
 }
 
 func wholeSeconds(d time.Duration) int { return int((d + time.Second - 1) / time.Second) }
@@ -113,11 +121,18 @@ func (r *Report) update(e *expectation, change func(*Tally)) {
 	if e.phone && e.kind.isLookup() {
 		change(&r.Phones.Lookups)
 	}
+	second := &r.Seconds[e.at/time.Second]
 	if e.kind != fresh {
-		change(&r.Kinds[e.kind])
+		whole := &r.Kinds[e.kind]
+		if e.replay {
+			whole = &r.Replays
+		}
+		change(whole)
+		if second.Detail != nil {
+			second.Detail.update(e, change)
+		}
 		return
 	}
-	second := &r.Seconds[e.at/time.Second]
 	change(&second.Fresh)
 	if e.phone {
 		change(&second.Phones)
@@ -148,7 +163,7 @@ func (r *Report) record(e *expectation, result *client.Result, now time.Duration
 		r.recordProof(now)
 	}
 	if result.Outcome == client.Refused {
-		r.recordRefusal(result.Refusal, now-e.at)
+		r.recordRefusal(result.Refusal, e.at, now-e.at)
 	}
 }
 
@@ -187,12 +202,15 @@ func (r *Report) recordProof(now time.Duration) {
 	}
 }
 
-func (r *Report) recordRefusal(why client.Refusal, wait time.Duration) {
+func (r *Report) recordRefusal(why client.Refusal, due, wait time.Duration) {
 	if int(why) >= len(r.Refusals) {
 		why = 0
 	}
 	atomic.AddUint64(&r.Refusals[why], 1)
 	r.RefusalWait.record(wait)
+	if d := r.Seconds[due/time.Second].Detail; d != nil {
+		d.RefusalWait.record(wait)
+	}
 }
 
 // progress describes a run that is still going.

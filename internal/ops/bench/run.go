@@ -75,7 +75,7 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	if err != nil {
 		return nil, err
 	}
-	err = r.connections.open(ctx, t, r.history != nil, r.receive)
+	err = r.connections.open(ctx, t, r.history != nil || r.Unruly > 0, r.receive)
 	if err == nil && config.PhoneShare > 0 {
 		err = r.connections.openPhones(t, config, &r.report.Phones, r.behind, r.receive)
 	}
@@ -103,8 +103,15 @@ func (r *run) startLanes(ctx context.Context) ([]*lane, error) {
 		busy[i] = owners.newOwner()
 	}
 	var lanes []*lane
-	for _, spends := range shares(r.count(r.Rate), r.Rate/laneRate) {
-		lanes = append(lanes, startLane(ctx, newMix(r.Config, newRand(), spends, busy).next, newRand()))
+	// The bursts have their own generator, so that they stay in place when the rate or the mix changes.
+	shape := drawShape(rand.New(rand.NewPCG(r.Seed, 2)), r.Bursts, r.Duration)
+	spends, reads := r.peakRate()
+	count := int(math.Ceil(max(spends, reads) / laneRate))
+	for lane := range count {
+		lanes = append(lanes, startLane(ctx, newMix(r.Config, shape, newRand(), lane, count, busy).next, newRand()))
+	}
+	for _, u := range r.Uploads {
+		lanes = append(lanes, startLane(ctx, planUploads(r.Config, u, newRand()), newRand()))
 	}
 	hostile, err := r.planHostile(ctx, newRand)
 	for _, plan := range hostile {
@@ -194,6 +201,10 @@ func (r *run) send(q *request, rng *rand.Rand) {
 	if q.habit != fresh {
 		r.watched.add(q)
 	}
+	if q.terminal != 0 {
+		r.sendOn(r.connections.ofTerminal(q.terminal), q)
+		return
+	}
 	r.sendOn(r.connections.pick(rng), q)
 }
 
@@ -233,6 +244,9 @@ func (r *run) receive(conn *connection, result *client.Result, phone *trip) {
 	now, final := r.now(), result.Outcome != client.Accepted
 	e := conn.recall(result.Tag, final)
 	if !final {
+		if e.contest != nil {
+			e.contest.accepted.Store(true)
+		}
 		r.history.received(now, &e, result, "")
 		return
 	}

@@ -103,8 +103,8 @@ func BenchmarkSign(b *testing.B) {
 }
 
 func BenchmarkPlan(b *testing.B) {
-	c := Config{Network: &proof.Network{Generated: proof.Generated{Leaves: 200e6}}, Duration: time.Duration(b.N) * 20 * time.Microsecond}
-	m := newMix(c, rand.New(rand.NewPCG(1, 1)), uint64(b.N), []keyPair{newSigner(proof.Hash{}).newPair()})
+	c := Config{Network: &proof.Network{Generated: proof.Generated{Leaves: 200e6}}, Rate: 50_000, Duration: time.Duration(b.N) * 20 * time.Microsecond}
+	m := newMix(c, steady(c.Duration), rand.New(rand.NewPCG(1, 1)), 0, 1, []keyPair{newSigner(proof.Hash{}).newPair()})
 	for r := new(request); m.next(r); {
 	}
 }

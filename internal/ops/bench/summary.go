@@ -12,13 +12,14 @@ import (
 // Waits are percentiles in milliseconds. One that falls on an unanswered
 // request is nil, as is Max if any went unanswered.
 type Waits struct {
-	P50 *float64 `json:"p50_ms"`
-	P99 *float64 `json:"p99_ms"`
-	Max *float64 `json:"max_ms"`
+	Longest *float64 `json:"longest_answered_ms"` // among those that were answered
+	P50     *float64 `json:"p50_ms"`
+	P99     *float64 `json:"p99_ms"`
+	Max     *float64 `json:"max_ms"`
 }
 
 func waitsOf(h *Histogram, all uint64) Waits {
-	return Waits{h.percentile(50, all), h.percentile(99, all), h.percentile(100, all)}
+	return Waits{h.percentile(100, h.count()), h.percentile(50, all), h.percentile(99, all), h.percentile(100, all)}
 }
 
 // Figures describe one group of requests.
@@ -40,6 +41,7 @@ type Period struct {
 	From int `json:"from_s"`
 	To   int `json:"to_s"`
 	Figures
+	DetailFigures
 	Proofs uint64         `json:"proofs"`           // certified answers that arrived in the period, whenever they were due
 	Shards []ShardFigures `json:"shards,omitempty"` // of a window
 	Phones *PhoneSpends   `json:"phones,omitzero"`  // of a window
@@ -61,7 +63,7 @@ func (r *Report) Period(from, to int) Period {
 		tallies = append(tallies, &r.Seconds[i].Fresh)
 		p.Proofs += r.Seconds[i].Proofs
 	}
-	p.Figures = figuresOf(tallies...)
+	p.Figures, p.DetailFigures = figuresOf(tallies...), r.detailOf(p.From, p.To)
 	return p
 }
 
@@ -73,19 +75,22 @@ type Summary struct {
 	Rate  float64 `json:"rate"` // certified a second
 	Waits         // of the fresh spends
 
-	Fresh       uint64             `json:"fresh"`
-	Shards      []ShardFigures     `json:"shards,omitempty"`
-	Phones      *PhoneFigures      `json:"phones,omitzero"`
-	Refusals    map[string]uint64  `json:"refusals"`
-	RefusalWait Waits              `json:"refusal_wait"`
-	Rivals      Figures            `json:"rivals"`
-	Retries     Figures            `json:"retries"`
-	Lookups     Figures            `json:"lookups"`
-	OldLookups  Figures            `json:"old_lookups"` // also in Lookups
-	Hostile     map[string]Figures `json:"hostile,omitempty"`
-	Unruly      map[string]Figures `json:"unruly,omitempty"` // by habit
-	Unground    uint64             `json:"unground,omitzero"`
-	Examples    []string           `json:"wrong_examples,omitempty"`
+	Fresh           uint64             `json:"fresh"`
+	Shards          []ShardFigures     `json:"shards,omitempty"`
+	Phones          *PhoneFigures      `json:"phones,omitzero"`
+	Refusals        map[string]uint64  `json:"refusals"`
+	RefusalWait     Waits              `json:"refusal_wait"`
+	Rivals          Figures            `json:"rivals"`
+	Retries         Figures            `json:"retries"`
+	Lookups         Figures            `json:"lookups"`
+	OldLookups      Figures            `json:"old_lookups"` // also in Lookups
+	Replays         Figures            `json:"replays,omitzero"`
+	AcceptedPolls   Figures            `json:"accepted_polls,omitzero"`   // also in Unruly
+	AcceptedRetries Figures            `json:"accepted_retries,omitzero"` // the same
+	Hostile         map[string]Figures `json:"hostile,omitempty"`
+	Unruly          map[string]Figures `json:"unruly,omitempty"` // by habit
+	Unground        uint64             `json:"unground,omitzero"`
+	Examples        []string           `json:"wrong_examples,omitempty"`
 
 	SendLag     Waits     `json:"send_lag"`
 	Unsent      uint64    `json:"unsent"`
@@ -110,6 +115,7 @@ func (r *Report) Summary() *Summary {
 		Refusals: map[string]uint64{}, RefusalWait: waitsOf(&r.RefusalWait, r.RefusalWait.count()),
 		Rivals: figuresOf(&k[rival]), Retries: figuresOf(&k[retry]),
 		Lookups: figuresOf(&k[lookupUnspent], &k[lookupRecent], &k[lookupOld]), OldLookups: figuresOf(&k[lookupOld]),
+		Replays: figuresOf(&r.Replays), AcceptedPolls: whole.AcceptedPolls, AcceptedRetries: whole.AcceptedRetries,
 		Hostile: map[string]Figures{}, Unruly: map[string]Figures{}, Unground: r.Unground, Examples: r.Examples,
 		SendLag: waitsOf(&r.SendLag, r.SendLag.count()), Unsent: r.Unsent, Cores: hundredths(r.CPU.Seconds() / r.Duration.Seconds()),
 		Start: r.Start, Duration: r.Duration.Seconds(), Interrupted: r.Interrupted, Connections: r.Connections, Seed: r.Seed,
@@ -122,7 +128,7 @@ func (r *Report) Summary() *Summary {
 		}
 	}
 	s.add(&k[rival].Counts)
-	s.Wrong += r.Unverified
+	s.Wrong += r.Unverified + r.Replays.Wrong
 	for other := retry; other < kinds; other++ {
 		s.Wrong += k[other].Wrong
 		switch {

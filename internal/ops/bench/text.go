@@ -17,7 +17,11 @@ func (w Waits) String() string {
 		}
 		return fmt.Sprintf("%.1f ms", *wait)
 	}
-	return fmt.Sprintf("p50 %s, p99 %s, max %s", ms(w.P50), ms(w.P99), ms(w.Max))
+	text := fmt.Sprintf("p50 %s, p99 %s, max %s", ms(w.P50), ms(w.P99), ms(w.Max))
+	if w.Max == nil && w.Longest != nil {
+		text += ", longest answered " + ms(w.Longest)
+	}
+	return text
 }
 
 // String lists the outcomes that occurred.
@@ -44,6 +48,11 @@ func (s *Summary) String() string {
 	var b strings.Builder
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(&b, "%-10s %s\n", label, fmt.Sprintf(format, args...))
+	}
+	ifAny := func(label string, f Figures) {
+		if f.Offered > 0 {
+			line(label, "%v", f)
+		}
 	}
 	byCarrier := func(p *PhoneSpends) {
 		for _, name := range carrierNames {
@@ -72,6 +81,12 @@ func (s *Summary) String() string {
 	shards := s.Shards
 	if w := s.Window; w != nil {
 		line(fmt.Sprintf("%d-%d s", w.From, w.To), "%v", w.Figures)
+		ifAny("  lookups", w.Lookups)
+		ifAny("  old", w.OldLookups)
+		ifAny("  replays", w.Replays)
+		if w.RefusalWait.Max != nil {
+			line("  refused in", "%v", w.RefusalWait)
+		}
 		if w.Phones != nil {
 			line("  phones", "%v", w.Phones.Figures)
 			byCarrier(w.Phones)
@@ -91,11 +106,15 @@ func (s *Summary) String() string {
 	}
 	line("retries", "%v", s.Retries)
 	line("lookups", "%v", s.Lookups)
+	ifAny("  old", s.OldLookups)
+	ifAny("replays", s.Replays)
 	for _, group := range []map[string]Figures{s.Hostile, s.Unruly} {
 		for _, name := range slices.Sorted(maps.Keys(group)) {
 			line(name, "%v", group[name])
 		}
 	}
+	ifAny("polls after acceptance", s.AcceptedPolls)
+	ifAny("retries after acceptance", s.AcceptedRetries)
 	line("bench", "%.2f cores; send lag %v", s.Cores, s.SendLag)
 	line("wrong", "%d", s.Wrong)
 	for _, example := range s.Examples {

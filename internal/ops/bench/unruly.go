@@ -59,7 +59,8 @@ func (w *watched) due(now time.Duration) (due []request) {
 	for i := range w.spends {
 		first := &w.spends[i]
 		if first.habit == polled || now-first.at >= overdueAfter {
-			due = append(due, request{expectation: expectation{kind: first.habit, at: now, contest: first.contest}, spend: first.spend})
+			e := expectation{kind: first.habit, at: now, contest: first.contest, accepted: first.contest.accepted.Load()}
+			due = append(due, request{expectation: e, spend: first.spend})
 		}
 	}
 	return due
