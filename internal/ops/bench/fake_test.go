@@ -22,6 +22,7 @@ type fake struct {
 	stall      func(now time.Duration) bool // holds a round back
 	phase      time.Duration                // puts off every round
 	unverified uint64
+	cutAfter   time.Duration // it cannot name its shards before then
 
 	mu          sync.Mutex
 	start       time.Time
@@ -97,7 +98,12 @@ func (f *fake) Latest(context.Context) (proof.Checkpoint, error) {
 	return *f.checkpoint, nil
 }
 
-func (f *fake) Shards(context.Context) (proof.Cut, error) { return proof.EvenCut(4), nil }
+func (f *fake) Shards(context.Context) (proof.Cut, error) {
+	if time.Since(f.start) < f.cutAfter {
+		return nil, proof.Cut(nil).Check()
+	}
+	return proof.EvenCut(4), nil
+}
 
 func (f *fake) Handovers() []proof.Handover { return nil }
 

@@ -59,7 +59,7 @@ func runOn(ctx context.Context, t target, config Config, limit int64) (*Report, 
 	if err != nil {
 		return nil, fmt.Errorf("the network does not answer: %w", err)
 	}
-	cut, err := t.Shards(ctx)
+	cut, err := awaitShards(ctx, t)
 	if err != nil {
 		return nil, fmt.Errorf("the network does not name its shards: %w", err)
 	}

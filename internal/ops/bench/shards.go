@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -22,6 +24,17 @@ type Shard struct {
 type ShardFigures struct {
 	Shard
 	Figures
+}
+
+// awaitShards asks until a gateway knows the shards. One that has just started does not, until it has seen a round.
+func awaitShards(ctx context.Context, t target) (proof.Cut, error) {
+	const patience, askEvery = 30 * time.Second, 100 * time.Millisecond
+	for giveUp := time.Now().Add(patience); ; time.Sleep(askEvery) {
+		cut, err := t.Shards(ctx)
+		if err == nil || ctx.Err() != nil || time.Now().After(giveUp) {
+			return cut, err
+		}
+	}
 }
 
 // divide makes the report keep each shard's fresh spends apart too. A spend is

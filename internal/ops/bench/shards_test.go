@@ -69,3 +69,11 @@ func TestAVersion1ReportStillMerges(t *testing.T) {
 		t.Errorf("got\n%v", s)
 	}
 }
+
+func TestItWaitsForANewNetworkToNameItsShards(t *testing.T) {
+	f := newFake()
+	f.cutAfter = 3 * time.Second
+	if s := f.run(t, Config{Rate: 100, Duration: time.Second}, maxInFlight, 0).Summary(); s.Certified != 100 || len(s.Shards) != 4 {
+		t.Error(s)
+	}
+}
