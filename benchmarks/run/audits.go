@@ -25,7 +25,7 @@ func (n *network) timeAudit(ctx context.Context, from, to uint64) error {
 	start, cores := time.Now(), n.meterCores()
 	state, err := n.command(ctx, &result, "audit", "--network", n.file(), "--from", strconv.FormatUint(from, 10), "--to", strconv.FormatUint(to, 10))
 	if err == nil {
-		fmt.Printf("audit of %d inserts: %s; %s auditor %.1f\n", result.Inserted, since(start), cores(),
+		fmt.Printf("audit of %d inserts: %s; %s auditor %.1f\n", result.Inserted, since(start), cores(0),
 			(state.UserTime()+state.SystemTime()).Seconds()/time.Since(start).Seconds())
 	}
 	return err

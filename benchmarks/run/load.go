@@ -23,10 +23,10 @@ type figures struct {
 }
 
 func (n *network) bench(ctx context.Context, rate int, flags ...string) (f figures, err error) {
-	cores := n.meterCores()
+	cores, began := n.meterCores(), time.Now()
 	args := []string{"bench", "--network", n.file(), "--rate", strconv.Itoa(rate), "--duration", n.duration.String()}
 	_, err = n.command(ctx, &f.Summary, append(args, flags...)...)
-	f.cores = fmt.Sprintf("%s bench %.1f", cores(), f.Cores)
+	f.cores = fmt.Sprintf("%s bench %.1f", cores(f.Start.Sub(began)), f.Cores)
 	return f, err
 }
 

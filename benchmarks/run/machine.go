@@ -47,23 +47,31 @@ func cpuSeconds(pid int) float64 {
 	return (user + system) / ticksPerSecond
 }
 
+// cpuSeconds includes what the node had used when it was last killed.
+func (n *network) cpuSeconds(name string) float64 {
+	stored, _ := n.killedCPU.Load(name)
+	earlier, _ := stored.(float64)
+	return earlier + cpuSeconds(n.pid(name))
+}
+
 func peakMiB(pid int) float64 { return numberAfter(readProc(pid, "status"), "VmHWM:") / 1024 }
 
-// meterCores returns a function that says how many cores each role has used since.
-func (n *network) meterCores() func() string {
-	start, before := time.Now(), map[int]float64{}
+// meterCores returns a function that says how many cores each role has used since,
+// leaving out some time in which they had no load.
+func (n *network) meterCores() func(idle time.Duration) string {
+	start, before := time.Now(), map[string]float64{}
 	for _, name := range n.nodes("") {
-		before[n.pid(name)] = cpuSeconds(n.pid(name))
+		before[name] = n.cpuSeconds(name)
 	}
-	return func() string {
+	return func(idle time.Duration) string {
 		used := map[string]float64{}
 		for _, name := range n.nodes("") {
 			role, _, _ := strings.Cut(name, "-")
-			used[role] += cpuSeconds(n.pid(name)) - before[n.pid(name)]
+			used[role] += n.cpuSeconds(name) - before[name]
 		}
 		text := "cores"
 		for _, role := range slices.Sorted(maps.Keys(used)) {
-			text += fmt.Sprintf(" %ss %.1f", role, used[role]/time.Since(start).Seconds())
+			text += fmt.Sprintf(" %ss %.1f", role, used[role]/(time.Since(start)-idle).Seconds())
 		}
 		return text
 	}

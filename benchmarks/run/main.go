@@ -5,9 +5,15 @@
 //	go build -o bin/keelstone ./cmd/keelstone
 //	go run ./benchmarks/run -up '--leaves 20000000 --gateways 3' load lookups audit
 //
+// The steps for uneven traffic and faults take -rate as the network's peak, and may follow each other:
+//
+//	go build -tags faults -o bin/keelstone ./cmd/keelstone
+//	go run ./benchmarks/run -up '--leaves 200000000 --gateways 3 --memory-cap 2GiB' -rate 150000 -duration 5m \
+//		bursts mix old-states slow-committee leader-killed surges
+//
 // It uses only the command line, the Go client and the admin ports, so
-// -keelstone may name the build of another commit. A wrong answer or a node's
-// death ends it with exit code 1. CPU and memory figures need Linux.
+// -keelstone may name the build of another commit, with -bench naming this one's.
+// A wrong answer or a node's death ends it with exit code 1. CPU and memory figures need Linux.
 package main
 
 import (
@@ -16,6 +22,7 @@ import (
 	"flag"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"os"
 	"os/signal"
 	"slices"
@@ -28,6 +35,10 @@ type options struct {
 	binary, parent, up, rates string
 	rate, rows                int
 	duration                  time.Duration
+	benchBinary               string
+	capacity                  int
+	seed                      uint64
+	bySecond                  bool
 }
 
 type step struct {
@@ -50,11 +61,25 @@ var steps = map[string]step{
 	"fill":        {"load until spends are refused as full; needs --memory-cap", fill},
 	"import":      {"init --import of -rows rows, beside the network", importList},
 	"idle":        {"let rounds pass for -duration", idle},
+
+	"bursts":          {"short bursts of twice -rate, with reads and replays of old states", bursts},
+	"mix":             {"bursts, uploads and reads as -seed draws them; another mix each time it is named", drawnMix},
+	"old-states":      {"two thirds of -rate, beside two fifths of it in lookups of old states", oldStates},
+	"slow-committee":  {"slow certification, with spells of worse; needs -tags faults", slowCommittee},
+	"leader-killed":   {"load, while one leader after another is killed and returns", leaderKilled},
+	"leader-starved":  {"the same, but each runs a quarter of the time for a while", leaderStarved},
+	"leader-old-disk": {"load, while the leader goes back to an old disk; copies one replica's data", leaderOldDisk},
+	"hostile":         {"load, with a tenth of the spends hostile", hostile},
+	"surges":          {"load, with surges of four and two times -capacity", surges},
 }
 
 func main() {
 	var o options
 	flag.StringVar(&o.binary, "keelstone", "bin/keelstone", "the `binary` to measure")
+	flag.StringVar(&o.benchBinary, "bench", "", "the `binary` that sends the load (default -keelstone)")
+	flag.Uint64Var(&o.seed, "seed", uint64(rand.Uint32()), "decides the mixes, and when faults and surges come")
+	flag.IntVar(&o.capacity, "capacity", 0, "the `spends` a second that the network can certify (default -rate)")
+	flag.BoolVar(&o.bySecond, "seconds", false, "print each second of a load with uneven traffic or faults")
 	flag.StringVar(&o.parent, "dir", "", "make the network under this `folder`, which should be on a real disk (default the temporary one)")
 	flag.StringVar(&o.up, "up", "", "`flags` for keelstone up")
 	flag.IntVar(&o.rate, "rate", 20_000, "fresh `spends` a second in a load")
@@ -76,7 +101,7 @@ func main() {
 func usage() {
 	fmt.Fprintln(os.Stderr, "usage: run [flags] STEP...")
 	for _, name := range slices.Sorted(maps.Keys(steps)) {
-		fmt.Fprintf(os.Stderr, "  %-12s %s\n", name, steps[name].help)
+		fmt.Fprintf(os.Stderr, "  %-16s %s\n", name, steps[name].help)
 	}
 	flag.PrintDefaults()
 }
@@ -84,7 +109,7 @@ func usage() {
 func run(o options, names []string) (err error) {
 	ctx, cancel := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer cancel()
-	n := &network{options: o}
+	n := &network{options: o, random: rand.New(rand.NewPCG(o.seed, 0))}
 	n.scratch, err = os.MkdirTemp(o.parent, "keelstone-run")
 	if err != nil {
 		return err
@@ -94,7 +119,7 @@ func run(o options, names []string) (err error) {
 		err = errors.Join(err, os.RemoveAll(n.scratch))
 	}()
 
-	fmt.Println(machine())
+	fmt.Printf("%s; seed %d\n", machine(), o.seed)
 	start := time.Now()
 	if err := n.start(ctx, strings.Fields(o.up)...); err != nil {
 		return err

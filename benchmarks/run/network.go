@@ -2,11 +2,13 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
@@ -14,6 +16,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -27,10 +30,12 @@ const patience = 10 * time.Minute
 // network is a local network, and the processes that were started for it.
 type network struct {
 	options
-	scratch string
-	daemons []*daemon
-	public  *proof.Network
-	client  *client.Client
+	scratch   string
+	daemons   []*daemon
+	public    *proof.Network
+	client    *client.Client
+	random    *rand.Rand
+	killedCPU sync.Map // seconds, by node
 }
 
 // daemon is a command that runs until it is stopped.
@@ -113,7 +118,11 @@ func (n *network) start(ctx context.Context, flags ...string) error {
 	if err != nil {
 		return err
 	}
-	return up.await(ctx, func() bool {
+	return n.awaitReady(ctx)
+}
+
+func (n *network) awaitReady(ctx context.Context) error {
+	return n.daemons[0].await(ctx, func() bool {
 		return !slices.ContainsFunc(n.nodes(""), func(name string) bool { return !n.ready(name) })
 	})
 }
@@ -157,21 +166,29 @@ func (n *network) checkAlive() (err error) {
 
 var adminClient = http.Client{Timeout: 5 * time.Second}
 
-// admin returns a page of a node's admin port, and whether that answered 200.
+// admin returns a page of a node's admin port, and whether that succeeded.
 func (n *network) admin(name, page string) (string, bool) {
+	return n.askAdmin(name, http.MethodGet, page, "")
+}
+
+func (n *network) askAdmin(name, method, page, sent string) (string, bool) {
 	var config struct {
 		Address string `json:"admin_listen"`
 	}
 	if data, err := os.ReadFile(n.path(name, "config.json")); err != nil || json.Unmarshal(data, &config) != nil {
 		return "", false
 	}
-	reply, err := adminClient.Get("http://" + config.Address + page)
+	request, err := http.NewRequest(method, "http://"+config.Address+page, strings.NewReader(sent))
+	if err != nil {
+		return "", false
+	}
+	reply, err := adminClient.Do(request)
 	if err != nil {
 		return "", false
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	return string(body), err == nil && reply.StatusCode == http.StatusOK
+	return string(body), err == nil && reply.StatusCode < http.StatusMultipleChoices
 }
 
 func (n *network) ready(name string) bool {
@@ -196,8 +213,9 @@ func numberAfter(text, label string) (number float64) {
 // command runs keelstone to its end, and decodes what it prints into result.
 func (n *network) command(ctx context.Context, result any, args ...string) (*os.ProcessState, error) {
 	cmd := exec.CommandContext(ctx, n.binary, append(args, "--json")...)
-	if args[0] == "bench" { // as docs/bench.md advises
-		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", halfTheCores()))
+	if args[0] == "bench" {
+		cmd = exec.CommandContext(ctx, cmp.Or(n.benchBinary, n.binary), cmd.Args[1:]...)
+		cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", halfTheCores())) // as docs/bench.md advises
 	}
 	var stderr bytes.Buffer
 	cmd.Stderr = &stderr

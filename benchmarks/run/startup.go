@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"keelstone.example/keelstone/proof"
@@ -34,7 +33,7 @@ func restart(ctx context.Context, n *network) error {
 // rebuild wipes a follower a tenth of the way into a load.
 func rebuild(ctx context.Context, n *network) error {
 	replicas := n.nodes("aggregator-0-")
-	i := slices.IndexFunc(replicas, func(name string) bool { return n.metric(name, "keelstone_aggregator_leader") == 0 })
+	i := slices.IndexFunc(replicas, func(name string) bool { return !n.leads(name) })
 	if i < 0 {
 		return errors.New("shard 0 has no follower; use --replicas 3")
 	}
@@ -51,27 +50,15 @@ func rebuild(ctx context.Context, n *network) error {
 }
 
 func (n *network) wipe(ctx context.Context, name string) error {
-	pid := n.pid(name)
-	if pid == 0 {
-		return fmt.Errorf("%s died", name)
-	}
-	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
-		return err
-	}
-	if err := n.daemons[0].await(ctx, func() bool { return n.pid(name) == 0 }); err != nil {
+	if err := n.kill(ctx, name); err != nil {
 		return err
 	}
 	if err := os.RemoveAll(n.path(name, "data")); err != nil {
 		return err
 	}
-	start := time.Now()
-	node, err := n.spawn("node", n.path(name))
-	if err != nil {
-		return err
-	}
-	err = node.await(ctx, func() bool { return n.ready(name) })
+	took, err := n.revive(ctx, name)
 	if err == nil {
-		fmt.Printf("wiped replica: ready in %s, peak %.0f MiB\n", since(start), peakMiB(n.pid(name)))
+		fmt.Printf("wiped replica: ready in %s, peak %.0f MiB\n", took, peakMiB(n.pid(name)))
 	}
 	return err
 }
