@@ -76,3 +76,8 @@ func (m *model) root(leaves []proof.Leaf, depth int) proof.Hash {
 	}
 	return proof.NodeHash(m.root(sides[0], depth+1), m.root(sides[1], depth+1))
 }
+
+// GenesisRoots returns the subtree roots of a generated genesis, in the standard shape.
+func GenesisRoots(leaves genesis.Generated) *proof.Roots {
+	return newModel(proof.Standard, leaves).roots()
+}

@@ -51,7 +51,12 @@ func Apply(root string, edits []Edit) (map[string]string, error) {
 
 // Build writes a static simulate command with the edits to binary.
 func Build(binary string, edits []Edit) error {
-	return compile(edits, "build", "-o", binary, "./test/sim/simulate")
+	return BuildCommand(binary, "test/sim/simulate", edits)
+}
+
+// BuildCommand writes the command in a folder, with the edits, to binary.
+func BuildCommand(binary, folder string, edits []Edit) error {
+	return compile(edits, "build", "-o", binary, "./"+folder)
 }
 
 // BuildTest writes the tests of the package in a folder, with the edits, to binary.

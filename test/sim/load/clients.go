@@ -1,0 +1,165 @@
+package load
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	requests "keelstone.example/keelstone/internal/client/machine"
+	"keelstone.example/keelstone/internal/gateway/admission"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/proof"
+)
+
+const (
+	clientTimeout = 15 * time.Second
+	toGateway     = 200 * time.Microsecond
+)
+
+// kind is what a request is for.
+type kind int
+
+const (
+	newSpend  kind = iota
+	question       // a poll for a spend that has been accepted, or that spend again
+	oldLookup      // of a state that was spent long ago
+	replay         // a spend that was certified before
+	forgery
+	crafted // a true spend, whose ID was ground to share a prefix with others
+)
+
+// client is a stream. It stands for work.Scale real ones.
+type client struct {
+	*requests.Client
+	home  int
+	waste admission.Waste // as its gateways see it
+}
+
+func (r *run) newClient(home int) *client {
+	return &client{home: home, Client: requests.NewClient(requests.Settings{
+		Gateways: r.gatewayCount(), Round: r.Network.RoundLength, Random: r.Rand().Float64, Sent: new(requests.Sent),
+	})}
+}
+
+// request runs the product's request machine, and is the record that targets are judged by.
+type request struct {
+	machine requests.Request
+	run     *run
+	client  *client
+	kind    kind
+	order   dispatch.Order
+	tries   map[int]*try
+	wake    requests.Time
+
+	born, ended time.Duration
+	accepted    bool
+	outcome     pb.Outcome // zero until it has ended
+}
+
+// try is a request's dealings with one gateway.
+type try struct {
+	*request
+	number  int
+	gateway *gateway
+}
+
+func (r *run) send(from *client, k kind, o dispatch.Order) {
+	q := &request{run: r, client: from, kind: k, order: o, tries: map[int]*try{}, born: r.Elapsed(), wake: requests.Never}
+	r.requests = append(r.requests, q)
+	q.machine.Start(from.Client, q.born, &requests.Ask{Lookup: o.Lookup, ID: o.ID, Payload: o.Spend.Payload, Carrier: requests.Stream, Timeout: clientTimeout})
+	q.act()
+}
+
+func (q *request) step(e requests.Event) {
+	q.machine.Step(q.run.Elapsed(), &e)
+	q.act()
+}
+
+func (q *request) act() {
+	r := q.run
+	for a, ok := q.machine.Next(); ok; a, ok = q.machine.Next() {
+		switch a.Kind {
+		case requests.Open:
+			q.tries[a.Try] = &try{q, a.Try, r.gateways[(q.client.home+a.Gateway)%len(r.gateways)]}
+			q.machine.Step(r.Elapsed(), &requests.Event{Kind: requests.Ready, Try: a.Try, RoundTrip: 2 * toGateway})
+		case requests.Send:
+			t := q.tries[a.Try]
+			r.After(toGateway, func() { t.gateway.receive(q.order, t) })
+		case requests.Close:
+			delete(q.tries, a.Try)
+		case requests.Finish:
+			q.finish()
+		case requests.Repeat, requests.CheckRounds:
+		}
+	}
+	if wake := q.machine.Wake(); wake < q.wake {
+		q.wake = wake
+		r.After(wake-r.Elapsed(), func() {
+			if q.wake == wake {
+				q.wake = requests.Never
+				q.step(requests.Event{Kind: requests.Tick})
+			}
+		})
+	}
+}
+
+func (q *request) finish() {
+	q.ended = q.run.Elapsed()
+	switch q.machine.Ending.Outcome {
+	case requests.WithAnswer:
+	case requests.AsRefused:
+		q.outcome = pb.Outcome_OUTCOME_REFUSED
+	default:
+		q.outcome = pb.Outcome_OUTCOME_UNKNOWN
+	}
+	if q.kind == newSpend && q.outcome == pb.Outcome_OUTCOME_CERTIFIED {
+		q.run.certified = append(q.run.certified, q)
+	}
+}
+
+// hear takes a gateway's reply. Proofs are taken on trust: package sim checks them.
+func (t *try) hear(reply dispatch.Reply) {
+	if t.tries[t.number] != t {
+		return
+	}
+	e := requests.Event{
+		Try: t.number, Kind: requests.Answered, Deadline: reply.Accepted.Deadline, Payload: t.order.Spend.Payload,
+		RetryAfter: time.Duration(reply.Failure.GetRetryAfterMs()) * time.Millisecond,
+	}
+	switch {
+	case reply.Outcome == pb.Outcome_OUTCOME_ACCEPTED:
+		e.Kind = requests.Notice
+		t.noteAccepted()
+	case reply.Outcome == pb.Outcome_OUTCOME_REFUSED:
+		e.Kind, e.Refusal, e.Busy = requests.Refused, reply.Failure.Refusal, reply.Failure.GatewayBusy
+	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
+		e.Kind = requests.Inconclusive
+	case reply.Outcome == pb.Outcome_OUTCOME_EXPIRED:
+		e.Finding = requests.Absent
+	case reply.Pending:
+		e.Finding = requests.Pending
+	}
+	if e.Kind == requests.Answered {
+		t.outcome = reply.Outcome
+	}
+	t.step(e)
+}
+
+// noteAccepted has a share of the wallets grow impatient. They ask by another stream, and so through any gateway.
+func (q *request) noteAccepted() {
+	const patience = 1500 * time.Millisecond
+	r, first := q.run, !q.accepted
+	q.accepted = true
+	if !first || q.kind != newSpend || !r.Chance(r.Impatient) {
+		return
+	}
+	r.After(patience, func() {
+		if q.ended != 0 {
+			return
+		}
+		o := q.order
+		if o.Lookup = r.Chance(0.5); o.Lookup {
+			o.Spend = proof.SignedSpend{}
+		}
+		r.send(r.anyClient(), question, o)
+	})
+}

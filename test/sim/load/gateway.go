@@ -1,0 +1,194 @@
+package load
+
+import (
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/admission"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
+	"keelstone.example/keelstone/internal/gateway/intake"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/sim/load/work"
+)
+
+// What a gateway spends on a stream's request. Serving a spend takes 28 µs in all, and refusing one 4.
+const (
+	toRead, toDispatch   = 3 * time.Microsecond, 3 * time.Microsecond
+	toNotify, toSendBack = time.Microsecond, 20 * time.Microsecond // a reply with no proof, and one with
+	replyBytes           = 30
+
+	batchWait    = 6 * time.Millisecond
+	catchUpEvery = 250 * time.Millisecond
+	maxPending   = 1 << 21 / work.Scale
+)
+
+// gateway is the product's admission and dispatcher. The goroutines that carry
+// requests to them, and replies from them, are queues here.
+type gateway struct {
+	*process
+	view       *dispatch.View
+	dispatcher *dispatch.Dispatcher
+	controller *admission.Controller
+	passes     *admission.Passes
+
+	reading, writing queue // on the processor
+	socket           queue // on the link
+	inbox            []dispatch.Submission
+	sweepDue         dispatch.Instant
+
+	written     int64 // final answers of the dispatcher
+	refusedAt   time.Duration
+	outOfMemory bool
+}
+
+func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
+	round := env.Network.RoundLength
+	g := &gateway{
+		process: m.process, controller: admission.New(round), passes: admission.NewPasses(),
+		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
+	}
+	var err error
+	g.view, err = dispatch.NewView(env.Network, env.Shape, g, env.Log)
+	if err != nil {
+		return nil, err
+	}
+	g.dispatcher = dispatch.New(dispatch.Config{View: g.view, Meter: g, Timing: dispatch.TimingFor(round)})
+	g.setTimer()
+	turn := 0
+	loop.Every(env, catchUpEvery, func() {
+		turn++
+		g.view.CatchUp(env.Roster(), turn)
+	})
+	loop.Every(g.Loop, g.controller.Interval(), g.observe)
+	m.run.gateways = append(m.run.gateways, g)
+	return g, nil
+}
+
+// Elapsed implements dispatch.Host.
+func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
+
+// LinkLimited implements dispatch.Meter.
+func (g *gateway) LinkLimited() bool { return g.controller.LinkLimited() }
+
+// Resent implements dispatch.Meter.
+func (*gateway) Resent() {}
+
+// Finished implements dispatch.Meter.
+func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
+	if final.Failure == dispatch.Overloaded {
+		g.refusedAt = g.Elapsed()
+	}
+}
+
+func (g *gateway) observe() {
+	memory := float64(g.dispatcher.Pending()) / maxPending
+	g.outOfMemory = memory >= 1
+	g.controller.Observe(g.Elapsed(), admission.Signs{
+		Requests: g.reading.wait(), Answers: g.thread.wait() + g.writing.wait(), Memory: memory,
+		ShardsRefuse: g.refusedAt != 0 && g.Elapsed()-g.refusedAt < time.Second, Finished: g.written,
+	})
+}
+
+// admit is the intake's verdict on one request.
+func (g *gateway) admit(o *dispatch.Order, from *client) *pb.Failure {
+	verdict := g.controller.Admit(o.Born, from.waste.Share(), g.Rand().Float64())
+	if verdict != admission.Admitted {
+		if g.outOfMemory || !g.passes.Use(o.ID) {
+			return intake.Busy
+		}
+		g.controller.Charge(o.Born)
+	}
+	if !o.Lookup {
+		g.passes.Grant(o.ID)
+	}
+	return nil
+}
+
+// receive takes a request that has come in on a stream.
+func (g *gateway) receive(o dispatch.Order, from *try) {
+	g.reading.add(work.Scale*toRead.Seconds(), func() {
+		o.Born = g.Elapsed()
+		if why := g.admit(&o, from.client); why != nil {
+			g.write(dispatch.Refused(why), from, func() {})
+			return
+		}
+		g.inbox = append(g.inbox, dispatch.Submission{Order: o, To: sink{g, from}})
+		if len(g.inbox) == 1 {
+			g.After(batchWait, g.submit)
+		}
+	})
+}
+
+func (g *gateway) submit() {
+	batch := g.inbox
+	g.inbox = nil
+	g.charge(len(batch), toDispatch)
+	g.dispatcher.Submit(batch)
+	g.setTimer()
+}
+
+// write sends a reply to its client. A proof stands for one from a tree of the peak's size.
+func (g *gateway) write(reply dispatch.Reply, to *try, written func()) {
+	const proofBytes = 1000
+	cost, bytes := toNotify, replyBytes
+	if reply.Proof != nil {
+		cost, bytes = toSendBack, proofBytes
+	}
+	g.writing.add(work.Scale*cost.Seconds(), func() {
+		written()
+		g.socket.add(float64(work.Scale*bytes), func() { to.hear(reply) })
+	})
+}
+
+// Handle implements loop.Handler.
+func (g *gateway) Handle(from roster.Node, message any) {
+	if answers, ok := message.(*wire.Answers); ok {
+		g.dispatcher.TakeAnswers(g.view.Check(from, answers))
+	} else {
+		g.view.Handle(from, message)
+		g.dispatcher.Reroute()
+	}
+	g.setTimer()
+}
+
+func (g *gateway) setTimer() {
+	due := g.dispatcher.SweepDue()
+	if due == g.sweepDue {
+		return
+	}
+	g.sweepDue = due
+	g.After(due-g.Elapsed(), func() {
+		if g.sweepDue == due {
+			g.dispatcher.Sweep()
+			g.setTimer()
+		}
+	})
+}
+
+// sink is a stream's outbox, for one request.
+type sink struct {
+	*gateway
+	to *try
+}
+
+// Deliver implements dispatch.Sink.
+func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time.Duration) {
+	final := reply.Outcome != pb.Outcome_OUTCOME_ACCEPTED
+	if final {
+		s.to.client.waste.Note(reply.ID, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
+	}
+	s.write(reply, s.to, func() {
+		if final {
+			s.written++
+		}
+	})
+}
+
+// Gone implements dispatch.Sink. A stream outlives its requests.
+func (sink) Gone() bool { return false }
+
+// Withhold implements dispatch.Sink.
+func (sink) Withhold(proof.Hash, []byte, dispatch.Instant) *pb.Failure { return nil }

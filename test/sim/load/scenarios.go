@@ -1,0 +1,196 @@
+package load
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/sys/disk"
+)
+
+// Scenario is a story with targets.
+type Scenario struct {
+	Name string
+	// Open marks one whose targets the product does not yet meet. Tests leave it out unless asked.
+	Open bool
+
+	layout Layout
+	play   func(*run)
+}
+
+const (
+	ms, second = time.Millisecond, time.Second
+	peak       = 150_000
+)
+
+// oneMachine is that of docs/performance.md, less the cores that bench takes, and those that its host does.
+var oneMachine = Layout{SharedCores: 22, Impatient: 0.2}
+
+// Scenarios lists them all.
+var Scenarios = []Scenario{
+	{Name: "bursts", layout: oneMachine, play: bursts},
+	{Name: "old-states", layout: oneMachine, play: oldStates},
+	{Name: "hostile-tenth", layout: oneMachine, play: hostileTenth},
+	{Name: "slow-committee", Open: true, layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 400 << 20, Impatient: 0.2}, play: slowCommittee},
+
+	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
+	{Name: "leader-starved", Open: true, layout: oneMachine, play: leaderFails(starve)},
+	{Name: "leader-on-old-disk", layout: oneMachine, play: leaderFails(restore)},
+
+	{Name: "surge-2x", Open: true, layout: oneMachine, play: surge(100_000, 2)},
+	{Name: "surge-4x", Open: true, layout: oneMachine, play: surge(100_000, 4)},
+	{Name: "shard-surge-2x", Open: true, layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
+	{Name: "shard-surge-4x", Open: true, layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
+	{Name: "gateway-surge-2x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
+	{Name: "gateway-surge-4x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
+	{Name: "gateway-link-surge", Open: true, layout: Layout{Gateways: 1, GatewayMbit: 300, Impatient: 0.2}, play: surge(15_000, 2)},
+
+	{Name: "sick-disk", layout: Layout{}, play: sickLeader(func(m *machine) { m.syncTime = 400 * ms })},
+	{Name: "sick-distance", layout: Layout{}, play: sickLeader(func(m *machine) { m.away = 200 * ms })},
+	{Name: "sick-link", layout: Layout{}, play: sickLeader(func(m *machine) { m.link.change(func() { m.link.capacity = 200 * bytesInMbit }) })},
+	{Name: "sick-processor", layout: Layout{}, play: sickLeader(func(m *machine) { m.cpu.change(func() { m.cpu.capacity = 0.4 }) })},
+	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
+}
+
+// warmUp offers some traffic until the shard has settled.
+func (r *run) warmUp(offered traffic) {
+	r.offered = offered
+	r.Run(3 * second)
+}
+
+// bursts doubles the peak for moments, beside reads of old states.
+func bursts(r *run) {
+	r.warmUp(traffic{spends: peak, oldStates: 20_000})
+	r.phase("bursts", func() {
+		for range 3 {
+			r.offered.spends = 2 * peak
+			r.Run(r.between(250*ms, 500*ms))
+			r.offered.spends = peak
+			r.Run(r.between(3*second, 6*second))
+		}
+	}).p99(1300 * ms).allCertified().moves(0)
+}
+
+func oldStates(r *run) {
+	r.warmUp(traffic{spends: 100_000, oldStates: 60_000})
+	r.wait("reads", 5*second).p99(1300 * ms).allCertified().lookupsP99(100 * ms).moves(0)
+}
+
+func hostileTenth(r *run) {
+	r.warmUp(traffic{spends: 0.9 * peak, hostile: 0.1 * peak})
+	r.wait("attack", 8*second).p99(1300 * ms).allCertified().moves(0)
+}
+
+// slowCommittee has one spell in which certification takes 3 s, and one in which it fails.
+func slowCommittee(r *run) {
+	r.warmUp(traffic{spends: 135_000})
+	r.wait("before", 2*second).allCertified()
+	usual := r.Hook
+	r.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.PrepareVote, *ballot.CommitVote:
+			p.Delay = 1500 * ms
+		}
+	}
+	r.wait("slow spell", r.between(6*second, 12*second)).certifies(99).nothingLost().moves(0)
+	r.Hook = usual
+	r.wait("between", 5*second).allCertified().moves(0)
+	r.failing = true
+	r.wait("failing spell", r.between(2*second, 3*second)).certifies(99).nothingLost()
+	r.failing = false
+	r.wait("after", 5*second).allCertified().moves(0)
+}
+
+// leaderFails runs a fault, which takes a few seconds and is given a copy of the leader's disk from some time before.
+func leaderFails(fault func(m *machine, old *disk.Mem)) func(*run) {
+	return func(r *run) {
+		m := r.leaders[0].machine
+		old := m.Disk.Clone()
+		r.warmUp(traffic{spends: peak})
+		r.phase("20 s", func() {
+			r.Run(r.between(2*second, 3*second))
+			end := r.Elapsed() + 17500*ms
+			fault(m, old)
+			r.Run(end - r.Elapsed())
+		}).p99(1500 * ms).allCertified().moves(1)
+	}
+}
+
+func kill(m *machine, _ *disk.Mem) {
+	m.Kill()
+	m.run.Run(m.run.between(0, 3*second))
+	m.Restart()
+}
+
+func restore(m *machine, old *disk.Mem) {
+	m.Kill()
+	m.Disk = old
+	kill(m, nil)
+}
+
+// starve lets it run for a quarter of the time.
+func starve(m *machine, _ *disk.Mem) {
+	for range 60 {
+		m.freeze(true)
+		m.run.Run(75 * ms)
+		m.freeze(false)
+		m.run.Run(25 * ms)
+	}
+}
+
+// surge offers a multiple of the capacity, between spells of the usual rate.
+func surge(usual, times float64) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: usual})
+		capacity := r.capacity()
+		r.Run(r.between(0, second))
+		r.offered.spends = times * capacity
+		r.wait("surge", 10*second).
+			goodput(90, capacity).certifiedWithin(5 * second).refusalsP99(200 * ms).nothingLost().moves(1)
+		r.offered.spends = usual
+		r.wait("3 s later", 6*second).after(3 * second).p99(1300 * ms).allCertified()
+	}
+}
+
+// capacity is the rate at which the busiest processor or link would be full, going by its use in the next few seconds.
+func (r *run) capacity() float64 {
+	const period = 3 * second
+	use := func() (shares []float64) {
+		for _, m := range r.machines {
+			shares = append(shares, m.cpu.used/m.cpu.capacity, m.link.used/m.link.capacity)
+		}
+		return shares
+	}
+	before := use()
+	r.Run(period)
+	shares := use()
+	for i := range shares {
+		shares[i] -= before[i]
+	}
+	return r.offered.spends * period.Seconds() / slices.Max(shares)
+}
+
+// sickLeader impairs a leader whose followers are well.
+func sickLeader(impair func(*machine)) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: 20_000})
+		r.Run(r.between(0, second))
+		impair(r.leaders[0].machine)
+		sick := r.wait("sick", 12*second).allCertified().moves(1)
+		sick.name = "3 s later"
+		sick.after(3 * second).p99(1200 * ms)
+	}
+}
+
+// slowDisks makes every sync of one shard slow. No leader can mend that, so it must refuse what it cannot certify in time.
+func slowDisks(r *run) {
+	r.warmUp(traffic{spends: 20_000})
+	for _, m := range r.machines {
+		if m.id.Role == roster.Aggregator && m.id.Shard == 1 {
+			m.syncTime = 500 * ms
+		}
+	}
+	r.wait("slow", 25*second).nothingLost().certifies(50)
+}
