@@ -134,9 +134,10 @@ func (r *run) startMachines() {
 			continue
 		}
 		if r.SharedCores == 0 {
-			m.moveTo(cmp.Or(cores, 8))
+			m.cpu = &resource{world: r.World, capacity: cmp.Or(cores, 8)}
 		}
-		m.link = &resource{world: r.World, capacity: cmp.Or(mbit, 25_000) * bytesInMbit}
+		m.link = &resource{world: r.World}
+		m.setLink(cmp.Or(mbit, 25_000))
 		m.freeze(false)
 		m.Node = r.AddStopped(id.Name, func(env loop.Env) (loop.Handler, error) { return m.boot(env, start) })
 		r.machines = append(r.machines, m)
@@ -145,8 +146,6 @@ func (r *run) startMachines() {
 		m.Restart()
 	}
 }
-
-const bytesInMbit = 1e6 / 8
 
 func startCertifier(env loop.Env) (loop.Handler, error) {
 	return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 4}})

@@ -54,12 +54,8 @@ func (m *machine) freeze(frozen bool) {
 	})
 }
 
-// moveTo gives a machine a processor of its own, for the work that it starts from now on.
-func (m *machine) moveTo(cores float64) {
-	m.cpu = &resource{world: m.run.World, capacity: cores}
-	if m.process != nil {
-		m.process.thread.on = m.cpu
-	}
+func (m *machine) setLink(mbit float64) {
+	m.link.change(func() { m.link.capacity = mbit * 1e6 / 8 })
 }
 
 func (m *machine) onDisk(op disk.Op, _ string) error {
@@ -203,9 +199,8 @@ func (p *process) Handle(from roster.Node, message any) {
 		key.lane = wire.LaneOf(message)
 	}
 	if p.connections[key] == nil {
-		p.connections[key] = &queue{most: &p.m.loopCores}
+		p.connections[key] = &queue{on: p.m.cpu, most: &p.m.loopCores}
 	}
-	p.connections[key].on = p.m.cpu
 	p.connections[key].add(cost.Seconds(), func() {
 		p.post(func() {
 			if m, ok := message.(*wire.Submit); ok {

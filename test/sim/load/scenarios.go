@@ -49,9 +49,13 @@ var Scenarios = []Scenario{
 
 	{Name: "sick-disk", layout: Layout{}, play: sickLeader(func(m *machine) { m.syncTime = 400 * ms })},
 	{Name: "sick-distance", layout: Layout{}, play: sickLeader(func(m *machine) { m.away = 200 * ms })},
-	{Name: "sick-link", layout: Layout{}, play: sickLeader(func(m *machine) { m.link.change(func() { m.link.capacity = 200 * bytesInMbit }) })},
+	{Name: "sick-link", layout: Layout{}, play: sickLeader(func(m *machine) { m.setLink(200) })},
 	{Name: "sick-processor", layout: Layout{}, play: sickLeader(func(m *machine) { m.cpu.change(func() { m.cpu.capacity = 0.4 }) })},
 	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
+	{Name: "far-shard", layout: Layout{Shards: 3}, play: farShard},
+	{Name: "far-committee", layout: Layout{Shards: 2}, play: farCommittee},
+	{Name: "narrow-links", layout: Layout{Shards: 2}, play: narrowLinks},
+	{Name: "stalls", layout: Layout{Shards: 2}, play: stalls},
 }
 
 // warmUp offers some traffic until the shard has settled.
@@ -187,10 +191,49 @@ func sickLeader(impair func(*machine)) func(*run) {
 // slowDisks makes every sync of one shard slow. No leader can mend that, so it must refuse what it cannot certify in time.
 func slowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
-	for _, m := range r.machines {
-		if m.id.Role == roster.Aggregator && m.id.Shard == 1 {
-			m.syncTime = 500 * ms
-		}
-	}
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 500 * ms })
 	r.wait("slow", 25*second).nothingLost().certifies(50)
+}
+
+func (r *run) each(nodes []roster.Node, f func(*machine)) {
+	for _, n := range nodes {
+		f(r.machineOf(r.Node(n.Name)))
+	}
+}
+
+// farShard puts all of one shard's replicas far from everyone else.
+func farShard(r *run) {
+	r.warmUp(traffic{spends: 45_000})
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.away = 150 * ms })
+	r.wait("far", 14*second).nothingLost().after(6 * second).moves(0).p99(2100 * ms)
+}
+
+func farCommittee(r *run) {
+	r.warmUp(traffic{spends: 60_000})
+	r.each(r.Roster.Certifiers(), func(m *machine) { m.away = 250 * ms })
+	r.wait("far", 12*second).allCertified().moves(0).after(3 * second).p99(3 * second)
+}
+
+// narrowLinks leaves one shard's replicas with links that carry about half of its load.
+func narrowLinks(r *run) {
+	r.warmUp(traffic{spends: 60_000})
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.setLink(600) })
+	r.wait("narrow", 15*second).certifies(65).certifiedWithin(5 * second).nothingLost()
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.setLink(25_000) })
+	r.wait("3 s later", 6*second).after(3 * second).p99(1300 * ms).allCertified()
+}
+
+// stalls freezes the committee for a moment, and then for longer than rounds can wait.
+func stalls(r *run) {
+	r.warmUp(traffic{spends: 60_000})
+	stall := func(d time.Duration) {
+		r.Run(r.between(0, second))
+		r.each(r.Roster.Certifiers(), func(m *machine) { m.freeze(true) })
+		r.Run(d)
+		r.each(r.Roster.Certifiers(), func(m *machine) { m.freeze(false) })
+	}
+	r.phase("short stall", func() { stall(second); r.Run(second) }).allCertified().certifiedWithin(2500 * ms).moves(0)
+	r.Run(2 * second)
+	r.phase("long stall", func() { stall(5 * second) }).nothingLost().moves(0)
+	r.wait("3 s later", 6*second).moves(0).after(3 * second).p99(1300 * ms).allCertified()
 }
