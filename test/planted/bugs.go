@@ -13,11 +13,17 @@ type bug struct {
 	edits []overlay.Edit
 	theme uint64 // of the seeds that it gets
 
+	scenario     string // if set, the one of package load that must miss a target
 	folder, test string // if set, the direct test that catches it in the simulation's place
 }
 
 func (b bug) by(folder, test string) bug {
 	b.folder, b.test = folder, test
+	return b
+}
+
+func (b bug) under(scenario string) bug {
+	b.scenario = scenario
 	return b
 }
 

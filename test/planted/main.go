@@ -6,6 +6,8 @@
 //
 // A seed counts only if it fails twice with the bug, and passes without it. A bug that
 // no run can show names the direct test that must fail instead.
+//
+// With -search, each chosen bug meets every scenario of package load, and the command prints what they miss.
 // The command exits with 1 if a bug is missed.
 package main
 
@@ -30,6 +32,7 @@ import (
 var (
 	only    = flag.String("only", "", "plant only the bugs whose names match this")
 	seeds   = flag.Uint64("seeds", 5000, "how many seeds each bug gets")
+	search  = flag.Bool("search", false, "try every scenario under load, to find one that catches each bug")
 	workers = flag.Int("workers", runtime.GOMAXPROCS(0), "how many processes run them")
 )
 
@@ -78,6 +81,9 @@ func plantAll() error {
 
 // catchSomehow says what caught a bug.
 func catchSomehow(b bug, clean, buggy string) (by string, err error) {
+	if *search || b.scenario != "" {
+		return catchUnderLoad(b, buggy)
+	}
 	if b.test != "" {
 		return b.test, catchDirectly(b, buggy)
 	}

@@ -54,7 +54,7 @@ var Scenarios = []Scenario{
 	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
 	{Name: "far-shard", layout: Layout{Shards: 3}, play: farShard},
 	{Name: "far-committee", layout: Layout{Shards: 2}, play: farCommittee},
-	{Name: "narrow-links", layout: Layout{Shards: 2}, play: narrowLinks},
+	{Name: "narrow-links", Open: true, layout: Layout{Shards: 2}, play: narrowLinks},
 	{Name: "stalls", layout: Layout{Shards: 2}, play: stalls},
 }
 
