@@ -22,7 +22,7 @@ func (a *Admitter) admit(spends []spend) {
 	var stale []spend
 	for i := range spends {
 		s := &spends[i]
-		first, pending := a.pending[s.id]
+		first, pending := a.pending.find(s.id)
 		switch {
 		case s.unspent != snapshot || s.unspent == nil:
 			stale = append(stale, *s)
@@ -59,16 +59,16 @@ func (a *Admitter) add(b *batch, s *spend, out *answer.Replies) {
 			return
 		}
 	}
-	a.pending[s.id] = slot{b, len(b.Leaves)}
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)
+	a.pending.add(b, len(b.Leaves)-1)
 	a.waiters++
 }
 
 func (a *Admitter) log(b *batch, out *answer.Replies) {
 	logged := a.ledger.Propose(b.Entry, func() { a.accept(b) })
 	if !logged {
-		a.forget(b)
+		a.pending.forget(b)
 		for _, ask := range b.takeAsks() {
 			a.waiters--
 			out.Add(ask.Origin, wire.Again, nil)

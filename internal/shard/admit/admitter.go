@@ -10,7 +10,6 @@
 package admit
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -19,11 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
-	"keelstone.example/keelstone/proof"
 )
-
-// usualPending is more than a leader has pending at peak, without a backlog.
-const usualPending = 400_000
 
 // Prover makes the proofs that spends are answered with.
 type Prover interface {
@@ -67,19 +62,18 @@ type Admitter struct {
 	flow    *flow.Controller
 	stopped bool
 
-	arrivals    arrivals
-	batches     []*batch            // the entries of spends that no applied round has passed, in log order
-	pending     map[proof.Hash]slot // the spend that is first for each state in those
-	mostPending int                 // since pending was made
-	backlog     int                 // weight that is logged and not yet answered
-	waiters     int
-	last        uint8 // the top of the range that it admits for
+	arrivals arrivals
+	batches  []*batch // the entries of spends that no applied round has passed, in log order
+	pending  pending  // the spend that is first for each state in those
+	backlog  int      // weight that is logged and not yet answered
+	waiters  int
+	last     uint8 // the top of the range that it admits for
 }
 
 // Start returns the admitter of a new term. The ledger must have the whole log.
 func Start(env loop.Env, cfg Config) *Admitter {
 	l := cfg.Ledger
-	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, last: l.Span().Last, pending: make(map[proof.Hash]slot, l.TailSpends())}
+	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, last: l.Span().Last, pending: newPending()}
 	for _, e := range l.Tail() {
 		if e.Split != nil {
 			a.last = min(a.last, e.Split.First-1)
@@ -90,7 +84,7 @@ func Start(env loop.Env, cfg Config) *Admitter {
 		// A state is logged again only once its earlier entry has expired.
 		b := &batch{Entry: e}
 		for i := range e.Leaves {
-			a.pending[e.Leaves[i].ID] = slot{b, i}
+			a.pending.add(b, i)
 		}
 		a.batches = append(a.batches, b)
 		a.backlog += e.Weight()
@@ -99,7 +93,7 @@ func Start(env loop.Env, cfg Config) *Admitter {
 }
 
 // Pending returns the number of states that have an undecided spend.
-func (a *Admitter) Pending() int { return len(a.pending) }
+func (a *Admitter) Pending() int { return a.pending.len() }
 
 // Stop ends the term. Whoever waits is told to ask the next leader.
 func (a *Admitter) Stop() {
@@ -138,7 +132,7 @@ func (a *Admitter) Applied() (weight int) {
 		}
 		waiters := len(b.waiters) + len(b.rivals)
 		a.cfg.Prover.Deliver(b.takeAsks, func() {
-			a.forget(b) // only now, as it takes a while
+			a.pending.forget(b) // only now, as it takes a while
 			a.backlog -= b.Weight()
 			a.waiters -= waiters
 		})
@@ -147,25 +141,8 @@ func (a *Admitter) Applied() (weight int) {
 	return weight
 }
 
-// forget takes a batch's states out of pending.
-func (a *Admitter) forget(b *batch) {
-	for i := range b.Leaves {
-		id := b.Leaves[i].ID
-		if a.pending[id].batch == b {
-			delete(a.pending, id)
-		}
-	}
-}
-
-// Tick gives back what a backlog made pending grow by, which a map never does.
-func (a *Admitter) Tick() {
-	a.mostPending = max(a.mostPending, len(a.pending))
-	if a.mostPending > usualPending && len(a.pending) < a.mostPending/4 {
-		pending := make(map[proof.Hash]slot, len(a.pending))
-		maps.Copy(pending, a.pending)
-		a.pending, a.mostPending = pending, 0
-	}
-}
+// Tick gives back the memory that a backlog took.
+func (a *Admitter) Tick() { a.pending.shrink() }
 
 // Split logs the entry that gives the top of the range away, if none has yet, and
 // admits nothing more for it.

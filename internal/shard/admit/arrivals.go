@@ -101,7 +101,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 // isPending reports whether a spend's state is in the log already. Such a spend
 // adds no work but its screening, and its sender may have been told that it is accepted.
 func (a *Admitter) isPending(s spendbatch.Spend) bool {
-	_, pending := a.pending[s.StateID()]
+	_, pending := a.pending.find(s.StateID())
 	return pending
 }
 

@@ -10,7 +10,8 @@ type batch struct {
 	*ledger.Entry
 	waiters []waiter // for its own spends and their duplicates
 	rivals  []answer.Ask
-	decided bool // certified or expired
+	serial  uint32 // its name in pending
+	decided bool   // certified or expired
 }
 
 // slot is one spend in a batch.
