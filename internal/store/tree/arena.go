@@ -10,11 +10,16 @@ import (
 // arena holds the records of one subtree, or of one round's changes to it:
 //
 //	node    hash(32) left(4) right(4)
+//	twig    left(4) right(4)
 //	bucket  chain(32) count(1) tags(2 x count), padded to a multiple of 16
 //	tail    chain(32) count(1) added(1) tags(2 x added), padded to a multiple of 8
 //
 // A tail is a bucket that only grew, whose first tags are in the layers below.
 // A bucket's hash is not kept: it would cost a fifth more memory.
+//
+// A twig is a node over two buckets, as nearly half of all nodes are. Its hash is not
+// kept either, which saves a twelfth. Only a base has twigs, and never at its root.
+// A twig's ref has the offset at which a hash would start, so it is walked as any node is.
 type arena []byte
 
 // ref is a record's offset in its arena, with its kind in the low bits.
@@ -24,10 +29,12 @@ const (
 	absent     ref = 0 // unchanged: the layer below has it
 	nodeKind   ref = 1
 	bucketKind ref = 2
+	twigKind   ref = 3
 	tailKind   ref = 4
 	kindMask   ref = 7
 
 	nodeSize     = proof.HashSize + 2*4
+	twigSize     = nodeSize - proof.HashSize
 	bucketHeader = proof.HashSize + 1
 	tailHeader   = bucketHeader + 1
 	bucketStep   = 16 // a bucket moves on one insert in eight
@@ -35,9 +42,11 @@ const (
 	maxArenaBytes = 1 << 32 // about a billion leaves in one subtree
 )
 
-func (r ref) isNode() bool { return r&nodeKind != 0 }
-func (r ref) isTail() bool { return r&tailKind != 0 }
-func (r ref) offset() int  { return int(r &^ kindMask) }
+func (r ref) isNode() bool   { return r&nodeKind != 0 }
+func (r ref) isBucket() bool { return r&kindMask == bucketKind }
+func (r ref) isTwig() bool   { return r&kindMask == twigKind }
+func (r ref) isTail() bool   { return r&tailKind != 0 }
+func (r ref) offset() int    { return int(r &^ kindMask) }
 
 func makeRef(offset int, kind ref) ref {
 	if uint64(offset) >= maxArenaBytes {
@@ -55,7 +64,7 @@ func tailSize(tags []byte) int { return (tailHeader + len(tags) + int(kindMask))
 // tagRoom holds the tags of any bucket.
 type tagRoom [proof.MaxCapacity * proof.TagSize]byte
 
-// hash is a node's hash or a bucket's chain.
+// hash is a node's hash or a bucket's chain. A twig has none.
 func (a arena) hash(r ref) *proof.Hash { return (*proof.Hash)(a[r.offset():]) }
 
 func (a arena) child(r ref, side byte) ref {
@@ -82,12 +91,25 @@ func (a arena) setTags(r ref, count int, last []byte) {
 	copy(a[r.offset()+bucketHeader+count*proof.TagSize-len(last):], last)
 }
 
-// record returns all the bytes of a node or a bucket.
+// record returns all the bytes of a record.
 func (a arena) record(r ref) []byte {
-	if r.isNode() {
+	switch r & kindMask {
+	case nodeKind:
 		return a[r.offset():][:nodeSize]
+	case twigKind:
+		return a[r.offset()+proof.HashSize:][:twigSize]
+	case tailKind:
+		return a[r.offset():][:tailSize(a.tags(r))]
 	}
 	return a[r.offset():][:bucketSize(a.count(r))]
+}
+
+// appendRecord copies a record. A node's children still refer to the other arena.
+func (a *arena) appendRecord(from arena, r ref) ref {
+	record := from.record(r)
+	offset := a.extend(len(record))
+	copy((*a)[offset:], record)
+	return makeRef(offset, r&kindMask)
 }
 
 // layer is a subtree, or a trie of the records in which it differs from the
@@ -96,6 +118,14 @@ func (a arena) record(r ref) []byte {
 type layer struct {
 	arena arena
 	root  ref
+}
+
+// child returns the part of a layer that lies on one side of its root, which may be none.
+func (l layer) child(side byte) layer {
+	if !l.root.isNode() {
+		return layer{}
+	}
+	return layer{l.arena, l.arena.child(l.root, side)}
 }
 
 var (
@@ -179,6 +209,8 @@ func (s stack) siblings(dst []place, id *proof.Hash) []place {
 func (s stack) siblingHash(p place, id *proof.Hash, depth int) proof.Hash {
 	a := s[p.layer].arena
 	switch {
+	case p.ref.isTwig():
+		return proof.NodeHash(a.bucketHash(a.child(p.ref, 0)), a.bucketHash(a.child(p.ref, 1)))
 	case p.ref.isNode():
 		return *a.hash(p.ref)
 	case p.ref.isTail():
@@ -186,8 +218,10 @@ func (s stack) siblingHash(p place, id *proof.Hash, depth int) proof.Hash {
 		beside[depth/8] ^= 0x80 >> (depth % 8)
 		return proof.BucketHash(s.find(&beside, new(tagRoom)).tags, *a.hash(p.ref))
 	}
-	return proof.BucketHash(a.tags(p.ref), *a.hash(p.ref))
+	return a.bucketHash(p.ref)
 }
+
+func (a arena) bucketHash(r ref) proof.Hash { return proof.BucketHash(a.tags(r), *a.hash(r)) }
 
 // extend lengthens an arena by n bytes, whatever they hold, and returns their offset.
 // Storing the slice only when it moves spares the collector's write barrier.

@@ -98,11 +98,23 @@ func (c *contents) merge(old ref, from arena, changed ref) ref {
 	} else {
 		old = c.move(old, nodeSize, nodeKind)
 	}
-	*c.arena.hash(old) = *from.hash(changed)
 	left = c.merge(left, from, from.child(changed, 0))
 	right = c.merge(right, from, from.child(changed, 1))
-	c.arena.setChildren(old, left, right)
-	return old
+	node := c.link(old, left, right)
+	if !node.isTwig() {
+		*c.arena.hash(node) = *from.hash(changed)
+	}
+	return node
+}
+
+// link gives a node its children, and returns where it now is: a twig one of whose
+// buckets has split needs room for a hash. Room has been reserved.
+func (c *contents) link(node, left, right ref) ref {
+	if node.isTwig() && (!left.isBucket() || !right.isBucket()) {
+		node = c.move(node, nodeSize, nodeKind)
+	}
+	c.arena.setChildren(node, left, right)
+	return node
 }
 
 // refit returns a record of the size for count tags, in place of a bucket's old
@@ -118,7 +130,7 @@ func (c *contents) refit(old ref, count int, keepTags bool) ref {
 	return moved
 }
 
-// move gives up a bucket's record, if any, for a new record at the end.
+// move gives up a record, if any, for a new one at the end.
 func (c *contents) move(old ref, size int, kind ref) ref {
 	if old != absent {
 		c.garbage += len(c.arena.record(old))
@@ -137,7 +149,8 @@ type packer struct {
 var packers = sync.Pool{New: func() any { return new(packer) }}
 
 // compact drops the garbage and lays the records out level by level, so that
-// siblings share cache lines and the upper levels share pages.
+// siblings share cache lines and the upper levels share pages. A twig's buckets
+// follow it at once, since whoever reads one needs the other's hash.
 func (c *contents) compact() {
 	p := packers.Get().(*packer)
 	defer packers.Put(p)
@@ -159,8 +172,14 @@ func (p *packer) copy(from arena, r ref) ref {
 	if r == absent { // in a subtree that is still being patched
 		return absent
 	}
-	copied := makeRef(len(p.arena), r&kindMask)
-	p.arena = append(p.arena, from.record(r)...)
+	if isRoot := len(p.arena) == 0; !isRoot && r.isNode() && from.child(r, 0).isBucket() && from.child(r, 1).isBucket() {
+		twig := makeRef(p.arena.extend(twigSize)-proof.HashSize, twigKind)
+		left := p.arena.appendRecord(from, from.child(r, 0))
+		right := p.arena.appendRecord(from, from.child(r, 1))
+		p.arena.setChildren(twig, left, right)
+		return twig
+	}
+	copied := p.arena.appendRecord(from, r)
 	if r.isNode() {
 		p.nodes = append(p.nodes, copied)
 	}
@@ -170,18 +189,22 @@ func (p *packer) copy(from arena, r ref) ref {
 // maxSpareBytes bounds the arena that a subtree keeps for its next change.
 const maxSpareBytes = 512 << 10
 
-// recycle keeps the arena of a change that nobody can read any more.
+// recycle keeps the arena of a change that nobody can read any more, if the change
+// filled it. Otherwise one large round would make all later ones take as much.
 func (b *base) recycle(a arena) {
-	if cap(a) <= maxSpareBytes {
+	if cap(a) <= maxSpareBytes && cap(a) <= len(a)+len(a)/4 {
 		b.spare.Store(&a)
 	}
 }
 
-// clone copies a change's records, into the spare arena if that is about the
-// right size for them and for the steps that may follow.
-func (b *base) clone(records arena) arena {
+// clone copies a change's records over those of its draft if they fit, or into the
+// spare arena if that is about the right size for them and the steps that may follow.
+func (b *base) clone(records, draft arena) arena {
+	if cap(draft) >= len(records) {
+		return append(draft[:0], records...)
+	}
 	if a := b.spare.Swap(nil); a != nil && cap(*a) >= len(records) && cap(*a) <= 8*len(records) {
 		return append((*a)[:0], records...)
 	}
-	return append(make(arena, 0, len(records)+len(records)/32), records...)
+	return append(make(arena, 0, len(records)+len(records)/16), records...)
 }

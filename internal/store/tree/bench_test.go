@@ -203,7 +203,6 @@ func BenchmarkRound(b *testing.B) {
 		replay.run(b, func() (err error) { o, err = t.Fork(nil, round, candidates, nil); return err })
 		for i, c := range o.own().changes {
 			if c != nil {
-				overlayBytes += cap(c.layer.arena)
 				t.bases[i].recycle(c.layer.arena) // as a follower's Fold would
 			}
 		}
@@ -212,6 +211,11 @@ func BenchmarkRound(b *testing.B) {
 		checked := witness.NewRound(proof.Standard, round)
 		for i := range steps {
 			o = steps[i].run(b, t, o, checked, round, candidates, i < len(steps)-1)
+		}
+		for _, c := range o.own().changes {
+			if c != nil {
+				overlayBytes += cap(c.layer.arena)
+			}
 		}
 		store.rounds = append(store.rounds, o.Leaves())
 		prove.run(b, func() (err error) {

@@ -21,6 +21,7 @@ type builder struct {
 	recorder recorder
 	layers   stack
 	room     tagRoom
+	joined   arena
 
 	// Of the current subtree.
 	draft  *change // what earlier steps did to it; nil if nothing
@@ -204,7 +205,7 @@ func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*ch
 	w, r := b.walker, &b.recorder
 	draft := cmp.Or(b.draft, &change{before: b.roots[subtree]})
 	w.Reset()
-	r.reset(len(draft.layer.arena))
+	r.reset(0)
 	r.open = r.open[:0]
 	before, after, _, err := w.Walk(insert.At(&leaves[0].ID, proof.TopDepth), b.round.number-1, draft.leaves, leaves, witness)
 	w.Run()
@@ -213,11 +214,13 @@ func (b *builder) apply(subtree uint8, leaves []proof.Leaf, witness []byte) (*ch
 	}
 	fill(r.arena, r.blanks, w)
 	c := &change{before: draft.before, after: *w.Hash(after), opened: draft.opened}
-	if b.draft == nil {
-		c.layer = layer{b.bases[subtree].clone(r.arena), r.pop()}
-	} else {
-		c.layer = draft.layer.grown(r.arena, r.pop())
+	c.layer = layer{r.arena, r.pop()}
+	if b.draft != nil {
+		b.joined = b.joined[:0]
+		c.layer.root = b.joined.join(c.layer, draft.layer)
+		c.layer.arena = b.joined
 	}
+	c.layer.arena = b.bases[subtree].clone(c.layer.arena, draft.layer.arena)
 	c.leaves, _ = insert.Merge(b.roomFor(subtree), draft.leaves, leaves) // the walk has refused any ID that is in both
 	b.noteChains(c, draft)
 	for _, o := range b.opened[subtree] {

@@ -6,8 +6,8 @@ import (
 )
 
 // A draft is the change that a round's earlier steps have made to a subtree, or
-// nil if there is none. A step adds to it at a cost that follows the step's size,
-// so that the finished round is one layer however many steps it took.
+// nil if there is none. A step hashes only what it adds, and is then joined to the
+// draft, so that the finished round is one layer however many steps it took.
 
 // has reports whether the draft has inserted an ID.
 func (c *change) has(id *proof.Hash) bool {
@@ -32,31 +32,29 @@ func (c *change) without(f found, id *proof.Hash) (_ found, earlier int) {
 	return f, earlier
 }
 
-// grown returns the layer with a step's records added, whose refs allow for
-// their coming after its own. Those that they replace stay behind, unused.
-func (l layer) grown(records arena, root ref) layer {
-	a := append(l.arena, records...) //nolint:gocritic // the layer is used up
-	root = a.graft(root, l.root)
-	return layer{a, root}
-}
-
-// graft hangs what a step left alone under its records, and returns the record
-// that now stands for both.
-func (a *arena) graft(step, draft ref) ref {
+// join appends what a step's records and the draft's under them come to, and returns
+// the record that stands for both. Those that the step replaces are left out: after
+// a round's five steps they would be a third of its memory.
+func (a *arena) join(step, draft layer) ref {
+	if step.root == absent {
+		step, draft = draft, layer{}
+	}
 	switch {
-	case step == absent:
-		return draft
-	case step.isNode() && draft.isNode():
-		left := a.graft(a.child(step, 0), a.child(draft, 0))
-		right := a.graft(a.child(step, 1), a.child(draft, 1))
-		a.setChildren(step, left, right)
-	case step.isTail() && draft&bucketKind != 0: // the layers below may have no such bucket
-		count := a.count(step)
+	case step.root == absent:
+		return absent
+	case step.root.isNode():
+		node := a.appendRecord(step.arena, step.root)
+		left := a.join(step.child(0), draft.child(0))
+		right := a.join(step.child(1), draft.child(1))
+		a.setChildren(node, left, right)
+		return node
+	case step.root.isTail() && draft.root.isBucket(): // the layers below may have no such bucket
+		count := step.arena.count(step.root)
 		whole := makeRef(a.extend(bucketSize(count)), bucketKind)
-		copy((*a)[whole.offset():], a.record(draft))
-		*a.hash(whole) = *a.hash(step)
-		a.setTags(whole, count, a.tags(step))
+		copy((*a)[whole.offset():], draft.arena.record(draft.root))
+		*a.hash(whole) = *step.arena.hash(step.root)
+		a.setTags(whole, count, step.arena.tags(step.root))
 		return whole
 	}
-	return step
+	return a.appendRecord(step.arena, step.root)
 }

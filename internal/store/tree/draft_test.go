@@ -83,3 +83,17 @@ func TestOnlyALiveDraftIsExtended(t *testing.T) {
 		}
 	}
 }
+
+func TestARoundTakesNoMoreMemoryForBeingBuiltInSteps(t *testing.T) {
+	w := standardWorld(t, 5000)
+	candidates := crowd(w.rng, proof.Hash{}, 8, 300)
+	whole, _ := w.forkParts(nil, 1, candidates)
+	stepped, _ := w.forkParts(nil, 1, nil)
+	for step := range slices.Chunk(candidates, 50) {
+		stepped = w.extend(stepped, step)
+	}
+	want := len(whole.own().changes[0].layer.arena)
+	if got := cap(stepped.own().changes[0].layer.arena); got > want+want/8 {
+		t.Fatalf("it takes %d bytes, and %d when built at once", got, want)
+	}
+}

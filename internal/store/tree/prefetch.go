@@ -106,7 +106,7 @@ func (s stack) touch(leaves []proof.Leaf, siblings bool) {
 
 // touchPaths takes one step on every path, then the next.
 func (s stack) touchPaths(paths []path, siblings bool) {
-	lines := make([]uintptr, 0, 2*3*maxPaths)
+	lines := make([]uintptr, 0, 2*5*maxPaths)
 	for len(paths) > 0 {
 		going := paths[:0]
 		for _, p := range paths {
@@ -125,10 +125,14 @@ func (s stack) touchPaths(paths []path, siblings bool) {
 	}
 }
 
-// appendLines covers a node, a tail, or a bucket of the usual size.
+// appendLines covers a node, a tail, a bucket of the usual size, or a twig with its two.
 func (a arena) appendLines(lines []uintptr, r ref) []uintptr {
 	start := address(unsafe.SliceData(a)) + uintptr(r.offset())
-	if r&bucketKind != 0 {
+	switch r & kindMask {
+	case twigKind:
+		start += proof.HashSize
+		return append(lines, start, start+cacheLine, start+2*cacheLine, start+3*cacheLine, start+4*cacheLine)
+	case bucketKind:
 		return append(lines, start, start+cacheLine, start+2*cacheLine)
 	}
 	return append(lines, start, start+nodeSize-1)

@@ -65,8 +65,8 @@ func (p *patcher) place(old ref, depth int) ref {
 	if mark[0]&withRight != 0 {
 		right = p.place(right, depth+1)
 	}
-	p.arena.setChildren(node, left, right)
-	return node
+	p.reserve(nodeSize)
+	return p.link(node, left, right)
 }
 
 func (p *patcher) bucket(old ref, count int) ref {
@@ -129,10 +129,13 @@ func (a arena) rehash(r ref) (hash proof.Hash, whole bool) {
 		return hash, false
 	}
 	if !r.isNode() {
-		return proof.BucketHash(a.tags(r), *a.hash(r)), true
+		return a.bucketHash(r), true
 	}
 	left, leftWhole := a.rehash(a.child(r, 0))
 	right, rightWhole := a.rehash(a.child(r, 1))
-	*a.hash(r) = proof.NodeHash(left, right)
-	return *a.hash(r), leftWhole && rightWhole
+	hash = proof.NodeHash(left, right)
+	if !r.isTwig() {
+		*a.hash(r) = hash
+	}
+	return hash, leftWhole && rightWhole
 }

@@ -1,5 +1,5 @@
 // Package tree keeps the bucketed sparse Merkle tree in memory: node hashes,
-// and each bucket's tags and chain, in about four bytes a leaf with no pointers.
+// and each bucket's tags and chain, in under four bytes a leaf with no pointers.
 // The leaves themselves are in a Source, which is read only to open a bucket.
 //
 // A round goes through three states:

@@ -348,3 +348,21 @@ func TestShardKeepsToItsRange(t *testing.T) {
 		t.Error("the snapshot has the wrong root")
 	}
 }
+
+// The four capacities split at different sizes, so it takes four subtrees to show the mean.
+func TestALoadedTreeTakesUnderThreeAndThreeQuarterBytesALeaf(t *testing.T) {
+	store, leaves := &synthetic{leaves: 20_000_000}, 0
+	tree := New(proof.Standard, store)
+	defer tree.Close()
+	for subtree := range 4 {
+		_, err := tree.Load(uint8(subtree), syntheticRounds, func(visit func([]proof.Leaf) error) error {
+			return store.scan(subtree)(func(batch []proof.Leaf) error { leaves += len(batch); return visit(batch) })
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if each := float64(tree.MemoryBytes()) / float64(leaves); each > 3.75 {
+		t.Fatalf("it takes %.2f bytes a leaf", each)
+	}
+}

@@ -38,11 +38,16 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 	a, r := w.layers[w.places[top].layer].arena, w.places[top].ref
 	switch {
 	case len(leaves) == 0:
-		if !r.isNode() {
-			w.blanks = append(w.blanks, blank{len(w.out), w.walker.Bucket(w.layers.tags(w.places[top:], &w.room), w.walker.Known(a.hash(r)))})
-		}
 		n := w.out.extend(proof.HashSize)
-		*(*proof.Hash)(w.out[n:]) = *a.hash(r)
+		switch {
+		case r.isTwig():
+			left, right := a.child(r, 0), a.child(r, 1)
+			w.blanks = append(w.blanks, blank{n, w.walker.Node(depth, w.bucket(a.tags(left), a.hash(left)), w.bucket(a.tags(right), a.hash(right)))})
+		case r.isNode():
+			*(*proof.Hash)(w.out[n:]) = *a.hash(r)
+		default:
+			w.blanks = append(w.blanks, blank{n, w.bucket(w.layers.tags(w.places[top:], &w.room), a.hash(r))})
+		}
 	case r.isNode():
 		w.out = append(w.out, insert.NodeMarker)
 		mid, end := insert.Split(leaves, depth), len(w.places)
@@ -58,6 +63,11 @@ func (w *witnessWriter) walk(top, depth int, leaves []proof.Leaf) {
 			w.out = insert.AppendClosed(w.out, f.tags, f.chain)
 		}
 	}
+}
+
+// bucket asks for a bucket's hash.
+func (w *witnessWriter) bucket(tags []byte, chain *proof.Hash) insert.Ref {
+	return w.walker.Bucket(tags, w.walker.Known(chain))
 }
 
 // descend puts one child of places[top:end] after them.
