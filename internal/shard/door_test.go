@@ -60,7 +60,7 @@ func TestSpendsThatWaitToBeScreenedAreBoundedInNumber(t *testing.T) {
 func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
 	t.Parallel()
 	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
-	n.memoryCap = 60 << 20
+	n.memoryCap = 4 << 20
 	n.Node(n.leader(0)).Restart()
 	n.until("it takes spends", n.open)
 	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
@@ -71,6 +71,18 @@ func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
 	}
 	if backlog := l.Weigh(l.Tail()); backlog < l.Room()*8/10 || backlog > l.Room()+1500 {
 		t.Fatalf("it holds %d, with room for %d", backlog, l.Room())
+	}
+	built := 0
+	for range 50 {
+		n.Run(100 * time.Millisecond)
+		leaves := 0
+		for _, o := range l.Overlays() {
+			leaves += len(o.Leaves())
+		}
+		built = max(built, leaves)
+	}
+	if built == 0 || built > l.Room()/2 {
+		t.Fatalf("its overlays held %d, with room for %d", built, l.Room()/2)
 	}
 }
 

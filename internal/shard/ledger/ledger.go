@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/store/tree"
@@ -86,7 +87,7 @@ type Ledger struct {
 
 	subscribers  []func(Applied)
 	caughtUpPoll int // the poll whose newest round it has applied; 0 if none
-	room         int
+	room         flow.Room
 	hints        hints
 	upkeep       upkeep
 	jobs         jobs

@@ -7,11 +7,20 @@ import (
 
 // Room returns the weight of uncertified spends that memory and disk allowed
 // when they were last measured. It is zero if the replica is full.
-func (l *Ledger) Room() int { return l.room }
+func (l *Ledger) Room() int { return l.room.Backlog }
+
+// OverlayRoom returns how many more leaves memory allows the overlays.
+func (l *Ledger) OverlayRoom() int {
+	room := l.room.Overlays
+	for _, o := range l.overlays {
+		room -= len(o.Leaves())
+	}
+	return room
+}
 
 // MeasureRoom brings Room up to date.
 func (l *Ledger) MeasureRoom() {
-	l.room = 0
+	l.room = flow.Room{}
 	if !l.Loaded() {
 		return
 	}
@@ -19,7 +28,8 @@ func (l *Ledger) MeasureRoom() {
 	free, err := l.env.FS.Free()
 	meters.MemoryBytes.Set(float64(memory))
 	meters.FreeBytes.Set(float64(free))
-	if err == nil && !l.upkeep.diskFull {
-		l.room = flow.Room(l.cfg.MemoryCap, memory, free)
+	if err != nil || l.upkeep.diskFull {
+		free = 0
 	}
+	l.room = flow.RoomFor(l.cfg.MemoryCap, memory, free)
 }

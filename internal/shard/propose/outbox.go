@@ -2,6 +2,7 @@ package propose
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
+
+// keptBytes is how much of a slice's attested steps is kept for a seat that asks
+// again. A round at the peak rate has three times as much, and one that waits
+// for a failing committee ten times.
+const keptBytes = 24 << 20
 
 // outbox sends a slice's parts to the seats' checkers, and keeps them for any that
 // asks again. The jobs that build a step add to it while the loop reads it.
@@ -20,7 +26,8 @@ type outbox struct {
 	mu    sync.Mutex
 	to    []string
 	parts []*wire.SlicePart
-	sent  int // parts go out in order, so that a simulation replays
+	sent  int   // parts go out in order, so that a simulation replays
+	first uint8 // the oldest step that it has
 }
 
 // add sends a part, and any that waited for it.
@@ -55,10 +62,34 @@ func (o *outbox) direct(to []string) {
 }
 
 // sentFrom returns the parts that have been sent of a step and of all later ones.
+// It returns none if that step is gone, since the later ones are of no use without it.
 func (o *outbox) sentFrom(step uint8) []*wire.SlicePart {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if step < o.first {
+		return nil
+	}
 	return slices.DeleteFunc(slices.Clone(o.parts[:o.sent]), func(part *wire.SlicePart) bool { return part.Step < step })
+}
+
+// trim drops the oldest steps, up to one that five seats have attested, until
+// those that are left fit keptBytes. A seat that lacks one then sits the slice out.
+func (o *outbox) trim(attested uint8) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	bytes := 0
+	for _, part := range slices.Backward(o.parts[:o.sent]) {
+		if part.Step <= attested {
+			bytes += len(part.Data)
+		}
+		if bytes > keptBytes && part.Step < math.MaxUint8 {
+			o.first = part.Step + 1
+			break
+		}
+	}
+	before := len(o.parts)
+	o.parts = slices.DeleteFunc(o.parts, func(part *wire.SlicePart) bool { return part.Step < o.first })
+	o.sent -= before - len(o.parts)
 }
 
 func (o *outbox) close() {

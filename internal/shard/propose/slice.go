@@ -163,6 +163,7 @@ func (s *slice) land(number int) {
 		}
 	}
 	s.best = st
+	s.outbox.trim(uint8(number))
 	s.offer()
 }
 

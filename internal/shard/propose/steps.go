@@ -90,9 +90,9 @@ func (p *Proposer) topSplits() bool {
 	return len(overlays) > 0 && overlays[len(overlays)-1].Split != nil
 }
 
-// nextStretch takes all that is marked, up to a limit of weight, a split or the
-// most that a slice may hold. Spends in their last round ignore the limit, since
-// a later step might miss it. s is nil for a slice's first step.
+// nextStretch takes all that is marked, up to a limit of weight, a split, or the most
+// that a slice or memory may hold. Spends in their last round ignore the limit and
+// memory, since a later step might miss it. s is nil for a slice's first step.
 func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	l := p.ledger
 	next := stretch{cut: l.Top()}
@@ -103,10 +103,12 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	if s != nil {
 		parent, room = s.parent, p.flow.SliceLimit()-s.weight
 	}
+	leafRoom := l.OverlayRoom()
 	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
 			weight, first := next.weight+e.Weight(), next.weight == 0
-			if weight > room {
+			leafRoom -= len(e.Leaves)
+			if weight > room || leafRoom < 0 && e.Deadline > round {
 				break
 			}
 			if weight > limit && !first && e.Deadline > round {

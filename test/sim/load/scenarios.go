@@ -33,7 +33,7 @@ var Scenarios = []Scenario{
 	{Name: "bursts", layout: oneMachine, play: bursts},
 	{Name: "old-states", layout: oneMachine, play: oldStates},
 	{Name: "hostile-tenth", layout: oneMachine, play: hostileTenth},
-	{Name: "slow-committee", Open: true, layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 400 << 20, Impatient: 0.2}, play: slowCommittee},
+	{Name: "slow-committee", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 730 << 20, Impatient: 0.2}, play: slowCommittee},
 
 	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
 	{Name: "leader-starved", Open: true, layout: oneMachine, play: leaderFails(starve)},
@@ -88,6 +88,7 @@ func hostileTenth(r *run) {
 }
 
 // slowCommittee has one spell in which certification takes 3 s, and one in which it fails.
+// Its Spare gives the room that 330M leaves leave of 2 GiB.
 func slowCommittee(r *run) {
 	r.warmUp(traffic{spends: 135_000})
 	r.wait("before", 2*second).allCertified()
