@@ -175,7 +175,9 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 		g.intake.Post(g.view.Check(from, answers))
 	} else if !g.reads.Handle(m) {
 		g.view.Handle(from, m)
-		g.intake.ViewChanged()
+		if _, probe := m.(*wire.Probe); !probe {
+			g.intake.ViewChanged()
+		}
 	}
 }
 

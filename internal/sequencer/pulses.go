@@ -13,26 +13,38 @@ const pulseMemory = time.Second
 // pulses is until when each shard counts as alive, and as late.
 type pulses map[uint16]pulse
 
-type pulse struct{ aliveUntil, lateUntil time.Duration }
+type pulse struct {
+	aliveUntil, lateUntil time.Duration
+	machine               string // of its leader
+}
 
 func (p pulses) alive(shard uint16, now time.Duration) bool { return now < p[shard].aliveUntil }
 
 // onPulse tells a leader whether most other shards are late. The cause is then
-// the committee or the load, and a change of leader would only add to it.
+// the committee or the load, and a change of leader would only add to it. It also
+// says where their leaders are, so that a machine does not get two while another has none.
 func (s *Sequencer) onPulse(from roster.Node, m *wire.Pulse) {
 	now, own := s.env.Elapsed(), s.pulses[from.Shard]
-	own.aliveUntil = now + pulseMemory
+	own.aliveUntil, own.machine = now+pulseMemory, from.Machine()
 	if m.Late {
 		own.lateUntil = own.aliveUntil
 	}
 	s.pulses[from.Shard] = own
 
-	late := 0
+	late, leaders := 0, map[string]uint8{}
 	for shard, p := range s.pulses {
-		if shard != from.Shard && now < p.lateUntil {
+		if shard == from.Shard || now >= p.aliveUntil {
+			continue
+		}
+		leaders[p.machine]++
+		if now < p.lateUntil {
 			late++
 		}
 	}
 	others := len(s.latest.Cut) - 1
-	s.env.Send(from.Name, &wire.PulseAnswer{Sent: m.Sent, OthersLate: 2*late > others})
+	answer := &wire.PulseAnswer{Sent: m.Sent, OthersLate: 2*late > others}
+	for _, replica := range s.env.Roster().Replicas(from.Shard) {
+		answer.Neighbours[replica.Index] = leaders[replica.Machine()]
+	}
+	s.env.Send(from.Name, answer)
 }

@@ -132,7 +132,7 @@ func TestALeaderThatIsYieldingRefusesNothing(t *testing.T) {
 		signal, ok := p.Message.(*shardlog.Signal)
 		p.Drop = ok && signal.Type == raftpb.MsgTimeoutNow
 	}
-	leader.log.Yield()
+	leader.log.Yield(1, 2)
 	sent := n.submit(n.fresh(5)...)
 	n.Run(100 * time.Millisecond)
 	if again := count(sent, wire.Again); again != len(sent) {

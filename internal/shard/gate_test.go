@@ -64,7 +64,7 @@ func (n *network) expectRefusal(reason wire.Reason) {
 }
 
 func TestALastingShortageOfMemoryIsFullAndNotAnOverload(t *testing.T) {
-	n := newNetwork(t, 1)
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
 	bound, leader, strained := n.certify(1, 20), n.leader(0), true
 	n.replica(leader).cfg.Strained = func() bool { return strained }
 	n.expectRefusal(wire.Overloaded)

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -8,40 +9,74 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/lead"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
 
-// outOfTouch is how much longer than usual five seats may take to answer a follower that would lead.
-const outOfTouch = 250 * time.Millisecond
+// This file joins package lead to the replica: it measures what the policy asks
+// about, and has the log carry out what the policy decides.
 
-// pulse measures the replica's health, and moves the lead if flow.Lead says so.
+// pulse measures the replica's health, and moves the lead if the policy says so.
 func (r *Replica) pulse() {
 	now, leader := r.env.Elapsed(), r.log.Leader()
-	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
-	toReach, doubt := r.gauges.Reach(now)
-	r.lead.NotePulse(leader, r.rounds.HeardOf(), toSync+toReach, now)
 	if r.term != nil {
 		r.term.proposer.NoteLaggards()
 	}
 	r.routes.Ask()
-	r.log.SetReluctant(r.ledger.Lagging() || r.lead.Resting(now))
+	for _, name := range r.reach.Pulse(r.needs()) {
+		r.env.Send(name, &wire.Probe{})
+	}
+	condition := r.condition(now)
+	r.lead.NotePulse(leader, r.rounds.HeardOf(), condition, now)
+	r.hindrance = condition.Hindrance()
+	r.log.SetReluctant(r.hindrance != "" || r.ledger.Lagging() || r.lead.Resting(now))
 	switch {
-	case r.elected != 0:
-		r.pulseAsLeader(doubt, now)
-	case leader != "" && leader != r.env.Name:
+	case leader == r.env.Name:
+		r.pulseAsLeader(now)
+	case leader != "":
 		r.pulseAsFollower(leader, now)
 	}
 }
 
-func (r *Replica) pulseAsLeader(doubt, now time.Duration) {
-	work := flow.Work{Unready: r.term == nil || r.ledger.Lagging(), RoundsUsed: r.ledger.RoundsUsed(r.calendar.Sealed()), Doubt: doubt}
+// needs names the nodes that this replica would work with as leader.
+func (r *Replica) needs() lead.Needs {
+	nodes := r.env.Roster()
+	n := lead.Needs{Gateways: nodes.ServingGateways(), Peers: roster.Except(nodes.Replicas(r.shard), r.env.Name), Checkers: r.routes.BySeat()}
+	if r.shard == 0 {
+		for _, shard := range nodes.Shards() {
+			if shard != 0 {
+				n.Shards = append(n.Shards, nodes.Replicas(shard))
+			}
+		}
+		return n // which covers its own splits
+	}
+	for _, split := range nodes.Splits {
+		if _, born := r.ledger.Applied().Cut.Of(split.Shard); split.Parent == r.shard && !born {
+			n.Children = append(n.Children, nodes.Replicas(split.Shard))
+		}
+	}
+	return n
+}
+
+func (r *Replica) condition(now time.Duration) lead.Condition {
+	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
+	toReach, doubt := r.gauges.Reach(now)
+	c := lead.Condition{Delay: toSync + toReach, Doubt: doubt}
+	c.Lost, c.Quiet = r.reach.Gaps()
+	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.log.Trouble() != nil
+	if r.term != nil && r.term.admitter.ReviewHealth() == wire.Full {
+		c.Full = true
+	}
+	return c
+}
+
+func (r *Replica) pulseAsLeader(now time.Duration) {
+	work := lead.Work{Unfit: !r.log.Fit(), Unready: r.term == nil || r.ledger.Lagging()}
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
-		work.Behind, work.Missed, work.OthersLate = verdict.Bottleneck, r.term.proposer.Missed(), r.term.othersLate
-		if r.term.proposer.AwaitsSplit() { // as any other leader would
-			work.Behind = flow.NoBottleneck
-		}
-		work.Saturated = r.term.flow.Saturated(now)
+		late := r.term.late(verdict.Bottleneck)
+		otherCause := r.term.othersLate || !r.hearsSequencer(now) || r.hindrance != ""
+		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		refused := r.term.flow.TakeRefused()
 		if refused {
 			loop.Broadcast(r.env, roster.Except(r.env.Roster().Replicas(r.shard), r.env.Name), &wire.Flooded{})
@@ -49,46 +84,47 @@ func (r *Replica) pulseAsLeader(doubt, now time.Duration) {
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
-			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: work.Late()})
+			r.env.Send(r.calendar.Sequencer(), &wire.Pulse{Sent: now, Late: late || work.Unready})
 		}
 	}
-	why, candidates := r.lead.Review(work, r.log.Preferred(), now)
-	if why != flow.Stay {
-		r.noteMove(why, work)
+	self, _ := r.env.Roster().Node(r.env.Name)
+	why, candidates := r.lead.Review(work, self.Index, r.log.Preferred(), now)
+	if why != lead.Stay {
+		r.noteMove(why)
 		r.log.Yield(candidates...)
 	}
 }
 
+// late reports whether the work is late in a way that another leader's might not be. Anyone may
+// miss one round, memory runs short because certification is slow, and any leader waits for a split.
+func (t *term) late(behind flow.Bottleneck) bool {
+	stageBehind := behind != flow.NoBottleneck && behind != flow.MemoryShort && !t.proposer.AwaitsSplit()
+	return stageBehind || t.proposer.Missed() > 1
+}
+
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
-	ready := r.couldLead(now)
-	r.env.Send(leader, r.lead.Health(ready, now))
-	used := r.ledger.RoundsUsed(r.calendar.Sealed())
-	if !ready {
+	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag >= r.calendar.Certified()
+	r.env.Send(leader, r.lead.Health(r.log.Fit(), caughtUp, now))
+	if !caughtUp || !r.hearsSequencer(now) || r.hindrance != "" {
 		return
 	}
-	challenge := r.lead.TakeOver(used, now)
+	challenge := r.lead.TakeOver(r.ledger.RoundsUsed(r.calendar.Sealed()), now)
 	if challenge {
-		r.noteMove(flow.TakenOver, flow.Work{RoundsUsed: used})
+		r.noteMove(lead.TakenOver)
 		r.log.Challenge()
 	}
 }
 
-// couldLead reports whether a follower could take up the work at once. The
-// leader of shard 0 is its own sequencer, and need not hear from another.
-func (r *Replica) couldLead(now time.Duration) bool {
-	l := r.ledger
-	if !r.caughtUp() || l.Round()+rounds.MaxLag < r.calendar.Certified() {
-		return false
-	}
-	hearsSeats := r.gauges.Unanswered(now) < r.gauges.Distance()+outOfTouch
-	hearsSequencer := r.shard == 0 || r.calendar.Current(now)
-	return hearsSeats && hearsSequencer && r.eligible()
+// hearsSequencer is always true in shard 0, whose leader is its own sequencer.
+func (r *Replica) hearsSequencer(now time.Duration) bool {
+	return r.shard == 0 || r.calendar.Current(now)
 }
 
-func (r *Replica) noteMove(why flow.Reason, w flow.Work) {
+func (r *Replica) noteMove(why lead.Reason) {
 	meters.LeadMoves.WithLabelValues(string(why)).Inc()
+	c := r.condition(r.env.Elapsed())
 	r.env.Log.Info("moving the lead", "why", why, "round", r.ledger.Round(),
-		"behind", w.Behind, "missed", w.Missed, "rounds_used", w.RoundsUsed)
+		"delay", c.Delay, "full", c.Full, "out_of_reach", fmt.Sprintf("%+v", c.Lost))
 }
 
 // takeHealth takes a message about health, and reports whether it was one.
@@ -99,7 +135,12 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		if from.Role == roster.Certifier {
 			r.takeEcho(from.Index, m)
 		}
+	case *wire.Probe:
+		r.env.Send(from.Name, &wire.ProbeAnswer{})
+	case *wire.ProbeAnswer:
+		r.reach.NoteAnswer(from.Name)
 	case *wire.PulseAnswer:
+		r.lead.NoteNeighbours(m.Neighbours)
 		r.gauges.NotePulse(m.Sent, now)
 		if r.term != nil {
 			r.term.othersLate = m.OthersLate
@@ -112,6 +153,11 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		if from.Shard == r.shard {
 			r.lead.NoteFollower(from.Index, *m, now)
 		}
+	case *wire.Disconnected:
+		if from.Role == roster.Aggregator && from.Shard == r.shard {
+			r.lead.NoteFollower(from.Index, wire.Health{}, now)
+		}
+		return false // other parts want it too
 	default:
 		return false
 	}
@@ -119,6 +165,7 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 }
 
 func (r *Replica) takeEcho(seat int, m *wire.Echo) {
+	r.reach.NoteAnswer(roster.CertifierName(seat))
 	r.gauges.NoteEcho(seat, m.Sent, r.env.Elapsed())
 	moved := r.routes.Take(seat, m)
 	if moved && r.term != nil {

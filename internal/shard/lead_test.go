@@ -124,7 +124,7 @@ func TestASlowCommitteeChangesNoLeader(t *testing.T) {
 	}
 }
 
-func TestAnOverloadIsBlamedOnceEveryReplicaHasTried(t *testing.T) {
+func TestAMoveThatDidNotHelpIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)
 	n.narrowPairs(500_000, map[uint16][]int{1: {0, 1, 2}}) // about 1,000 spends a second
@@ -134,7 +134,7 @@ func TestAnOverloadIsBlamedOnceEveryReplicaHasTried(t *testing.T) {
 	settled := n.terms()
 	n.flood(1500, 10)
 	delete(led, "")
-	if len(led) != 3 || n.terms() != settled {
+	if len(led) > 2 || n.terms() != settled {
 		t.Errorf("%d replicas led at first, and then there were %d new terms", len(led), n.terms()-settled)
 	}
 }
@@ -174,7 +174,7 @@ func TestAReplicaWhoseTreeLagsLeadsOnlyIfItMustAndNotForLong(t *testing.T) {
 	for _, must := range []bool{false, true} {
 		n := newNetwork(t, 2)
 		leader, laggard, other := n.leader(1), roster.AggregatorName(1, 2), roster.AggregatorName(1, 0) // in order of rank
-		missed, term, cut := n.round+1, n.replica(leader).elected, false
+		missed, term, cut := n.afterRound()+1, n.replica(leader).elected, false
 		n.Hook = func(p *simloop.Packet) {
 			lagging(laggard, missed)(p)
 			if _, ok := p.Message.(*shardlog.Append); ok {
@@ -265,7 +265,7 @@ func TestAReplicaThatRestsLeavesTheElectionToAnother(t *testing.T) {
 func TestALeaderYieldsToNoFollowerThatLags(t *testing.T) {
 	n := newNetwork(t, 2)
 	leader, laggard := n.leader(1), n.follower(1)
-	missed := n.round + 1
+	missed := n.afterRound() + 1
 	n.Hook = lagging(laggard, missed)
 	n.until("it lags", n.replica(laggard).ledger.Lagging)
 	n.Run(300 * time.Millisecond)
@@ -307,12 +307,12 @@ func TestAFollowerReportsSlowSyncsOfItsLogAndALostCommittee(t *testing.T) {
 	n.slowJobs[follower].next = 500 * time.Millisecond
 	n.submit(n.freshIn(1, 1)...)
 	n.Run(400 * time.Millisecond)
-	if h := n.health(follower); !h.Ready || h.Cost < 300*time.Millisecond {
+	if h := n.health(follower); !h.Fit || h.Cost < 300*time.Millisecond {
 		t.Fatalf("with a slow sync: %+v", h)
 	}
 	sicknesses["cut off from three certifiers"](n, follower)
-	n.Run(500 * time.Millisecond)
-	if h := n.health(follower); h.Ready {
+	n.Run(time.Second)
+	if h := n.health(follower); h.Cost < time.Hour {
 		t.Fatalf("cut off: %+v", h)
 	}
 }
@@ -334,5 +334,37 @@ func TestAReplicaThatIsElectedAndCannotReadItsLogYields(t *testing.T) {
 	n.until("it is elected", n.replica(stuck).Leader)
 	if !n.RunUntil(time.Second, func() bool { return n.leader(1) == other }) {
 		t.Fatalf("%q leads", n.leader(1))
+	}
+}
+
+func TestALeaderThatCannotServeYieldsWithinThreeSecondsAndStaysAway(t *testing.T) {
+	t.Parallel()
+	for name, hinder := range map[string]func(n *network, name string){
+		"a gateway hears nothing of it": func(n *network, name string) { n.Cut(name, n.gateway.Name) },
+		"it hears no gateway":           func(n *network, name string) { n.Cut(n.gateway.Name, name) },
+		"it has no room":                func(n *network, name string) { n.Node(name).Disk.SetFree(1 << 20) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := newNetwork(t, 1)
+			n.certify(2, 5)
+			hindered := n.leader(0)
+			hinder(n, hindered)
+			if !n.RunUntil(3*time.Second, func() bool { return n.leader(0) != hindered && n.leader(0) != "" }) {
+				t.Fatal("it still leads")
+			}
+			if n.replica(hindered).Status().Hindrance == "" {
+				t.Error("its status does not say why")
+			}
+			before := n.terms()
+			n.Node(hindered).Kill()
+			n.Run(2 * time.Second)
+			n.Node(hindered).Restart()
+			n.Run(time.Minute)
+			if changes := n.terms() - before; changes > 0 {
+				t.Errorf("after its restart there were %d new terms", changes)
+			}
+			n.certify(1, 5)
+		})
 	}
 }

@@ -151,3 +151,19 @@ func TestASplitThatIsSlowToCertifyMovesNoLeadAndLetsNothingExpire(t *testing.T) 
 		t.Errorf("there were %d new terms, and %d spends expired", changes, expired)
 	}
 }
+
+func TestALyingGatewayCannotKeepTheLeadMoving(t *testing.T) {
+	t.Parallel()
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Gateways: 2})
+	var liar *simloop.Node
+	liar = n.AddStub(roster.GatewayName(1), func(from roster.Node, m any) {
+		if _, ok := m.(*wire.Probe); ok && from.Name != n.leader(0) {
+			liar.Env.Send(from.Name, &wire.ProbeAnswer{})
+		}
+	})
+	before := n.terms()
+	n.Run(30 * time.Second)
+	if changes := n.terms() - before; changes == 0 || changes > 2 {
+		t.Errorf("there were %d new terms, and each follower needs one to have its try", changes)
+	}
+}

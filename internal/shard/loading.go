@@ -52,6 +52,7 @@ func (h loadHost) Unloaded() { h.r.announce() }
 
 func (h loadHost) Loaded() {
 	r := h.r
+	r.ledger.MeasureRoom()
 	r.log.SetEligible(r.eligible())
 	r.splitter.KeepCeded()
 	r.advance()

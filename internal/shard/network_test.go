@@ -159,8 +159,10 @@ func (n *network) open() bool {
 	return true
 }
 
-func (n *network) receive(_ roster.Node, m any) {
+func (n *network) receive(from roster.Node, m any) {
 	switch m := m.(type) {
+	case *wire.Probe:
+		n.gateway.Env.Send(from.Name, &wire.ProbeAnswer{})
 	case *wire.Certified:
 		if m.Round.Header.Round > n.round {
 			n.cut, n.round = m.Round.Cut, m.Round.Header.Round

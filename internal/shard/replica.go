@@ -20,6 +20,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/archiver"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/internal/shard/lead"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/propose"
 	"keelstone.example/keelstone/internal/shard/recovery"
@@ -71,7 +72,10 @@ type Replica struct {
 	calendar propose.Calendar
 	routes   *propose.Routes
 	gauges   flow.Gauges
-	lead     flow.Lead
+	reach    lead.Reach
+	lead     lead.Policy
+
+	hindrance string // why it could not serve as leader, at the last pulse
 
 	archivedTold uint64 // the round that the checkers last heard the archive has reached
 
@@ -114,7 +118,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
-	loop.Every(env, flow.PulseEvery, r.pulse)
+	loop.Every(env, lead.PulseEvery, r.pulse)
 	return r, nil
 }
 

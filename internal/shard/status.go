@@ -32,7 +32,7 @@ func (r *Replica) caughtUp() bool {
 
 // Status is what the replica tells the gateways.
 func (r *Replica) Status() wire.Status {
-	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Archived: r.archiver.Status()}
+	s := wire.Status{Ready: r.Ready(), Round: r.ledger.Round(), Leader: r.term != nil, Term: r.elected, Hindrance: r.hindrance, Archived: r.archiver.Status()}
 	if r.term != nil {
 		s.Refusing = r.term.admitter.ReviewHealth()
 	}

@@ -57,7 +57,7 @@ var attestationBugs = []bug{
 	}
 `).by("internal/shard", "TestLiarsCannotHideASlowCertifierFromTheWindow"),
 	plant("slow-disk-and-distance-unmeasured",
-		"internal/shard/lead.go", `toSync+toReach, now)`, `0*(toSync+toReach), now)`).by("internal/shard", "TestASickLeaderCostsNobodyTheirSpend"),
+		"internal/shard/lead.go", `Delay: toSync + toReach,`, `Delay: 0 * (toSync + toReach),`).by("internal/shard", "TestASickLeaderCostsNobodyTheirSpend"),
 	plant("rests-keep-a-sick-leader",
-		"internal/shard/flow/lead.go", `l.sound >= soundPulses`, `false`).by("internal/shard/flow", "TestALeaderThatSickensAfterAFloodYieldsThoughAllRest"),
+		"internal/shard/lead/policy.go", `f.Cost+by < certain ||`, `f.Cost+by < 0*certain ||`).by("internal/shard/lead", "TestALeaderThatSickensAfterAFloodYieldsThoughAllRest"),
 }

@@ -193,7 +193,7 @@ var bugs = append([]bug{
 	plant("certifier-stops-on-a-full-disk",
 		"internal/certifier/store.go", `return errNoRoom`, `return err`),
 	plant("leader-stays-when-left-out",
-		"internal/shard/lead.go", `if why != flow.Stay {`, `if false {`,
+		"internal/shard/lead.go", `if why != lead.Stay {`, `if false {`,
 		"internal/shard/lead.go", `challenge := r.lead.TakeOver(`, `challenge := false && r.lead.TakeOver(`).in(sim.LostSlices),
 	plant("rebuilt-without-the-range-it-gave-away",
 		"internal/shard/split/ceded.go", `if s.cfg.Children.isReleased(c.Shard) {`, `if true {`).in(sim.Splits),

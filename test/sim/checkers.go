@@ -59,7 +59,7 @@ const (
 func (c *checker) String() string { return c.Name }
 
 func (r *run) staffed() bool {
-	return r.inTheme(Checkers) || r.inTheme(SickCheckers) || r.inTheme(ForgedLicences)
+	return r.inTheme(Checkers) || r.inTheme(SickCheckers) || r.inTheme(ForgedLicences) || r.inTheme(LastingCuts) && r.result.Seed%2 == 0
 }
 
 // hireCheckers gives the seats their first checkers. Outside one theme, some seats have none.

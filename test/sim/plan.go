@@ -19,7 +19,7 @@ type mode string
 const (
 	// calm has no faults at all, so nothing excuses a delay.
 	calm mode = "calm"
-	// sickly has no liars, and no faults but slow machines, one at a time.
+	// sickly has no liars, and no faults but slow machines or lasting cuts, one at a time.
 	sickly mode = "sick-machines"
 	// pair lets two fixed certifiers lie, lose state or be replaced.
 	pair mode = "faulty-pair"
@@ -103,7 +103,7 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Replays {
 		p.mode, p.replicas = pair, max(p.replicas, 3)
 	}
-	if seed/themeSeeds*themeSeeds == Sick || seed/themeSeeds*themeSeeds == SickCheckers {
+	if seed/themeSeeds*themeSeeds == Sick || seed/themeSeeds*themeSeeds == SickCheckers || seed/themeSeeds*themeSeeds == LastingCuts {
 		p.mode, p.replicas, p.maxRate = sickly, max(p.replicas, 3), 0
 	}
 	if seed/themeSeeds*themeSeeds == Forgeries || seed/themeSeeds*themeSeeds == ForgedLicences {
@@ -116,6 +116,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == RetiredKeys { // long enough for four seats or more to be replaced
 		p.mode, p.roundLength, p.certifyDelay, p.faultGap = pair, 500*ms, min(p.certifyDelay, 300*ms), min(p.faultGap, time.Second)
 		p.stormTime += 20 * time.Second
+	}
+	if seed/themeSeeds*themeSeeds == LastingCuts {
+		p.stormTime += 15 * time.Second
 	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {

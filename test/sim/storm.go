@@ -54,6 +54,7 @@ type storm struct {
 	failing    int // faults that make the sequencer give up its attempts
 	committees map[proof.Hash]proof.Committee
 
+	cut      *cut      // nil between them
 	sickness *sickness // nil between them
 	sickened bool      // there has been one
 	stats    sickStats

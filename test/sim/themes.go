@@ -22,6 +22,7 @@ const (
 	LossyArchives
 	RetiredKeys
 	BadDisks
+	LastingCuts
 
 	themeSeeds = 1_000_000_000
 )
@@ -68,6 +69,7 @@ var themes = map[uint64][]func(*run){
 	},
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
+	LastingCuts:    {(*run).cutForLong},
 	Sick:           {(*run).sicken},
 	Calm:           nil, // no faults, whatever mode the seed draws
 	LostSlices:     {(*run).loseLeadersSlices},

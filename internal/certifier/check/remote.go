@@ -50,14 +50,16 @@ func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) *Remot
 
 // Handle implements loop.Handler.
 func (r *Remote) Handle(from roster.Node, m any) {
-	brief, ok := m.(*Brief)
-	if !ok {
+	switch m := m.(type) {
+	case *wire.Probe:
+		r.env.Send(from.Name, &wire.ProbeAnswer{})
+	case *Brief:
+		if from.Name == r.voter {
+			r.briefedAt = r.env.Elapsed()
+			r.follow(*m)
+		}
+	default:
 		r.Checker.Handle(from, m)
-		return
-	}
-	if from.Name == r.voter {
-		r.briefedAt = r.env.Elapsed()
-		r.follow(*brief)
 	}
 }
 

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"crypto/ed25519"
+	"net"
 	"slices"
 )
 
@@ -35,4 +36,10 @@ func (r *Roster) Origin(shard uint16) (Split, bool) {
 		}
 	}
 	return Split{}, false
+}
+
+// Machine is the host in a node's address. Nodes with the same one are taken to share a machine.
+func (n Node) Machine() string {
+	host, _, _ := net.SplitHostPort(n.Address) // only a removed node's does not parse
+	return host
 }

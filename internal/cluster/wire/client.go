@@ -125,7 +125,9 @@ type Status struct {
 	Leader   bool
 	Term     uint64
 	Refusing Reason // why the leader takes no new spends; zero if it does
-	Archived Archived
+	// Hindrance says why the replica could serve nobody as leader, if that is so.
+	Hindrance string `cbor:",omitempty"`
+	Archived  Archived
 	// And this about checkers.
 	Duty   Duty
 	Shards []uint16

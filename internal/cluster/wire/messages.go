@@ -58,6 +58,8 @@ var messages = []listing{
 	{36, "wire.Echo", Control, from{aggregator, certifier}},
 	{104, "wire.Pulse", Control, from{aggregator}},
 	{105, "wire.PulseAnswer", Control, from{aggregator}},
+	{170, "wire.Probe", Control, from{aggregator}},
+	{171, "wire.ProbeAnswer", Control, from{aggregator, checker, gateway}},
 	{106, "wire.Health", Control, from{aggregator}},
 	{107, "wire.Flooded", Control, from{aggregator}},
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -14,6 +15,8 @@ func init() {
 	Register[Pulse]()
 	Register[PulseAnswer]()
 	Register[Echo]()
+	Register[Probe]()
+	Register[ProbeAnswer]()
 	Register[Health]()
 	Register[Flooded]()
 }
@@ -110,6 +113,8 @@ type Pulse struct {
 type PulseAnswer struct {
 	Sent       time.Duration
 	OthersLate bool // most of the other shards are
+	// Neighbours counts, for each replica of the leader's shard, the other shards' leaders on its machine.
+	Neighbours [roster.MaxReplicas]uint8
 }
 
 // Echo is sent straight back by a certifier, to show a replica how far away it is.
@@ -123,11 +128,17 @@ type Echo struct {
 	Checker string
 }
 
+// Probe asks a gateway, a checker or a replica for a ProbeAnswer, which shows that the link works both ways.
+type Probe struct{}
+
+// ProbeAnswer answers a Probe.
+type ProbeAnswer struct{}
+
 // Health tells a leader how a follower would do in its place.
 type Health struct {
-	Ready   bool          // it has caught up, and is in touch with the committee and the sequencer
+	Fit     bool          // its log would let it stand for election
 	Resting bool          // it failed as leader not long ago
-	Cost    time.Duration // to sync and to reach five seats, at its recent worst
+	Cost    time.Duration // how badly it would serve, at its recent worst: see package lead
 }
 
 // Flooded tells the followers that their leader is refusing spends, so that the next one starts with its door half shut.

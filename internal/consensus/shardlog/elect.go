@@ -84,8 +84,8 @@ func (l *Log) jittered(d time.Duration) time.Duration {
 	return d + time.Duration(l.env.Rand().Int64N(int64(d)))
 }
 
-// fit reports whether this replica could lead.
-func (l *Log) fit() bool {
+// Fit reports whether this replica may stand for election. If a leader is not, its host should yield.
+func (l *Log) Fit() bool {
 	return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
 }
 
@@ -110,7 +110,7 @@ func (l *Log) maybeCampaign() {
 	e, now := &l.election, l.env.Elapsed()
 	holdsBack := e.reluctant && now < e.leaderless+reluctance
 	due := e.campaign == nil && l.leader == nobody && now >= e.notBefore
-	if due && !holdsBack && !l.voteUnsynced() && l.fit() {
+	if due && !holdsBack && !l.voteUnsynced() && l.Fit() {
 		e.campaign = &campaign{deadline: now + pollTime}
 		l.canvass()
 		l.support(l.self, len(l.names)/2+1)
@@ -126,7 +126,7 @@ func (l *Log) tickFollower() {
 	switch c := e.campaign; {
 	case c == nil:
 		l.maybeCampaign()
-	case l.env.Elapsed() >= c.deadline || !l.fit():
+	case l.env.Elapsed() >= c.deadline || !l.Fit():
 		l.giveUp(c)
 	default:
 		l.canvass()

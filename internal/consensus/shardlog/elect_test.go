@@ -134,7 +134,7 @@ func TestYieldingLosesNoProposal(t *testing.T) {
 	for range 10 {
 		proposed = append(proposed, s.propose(a))
 	}
-	a.log.Yield()
+	a.yield()
 	if s.propose(a).Index != 0 {
 		t.Fatal("a proposal was taken during the change of leader")
 	}
@@ -172,12 +172,12 @@ func TestALeaderThatCannotWorkIsRelieved(t *testing.T) {
 
 func TestAStarvedLeaderYieldsAtItsFirstTry(t *testing.T) {
 	s, a, _, c := settled(t)
-	// It hears no follower for longer than their word counts.
+	// It hears no follower for most of the time that it may.
 	s.Hook = func(p *simloop.Packet) {
 		_, signal := p.Message.(*Signal)
 		p.Drop = signal && p.To == a.Node
 	}
-	s.Run(fitTime + tick)
+	s.Run(quorumTicks * tick * 2 / 3)
 	s.Hook = nil
 	a.log.Yield(2)
 	s.await("the named follower to lead", 300*time.Millisecond, func() bool { return c.term != 0 && a.term == 0 })
@@ -189,12 +189,11 @@ func TestALeaderThatYieldedLeavesAFailedElectionToItsPeers(t *testing.T) {
 		s.commit(3)
 		s.converge()
 		a := s.leader()
-		s.Run(fitTime)
 		s.Hook = func(p *simloop.Packet) { // its successor gets no votes
 			signal, ok := p.Message.(*Signal)
 			p.Drop = ok && signal.Type == pb.MsgVoteResp && signal.Term == 2
 		}
-		a.log.Yield()
+		a.yield()
 		s.await("it to step down", time.Second, func() bool { return a.term == 0 })
 		s.Run(restTime - tick)
 		if a.log.election.campaign != nil || a.term != 0 {
@@ -254,7 +253,7 @@ func TestSlowDisksEverywhereStillElectALeader(t *testing.T) {
 		}
 		s.Run(time.Second)
 		old := s.leader()
-		old.log.Yield()
+		old.yield()
 		s.await("another leader", 3*time.Second, func() bool { return s.leader() != nil && s.leader() != old })
 	}
 }

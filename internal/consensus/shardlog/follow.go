@@ -40,7 +40,6 @@ func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 func (l *Log) disconnected(peer int) {
 	switch {
 	case l.leading != nil:
-		l.leading.followers[peer].fitUntil = 0
 		l.node.ReportUnreachable(raftID(peer))
 	case peer == l.leader:
 		l.election.doubtTerm, l.election.doubtUntil = l.wal.Term(), l.env.Elapsed()+doubtTime
@@ -136,7 +135,7 @@ func (l *Log) Challenge() {
 
 // takeOver starts a campaign although there is a leader.
 func (l *Log) takeOver() {
-	if e := &l.election; l.leading == nil && e.campaign == nil && l.fit() {
+	if e := &l.election; l.leading == nil && e.campaign == nil && l.Fit() {
 		e.campaign = &campaign{deadline: l.env.Elapsed() + pollTime, ping: l.env.Rand().Uint64() | 1}
 		l.canvass()
 	}

@@ -21,7 +21,7 @@ func FuzzCertifierMessages(f *testing.F) {
 		}
 	}
 	s.commit(1)
-	s.leader().log.Yield()
+	s.leader().yield()
 	s.Run(time.Second)
 
 	f.Fuzz(func(t *testing.T, head []byte) {

@@ -103,7 +103,7 @@ func (l *Log) Restore(cut proof.Position) {
 }
 
 // SetEligible says whether the host could lead. The replica stores entries and
-// votes regardless. A leader that becomes ineligible yields when it can.
+// votes regardless.
 func (l *Log) SetEligible(eligible bool) {
 	if eligible == l.election.eligible || l.closed {
 		return

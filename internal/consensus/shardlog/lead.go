@@ -12,29 +12,22 @@ import (
 )
 
 const (
-	yieldTime  = time.Second            // for which yielding holds up proposals
-	drainTime  = 50 * time.Millisecond  // of which this much may go on waiting for the last mark
-	fitTime    = 500 * time.Millisecond // for which a follower's word that it could lead counts
-	unfitTicks = 20                     // between the tries of a leader that is unfit to be replaced
+	yieldTime = time.Second           // for which yielding holds up proposals
+	drainTime = 50 * time.Millisecond // of which this much may go on waiting for the last mark
 )
 
 // leadState lasts for one term that this replica leads.
 type leadState struct {
 	marker    *fence.Marker
-	followers [roster.MaxReplicas]follower // by replica number
-	proposed  []proposal                   // not yet marked
+	followers [roster.MaxReplicas]outbox // by replica number
+	proposed  []proposal                 // not yet marked
 	ticks     int
 
 	copyingUntil time.Duration // a follower is copying a tree, and will need the log after it
 
 	unwitnessed int // ticks
 	yieldEnd    time.Duration
-	candidates  []int // the followers that it yields to; nil for any
-}
-
-type follower struct {
-	outbox
-	fitUntil time.Duration
+	candidates  []int // the followers that it yields to
 }
 
 type proposal struct {
@@ -97,9 +90,6 @@ func (l *Log) tickLeader() {
 	if l.leading != s {
 		return
 	}
-	if !l.fit() && s.ticks%unfitTicks == 0 {
-		l.Yield()
-	}
 	l.continueYield()
 }
 
@@ -141,11 +131,7 @@ func (l *Log) progress(peer int) (progress tracker.Progress) {
 // heardFollower looks at an answer in the leader's own term, and reports whether Raft should have it.
 func (l *Log) heardFollower(peer int, s *Signal) bool {
 	switch {
-	case s.Type == pb.MsgHeartbeatResp:
-		l.leading.followers[peer].fitUntil = 0
-		if s.Fit {
-			l.leading.followers[peer].fitUntil = l.env.Elapsed() + fitTime
-		}
+	case s.Type == pb.MsgHeartbeatResp: // it says nothing of the follower's log
 	case s.Index > l.wal.Last().Index:
 		return false // it has restored a later leader's cut
 	case s.Reject && s.Index > 0 && s.Index == l.progress(peer).Match:
@@ -168,9 +154,8 @@ func (l *Log) forgetProgress(peer int) {
 	l.drain()
 }
 
-// Yield asks a follower to take over, if one could: one of candidates, or any if
-// there are none. Proposals are refused for a second, by when Following has
-// normally been called.
+// Yield asks one of the candidates to take over. Proposals are refused for a second, by
+// when Following has normally been called. The log never yields by itself: that is the host's choice.
 func (l *Log) Yield(candidates ...int) {
 	if l.leading == nil || l.Yielding() {
 		return
@@ -207,19 +192,11 @@ func (l *Log) continueYield() {
 	}
 }
 
-// successor is the fit candidate with the longest log, or nobody. The first wins among equals.
-//
-// The host knows that those it names are alive, so their word may be of any age.
-// A starved leader, which most needs to yield, sends too few heartbeats to have it fresh.
+// successor is the candidate with the longest log, or nobody. The first wins among equals.
 func (l *Log) successor() int {
-	candidates, fitAfter := l.leading.candidates, time.Duration(0)
-	if len(candidates) == 0 {
-		candidates, fitAfter = l.peers(), l.env.Elapsed()
-	}
 	best, longest := nobody, uint64(0)
-	for _, peer := range candidates {
-		held := l.progress(peer).Match
-		if l.leading.followers[peer].fitUntil > fitAfter && held > longest {
+	for _, peer := range l.leading.candidates {
+		if held := l.progress(peer).Match; held > longest {
 			best, longest = peer, held
 		}
 	}

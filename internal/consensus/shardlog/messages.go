@@ -20,7 +20,6 @@ type Signal struct {
 	Reject  bool
 
 	Mark    uint64         // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
-	Fit     bool           // in the answer to a heartbeat: the follower could lead
 	Mandate *fence.Mandate // in a request for votes
 }
 

@@ -24,7 +24,7 @@ type run struct{ after, upTo uint64 }
 // keeping up would only carry Raft's commit index: announceMark does that job.
 func (l *Log) queueAppend(m *pb.Message) {
 	peer := replicaOf(m.GetTo())
-	box := &l.leading.followers[peer].outbox
+	box := &l.leading.followers[peer]
 	r := run{m.GetIndex(), m.GetIndex() + uint64(len(m.GetEntries()))}
 	if len(box.runs) < maxOutbox && (r.upTo > r.after || l.progress(peer).State != tracker.StateReplicate) {
 		box.runs = append(box.runs, r)
@@ -47,7 +47,7 @@ func (l *Log) announceMark() {
 
 // pump sends what is in memory, up to the first run that needs the disk.
 func (l *Log) pump(peer int) {
-	box := &l.leading.followers[peer].outbox
+	box := &l.leading.followers[peer]
 	for !box.reading && len(box.runs) > 0 {
 		r := &box.runs[0]
 		if r.after == r.upTo {
@@ -69,7 +69,7 @@ func (l *Log) pump(peer int) {
 // rest of the outbox is of no use, and Raft's probes start again from there.
 func (l *Log) readRun(peer int, r run) {
 	s := l.leading
-	box := &s.followers[peer].outbox
+	box := &s.followers[peer]
 	box.reading = true
 	var entries []wal.Entry
 	l.env.Go(func() { entries, _ = l.wal.Read(r.after, r.upTo, maxRead) }, func() {

@@ -144,8 +144,6 @@ func (l *Log) signal(m *pb.Message) {
 	switch s.Type {
 	case pb.MsgHeartbeat:
 		s.Mark = l.Marked().Index
-	case pb.MsgHeartbeatResp:
-		s.Fit = l.fit()
 	case pb.MsgVote:
 		s.Mandate = l.election.campaign.mandate
 		l.election.campaign.request = s

@@ -139,7 +139,7 @@ func (s *storm) fault() {
 		}
 	case 18:
 		if running {
-			r.log.Yield()
+			r.yield()
 		}
 	case 19:
 		for _, n := range s.Nodes() {

@@ -133,7 +133,23 @@ func (r *replica) boot(env loop.Env) (_ loop.Handler, err error) {
 	r.log.Restore(r.applied)
 	r.log.SetEligible(!r.ineligible)
 	loop.Every(env, 100*time.Millisecond, r.Marked)
+	loop.Every(env, time.Second, func() {
+		if !r.log.Fit() {
+			r.yield()
+		}
+	})
 	return simloop.HandlerFunc(func(from roster.Node, m any) { r.log.Handle(from, m) }), nil
+}
+
+// yield passes the lead to any peer that is fit, as a host's policy would.
+func (r *replica) yield() {
+	var fit []int
+	for _, peer := range r.shard.replicas {
+		if peer != r && peer.Up() && peer.log.Fit() {
+			fit = append(fit, peer.log.self)
+		}
+	}
+	r.log.Yield(fit...)
 }
 
 func (r *replica) Marked() {

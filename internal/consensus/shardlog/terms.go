@@ -11,7 +11,7 @@ const (
 	// rumourStep is the most that one failed campaign raises the term on an unproven word.
 	rumourStep = 16
 	// rumourTicks without witnesses make a leader act on such a word.
-	rumourTicks = 2 * unfitTicks
+	rumourTicks = 40
 )
 
 // rivals is what certifiers' refusals have said of other claims.

@@ -242,7 +242,7 @@ func TestNoPeersMessagePanicsAReplica(t *testing.T) {
 			if s.Chance(0.7) {
 				m = &Signal{
 					Type: pb.MessageType(rng.IntN(25)), Term: near(term), LogTerm: near(last.Term), Index: near(last.Index),
-					Hint: near(last.Index), Mark: near(last.Index), Reject: s.Chance(0.5), Fit: s.Chance(0.5),
+					Hint: near(last.Index), Mark: near(last.Index), Reject: s.Chance(0.5),
 				}
 			}
 			from.Env.Send(to.Name, m)

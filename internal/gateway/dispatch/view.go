@@ -36,11 +36,13 @@ func NewView(network *proof.Network, shape proof.Shape, host Host, log *slog.Log
 	return v, nil
 }
 
-// Handle takes the messages that announce a round or tell of a node, and ignores others.
+// Handle takes the messages that announce a round or tell of a node, answers probes, and ignores others.
 func (v *View) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Status:
 		v.Nodes.report(from, *m)
+	case *wire.Probe:
+		v.host.Send(from.Name, &wire.ProbeAnswer{})
 	case *wire.Disconnected:
 		v.Nodes.lose(from.Name)
 	case *wire.Certified:

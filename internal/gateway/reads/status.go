@@ -64,6 +64,9 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 		}
 		leader, _ := s.config.View.Nodes.Leader(n.Shard)
 		node.Leader = r.Leader && leader == n.Name
+		if r.Hindrance != "" {
+			node.Detail = "cannot serve as leader: " + printable(r.Hindrance, longestReason)
+		}
 		if node.Leader && r.Refusing != 0 {
 			node.Detail = dispatch.ShardRefusal(r.Refusing).Message
 		}

@@ -1,10 +1,9 @@
-// Package flow holds every rule by which a shard paces itself. There are four,
+// Package flow holds every rule by which a shard paces itself. There are three,
 // and each has a file:
 //
 //	admission  how many spends a second are let in
 //	window     how much work may be on its way to the certifiers
 //	schedule   when a slice takes a step, and its last
-//	lead       which replica should lead
 //
 // Beside them, screening sizes the batches of signatures, and memory says how many
 // spends a replica has room for.

@@ -105,6 +105,14 @@ func (r *Routes) Unstaffed(sitting proof.Committee) bool {
 	return vacant > 0 && working < proof.Quorum
 }
 
+// BySeat names the node that checks this shard for each seat, if any does.
+func (r *Routes) BySeat() (names [proof.CommitteeSize]string) {
+	for seat, route := range r.seats {
+		names[seat] = route.to
+	}
+	return names
+}
+
 // all names the nodes that check this shard.
 func (r *Routes) all() []string {
 	names := make([]string, 0, len(r.seats))
