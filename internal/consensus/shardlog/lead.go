@@ -52,11 +52,11 @@ func (l *Log) stopLeading() {
 	}
 }
 
-func (l *Log) stepDown(why string) {
+// stepDown ends the lead, and waits before it stands again.
+func (l *Log) stepDown(why string, wait time.Duration) {
 	l.env.Log.Info("no longer leading the shard", "term", l.Claim().Term, "why", why)
 	// One that yielded has the longest log, so it would win any election that its
 	// successor fails, and might then be too sick even to start its term.
-	wait := asideTime
 	if l.Yielding() {
 		wait = restTime
 	}

@@ -54,7 +54,7 @@ func (l *Log) step(m *pb.Message) {
 // deliver gives Raft a peer's message. A leader that it would depose steps down first.
 func (l *Log) deliver(m *pb.Message) {
 	if l.leading != nil && m.GetTerm() > l.wal.Term() && m.GetType() != pb.MsgPreVote {
-		l.stepDown("a peer is in a later term")
+		l.stepDown("a peer is in a later term", asideTime)
 	}
 	l.step(m)
 	l.drain()
@@ -105,7 +105,8 @@ func (l *Log) changeRole(state *raft.SoftState) bool {
 	case leads && l.leading == nil:
 		l.startLeading()
 	case !leads && l.leading != nil:
-		l.stepDown("a majority of the shard is silent")
+		// It may be deaf, and its peers would stand aside for a campaign that cannot end.
+		l.stepDown("a majority of the shard is silent", restTime)
 		return false
 	case state.RaftState == raft.StateFollower && l.election.campaign != nil && l.election.campaign.mandate != nil:
 		l.election.campaign = nil

@@ -110,7 +110,7 @@ func (p *Policy) NotePulse(leader string, round uint64, c Condition, now time.Du
 // Health is what a follower tells its leader.
 func (p *Policy) Health(fit, caughtUp bool, now time.Duration) *wire.Health {
 	h := &wire.Health{Fit: fit, Resting: p.Resting(now), Cost: slices.Max(p.reported[:])}
-	if !caughtUp || p.pulses < lostPulses { // one that has just started does not know yet whom it reaches
+	if !caughtUp || p.pulses <= quietPulses { // one that has just started does not know yet whom it reaches
 		h.Cost += behindCost
 	}
 	return h

@@ -147,7 +147,7 @@ func TestASilentFollowerIsNoCandidate(t *testing.T) {
 
 func TestAFollowerReportsItsRecentWorstAndWhatIsQuiet(t *testing.T) {
 	var p Policy
-	for range lostPulses {
+	for range quietPulses + 1 {
 		if cost := p.Health(true, true, start).Cost; cost != behindCost {
 			t.Fatalf("just after its start it reports %v", cost)
 		}
