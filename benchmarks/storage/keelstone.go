@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,7 +41,9 @@ func (e storeEngine) close() error { return e.store.Close() }
 func (e storeEngine) settle() {}
 
 func (e storeEngine) readBucket(prefix proof.Hash, bits int, round uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
-	return e.store.Read(prefix, bits, round, dst)
+	buckets := []leafstore.Bucket{{Prefix: prefix, Bits: bits, Most: math.MaxInt, Leaves: dst}}
+	err := e.store.Read(buckets, round)
+	return buckets[0].Leaves, err
 }
 
 func (e storeEngine) scan(subtree uint8, round uint64, visit func([]proof.Leaf) error) error {

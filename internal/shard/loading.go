@@ -29,7 +29,7 @@ func (h loadHost) NewTarget() recovery.Target {
 		Shard: r.shard, Log: r.log, Rounds: r.rounds, MemoryCap: r.cfg.MemoryCap, MinOutline: r.cfg.MinOutline, Host: h, Repairer: r.loader,
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
-	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Flooded: r.flooded, Announce: r.announce})
+	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce})
 	r.archiver.Follow(r.ledger)
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{

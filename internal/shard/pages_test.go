@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -73,7 +74,7 @@ func TestTheReadsThatWaitAreBounded(t *testing.T) {
 	n := newNetwork(t, 1)
 	prover, queued, done := n.replica(n.leader(0)).prover, 0, 0
 	read := func() bool {
-		return prover.Read(func(ledger.View, *answer.Replies) error { return nil }, func(error) { done++ })
+		return prover.Read(proof.Hash{}, func(ledger.View, *tree.Batch, *answer.Replies) error { return nil }, func(error) { done++ })
 	}
 	for read() {
 		queued++

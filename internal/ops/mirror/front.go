@@ -177,7 +177,7 @@ func (f *Front) lookUp(m *wire.Lookup) *wire.Answers {
 	v := f.mirror.view.Load()
 	reply := &wire.Answers{Checkpoint: new(v.Checkpoint())}
 	for i, tag := range m.Tags {
-		stateProof, _, _, err := v.snapshot.Prove(nil, proof.Hash(m.Data[i*proof.HashSize:]), true)
+		stateProof, _, _, err := v.snapshot.ReadAndProve(proof.Hash(m.Data[i*proof.HashSize:]))
 		kind := wire.Proof
 		if err != nil || v.Header.Round < m.MinRound {
 			kind, stateProof = wire.Again, nil

@@ -36,7 +36,7 @@ func (a *Admitter) admit(spends []spend) {
 		case refusal != 0:
 			out.Refuse(s.Origin, refusal)
 		default:
-			a.add(b, s, out)
+			a.add(b, s)
 		}
 	}
 	if len(b.Leaves) > 0 {
@@ -50,14 +50,9 @@ func (a *Admitter) admit(spends []spend) {
 
 // add makes a spend the first for its state. A bucket that it will need is read
 // now, so that closing the round need not wait for it.
-func (a *Admitter) add(b *batch, s *spend, out *answer.Replies) {
+func (a *Admitter) add(b *batch, s *spend) {
 	if s.costly {
-		id := s.id
-		queued := a.cfg.Prover.Read(func(v ledger.View, _ *answer.Replies) error { return v.Snapshot.Warm(id) }, nil)
-		if !queued {
-			out.Shed(s.Origin, flow.ReadsBehind)
-			return
-		}
+		a.cfg.Prover.Warm(s.id)
 	}
 	b.wait(s.Origin, len(b.Leaves))
 	b.Add(s.id, s.raw, s.costly)

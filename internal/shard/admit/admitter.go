@@ -18,12 +18,16 @@ import (
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
+	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/proof"
 )
 
 // Prover makes the proofs that spends are answered with.
 type Prover interface {
-	// Read queues work that needs a bucket from the disk, unless too much waits.
-	Read(work func(ledger.View, *answer.Replies) error, done func(error)) bool
+	// Warm reads a state's bucket ahead of the round that needs it.
+	Warm(id proof.Hash)
+	// Read queues work that needs a state's bucket from the disk, unless too much waits.
+	Read(id proof.Hash, work func(ledger.View, *tree.Batch, *answer.Replies) error, done func(error)) bool
 	// Deliver answers asks in their turn, and then calls done.
 	Deliver(asks func() []answer.Ask, done func())
 	// ProofWait is how long the oldest delivery has waited.

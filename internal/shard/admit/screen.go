@@ -82,11 +82,11 @@ func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []
 func (s *spend) dead(v ledger.View) bool { return v.Checkpoint.Round >= s.raw.LastRound() }
 
 // settle answers a spend if its state is spent or it is dead, and reports whether it has.
-func (s *spend) settle(v ledger.View, out *answer.Replies, mayRead bool) (settled bool, err error) {
+func (s *spend) settle(v ledger.View, out *answer.Replies, batch *tree.Batch) (settled bool, err error) {
 	if !s.dead(v) {
-		return out.Prove(v, s.ask(answer.Screened), mayRead)
+		return out.Prove(v, s.ask(answer.Screened), batch)
 	}
-	_, err = out.Prove(v, s.ask(answer.Dead), mayRead)
+	_, err = out.Prove(v, s.ask(answer.Dead), batch)
 	return err == nil, err
 }
 
@@ -104,7 +104,7 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 		var settled bool
 		var err error
 		if s.dead(v) || clash && s.unspent != v.Snapshot {
-			settled, err = s.settle(v, out, false)
+			settled, err = s.settle(v, out, nil)
 		}
 		switch {
 		case settled:
@@ -123,8 +123,8 @@ func sift(v ledger.View, spends []spend, out *answer.Replies) (rest, unread []sp
 // readBucket settles from the disk whether a state with a clashing tag is spent.
 func (a *Admitter) readBucket(s spend) {
 	var settled bool
-	queued := a.cfg.Prover.Read(func(v ledger.View, out *answer.Replies) (err error) {
-		settled, err = s.settle(v, out, true)
+	queued := a.cfg.Prover.Read(s.id, func(v ledger.View, batch *tree.Batch, out *answer.Replies) (err error) {
+		settled, err = s.settle(v, out, batch)
 		if err == nil {
 			s.unspent = v.Snapshot
 		}

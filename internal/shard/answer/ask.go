@@ -56,8 +56,8 @@ func (p *Replies) GiveUp(a Ask) {
 
 // Prove proves one state in a view, and adds what that means for the asker. The
 // error is tree.ErrStale if a newer view must be used, and tree.ErrNeedsRead if
-// mayRead is false and memory is not enough.
-func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err error) {
+// neither memory nor batch, which may be nil, is enough.
+func (p *Replies) Prove(v ledger.View, a Ask, batch *tree.Batch) (spent bool, err error) {
 	if !v.Span.Has(a.ID[0]) {
 		if a.Purpose != Screened {
 			p.GiveUp(a)
@@ -75,7 +75,7 @@ func (p *Replies) Prove(v ledger.View, a Ask, mayRead bool) (spent bool, err err
 		p.scratch = make([]byte, 0, usualProof)
 	}
 	var leaf proof.Leaf
-	p.scratch, leaf, spent, err = v.Snapshot.Prove(p.scratch[:0], a.ID, mayRead)
+	p.scratch, leaf, spent, err = v.Snapshot.Prove(p.scratch[:0], a.ID, batch)
 	if errors.Is(err, tree.ErrOutOfRange) { // the shard has been split since the view was taken
 		err = tree.ErrStale
 	}

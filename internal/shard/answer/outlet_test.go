@@ -54,7 +54,7 @@ func TestAGatewayThatIsFarBehindIsLeftToFetchItsProofs(t *testing.T) {
 	o := NewOutlet(q)
 	load(o, q, 0, maxQueued)
 	out := o.Replies()
-	if _, err := out.Prove(ledger.View{Span: ledger.Span{Last: 255}}, Ask{Purpose: Logged}, false); err != nil {
+	if _, err := out.Prove(ledger.View{Span: ledger.Span{Last: 255}}, Ask{Purpose: Logged}, nil); err != nil {
 		t.Fatal(err)
 	}
 	out.Send()

@@ -41,8 +41,6 @@ type Config struct {
 	Outlet *answer.Outlet
 	// Round reads a certified round, in a job.
 	Round func(number uint64) (chain.Round, error)
-	// Flooded reports whether the shard is refusing spends as overloaded.
-	Flooded func() bool
 	// Announce tells the gateways which round is applied.
 	Announce func()
 }
@@ -58,7 +56,7 @@ type Prover struct {
 	parked     []parkedLookup
 	pending    pendingStates
 	inDemand   bool // a lookup has come since the last round
-	reads      [priorities]readQueue
+	reads      [purposes]readQueue
 	scans      int // pages being read
 }
 
@@ -81,7 +79,7 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 		out := p.cfg.Outlet.Replies()
 		defer out.Send()
 		for _, a := range tree.Proving(view.Snapshot, asks, func(a *answer.Ask) *proof.Hash { return &a.ID }) {
-			_, err := out.Prove(view, a, false)
+			_, err := out.Prove(view, a, nil)
 			switch {
 			case errors.Is(err, tree.ErrStale):
 				stale = append(stale, a)
@@ -109,18 +107,18 @@ func (p *Prover) prove(asks []answer.Ask, done func()) {
 func (p *Prover) proveFromDisk(asks ...answer.Ask) {
 	out := p.cfg.Outlet.Replies()
 	for _, a := range asks {
-		priority := forSpends
+		purpose := forSpends
 		if a.Purpose == answer.Lookup && !a.Owed {
-			priority = forLookups
+			purpose = forLookups
 		}
-		queued := p.read(priority, func(v ledger.View, out *answer.Replies) error {
-			_, err := out.Prove(v, a, true)
+		queued := p.read(purpose, read{a.ID, func(v ledger.View, batch *tree.Batch, out *answer.Replies) error {
+			_, err := out.Prove(v, a, batch)
 			return err
 		}, func(err error) {
 			if errors.Is(err, tree.ErrStale) {
 				p.proveFromDisk(a)
 			}
-		})
+		}})
 		switch {
 		case queued:
 		case a.Purpose == answer.Lookup:

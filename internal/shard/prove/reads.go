@@ -1,86 +1,110 @@
 package prove
 
 import (
+	"cmp"
 	"errors"
 
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/proof"
 )
 
-// priority keeps lookups of old leaves from holding up the reads that spends need.
-type priority int
+// Each purpose has its own queue of buckets to read, and its own few jobs. So no number
+// of lookups or replays can hold up the reads of a round, nor put more than a few
+// batches ahead of the log's writes at the disk.
+type purpose int
 
 const (
-	forSpends priority = iota
-	forLookups
-	priorities
+	forRounds  purpose = iota // buckets that logged spends will split or clash with
+	forSpends                 // of states that may be spent already, and of proofs that are owed
+	forLookups                // of old states
+	purposes
 )
 
-const readsPerJob = 8
+const (
+	maxQueuedReads = 16384
+	readsPerJob    = 64
+	maxReaders     = 3 // jobs at once
+)
 
-// readLimits bounds the reads that are queued, and the jobs that wait on the disk at once.
-// A read costs as much as several spends, so while spends are refused lookups get few.
-func (p *Prover) readLimits(priority priority) (queued, readers int) {
-	switch {
-	case priority == forSpends:
-		return 16384, 24
-	case p.cfg.Flooded():
-		return 256, 1
-	}
-	return 16384, 16
-}
-
-// read is work that needs a bucket from the disk.
+// read is work that needs a state's bucket from the disk.
 type read struct {
-	work func(ledger.View, *answer.Replies) error // runs in a job
-	done func(error)                              // may be nil
+	id   proof.Hash
+	work Work        // nil if the bucket is only to be cached
+	done func(error) // may be nil
 }
+
+// Work runs in a job, with a batch that has its state's bucket.
+type Work = func(ledger.View, *tree.Batch, *answer.Replies) error
 
 type readQueue struct {
 	waiting []read
 	readers int
 }
 
-// Read queues work for a spend that needs a bucket from the disk, and reports
-// false if the queue is full. done may be nil.
-func (p *Prover) Read(work func(ledger.View, *answer.Replies) error, done func(error)) bool {
-	return p.read(forSpends, work, done)
+// Warm reads a bucket that the next round will need, so that closing the round need
+// not wait for it. If too many wait, it leaves the bucket to the round.
+func (p *Prover) Warm(id proof.Hash) { p.read(forRounds, read{id: id}) }
+
+// Read queues work for a spend that needs its bucket from the disk, and reports
+// false if the queue is full.
+func (p *Prover) Read(id proof.Hash, work Work, done func(error)) bool {
+	return p.read(forSpends, read{id, work, done})
 }
 
-func (p *Prover) read(priority priority, work func(ledger.View, *answer.Replies) error, done func(error)) bool {
-	q := &p.reads[priority]
-	if most, _ := p.readLimits(priority); len(q.waiting) >= most {
+func (p *Prover) read(purpose purpose, r read) bool {
+	q := &p.reads[purpose]
+	if len(q.waiting) >= maxQueuedReads {
 		return false
 	}
-	if len(q.waiting) == 0 { // later on the loop, so that a batch's reads share jobs
-		p.ledger.After(0, func() { p.startReaders(priority) })
+	q.waiting = append(q.waiting, r)
+	if n := len(q.waiting); n == 1 || n == readsPerJob { // later on the loop, so that a message's reads share jobs
+		p.ledger.After(0, func() { p.startReaders(purpose) })
 	}
-	q.waiting = append(q.waiting, read{work, done})
 	return true
 }
 
-func (p *Prover) startReaders(priority priority) {
-	q := &p.reads[priority]
-	_, most := p.readLimits(priority)
-	for len(q.waiting) > 0 && q.readers < most && p.ledger.Loaded() {
+// wantsReader gives a further job only a whole batch, as a read costs less the more share its job.
+func (q *readQueue) wantsReader() bool {
+	if q.readers == 0 {
+		return len(q.waiting) > 0
+	}
+	return q.readers < maxReaders && len(q.waiting) >= readsPerJob
+}
+
+func (p *Prover) startReaders(purpose purpose) {
+	q := &p.reads[purpose]
+	for q.wantsReader() && p.ledger.Loaded() {
 		n := min(len(q.waiting), readsPerJob)
-		batch, errs, view := q.waiting[:n:n], make([]error, n), p.ledger.View()
+		reads, errs, view := q.waiting[:n:n], make([]error, n), p.ledger.View()
 		q.waiting = q.waiting[n:]
 		q.readers++
 		p.ledger.Run(func() error {
+			ids := make([]proof.Hash, n)
+			for i := range reads {
+				ids[i] = reads[i].id
+			}
+			if purpose == forRounds {
+				return view.Snapshot.Warm(ids...)
+			}
+			batch, err := view.Snapshot.Open(ids)
+			if err != nil {
+				return err
+			}
+			defer batch.Release()
 			out := p.cfg.Outlet.Replies()
-			for i, read := range batch {
-				errs[i] = read.work(view, out)
+			for i := range reads {
+				errs[i] = reads[i].work(view, batch, out)
 			}
 			out.Send()
 			return nil
-		}, func(error) {
+		}, func(err error) {
 			q.readers--
-			for i, read := range batch {
-				p.finishRead(read, errs[i])
+			for i, r := range reads {
+				p.finishRead(r, cmp.Or(err, errs[i]))
 			}
-			p.startReaders(priority)
+			p.startReaders(purpose)
 		})
 	}
 }

@@ -75,7 +75,7 @@ func TestWritesAreSteadyAndMemoryIsBounded(t *testing.T) {
 	}
 	rng, before := newRand(1), s.Stats().DiskReads
 	for range buckets {
-		_, err := s.Read(proof.Hash{byte(rng.Uint32()), byte(rng.Uint32())}, 14, rounds, nil)
+		err := readUnder(s, proof.Hash{byte(rng.Uint32()), byte(rng.Uint32())}, 14, rounds)
 		must(t, err)
 	}
 	// Blocks of four pages make many reads cross into a second one.

@@ -2,8 +2,6 @@ package leafstore
 
 import (
 	"fmt"
-	"math"
-	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -26,9 +24,7 @@ func (s *Store) eachView(sel selection, visit func(*view) error) error {
 			return err
 		}
 		err = visit(v)
-		v.scratch.release()
-		v.base.release(s.space)
-		v.delta.release(s.space)
+		v.release(s.space)
 		if err != nil || v.sel.high == sel.high {
 			return err
 		}
@@ -60,35 +56,8 @@ func (s *Store) view(sel selection) (*view, error) {
 	return v, nil
 }
 
-// Read appends to dst, in any order, the leaves with a round up to upTo whose
-// IDs start with the first bits of prefix. Bits is from 8 to 256.
-func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
-	if bits < 8 || bits > 8*hashSize {
-		return dst, fmt.Errorf("cannot read a prefix of %d bits", bits)
-	}
-	bucketReads.Inc()
-	free := uint64(math.MaxUint64) >> bits
-	sel := selection{low: order.Uint64(prefix[:]) &^ free, high: order.Uint64(prefix[:]) | free, to: upTo}
-	start := len(dst)
-	err := s.eachView(sel, func(v *view) error {
-		dst = append(dst, v.recent...)
-		v.mem.each(v.sel, func(_ int, leaf *proof.Leaf) { dst = append(dst, *leaf) })
-		for _, r := range [...]*run{v.delta, v.base} {
-			if err := drain(r.source(s.space, &v.scratch, v.sel), func(batch []proof.Leaf) error {
-				dst = append(dst, batch...)
-				return nil
-			}); err != nil {
-				return s.blameRead(prefix[0], err)
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return dst[:start], err
-	}
-	if bits > 64 {
-		kept := slices.DeleteFunc(dst[start:], func(l proof.Leaf) bool { return !l.ID.SharesPrefix(&prefix, bits) })
-		dst = dst[:start+len(kept)]
-	}
-	return dst, nil
+func (v *view) release(sp *space) {
+	v.scratch.release()
+	v.base.release(sp)
+	v.delta.release(sp)
 }

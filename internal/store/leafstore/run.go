@@ -73,9 +73,14 @@ func (r *run) pageRange(sel selection) (first, end int) {
 	return first, last + 1
 }
 
+// mayHold reports whether the run has leaves of the selected rounds.
+func (r *run) mayHold(sel selection) bool {
+	return r != nil && r.maxRound >= sel.from && r.minRound <= sel.to
+}
+
 // source yields the selected leaves. The selection lies in the run's subtree.
 func (r *run) source(sp *space, sc *scratch, sel selection) source {
-	if r == nil || r.maxRound < sel.from || r.minRound > sel.to {
+	if !r.mayHold(sel) {
 		return nil
 	}
 	first, end := r.pageRange(sel)

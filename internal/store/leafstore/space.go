@@ -135,21 +135,37 @@ func (sp *space) offset(e *extent, page int) int64 {
 // read makes one disk read of the pages from first up to end, stopping early at
 // the end of buf or of a block, and returns them once their checksums match.
 func (sp *space) read(e *extent, first, end int, buf []byte) ([]byte, error) {
-	buf = buf[:pageSize*min(end-first, len(buf)/pageSize, sp.blockPages-first%sp.blockPages)]
-	offset := sp.offset(e, first)
-	sp.reads.Add(1)
-	diskReads.Inc()
-	if _, err := sp.file.ReadAt(buf, offset); errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("%s ends before offset %d: %w", dataName, offset+int64(len(buf)), disk.ErrCorrupt)
-	} else if err != nil {
+	buf = buf[:pageSize*min(end-first, len(buf)/pageSize, sp.restOfBlock(first))]
+	reads := []disk.Read{{Buf: buf, Offset: sp.offset(e, first)}}
+	sp.readBatch(reads)
+	if err := e.check(&reads[0], first); err != nil {
 		return nil, err
 	}
-	for i := range len(buf) / pageSize {
-		if page := buf[i*pageSize:]; order.Uint32(page) != pageSum(page, e.owner, first+i) {
-			return nil, fmt.Errorf("the page at offset %d of %s fails its checksum: %w", offset+int64(i)*pageSize, dataName, disk.ErrCorrupt)
+	return buf, nil
+}
+
+// restOfBlock counts the pages from this one to the end of its block.
+func (sp *space) restOfBlock(page int) int { return sp.blockPages - page%sp.blockPages }
+
+func (sp *space) readBatch(reads []disk.Read) {
+	sp.reads.Add(int64(len(reads)))
+	diskReads.Add(float64(len(reads)))
+	disk.ReadBatch(sp.file, reads)
+}
+
+// check returns an error unless a read gave the extent's pages from first on.
+func (e *extent) check(r *disk.Read, first int) error {
+	if errors.Is(r.Err, io.EOF) {
+		return fmt.Errorf("%s ends before offset %d: %w", dataName, r.Offset+int64(len(r.Buf)), disk.ErrCorrupt)
+	} else if r.Err != nil {
+		return r.Err
+	}
+	for i := range len(r.Buf) / pageSize {
+		if page := r.Buf[i*pageSize:]; order.Uint32(page) != pageSum(page, e.owner, first+i) {
+			return fmt.Errorf("the page at offset %d of %s fails its checksum: %w", r.Offset+int64(i)*pageSize, dataName, disk.ErrCorrupt)
 		}
 	}
-	return buf, nil
+	return nil
 }
 
 // pageWriter appends pages to an extent, a block at a time.

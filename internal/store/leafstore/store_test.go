@@ -2,6 +2,7 @@ package leafstore
 
 import (
 	"errors"
+	"math"
 	"math/big"
 	"slices"
 	"sync"
@@ -48,20 +49,27 @@ func TestReadsAndScansMatchTheModel(t *testing.T) {
 
 func checkRead(t *testing.T, s *Store, prefix proof.Hash, bits int, to uint64, all []proof.Leaf) {
 	t.Helper()
-	got, err := s.Read(prefix, bits, to, make([]proof.Leaf, 1))
-	must(t, err)
-	slices.SortFunc(got[1:], byID)
 	want := slices.DeleteFunc(slices.Clone(all), func(l proof.Leaf) bool { return !hasPrefix(l.ID, prefix, bits) })
-	if got[0] != (proof.Leaf{}) || !slices.Equal(got[1:], want) {
-		t.Fatalf("%d bits of %v up to round %d: read %d leaves, want %d", bits, prefix, to, len(got)-1, len(want))
+	buckets := []Bucket{{Prefix: prefix, Bits: bits, Most: len(want)}, {Prefix: prefix, Bits: bits, Most: math.MaxInt, Leaves: make([]proof.Leaf, 1)}}
+	must(t, s.Read(buckets, to))
+	for _, b := range buckets {
+		slices.SortFunc(b.Leaves, byID)
+		if !slices.Equal(b.Leaves, want) {
+			t.Fatalf("%d bits of %v up to round %d: read %d leaves, want %d", bits, prefix, to, len(b.Leaves), len(want))
+		}
 	}
+}
+
+// readUnder reads the leaves under a prefix, without knowing how many they are.
+func readUnder(s *Store, prefix proof.Hash, bits int, to uint64) error {
+	return s.Read([]Bucket{{Prefix: prefix, Bits: bits, Most: math.MaxInt}}, to)
 }
 
 func TestMissingRoundsAreNeverReadAsEmpty(t *testing.T) {
 	m := newModel(1, 50, 3, 20)
 	s := m.filled(t, disk.NewMem(), Tiny)
-	_, readAhead := s.Read(m[0][0].ID, 8, 1, nil)
-	_, readElsewhere := s.Read(proof.Hash{}, 8, 0, nil)
+	readAhead := readUnder(s, m[0][0].ID, 8, 1)
+	readElsewhere := readUnder(s, proof.Hash{}, 8, 0)
 	for name, err := range map[string]error{
 		"reading ahead":           readAhead,
 		"reading another subtree": readElsewhere,

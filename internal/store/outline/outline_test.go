@@ -87,9 +87,9 @@ func (r *replica) proveSome(snapshot *tree.Snapshot) {
 	}
 	model, leaves := built.Start(r.round, 0, subtrees-1, r.roots[r.round]), r.store.All(r.round)
 	for i := 0; i < len(leaves); i += 7 {
-		got, _, _, err := snapshot.Prove(nil, leaves[i].ID, true)
+		got, _, _, err := snapshot.ReadAndProve(leaves[i].ID)
 		r.must(err)
-		want, _, _, err := model.Prove(nil, leaves[i].ID, true)
+		want, _, _, err := model.ReadAndProve(leaves[i].ID)
 		r.must(err)
 		if !slices.Equal(got, want) {
 			r.t.Fatalf("round %d: a wrong proof of %s", r.round, leaves[i].ID)

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
@@ -58,7 +59,14 @@ func (s *synthetic) appendCell(dst []proof.Leaf, cell uint32) []proof.Leaf {
 	return dst
 }
 
-func (s *synthetic) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
+func (s *synthetic) Read(buckets []leafstore.Bucket, upTo uint64) error {
+	for i, b := range buckets {
+		buckets[i].Leaves = s.under(b.Prefix, b.Bits, upTo, b.Leaves[:0])
+	}
+	return nil
+}
+
+func (s *synthetic) under(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) []proof.Leaf {
 	first := binary.BigEndian.Uint32(prefix[:]) >> (32 - cellBits)
 	for i := range uint32(1) << max(0, cellBits-bits) {
 		dst = s.appendCell(dst, first+i)
@@ -70,7 +78,7 @@ func (s *synthetic) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.L
 			dst = append(dst, leaves[i])
 		}
 	}
-	return dst, nil
+	return dst
 }
 
 func (s *synthetic) scan(subtree int) Scan {
@@ -225,7 +233,7 @@ func BenchmarkRound(b *testing.B) {
 			}
 			var out []byte
 			for _, leaf := range Proving(s, candidates, idOf) {
-				out, _, _, err = s.Prove(out[:0], leaf.ID, false)
+				out, _, _, err = s.Prove(out[:0], leaf.ID, nil)
 				if err != nil {
 					return err
 				}

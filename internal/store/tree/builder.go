@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/insert"
-	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/internal/sys/spare"
 	"keelstone.example/keelstone/proof"
 )
@@ -119,12 +118,7 @@ func (b *builder) openBuckets(subtree uint8, leaves []proof.Leaf) ([]proof.Leaf,
 			}
 		}
 	}
-	err = parallel.Run(len(unread), maxReads, func(i int) error {
-		b.reads <- struct{}{}
-		defer func() { <-b.reads }()
-		return b.parent.openFromDisk(unread[i], forkReads)
-	})
-	if err != nil {
+	if err := b.parent.openFromDisk(unread, forkReads); err != nil {
 		return nil, err
 	}
 	// A bucket that only splits is checked with the rest of the witness. One

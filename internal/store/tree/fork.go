@@ -23,7 +23,6 @@ const (
 
 	maxBuilders          = 16
 	minBuilderCandidates = 128 // fewer are not worth a goroutine
-	maxReads             = 96  // in flight at once
 )
 
 // Part is the witness for a run of subtrees, as witness.Check takes it.

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync/atomic"
 )
 
@@ -23,6 +24,6 @@ func (h *hotBuckets) noteRead(b *bucket) {
 	place, mark := binary.BigEndian.Uint32(b.chain[:])%rememberedReads, binary.BigEndian.Uint32(b.chain[4:])
 	before := h.read[place].Swap(mark)
 	if before == mark {
-		h.put(b.at, b.leaves)
+		h.put(b.at, slices.Clone(b.leaves))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -28,6 +29,7 @@ type bucket struct {
 	count  int
 	chain  proof.Hash
 	leaves []proof.Leaf // in chain order
+	steps  []insert.Ref // the chain before each leaf and after the last, once hashChains has run
 	clash  bool         // it was opened because a new tag equals an old one
 }
 
@@ -49,6 +51,11 @@ func (v *view) openFromMemory(b *bucket) bool {
 	return false
 }
 
+// openForProof is openFromMemory, which also tries the buckets that proofs need most.
+func (v *view) openForProof(b *bucket) bool {
+	return v.openFromMemory(b) || v.openFrom(b, v.snapshot.tree.hot.get(b.at))
+}
+
 // openFrom opens a bucket from the leaves that it or an ancestor once had.
 func (v *view) openFrom(b *bucket, known []proof.Leaf) bool {
 	if len(known) == b.count && v.trusts(b, known) {
@@ -58,16 +65,25 @@ func (v *view) openFrom(b *bucket, known []proof.Leaf) bool {
 	return v.complete(b, v.certifiedPart(b, slices.Clone(known)))
 }
 
-// openFromDisk reads a bucket. The caller must check the leaves against its chain.
-func (v *view) openFromDisk(b *bucket, counter prometheus.Counter) error {
-	counter.Inc()
-	leaves, err := v.snapshot.tree.source.Read(b.at.Start, b.at.Depth, v.snapshot.round, make([]proof.Leaf, 0, b.count))
-	if err != nil {
-		return fmt.Errorf("reading a bucket of subtree %d: %w", b.at.Start[0], err)
+// openFromDisk reads buckets together, each into the room that its leaves have. The
+// caller must check the leaves against the chains.
+func (v *view) openFromDisk(buckets []*bucket, counter prometheus.Counter) error {
+	if len(buckets) == 0 {
+		return nil
 	}
-	slices.SortFunc(leaves, proof.ChainOrder)
-	if !v.complete(b, leaves) {
-		return &DamageError{b.at.Start[0]}
+	counter.Add(float64(len(buckets)))
+	stored := make([]leafstore.Bucket, len(buckets))
+	for i, b := range buckets {
+		stored[i] = leafstore.Bucket{Prefix: b.at.Start, Bits: b.at.Depth, Most: b.count, Leaves: slices.Grow(b.leaves, b.count)}
+	}
+	if err := v.snapshot.tree.source.Read(stored, v.snapshot.round); err != nil {
+		return fmt.Errorf("reading buckets: %w", err)
+	}
+	for i, b := range buckets {
+		slices.SortFunc(stored[i].Leaves, proof.ChainOrder)
+		if !v.complete(b, stored[i].Leaves) {
+			return &DamageError{b.at.Start[0]}
+		}
 	}
 	return nil
 }
@@ -113,30 +129,23 @@ func (v *view) complete(b *bucket, leaves []proof.Leaf) bool {
 func genuine(shape proof.Shape, buckets []*bucket) []*bucket {
 	w := insert.NewWalker(shape)
 	defer w.Release()
-	chains := make([]insert.Ref, len(buckets))
-	for i, b := range buckets {
-		chains[i] = hashbatch.Zero
-		for step := range b.leaves {
-			chains[i] = w.Chain(step, chains[i], w.Leaf(&b.leaves[step]))
-		}
-	}
-	w.Run()
-	good := buckets[:0]
-	for i, b := range buckets {
-		if *w.Hash(chains[i]) == b.chain {
-			good = append(good, b)
-		}
-	}
-	return good
+	hashChains(w, buckets, nil)
+	return slices.DeleteFunc(buckets, func(b *bucket) bool { return !b.genuine(w) })
 }
 
-// readChecked opens a bucket from disk and checks it.
-func (v *view) readChecked(b *bucket, counter prometheus.Counter) error {
-	if err := v.openFromDisk(b, counter); err != nil {
-		return err
+// hashChains hashes the open buckets' chains side by side. It appends their steps to room.
+func hashChains(w *insert.Walker, buckets []*bucket, room []insert.Ref) []insert.Ref {
+	for _, b := range buckets {
+		start := len(room)
+		room = append(room, hashbatch.Zero)
+		for step := range b.leaves {
+			room = append(room, w.Chain(step, room[len(room)-1], w.Leaf(&b.leaves[step])))
+		}
+		b.steps = room[start:]
 	}
-	if len(genuine(v.snapshot.tree.shape, []*bucket{b})) == 0 {
-		return &DamageError{b.at.Start[0]}
-	}
-	return nil
+	w.Run()
+	return room
 }
+
+// genuine reports whether the leaves that hashChains took give the bucket's chain.
+func (b *bucket) genuine(w *insert.Walker) bool { return *w.Hash(b.steps[b.count]) == b.chain }

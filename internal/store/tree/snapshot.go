@@ -57,7 +57,7 @@ func (s *Snapshot) Round() uint64 { return s.round }
 
 // Peek looks only at memory. Unless clash is set, the state is certainly unspent
 // as of this round. full says that inserting it would split its bucket. Where
-// Warm would fail before reading, Peek sets both.
+// Prove would fail before reading, Peek sets both.
 func (s *Snapshot) Peek(id proof.Hash) (clash, full bool) {
 	v := s.view()
 	layers, err := v.lock(make(stack, 0, usualLayers), id[0])
@@ -67,22 +67,6 @@ func (s *Snapshot) Peek(id proof.Hash) (clash, full bool) {
 	defer v.unlock(id[0])
 	f := layers.find(&id, new(tagRoom))
 	return insert.HasTag(f.tags, s.tree.shape.Tag(id)), f.count() == s.tree.shape.Capacity(id[0])
-}
-
-// Warm reads an ID's bucket, if memory lacks it, and caches it for Fork and Prove.
-func (s *Snapshot) Warm(id proof.Hash) error {
-	v := s.view()
-	b, err := v.bucketOf(&id)
-	if err != nil || b.count == 0 {
-		return err
-	}
-	if !v.openFromMemory(&b) {
-		if err := v.readChecked(&b, warmReads); err != nil {
-			return err
-		}
-	}
-	s.tree.cache.put(b.at, b.leaves)
-	return nil
 }
 
 func (v *view) bucketOf(id *proof.Hash) (bucket, error) {
@@ -95,10 +79,10 @@ func (v *view) bucketOf(id *proof.Hash) (bucket, error) {
 }
 
 // Prove appends the proof that a state is spent or unspent as of this round, and
-// returns its leaf if it is spent. If memory is not enough and mayRead is false,
-// the error is ErrNeedsRead. On any error out is dst. A proof of a recent leaf or
+// returns its leaf if it is spent. If neither memory nor batch, which may be nil, is
+// enough, the error is ErrNeedsRead. On any error out is dst. A proof of a recent leaf or
 // an unspent state allocates nothing, unless its tag clashes with an old leaf's.
-func (s *Snapshot) Prove(dst []byte, id proof.Hash, mayRead bool) (out []byte, leaf proof.Leaf, spent bool, err error) {
+func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, leaf proof.Leaf, spent bool, err error) {
 	v, shape := s.view(), s.tree.shape
 	layers, err := v.lock(make(stack, 0, usualLayers), id[0])
 	if err != nil {
@@ -111,17 +95,20 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, mayRead bool) (out []byte, l
 	v.unlock(id[0])
 
 	needed := b.count - proof.FindTag(tags, shape.Tag(id))
-	tail := make([]proof.Leaf, 0, 2)
-	if needed > cap(tail) { // rare, so the usual proof does not pay to clear this much
-		tail = make([]proof.Leaf, 0, proof.MaxCapacity)
-	}
-	tail = tail[:needed]
-	chain, ok := s.recentTail(&b, tail)
+	chain, tail, ok := batch.tail(&b, b.count-needed)
 	if !ok {
-		tail, err = v.open(b, mayRead)
-		if err != nil {
-			return dst, leaf, false, err
+		tail = make([]proof.Leaf, 0, 2)
+		if needed > cap(tail) { // rare, so the usual proof does not pay to clear this much
+			tail = make([]proof.Leaf, 0, proof.MaxCapacity)
 		}
+		tail = tail[:needed]
+		chain, ok = s.recentTail(&b, tail)
+	}
+	if !ok {
+		if !v.openForProof(&b) {
+			return dst, leaf, false, ErrNeedsRead
+		}
+		tail = b.leaves
 	}
 	for i := range tail {
 		if tail[i].ID == id {
@@ -139,22 +126,6 @@ func (s *Snapshot) appendSiblings(dst []proof.Hash, layers stack, id *proof.Hash
 		dst = append(dst, layers.siblingHash(p, id, proof.TopDepth+i))
 	}
 	return dst
-}
-
-// open returns all of a bucket's leaves, for a proof.
-func (v *view) open(b bucket, mayRead bool) ([]proof.Leaf, error) {
-	hot := &v.snapshot.tree.hot
-	if v.openFromMemory(&b) || v.openFrom(&b, hot.get(b.at)) {
-		return b.leaves, nil
-	}
-	if !mayRead {
-		return nil, ErrNeedsRead
-	}
-	if err := v.readChecked(&b, proofReads); err != nil {
-		return nil, err
-	}
-	hot.noteRead(&b)
-	return b.leaves, nil
 }
 
 // recentTail fills tail with a bucket's last leaves, if they are all recent, and

@@ -27,6 +27,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -35,8 +36,8 @@ const RecentRounds = 5
 
 // Source holds the certified leaves.
 type Source interface {
-	// Read appends the leaves under a prefix with rounds up to upTo, in any order.
-	Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error)
+	// Read fills each bucket, in any order, with its leaves of the rounds up to upTo.
+	Read(buckets []leafstore.Bucket, upTo uint64) error
 }
 
 var (
@@ -63,7 +64,6 @@ type Tree struct {
 	bases  [proof.Subtrees]base
 	cache  cache
 	hot    hotBuckets
-	reads  chan struct{} // a token for each read that Fork has in flight
 
 	mu      sync.Mutex // for changing latest and pending
 	latest  atomic.Pointer[Snapshot]
@@ -74,7 +74,7 @@ type Tree struct {
 
 // New returns an empty tree. Load its subtrees, then call Start.
 func New(shape proof.Shape, source Source) *Tree {
-	t := &Tree{shape: shape, source: source, reads: make(chan struct{}, maxReads)}
+	t := &Tree{shape: shape, source: source}
 	t.cache.limit, t.hot.limit = cacheBytes, hotBytes
 	for i := range t.bases {
 		t.bases[i].hash = emptyRoot

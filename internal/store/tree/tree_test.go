@@ -5,9 +5,10 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"sync"
 	"testing"
 
+	"keelstone.example/keelstone/internal/crypto/insert"
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/internal/store/tree/treetest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/proof/witness"
@@ -126,7 +127,7 @@ func TestProvingAllocatesNothing(t *testing.T) {
 		for i := range ids {
 			s.Peek(ids[i].ID)
 			s.prefetch([]*proof.Hash{&ids[i].ID}, true)
-			if _, _, spent, err := s.Prove(out, ids[i].ID, false); err != nil || spent != (i < 100) {
+			if _, _, spent, err := s.Prove(out, ids[i].ID, nil); err != nil || spent != (i < 100) {
 				t.Errorf("leaf %d: %v, %v", i, spent, err)
 			}
 		}
@@ -255,8 +256,8 @@ func TestFlippedBitInMemoryIsNotBuiltOn(t *testing.T) {
 
 type failingSource struct{ error }
 
-func (s failingSource) Read(proof.Hash, int, uint64, []proof.Leaf) ([]proof.Leaf, error) {
-	return nil, s.error
+func (s failingSource) Read([]leafstore.Bucket, uint64) error {
+	return s.error
 }
 
 func TestReadErrorsPassThrough(t *testing.T) {
@@ -268,27 +269,60 @@ func TestReadErrorsPassThrough(t *testing.T) {
 	}
 }
 
-// gatedSource lets no read finish until several have begun.
-type gatedSource struct {
+// countedSource counts the calls that read buckets.
+type countedSource struct {
 	Source
-	gate *sync.WaitGroup
+	calls int
 }
 
-func (s gatedSource) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
-	s.gate.Done()
-	s.gate.Wait()
-	return s.Source.Read(prefix, bits, upTo, dst)
+func (s *countedSource) Read(buckets []leafstore.Bucket, upTo uint64) error {
+	s.calls++
+	return s.Source.Read(buckets, upTo)
 }
 
-func TestForkReadsInParallel(t *testing.T) {
-	w, gate := standardWorld(t, 5000), new(sync.WaitGroup)
+func TestForkReadsItsBucketsTogether(t *testing.T) {
+	w := standardWorld(t, 5000)
 	var candidates []proof.Leaf
 	for i := range 64 {
 		candidates = append(candidates, twin(w.tip.leaves[i*75]))
 	}
-	gate.Add(len(candidates))
-	w.tree.source = gatedSource{w.store, gate}
+	source := &countedSource{Source: w.store}
+	w.tree.source = source
 	w.wantReads(64, func() { w.advance(candidates) })
+	if source.calls != 1 {
+		t.Errorf("%d calls of Read", source.calls)
+	}
+}
+
+func TestABatchReadsEachBucketOnceAndProvesAllItsStates(t *testing.T) {
+	w := standardWorld(t, 5000)
+	w.advance(crowd(w.rng, proof.Hash{}, 8, 300))
+	s, source := w.tip.snapshot, &countedSource{Source: w.store}
+	w.tree.source = source
+	var ids []proof.Hash
+	buckets := map[insert.Position]bool{}
+	for _, leaf := range w.store.All(0)[:2000] {
+		ids = append(ids, leaf.ID, twin(leaf).ID)
+		v := s.view()
+		if b, _ := v.bucketOf(&leaf.ID); !v.openFromMemory(&b) {
+			buckets[b.at] = true
+		}
+	}
+	w.wantReads(int64(len(buckets)), func() {
+		batch, err := s.Open(ids)
+		w.must(err)
+		defer batch.Release()
+		for i, id := range ids {
+			out, _, _, err := s.Prove(nil, id, batch)
+			w.must(err)
+			if got, err := proof.VerifyState(w.shape, s.top[1], s.round, id, out); err != nil || got.Spent != (i%2 == 0) {
+				t.Fatalf("state %d proves %+v, %v", i, got, err)
+			}
+		}
+	})
+	if source.calls != 1 {
+		t.Errorf("%d calls of Read", source.calls)
+	}
 }
 
 func TestLoadRefusesBadScans(t *testing.T) {

@@ -167,7 +167,10 @@ func crowd(rng *rand.Rand, prefix proof.Hash, bits, n int) []proof.Leaf {
 // prove returns Prove's error. A proof that does not give the model's answer fails the test.
 func (w *world) prove(v *version, id proof.Hash, mayRead bool) error {
 	w.Helper()
-	out, leaf, spent, err := v.snapshot.Prove(nil, id, mayRead)
+	out, leaf, spent, err := v.snapshot.Prove(nil, id, nil)
+	if mayRead {
+		out, leaf, spent, err = v.snapshot.ReadAndProve(id)
+	}
 	if err != nil {
 		return err
 	}

@@ -59,6 +59,9 @@ type FS interface {
 type File interface {
 	io.ReaderAt
 	io.WriterAt
+	// ReadAhead makes as many of the reads at once as it can, and marks those that it
+	// made in full. It reports no failure: use ReadBatch, which makes the rest.
+	ReadAhead(reads []Read)
 	// Sync makes the contents and the size durable.
 	Sync() error
 	Truncate(size int64) error

@@ -57,6 +57,7 @@ func (f *frozenFS) List(dir string) ([]string, error) {
 
 type frozenFile struct{ *os.File }
 
+func (frozenFile) ReadAhead([]Read)                   {}
 func (frozenFile) WriteAt([]byte, int64) (int, error) { return 0, errFrozen }
 func (frozenFile) Truncate(int64) error               { return errFrozen }
 func (frozenFile) Preallocate(int64) error            { return errFrozen }

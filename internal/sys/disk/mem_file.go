@@ -144,6 +144,9 @@ func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {
 	return n, err
 }
 
+// ReadAhead does nothing, so that each read meets the faults in its turn.
+func (*memFile) ReadAhead([]Read) {}
+
 func (f *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpWrite, func() error {
 		if !f.accepts(p, offset) {

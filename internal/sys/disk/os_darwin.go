@@ -26,3 +26,6 @@ func bypassCache(fd int) error {
 }
 
 func freeBytes(st *unix.Statfs_t) int64 { return int64(st.Bavail * uint64(st.Bsize)) }
+
+// ReadAhead does nothing, so a batch is read in turn.
+func (osFile) ReadAhead([]Read) {}

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"keelstone.example/keelstone/internal/store/leafstore"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -62,9 +63,12 @@ func (s *Store) Under(prefix proof.Hash, bits int, upTo uint64) (leaves []proof.
 func (s *Store) All(upTo uint64) []proof.Leaf { return s.Under(proof.Hash{}, 0, upTo) }
 
 // Read is a tree's Source.
-func (s *Store) Read(prefix proof.Hash, bits int, upTo uint64, dst []proof.Leaf) ([]proof.Leaf, error) {
-	s.Reads.Add(1)
-	return append(dst, s.Under(prefix, bits, upTo)...), nil
+func (s *Store) Read(buckets []leafstore.Bucket, upTo uint64) error {
+	s.Reads.Add(int64(len(buckets)))
+	for i, b := range buckets {
+		buckets[i].Leaves = append(b.Leaves[:0], s.Under(b.Prefix, b.Bits, upTo)...)
+	}
+	return nil
 }
 
 // Scan gives a subtree in batches of one size.
