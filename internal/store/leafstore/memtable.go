@@ -10,23 +10,21 @@ import (
 
 const (
 	chunkLeaves = 64
-	chunkBytes  = int64(unsafe.Sizeof(chunk{}))
+	chunkBytes  = int64(unsafe.Sizeof(chunk{})) + 2*chunkLeaves // with its keys
 )
 
 // memtable is a partition's newest leaves, in round order. It only grows, and
-// nothing in it moves, so a copy of the struct is a snapshot.
+// nothing in it changes, so a copy of the struct is a snapshot.
 //
 // It has no index. It holds a few thousand leaves, and passing over their
-// two-byte keys costs far less than the disk reads that go with it.
+// two-byte keys, which lie together, costs far less than the disk reads that go with it.
 type memtable struct {
 	chunks []*chunk
+	keys   []uint16
 	len    int
 }
 
-type chunk struct {
-	keys   [chunkLeaves]uint16
-	leaves [chunkLeaves]proof.Leaf
-}
+type chunk [chunkLeaves]proof.Leaf
 
 // keyOf returns the 16 bits of an ID that follow its subtree.
 func keyOf(head uint64) uint16 { return uint16(head >> 40) }
@@ -36,22 +34,23 @@ func (m *memtable) add(leaf *proof.Leaf) {
 	if i == 0 {
 		m.chunks = append(m.chunks, new(chunk))
 	}
-	c := m.chunks[len(m.chunks)-1]
-	c.keys[i], c.leaves[i] = keyOf(head(leaf)), *leaf
+	m.chunks[len(m.chunks)-1][i] = *leaf
+	m.keys = append(m.keys, keyOf(head(leaf)))
 	m.len++
 }
 
-func (m *memtable) at(i int) *proof.Leaf { return &m.chunks[i/chunkLeaves].leaves[i%chunkLeaves] }
+func (m *memtable) at(i int) *proof.Leaf { return &m.chunks[i/chunkLeaves][i%chunkLeaves] }
 
 // each visits the selected leaves. The selection lies in the memtable's subtree.
 func (m *memtable) each(sel selection, visit func(i int, leaf *proof.Leaf)) {
 	low := keyOf(sel.low)
 	span := keyOf(sel.high) - low
-	for n, c := range m.chunks {
-		for i, key := range c.keys[:min(chunkLeaves, m.len-n*chunkLeaves)] {
-			if key-low <= span && sel.has(head(&c.leaves[i]), c.leaves[i].Round) {
-				visit(n*chunkLeaves+i, &c.leaves[i])
-			}
+	for i, key := range m.keys {
+		if key-low > span {
+			continue
+		}
+		if leaf := m.at(i); sel.has(head(leaf), leaf.Round) {
+			visit(i, leaf)
 		}
 	}
 }
