@@ -21,7 +21,7 @@ import (
 type Loop interface {
 	// Now is the wall clock, which may jump. It only ever dates headers.
 	Now() time.Time
-	// Elapsed is a monotonic clock.
+	// Elapsed is a monotonic clock. A job may call it.
 	Elapsed() time.Duration
 	// After runs f once d has passed. A timer cannot be cancelled, so f checks
 	// whether it is still wanted.

@@ -3,6 +3,7 @@ package prove
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -10,9 +11,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Each purpose has its own queue of buckets to read, and its own few jobs. So no number
-// of lookups or replays can hold up the reads of a round, nor put more than a few
-// batches ahead of the log's writes at the disk.
+// purpose is what a bucket is read for. Each has its own queue and its own jobs, so no
+// number of lookups or replays can hold up the reads of a round.
 type purpose int
 
 const (
@@ -25,7 +25,12 @@ const (
 const (
 	maxQueuedReads = 16384
 	readsPerJob    = 64
-	maxReaders     = 3 // jobs at once
+
+	// A queue has a window of buckets being read. It widens while jobs are quick, and
+	// narrows when they are slow. So a flood gets all that the disk can give, and yet
+	// the log's writes find only about slowJob's worth of reads ahead of them.
+	minWindow, maxWindow = 16, 8 * readsPerJob
+	slowJob              = 20 * time.Millisecond
 )
 
 // read is work that needs a state's bucket from the disk.
@@ -40,7 +45,30 @@ type Work = func(ledger.View, *tree.Batch, *answer.Replies) error
 
 type readQueue struct {
 	waiting []read
-	readers int
+	reading int // buckets
+	widened int // the window, less minWindow
+}
+
+// take returns the reads for one more job, if any is to start. Beside another, a job
+// starts only with a whole batch, as a read costs less the more share its job.
+func (q *readQueue) take() []read {
+	n := min(len(q.waiting), readsPerJob, minWindow+q.widened-q.reading)
+	if q.reading > 0 && n < readsPerJob {
+		return nil
+	}
+	reads := q.waiting[:n:n]
+	q.waiting, q.reading = q.waiting[n:], q.reading+n
+	return reads
+}
+
+// finish notes that a job has read n buckets.
+func (q *readQueue) finish(n int, took time.Duration) {
+	q.reading -= n
+	if took > slowJob {
+		q.widened = max(q.widened-n, 0)
+	} else if len(q.waiting) > 0 {
+		q.widened = min(q.widened+n, maxWindow-minWindow)
+	}
 }
 
 // Warm reads a bucket that the next round will need, so that closing the round need
@@ -65,48 +93,49 @@ func (p *Prover) read(purpose purpose, r read) bool {
 	return true
 }
 
-// wantsReader gives a further job only a whole batch, as a read costs less the more share its job.
-func (q *readQueue) wantsReader() bool {
-	if q.readers == 0 {
-		return len(q.waiting) > 0
-	}
-	return q.readers < maxReaders && len(q.waiting) >= readsPerJob
-}
-
 func (p *Prover) startReaders(purpose purpose) {
-	q := &p.reads[purpose]
-	for q.wantsReader() && p.ledger.Loaded() {
-		n := min(len(q.waiting), readsPerJob)
-		reads, errs, view := q.waiting[:n:n], make([]error, n), p.ledger.View()
-		q.waiting = q.waiting[n:]
-		q.readers++
+	for q := &p.reads[purpose]; p.ledger.Loaded(); {
+		reads := q.take()
+		if len(reads) == 0 {
+			return
+		}
+		errs, view := make([]error, len(reads)), p.ledger.View()
+		var took time.Duration
 		p.ledger.Run(func() error {
-			ids := make([]proof.Hash, n)
-			for i := range reads {
-				ids[i] = reads[i].id
-			}
-			if purpose == forRounds {
-				return view.Snapshot.Warm(ids...)
-			}
-			batch, err := view.Snapshot.Open(ids)
-			if err != nil {
-				return err
-			}
-			defer batch.Release()
-			out := p.cfg.Outlet.Replies()
-			for i := range reads {
-				errs[i] = reads[i].work(view, batch, out)
-			}
-			out.Send()
-			return nil
+			start := p.env.Elapsed()
+			defer func() { took = p.env.Elapsed() - start }()
+			return p.readTogether(view, purpose, reads, errs)
 		}, func(err error) {
-			q.readers--
+			q.finish(len(reads), took)
 			for i, r := range reads {
 				p.finishRead(r, cmp.Or(err, errs[i]))
 			}
+			clear(reads) // the queue's array outlives them
 			p.startReaders(purpose)
 		})
 	}
+}
+
+// readTogether runs in a job. errs gets the error of each read's own work.
+func (p *Prover) readTogether(view ledger.View, purpose purpose, reads []read, errs []error) error {
+	ids := make([]proof.Hash, len(reads))
+	for i := range reads {
+		ids[i] = reads[i].id
+	}
+	if purpose == forRounds {
+		return view.Snapshot.Warm(ids...)
+	}
+	batch, err := view.Snapshot.Open(ids)
+	if err != nil {
+		return err
+	}
+	defer batch.Release()
+	out := p.cfg.Outlet.Replies()
+	for i := range reads {
+		errs[i] = reads[i].work(view, batch, out)
+	}
+	out.Send()
+	return nil
 }
 
 func (p *Prover) finishRead(r read, err error) {
