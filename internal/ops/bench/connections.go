@@ -135,8 +135,11 @@ func (c *connections) ofTerminal(terminal uint32) *connection {
 	return among[int(terminal)%len(among)]
 }
 
-// pick chooses a connection for one request.
-func (c *connections) pick(rng *rand.Rand) *connection {
+// part is one of so many even shares of something. As a part of the connections, the zero value is all of them.
+type part struct{ number, of int }
+
+// pick chooses a connection for one request, from one part of them if there are enough.
+func (c *connections) pick(rng *rand.Rand, p part) *connection {
 	if c.phoneShare > 0 && rng.Float64() < c.phoneShare {
 		return c.phones[rng.IntN(len(c.phones))]
 	}
@@ -147,5 +150,8 @@ func (c *connections) pick(rng *rand.Rand) *connection {
 	if rng.Float64() < busyShare {
 		among = among[:(len(among)+99)/100]
 	}
-	return among[rng.IntN(len(among))]
+	if p.of == 0 || len(among) < p.of {
+		return among[rng.IntN(len(among))]
+	}
+	return among[p.number+p.of*rng.IntN((len(among)-p.number+p.of-1)/p.of)]
 }

@@ -1,8 +1,10 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 )
 
@@ -22,11 +24,13 @@ const (
 type lane struct {
 	planned, spare chan []request
 	rng            *rand.Rand // the pacer's
+	part           part       // of the connections
+	due            []routed
 }
 
 // startLane starts planning, so that the first batches are ready when the clock starts.
-func startLane(ctx context.Context, plan planner, rng *rand.Rand) *lane {
-	l := &lane{planned: make(chan []request, laneBatches), spare: make(chan []request, laneBatches), rng: rng}
+func startLane(ctx context.Context, plan planner, rng *rand.Rand, p part) *lane {
+	l := &lane{planned: make(chan []request, laneBatches), spare: make(chan []request, laneBatches), rng: rng, part: p}
 	for range laneBatches {
 		l.spare <- nil
 	}
@@ -65,25 +69,47 @@ func (l *lane) pace(ctx context.Context, r *run) {
 		}
 	}()
 	for batch := range l.planned {
-		for i := range batch {
-			request := &batch[i]
-			now := r.now()
-			r.nextDue.Store(int64(request.at))
-			if now < request.at {
-				nap.Reset(max(request.at-now, minNap))
+		for left := batch; len(left) > 0; {
+			r.nextDue.Store(int64(left[0].at))
+			if early := left[0].at - r.now(); early > 0 {
+				nap.Reset(max(early, minNap))
 				select {
 				case <-nap.C:
-					now = r.now()
 				case <-ctx.Done():
 					return
 				}
 			}
-			r.report.SendLag.record(now - request.at)
-			r.send(request, l.rng)
+			left = left[l.sendDue(r, left):]
 		}
 		if ctx.Err() != nil {
 			return
 		}
 		l.spare <- batch
 	}
+}
+
+// sendDue sends the requests whose time has come, and returns how many those are. It takes them
+// connection by connection, so a lane that is late needs fewer writes, and can catch up.
+func (l *lane) sendDue(r *run, requests []request) int {
+	l.due = l.due[:0]
+	for now := r.now(); len(l.due) < len(requests) && requests[len(l.due)].at <= now; {
+		q := &requests[len(l.due)]
+		conn := r.route(q, l.rng, l.part)
+		l.due = append(l.due, routed{conn.number, conn, q})
+	}
+	slices.SortFunc(l.due, func(a, b routed) int {
+		return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.request.at, b.request.at))
+	})
+	for _, d := range l.due {
+		r.report.SendLag.record(r.now() - d.request.at)
+		r.sendOn(d.conn, d.request)
+	}
+	return len(l.due)
+}
+
+// routed is a request and the connection that it will take.
+type routed struct {
+	number  int // the connection's
+	conn    *connection
+	request *request
 }

@@ -57,15 +57,15 @@ type original struct {
 	contest *contest
 }
 
-// newMix plans lane's part of the traffic, which is shared among lanes.
-func newMix(c Config, s shape, rng *rand.Rand, lane, lanes int, busy []keyPair) *mix {
+// newMix plans one part of the traffic.
+func newMix(c Config, s shape, rng *rand.Rand, p part, busy []keyPair) *mix {
 	m := &mix{
 		rng: rng, signer: newSigner(c.Network.ID).withP256(c.P256Share), busy: busy, generated: genesis.Generated(c.Network.Generated),
 		end: c.Duration, unruly: c.Unruly, habits: c.habits(), strangers: rand.NewChaCha8(randomHash()),
 	}
 	add := func(k kind, s shape, rate float64) {
 		if rate > 0 {
-			m.sources = append(m.sources, source{newArrivals(rng, (s.count(rate)+uint64(lane))/uint64(lanes), s), k})
+			m.sources = append(m.sources, source{newArrivals(rng, (s.count(rate)+uint64(p.number))/uint64(p.of), s), k})
 		}
 	}
 	add(fresh, s, c.Rate)

@@ -107,15 +107,16 @@ func (r *run) startLanes(ctx context.Context) ([]*lane, error) {
 	shape := drawShape(rand.New(rand.NewPCG(r.Seed, 2)), r.Bursts, r.Duration)
 	spends, reads := r.peakRate()
 	count := int(math.Ceil(max(spends, reads) / laneRate))
-	for lane := range count {
-		lanes = append(lanes, startLane(ctx, newMix(r.Config, shape, newRand(), lane, count, busy).next, newRand()))
+	for number := range count {
+		p := part{number, count}
+		lanes = append(lanes, startLane(ctx, newMix(r.Config, shape, newRand(), p, busy).next, newRand(), p))
 	}
 	for _, u := range r.Uploads {
-		lanes = append(lanes, startLane(ctx, planUploads(r.Config, u, newRand()), newRand()))
+		lanes = append(lanes, startLane(ctx, planUploads(r.Config, u, newRand()), newRand(), part{}))
 	}
 	hostile, err := r.planHostile(ctx, newRand)
 	for _, plan := range hostile {
-		lanes = append(lanes, startLane(ctx, plan, newRand()))
+		lanes = append(lanes, startLane(ctx, plan, newRand(), part{}))
 	}
 	return lanes, err
 }
@@ -190,7 +191,8 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (r *run) send(q *request, rng *rand.Rand) {
+// route settles what could not be planned ahead, and returns the request's connection.
+func (r *run) route(q *request, rng *rand.Rand, p part) *connection {
 	if q.kind == lookupRecent {
 		if leaf, ok := r.recent.pick(rng); ok {
 			q.id, q.payload, q.round = leaf.ID, leaf.Payload, leaf.Round
@@ -202,10 +204,9 @@ func (r *run) send(q *request, rng *rand.Rand) {
 		r.watched.add(q)
 	}
 	if q.terminal != 0 {
-		r.sendOn(r.connections.ofTerminal(q.terminal), q)
-		return
+		return r.connections.ofTerminal(q.terminal)
 	}
-	r.sendOn(r.connections.pick(rng), q)
+	return r.connections.pick(rng, p)
 }
 
 func (r *run) sendOn(conn *connection, q *request) {

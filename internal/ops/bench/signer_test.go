@@ -104,7 +104,7 @@ func BenchmarkSign(b *testing.B) {
 
 func BenchmarkPlan(b *testing.B) {
 	c := Config{Network: &proof.Network{Generated: proof.Generated{Leaves: 200e6}}, Rate: 50_000, Duration: time.Duration(b.N) * 20 * time.Microsecond}
-	m := newMix(c, steady(c.Duration), rand.New(rand.NewPCG(1, 1)), 0, 1, []keyPair{newSigner(proof.Hash{}).newPair()})
+	m := newMix(c, steady(c.Duration), rand.New(rand.NewPCG(1, 1)), part{0, 1}, []keyPair{newSigner(proof.Hash{}).newPair()})
 	for r := new(request); m.next(r); {
 	}
 }

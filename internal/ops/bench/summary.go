@@ -117,7 +117,7 @@ func (r *Report) Summary() *Summary {
 		Lookups: figuresOf(&k[lookupUnspent], &k[lookupRecent], &k[lookupOld]), OldLookups: figuresOf(&k[lookupOld]),
 		Replays: figuresOf(&r.Replays), AcceptedPolls: whole.AcceptedPolls, AcceptedRetries: whole.AcceptedRetries,
 		Hostile: map[string]Figures{}, Unruly: map[string]Figures{}, Unground: r.Unground, Examples: r.Examples,
-		SendLag: waitsOf(&r.SendLag, r.SendLag.count()), Unsent: r.Unsent, Cores: hundredths(r.CPU.Seconds() / r.Duration.Seconds()),
+		SendLag: waitsOf(&r.SendLag, r.SendLag.count()), Unsent: r.Unsent,
 		Start: r.Start, Duration: r.Duration.Seconds(), Interrupted: r.Interrupted, Connections: r.Connections, Seed: r.Seed,
 	}
 	if whole.Phones != nil {
@@ -140,7 +140,8 @@ func (r *Report) Summary() *Summary {
 		}
 	}
 	// A network that falls behind goes on answering after the run, and is not credited for that time.
-	s.Rate = hundredths(float64(s.Certified) / max(r.Duration, time.Duration(r.LastProof-r.FirstProof)).Seconds())
+	span := max(r.Duration, time.Duration(r.LastProof-r.FirstProof)).Seconds()
+	s.Rate, s.Cores = hundredths(float64(s.Certified)/span), hundredths(r.CPU.Seconds()/span)
 	for why, count := range r.Refusals {
 		if count > 0 {
 			s.Refusals[cmp.Or(strings.ReplaceAll(client.Refusal(why).String(), " ", "_"), "other")] = count

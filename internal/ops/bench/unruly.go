@@ -85,7 +85,7 @@ func (r *run) pester(ctx context.Context, rng *rand.Rand) {
 			if q.kind == polled {
 				q.id = q.spend.StateID()
 			}
-			r.send(&q, rng)
+			r.sendOn(r.route(&q, rng, part{}), &q)
 		}
 		for share := range slices.Chunk(brief, 1+len(brief)/maxHangUps) {
 			calls := rng.Float64() < r.CallShare
