@@ -20,6 +20,8 @@ type slot struct {
 	tag   uint64 // the caller's
 	sends uint32
 	tries []streamTry // by the machine's numbers
+	// firstTries holds tries while there is only one, which saves a cache miss for each answer.
+	firstTries [1]streamTry
 	// expiry is the result, if it was found in the rounds.
 	expiry *Result
 }
@@ -43,6 +45,7 @@ func (s *Stream) add(tag uint64, r *request) error {
 			return ErrBacklog
 		}
 		p := &slot{index: len(s.slots)}
+		p.tries = p.firstTries[:0]
 		s.slots, s.free, s.wakes = append(s.slots, p), append(s.free, p), append(s.wakes, machine.Never)
 	}
 	p := s.free[len(s.free)-1]

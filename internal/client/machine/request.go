@@ -54,7 +54,7 @@ type try struct {
 
 // Request is one spend or lookup, across all its tries. After Start and each Step, do
 // what Next returns, and then wait for an event or until Wake. It may be started
-// again once it has finished, and then allocates nothing.
+// again once it has finished, and then allocates nothing. It must not move once it has started.
 type Request struct {
 	// Ending is set with the action Finish.
 	Ending Ending
@@ -68,6 +68,9 @@ type Request struct {
 	tries         []try
 	actions       []Action
 	taken         int // of actions
+	// Most requests need no more than these, and then take fewer cache misses.
+	firstTries   [1]try
+	firstActions [2]Action
 
 	// nextAt is the one timer that opens another try.
 	nextAt  Time
@@ -99,7 +102,7 @@ type Request struct {
 // Start begins a request.
 func (r *Request) Start(c *Client, now Time, ask *Ask) {
 	if r.actions == nil {
-		r.actions = make([]Action, 0, 4)
+		r.tries, r.actions = r.firstTries[:0], r.firstActions[:0]
 	}
 	at := c.Current()
 	*r = Request{

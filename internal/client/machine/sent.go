@@ -27,7 +27,7 @@ const (
 
 type sentPart struct {
 	mu       sync.Mutex
-	underWay map[proof.Hash]int // counts the requests for each state
+	underWay map[uint64]int32 // counts the requests for each state, by shortID
 	// unsettled has the states that were left Accepted or Unknown, each with its deadline if that is known.
 	unsettled map[proof.Hash]uint64
 	// spilled has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared.
@@ -53,9 +53,9 @@ func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 		return 0, unsettled
 	}
 	if part.underWay == nil {
-		part.underWay, part.unsettled = map[proof.Hash]int{}, map[proof.Hash]uint64{}
+		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]uint64{}
 	}
-	part.underWay[ask.ID]++
+	part.underWay[shortID(ask.ID)]++
 	if ask.LastRound != 0 {
 		deadline = min(deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
 	}
@@ -84,10 +84,10 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 		}
 		return false
 	}
-	if part.underWay[ask.ID] > 1 {
-		part.underWay[ask.ID]--
+	if part.underWay[shortID(ask.ID)] > 1 {
+		part.underWay[shortID(ask.ID)]--
 	} else {
-		delete(part.underWay, ask.ID)
+		delete(part.underWay, shortID(ask.ID))
 	}
 	switch {
 	case left.boundTo != nil:
@@ -102,7 +102,7 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	_, unsettled := p.unsettled[ask.ID]
 	index, bit := spilledBit(ask.ID)
 	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[ask.ID] > 0 || slices.Contains(p.certified, fingerprint(ask.ID, ask.Payload))
+	return unsettled || spilled || p.underWay[shortID(ask.ID)] > 0 || slices.Contains(p.certified, fingerprint(ask.ID, ask.Payload))
 }
 
 func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
@@ -131,6 +131,9 @@ func (p *sentPart) settle(id, payload proof.Hash) {
 	p.certified[p.next] = spend
 	p.next = (p.next + 1) % keptInPart
 }
+
+// shortID keeps the table of requests under way small. Two states that share one err towards Unknown.
+func shortID(id proof.Hash) uint64 { return binary.BigEndian.Uint64(id[16:]) }
 
 func spilledBit(id proof.Hash) (index uint16, bit byte) {
 	place := binary.BigEndian.Uint16(id[8:]) % spilledBits
