@@ -2,6 +2,7 @@ package bench
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -106,5 +107,21 @@ func TestBadTrafficIsExplained(t *testing.T) {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", text, err, want)
 		}
+	}
+}
+
+func TestLanesShareOutAllTheConnections(t *testing.T) {
+	const lanes = 3
+	c, rng, laneOf := newConnections(400, 0.25), rand.New(rand.NewPCG(1, 1)), map[*connection]int{}
+	shared := map[*connection]bool{}
+	for i := range 100_000 {
+		conn := c.pick(rng, part{i % lanes, lanes})
+		if lane, used := laneOf[conn]; used && lane != i%lanes {
+			shared[conn] = true
+		}
+		laneOf[conn] = i % lanes
+	}
+	if len(laneOf) != 400 || len(shared) != 1 { // the callers have one busy connection, which is too few to divide
+		t.Errorf("%d connections were used, and %d by several lanes", len(laneOf), len(shared))
 	}
 }
