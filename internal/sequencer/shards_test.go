@@ -1,9 +1,11 @@
 package sequencer
 
 import (
+	"strconv"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
@@ -184,6 +186,30 @@ func TestALeaderHearsWhetherMostOthersAreLate(t *testing.T) {
 	n.Run(pulseMemory)
 	if pulse(3) {
 		t.Fatal("it is still said when they are no longer late")
+	}
+}
+
+func TestALeaderHearsWhichOfItsReplicasShareAMachineWithALeader(t *testing.T) {
+	n := newNet(t, 37, 3, Config{})
+	n.wantRounds(1, time.Second)
+	asker, other := n.shards[1].env.Name, n.shards[2].env.Name
+	for i, node := range n.Roster.Nodes {
+		if node.Name == other || node.Name == roster.AggregatorName(1, 2) {
+			n.Roster.Nodes[i].Address = "shared.invalid:" + strconv.Itoa(i)
+		}
+	}
+	var heard [roster.MaxReplicas]uint8
+	n.hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.PulseAnswer); ok && p.To.Name == asker {
+			heard = m.Neighbours
+		}
+	}
+	for _, shard := range []int{2, 1} {
+		n.shards[shard].env.Send(n.leader.Name, &wire.Pulse{})
+		n.Run(10 * ms)
+	}
+	if heard != [roster.MaxReplicas]uint8{2: 1} {
+		t.Fatalf("it hears %v", heard)
 	}
 }
 

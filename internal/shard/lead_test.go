@@ -368,3 +368,37 @@ func TestALeaderThatCannotServeYieldsWithinThreeSecondsAndStaysAway(t *testing.T
 		})
 	}
 }
+
+// The only replica that reaches the gateway hears no leader, so it is behind until another leads.
+func TestTheLeadReachesAReplicaThatItsLeaderIsCutOffFrom(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(3, 5)
+	leader, between, able := n.leader(0), roster.AggregatorName(0, 1), roster.AggregatorName(0, 2)
+	n.Cut(leader, able)
+	n.Cut(leader, n.gateway.Name)
+	n.Cut(between, n.gateway.Name)
+	if !n.RunUntil(5*time.Second, func() bool { return n.leader(0) == able }) {
+		t.Fatalf("%q leads", n.leader(0))
+	}
+}
+
+func TestAReplicaWithNoRoomLeavesTheElectionToAnother(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.Node(roster.AggregatorName(0, 1)).Disk.SetFree(1 << 20) // the next in rank
+	n.Run(time.Second)
+	n.Node(n.leader(0)).Kill()
+	n.until("another leads", func() bool { return n.leader(0) != "" })
+	if n.leader(0) != roster.AggregatorName(0, 2) {
+		t.Fatalf("%s leads", n.leader(0))
+	}
+}
+
+func TestALeaderThatStopsPassesOverAFollowerThatHasJustDied(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(3, 5)
+	n.Node(roster.AggregatorName(0, 1)).Kill()
+	n.Run(20 * time.Millisecond)
+	if successors := n.replica(n.leader(0)).lead.Successors(n.Elapsed()); !slices.Equal(successors, []int{2}) {
+		t.Fatalf("it could yield to %v", successors)
+	}
+}
