@@ -76,6 +76,9 @@ func (s *shared) judge(r *request, g *gateway, a *pb.StreamAnswer, evidence *rou
 		return r.refused(a.Failure), nil
 	case a.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		r.why = printable(a.Failure.GetMessage())
+		if r.deadline != 0 && evidence != nil && evidence.Round() >= r.deadline {
+			return machine.Event{Kind: machine.Overdue}, nil
+		}
 		return machine.Event{Kind: machine.Inconclusive, RetryAfter: retryAfter(a.Failure)}, nil
 	default:
 		err = fmt.Errorf("%v comes without its evidence", a.Outcome)

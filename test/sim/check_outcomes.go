@@ -178,8 +178,7 @@ func (c *call) checkOverdue() {
 	if deadline == 0 || deadline >= uint64(len(h.cutSince)) {
 		return
 	}
-	cut, _ := h.view.Chain.Tip().Cut.Of(c.accepted.Shard)
-	if waited := now - max(h.cutSince[deadline], c.acceptedAt); waited > expiryLimit && cut.Index < c.accepted.Position.Index {
+	if waited := now - max(h.cutSince[deadline], c.acceptedAt); waited > expiryLimit {
 		c.failf("left-waiting", "has no outcome %v after its deadline, round %d", waited, deadline)
 	}
 }

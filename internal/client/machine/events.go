@@ -71,6 +71,7 @@ const (
 	Stale        // the gateway cannot open the request, or someone on the path says so
 	Lost         // the socket or the connection has failed
 	Inconclusive // the answer is "unknown", or does not verify
+	Overdue      // it is "unknown", with a round that verifies and has reached the spend's deadline
 	Refused      // a refusal that the spend itself does not disprove
 	Answered     // a final answer that verifies
 )

@@ -75,9 +75,9 @@ func (m *model) tellAny() {
 	number := numbers[m.rng.IntN(len(numbers))]
 	switch t := m.open[number]; {
 	case t.sent && t.carrier == Datagram:
-		m.tell(number, Heard, Cookie, Notice, Part, Stale, Lost, Inconclusive, Refused, Refused)
+		m.tell(number, Heard, Cookie, Notice, Part, Stale, Lost, Inconclusive, Overdue, Refused, Refused)
 	case t.sent:
-		m.tell(number, Heard, Notice, Silent, Silent, Lost, Inconclusive, Refused, Refused)
+		m.tell(number, Heard, Notice, Silent, Silent, Lost, Inconclusive, Overdue, Refused, Refused)
 	case t.carrier == Datagram:
 		m.tell(number, Key, Key, Key, Key, Cookie, Heard, Lost, Refused)
 	default:

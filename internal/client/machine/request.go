@@ -226,6 +226,8 @@ func (r *Request) stepTry(now Time, e *Event) {
 		r.lose(now, i, e.Unsent || t.stage == opening)
 	case Inconclusive:
 		r.inconclusive(now, i, e.RetryAfter)
+	case Overdue:
+		r.overdue(now, i)
 	case Refused:
 		r.refused(now, i, e)
 	case Answered:
@@ -365,6 +367,14 @@ func (r *Request) inconclusive(now Time, i int, retryAfter time.Duration) {
 	if r.carrier == Stream { // another gateway would cost a connection, and a change of leader is the usual cause
 		r.left = 0
 	}
+	r.afterFailure(now)
+}
+
+// overdue leaves the other gateways a moment, since this one alone may be cut off from the shard.
+func (r *Request) overdue(now Time, i int) {
+	r.giveUp, r.cursor, r.left = min(r.giveUp, now+overdueWait), r.tries[i].gateway+1, r.client.Gateways-1
+	r.close(i)
+	r.doubt(0)
 	r.afterFailure(now)
 }
 

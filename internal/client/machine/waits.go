@@ -17,6 +17,8 @@ const (
 	maxExpect = 5 * time.Second
 	// lateBy is how much longer than it must an answer may take before it is overdue.
 	lateBy = 250 * time.Millisecond
+	// overdueWait is how long a spend is still tried once its deadline is seen to have passed.
+	overdueWait = time.Second
 	// retryWait is the first pause between tries that failed or were refused.
 	retryWait = 100 * time.Millisecond
 	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.

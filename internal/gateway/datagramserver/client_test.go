@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/datagram"
 	"keelstone.example/keelstone/internal/gateway"
 )
@@ -63,5 +64,24 @@ func TestABadTokenIsReportedAtOnceEvenIfTheSpendIsInDoubt(t *testing.T) {
 			t.Errorf("the refusal is %q", result.Refusal)
 		}
 		a.within("the report", took, 3*roundTrip+slack)
+	})
+}
+
+func TestAPhoneHearsByItsDeadlineThoughItsShardIsSilent(t *testing.T) {
+	scenario(t, 1, func(t *testing.T, a *air) {
+		time.AfterFunc(500*time.Millisecond, func() {
+			a.Do(func() {
+				a.Lose = func(_, _ string, m any) bool {
+					_, answers := m.(*wire.Answers)
+					return answers
+				}
+			})
+		})
+		a.Every(time.Second, a.Certify)
+		began := time.Now()
+		result, _ := a.client(client.Options{Calls: client.Datagrams, Timeout: time.Minute}).Spend(t.Context(), a.Spend(1, "payload"))
+		if result.Outcome != client.Unknown || result.Deadline == 0 || time.Since(began) > 11500*time.Millisecond {
+			t.Fatalf("it is %v after %v, with the deadline %d", result.Outcome, time.Since(began), result.Deadline)
+		}
 	})
 }

@@ -154,6 +154,8 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 	case passed && !covered && !waitsForProof:
 		why := &pb.Failure{Message: unprovenMessage, RetryAfterMs: shardDown.RetryAfterMs, Cut: pb.EncodeCut(d.tip.Cut)}
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
+	case passed && r.state.notified() && !waitsForProof:
+		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Evidence: d.tip.CutOf, Failure: overdue}, d.timing.BriefHold)
 	case d.outlived(r):
 		d.giveUp(r, nil)
 	case !settled && rt.withLeader(r):

@@ -82,6 +82,7 @@ export abstract class Request<T> {
     const [reason, retryAfterMs] = [printable(failure?.message ?? ""), failure?.retryAfterMs ?? 0];
     if (outcome === pb.Outcome.UNKNOWN) {
       this.failure = reason;
+      if (this.deadline > 0 && evidence && evidence.header.round >= this.deadline) return { kind: "overdue" };
       return { kind: "inconclusive", retryAfterMs };
     }
     const refusal = refusalOf(failure);

@@ -54,6 +54,8 @@ export type Verdict =
   | Refused
   /** The gateway has the request. */
   | { readonly kind: "notice"; readonly expectMs: number }
+  /** The answer is "unknown", with a round that verifies and has reached the spend's deadline. */
+  | { readonly kind: "overdue" }
   /** The answer is "unknown", or does not verify. */
   | { readonly kind: "inconclusive"; readonly retryAfterMs: number };
 

@@ -54,6 +54,7 @@ export class Machine {
   readonly #memory: Memory;
   readonly #ask: Ask;
   readonly #began: number;
+  #giveUpAt: number;
   /** An earlier spend of the state was left accepted or unknown. */
   readonly #unsettled: boolean;
   readonly #tries: Try[] = [];
@@ -100,6 +101,7 @@ export class Machine {
     this.#now = this.#began = this.#quietFrom = now;
     this.#cursor = this.#seenAt = memory.place.current;
     this.#left = this.#gateways;
+    this.#giveUpAt = now + ask.timeoutMs;
     const promised = memory.sent.begin(ask);
     this.#unsettled = promised !== undefined;
     this.minRound = (ask.spend && promised) ?? 0;
@@ -196,6 +198,9 @@ export class Machine {
         this.#close(t);
         this.#doubt(event.retryAfterMs);
         this.#afterFailure();
+        break;
+      case "overdue":
+        this.#overdue(t);
         break;
       case "refused":
         this.#refused(t, event);
@@ -307,6 +312,15 @@ export class Machine {
 
   #doubt(retryAfterMs: number): void {
     [this.#maybeLogged, this.#refusal, this.#retryAfterMs, this.#busy] = [true, undefined, retryAfterMs, false];
+  }
+
+  /** Leaves the other gateways a moment, since this one alone may be cut off from the shard. */
+  #overdue(t: Try): void {
+    this.#giveUpAt = Math.min(this.#giveUpAt, this.#now + waits.OVERDUE_MS);
+    [this.#cursor, this.#left] = [t.gateway + 1, this.#gateways - 1];
+    this.#close(t);
+    this.#doubt(0);
+    this.#afterFailure();
   }
 
   #refused(t: Try, { refusal, retryAfterMs, busy, httpsRoom }: Refused): void {
@@ -525,10 +539,6 @@ export class Machine {
 
   get #gateways(): number {
     return this.#memory.place.count;
-  }
-
-  get #giveUpAt(): number {
-    return this.#began + this.#ask.timeoutMs;
   }
 
   /** The limit of a try that is relied on from now. */

@@ -15,6 +15,8 @@ export const MAX_EXPECT_MS = 5000;
 export const LATE_BY_MS = 250;
 /** A stream retries at its own gateway for as long as it has had some proof this lately. */
 export const STAY_MS = 3000;
+/** How long a spend is still tried once its deadline is seen to have passed. */
+export const OVERDUE_MS = 1000;
 /** The first pause between tries that failed or were refused, and the longest that a gateway can ask for. */
 export const MIN_RETRY_MS = 100;
 export const MAX_RETRY_MS = 2000;

@@ -1,0 +1,70 @@
+package gateway_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
+)
+
+// The spend is certified in the first round, but its proof never reaches the gateway that took it.
+func TestAnAcceptedSpendsClientHearsByItsDeadline(t *testing.T) {
+	for carrier, spend := range map[string]func(*testing.T, *client.Client, proof.Spend) client.Outcome{
+		"call": func(t *testing.T, c *client.Client, s proof.Spend) client.Outcome {
+			result, _ := c.Spend(t.Context(), s)
+			return result.Outcome
+		},
+		"stream": spendOnAStream,
+	} {
+		for name, test := range map[string]struct {
+			othersHear bool
+			want       client.Outcome
+		}{"a silent shard": {false, client.Unknown}, "one gateway is cut off": {true, client.Certified}} {
+			t.Run(carrier+"/"+name, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					n := gatewaytest.New(t, 1, 2)
+					n.Start(0, gateway.Config{})
+					n.Start(1, gateway.Config{})
+					silenceAfterAcceptance(n, test.othersHear)
+					n.Every(time.Second, n.Certify)
+					c, _ := client.New(n.Public(), client.Options{Calls: client.HTTPS, Dial: n.Dial, Timeout: time.Minute})
+					defer c.Close()
+					began := time.Now()
+					if got := spend(t, c, n.Spend("voucher", "bob")); got != test.want || time.Since(began) > 11500*time.Millisecond {
+						t.Fatalf("it is %v after %v", got, time.Since(began))
+					}
+				})
+			})
+		}
+	}
+}
+
+// silenceAfterAcceptance loses the shard's answers after its first: those to the same gateway, or all.
+func silenceAfterAcceptance(n *gatewaytest.Network, othersHear bool) {
+	var home string
+	n.Do(func() {
+		n.Lose = func(_, to string, m any) bool {
+			_, answers := m.(*wire.Answers)
+			if answers && home == "" {
+				home = to
+				return false
+			}
+			return answers && (to == home || !othersHear)
+		}
+	})
+}
+
+func spendOnAStream(t *testing.T, c *client.Client, s proof.Spend) client.Outcome {
+	results := make(chan client.Outcome, 1)
+	stream, err := c.OpenStream(t.Context(), client.StreamOptions{OnResult: func(r *client.Result) { results <- r.Outcome }})
+	if err != nil || stream.Spend(0, &s) != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	return <-results
+}
