@@ -4,9 +4,12 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -99,5 +102,38 @@ func TestConsistencyToARoundThatNoReplicaHasYet(t *testing.T) {
 		wantStatus(http.StatusServiceUnavailable) // it does not wait for ever
 		time.AfterFunc(300*time.Millisecond, func() { setBehind(0) })
 		wantStatus(http.StatusOK)
+	})
+}
+
+func TestOnlyWhatASlowShardHasPassedOverIsSentAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		term, sent := openTerminal(t, n, ""), 0
+		const lookups, lostOne = 40, 1
+		n.Do(func() {
+			n.Lose = func(_, _ string, m any) bool {
+				switch m := m.(type) {
+				case *wire.Lookup:
+					sent++
+					return sent == lostOne
+				case *wire.Answers: // each is later than the last, by up to 3 s
+					delay := time.Duration(min(sent, 30)) * 100 * time.Millisecond
+					time.AfterFunc(delay, func() { g.Handle(roster.Node{Role: roster.Aggregator}, m) })
+					return true
+				}
+				return false
+			}
+		})
+		for tag := range uint64(lookups) {
+			term.send(lookupRequest(tag, proof.Hash{byte(tag)}))
+			time.Sleep(100 * time.Millisecond)
+		}
+		time.Sleep(5 * time.Second)
+		n.Do(func() {
+			if sent != lookups+1 {
+				t.Errorf("%d lookups were sent for %d, of which one was lost", sent, lookups)
+			}
+		})
 	})
 }

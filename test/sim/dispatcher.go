@@ -60,8 +60,6 @@ func (h *dispatchHost) Now() time.Time { return h.env.Now() }
 func (h *dispatchHost) Elapsed() dispatch.Instant { return h.run.Elapsed() + 1 }
 
 // Resent implements dispatch.Meter.
-func (*dispatchHost) LinkLimited() bool { return false }
-
 func (h *dispatchHost) Resent() { h.run.saw("resent") }
 
 // Finished implements dispatch.Meter.

@@ -23,6 +23,9 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 		for _, p := range rt.pipes() {
 			p.hear(r, d.now)
 		}
+		if a.Kind != wire.Refused && a.Kind != wire.Again { // those overtake the queue
+			rt.servedAt, rt.servedUpTo = d.now, max(rt.servedUpTo, r.firstSent)
+		}
 		switch {
 		case r.state.joined(): // it has asked nothing
 		case r.Lookup:

@@ -40,10 +40,8 @@ type Host interface {
 	Send(to string, m any)
 }
 
-// Meter counts what a Dispatcher does, and knows what holds the gateway back.
+// Meter counts what a Dispatcher does.
 type Meter interface {
-	// LinkLimited reports whether the gateway's link has lately been full.
-	LinkLimited() bool
 	Resent()
 	Finished(final Reply, lookup bool, waited time.Duration)
 }

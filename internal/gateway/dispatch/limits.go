@@ -28,8 +28,8 @@ const (
 	overloadQueueWait = 100 * time.Millisecond
 	// electionWait is how long spends are held for a shard that has no leader.
 	electionWait = 4 * time.Second
-	// resendAfter is how long a try may go unanswered before it counts as lost.
-	resendAfter, resendAfterOnFullLink = 2 * time.Second, 8 * time.Second
+	// A try is lost once its shard has served a request that much younger, or none for that long.
+	resendAfter = 2 * time.Second
 	// abandonedAfter is how long an accepted spend stays in flight for a client that has left, and may poll.
 	abandonedAfter = 2 * time.Second
 	// expiryWait is how long the absence proof of an expired spend is waited for.

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 )
@@ -77,15 +76,6 @@ func (p *pipe) hear(r *request, now Instant) {
 	if r.pushedOn == p.path && r.pushedAs > p.heard {
 		p.heard, p.heardAt = r.pushedAs, now
 	}
-}
-
-// patience is how long a try may go unanswered before it counts as lost. On a full link
-// its answer is only late, and a second copy would draw a second proof into the same queue.
-func (d *Dispatcher) patience() time.Duration {
-	if d.meter.LinkLimited() {
-		return resendAfterOnFullLink
-	}
-	return resendAfter
 }
 
 // take empties the batch into memory that the transport may keep.

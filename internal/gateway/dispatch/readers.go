@@ -81,8 +81,8 @@ func (d *Dispatcher) ask(r *request, rt *route, p *pipe, try uint8) {
 }
 
 // asking reports whether a lookup for r is under way that may yet be answered.
-func (d *Dispatcher) asking(r *request) bool {
-	return r.toReader.open && d.readers[r.toReader.path] != nil && d.now-r.toReader.at < d.patience()
+func (d *Dispatcher) asking(r *request, rt *route) bool {
+	return r.toReader.open && d.readers[r.toReader.path] != nil && !d.lost(rt, r.toReader.at)
 }
 
 // stopAsking ends the wait for r's lookup, if it has one.

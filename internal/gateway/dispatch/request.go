@@ -74,6 +74,7 @@ type request struct {
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.
 	toLeader, toReader sent
+	firstSent          Instant
 	awaited            uint64 // the round at which it needs attention, or noRound
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32

@@ -57,6 +57,13 @@ func (d *Dispatcher) attend(r *request) {
 	}
 }
 
+// lost reports whether what was asked of a shard at some time will not be answered. A shard that
+// is still serving requests of about that time is only behind, or its link is, and a second copy
+// would draw a second proof into the same queue.
+func (d *Dispatcher) lost(rt *route, at Instant) bool {
+	return rt.servedUpTo-at >= resendAfter || d.now-max(at, rt.servedAt) >= resendAfter
+}
+
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
 	justArrived := !r.tried() && r.waitingOn == 0 && !p.releasing
@@ -82,7 +89,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case r.state == lookingUp && d.findsQueueFull(r, p):
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
-	case !d.asking(r) && p.clear(r, d.now):
+	case !d.asking(r, rt) && p.clear(r, d.now):
 		d.send(r, rt, p)
 	}
 }
@@ -106,7 +113,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 		d.giveUp(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
-	case rt.withLeader(r) && d.now-r.toLeader.at < d.patience():
+	case rt.withLeader(r) && !d.lost(rt, r.toLeader.at):
 	case p.clear(r, d.now):
 		d.send(r, rt, p)
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
@@ -162,8 +169,8 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.awaitRound(r, r.place.Deadline)
 	case !settled:
 		d.awaitRound(r, d.tip.CutRound()+1)
-	case !passed && rt.withLeader(r) && d.now-r.decidedAt < d.patience():
-	case !d.asking(r) && rt.owed.clear(r, d.now):
+	case !passed && rt.withLeader(r) && !d.lost(rt, r.decidedAt):
+	case !d.asking(r, rt) && rt.owed.clear(r, d.now):
 		d.ask(r, rt, &rt.owed, probeTry)
 	}
 }

@@ -22,6 +22,9 @@ type route struct {
 	readers    []*reader
 	moved      bool // its requests are to be revisited
 
+	// When the shard last served a request, and when the newest that it has served was first sent.
+	servedAt, servedUpTo Instant
+
 	// The longest that a spend has waited for a proof from the newest round to give any.
 	proofRound  uint64
 	longestWait time.Duration
@@ -126,6 +129,8 @@ func (d *Dispatcher) awaitRound(r *request, round uint64) {
 func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 	if r.tried() {
 		d.meter.Resent()
+	} else {
+		r.firstSent = d.now
 	}
 	r.nextTry()
 	if r.Lookup {

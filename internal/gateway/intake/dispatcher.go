@@ -13,8 +13,6 @@ import (
 // meter counts what dispatchers do in the process's metrics, and in the signs of overload.
 type meter struct{ shards *shardWatch }
 
-func (m meter) LinkLimited() bool { return m.shards.linkLimited.Load() }
-
 func (meter) Resent() { resentTotal.Inc() }
 
 func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {

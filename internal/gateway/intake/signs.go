@@ -40,7 +40,6 @@ func (in *Intake) Observe(signs admission.Signs) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.controller.Observe(clock.Now(), signs)
-	in.shards.linkLimited.Store(in.controller.LinkLimited())
 	admittedRate.Set(in.controller.Rate())
 }
 
@@ -57,9 +56,8 @@ func (in *Intake) signs(now clock.Instant, carriers Load) admission.Signs {
 
 // shardWatch follows the shards' answers.
 type shardWatch struct {
-	finished    atomic.Int64 // final answers
-	refusedAt   atomic.Int64 // an instant: the last refusal for overload
-	linkLimited atomic.Bool
+	finished  atomic.Int64 // final answers
+	refusedAt atomic.Int64 // an instant: the last refusal for overload
 	// The result of the last window, and the instant of its end.
 	result, resultAt atomic.Int64
 
