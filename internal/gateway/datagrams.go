@@ -48,16 +48,19 @@ func (b datagramBackend) Submit(requests []datagramserver.Request) {
 
 func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagramserver.Request) {
 	var o dispatch.Order
+	var admitted bool
 	if why == nil {
 		why = intake.ParseOrder(r.Asked, &o)
 	}
 	if why != nil {
 		intake.CountRefusal(why, len(r.Asked.StateId) > 0)
 	} else {
-		why = b.intake.Submit(from, &o, datagramSink{from, r.To})
+		admitted, why = b.intake.Submit(from, &o, datagramSink{from, r.To})
 	}
 	if why != nil {
 		r.To.Deliver(dispatch.Refused(why))
+	}
+	if !admitted {
 		return
 	}
 	r.To.Taken()

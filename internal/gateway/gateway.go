@@ -171,11 +171,16 @@ func (g *Gateway) load(now clock.Instant) intake.Load {
 
 // Handle takes a message from another node, and keeps its bytes.
 func (g *Gateway) Handle(from roster.Node, m any) {
-	if answers, ok := m.(*wire.Answers); ok {
-		g.intake.Post(g.view.Check(from, answers))
-	} else if !g.reads.Handle(m) {
+	switch m := m.(type) {
+	case *wire.Answers:
+		g.intake.Post(g.view.Check(from, m))
+	case *wire.Recognized:
+		g.intake.PostRecognized(m)
+	case *wire.Probe:
 		g.view.Handle(from, m)
-		if _, probe := m.(*wire.Probe); !probe {
+	default:
+		if !g.reads.Handle(m) {
+			g.view.Handle(from, m)
 			g.intake.ViewChanged()
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -27,7 +28,7 @@ func makeBusy(g *gatewaytest.Gateway) {
 	time.Sleep(moment)
 }
 
-func TestABusyGatewayAnswersOnlyForSpendsThatItTook(t *testing.T) {
+func TestABusyGatewayAnswersOnlyForAcceptedSpends(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		n := gatewaytest.New(t, 1, 1)
 		g := n.Start(0, gateway.Config{})
@@ -388,5 +389,34 @@ func TestAStreamThatLeavesABusyGatewayLeavesNoSpendThereForGood(t *testing.T) {
 		if err != nil || outcomes[0] != client.Certified {
 			t.Fatalf("the first spend is %v: %v", outcomes[0], err)
 		}
+	})
+}
+
+func TestABusyGatewayAnswersForSpendsThatAnotherTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		g := n.Start(0, gateway.Config{})
+		n.Start(1, gateway.Config{})
+		c, _ := client.New(n.Public(), client.Options{Gateways: []string{"http://127.0.0.1:7401"}, Dial: n.Dial})
+		defer c.Close()
+		term, taken, other := openTerminal(t, n, ""), n.Spend("taken", "bob"), n.Spend("other", "bob")
+		makeBusy(g)
+		if result, _ := c.Submit(t.Context(), taken); result.Outcome != client.Accepted {
+			t.Fatal(result.Outcome)
+		}
+		term.send(lookupRequest(1, taken.StateID()), spendRequest(2, other), spendRequest(3, taken), lookupRequest(4, other.StateID()))
+		term.after(moment, outcomes{1: proved, 2: refused, 3: accepted, 4: refused})
+		n.Certify()
+		term.after(moment, outcomes{3: certified})
+
+		for range 3 * passes.Each {
+			term.send(lookupRequest(5, taken.StateID()))
+		}
+		if lost := term.countOverloaded(); lost != 2*passes.Each+2 {
+			t.Fatalf("%d of a flood of polls were refused", lost)
+		}
+		lose[wire.Recognized](n)
+		term.send(spendRequest(6, other))
+		term.after(600*time.Millisecond, outcomes{6: refused})
 	})
 }

@@ -30,6 +30,7 @@ func (h loadHost) NewTarget() recovery.Target {
 	})
 	r.ledger.Subscribe(h.applied) // first, since spends' proofs go before lookups'
 	r.prover = prove.New(r.env, prove.Config{Ledger: r.ledger, Outlet: r.outlet, Round: r.rounds.Get, Announce: r.announce})
+	r.ledger.Subscribe(func(a ledger.Applied) { r.accepted.grant(a.Leaves) })
 	r.archiver.Follow(r.ledger)
 	r.fetcher = fetch.New(r.env, r.shard, r.ledger)
 	r.splitter = split.New(r.env, split.Config{

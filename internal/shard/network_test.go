@@ -36,6 +36,7 @@ type network struct {
 	gateway     *simloop.Node
 	verifier    *proof.Verifier
 	owner       ed25519.PrivateKey
+	recognized  []int      // of the last inquiry
 	requests    []*request // by tag
 	cut         proof.Cut
 	round       uint64
@@ -167,6 +168,8 @@ func (n *network) receive(from roster.Node, m any) {
 		if m.Round.Header.Round > n.round {
 			n.cut, n.round = m.Round.Cut, m.Round.Header.Round
 		}
+	case *wire.Recognized:
+		n.recognized = m.Places
 	case *wire.Answers:
 		var certified *proof.Certified
 		var err error

@@ -12,6 +12,7 @@ import (
 	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
@@ -69,6 +70,7 @@ type Replica struct {
 	archiver *archiver.Archiver
 	outlet   *answer.Outlet
 	relay    *relay
+	accepted acceptedSpends
 	calendar propose.Calendar
 	routes   *propose.Routes
 	gauges   flow.Gauges
@@ -98,6 +100,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	cfg.Log.Shard = self.Shard
 	env.FS = disk.Guard(env.FS, env.Log)
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, outlet: answer.NewOutlet(env), relay: &relay{Env: env, shard: self.Shard}}
+	r.accepted.Table = passes.New(rememberedSpends)
 	r.env.Loop, r.routes = r.relay, propose.NewRoutes(env)
 
 	var err error
@@ -148,6 +151,8 @@ func (r *Replica) route(from roster.Node, m any) {
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:
 		r.prover.Lookup(from, m)
+	case *wire.Inquiry:
+		r.answerInquiry(from, m)
 	case *wire.LeavesRequest:
 		r.prover.ServeLeaves(from, m, r.children.Released())
 	case *wire.AuditRequest:

@@ -158,6 +158,10 @@ func (g *gateway) receive(from roster.Node, message any) {
 		g.takeStrayAnswers(m)
 		g.host.takeAnswers(from, m)
 		return
+	case *wire.Recognized:
+		g.host.logic.TakeRecognized(m)
+		g.host.setTimer()
+		return
 	case *wire.Status:
 		if m.Leader && m.Term >= g.leaders[from.Shard].term {
 			g.leaders[from.Shard] = leading{from.Name, m.Term}

@@ -160,7 +160,7 @@ func (c *Controller) backlog(now time.Duration) float64 {
 // fullness is at most 1 while ordinary callers lose nothing, and 2 when there is no room at all.
 func (c *Controller) fullness(now time.Duration) float64 {
 	newest := c.recent[0]
-	// One caller may hold three quarters. The last twentieth is for those who have [Passes].
+	// One caller may hold three quarters. The last twentieth is for questions about accepted spends.
 	fullness := max(c.backlog(now), c.coreWait(), 1+(newest.Memory-0.75)/0.2)
 	if newest.ShardsRefuse {
 		return max(fullness, 1)

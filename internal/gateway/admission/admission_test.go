@@ -232,26 +232,6 @@ func TestWaste(t *testing.T) {
 	}
 }
 
-func TestPassesOutlastTenRoundsAndRunOut(t *testing.T) {
-	passes := admission.NewPasses()
-	for n := range 200_000 {
-		passes.Grant(stateID(n))
-	}
-	kept := 0
-	for n := range 1000 {
-		if passes.Use(stateID(n)) {
-			kept++
-		}
-	}
-	uses := 0
-	for last := stateID(199_999); uses < 100 && passes.Use(last); uses++ {
-		passes.Grant(last) // a replay
-	}
-	if kept < 990 || uses != admission.PassesEach || passes.Use(stateID(-1)) {
-		t.Fatalf("kept %d of the oldest 1,000, and the newest had %d passes", kept, uses)
-	}
-}
-
 func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 	overRate, unread := observer{Controller: admission.New(time.Second)}, observer{Controller: admission.New(time.Second)}
 	overRate.observe(admission.Signs{Link: 501 * time.Millisecond}, 0, time.Second)

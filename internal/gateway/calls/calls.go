@@ -122,20 +122,14 @@ func (c *call) send(r dispatch.Reply) {
 // startCall submits an order without waiting for it.
 func (s *Service) startCall(ctx context.Context, from *access.Caller, o *dispatch.Order, returnAccepted bool) *call {
 	c := s.newCall(ctx, from, returnAccepted)
-	if why := s.intake.Submit(from, o, c); why != nil {
-		c.refuse(why)
+	if _, why := s.intake.Submit(from, o, c); why != nil {
+		c.send(dispatch.Refused(why))
 	}
 	return c
 }
 
 func (s *Service) newCall(ctx context.Context, from *access.Caller, returnAccepted bool) *call {
 	return &call{ctx: ctx, from: from, scheduler: s.scheduler, returnAccepted: returnAccepted, replies: make(chan dispatch.Reply, 1)}
-}
-
-// refuse answers a call that reached no dispatcher.
-func (c *call) refuse(why *pb.Failure) {
-	noteRefusal(c.ctx, c.from, why)
-	c.send(dispatch.Refused(why))
 }
 
 // noteRefusal holds a refusal against the connection. It may hang up on the caller,
@@ -153,6 +147,7 @@ func noteRefusal(ctx context.Context, from *access.Caller, why *pb.Failure) {
 func (c *call) await(id proof.Hash) (*pb.Answer, error) {
 	select {
 	case r := <-c.replies:
+		noteRefusal(c.ctx, c.from, r.Failure)
 		return spellOut(id, r)
 	case <-c.ctx.Done():
 		return nil, c.ctx.Err()

@@ -24,7 +24,7 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 			p.hear(r, d.now)
 		}
 		if a.Kind != wire.Refused && a.Kind != wire.Again { // those overtake the queue
-			rt.servedAt, rt.servedUpTo = d.now, max(rt.servedUpTo, r.firstSent)
+			rt.noteServed(r, try, d.now)
 		}
 		switch {
 		case r.state.joined(): // it has asked nothing
@@ -131,7 +131,7 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 		d.finishLookup(r, Reply{Outcome: pb.Outcome_OUTCOME_PROOF, Evidence: evidence, Proof: a.Body, Pending: a.Kind == wire.Pending})
 	case !present:
 	case a.Kind == wire.Refused && len(a.Body) == 1 && r.state == lookingUp:
-		d.finish(r, Refused(ShardRefusal(wire.Reason(a.Body[0]))), d.timing.BriefHold)
+		d.shed(r, ShardRefusal(wire.Reason(a.Body[0])))
 	default:
 		d.askAgainSoon(r)
 	}

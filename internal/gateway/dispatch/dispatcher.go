@@ -5,7 +5,8 @@
 // the answer (answers.go) or on the lack of one (retry.go), and hands the outcome
 // to a [Sink]. What it does depends on the request's state, and state.go has them all.
 // Lookups go to any replica (readers.go), and a request about a spend in flight goes
-// nowhere (join.go). It routes by a [View] of the rounds and the nodes.
+// nowhere (join.go). None about an accepted spend is refused for overload (inquiry.go).
+// It routes by a [View] of the rounds and the nodes.
 // Neither starts a goroutine or a timer: their [Host] gives them time and carries
 // their messages, so the simulation runs the code that a gateway does.
 //
@@ -69,12 +70,13 @@ type Dispatcher struct {
 	tip   *Tip    // the one that the routes follow
 	table table
 	// first has the slot of the spend that others of its state may join.
-	first   map[proof.Hash]uint32
-	claims  claims
-	routes  []*route
-	owners  [proof.Subtrees]*route // by the first byte of an ID
-	readers map[uint32]*reader     // those of every route, by path
-	paths   uint32                 // how many paths the pipes and readers have had
+	first     map[proof.Hash]uint32
+	claims    claims
+	routes    []*route
+	owners    [proof.Subtrees]*route // by the first byte of an ID
+	readers   map[uint32]*reader     // those of every route, by path
+	paths     uint32                 // how many paths the pipes and readers have had
+	inquiries []inquiry              // that await their answers, oldest first
 
 	soonestRound uint64 // no request awaits an earlier one
 	sweepFrom    int    // the slot at which the sweep goes on
@@ -85,6 +87,8 @@ type Dispatcher struct {
 type Submission struct {
 	Order
 	To Sink
+	// Refusal is set if the gateway has no room for it, unless it is about an accepted spend.
+	Refusal *pb.Failure
 }
 
 // New returns a dispatcher with nothing pending.
@@ -110,7 +114,12 @@ func New(c Config) *Dispatcher {
 func (d *Dispatcher) Submit(batch []Submission) {
 	d.now = d.host.Elapsed()
 	for i := range batch {
-		d.begin(d.table.add(&batch[i].Order, batch[i].To))
+		r := d.table.add(&batch[i].Order, batch[i].To)
+		if why := batch[i].Refusal; why != nil {
+			d.shed(r, why)
+		} else {
+			d.begin(r)
+		}
 	}
 	d.flush()
 }

@@ -15,7 +15,7 @@ import pb "keelstone.example/keelstone/api/keelstone/v1"
 func (d *Dispatcher) begin(r *request) {
 	r.wantedAt = d.now
 	slot, taken := d.first[r.ID]
-	joined := taken && d.join(r, d.table.at(slot))
+	joined := taken && slot != r.slot && d.join(r, d.table.at(slot))
 	if joined {
 		return
 	}

@@ -59,8 +59,9 @@ type Sink interface {
 // request is a pending order. It holds no pointers, so the collector skips the table.
 type request struct {
 	Order
-	state state
-	try   uint8 // tells its present try from earlier ones; probeTry until the first
+	state    state
+	standing standing
+	try      uint8 // tells its present try from earlier ones; probeTry until the first
 	// unanswered has a bit for each try until the shard says that it logged nothing of it.
 	unanswered uint32
 
@@ -74,7 +75,6 @@ type request struct {
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.
 	toLeader, toReader sent
-	firstSent          Instant
 	awaited            uint64 // the round at which it needs attention, or noRound
 	// The path in whose queue it waits, if any; and the path and count of its last try or probe.
 	waitingOn, pushedOn uint32

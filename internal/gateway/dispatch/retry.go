@@ -20,6 +20,7 @@ func (d *Dispatcher) sweep() {
 	if d.sweepFrom == 0 {
 		d.reroute() // nodes also go down by falling silent
 	}
+	d.endLateInquiries()
 	attended := 0
 	for n, due := 0, d.table.due; n < len(due); n++ {
 		slot := (d.sweepFrom + n) % len(due)
@@ -44,6 +45,7 @@ func (d *Dispatcher) attend(r *request) {
 	rt := d.owners[r.ID[0]]
 	d.table.due[r.slot], r.awaited = d.now+recheckEvery, noRound
 	switch {
+	case r.standing == inquiring:
 	case r.state.joined():
 		d.attendJoined(r)
 	case r.state.logged():
@@ -64,9 +66,21 @@ func (d *Dispatcher) lost(rt *route, at Instant) bool {
 	return rt.servedUpTo-at >= resendAfter || d.now-max(at, rt.servedAt) >= resendAfter
 }
 
+// noteServed takes an answer to one of r's tries. Only the latest has its time kept.
+func (rt *route) noteServed(r *request, try uint8, now Instant) {
+	rt.servedAt = now
+	latest := r.toLeader
+	if r.Lookup {
+		latest = r.toReader
+	}
+	if try == r.try && latest.open {
+		rt.servedUpTo = max(rt.servedUpTo, latest.at)
+	}
+}
+
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
-	justArrived := !r.tried() && r.waitingOn == 0 && !p.releasing
+	justArrived := !r.tried() && r.standing != owed && r.waitingOn == 0 && !p.releasing
 	return justArrived && p.clogged(d.now)
 }
 
@@ -88,7 +102,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
 	case r.state == lookingUp && d.findsQueueFull(r, p):
-		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
+		d.shed(r, Overloaded)
 	case !d.asking(r, rt) && p.clear(r, d.now):
 		d.send(r, rt, p)
 	}
@@ -110,7 +124,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	case d.now > end || d.leaderless(rt):
 		d.giveUp(r, shardDown)
 	case d.findsQueueFull(r, p):
-		d.giveUp(r, Overloaded)
+		d.shed(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)
 	case rt.withLeader(r) && !d.lost(rt, r.toLeader.at):

@@ -16,13 +16,14 @@ type route struct {
 	// Spends go to the leader, and the rest to the readers. owed carries the
 	// questions about accepted spends, which must not queue behind other lookups.
 	spends, lookups, owed pipe
+	inquiry               inquiry // the batch that has yet to be sent
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
 	readers    []*reader
 	moved      bool // its requests are to be revisited
 
-	// When the shard last served a request, and when the newest that it has served was first sent.
+	// When the shard last served a request, and when the newest try that it has served was sent.
 	servedAt, servedUpTo Instant
 
 	// The longest that a spend has waited for a proof from the newest round to give any.
@@ -58,7 +59,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, leaderSeen: d.now,
+		shard: shard, leaderSeen: d.now, servedAt: d.now, servedUpTo: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
@@ -129,8 +130,6 @@ func (d *Dispatcher) awaitRound(r *request, round uint64) {
 func (d *Dispatcher) send(r *request, rt *route, p *pipe) {
 	if r.tried() {
 		d.meter.Resent()
-	} else {
-		r.firstSent = d.now
 	}
 	r.nextTry()
 	if r.Lookup {
@@ -160,6 +159,7 @@ func (d *Dispatcher) flush() {
 		for _, p := range rt.pipes() {
 			d.flushPipe(rt, p)
 		}
+		d.flushInquiry(rt)
 	}
 }
 

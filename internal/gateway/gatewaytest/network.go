@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -35,6 +36,7 @@ type Network struct {
 	tree      *chaintest.Tree
 	bound     map[proof.Hash]proof.Hash
 	first     map[proof.Hash]*Entry
+	passes    passes.Table
 	handovers []proof.Handover
 }
 
@@ -49,7 +51,7 @@ type Gateway struct {
 func New(t testing.TB, shards, gateways int) *Network {
 	n := &Network{
 		t: t, roster: &roster.Roster{}, gateways: map[string]*Gateway{},
-		bound: map[proof.Hash]proof.Hash{}, first: map[proof.Hash]*Entry{},
+		bound: map[proof.Hash]proof.Hash{}, first: map[proof.Hash]*Entry{}, passes: passes.New(1 << 16),
 		Chain: chaintest.New("gatewaytest", proof.EmptyRoots(), 0),
 	}
 	network := n.Chain.Network

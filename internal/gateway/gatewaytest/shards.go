@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -70,6 +71,8 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 			data = wire.AppendAnswer(data, tag, kind, n.tree.Prove(id))
 		}
 		reply(n.answers(data))
+	case *wire.Inquiry:
+		reply(m.Answer(n.passes.Use))
 	case *wire.LatestRequest:
 		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
 	case *wire.RoundsRequest:
@@ -124,6 +127,7 @@ func (n *Network) admit(data []byte, at roster.Node, w waiter) []byte {
 	} else {
 		w.entry = &Entry{w.spend, proof.Position{Term: s.Term, Index: uint64(len(s.Log) + 1)}, latest.Header.Round + 10}
 		s.Log, n.first[id] = append(s.Log, w.entry), w.entry
+		n.passes.Grant(passes.KeyOf(&id))
 	}
 	s.waiters = append(s.waiters, w)
 	if w.entry.Spend != w.spend {

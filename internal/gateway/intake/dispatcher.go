@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
@@ -17,6 +18,9 @@ func (meter) Resent() { resentTotal.Inc() }
 
 func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration) {
 	countFinal(final, lookup, waited)
+	if final.Failure == Busy || final.Failure == wasteful {
+		return // it was never admitted
+	}
 	m.shards.finished.Add(1)
 	switch {
 	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending:
@@ -41,8 +45,10 @@ type dispatcher struct {
 
 	pending atomic.Int64 // in the inbox or with logic
 	batches chan postedBatch
-	nudged  chan struct{}
-	stopped <-chan struct{}
+	// recognized is apart from batches, so that refusals do not wait behind a round's proofs.
+	recognized chan *wire.Recognized
+	nudged     chan struct{}
+	stopped    <-chan struct{}
 	// oldest is when the answers in hand were posted, or zero if none waits.
 	oldest atomic.Int64
 
@@ -61,6 +67,7 @@ func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher 
 	return &dispatcher{
 		timing:     config.Timing,
 		batches:    make(chan postedBatch, maxAnswerBatches),
+		recognized: make(chan *wire.Recognized, maxAnswerBatches),
 		nudged:     make(chan struct{}, 1),
 		stopped:    stopped,
 		busyUntil:  clock.Already,
@@ -69,11 +76,11 @@ func newDispatcher(config dispatch.Config, stopped <-chan struct{}) *dispatcher 
 	}
 }
 
-// submit takes an order that has been admitted.
-func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink) {
+// submit takes an order, with its refusal if it has not been admitted.
+func (d *dispatcher) submit(o *dispatch.Order, to dispatch.Sink, refusal *pb.Failure) {
 	d.pending.Add(1)
 	d.inboxMu.Lock()
-	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to})
+	d.inbox = append(d.inbox, dispatch.Submission{Order: *o, To: to, Refusal: refusal})
 	first, busyUntil := len(d.inbox) == 1, d.busyUntil
 	d.inboxMu.Unlock()
 	if !first {
@@ -107,6 +114,8 @@ func (d *dispatcher) run() {
 			d.takeInbox()
 		case b := <-d.batches:
 			d.takeAnswers(b)
+		case m := <-d.recognized:
+			d.logic.TakeRecognized(m)
 		case <-d.nudged:
 			d.logic.Reroute()
 		case <-sweepTimer.C:

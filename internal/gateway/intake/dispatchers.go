@@ -3,6 +3,7 @@ package intake
 import (
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/proof"
@@ -29,6 +30,14 @@ func (in *Intake) Post(b dispatch.Batch) {
 		if named[i] {
 			d.post(b)
 		}
+	}
+}
+
+// PostRecognized hands the answer to an inquiry to its dispatcher. If that has no room, the inquiry times out.
+func (in *Intake) PostRecognized(m *wire.Recognized) {
+	select {
+	case in.dispatchers.all[dispatch.Addressee(m)%len(in.dispatchers.all)].recognized <- m:
+	default:
 	}
 }
 

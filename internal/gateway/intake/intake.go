@@ -15,6 +15,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/admission"
 	"keelstone.example/keelstone/internal/gateway/clock"
@@ -41,17 +42,17 @@ type Intake struct {
 	shards      shardWatch
 	stopped     chan struct{}
 
-	passes *admission.Passes
 	// outOfMemory is set while not even a pass lets a request in.
 	outOfMemory atomic.Bool
 
 	mu         sync.Mutex
 	controller *admission.Controller
+	passes     passes.Table // of the spends that it has admitted
 }
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
-	in := &Intake{passes: admission.NewPasses(), controller: admission.New(config.RoundLength), stopped: make(chan struct{})}
+	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{})}
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
 		logic := dispatch.Config{
 			View: config.View, Meter: meter{&in.shards}, Timing: dispatch.TimingFor(config.RoundLength),
@@ -80,31 +81,35 @@ func (in *Intake) Strained() bool {
 	return in.controller.Full(clock.Now())
 }
 
-// Submit passes an order to the shards, or says why it is refused. The sink must
-// call the caller's Withhold and Note.
-func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
+// Submit passes an order to the shards, or says why it is refused at once. The sink must
+// call the caller's Withhold and Note. Without room, an order goes only as far as to ask
+// whether it is about an accepted spend. Then admitted is false, and the sink gets any refusal.
+func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	o.Born = clock.Now()
-	why := from.Admit(!o.Lookup)
+	why = from.Admit(!o.Lookup)
 	if why == nil {
-		why = in.Offer(from, o, to)
+		admitted, why = in.Offer(from, o, to)
 	}
 	if why != nil {
 		CountRefusal(why, o.Lookup)
 	}
-	return why
+	return admitted, why
 }
 
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
 // limits, and that counts its own refusals.
-func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink) *pb.Failure {
-	if why := in.Admit(from, o.Born, o.ID); why != nil {
-		return why
+func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
+	in.mu.Lock()
+	why = in.admit(from, o.Born, o.ID)
+	if why == nil && !o.Lookup {
+		in.passes.Grant(passes.KeyOf(&o.ID))
 	}
-	if !o.Lookup {
-		in.passes.Grant(o.ID)
+	in.mu.Unlock()
+	if why != nil && in.outOfMemory.Load() {
+		return false, why
 	}
-	in.Enter(o, to)
-	return nil
+	in.dispatchers.of(o).submit(o, to, why)
+	return why == nil, nil
 }
 
 // Admit says why there is no room for a request about one or more states, or returns nil.
@@ -112,6 +117,11 @@ func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink
 func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	return in.admit(from, now, ids...)
+}
+
+// admit is Admit for a caller that holds mu.
+func (in *Intake) admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	verdict := in.controller.Admit(now, from.Waste(), rand.Float64())
 	switch {
 	case verdict == admission.Admitted:
@@ -130,11 +140,11 @@ func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Has
 
 // usePasses reports whether every one of the states had a pass.
 func (in *Intake) usePasses(ids []proof.Hash) bool {
-	return !in.outOfMemory.Load() && !slices.ContainsFunc(ids, func(id proof.Hash) bool { return !in.passes.Use(id) })
+	return !in.outOfMemory.Load() && !slices.ContainsFunc(ids, func(id proof.Hash) bool { return !in.passes.Use(passes.KeyOf(&id)) })
 }
 
 // Enter passes an order that Admit has let in to the shards.
-func (in *Intake) Enter(o *dispatch.Order, to dispatch.Sink) { in.dispatchers.of(o).submit(o, to) }
+func (in *Intake) Enter(o *dispatch.Order, to dispatch.Sink) { in.dispatchers.of(o).submit(o, to, nil) }
 
 // AdmitsHandshake reports whether there is room for a new client's key exchange.
 func (in *Intake) AdmitsHandshake() bool {

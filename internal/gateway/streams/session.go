@@ -145,7 +145,8 @@ func (s *session) admit(r *pb.StreamRequest, now clock.Instant) *pb.Failure {
 	if owed > maxStreamPending {
 		return dispatch.Overloaded
 	}
-	return s.intake.Offer(s.caller, &o, s.outbox)
+	_, why := s.intake.Offer(s.caller, &o, s.outbox)
+	return why
 }
 
 var heartbeat = []*pb.Batch{new(pb.Batch)}

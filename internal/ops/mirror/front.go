@@ -157,6 +157,8 @@ func (f *Front) answer(m any) any {
 			reply.Data = wire.AppendAnswer(reply.Data, tag, wire.Refused, []byte{byte(wire.NoQuorum)})
 		}
 		return reply
+	case *wire.Inquiry:
+		return &wire.Recognized{Tag: m.Tag} // a mirror accepts nothing
 	case *wire.Lookup:
 		return f.lookUp(m)
 	case *wire.RoundsRequest:

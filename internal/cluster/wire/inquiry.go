@@ -1,0 +1,32 @@
+package wire
+
+import "keelstone.example/keelstone/internal/cluster/passes"
+
+func init() {
+	Register[Inquiry]()
+	Register[Recognized]()
+}
+
+// Inquiry asks any replica which of up to MaxEntrySpends states have a spend that
+// its shard has lately accepted. A gateway sends it for the requests that it would refuse.
+type Inquiry struct {
+	Tag    uint64 // that of the first request
+	States []passes.Key
+}
+
+// Recognized answers an Inquiry.
+type Recognized struct {
+	Tag    uint64
+	Places []int // in Inquiry.States, rising
+}
+
+// Answer returns the answer to m.
+func (m *Inquiry) Answer(accepted func(passes.Key) bool) *Recognized {
+	answer := &Recognized{Tag: m.Tag}
+	for place, key := range m.States {
+		if accepted(key) {
+			answer.Places = append(answer.Places, place)
+		}
+	}
+	return answer
+}

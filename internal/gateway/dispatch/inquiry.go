@@ -1,0 +1,98 @@
+package dispatch
+
+import (
+	"slices"
+	"time"
+
+	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/passes"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// A poll or a retry of an accepted spend must be answered however busy the gateway or the shard
+// is, and another gateway may have taken that spend. So before a request is refused for overload,
+// a follower is asked whether it knows the state. That takes 9 bytes, and no proof, signature
+// check or disk read. A replica says yes only a few times for each spend (package passes), so
+// this is no way round admission. journal/accepted-questions.md has the alternatives.
+
+// inquiryWait is how long a refusal waits for that answer.
+const inquiryWait = 500 * time.Millisecond
+
+// standing is what an inquiry has found of a request.
+type standing uint8
+
+const (
+	unasked standing = iota
+	inquiring
+	owed // its state has an accepted spend
+)
+
+// inquiry is a batch of requests that are refused unless a replica knows their states.
+type inquiry struct {
+	tags     []uint64
+	refusals []*pb.Failure
+	states   []passes.Key
+	sentAt   Instant
+}
+
+// shed refuses a request of which nothing was logged, unless it turns out to be about an accepted spend.
+func (d *Dispatcher) shed(r *request, why *pb.Failure) {
+	rt := d.owners[r.ID[0]]
+	if r.standing != unasked || len(rt.readers) == 0 {
+		d.finish(r, Refused(why), d.timing.BriefHold)
+		return
+	}
+	d.stopAsking(r)
+	r.standing, d.table.due[r.slot] = inquiring, never
+	q := &rt.inquiry
+	q.tags, q.refusals, q.states = append(q.tags, r.tag(probeTry)), append(q.refusals, why), append(q.states, passes.KeyOf(&r.ID))
+	if len(q.tags) == wire.MaxEntrySpends {
+		d.flushInquiry(rt)
+	}
+}
+
+func (d *Dispatcher) flushInquiry(rt *route) {
+	q := rt.inquiry
+	if len(q.tags) == 0 {
+		return
+	}
+	rt.inquiry, q.sentAt = inquiry{}, d.now
+	d.inquiries = append(d.inquiries, q)
+	d.host.Send(d.bestReader(rt).Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
+}
+
+// TakeRecognized acts on a replica's answer to an inquiry.
+func (d *Dispatcher) TakeRecognized(m *wire.Recognized) {
+	d.now = d.host.Elapsed()
+	if i := slices.IndexFunc(d.inquiries, func(q inquiry) bool { return q.tags[0] == m.Tag }); i >= 0 {
+		d.endInquiry(i, m.Places)
+	}
+	d.flush()
+}
+
+// Addressee returns the number of the dispatcher that an answer is for.
+func Addressee(m *wire.Recognized) int { return int(tableOf(m.Tag)) }
+
+func (d *Dispatcher) endLateInquiries() {
+	for len(d.inquiries) > 0 && d.now-d.inquiries[0].sentAt >= inquiryWait {
+		d.endInquiry(0, nil)
+	}
+}
+
+func (d *Dispatcher) endInquiry(i int, recognized []int) {
+	q := d.inquiries[i]
+	d.inquiries = slices.Delete(d.inquiries, i, i+1)
+	for place, tag := range q.tags {
+		r, _ := d.table.find(tag)
+		_, known := slices.BinarySearch(recognized, place)
+		switch {
+		case r == nil: // an earlier try has been answered meanwhile
+		case known:
+			r.standing = owed
+			r.apply(onPoll)
+			d.begin(r)
+		default:
+			d.finish(r, Refused(q.refusals[place]), 0) // it has its batch-mates for company
+		}
+	}
+}

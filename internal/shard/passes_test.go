@@ -1,0 +1,31 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/passes"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+)
+
+func TestEveryReplicaKnowsAnAcceptedSpendAFewTimes(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound := n.certify(1, 1)[0]
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	waiting := n.submit(n.fresh(1)...)
+	n.await("it is accepted", waiting, accepted)
+	n.Run(300 * time.Millisecond)
+	states := []passes.Key{passes.KeyOf(&bound.id), passes.KeyOf(new(hashOf("never spent"))), passes.KeyOf(&waiting[0].id)}
+	for _, node := range n.Roster.Replicas(0) {
+		for asked := range passes.Each + 1 {
+			n.gateway.Env.Send(node.Name, &wire.Inquiry{States: states})
+			n.Run(20 * time.Millisecond)
+			if slices.Equal(n.recognized, []int{0, 2}) != (asked < passes.Each) {
+				t.Fatalf("after %d inquiries, %s knows %v", asked, node.Name, n.recognized)
+			}
+		}
+	}
+}
