@@ -63,7 +63,8 @@ func (d *Dispatcher) attend(r *request) {
 // is still serving requests of about that time is only behind, or its link is, and a second copy
 // would draw a second proof into the same queue.
 func (d *Dispatcher) lost(rt *route, at Instant) bool {
-	return rt.servedUpTo-at >= resendAfter || d.now-max(at, rt.servedAt) >= resendAfter
+	passedBy, silentFor := max(rt.servedUpTo-at, 0), d.now-max(at, rt.servedAt)
+	return passedBy+silentFor >= resendAfter
 }
 
 // noteServed takes an answer to one of r's tries. Only the latest has its time kept.
