@@ -39,7 +39,7 @@ func (g *Gateway) UseUpRate() {
 		g.intake.Observe(admission.Signs{Link: time.Hour})
 	}
 	for range 1000 {
-		g.intake.Offer(new(access.Caller), &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})
+		g.intake.Offer(new(access.Caller), 0, &dispatch.Order{Lookup: true, Born: clock.Now()}, goneSink{})
 	}
 }
 

@@ -35,6 +35,14 @@ type Signs struct {
 	Finished int64
 }
 
+// Client is what is known of a request's sender.
+type Client struct {
+	// Waste is its [Waste.Share].
+	Waste float64
+	// Unsent is how long its connection needs to send all that it is owed.
+	Unsent time.Duration
+}
+
 // Verdict is what becomes of a request.
 type Verdict uint8
 
@@ -49,6 +57,8 @@ const (
 	// Requests may wait maxWait for a core, which is short, as probes and refusals wait as
 	// long. They may be admitted maxBurst ahead of the rate. At twice either, none is.
 	maxWait, maxBurst = 150 * time.Millisecond, 100 * time.Millisecond
+	// A connection may be owed what it can send in maxUnsentRounds. At twice that, it gets no more.
+	maxUnsentRounds = 1.5
 	// usedShare of the pace is admitted. The rest pays for refusals, and for catching up.
 	usedShare = 0.95
 	// minRate lets through the requests by which the gateway learns that it has recovered.
@@ -171,19 +181,19 @@ func (c *Controller) fullness(now time.Duration) float64 {
 // Full reports whether ordinary requests are being refused.
 func (c *Controller) Full(now time.Duration) bool { return c.fullness(now) > 1 }
 
-// Admit judges a request of a caller with this [Waste.Share], by a lot drawn from 0 to 1.
+// Admit judges a request by a lot drawn from 0 to 1.
 // The most wasteful lose nearly all of theirs before an ordinary caller loses one.
 //
 // The chance of a refusal starts gently. Each makes its client hold back, and
 // clients that were all refused at once would leave the gateway idle.
-func (c *Controller) Admit(now time.Duration, waste, lot float64) Verdict {
+func (c *Controller) Admit(now time.Duration, from Client, lot float64) Verdict {
 	c.judged++
-	fullness := c.fullness(now)
+	fullness := max(c.fullness(now), from.Unsent.Seconds()/(maxUnsentRounds*c.window.Seconds()))
 	switch {
 	case lot < chance(fullness):
 		c.link.now.refused++
 		return Busy
-	case lot < chance(fullness*(1+waste)):
+	case lot < chance(fullness*(1+from.Waste)):
 		return Wasteful
 	}
 	c.Charge(now)

@@ -78,7 +78,7 @@ func (m *machine) offer(perSecond float64, seconds int) (o outcome) {
 		}
 		halves := 2 * m.capacity / 1000
 		for ; halves >= 1 && m.unread.take(1) > 0; halves-- {
-			if m.Admit(m.now, 0, m.lots.Float64()) == admission.Admitted {
+			if m.Admit(m.now, admission.Client{}, m.lots.Float64()) == admission.Admitted {
 				m.waiting++
 			} else {
 				o.refused++
@@ -147,7 +147,7 @@ func (o *observer) observe(s admission.Signs, perSecond int, lasting time.Durati
 		calls := perSecond * int(o.Interval()) / int(time.Second)
 		o.now += o.Interval()
 		for range calls {
-			o.Admit(o.now, 0, 1)
+			o.Admit(o.now, admission.Client{}, 1)
 		}
 		o.finished += int64(calls)
 		s.Finished = o.finished
@@ -203,7 +203,7 @@ func TestTheWastefulAreRefusedFirst(t *testing.T) {
 	} {
 		controller := admission.New(time.Second)
 		controller.Observe(0, c.signs)
-		ordinary, wasteful := controller.Admit(0, 0, 0.001), controller.Admit(0, 0.98, 0.9)
+		ordinary, wasteful := controller.Admit(0, admission.Client{}, 0.001), controller.Admit(0, admission.Client{Waste: 0.98}, 0.9)
 		if ordinary != c.ordinary || wasteful != c.wasteful {
 			t.Errorf("%+v: got %v and %v", c.signs, ordinary, wasteful)
 		}
@@ -240,7 +240,7 @@ func TestRefusalsStartGentlyAndWithHellos(t *testing.T) {
 	}
 	unread.observe(admission.Signs{Requests: 195 * time.Millisecond}, 0, time.Second)
 	for name, o := range map[string]observer{"over the rate": overRate, "waiting for a core": unread} {
-		if o.Greets(o.now, 0.7) || o.Admit(o.now, 0, 0.01) != admission.Busy || o.Admit(o.now, 0, 0.05) != admission.Admitted {
+		if o.Greets(o.now, 0.7) || o.Admit(o.now, admission.Client{}, 0.01) != admission.Busy || o.Admit(o.now, admission.Client{}, 0.05) != admission.Admitted {
 			t.Errorf("a little %s, want a few calls refused, and most hellos", name)
 		}
 	}
@@ -254,7 +254,7 @@ func TestAFloodOfBundlesIsHeldToTheRate(t *testing.T) {
 	}
 	c.Observe(0, admission.Signs{})
 	for now := time.Duration(0); now < seconds*time.Second; now += time.Millisecond {
-		if c.Admit(now, 0, rand.Float64()) == admission.Admitted {
+		if c.Admit(now, admission.Client{}, rand.Float64()) == admission.Admitted {
 			c.ChargeRest(states - 1)
 			admitted += states
 		}

@@ -48,6 +48,7 @@ type Conn struct {
 	*cork.Conn
 	// Pace suits it to a long life of small messages.
 	Pace     func()
+	socket   net.Conn
 	all      *table
 	address  netip.Addr
 	proxy    bool // it is a trusted one's, and so speaks for many
@@ -94,7 +95,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	// WebSockets and HTTP/2 have pings for this, but a stream over HTTP/1.1 has nothing else.
 	tcpopt.GiveUpAfter(socket, VanishedAfter)
 	beneath := paced.New(socket)
-	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now()}
+	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now()}
 	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // no proxy, if it is not an IP address
 	c.turnBegan, c.proxy = c.born, l.all.proxies.trust(remote.Addr())
 	l.all.mu.Lock()
@@ -173,6 +174,10 @@ func (c *Conn) ExpectAnswer(bytes int) {
 		c.Expect(bytes)
 	}
 }
+
+// LimitUnsent keeps a stream's answers out of the kernel until they can be sent, so that
+// admission sees them wait, and their caller pays for them. Call it before Pace.
+func (c *Conn) LimitUnsent() { tcpopt.LimitUnsent(c.socket, maxFrameBytes) }
 
 // BeginCall notes that a request's headers have arrived, and from whom. It
 // returns the bytes that came with them, which the connection stops paying for.

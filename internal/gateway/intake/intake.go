@@ -88,7 +88,7 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 	o.Born = clock.Now()
 	why = from.Admit(!o.Lookup)
 	if why == nil {
-		admitted, why = in.Offer(from, o, to)
+		admitted, why = in.Offer(from, 0, o, to)
 	}
 	if why != nil {
 		CountRefusal(why, o.Lookup)
@@ -97,10 +97,10 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 }
 
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
-// limits, and that counts its own refusals.
-func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
+// limits, and that counts its own refusals. unsent is as in [admission.Client].
+func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
 	in.mu.Lock()
-	why = in.admit(from, o.Born, o.ID)
+	why = in.admit(admission.Client{Waste: from.Waste(), Unsent: unsent}, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}
@@ -117,12 +117,12 @@ func (in *Intake) Offer(from *access.Caller, o *dispatch.Order, to dispatch.Sink
 func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.admit(from, now, ids...)
+	return in.admit(admission.Client{Waste: from.Waste()}, now, ids...)
 }
 
 // admit is Admit for a caller that holds mu.
-func (in *Intake) admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
-	verdict := in.controller.Admit(now, from.Waste(), rand.Float64())
+func (in *Intake) admit(from admission.Client, now clock.Instant, ids ...proof.Hash) *pb.Failure {
+	verdict := in.controller.Admit(now, from, rand.Float64())
 	switch {
 	case verdict == admission.Admitted:
 	case in.usePasses(ids):

@@ -37,6 +37,7 @@ func (all *Service) ServeSocket(w http.ResponseWriter, r *http.Request) {
 	}
 	c := &socketCarrier{conn: conn}
 	defer conn.Close()
+	conns.FromContext(r.Context()).LimitUnsent()
 	conns.FromContext(r.Context()).Pace()
 	conn.SetReadLimit(pb.MaxRequestBytes)
 	stopWatching := c.watch(conns.FromContext(r.Context()).Drop)
@@ -123,6 +124,7 @@ func (c *socketCarrier) abort() {
 // ServeGRPC serves Exchange over gRPC, or Connect's own streaming protocol.
 func (all *Service) ServeGRPC(ctx context.Context, stream *connect.BidiStream[pb.Batch, pb.Batch]) error {
 	v := guard.CallOf(ctx)
+	v.Conn.LimitUnsent()
 	err := all.exchange(&grpcCarrier{conn: stream.Conn(), control: v.Control}, v.Caller)
 	var malformed *malformedError
 	switch {

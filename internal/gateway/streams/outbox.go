@@ -188,6 +188,23 @@ func (o *outbox) release(chunks []*pb.Batch) {
 	o.mu.Unlock()
 }
 
+// usualAnswer is about the bytes of an answer with its proof.
+const usualAnswer = 1 << 10
+
+// toSend estimates the bytes that the stream's requests so far have yet to be sent.
+func (o *outbox) toSend() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.backlog + usualAnswer*int(o.owed.Load())
+}
+
+// waiting reports whether there are answers for the writer.
+func (o *outbox) waiting() bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.chunks) > 0 && o.due == clock.Already
+}
+
 // flush wakes the writer now.
 func (o *outbox) flush() {
 	o.mu.Lock()

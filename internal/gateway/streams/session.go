@@ -37,6 +37,7 @@ type session struct {
 	probes       *rate.Limiter // messages that hold no request
 	draining     atomic.Bool   // the client has sent its last request
 	writingSince atomic.Int64  // an instant; zero between writes
+	drain        drain
 }
 
 var errFlooding = errors.New(access.Flooding.Message)
@@ -106,6 +107,7 @@ func (s *session) read() error {
 // admitAll admits or refuses each request of a message, and counts them.
 func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 	now := clock.Now()
+	wait := s.drain.wait(now, s.toSend())
 	var r pb.StreamRequest
 	for ; len(message) > 0; requests++ {
 		var item []byte
@@ -120,7 +122,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		if err != nil {
 			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
 		}
-		why := s.admit(&r, now)
+		why := s.admit(&r, now, wait)
 		if why != nil {
 			intake.CountRefusal(why, len(r.StateId) > 0)
 			s.Deliver(r.Tag, dispatch.Refused(why), now, s.briefHold)
@@ -133,7 +135,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 }
 
 // admit passes a request to the dispatcher, or says why not.
-func (s *session) admit(r *pb.StreamRequest, now clock.Instant) *pb.Failure {
+func (s *session) admit(r *pb.StreamRequest, now clock.Instant, wait time.Duration) *pb.Failure {
 	owed := s.expect(now)
 	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
 	if why := s.caller.Admit(!o.Lookup); why != nil {
@@ -145,11 +147,9 @@ func (s *session) admit(r *pb.StreamRequest, now clock.Instant) *pb.Failure {
 	if owed > maxStreamPending {
 		return dispatch.Overloaded
 	}
-	_, why := s.intake.Offer(s.caller, &o, s.outbox)
+	_, why := s.intake.Offer(s.caller, wait, &o, s.outbox)
 	return why
 }
-
-var heartbeat = []*pb.Batch{new(pb.Batch)}
 
 func (s *session) write() error {
 	var chunks []*pb.Batch
@@ -162,7 +162,9 @@ func (s *session) write() error {
 		var settled bool
 		chunks, settled = s.take(chunks[:0])
 		err := s.send(chunks)
-		s.release(chunks)
+		if !s.waiting() {
+			s.drain.end()
+		}
 		if err != nil {
 			s.close()
 			return err
@@ -178,15 +180,23 @@ func (s *session) write() error {
 
 func (s *session) send(chunks []*pb.Batch) error {
 	if len(chunks) == 0 {
-		chunks = heartbeat
+		return s.sendMessage(nil) // a heartbeat
 	}
-	defer s.writingSince.Store(0)
-	for _, chunk := range chunks {
-		s.writingSince.Store(int64(clock.Now()))
-		if err := s.carrier.send(*chunk); err != nil {
+	for i, chunk := range chunks {
+		if err := s.sendMessage(*chunk); err != nil {
+			s.release(chunks[i:])
 			return err
 		}
+		s.release(chunks[i : i+1])
 	}
-	streamWritesTotal.Add(float64(len(chunks)))
 	return nil
+}
+
+func (s *session) sendMessage(message pb.Batch) error {
+	now := clock.Now()
+	s.writingSince.Store(int64(now))
+	defer s.writingSince.Store(0)
+	s.drain.note(now, len(message))
+	streamWritesTotal.Inc()
+	return s.carrier.send(message)
 }

@@ -9,6 +9,7 @@ import (
 const (
 	deferAccept, quickAck, holdSegments = lacking, lacking, lacking
 
-	giveUp     = unix.TCP_RXT_CONNDROPTIME
-	giveUpUnit = time.Second
+	unsentLimit = unix.TCP_NOTSENT_LOWAT
+	giveUp      = unix.TCP_RXT_CONNDROPTIME
+	giveUpUnit  = time.Second
 )

@@ -5,7 +5,7 @@ package tcpopt
 import "time"
 
 const (
-	deferAccept, quickAck, holdSegments, giveUp = lacking, lacking, lacking, lacking
+	deferAccept, quickAck, holdSegments, unsentLimit, giveUp = lacking, lacking, lacking, lacking, lacking
 
 	giveUpUnit = time.Second
 )

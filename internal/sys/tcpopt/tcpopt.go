@@ -25,3 +25,7 @@ func SendWithClose(conn net.Conn) { set(conn, holdSegments, 1) }
 
 // GiveUpAfter has the kernel end a connection whose peer leaves bytes unacknowledged for that long.
 func GiveUpAfter(conn net.Conn, wait time.Duration) { set(conn, giveUp, int(wait/giveUpUnit)) }
+
+// LimitUnsent makes writes wait while the kernel holds so many bytes that it has yet to send.
+// It would otherwise take megabytes, which hides a full link from the writer.
+func LimitUnsent(conn net.Conn, bytes int) { set(conn, unsentLimit, bytes) }
