@@ -5,6 +5,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/admission"
@@ -16,9 +17,9 @@ import (
 
 // What a gateway spends on a stream's request. Serving a spend takes 28 µs in all, and refusing one 4.
 const (
-	toRead, toDispatch   = 3 * time.Microsecond, 3 * time.Microsecond
-	toNotify, toSendBack = time.Microsecond, 20 * time.Microsecond // a reply with no proof, and one with
-	replyBytes           = 30
+	toRead, toDispatch     = 3 * time.Microsecond, 3 * time.Microsecond
+	toNotify, toSendBack   = time.Microsecond, 20 * time.Microsecond // a reply with no proof, and one with
+	replyBytes, proofBytes = 30, 1000
 
 	batchWait    = 6 * time.Millisecond
 	catchUpEvery = 250 * time.Millisecond
@@ -32,22 +33,23 @@ type gateway struct {
 	view       *dispatch.View
 	dispatcher *dispatch.Dispatcher
 	controller *admission.Controller
-	passes     *admission.Passes
+	passes     passes.Table
 
 	reading, writing queue // on the processor
 	socket           queue // on the link
 	inbox            []dispatch.Submission
 	sweepDue         dispatch.Instant
 
-	written     int64 // final answers of the dispatcher
-	refusedAt   time.Duration
-	outOfMemory bool
+	written      int64 // final answers of the dispatcher
+	unsentProofs int
+	refusedAt    time.Duration
+	outOfMemory  bool
 }
 
 func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 	round := env.Network.RoundLength
 	g := &gateway{
-		process: m.process, controller: admission.New(round), passes: admission.NewPasses(),
+		process: m.process, controller: admission.New(round), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
 	var err error
@@ -70,9 +72,6 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 // Elapsed implements dispatch.Host.
 func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
 
-// LinkLimited implements dispatch.Meter.
-func (g *gateway) LinkLimited() bool { return g.controller.LinkLimited() }
-
 // Resent implements dispatch.Meter.
 func (*gateway) Resent() {}
 
@@ -92,17 +91,27 @@ func (g *gateway) observe() {
 	})
 }
 
+// unsent is what each stream would find: they share the link evenly.
+func (g *gateway) unsent() time.Duration {
+	const minDrain = 300 * time.Millisecond
+	if g.socket.wait() < minDrain {
+		return 0
+	}
+	owed := g.dispatcher.Pending() + g.unsentProofs
+	return time.Duration(float64(owed*work.Scale*proofBytes) / g.m.link.capacity * float64(time.Second))
+}
+
 // admit is the intake's verdict on one request.
 func (g *gateway) admit(o *dispatch.Order, from *client) *pb.Failure {
-	verdict := g.controller.Admit(o.Born, from.waste.Share(), g.Rand().Float64())
+	verdict := g.controller.Admit(o.Born, admission.Client{Waste: from.waste.Share(), Unsent: g.unsent()}, g.Rand().Float64())
 	if verdict != admission.Admitted {
-		if g.outOfMemory || !g.passes.Use(o.ID) {
+		if g.outOfMemory || !g.passes.Use(passes.KeyOf(&o.ID)) {
 			return intake.Busy
 		}
 		g.controller.Charge(o.Born)
 	}
 	if !o.Lookup {
-		g.passes.Grant(o.ID)
+		g.passes.Grant(passes.KeyOf(&o.ID))
 	}
 	return nil
 }
@@ -111,11 +120,12 @@ func (g *gateway) admit(o *dispatch.Order, from *client) *pb.Failure {
 func (g *gateway) receive(o dispatch.Order, from *try) {
 	g.reading.add(work.Scale*toRead.Seconds(), func() {
 		o.Born = g.Elapsed()
-		if why := g.admit(&o, from.client); why != nil {
+		why := g.admit(&o, from.client)
+		if why != nil && g.outOfMemory {
 			g.write(dispatch.Refused(why), from, func() {})
 			return
 		}
-		g.inbox = append(g.inbox, dispatch.Submission{Order: o, To: sink{g, from}})
+		g.inbox = append(g.inbox, dispatch.Submission{Order: o, To: sink{g, from}, Refusal: why})
 		if len(g.inbox) == 1 {
 			g.After(batchWait, g.submit)
 		}
@@ -132,22 +142,28 @@ func (g *gateway) submit() {
 
 // write sends a reply to its client. A proof stands for one from a tree of the peak's size.
 func (g *gateway) write(reply dispatch.Reply, to *try, written func()) {
-	const proofBytes = 1000
 	cost, bytes := toNotify, replyBytes
 	if reply.Proof != nil {
 		cost, bytes = toSendBack, proofBytes
 	}
+	g.unsentProofs += bytes / proofBytes
 	g.writing.add(work.Scale*cost.Seconds(), func() {
 		written()
-		g.socket.add(float64(work.Scale*bytes), func() { to.hear(reply) })
+		g.socket.add(float64(work.Scale*bytes), func() {
+			g.unsentProofs -= bytes / proofBytes
+			to.hear(reply)
+		})
 	})
 }
 
 // Handle implements loop.Handler.
 func (g *gateway) Handle(from roster.Node, message any) {
-	if answers, ok := message.(*wire.Answers); ok {
-		g.dispatcher.TakeAnswers(g.view.Check(from, answers))
-	} else {
+	switch m := message.(type) {
+	case *wire.Answers:
+		g.dispatcher.TakeAnswers(g.view.Check(from, m))
+	case *wire.Recognized:
+		g.dispatcher.TakeRecognized(m)
+	default:
 		g.view.Handle(from, message)
 		g.dispatcher.Reroute()
 	}
@@ -181,7 +197,7 @@ func (s sink) Deliver(_ uint64, reply dispatch.Reply, _ dispatch.Instant, _ time
 		s.to.client.waste.Note(reply.ID, s.to.kind == forgery || s.to.kind == oldLookup || s.to.kind == replay)
 	}
 	s.write(reply, s.to, func() {
-		if final {
+		if final && reply.Failure != intake.Busy {
 			s.written++
 		}
 	})
