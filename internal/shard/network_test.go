@@ -36,8 +36,8 @@ type network struct {
 	gateway     *simloop.Node
 	verifier    *proof.Verifier
 	owner       ed25519.PrivateKey
-	recognized  []int      // of the last inquiry
-	requests    []*request // by tag
+	recognized  *wire.Recognized // the last to come
+	requests    []*request       // by tag
 	cut         proof.Cut
 	round       uint64
 	limits      flow.Limits                        // of replicas that start from now on
@@ -169,7 +169,7 @@ func (n *network) receive(from roster.Node, m any) {
 			n.cut, n.round = m.Round.Cut, m.Round.Header.Round
 		}
 	case *wire.Recognized:
-		n.recognized = m.Places
+		n.recognized = m
 	case *wire.Answers:
 		var certified *proof.Certified
 		var err error

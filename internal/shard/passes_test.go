@@ -22,9 +22,10 @@ func TestEveryReplicaKnowsAnAcceptedSpendAFewTimes(t *testing.T) {
 	for _, node := range n.Roster.Replicas(0) {
 		for asked := range passes.Each + 1 {
 			n.gateway.Env.Send(node.Name, &wire.Inquiry{States: states})
-			n.Run(20 * time.Millisecond)
-			if slices.Equal(n.recognized, []int{0, 2}) != (asked < passes.Each) {
-				t.Fatalf("after %d inquiries, %s knows %v", asked, node.Name, n.recognized)
+			n.recognized = nil
+			n.until("it answers", func() bool { return n.recognized != nil })
+			if slices.Equal(n.recognized.Places, []int{0, 2}) != (asked < passes.Each) {
+				t.Fatalf("after %d inquiries, %s knows %v", asked, node.Name, n.recognized.Places)
 			}
 		}
 	}

@@ -37,8 +37,8 @@ var messages = []listing{
 	{15, "wire.Submit", Data, from{gateway}},
 	{16, "wire.Lookup", Data, from{gateway}},
 	{17, "wire.Answers", Data, from{aggregator}},
-	{171, "wire.Inquiry", Control, from{gateway}},
-	{172, "wire.Recognized", Control, from{aggregator}},
+	{185, "wire.Inquiry", Control, from{gateway}},
+	{186, "wire.Recognized", Control, from{aggregator}},
 	{18, "wire.Status", Control, from{aggregator, certifier, checker, gateway}},
 
 	// A leader shows its slices to the certifiers.
