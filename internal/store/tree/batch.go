@@ -28,10 +28,10 @@ type Batch struct {
 
 var batches spare.List[Batch]
 
-// Open reads the buckets that Prove needs for these states. It passes over those for
-// which Prove fails in any case. Release the batch when its proofs are made.
+// Open reads the buckets of states for which Prove has said ErrNeedsRead. It passes over those
+// for which Prove now fails in any case. Release the batch when its proofs are made.
 func (s *Snapshot) Open(ids []proof.Hash) (*Batch, error) {
-	batch, err := s.open(ids, proofReads)
+	batch, err := s.open(ids, proofReads, func(*view, *bucket) bool { return false })
 	if err != nil {
 		return nil, err
 	}
@@ -57,7 +57,7 @@ func (s *Snapshot) ReadAndProve(id proof.Hash) (out []byte, leaf proof.Leaf, spe
 
 // Warm caches these states' buckets for Fork and Prove, and reads those that memory lacks.
 func (s *Snapshot) Warm(ids ...proof.Hash) error {
-	batch, err := s.open(ids, warmReads)
+	batch, err := s.open(ids, warmReads, (*view).openFromMemory)
 	if err != nil {
 		return err
 	}
@@ -68,10 +68,10 @@ func (s *Snapshot) Warm(ids ...proof.Hash) error {
 	return nil
 }
 
-func (s *Snapshot) open(ids []proof.Hash, counter prometheus.Counter) (*Batch, error) {
+func (s *Snapshot) open(ids []proof.Hash, counter prometheus.Counter, fromMemory func(*view, *bucket) bool) (*Batch, error) {
 	v, batch := s.view(), batches.Get()
 	batch.walker = insert.NewWalker(s.tree.shape)
-	batch.find(&v, ids)
+	batch.find(&v, ids, fromMemory)
 	err := v.openFromDisk(batch.unread, counter)
 	if err == nil {
 		err = batch.check()
@@ -83,8 +83,8 @@ func (s *Snapshot) open(ids []proof.Hash, counter prometheus.Counter) (*Batch, e
 	return batch, nil
 }
 
-// find takes each state's bucket once, and opens those that memory has.
-func (batch *Batch) find(v *view, ids []proof.Hash) {
+// find takes each state's bucket once, and opens those that fromMemory can.
+func (batch *Batch) find(v *view, ids []proof.Hash, fromMemory func(*view, *bucket) bool) {
 	if batch.buckets == nil {
 		batch.buckets = map[insert.Position]*bucket{}
 	}
@@ -99,7 +99,7 @@ func (batch *Batch) find(v *view, ids []proof.Hash) {
 		batch.all = append(batch.all, found)
 		b := &batch.all[len(batch.all)-1]
 		batch.buckets[b.at] = b
-		if !v.openForProof(b) {
+		if !fromMemory(v, b) {
 			n := min(b.count, len(room))
 			b.leaves, room = room[:0:n], room[n:]
 			batch.unread = append(batch.unread, b)
@@ -117,20 +117,17 @@ func (batch *Batch) check() error {
 	return nil
 }
 
-// tail returns a bucket's leaves from the first on, or more of them, and the chain before
-// those. It reports false if the batch, which may be nil, lacks that very bucket.
+// tail returns a bucket's leaves from the first on, and the chain before those.
+// It reports false if the batch, which may be nil, lacks that very bucket.
 func (batch *Batch) tail(want *bucket, first int) (chain proof.Hash, tail []proof.Leaf, ok bool) {
 	if batch == nil {
 		return chain, nil, false
 	}
-	switch b := batch.buckets[want.at]; {
-	case b == nil || b.chain != want.chain:
+	b := batch.buckets[want.at]
+	if b == nil || b.chain != want.chain {
 		return chain, nil, false
-	case b.steps == nil:
-		return chain, b.leaves, true
-	default:
-		return *batch.walker.Hash(b.steps[first]), b.leaves[first:], true
 	}
+	return *batch.walker.Hash(b.steps[first]), b.leaves[first:], true
 }
 
 // Release gives the batch's memory to the next.

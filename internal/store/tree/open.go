@@ -51,11 +51,6 @@ func (v *view) openFromMemory(b *bucket) bool {
 	return false
 }
 
-// openForProof is openFromMemory, which also tries the buckets that proofs need most.
-func (v *view) openForProof(b *bucket) bool {
-	return v.openFromMemory(b) || v.openFrom(b, v.snapshot.tree.hot.get(b.at))
-}
-
 // openFrom opens a bucket from the leaves that it or an ancestor once had.
 func (v *view) openFrom(b *bucket, known []proof.Leaf) bool {
 	if len(known) == b.count && v.trusts(b, known) {

@@ -91,9 +91,6 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 	var room tagRoom
 	f := layers.find(&id, &room)
 	b, tags := f.describe(&id), append(room[:0], f.tags...)
-	siblings := s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
-	v.unlock(id[0])
-
 	needed := b.count - proof.FindTag(tags, shape.Tag(id))
 	chain, tail, ok := batch.tail(&b, b.count-needed)
 	if !ok {
@@ -105,11 +102,15 @@ func (s *Snapshot) Prove(dst []byte, id proof.Hash, batch *Batch) (out []byte, l
 		chain, ok = s.recentTail(&b, tail)
 	}
 	if !ok {
-		if !v.openForProof(&b) {
+		if !v.openFromMemory(&b) && !v.openFrom(&b, s.tree.hot.get(b.at)) {
+			v.unlock(id[0])
 			return dst, leaf, false, ErrNeedsRead
 		}
 		tail = b.leaves
 	}
+	siblings := s.appendSiblings(make([]proof.Hash, 0, usualDepth), layers, &id)
+	v.unlock(id[0])
+
 	for i := range tail {
 		if tail[i].ID == id {
 			leaf, spent = tail[i], true

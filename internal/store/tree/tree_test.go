@@ -304,9 +304,8 @@ func TestABatchReadsEachBucketOnceAndProvesAllItsStates(t *testing.T) {
 	for _, leaf := range w.store.All(0)[:2000] {
 		ids = append(ids, leaf.ID, twin(leaf).ID)
 		v := s.view()
-		if b, _ := v.bucketOf(&leaf.ID); !v.openFromMemory(&b) {
-			buckets[b.at] = true
-		}
+		b, _ := v.bucketOf(&leaf.ID)
+		buckets[b.at] = true
 	}
 	w.wantReads(int64(len(buckets)), func() {
 		batch, err := s.Open(ids)
