@@ -52,7 +52,7 @@ func TestSpendsThatWaitToBeScreenedAreBoundedInNumber(t *testing.T) {
 	n.slowJobs[n.leader(0)].each = time.Minute
 	flood := n.submit(slices.Repeat(n.fresh(1), flow.MaxArrivals+2*wire.MaxEntrySpends)...)
 	n.Run(50 * time.Millisecond)
-	if waiting := len(flood) - count(flood, wire.Refused); waiting < flow.MaxArrivals || waiting > flow.MaxArrivals+wire.MaxEntrySpends {
+	if waiting := len(flood) - count(flood, wire.Refused); waiting < flow.MaxArrivals*9/10 || waiting > flow.MaxArrivals {
 		t.Fatalf("%d wait", waiting)
 	}
 }

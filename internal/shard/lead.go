@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
@@ -77,10 +76,6 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		late := r.term.late(verdict.Bottleneck)
 		otherCause := r.term.othersLate || !r.hearsSequencer(now) || r.hindrance != ""
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
-		refused := r.term.flow.TakeRefused()
-		if refused {
-			loop.Broadcast(r.env, roster.Except(r.env.Roster().Replicas(r.shard), r.env.Name), &wire.Flooded{})
-		}
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {

@@ -205,7 +205,7 @@ var bugs = append([]bug{
 	plant("last-audit-page-never-served",
 		"internal/shard/prove/pages.go", `if !p.owns(m.Start[0]) || m.To >`, `if m.Start[0] == 255 || !p.owns(m.Start[0]) || m.To >`),
 	plant("debt-without-bound",
-		"internal/shard/flow/admission.go", `max(d.credit, -rate*calmBurst.Seconds())`, `d.credit`).
+		"internal/shard/flow/bucket.go", `max(b.credit, -b.depth())`, `b.credit`).
 		by("internal/shard/flow", "TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly"),
 	plant("flipped-bits-not-corrected",
 		"internal/sys/disk/protected.go", `correct([blockSize]byte(buf))...`, `buf[:blockData]...`).in(sim.FlippedCertifiers),

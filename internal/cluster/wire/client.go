@@ -21,6 +21,8 @@ func init() {
 // spend again is always safe.
 type Submit struct {
 	Tags []uint64
+	// Withheld is how many spends the gateway has refused for the leader since its last Submit. See Flooded.
+	Withheld uint32
 	Bulk
 }
 

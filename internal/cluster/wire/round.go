@@ -141,5 +141,12 @@ type Health struct {
 	Cost    time.Duration // how badly it would serve, at its recent worst: see package lead
 }
 
-// Flooded tells the followers that their leader is refusing spends, so that the next one starts with its door half shut.
-type Flooded struct{}
+// Flooded says that a leader is offered more than it can take. Its followers hear it so that
+// the next leader starts at the rate that the shard has shown.
+type Flooded struct {
+	// Share is how many of every WholeShare new spends a gateway is to refuse at once.
+	Share uint16
+}
+
+// WholeShare is the Share that stands for all spends.
+const WholeShare = 10_000

@@ -29,6 +29,7 @@ func (d *Dispatcher) takeAnswers(b Batch) {
 		switch {
 		case r.state.joined(): // it has asked nothing
 		case r.Lookup:
+			rt.share.lookupTook = d.now - r.toReader.at
 			d.takeLookupAnswer(r, a, b.evidence, try == r.try && r.toReader.open)
 		case try == probeTry:
 			d.takeProbeAnswer(r, a, b.evidence)

@@ -23,6 +23,9 @@ type Report struct {
 	Node   roster.Node
 	at     Instant // zero after a broken connection
 	breaks uint64  // how often its connection has broken
+
+	share      uint16 // see share.go
+	shareUntil Instant
 }
 
 func (r Report) up(now Instant) bool { return r.at != 0 && now-r.at < downAfter }

@@ -81,8 +81,12 @@ func (rt *route) noteServed(r *request, try uint8, now Instant) {
 
 // findsQueueFull reports that a request has just arrived, at a pipe that is clogged.
 func (d *Dispatcher) findsQueueFull(r *request, p *pipe) bool {
-	justArrived := !r.tried() && r.standing != owed && r.waitingOn == 0 && !p.releasing
-	return justArrived && p.clogged(d.now)
+	return r.justArrived(p) && p.clogged(d.now)
+}
+
+// justArrived reports that a request is new to a pipe, and not known to be about an accepted spend.
+func (r *request) justArrived(p *pipe) bool {
+	return !r.tried() && r.standing != owed && r.waitingOn == 0 && !p.releasing
 }
 
 func (d *Dispatcher) attendLookup(r *request, rt *route) {
@@ -102,7 +106,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):
 		d.finish(r, Refused(shardDown), d.timing.BriefHold)
-	case r.state == lookingUp && d.findsQueueFull(r, p):
+	case r.state == lookingUp && (d.withholds(r, rt, p) || d.findsQueueFull(r, p)):
 		d.shed(r, Overloaded)
 	case !d.asking(r, rt) && p.clear(r, d.now):
 		d.send(r, rt, p)
@@ -124,7 +128,7 @@ func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	switch {
 	case d.now > end || d.leaderless(rt):
 		d.giveUp(r, shardDown)
-	case d.findsQueueFull(r, p):
+	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
 	case rt.withLeader(r) && d.now-r.toLeader.at < resendAfter:
 		d.table.due[r.slot] = min(r.toLeader.at+resendAfter, end)

@@ -20,6 +20,7 @@ type route struct {
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
+	share      share
 	readers    []*reader
 	moved      bool // its requests are to be revisited
 
@@ -43,7 +44,9 @@ func (d *Dispatcher) reroute() {
 			rt.moved = rt.moved || d.owners[i] != rt
 			d.owners[i] = rt
 		}
-		d.followLeader(rt, leaderOf(replicas[rt.shard]).target())
+		leader := leaderOf(replicas[rt.shard])
+		d.followLeader(rt, leader.target())
+		rt.share.follow(leader, d.now)
 		d.followReaders(rt, replicas[rt.shard])
 		moved = moved || rt.moved
 	}
@@ -169,7 +172,8 @@ func (d *Dispatcher) flushPipe(rt *route, p *pipe) {
 	}
 	tags, bulk := p.take()
 	if p == &rt.spends {
-		d.host.Send(p.to, &wire.Submit{Tags: tags, Bulk: bulk})
+		d.host.Send(p.to, &wire.Submit{Tags: tags, Withheld: rt.share.withheld, Bulk: bulk})
+		rt.share.withheld = 0
 		return
 	}
 	// Asking for the newest round makes a lookup reflect every proof that was given before it.

@@ -43,6 +43,8 @@ func (v *View) Handle(from roster.Node, m any) {
 		v.Nodes.report(from, *m)
 	case *wire.Probe:
 		v.host.Send(from.Name, &wire.ProbeAnswer{})
+	case *wire.Flooded:
+		v.Nodes.noteShare(from.Name, m.Share)
 	case *wire.Disconnected:
 		v.Nodes.lose(from.Name)
 	case *wire.Certified:

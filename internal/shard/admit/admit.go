@@ -74,7 +74,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	meters.Admitted.Add(float64(len(b.Leaves)))
 	a.batches = append(a.batches, b)
 	a.backlog += b.Weight()
-	a.flow.Charge(b.Weight())
+	a.flow.Settle(0, b.Weight(), a.env.Elapsed())
 }
 
 // accept tells those who wait for a marked entry that their spend is safe.

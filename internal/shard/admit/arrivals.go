@@ -70,9 +70,6 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	case a.ledger.Standing() == ledger.Unsure:
 		a.cfg.Outlet.AgainAll(from, m.Tags)
 		return
-	case q.len()+q.inJobs >= flow.MaxArrivals:
-		a.cfg.Outlet.ShedAll(from, m.Tags, flow.ScreeningBehind)
-		return
 	}
 	a.Review()
 	logsNone := a.ReviewHealth() != 0 // and still answers those of spent states
@@ -81,7 +78,9 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	if logsNone || yielding { // so that neither counts as a flood
 		asked = 0
 	}
-	allowed, bottleneck := a.flow.Admit(asked, now)
+	allowed, bottleneck := a.flow.Admit(asked, int(m.Withheld), now)
+	answer.CountShed(bottleneck, int(m.Withheld))
+	a.tellLoad()
 	refusals := a.cfg.Outlet.UrgentReplies()
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}

@@ -1,6 +1,8 @@
 package admit
 
 import (
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/flow"
 )
@@ -31,11 +33,25 @@ func (a *Admitter) Review() flow.Verdict {
 		RoundsUsed: max(l.RoundsUsed(a.cfg.Sealed()), l.Lag()), // a spend logged now would lose the lag
 		Memory:     max(float64(a.backlog)/float64(max(l.Room(), 1)), float64(a.waiters)/flow.MaxWaiters),
 	}
+	load.Memory = max(load.Memory, float64(a.arrivals.len()+a.arrivals.inJobs)/flow.MaxArrivals)
 	if unmarked := l.Proposed(); len(unmarked) > 0 {
 		load.Log = now - unmarked[0].ProposedAt
 	}
 	if a.cfg.Strained() {
 		load.Memory = 1
 	}
-	return a.flow.Review(load, now)
+	verdict := a.flow.Review(load, now)
+	a.tellLoad()
+	return verdict
+}
+
+// tellLoad tells the gateways what share of new spends to refuse, and the followers that some are.
+func (a *Admitter) tellLoad() {
+	notice, nodes := a.flow.TakeNotice(a.env.Elapsed()), a.env.Roster()
+	if notice.Gateways {
+		loop.Broadcast(a.env, nodes.Gateways(), &wire.Flooded{Share: uint16(notice.Share * wire.WholeShare)})
+	}
+	if notice.Followers {
+		loop.Broadcast(a.env, roster.Except(nodes.Replicas(a.ledger.Span().Shard), a.env.Name), &wire.Flooded{})
+	}
 }

@@ -34,7 +34,7 @@ func (a *Admitter) screen(spends []spend) {
 		for _, s := range unread {
 			a.readBucket(s)
 		}
-		a.flow.Charge(-paid) // those that are logged pay by their weight instead
+		a.flow.Settle(paid, 0, a.env.Elapsed()) // those that are logged pay by their weight instead
 		a.admit(spends)
 		if !a.stopped {
 			a.gather()

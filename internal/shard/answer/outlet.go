@@ -7,7 +7,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/shard/flow"
 )
 
 // A round's proofs come faster than links carry them, so they wait while most of
@@ -65,12 +64,6 @@ func (o *Outlet) AgainAll(from roster.Node, tags []uint64) { o.answerAll(from, t
 // RefuseAll refuses all of a message's requests.
 func (o *Outlet) RefuseAll(from roster.Node, tags []uint64, why wire.Reason) {
 	o.answerAll(from, tags, wire.Refused, []byte{byte(why)})
-}
-
-// ShedAll refuses all of a message's spends as overloaded.
-func (o *Outlet) ShedAll(from roster.Node, tags []uint64, why flow.Bottleneck) {
-	shed[why].Add(float64(len(tags)))
-	o.RefuseAll(from, tags, wire.Overloaded)
 }
 
 func (o *Outlet) answerAll(from roster.Node, tags []uint64, kind wire.Kind, body []byte) {

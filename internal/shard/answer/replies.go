@@ -59,6 +59,9 @@ func (p *Replies) Shed(to Origin, why flow.Bottleneck) {
 	p.Refuse(to, wire.Overloaded)
 }
 
+// CountShed counts spends that a gateway has refused as overloaded for this leader.
+func CountShed(why flow.Bottleneck, spends int) { shed[why].Add(float64(spends)) }
+
 // Send sends what has not been sent yet. Call it once, at the end.
 func (p *Replies) Send() {
 	for gateway := range p.data {

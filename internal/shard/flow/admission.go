@@ -39,140 +39,108 @@ type Load struct {
 
 // Verdict is what admission makes of a Load.
 type Verdict struct {
-	Rate       float64    // weight a second
+	Rate       float64    // the weight a second that the leader takes
+	Aim        float64    // the weight a second to which the gateways are to bring a flood down
 	Bottleneck Bottleneck // the stage that is furthest behind, if any is
 }
 
-// stallLimit is how long the log or a step may stand still before nothing more is admitted.
-const stallLimit = 2500 * time.Millisecond
-
-// stage is one place where work waits. It is behind once value passes normal.
-type stage struct {
-	name                 Bottleneck
-	value, normal, limit float64
-}
-
-// judge is the whole of admission. While no stage is behind, the shard takes all
-// that it is offered. Once one is, the rate starts at twice what the shard
-// usually gets through, and falls to nothing as that stage nears its limit.
-//
-// So the usual traffic rides out a short stall, and a flood is cut off at the first
-// sign. In a lasting overload the slowest stage settles halfway to its limit,
-// where it always has work and the rate is what it gets through. If it catches up
-// for a moment the rate only climbs, or each such moment would let the flood in.
-func (c *Controller) judge(load Load, now time.Duration) Verdict {
-	usual := c.usual(now)
-	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
-	inTime, stalled := c.allowed().Seconds(), (c.allowed() + stallLimit).Seconds()
-	capacity := max(c.Capacity(), usual)
-	if c.gauges.Flooded(now) { // the window's rate is the best of many steps, and no more than a hope
-		capacity = usual
-	}
-	marking := c.gauges.Distance().Seconds() // no step can take a spend until it is marked
-	stages := []stage{
-		{ScreeningBehind, load.Screening.Seconds(), flightTime.Seconds(), ScreeningLimit.Seconds()},
-		{LogBehind, load.Log.Seconds(), inTime, stalled},
-		{SlicesBehind, c.window.age(now).Seconds(), inTime, stalled},
-		{SlicesBehind, float64(load.Queued) / capacity, marking + 0.75*round, marking + 2.5*round},
-		{RoundsBehind, float64(load.RoundsUsed), 5, 7}, // of DeadlineRounds, so that what is logged still has time
-		{ProofsBehind, load.Proofs.Seconds(), 0.5 * round, 1.5 * round},
-		{MemoryShort, load.Memory, 0.9, 1},
-	}
-	worst, slack := NoBottleneck, 1.0
-	for _, s := range stages {
-		if left := (s.limit - s.value) / (s.limit - s.normal); left < slack {
-			worst, slack = s.name, left
-		}
-	}
-	most := float64(c.limits.MaxRate)
-	if worst == NoBottleneck {
-		return Verdict{Rate: min(2*usual*c.door.recovery(now), most)}
-	}
-	return Verdict{Rate: min(2*usual*max(slack, 0), most), Bottleneck: worst}
-}
-
-// How much of the rate the door saves up. A client that is refused comes back a
-// second or more later, so with less when all is well a backlog would not get it all.
+// How long a new spend may expect to wait for its attestations, in rounds, and beyond the distance to the seats.
 const (
-	calmBurst   = 2 * time.Second
-	behindBurst = 500 * time.Millisecond
-	// doubleEvery is how fast the rate climbs once no stage is behind.
-	doubleEvery = 250 * time.Millisecond
-	// strainPatience is how long memory may stay short with nothing in flight
-	// before that counts as full, and no longer as a passing overload.
-	strainPatience = 10 * time.Second
+	// stallWait is the wait up to which the usual traffic passes, so that a stall refuses nothing.
+	stallWait = 2.0
+	// floodWait takes its place in a flood. It is just enough that the leader never runs out
+	// of work. More would serve no more spends, and would outlast the flood.
+	floodWait = 0.75
+	// waitSpan is how far beyond either the rate reaches zero.
+	waitSpan = 0.75
 )
 
-// door deals out the rate, as a token bucket. Spends pay as they arrive, before any costly work.
-type door struct {
-	verdict       Verdict
-	refused       bool          // since TakeRefused
-	behindAt      time.Duration // a stage last was; 0 if none has been
-	credit        float64       // weight
-	asOf          time.Duration
-	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
+// doubleEvery is how fast the rate climbs once no stage is behind, so that a shard finds its real limit.
+const doubleEvery = 500 * time.Millisecond
+
+// strainPatience is how long memory may stay short with nothing in flight
+// before that counts as full, and no longer as a passing overload.
+const strainPatience = 10 * time.Second
+
+// judge sets the rate from how long a new spend would wait. At the wait that is aimed for,
+// the rate is what the shard usually gets through. It is more below that, and less above.
+//
+// The wait is only an estimate, so it counts only while a stage is behind or spends are being
+// refused. And while one is behind the rate is at most twice the usual, which cuts a flood off
+// at the first sign, before its wait has built up.
+func (c *Controller) judge(load Load, now time.Duration) Verdict {
+	usual, most := c.usual(now), float64(c.limits.MaxRate)
+	flooded, capacity := c.gauges.Flooded(now), usual
+	if !flooded { // the shard may be far from its limit, so the window's estimate is believed
+		capacity = max(c.Capacity(), usual)
+	}
+	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
+	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
+	queued := float64(load.Queued)/capacity - marking
+	log, steps := (load.Log - c.distance()).Seconds(), (c.window.age(now) - c.distance()).Seconds()
+	proofs := load.Proofs.Seconds() - round/2 // they are paced over half a round
+
+	var v Verdict
+	furthest := 0.0
+	for _, stage := range []struct {
+		name Bottleneck
+		by   float64 // seconds
+	}{
+		{ScreeningBehind, (load.Screening - flightTime).Seconds()},
+		{LogBehind, log - flightTime.Seconds()},
+		{SlicesBehind, max(steps-flightTime.Seconds(), queued-floodWait*round)},
+		{ProofsBehind, proofs},
+	} {
+		if stage.by > furthest {
+			v.Bottleneck, furthest = stage.name, stage.by
+		}
+	}
+	if v.Bottleneck != NoBottleneck {
+		c.behindAt = now
+	}
+	v.Rate, v.Aim = most, most
+	if v.Bottleneck != NoBottleneck || flooded {
+		wait := (load.Screening.Seconds() + max(queued, log, steps) + max(proofs, 0)) / round
+		base := usual * math.Exp2(min(float64(now-c.behindAt)/float64(doubleEvery), 30))
+		v.Rate = min(most, base*timesUsual(wait, stallWait))
+		v.Aim = min(most, base*timesUsual(wait, floodWait))
+	}
+
+	// Whatever the wait, what is logged must have rounds left, and memory. Each has a share in use.
+	for _, room := range []struct {
+		name Bottleneck
+		left float64 // 1 where it begins to count, and 0 at its limit
+	}{
+		{RoundsBehind, float64(7-load.RoundsUsed) / 2}, // of DeadlineRounds
+		{MemoryShort, (1 - load.Memory) / 0.1},
+	} {
+		if rate := 2 * usual * max(room.left, 0); room.left < 0.999 && rate <= v.Rate {
+			v = Verdict{Rate: rate, Aim: min(rate, v.Aim), Bottleneck: room.name}
+		}
+	}
+	return v
 }
 
-// recovery is how many times over the rate has climbed since a stage was last behind.
-func (d *door) recovery(now time.Duration) float64 {
-	if d.behindAt == 0 {
-		return math.Inf(1)
-	}
-	return math.Exp2(float64(now-d.behindAt) / float64(doubleEvery))
-}
+// timesUsual is 1 at the wait that is aimed for, and 2 and 0 at waitSpan below and above it.
+func timesUsual(wait, aim float64) float64 { return min(max(1+(aim-wait)/waitSpan, 0), 2) }
 
 // Review takes the load just now, and sets the rate.
 func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.window.review(c.distance(), now)
 	c.forgetOutage(now)
-	d, burst := &c.door, calmBurst
-	wasShut := d.verdict.Rate == 0
-	d.verdict = c.judge(load, now)
-	if d.verdict.Bottleneck != NoBottleneck {
-		d.behindAt = now
-	} else if wasShut { // light traffic need not wait for the rate to climb
-		d.credit += minWindow
-	}
-	rate := d.verdict.Rate
-	if d.verdict.Bottleneck != NoBottleneck || rate < float64(c.limits.MaxRate) {
-		burst = behindBurst
-	}
-	// A burst of costly spends weighs nine times what the door asked. All of that debt would keep
-	// everyone out long after the work was done, which the stages above see to anyway.
-	earned := max(d.credit, -rate*calmBurst.Seconds()) + rate*(now-d.asOf).Seconds()
-	d.credit, d.asOf = min(earned, rate*burst.Seconds()), now
-	return d.verdict
+	v := c.judge(load, now)
+	c.bucket.fill(v, now)
+	c.demand.review(c.usual(now), now)
+	return v
 }
-
-// Admit returns how many of n spends may come in just now, and why no more may. It charges for them.
-func (c *Controller) Admit(n int, now time.Duration) (int, Bottleneck) {
-	allowed := min(max(int(c.door.credit), 0), n)
-	if allowed < n {
-		c.gauges.NoteFlood(now)
-		c.door.refused = true
-	}
-	c.Charge(allowed)
-	return allowed, cmp.Or(c.door.verdict.Bottleneck, RateSpent)
-}
-
-// TakeRefused reports whether any spends have been refused since it was last called.
-func (c *Controller) TakeRefused() bool {
-	refused := c.door.refused
-	c.door.refused = false
-	return refused
-}
-
-// Charge takes weight from the allowance. A negative weight gives back what was
-// paid for spends that were not logged, so that forgeries and replays use up none.
-func (c *Controller) Charge(weight int) { c.door.credit -= float64(weight) }
 
 // NoteStrain takes whether memory is short with nothing in flight, and reports
 // whether that has lasted so long that waiting will not end it.
 func (c *Controller) NoteStrain(strained bool, now time.Duration) (lasting bool) {
 	if !strained {
-		c.door.strainedSince = 0
+		c.strainedSince = 0
 		return false
 	}
-	c.door.strainedSince = cmp.Or(c.door.strainedSince, now)
-	return now-c.door.strainedSince > strainPatience
+	c.strainedSince = cmp.Or(c.strainedSince, now)
+	return now-c.strainedSince > strainPatience
 }

@@ -1,6 +1,7 @@
 package flow
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -26,28 +27,35 @@ func afterRounds(weights ...int) *Gauges {
 
 func (v Verdict) behind() bool { return v.Bottleneck != NoBottleneck }
 
+func near(got, want float64) bool { return math.Abs(got-want) <= want/100 }
+
 func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 	for _, c := range []struct {
-		name                Bottleneck
-		normal, half, limit Load
+		name                 Bottleneck
+		normal, usual, limit Load
 	}{
-		{ScreeningBehind, Load{Screening: 200 * ms}, Load{Screening: 500 * ms}, Load{Screening: 800 * ms}},
-		{LogBehind, Load{Log: 200 * ms}, Load{Log: 1450 * ms}, Load{Log: 2700 * ms}},
-		{SlicesBehind, Load{Queued: 60_000}, Load{Queued: 130_000}, Load{Queued: 200_000}},
+		{ScreeningBehind, Load{Screening: 200 * ms}, Load{Screening: 2000 * ms}, Load{Screening: 2750 * ms}},
+		{LogBehind, Load{Log: 200 * ms}, Load{Log: 2000 * ms}, Load{Log: 2750 * ms}},
+		{SlicesBehind, Load{Queued: 60_000}, Load{Queued: 160_000}, Load{Queued: 220_000}},
 		{RoundsBehind, Load{RoundsUsed: 5}, Load{RoundsUsed: 6}, Load{RoundsUsed: 7}},
-		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 1000 * ms}, Load{Proofs: 1500 * ms}},
+		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 2500 * ms}, Load{Proofs: 3250 * ms}},
 		{MemoryShort, Load{Memory: 0.9}, Load{Memory: 0.95}, Load{Memory: 1}},
 	} {
-		if v := busy().Review(c.normal, start); v != (Verdict{Rate: defaultMaxRate}) {
+		if v := busy().Review(c.normal, start); v.behind() || v.Rate != defaultMaxRate {
 			t.Errorf("%s, in time: %+v", c.name, v)
 		}
-		v := busy().Review(c.half, start)
-		if v.Bottleneck != c.name || v.Rate < 9_900 || v.Rate > 10_100 {
-			t.Errorf("%s, halfway to its limit: %+v", c.name, v)
+		if v := busy().Review(c.usual, start); v.Bottleneck != c.name || !near(v.Rate, 10_000) {
+			t.Errorf("%s, where only the usual traffic passes: %+v", c.name, v)
 		}
 		if v := busy().Review(c.limit, start); v != (Verdict{Bottleneck: c.name}) {
 			t.Errorf("%s, at its limit: %+v", c.name, v)
 		}
+	}
+}
+
+func TestTheStagesWaitsAddUp(t *testing.T) {
+	if v := busy().Review(Load{Screening: 500 * ms, Log: time.Second, Proofs: time.Second}, start); !near(v.Rate, 10_000) {
+		t.Fatalf("%+v", v)
 	}
 }
 
@@ -73,12 +81,12 @@ func TestStepsThatAreLostOneAfterAnotherStopAdmission(t *testing.T) {
 func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	if n, why := c.Admit(1<<30, start); n != 2*defaultMaxRate || why != RateSpent {
+	if n, why := c.Admit(1<<30, 0, start); n != defaultMaxRate || why != RateSpent {
 		t.Fatalf("%d, %q", n, why)
 	}
-	c.Charge(-2 * defaultMaxRate)
+	c.Settle(defaultMaxRate, 0, start)
 	c.Review(Load{RoundsUsed: 6}, start)
-	if n, why := c.Admit(1<<30, start); n != 5000 || why != RoundsBehind {
+	if n, why := c.Admit(1<<30, 0, start); n != 10_000 || why != RoundsBehind {
 		t.Fatalf("%d, %q", n, why)
 	}
 }
@@ -148,15 +156,15 @@ func TestOneSlowAnswerAReplayedOneAndOneFromTheFutureShowNoDistance(t *testing.T
 func TestABurstOfCostlySpendsShutsTheDoorOnlyBriefly(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	n, _ := c.Admit(1<<30, start)
-	c.Charge(n * CostlyWeight)
+	n, _ := c.Admit(1<<30, 0, start)
+	c.Settle(n, n*(1+CostlyWeight), start)
 	c.Review(Load{}, start)
-	c.Review(Load{}, start+calmBurst)
-	if n, _ := c.Admit(1, start+calmBurst); n != 0 {
+	c.Review(Load{}, start+bucketDepth)
+	if n, _ := c.Admit(1, 0, start+bucketDepth); n != 0 {
 		t.Fatal("none of the debt was paid")
 	}
-	c.Review(Load{}, start+calmBurst+Tick)
-	if n, _ := c.Admit(1, start+calmBurst+Tick); n != 1 {
+	c.Review(Load{}, start+bucketDepth+Tick)
+	if n, _ := c.Admit(1, 0, start+bucketDepth+Tick); n != 1 {
 		t.Fatal("the door is still shut")
 	}
 }
@@ -166,7 +174,7 @@ func TestTheUsualTrafficIsLetInWhenItComesInBunches(t *testing.T) {
 	for i := range 3 {
 		now := start + time.Duration(i)*400*ms
 		c.Review(Load{Log: 1200 * ms}, now)
-		if allowed, _ := c.Admit(4000, now); allowed != 4000 {
+		if allowed, _ := c.Admit(4000, 0, now); allowed != 4000 {
 			t.Fatalf("%d of bunch %d were let in", allowed, i)
 		}
 	}

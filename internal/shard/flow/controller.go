@@ -13,9 +13,13 @@ type Controller struct {
 	gauges *Gauges
 
 	Screening Screening
-	door      door
+	bucket    bucket
+	demand    demand
 	window    window
 	schedule  schedule
+
+	behindAt      time.Duration // a stage last was
+	strainedSince time.Duration // memory has been short, with no backlog; 0 if it is not
 }
 
 // NewController returns the controller of a term that has just begun.
@@ -29,7 +33,7 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now
 		schedule: schedule{hurry: true},
 	}
 	if gauges.Flooded(now) { // what the shard got through is then no guess, but its limit
-		c.window.rate, c.window.lastLate, c.door.behindAt = c.usual(now), now, now
+		c.window.rate, c.window.lastLate, c.behindAt = c.usual(now), now, now
 	}
 	return c
 }
@@ -37,12 +41,6 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now
 // usual is the weight a second that the shard has lately been seen to get through.
 func (c *Controller) usual(now time.Duration) float64 {
 	return max(c.gauges.throughput, c.window.attested.at(now), minWindow)
-}
-
-// Saturated reports whether the leader is refusing spends, but gets through at
-// least half of what the shard usually does. Another would then do no better.
-func (c *Controller) Saturated(now time.Duration) bool {
-	return c.gauges.Flooded(now) && 2*c.window.attested.at(now) >= c.usual(now)
 }
 
 // recent is an amount of which each second leaves a share of 1/e. A steady flow

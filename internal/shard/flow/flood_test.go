@@ -6,35 +6,77 @@ import (
 )
 
 // flood has the controller refuse spends at now.
-func flood(c *Controller, now time.Duration) { c.Admit(1<<30, now) }
+func flood(c *Controller, now time.Duration) { c.Admit(1<<30, 0, now) }
 
-func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
-	c := busy()
-	c.Review(Load{RoundsUsed: 6}, start)
-	for _, want := range []struct {
-		after time.Duration
-		rate  float64
-		saved int
-	}{
-		{250 * ms, 40_000, 15_000},
-		{500 * ms, 80_000, 35_000},
-		{time.Second, 320_000, 160_000}, // it has earned 195,000, but saves little until the rate is whole
-	} {
-		v := c.Review(Load{}, start+want.after)
-		if saved := int(c.door.credit); v.Rate != want.rate || saved != want.saved {
-			t.Errorf("after %v: %+v, and %d saved up", want.after, v, saved)
+// offer plays gateways that are offered a rate of spends, of which a share is good, while the
+// leader's load stays as it is. It returns their last share, and how many the leader itself refused.
+func offer(c *Controller, load Load, rate int, good float64, from, to time.Duration) (share float64, refused int) {
+	const every = 10 * ms
+	for now := from; now < to; now += every {
+		c.Review(load, now)
+		offered := rate / int(time.Second/every)
+		withheld := int(share * float64(offered))
+		allowed, _ := c.Admit(offered-withheld, withheld, now)
+		c.Settle(allowed, int(good*float64(allowed)), now)
+		refused += offered - withheld - allowed
+		if n := c.TakeNotice(now); n.Gateways {
+			share = n.Share
 		}
 	}
-	if v := c.Review(Load{}, start+2*time.Second); v.Rate != defaultMaxRate {
-		t.Fatalf("in the end: %+v", v)
+	return share, refused
+}
+
+// justBehind is the load at which a flood is held to the usual rate.
+var justBehind = Load{Log: 750 * ms}
+
+func TestGatewaysRefuseAFloodAndTheLeaderNone(t *testing.T) {
+	c := busy()
+	share, refused := offer(c, justBehind, 40_000, 1, start, start+3*time.Second)
+	if !near(share, 0.75) || refused != 0 {
+		t.Fatalf("a share of %.3f, and the leader refused %d", share, refused)
+	}
+	if share, _ := offer(c, justBehind, 8000, 1, start+3*time.Second, start+6*time.Second); share != 0 {
+		t.Fatalf("a share of %.3f after the flood", share)
 	}
 }
 
-func TestLightTrafficGetsInAsSoonAsAShutDoorOpens(t *testing.T) {
+func TestForgeriesDoNotRaiseTheShare(t *testing.T) {
+	if share, _ := offer(busy(), justBehind, 80_000, 0.5, start, start+8*time.Second); !near(share, 0.75) {
+		t.Fatalf("a share of %.3f", share)
+	}
+}
+
+func TestGatewaysAlwaysLetASampleThrough(t *testing.T) {
+	if share, _ := offer(busy(), Load{Memory: 1}, 40_000, 1, start, start+5*time.Second); share != maxShare {
+		t.Fatalf("a share of %.3f", share)
+	}
+}
+
+func TestABurstOfTwiceTheUsualPassesWhileAStageIsBehind(t *testing.T) {
+	c := busy()
+	offer(c, Load{}, 10_000, 1, start, start+3*time.Second)
+	share, refused := offer(c, Load{Log: time.Second}, 20_000, 1, start+3*time.Second, start+4*time.Second)
+	if share != 0 || refused != 0 {
+		t.Fatalf("a share of %.3f, and the leader refused %d", share, refused)
+	}
+}
+
+func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
+	c := busy()
+	c.Review(justBehind, start)
+	flood(c, start)
+	for i, want := range []float64{20_000, 40_000, 80_000, 160_000, defaultMaxRate} {
+		if v := c.Review(Load{}, start+time.Duration(i)*doubleEvery); v.Rate != want {
+			t.Errorf("after %d doublings: %+v", i, v)
+		}
+	}
+}
+
+func TestLightTrafficGetsInAsSoonAsAShutBucketOpens(t *testing.T) {
 	c := busy()
 	c.Review(Load{RoundsUsed: 7}, start)
 	c.Review(Load{}, start)
-	if n, _ := c.Admit(100, start); n != 100 {
+	if n, _ := c.Admit(100, 0, start); n != 100 {
 		t.Fatalf("%d of 100 came in", n)
 	}
 }
@@ -42,11 +84,11 @@ func TestLightTrafficGetsInAsSoonAsAShutDoorOpens(t *testing.T) {
 func TestOnlyARefusalIsAFloodAndItIsToldOnce(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
-	if c.Admit(100, start); c.gauges.Flooded(start) || c.TakeRefused() {
+	if c.Admit(100, 0, start); c.gauges.Flooded(start) || c.TakeNotice(start).Followers {
 		t.Fatal("all were let in")
 	}
 	flood(c, start)
-	if !c.TakeRefused() || c.TakeRefused() {
+	if !c.TakeNotice(start).Followers || c.TakeNotice(start+PulseEvery).Followers {
 		t.Fatal("want it told once")
 	}
 	if !c.gauges.Flooded(start+floodMemory) || c.gauges.Flooded(start+floodMemory+ms) {
@@ -57,7 +99,7 @@ func TestOnlyARefusalIsAFloodAndItIsToldOnce(t *testing.T) {
 func TestInAFloodAQueueIsJudgedByTheUsualRate(t *testing.T) {
 	c := busy()
 	flood(c, start)
-	if v := c.Review(Load{Queued: 25_000}, start); v != (Verdict{Bottleneck: SlicesBehind}) {
+	if v := c.Review(Load{Queued: 27_500}, start); v != (Verdict{Bottleneck: SlicesBehind}) {
 		t.Fatalf("%+v", v)
 	}
 }
@@ -71,19 +113,21 @@ func TestALeaderThatInheritsAFloodStartsAtTheUsualRate(t *testing.T) {
 	}
 }
 
-func TestALeaderIsSaturatedOnlyIfItRefusesSpendsAndGetsHalfTheUsualThrough(t *testing.T) {
-	for _, c := range []struct {
-		attested        int
-		refuses, wanted bool
-	}{{5000, true, true}, {4000, true, false}, {10_000, false, false}} {
-		controller := busy()
-		controller.Land(controller.Launch(c.attested, start), start)
-		if c.refuses {
-			flood(controller, start)
+func TestAShardIsSaturatedByMoreTrafficAndNotByABunchOfTheUsual(t *testing.T) {
+	c, now := busy(), start
+	for ; now < start+5*time.Second; now += PulseEvery {
+		c.Review(Load{}, now)
+		if now%(4*PulseEvery) == 0 {
+			c.Admit(5000, 0, now)
+			c.Settle(5000, 5000, now)
 		}
-		if controller.Saturated(start) != c.wanted {
-			t.Errorf("%+v", c)
+		if c.Saturated(now) {
+			t.Fatalf("saturated after %v", now-start)
 		}
+	}
+	offer(c, Load{}, 20_000, 1, now, now+time.Second)
+	if !c.Saturated(now + time.Second) {
+		t.Fatal("not saturated at twice the usual")
 	}
 }
 

@@ -29,6 +29,7 @@ type window struct {
 	rate     float64   // weight a second
 	flights  []*Flight // oldest first
 	attested recent
+	shown    float64 // attested, at the last review
 	lastLate time.Duration
 
 	// A step may take time that depends neither on its size nor on the distance,
@@ -49,7 +50,9 @@ type Flight struct {
 	start  time.Duration
 }
 
-func (w *window) size() int { return max(int(w.rate*flightTime.Seconds()), minWindow) }
+// size is never below twice what has lately been attested in flightTime. One step that was held
+// up by other work says little, and the small steps that would follow it cost more for each spend.
+func (w *window) size() int { return max(int(max(w.rate, 2*w.shown)*flightTime.Seconds()), minWindow) }
 
 func (w *window) load() (weight int) {
 	for _, f := range w.flights {
@@ -78,6 +81,7 @@ func (f *Flight) measure(distance, now time.Duration) (rate float64, late bool) 
 
 // review lowers the rate as soon as the oldest step is late.
 func (w *window) review(distance, now time.Duration) {
+	w.shown = w.attested.at(now)
 	if len(w.flights) > 0 {
 		if rate, late := w.flights[0].measure(distance, now); late {
 			w.rate, w.lastLate = min(w.rate, rate), now

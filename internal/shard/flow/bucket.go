@@ -1,0 +1,87 @@
+package flow
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// bucketDepth is how much of its rate the bucket saves up. The gateways start to refuse when
+	// a quarter of that is left, which takes in what they send before they have heard.
+	bucketDepth = time.Second
+	// maxShare leaves the leader a sample of what is offered, and with it word of how much.
+	maxShare = 0.99
+	// tellEvery is how often at most a leader tells what it refuses.
+	tellEvery = PulseEvery / 2
+)
+
+// bucket deals out the rate, as a token bucket. Spends pay as they arrive, before any costly work.
+type bucket struct {
+	verdict Verdict
+	credit  float64 // weight
+	asOf    time.Duration
+
+	refusing  bool // since toldAt
+	toldAt    time.Duration
+	toldShare float64
+}
+
+func (b *bucket) depth() float64 { return b.verdict.Rate * bucketDepth.Seconds() }
+
+func (b *bucket) fill(v Verdict, now time.Duration) {
+	if b.verdict.Rate == 0 { // it was shut, and light traffic need not wait for it to fill
+		b.credit = minWindow
+	}
+	b.verdict = v
+	// A burst of costly spends weighs nine times what was paid. All of that debt would
+	// keep everyone out long after the work was done, which the wait sees to anyway.
+	earned := max(b.credit, -b.depth()) + v.Rate*(now-b.asOf).Seconds()
+	b.credit, b.asOf = min(earned, b.depth()), now
+}
+
+// Admit returns how many of n spends may come in just now, and why no more may. It charges for them.
+// withheld is how many more their gateway has refused for the leader.
+func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck) {
+	b := &c.bucket
+	allowed := min(max(int(b.credit), 0), n)
+	b.credit -= float64(allowed)
+	c.demand.note(n+withheld, now)
+	if withheld > 0 || n > 0 && b.credit <= min(b.depth(), 2*c.usual(now))/4 {
+		c.gauges.NoteFlood(now)
+		b.refusing = true
+	}
+	return allowed, cmp.Or(b.verdict.Bottleneck, RateSpent)
+}
+
+// Settle gives back what screened spends paid, and charges the weight of those that were
+// logged. So forgeries and replays use up nothing, and costly spends use up more.
+func (c *Controller) Settle(paid, weight int, now time.Duration) {
+	c.bucket.credit += float64(paid - weight)
+	c.demand.paid.add(paid, now)
+	c.demand.logged.add(weight, now)
+}
+
+// Notice is what a leader has to tell about its load.
+type Notice struct {
+	Gateways  bool    // they are to be told Share
+	Share     float64 // of new spends, that they are to refuse
+	Followers bool    // they are to be told that spends are being refused
+}
+
+// TakeNotice returns what is due to be told. The share is what brings the demand down to
+// the rate, so that a refusal costs no hop, and the leader never sees the flood.
+func (c *Controller) TakeNotice(now time.Duration) Notice {
+	b := &c.bucket
+	if now-b.toldAt < tellEvery {
+		return Notice{}
+	}
+	n := Notice{Followers: b.refusing}
+	if demand := c.demand.weight(now); c.gauges.Flooded(now) && c.Saturated(now) && demand > b.verdict.Aim {
+		n.Share = min(1-b.verdict.Aim/demand, maxShare)
+	}
+	n.Gateways = n.Share > 0 || b.toldShare > 0
+	if n.Gateways || n.Followers {
+		b.refusing, b.toldAt, b.toldShare = false, now, n.Share
+	}
+	return n
+}
