@@ -1,11 +1,14 @@
 package propose
 
 import (
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/proof"
 )
 
 // agendaLife is how long an agenda that is not repeated keeps out one that ranks lower.
@@ -18,6 +21,8 @@ type Calendar struct {
 	sequencer string
 	heardAt   time.Duration
 	beganAt   time.Duration // when that agenda was first heard, repeats aside
+	// earlier has the shard's cuts in the few rounds before the agenda's certified one, oldest first.
+	earlier []proof.Position
 }
 
 // Take keeps an agenda, and reports whether it did.
@@ -32,8 +37,35 @@ func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) boo
 	if c.agenda == nil || m.Compare(c.agenda) != 0 {
 		c.beganAt = now
 	}
+	c.keepEarlier(m)
 	c.agenda, c.sequencer, c.heardAt = m, from.Name, now
 	return true
+}
+
+// keepEarlier keeps the cuts that the next agenda no longer names, as far as the last one had them.
+func (c *Calendar) keepEarlier(next *wire.Agenda) {
+	a := c.agenda
+	if a == nil || next.Certified < a.Certified || next.Certified > a.Round() {
+		c.earlier = nil
+		return
+	}
+	c.earlier = append(c.earlier, a.Cuts[:next.Certified-a.Certified]...)
+	c.earlier = c.earlier[max(len(c.earlier)-rounds.MaxLag, 0):]
+}
+
+// cutsAfter returns the shard's cuts in the sealed rounds after an applied one, if it has them all.
+// Some may be certified already: a round is applied only once it is on disk, and a leader that
+// waited for that would build nothing for as long as its syncs took most of a round.
+func (c *Calendar) cutsAfter(applied uint64) (cuts []proof.Position, known bool) {
+	if c.agenda == nil {
+		return nil, false
+	}
+	first := c.agenda.Certified - uint64(len(c.earlier))
+	if applied+1 < first {
+		return nil, false
+	}
+	cuts = slices.Concat(c.earlier, c.agenda.Cuts)
+	return cuts[min(applied+1-first, uint64(len(cuts))):], true
 }
 
 // Current reports whether a sequencer has been heard lately.

@@ -135,12 +135,14 @@ func (p *Proposer) AgendaCame() {
 func (p *Proposer) Speculate() {
 	l, a := p.ledger, p.cfg.Calendar.agenda
 	p.certifiedCut.Store(l.Span().Index)
-	if !l.Born() || a == nil || a.Certified > l.Round() {
+	sealed, known := p.cfg.Calendar.cutsAfter(l.Round())
+	if !l.Born() || !known {
 		return
 	}
-	sealed := a.Cuts[min(l.Round()+1-a.Certified, uint64(len(a.Cuts))):]
-	if a.Ballot != p.ballot {
-		p.enterBallot(a.Ballot, len(sealed))
+	// A round that is not on disk yet may turn out to have ended the epoch.
+	epoch := ballot.CurrentEpoch(p.env.Network, p.cfg.Rounds.Handovers())
+	if a.Ballot != p.ballot || epoch.Number != p.epoch.Number {
+		p.enterBallot(a.Ballot, epoch, len(sealed))
 	}
 	standing := p.standOn(sealed)
 	if _, cut := p.cfg.Calendar.Sealed(); max(cut, l.Span().Index) != p.sealedCut {
@@ -157,9 +159,8 @@ func (p *Proposer) Missed() int { return p.missed }
 // enterBallot drops the rounds that the new ballot has not sealed, so that its
 // first takes all their spends at once. A slice of that very round still holds,
 // unless another committee must now attest it.
-func (p *Proposer) enterBallot(b proof.Ballot, sealed int) {
+func (p *Proposer) enterBallot(b proof.Ballot, epoch ballot.Epoch, sealed int) {
 	l := p.ledger
-	epoch := ballot.CurrentEpoch(p.env.Network, p.cfg.Rounds.Handovers())
 	keep := min(sealed, len(l.Overlays()))
 	if keep < len(l.Overlays()) && epoch.Number == p.epoch.Number {
 		s := p.sliceOf(l.Overlays()[keep])
