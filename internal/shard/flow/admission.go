@@ -78,7 +78,8 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
 	queued := float64(load.Queued)/capacity - marking
 	log, steps := (load.Log - c.distance()).Seconds(), (c.window.age(now) - c.distance()).Seconds()
-	proofs := load.Proofs.Seconds() - round/2 // they are paced over half a round
+	// Proofs are paced over half a round. What is beyond that counts double, as two more rounds of them are on their way.
+	proofs := 2*load.Proofs.Seconds() - round
 
 	var v Verdict
 	furthest := 0.0

@@ -38,7 +38,7 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 		{LogBehind, Load{Log: 200 * ms}, Load{Log: 2000 * ms}, Load{Log: 2750 * ms}},
 		{SlicesBehind, Load{Queued: 60_000}, Load{Queued: 160_000}, Load{Queued: 220_000}},
 		{RoundsBehind, Load{RoundsUsed: 5}, Load{RoundsUsed: 6}, Load{RoundsUsed: 7}},
-		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 2500 * ms}, Load{Proofs: 3250 * ms}},
+		{ProofsBehind, Load{Proofs: 500 * ms}, Load{Proofs: 1500 * ms}, Load{Proofs: 1875 * ms}},
 		{MemoryShort, Load{Memory: 0.9}, Load{Memory: 0.95}, Load{Memory: 1}},
 	} {
 		if v := busy().Review(c.normal, start); v.behind() || v.Rate != defaultMaxRate {
@@ -54,7 +54,7 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 }
 
 func TestTheStagesWaitsAddUp(t *testing.T) {
-	if v := busy().Review(Load{Screening: 500 * ms, Log: time.Second, Proofs: time.Second}, start); !near(v.Rate, 10_000) {
+	if v := busy().Review(Load{Screening: 500 * ms, Log: time.Second, Proofs: 750 * ms}, start); !near(v.Rate, 10_000) {
 		t.Fatalf("%+v", v)
 	}
 }

@@ -116,7 +116,7 @@ func TestALeaderThatInheritsAFloodStartsAtTheUsualRate(t *testing.T) {
 func TestAShardIsSaturatedByMoreTrafficAndNotByABunchOfTheUsual(t *testing.T) {
 	c, now := busy(), start
 	for ; now < start+5*time.Second; now += PulseEvery {
-		c.Review(Load{}, now)
+		c.Review(justBehind, now)
 		if now%(4*PulseEvery) == 0 {
 			c.Admit(5000, 0, now)
 			c.Settle(5000, 5000, now)
@@ -125,7 +125,7 @@ func TestAShardIsSaturatedByMoreTrafficAndNotByABunchOfTheUsual(t *testing.T) {
 			t.Fatalf("saturated after %v", now-start)
 		}
 	}
-	offer(c, Load{}, 20_000, 1, now, now+time.Second)
+	offer(c, justBehind, 20_000, 1, now, now+time.Second)
 	if !c.Saturated(now + time.Second) {
 		t.Fatal("not saturated at twice the usual")
 	}
