@@ -76,7 +76,7 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
-	queued := float64(load.Queued)/capacity - marking
+	queued := float64(c.backlog.own(load.Queued, flooded))/capacity - marking
 	log, steps := (load.Log - c.distance()).Seconds(), (c.window.age(now) - c.distance()).Seconds()
 	// Proofs are paced over half a round. What is beyond that counts double, as two more rounds of them are on their way.
 	proofs := 2*load.Proofs.Seconds() - round
@@ -120,6 +120,28 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 		}
 	}
 	return v
+}
+
+// backlog tells the queue that the committee has caused from the one that the load has.
+type backlog struct {
+	heldUp  bool // since the last review
+	excused int  // weight
+}
+
+// NoteHeldUp takes word that spends are queued because the committee is slow, or has failed an
+// attempt. That is no overload, so only what the queue later grows by counts as a wait.
+func (c *Controller) NoteHeldUp() { c.backlog.heldUp = true }
+
+// own returns the part of the queue that is not excused. A flood leaves no excuse.
+func (b *backlog) own(queued int, flooded bool) int {
+	switch {
+	case flooded:
+		b.excused = 0
+	case b.heldUp || queued < b.excused:
+		b.excused = queued
+	}
+	b.heldUp = false
+	return queued - b.excused
 }
 
 // timesUsual is 1 at the wait that is aimed for, and 2 and 0 at waitSpan below and above it.

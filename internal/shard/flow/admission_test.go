@@ -53,6 +53,19 @@ func TestEachStageSlowsAdmissionAndThenStopsIt(t *testing.T) {
 	}
 }
 
+func TestAQueueThatTheCommitteeCausedCountsOnlyOnceItGrows(t *testing.T) {
+	c := busy()
+	c.NoteHeldUp()
+	for _, queued := range []int{500_000, 300_000, 350_000} {
+		if v := c.Review(Load{Queued: queued}, start); v.behind() {
+			t.Fatalf("with %d queued: %+v", queued, v)
+		}
+	}
+	if v := c.Review(Load{Queued: 460_000}, start); !near(v.Rate, 10_000) {
+		t.Fatalf("%+v", v)
+	}
+}
+
 func TestTheStagesWaitsAddUp(t *testing.T) {
 	if v := busy().Review(Load{Screening: 500 * ms, Log: time.Second, Proofs: 750 * ms}, start); !near(v.Rate, 10_000) {
 		t.Fatalf("%+v", v)

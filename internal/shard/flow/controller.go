@@ -14,6 +14,7 @@ type Controller struct {
 
 	Screening Screening
 	bucket    bucket
+	backlog   backlog
 	demand    demand
 	window    window
 	schedule  schedule

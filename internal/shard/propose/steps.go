@@ -109,6 +109,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 			weight, first := next.weight+e.Weight(), next.weight == 0
 			leafRoom -= len(e.Leaves)
 			if weight > room || leafRoom < 0 && e.Deadline > round {
+				p.flow.NoteHeldUp() // only a certificate makes more room
 				break
 			}
 			if weight > limit && !first && e.Deadline > round {
