@@ -41,8 +41,8 @@ var Scenarios = []Scenario{
 
 	{Name: "surge-2x", Open: true, layout: oneMachine, play: surge(100_000, 2)},
 	{Name: "surge-4x", Open: true, layout: oneMachine, play: surge(100_000, 4)},
-	{Name: "shard-surge-2x", Open: true, layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
-	{Name: "shard-surge-4x", Open: true, layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
+	{Name: "shard-surge-2x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
+	{Name: "shard-surge-4x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
 	{Name: "gateway-surge-2x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
 	{Name: "gateway-surge-4x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
 	{Name: "gateway-link-surge", Open: true, layout: Layout{Gateways: 1, GatewayMbit: 300, Impatient: 0.2}, play: surge(15_000, 2)},
@@ -193,7 +193,7 @@ func sickLeader(impair func(*machine)) func(*run) {
 func slowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 500 * ms })
-	r.wait("slow", 25*second).nothingLost().certifies(50)
+	r.wait("slow", 25*second).nothingLost().certifies(99)
 }
 
 func (r *run) each(nodes []roster.Node, f func(*machine)) {
