@@ -35,21 +35,22 @@ var strained atomic.Bool
 // first, but never the second.
 func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 	paced := os.Getenv("GOGC") == ""
-	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
 	var percent, limit int64
 	for tick := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-tick {
-		metrics.Read(sample)
-		live := max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
+		live := liveHeap()
 		if role == roster.Aggregator && memoryCap > 0 {
 			// Near the cap, the runtime collects sooner and gives pages back.
 			if want := max(memoryCap-min(outsideGo, memoryCap/4)-tree.MappedBytes(), minHeap); want < limit || want > limit+limitStep {
 				limit = want - limitStep/2
 				debug.SetMemoryLimit(max(limit, minHeap))
 			}
-			strained.Store(live > limit*7/8)
-			if strained.Load() {
-				runtime.GC() // an idle heap is never collected, and would look full for ever
+			// The last collection counted all that was allocated while it ran, and an idle heap
+			// is never collected. So a heap that looks full is measured again.
+			if live > limit*7/8 {
+				runtime.GC()
+				live = liveHeap()
 			}
+			strained.Store(live > limit*7/8)
 		}
 		// Setting it stops the world, so small changes are not worth it.
 		if want := max(100*garbageBudget/live, leastPercent(role)); paced && (4*want < 3*percent || 3*want > 4*percent) {
@@ -57,6 +58,13 @@ func paceCollector(ctx context.Context, role roster.Role, memoryCap int64) {
 			debug.SetGCPercent(int(percent))
 		}
 	}
+}
+
+// liveHeap returns what the last collection found in use.
+func liveHeap() int64 {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/stack:bytes"}}
+	metrics.Read(sample)
+	return max(int64(sample[0].Value.Uint64()+sample[1].Value.Uint64()), minHeap)
 }
 
 // leastPercent is the least room for garbage, in percent of the live heap. A
