@@ -11,11 +11,11 @@ package sigcheck
 
 import (
 	"crypto/sha256"
-	"sync"
 
 	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/sigcheck/p256"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/sys/spare"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -48,7 +48,7 @@ type sorted struct {
 	valid                   []bool
 }
 
-var scratches = sync.Pool{New: func() any { return new(sorted) }}
+var scratches spare.List[sorted]
 
 // Spends sets ids[i] to the state ID of the batch's spend i, and ok[i] to whether
 // it is valid on network. What each owner signed is worked out here, from the
@@ -58,7 +58,7 @@ func Spends(network proof.Hash, batch spendbatch.Batch, ids []proof.Hash, ok []b
 	if n, whole := batch.Count(); !whole || len(ids) < n || len(ok) < n {
 		panic("sigcheck: pass whole spends, and one ID and one verdict for each")
 	}
-	s := scratches.Get().(*sorted)
+	s := scratches.Get()
 	defer scratches.Put(s)
 	*s = sorted{s.ed25519[:0], s.p256[:0], s.ed25519Slots[:0], s.p256Slots[:0], s.valid[:0]}
 	hashbatch.StateIDs(batch, ids)

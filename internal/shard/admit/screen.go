@@ -2,7 +2,6 @@ package admit
 
 import (
 	"errors"
-	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
@@ -10,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/store/tree"
+	"keelstone.example/keelstone/internal/sys/spare"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -48,11 +48,11 @@ type signatureScratch struct {
 	ok     [flow.MaxBatch]bool
 }
 
-var signatureScratches = sync.Pool{New: func() any { return new(signatureScratch) }}
+var signatureScratches spare.List[signatureScratch]
 
 // checkSignatures returns the spends that their owners signed, and refuses the rest.
 func checkSignatures(network proof.Hash, spends []spend, out *answer.Replies) []spend {
-	scratch := signatureScratches.Get().(*signatureScratch)
+	scratch := signatureScratches.Get()
 	defer signatureScratches.Put(scratch)
 	unchecked, count := scratch.spends[:0], 0
 	for i := range spends {

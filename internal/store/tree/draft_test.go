@@ -97,3 +97,19 @@ func TestARoundTakesNoMoreMemoryForBeingBuiltInSteps(t *testing.T) {
 		t.Fatalf("it takes %d bytes, and %d when built at once", got, want)
 	}
 }
+
+func TestUncertifiedRoundsKeepBoundedHints(t *testing.T) {
+	full := []*bucket{{count: proof.MaxCapacity, leaves: make([]proof.Leaf, proof.MaxCapacity)}}
+	buckets := slices.Repeat(full, MaxOpenedBytes/proof.MaxCapacity/proof.LeafSize*3/4)
+	var rounds []*round
+	var sizes []int
+	for range 4 {
+		rounds = append(rounds, new(round))
+		o := &Overlay{rounds: rounds}
+		o.keepOpened(buckets)
+		sizes = append(sizes, len(o.Opened()))
+	}
+	if sizes[1] != sizes[0] || sizes[2] == 0 || sizes[3] != 0 || sizes[0]+sizes[1]+sizes[2] > maxKeptOpened {
+		t.Fatalf("they keep %v bytes", sizes)
+	}
+}

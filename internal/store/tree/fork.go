@@ -98,6 +98,7 @@ func (t *Tree) Extend(draft *Overlay, candidates []proof.Leaf, emit func(Part)) 
 	}
 	earlier := draft.own()
 	f.round.number, f.round.parent, f.round.changes, f.round.clashes = earlier.number, earlier.parent, earlier.changes, earlier.clashes
+	f.round.openedBytes = earlier.openedBytes
 	f.parent = view{snapshot: f.snapshot, rounds: f.rounds[:len(f.rounds)-1]}
 	return f.run(speculative[:len(speculative)-1], draft.opened, candidates, emit)
 }
@@ -121,10 +122,11 @@ func (f *fork) run(speculative []*round, opened []*bucket, candidates []proof.Le
 			o.leaves = append(o.leaves, c.leaves...) // closes the gaps, in place
 			c.leaves, o.roots[i] = o.leaves[start:], c.after
 		}
-		o.opened = append(o.opened, f.opened[i]...)
 	}
 	o.leaves = slices.Clip(o.leaves)
-	f.round.keepClashes(o.opened[len(opened):])
+	opening := slices.Concat(f.opened[:]...)
+	f.round.keepClashes(opening)
+	o.keepOpened(opening)
 	return o, nil
 }
 

@@ -10,28 +10,38 @@ const (
 
 	// MaxOpenedBytes bounds what Opened returns. Buckets beyond it are left out.
 	MaxOpenedBytes = 24 << 20
+	// maxKeptOpened bounds what an overlay and those under it keep for Opened. It is
+	// passed only while certification is late, when a leader is short of memory.
+	maxKeptOpened = 2 * MaxOpenedBytes
 
 	offerBatch = 32 // buckets checked in one plan
 )
+
+// keepOpened keeps as many of a step's buckets for Opened as there is room for.
+func (o *Overlay) keepOpened(buckets []*bucket) {
+	own, room := o.own(), maxKeptOpened
+	for _, r := range o.rounds[:len(o.rounds)-1] {
+		room -= r.openedBytes
+	}
+	for _, b := range buckets {
+		size := 1 + b.count*proof.LeafSize
+		if own.openedBytes+size >= min(room, MaxOpenedBytes) {
+			return
+		}
+		o.opened, own.openedBytes = append(o.opened, b), own.openedBytes+size
+	}
+}
 
 // Opened returns the buckets that Fork had to open, for the followers' Offer,
 // or nil if there were none. It encodes them on each call:
 //
 //	version(1), then for each bucket: count(1) leaves(72 x count)
 func (o *Overlay) Opened() []byte {
-	size, fitting := 1, o.opened
-	for i, b := range o.opened {
-		if size+1+b.count*proof.LeafSize > MaxOpenedBytes {
-			fitting = o.opened[:i]
-			break
-		}
-		size += 1 + b.count*proof.LeafSize
-	}
-	if len(fitting) == 0 {
+	if len(o.opened) == 0 {
 		return nil
 	}
-	out := append(make([]byte, 0, size), offerVersion)
-	for _, b := range fitting {
+	out := append(make([]byte, 0, 1+o.own().openedBytes), offerVersion)
+	for _, b := range o.opened {
 		out = insert.AppendLeaves(append(out, byte(b.count)), b.leaves)
 	}
 	return out

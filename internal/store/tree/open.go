@@ -57,7 +57,8 @@ func (v *view) openFrom(b *bucket, known []proof.Leaf) bool {
 		b.leaves = known
 		return true
 	}
-	return v.complete(b, v.certifiedPart(b, slices.Clone(known)))
+	room := make([]proof.Leaf, 0, max(len(known), b.count))
+	return v.complete(b, v.certifiedPart(b, append(room, known...)))
 }
 
 // openFromDisk reads buckets together, each into the room that its leaves have. The

@@ -17,6 +17,7 @@ type round struct {
 	serial, parent uint64
 	changes        [proof.Subtrees]*change // nil where nothing was inserted
 	clashes        []*bucket               // in ID order; a new leaf's proof starts at the old one
+	openedBytes    int                     // what its overlay keeps for Opened
 	folded         atomic.Bool
 }
 
