@@ -26,7 +26,6 @@ func (r *Replica) pulse() {
 		r.env.Send(name, &wire.Probe{})
 	}
 	condition := r.condition(now)
-	condition.HeldUp, r.pulseDue = max(now-r.pulseDue, 0), now+lead.PulseEvery
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), condition, now)
 	r.hindrance = condition.Hindrance()
 	r.log.SetReluctant(r.hindrance != "" || r.ledger.Lagging() || r.lead.Resting(now))

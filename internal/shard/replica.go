@@ -10,7 +10,6 @@ package shard
 
 import (
 	"fmt"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/passes"
@@ -78,7 +77,6 @@ type Replica struct {
 	reach    lead.Reach
 	lead     lead.Policy
 
-	pulseDue  time.Duration
 	hindrance string // why it could not serve as leader, at the last pulse
 
 	archivedTold uint64 // the round that the checkers last heard the archive has reached
@@ -123,7 +121,6 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
 	r.loader.Start()
 	loop.Every(env, flow.Tick, r.tick)
-	r.pulseDue = env.Elapsed() + lead.PulseEvery
 	loop.Every(env, lead.PulseEvery, r.pulse)
 	return r, nil
 }

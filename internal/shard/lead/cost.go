@@ -15,16 +15,11 @@ const (
 	unfitCost   = 24 * time.Hour         // any follower that may lead is better
 )
 
-// turns is how often, at the least, a spend waits for its leader to run: to be logged, attested and proved.
-const turns = 3
-
 // Condition is what a replica measures of itself at each pulse.
 type Condition struct {
 	Delay time.Duration // to sync, and to reach five seats
 	Doubt time.Duration // how much of that two lying seats may have added
-	// HeldUp is how late this pulse came, which shows a process that is short of the processor.
-	HeldUp time.Duration
-	Full   bool // it has no room on its disk or in memory
+	Full  bool          // it has no room on its disk or in memory
 	// A leader counts the nodes that it has lost, and a follower those that are only
 	// quiet. So a node that stops is missed by the followers first.
 	Lost, Quiet Gaps
@@ -60,7 +55,6 @@ func (c Condition) cost(g Gaps) Cost {
 		delay: c.Delay + time.Duration(g.Gateways+g.Peers)*peerCost,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie
 	}
-	cost.addDoubtful(turns * c.HeldUp)
 	if c.Full { // leading takes memory, so its successor may fill up too
 		cost.addDoubtful(shardCost)
 	}

@@ -66,7 +66,6 @@ type Policy struct {
 	restUntil time.Duration
 	round     uint64 // the newest certified
 	pulses    int
-	heldUp    time.Duration // at the last of them
 
 	tenure
 }
@@ -97,7 +96,6 @@ type Neighbours = [roster.MaxReplicas]uint8
 // NotePulse takes who leads, the newest certified round, and how this replica stands.
 func (p *Policy) NotePulse(leader string, round uint64, c Condition, now time.Duration) {
 	p.pulses++
-	c.HeldUp, p.heldUp = max(c.HeldUp, p.heldUp), c.HeldUp // a process that runs in bursts is on time for some pulses
 	copy(p.own[1:], p.own[:])
 	copy(p.reported[1:], p.reported[:])
 	p.own[0], p.reported[0], p.round = c.cost(c.Lost), c.cost(c.Quiet).total(), round

@@ -76,7 +76,6 @@ func TestWhenALeaderYields(t *testing.T) {
 		"it is 90 ms slower":  {steps{is(Condition{Delay: 90 * ms})}, Work{}, Stay, nil, 0},
 		"it is 110 ms slower": {steps{is(Condition{Delay: 110 * ms})}, Work{}, Slower, both, soon},
 
-		"it is held up":               {steps{is(Condition{HeldUp: 40 * ms})}, Work{}, Slower, both, soon},
 		"it is full":                  {steps{is(Condition{Full: true})}, Work{}, Unable, both, soon},
 		"it has lost a gateway":       {steps{loses(Gaps{Gateways: 1})}, Work{}, Slower, both, soon},
 		"it has lost a follower":      {steps{loses(Gaps{Peers: 1})}, Work{}, Slower, both, soon},
@@ -90,16 +89,11 @@ func TestWhenALeaderYields(t *testing.T) {
 		"a follower is slower":       {steps{secondCosts(200 * ms)}, Work{Late: true}, WorkLate, []int{1}, late},
 		"a follower has a neighbour": {steps{neighbours(0, 0, 1)}, Work{Late: true}, WorkLate, []int{1}, late},
 
-		"late in a surge":               {steps{keepsUp}, Work{Late: true, Surge: true}, Stay, nil, 0},
-		"slower in a surge":             {steps{keepsUp, slow}, Work{Surge: true}, Stay, nil, 0},
-		"far slower in a surge":         {steps{is(Condition{Delay: 2 * time.Second})}, Work{Surge: true}, Slower, both, soon},
-		"still late well after a surge": {steps{surges}, Work{Late: true}, WorkLate, both, surgeMemory},
-		"late ever since a move":        {steps{oneRests}, Work{Late: true}, Stay, nil, 0},
-		"late ever since, with no better follower": {steps{oneRests, func(l *leading) {
-			l.followers[0].Cost, l.followers[1].Cost = time.Second, time.Second
-			l.run(Work{Late: true}, 2*time.Second)
-			secondCosts(ms)(l)
-		}}, Work{Late: true}, Stay, nil, 0},
+		"late in a surge":                   {steps{keepsUp}, Work{Late: true, Surge: true}, Stay, nil, 0},
+		"slower in a surge":                 {steps{keepsUp, slow}, Work{Surge: true}, Stay, nil, 0},
+		"far slower in a surge":             {steps{is(Condition{Delay: 2 * time.Second})}, Work{Surge: true}, Slower, both, soon},
+		"still late well after a surge":     {steps{surges}, Work{Late: true}, WorkLate, both, surgeMemory},
+		"late ever since a move":            {steps{oneRests}, Work{Late: true}, Stay, nil, 0},
 		"slower ever since a move":          {steps{oneRests, slow}, Work{}, Stay, nil, 0},
 		"unready ever since a move":         {steps{oneRests}, Work{Unready: true}, WorkLate, []int{2}, late},
 		"late after a move that helped":     {steps{oneRests, keepsUp}, Work{Late: true}, WorkLate, []int{2}, late},
@@ -139,22 +133,6 @@ func TestLatenessThatComesAndGoesAddsUpOnlyIfItIsMostOfTheTime(t *testing.T) {
 		}
 		if why != want {
 			t.Errorf("well for %v at a time: %q", wellFor, why)
-		}
-	}
-}
-
-func TestHoldUpsMoveTheLeadOnlyIfTheyKeepComing(t *testing.T) {
-	for every, want := range map[int]Reason{2: Slower, 3: Stay} {
-		l, why := newLeading(), Stay
-		for i := 0; i < 20 && why == Stay; i++ {
-			l.condition.HeldUp = 0
-			if i%every == 0 {
-				l.condition.HeldUp = 75 * ms
-			}
-			why, _, _ = l.run(Work{}, PulseEvery)
-		}
-		if why != want {
-			t.Errorf("at one pulse in %d: %q", every, why)
 		}
 	}
 }
