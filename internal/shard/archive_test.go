@@ -263,6 +263,11 @@ func TestALogThatIsHeldTooLongRefusesSpendsUntilTheArchiveIsBack(t *testing.T) {
 			signed = append(signed, q...)
 		}
 	}
+	leader := n.leader(0)
+	n.Run(2 * time.Second)
+	if n.leader(0) != leader {
+		t.Error("the lead moved, though every replica's log is held")
+	}
 	b.SetDown(false)
 	n.until("the shard takes spends again", n.open)
 	n.checkWholeArchive(b, signed)

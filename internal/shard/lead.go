@@ -74,7 +74,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
-		otherCause := r.term.othersLate || !r.hearsSequencer(now) || r.hindrance != ""
+		otherCause := r.term.othersLate || !r.hearsSequencer(now)
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()

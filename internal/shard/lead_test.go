@@ -158,7 +158,13 @@ func TestThePreferredReplicaLeadsAgainOnceItIsWell(t *testing.T) {
 // It hears nothing of its followers' health, so it knows of nobody to yield to.
 func TestAFollowerTakesTheLeadFromALeaderTooSickToGiveIt(t *testing.T) {
 	n := newNetwork(t, 2)
-	sick := n.leader(1)
+	sick, full := n.leader(1), roster.AggregatorName(1, 2) // the next in rank
+	n.Node(full).Disk.SetFree(1 << 20)
+	n.watch(func() {
+		if n.leader(1) == full {
+			t.Fatal("a follower with no room took the lead")
+		}
+	})
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
 		case *wire.Health:
@@ -400,5 +406,26 @@ func TestALeaderThatStopsPassesOverAFollowerThatHasJustDied(t *testing.T) {
 	n.Run(20 * time.Millisecond)
 	if successors := n.replica(n.leader(0)).lead.Successors(n.Elapsed()); !slices.Equal(successors, []int{2}) {
 		t.Fatalf("it could yield to %v", successors)
+	}
+}
+
+func TestALeaderThatStaysShortOfMemoryYields(t *testing.T) {
+	n := newNetwork(t, 1)
+	strained := n.leader(0)
+	n.replica(strained).cfg.Strained = func() bool { return true }
+	if !n.RunUntil(12*time.Second, func() bool { return n.leader(0) != strained }) {
+		t.Fatal("it still leads")
+	}
+}
+
+func TestASoleShardKeepsItsLeaderThroughAnOutageOfTheCommittee(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(3, 5)
+	leader := n.replica(n.leader(0))
+	n.offer(n.fresh(600)...)
+	n.Isolate("certifier-0", "certifier-1", "certifier-2")
+	n.Run(7 * time.Second)
+	if leader.lead.Resting(n.Elapsed()) {
+		t.Error("it gave up the lead or tried to")
 	}
 }

@@ -6,7 +6,7 @@ import "time"
 // delay is given one that ranks it: each is worse than any likely sum of those above it.
 const (
 	peerCost    = 250 * time.Millisecond // a gateway, or a replica of its own shard, is out of reach
-	lateCost    = 400 * time.Millisecond // the leader's work stays late
+	lateCost    = 400 * time.Millisecond // the least delay of a leader whose work stays late
 	unreadyCost = 3 * time.Second        // the leader cannot start to work
 	splitCost   = 10 * time.Second       // a split cannot end
 	shardCost   = time.Minute            // a shard's clients are not served
@@ -43,6 +43,7 @@ type Cost struct {
 	lack  time.Duration // for what it certainly cannot do
 	delay time.Duration // for all else
 	doubt time.Duration // how much of the delay may come of liars, or of leading itself
+	timed time.Duration // how much of it was measured, and so explains late work
 }
 
 func (c Cost) total() time.Duration { return c.lack + c.delay }
@@ -53,6 +54,7 @@ func (c Condition) cost(g Gaps) Cost {
 	cost := Cost{
 		lack:  time.Duration(g.Shards)*shardCost + time.Duration(g.Children)*splitCost,
 		delay: c.Delay + time.Duration(g.Gateways+g.Peers)*peerCost,
+		timed: c.Delay,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie
 	}
 	if c.Full { // leading takes memory, so its successor may fill up too

@@ -202,7 +202,7 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 	case w.Unready:
 		cost.addDoubtful(unreadyCost)
 	default:
-		cost.addDoubtful(lateCost)
+		cost.addDoubtful(max(lateCost-cost.timed, 0))
 	}
 	return cost, WorkLate
 }
