@@ -3,12 +3,14 @@ package gateway_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/gorilla/websocket"
+	"google.golang.org/protobuf/proto"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -157,5 +159,46 @@ func TestShutdownLetsSingleCallsFinish(t *testing.T) {
 		if _, open := <-term.answers; open || g.Ready() {
 			t.Fatal("still serving a stream, or still ready")
 		}
+	})
+}
+
+func TestAStreamOnANarrowLinkIsRefusedSoonAndAlone(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, other *terminal) {
+		const seconds, perMessage, bytesPerSecond = 10, 50, 150_000
+		for i := range 50 {
+			other.send(spendRequest(0, n.Spend(i, "bob"))) // so that proofs are long
+		}
+		time.Sleep(moment)
+		n.Certify()
+		other.countOverloaded()
+		narrow, err := dial(t, n, "")
+		if err != nil {
+			t.Fatal(err)
+		}
+		go func() {
+			for range seconds * 20 {
+				request := lookupRequest(uint64(time.Now().UnixNano()), proof.Hash{1})
+				_ = narrow.WriteMessage(websocket.BinaryMessage, encode(slices.Repeat([]*pb.StreamRequest{request}, perMessage)...)) // a failure shows in the answers
+				time.Sleep(time.Second / 20)
+			}
+		}()
+		counts, longest := map[pb.Outcome]int{}, map[pb.Outcome]time.Duration{}
+		for counts[proved]+counts[refused] < seconds*20*perMessage {
+			var response pb.ExchangeResponse
+			_, message, err := narrow.ReadMessage()
+			if err != nil || proto.Unmarshal(message, &response) != nil {
+				t.Fatal(err)
+			}
+			for _, a := range response.Answers {
+				counts[a.Outcome]++
+				longest[a.Outcome] = max(longest[a.Outcome], time.Since(time.Unix(0, int64(a.Tag))))
+			}
+			other.send(lookupRequest(1, proof.Hash{2}))
+			other.after(time.Duration(len(message))*time.Second/bytesPerSecond+3*time.Millisecond, outcomes{1: proved})
+		}
+		if counts[refused] == 0 || longest[proved] > 5*time.Second || longest[refused] > time.Second {
+			t.Fatalf("the answers are %v, and their longest waits %v", counts, longest)
+		}
+		t.Log(counts, longest)
 	})
 }

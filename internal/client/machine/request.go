@@ -64,7 +64,7 @@ type Request struct {
 	client        *Client
 	ask           Ask
 	began, giveUp Time
-	unsettled     bool // an earlier spend of the state was left accepted or unknown
+	unsettled     bool // an earlier spend of the state is under way, or was left accepted or unknown
 	tries         []try
 	actions       []Action
 	taken         int // of actions

@@ -49,6 +49,7 @@ func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 	part := s.lock(ask.ID)
 	defer part.mu.Unlock()
 	deadline, unsettled = part.unsettled[ask.ID]
+	unsettled = unsettled || part.underWay[shortID(ask.ID)] > 0
 	if ask.Lookup {
 		return 0, unsettled
 	}
@@ -133,7 +134,9 @@ func (p *sentPart) settle(id, payload proof.Hash) {
 }
 
 // shortID keeps the table of requests under way small. Two states that share one err towards Unknown.
-func shortID(id proof.Hash) uint64 { return binary.BigEndian.Uint64(id[16:]) }
+func shortID(id proof.Hash) uint64 {
+	return binary.BigEndian.Uint64(id[:]) ^ binary.BigEndian.Uint64(id[16:])
+}
 
 func spilledBit(id proof.Hash) (index uint16, bit byte) {
 	place := binary.BigEndian.Uint16(id[8:]) % spilledBits

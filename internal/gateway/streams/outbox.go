@@ -31,14 +31,15 @@ type outbox struct {
 	// caller pays for them.
 	caller *access.Caller
 
-	mu         sync.Mutex
-	abort      func() // makes the stream's reads and writes fail
-	chunks     []*pb.Batch
-	backlog    int           // bytes of chunks, and of those being written
-	due        clock.Instant // when the writer wakes
-	sentRounds [pb.KeptCheckpoints]*dispatch.Round
-	answer     pb.StreamAnswer
-	acceptance pb.Acceptance
+	mu    sync.Mutex
+	abort func() // makes the stream's reads and writes fail
+	// Refusals have chunks of their own while others wait, and leave first: the client holds back only once it has one.
+	chunks, refusals []*pb.Batch
+	backlog          int           // bytes of chunks, and of those being written
+	due              clock.Instant // when the writer wakes
+	sentRounds       [pb.KeptCheckpoints]*dispatch.Round
+	answer           pb.StreamAnswer
+	acceptance       pb.Acceptance
 }
 
 func newOutbox(abort func(), allBacklog *atomic.Int64, from *access.Caller) *outbox {
@@ -84,7 +85,11 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 			o.sentRounds[len(o.sentRounds)-1], a.Checkpoint = r.Evidence, r.Evidence.Encoded
 		}
 	}
-	o.append(a)
+	if r.Outcome == pb.Outcome_OUTCOME_REFUSED && len(o.chunks) > 1 {
+		o.append(&o.refusals, a)
+	} else {
+		o.append(&o.chunks, a)
+	}
 	a.Proof = nil
 
 	others := o.owed.Load() - 1
@@ -97,21 +102,21 @@ func (o *outbox) Deliver(tag uint64, r dispatch.Reply, now clock.Instant, hold t
 	o.wakeBy(now, hold)
 }
 
-func (o *outbox) append(a *pb.StreamAnswer) {
+func (o *outbox) append(chunks *[]*pb.Batch, a *pb.StreamAnswer) {
 	// Enough for all but an unproven expiry's cut, which then grows the chunk.
 	need := len(a.Proof) + len(a.Checkpoint) + 256
-	if n := len(o.chunks); n == 0 || len(*o.chunks[n-1])+need > chunkSize {
+	if n := len(*chunks); n == 0 || len(*(*chunks)[n-1])+need > chunkSize {
 		o.backlog += chunkSize
 		all := o.allBacklog.Add(chunkSize)
 		affordable := o.caller.Memory.Charge(chunkSize)
 		scarce := all > maxBacklog || !affordable
-		o.chunks = append(o.chunks, chunkPool.Get().(*pb.Batch))
+		*chunks = append(*chunks, chunkPool.Get().(*pb.Batch))
 		if o.backlog > maxStreamBacklog || (scarce && o.backlog > access.FairBacklog) {
 			cutOffTotal.Inc()
 			o.closeLocked()
 		}
 	}
-	last := o.chunks[len(o.chunks)-1]
+	last := (*chunks)[len(*chunks)-1]
 	*last = last.Append(a)
 }
 
@@ -152,15 +157,20 @@ func (o *outbox) await() {
 	}
 }
 
-// take swaps the waiting chunks for an empty list, and schedules the next
-// heartbeat. settled means that no answer is owed beyond them.
+// take moves the refusals and the oldest other chunk to an empty list, and schedules the next
+// write. settled means that no answer is owed beyond these.
 func (o *outbox) take(empty []*pb.Batch) (chunks []*pb.Batch, settled bool) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	chunks, o.chunks = o.chunks, empty
+	oldest := min(len(o.chunks), 1)
+	chunks = append(append(empty, o.refusals...), o.chunks[:oldest]...)
+	o.chunks, o.refusals = slices.Delete(o.chunks, 0, oldest), nil
+	more := len(o.chunks) > 0
+	settled = !more && o.owed.Load() == 0
 	wait := heartbeatEvery
-	settled = o.owed.Load() == 0
-	if settled {
+	if more {
+		wait = 0
+	} else if settled {
 		wait = idleHeartbeatEvery
 	}
 	if !o.closed.Load() {
@@ -198,12 +208,8 @@ func (o *outbox) toSend() int {
 	return o.backlog + usualAnswer*int(o.owed.Load())
 }
 
-// waiting reports whether there are answers for the writer.
-func (o *outbox) waiting() bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	return len(o.chunks) > 0 && o.due == clock.Already
-}
+// waiting reports whether the writer is to run again at once.
+func (o *outbox) waiting() bool { return len(o.urgent) > 0 }
 
 // flush wakes the writer now.
 func (o *outbox) flush() {

@@ -162,6 +162,7 @@ func (s *session) write() error {
 		var settled bool
 		chunks, settled = s.take(chunks[:0])
 		err := s.send(chunks)
+		s.release(chunks)
 		if !s.waiting() {
 			s.drain.end()
 		}
@@ -182,12 +183,10 @@ func (s *session) send(chunks []*pb.Batch) error {
 	if len(chunks) == 0 {
 		return s.sendMessage(nil) // a heartbeat
 	}
-	for i, chunk := range chunks {
+	for _, chunk := range chunks {
 		if err := s.sendMessage(*chunk); err != nil {
-			s.release(chunks[i:])
 			return err
 		}
-		s.release(chunks[i : i+1])
 	}
 	return nil
 }

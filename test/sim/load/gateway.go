@@ -35,10 +35,11 @@ type gateway struct {
 	controller *admission.Controller
 	passes     passes.Table
 
-	reading, writing queue // on the processor
-	socket           queue // on the link
-	inbox            []dispatch.Submission
-	sweepDue         dispatch.Instant
+	reading, writing   queue // on the processor
+	socket             queue // on the link
+	refusing, refusals queue // as writing and socket: a stream sends its refusals first
+	inbox              []dispatch.Submission
+	sweepDue           dispatch.Instant
 
 	written      int64 // final answers of the dispatcher
 	unsentProofs int
@@ -52,6 +53,7 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 		process: m.process, controller: admission.New(round), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
+	g.refusing, g.refusals = g.writing, g.socket
 	var err error
 	g.view, err = dispatch.NewView(env.Network, env.Shape, g, env.Log)
 	if err != nil {
@@ -147,9 +149,13 @@ func (g *gateway) write(reply dispatch.Reply, to *try, written func()) {
 		cost, bytes = toSendBack, proofBytes
 	}
 	g.unsentProofs += bytes / proofBytes
-	g.writing.add(work.Scale*cost.Seconds(), func() {
+	writing, socket := &g.writing, &g.socket
+	if reply.Outcome == pb.Outcome_OUTCOME_REFUSED {
+		writing, socket = &g.refusing, &g.refusals
+	}
+	writing.add(work.Scale*cost.Seconds(), func() {
 		written()
-		g.socket.add(float64(work.Scale*bytes), func() {
+		socket.add(float64(work.Scale*bytes), func() {
 			g.unsentProofs -= bytes / proofBytes
 			to.hear(reply)
 		})

@@ -32,10 +32,10 @@ export class SentSpends {
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
 
-  /** Notes a new request. If a spend of the state was left unsettled, returns the deadline that it was promised, or 0. */
+  /** Notes a new request. If a spend of the state is under way or unsettled, returns its promised deadline, or 0. */
   begin({ id, spend }: About): number | undefined {
+    const deadline = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? 0 : undefined);
     if (spend) this.#count(id, 1);
-    const deadline = this.#unsettled.get(id);
     // One after the last round is a lie, or was promised to another signature.
     return deadline && Math.min(deadline, spend?.lastRound ?? Infinity);
   }
