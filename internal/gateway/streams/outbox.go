@@ -240,8 +240,8 @@ func (o *outbox) retire() {
 	o.closed.Store(true)
 	o.abort = func() {}
 	o.timer.Stop()
-	chunks := o.chunks
-	o.chunks = nil
+	chunks := slices.Concat(o.chunks, o.refusals)
+	o.chunks, o.refusals = nil, nil
 	o.mu.Unlock()
 	o.release(chunks)
 }
