@@ -16,7 +16,7 @@ func TestAdmissionWaitsForLateProofs(t *testing.T) {
 	r := n.replica(n.leader(0))
 	for range 4 {
 		n.slowJobs[n.leader(0)].next = 4 * time.Second
-		r.prover.Deliver(func() []answer.Ask { return nil }, func() {})
+		r.prover.Deliver(0, func() []answer.Ask { return nil }, func() {})
 	}
 	late := n.submit(n.fresh(5)...)
 	n.Run(3 * time.Second)

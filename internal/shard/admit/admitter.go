@@ -29,7 +29,7 @@ type Prover interface {
 	// Read queues work that needs a state's bucket from the disk, unless too much waits.
 	Read(id proof.Hash, work func(ledger.View, *tree.Batch, *answer.Replies) error, done func(error)) bool
 	// Deliver answers asks in their turn, and then calls done.
-	Deliver(asks func() []answer.Ask, done func())
+	Deliver(logged time.Duration, asks func() []answer.Ask, done func())
 	// ProofWait is how long the oldest delivery has waited.
 	ProofWait() time.Duration
 }
@@ -64,6 +64,7 @@ type Admitter struct {
 	cfg     Config
 	ledger  *ledger.Ledger
 	flow    *flow.Controller
+	began   time.Duration
 	stopped bool
 
 	arrivals arrivals
@@ -77,7 +78,7 @@ type Admitter struct {
 // Start returns the admitter of a new term. The ledger must have the whole log.
 func Start(env loop.Env, cfg Config) *Admitter {
 	l := cfg.Ledger
-	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, last: l.Span().Last, pending: newPending()}
+	a := &Admitter{env: env, cfg: cfg, ledger: l, flow: cfg.Flow, began: env.Elapsed(), last: l.Span().Last, pending: newPending()}
 	for _, e := range l.Tail() {
 		if e.Split != nil {
 			a.last = min(a.last, e.Split.First-1)
@@ -135,7 +136,7 @@ func (a *Admitter) Applied() (weight int) {
 			weight += b.Weight()
 		}
 		waiters := len(b.waiters) + len(b.rivals)
-		a.cfg.Prover.Deliver(b.takeAsks, func() {
+		a.cfg.Prover.Deliver(max(b.ProposedAt, a.began), b.takeAsks, func() {
 			a.pending.forget(b) // only now, as it takes a while
 			a.backlog -= b.Weight()
 			a.waiters -= waiters

@@ -21,6 +21,27 @@ type deliveries struct {
 	running int
 	due     time.Duration // of the next
 	resting bool          // a timer will start it
+	// lag is how long after it was logged the entry was decided that found the queue empty.
+	lag time.Duration
+}
+
+// add queues a delivery, and sets the time from which it counts as waiting. That is
+// at once for a round's worth of spends. But a late committee certifies several
+// seconds' spends together, which is no overload: their proofs are in time as long
+// as they go out as fast as the spends came in.
+func (q *deliveries) add(d delivery, logged, now, round time.Duration) {
+	if len(q.waiting) == 0 {
+		q.lag = now - logged
+	}
+	d.since = max(now, logged+q.lag-round)
+	q.waiting = append(q.waiting, d)
+}
+
+func (q *deliveries) wait(now time.Duration) time.Duration {
+	if len(q.waiting) == 0 {
+		return 0
+	}
+	return max(now-q.waiting[0].since, 0)
 }
 
 type delivery struct {
@@ -29,20 +50,15 @@ type delivery struct {
 	since time.Duration
 }
 
-// Deliver queues the proofs of one entry. When its turn comes it calls asks for
-// those who then wait, answers them, and calls done.
-func (p *Prover) Deliver(asks func() []answer.Ask, done func()) {
-	p.deliveries.waiting = append(p.deliveries.waiting, delivery{asks, done, p.env.Elapsed()})
+// Deliver queues the proofs of an entry that was logged at some time. When its turn
+// comes it calls asks for those who then wait, answers them, and calls done.
+func (p *Prover) Deliver(logged time.Duration, asks func() []answer.Ask, done func()) {
+	p.deliveries.add(delivery{asks: asks, done: done}, logged, p.env.Elapsed(), p.env.Network.RoundLength)
 	p.pace()
 }
 
 // ProofWait returns how long the oldest delivery has waited for its turn.
-func (p *Prover) ProofWait() time.Duration {
-	if len(p.deliveries.waiting) == 0 {
-		return 0
-	}
-	return p.env.Elapsed() - p.deliveries.waiting[0].since
-}
+func (p *Prover) ProofWait() time.Duration { return p.deliveries.wait(p.env.Elapsed()) }
 
 func (p *Prover) pace() {
 	q := &p.deliveries
