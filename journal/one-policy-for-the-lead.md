@@ -51,6 +51,7 @@ Four got a test, and one was deleted.
 
 - **A replica that had just started looked perfect,** as nothing had yet been silent for long. The leader had not heard it yet, counted it as a lost peer, and yielded to it. It now reports itself behind for its first 0.9 s.
 - **A deaf leader held up the election after it,** in 16 of the theme's first 100 seeds. It stepped down, stood again at once, and its peers stood aside for 2 s. It now waits as one that yielded does: 0 of 100.
+- **A peer out of reach first counted against every leader,** so a follower with a narrow link moved a healthy one. It now counts only against a replica that cannot serve anyway.
 - **Lateness was first added to the measured delay.** In an outage of the committee every delay climbs, and the sum made a sole shard's leader look worse than its followers. Lateness is now the least that a delay can be.
 - **Counting how late a replica's own timers are** (d30107f, reverted) was meant to catch a leader that runs a quarter of the time. Simulated at 150,000 a second, p99 over 20 s went from 2.18, 2.24 and 1.99 s
   to 1.95, 1.76 and 2.02 s, where the aim is 1.5. Starving also stretches the three pulses that confirm it, and one missed close costs a second. That was too little for a rule that could move a busy leader.

@@ -53,7 +53,7 @@ func (c *Cost) addDoubtful(d time.Duration) { c.delay, c.doubt = c.delay+d, c.do
 func (c Condition) cost(g Gaps) Cost {
 	cost := Cost{
 		lack:  time.Duration(g.Shards)*shardCost + time.Duration(g.Children)*splitCost,
-		delay: c.Delay + time.Duration(g.Gateways+g.Peers)*peerCost,
+		delay: c.Delay + time.Duration(g.Gateways)*peerCost,
 		timed: c.Delay,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie
 	}
@@ -65,6 +65,11 @@ func (c Condition) cost(g Gaps) Cost {
 	}
 	if g.Seats {
 		cost.lack += seatsCost
+	}
+	// The replica that could serve may be a peer that this one is cut off from. It
+	// catches up only under a leader that reaches it.
+	if cost.total() >= shardCost {
+		cost.delay += time.Duration(g.Peers) * peerCost
 	}
 	return cost
 }

@@ -78,7 +78,7 @@ func TestWhenALeaderYields(t *testing.T) {
 
 		"it is full":                  {steps{is(Condition{Full: true})}, Work{}, Unable, both, soon},
 		"it has lost a gateway":       {steps{loses(Gaps{Gateways: 1})}, Work{}, Slower, both, soon},
-		"it has lost a follower":      {steps{loses(Gaps{Peers: 1})}, Work{}, Slower, both, soon},
+		"it has lost a follower":      {steps{loses(Gaps{Peers: 1})}, Work{}, Stay, nil, 0},
 		"it has lost every gateway":   {steps{bothRest, surges, loses(Gaps{Gateways: 1, AllGateways: true})}, Work{}, Unable, both, soon},
 		"it has lost three seats":     {steps{bothRest, surges, loses(Gaps{Seats: true})}, Work{}, Unable, both, soon},
 		"it has lost a shard":         {steps{bothRest, surges, loses(Gaps{Shards: 1})}, Work{}, Unable, both, soon},
