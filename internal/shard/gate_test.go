@@ -80,7 +80,7 @@ func TestALastingShortageOfMemoryIsFullAndNotAnOverload(t *testing.T) {
 // Every job takes 0.3 s here, as on a leader that is short of cores.
 func TestSpendsThatCannotBeScreenedInTimeAreRefused(t *testing.T) {
 	t.Parallel()
-	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n := newNetwork(t, 1)
 	spends := n.fresh(30_000)
 	n.JobTime = simloop.Span{Min: 150 * time.Millisecond, Max: 150 * time.Millisecond}
 	var flood []*request
