@@ -429,3 +429,55 @@ func TestASoleShardKeepsItsLeaderThroughAnOutageOfTheCommittee(t *testing.T) {
 		t.Error("it gave up the lead or tried to")
 	}
 }
+
+// Any two earlier moves leave both followers resting, and so does one lying gateway, for good.
+func TestALeaderWithNoRoomYieldsThoughBothFollowersRest(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	movesWhen := func(hinder func(leader string)) {
+		t.Helper()
+		leader := n.leader(0)
+		hinder(leader)
+		if !n.RunUntil(3*time.Second, func() bool { return n.leader(0) != leader && n.leader(0) != "" }) {
+			t.Fatalf("%s still leads", leader)
+		}
+	}
+	for range 2 {
+		movesWhen(func(leader string) { n.Cut(leader, n.gateway.Name) })
+		n.Heal()
+		n.Run(4 * time.Second)
+	}
+	for _, follower := range roster.Except(n.Roster.Replicas(0), n.leader(0)) {
+		if !n.health(follower.Name).Resting {
+			t.Fatalf("%s does not rest", follower.Name)
+		}
+	}
+	movesWhen(func(leader string) { n.Node(leader).Disk.SetFree(1 << 20) })
+	n.certify(1, 5)
+}
+
+func TestTheLeadStaysWhenNoReplicaHasRoom(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	n.certify(2, 5)
+	leader, term := n.leader(0), n.terms()
+	for _, node := range n.Roster.Replicas(0) {
+		n.Node(node.Name).Disk.SetFree(1 << 20)
+	}
+	n.Run(time.Minute)
+	if n.leader(0) != leader || n.replica(leader).elected != term {
+		t.Errorf("%q leads", n.leader(0))
+	}
+}
+
+func TestALeaderWhoseMemoryStaysShortYields(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	leader := n.leader(0)
+	n.replica(leader).cfg.Strained = func() bool { return true }
+	n.Run(12 * time.Second)
+	if n.leader(0) == leader {
+		t.Fatal("it still leads")
+	}
+	n.certify(1, 5)
+}

@@ -57,10 +57,7 @@ func (c Condition) cost(g Gaps) Cost {
 		timed: c.Delay,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie
 	}
-	if c.Full { // leading takes memory, so its successor may fill up too
-		cost.addDoubtful(shardCost)
-	}
-	if g.AllGateways {
+	if c.Full || g.AllGateways {
 		cost.lack += shardCost
 	}
 	if g.Seats {

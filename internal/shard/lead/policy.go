@@ -195,7 +195,7 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 	case w.Unfit:
 		cost.lack += unfitCost
 		return cost, Unable
-	case cost.total() >= shardCost || cost.lack > 0:
+	case cost.lack > 0:
 		return cost, Unable
 	case p.late < latePulses:
 		return cost, Slower

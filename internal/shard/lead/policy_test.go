@@ -104,7 +104,7 @@ func TestWhenALeaderYields(t *testing.T) {
 		"unready ever since a move":         {steps{oneRests}, Work{Unready: true}, WorkLate, []int{2}, late},
 		"late after a move that helped":     {steps{oneRests, keepsUp}, Work{Late: true}, WorkLate, []int{2}, late},
 		"late, and both have had a try":     {steps{bothRest, keepsUp}, Work{Late: true}, Stay, nil, 0},
-		"full, and both have had a try":     {steps{bothRest, keepsUp, is(Condition{Full: true})}, Work{}, Stay, nil, 0},
+		"full, and both have had a try":     {steps{bothRest, surges, is(Condition{Full: true})}, Work{}, Unable, both, soon},
 		"two seats may lie, and both rest":  {steps{bothRest, keepsUp, is(Condition{Delay: 600 * ms, Doubt: 550 * ms})}, Work{}, Stay, nil, 0},
 		"a gateway may lie, and both rest":  {steps{bothRest, keepsUp, loses(Gaps{Gateways: 1})}, Work{}, Stay, nil, 0},
 		"two gateways agree, and both rest": {steps{bothRest, keepsUp, loses(Gaps{Gateways: 2})}, Work{}, Slower, both, soon},
