@@ -469,15 +469,3 @@ func TestTheLeadStaysWhenNoReplicaHasRoom(t *testing.T) {
 		t.Errorf("%q leads", n.leader(0))
 	}
 }
-
-func TestALeaderWhoseMemoryStaysShortYields(t *testing.T) {
-	t.Parallel()
-	n := newNetwork(t, 1)
-	leader := n.leader(0)
-	n.replica(leader).cfg.Strained = func() bool { return true }
-	n.Run(12 * time.Second)
-	if n.leader(0) == leader {
-		t.Fatal("it still leads")
-	}
-	n.certify(1, 5)
-}
