@@ -72,6 +72,23 @@ func TestASlowReplicaLosesItsShareOfLookups(t *testing.T) {
 	})
 }
 
+func TestASilentLeaderIsAskedNothingOnceAnotherLeads(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, outcomes{1: accepted})
+		n.Do(func() { n.Shards[0].Behind = [3]uint64{0, 1, 1} })
+		term.after(moment, nil)
+		n.Do(func() { n.Shards[0].Down[0] = true })
+		term.send(lookupRequest(2, proof.Hash{}))
+		term.after(moment, nil)
+
+		n.Elect(0, 2)
+		term.after(moment, outcomes{2: proved})
+		n.Certify()
+		term.after(moment, outcomes{1: certified})
+	})
+}
+
 func TestALookupThatIsLostGoesToAnotherReplica(t *testing.T) {
 	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
 		watchLookups(t, n, "aggregator-0-1")

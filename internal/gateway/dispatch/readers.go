@@ -29,7 +29,11 @@ func (r *reader) load() int {
 }
 
 // followReaders brings a route's readers up to date with the replicas that are up.
+// One whose last word is that it leads a past term has most likely fallen silent. It
+// would look the best of all, and hold up the proofs of every spend that it accepted.
 func (d *Dispatcher) followReaders(rt *route, replicas []Report) {
+	term := leaderOf(replicas).Term
+	replicas = slices.DeleteFunc(slices.Clone(replicas), func(r Report) bool { return r.Leader && r.Term < term })
 	before := rt.readers
 	rt.readers = make([]*reader, len(replicas))
 	for i, report := range replicas {
