@@ -126,7 +126,9 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 				s.announce(round)
 			}
 		}
-		s.tick(env.Elapsed())
+		// The first round takes what the last term left in the log. Spends that waited at the
+		// gateways for a leader come just too late for it, so the second follows in half the time.
+		s.tick(env.Elapsed() - cfg.RoundLength/2)
 		s.open()
 	})
 	return s
