@@ -16,8 +16,9 @@ import (
 // Election timing.
 const (
 	// silenceTicks without a word from the leader start an election. Ticks are
-	// counted, not time, so a replica that was itself stalled blames nobody.
-	silenceTicks = 12
+	// counted, not time, so a replica that was itself stalled blames nobody. A
+	// majority must miss three heartbeats. See journal/failover.md for the gaps under load.
+	silenceTicks = 7
 	rankStagger  = 40 * time.Millisecond   // between replicas' campaigns
 	headStart    = 2 * time.Second         // of the preferred replica, on a new log
 	pollTime     = 300 * time.Millisecond  // to gather pre-votes or pongs
