@@ -42,7 +42,7 @@ type watch struct {
 	// A replica compares the round that it has reached with the certifiers' newest.
 	applied     uint64
 	committee   [proof.CommitteeSize]uint64
-	committeeAt time.Duration // when the round that three of them name last rose
+	committeeAt time.Duration // when the round that three of them name, or newest, last rose
 }
 
 // doubted is a round that the node has not seen the network build on.
@@ -62,7 +62,7 @@ func (w *watch) advance(latest wire.Latest) {
 		if w.role != roster.Aggregator && now.Previous != before.Hash() {
 			w.doubt(w.newest)
 		}
-		w.roseAt = new(w.env.Elapsed())
+		w.roseAt, w.committeeAt = new(w.env.Elapsed()), w.env.Elapsed()
 	}
 	w.newest = latest
 }
