@@ -128,6 +128,9 @@ func (l *Log) SyncTime() time.Duration {
 	return max(min(d.lastSync, d.syncBefore), time.Duration(d.stuck)*tick)
 }
 
+// Lateness is how long after its time the latest tick ran.
+func (l *Log) Lateness() time.Duration { return l.lateness }
+
 // Leader is the name of the replica that is believed to lead, or "".
 func (l *Log) Leader() string {
 	if l.leader == nobody {

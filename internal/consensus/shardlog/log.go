@@ -104,6 +104,8 @@ type Log struct {
 	nonce  uint64         // of this start
 	closed bool
 
+	tickedAt, lateness time.Duration
+
 	wal           *wal.Log
 	readable      atomic.Uint64  // the marked index, for Read
 	hostCut       proof.Position // the host's tree is synced up to here
@@ -141,6 +143,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	l.dropVoidTerm()
 	l.rebuild()
 	l.settleLater()
+	l.tickedAt = env.Elapsed()
 	env.After(tick, l.tick)
 	return l, nil
 }
@@ -224,6 +227,8 @@ func (l *Log) tick() {
 	if l.closed {
 		return
 	}
+	now := l.env.Elapsed()
+	l.lateness, l.tickedAt = max(now-l.tickedAt-tick, 0), now
 	l.env.After(tick, l.tick)
 	l.countNewcomers()
 	if l.leading != nil {
