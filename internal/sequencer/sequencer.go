@@ -126,9 +126,13 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 				s.announce(round)
 			}
 		}
-		// The first round takes what the last term left in the log. Spends that waited at the
-		// gateways for a leader come just too late for it, so the second follows in half the time.
-		s.tick(env.Elapsed() - cfg.RoundLength/2)
+		// After a change of leader, the first round takes what the last left in the log. Spends that
+		// waited at the gateways come just too late for it, so the second follows in half the time.
+		began := env.Elapsed()
+		if known.Header.Round > 0 {
+			began -= cfg.RoundLength / 2
+		}
+		s.tick(began)
 		s.open()
 	})
 	return s
