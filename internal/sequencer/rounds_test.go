@@ -26,6 +26,22 @@ func TestRoundsCloseOnASteadyGridStartingAtOnce(t *testing.T) {
 	n.wantRounds(2, 3*time.Second) // idle rounds are certified too
 }
 
+func TestANewSequencerClosesItsSecondRoundAfterHalfARound(t *testing.T) {
+	n := newNet(t, 1, 1, Config{})
+	n.wantRounds(3, 3*time.Second)
+	n.Run(100 * ms)
+	n.lag = func() int { return 0 }
+	n.elect()
+	first := n.round() + 1
+	n.wantRounds(3, 2*time.Second)
+	for i, want := range []time.Duration{500 * ms, time.Second} {
+		round := first + uint64(i)
+		if gap := n.closed[round+1] - n.closed[round]; (gap - want).Abs() > 50*ms {
+			t.Fatalf("round %d closed %v after the one before, want %v", round+1, gap, want)
+		}
+	}
+}
+
 func TestCertifyDelayHoldsCertificatesButNotRounds(t *testing.T) {
 	for _, delay := range []time.Duration{1500 * ms, 2900 * ms} {
 		n := newNet(t, 2, 1, Config{CertifyDelay: delay})

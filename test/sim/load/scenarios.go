@@ -37,6 +37,8 @@ var Scenarios = []Scenario{
 
 	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
 	{Name: "leader-starved", Open: true, layout: oneMachine, play: leaderFails(starve)},
+	{Name: "leader-silent-mid-round", layout: Layout{}, play: midRound(silence, 1200*ms)},
+	{Name: "leader-starved-mid-round", layout: Layout{}, play: midRound(starve, 1400*ms)},
 	{Name: "leader-on-old-disk", layout: oneMachine, play: leaderFails(restore)},
 
 	{Name: "surge-2x", Open: true, layout: oneMachine, play: surge(100_000, 2)},
@@ -121,6 +123,23 @@ func leaderFails(fault func(m *machine, old *disk.Mem)) func(*run) {
 			r.Run(end - r.Elapsed())
 		}).p99(1500 * ms).allCertified().moves(1)
 	}
+}
+
+// midRound runs a fault from about half a round after a close. The change of leader must then cost little.
+func midRound(fault func(*machine, *disk.Mem), longest time.Duration) func(*run) {
+	return func(r *run) {
+		r.warmUp(traffic{spends: 40_000})
+		r.phase("fault", func() {
+			r.Run(600 * ms)
+			fault(r.leaders[0].machine, nil)
+		}).certifiedWithin(longest).allCertified().moves(1)
+	}
+}
+
+func silence(m *machine, _ *disk.Mem) {
+	m.freeze(true)
+	m.run.Run(4 * second)
+	m.freeze(false)
 }
 
 func kill(m *machine, _ *disk.Mem) {
