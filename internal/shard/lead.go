@@ -60,10 +60,12 @@ func (r *Replica) needs() lead.Needs {
 func (r *Replica) condition(now time.Duration) lead.Condition {
 	toSync := max(r.log.SyncTime(), r.rounds.StoringFor()) // a quiet shard stores rounds more often than entries
 	toReach, doubt := r.gauges.Reach(now)
-	// A starved process fits its syncs and probes between its pauses, so only a timer shows those. A
-	// spend meets one as it is logged, as it is offered and as it is proved. Leading may be their cause.
-	toRun := 3 * r.log.Lateness()
-	c := lead.Condition{Delay: toSync + toReach + toRun, Doubt: doubt + toRun}
+	c := lead.Condition{Delay: toSync + toReach, Doubt: doubt}
+	// A starved process may fit its syncs and probes between its pauses, and then only a timer shows those.
+	// A spend meets one as it is logged, as it is offered and as it is proved. Leading may be their cause.
+	if unseen := 3*r.log.Lateness() - c.Delay; unseen > 0 {
+		c.Delay, c.Doubt = c.Delay+unseen, c.Doubt+unseen
+	}
 	c.Lost, c.Quiet = r.reach.Gaps()
 	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.log.Trouble() != nil
 	if r.term != nil && r.term.admitter.ReviewHealth() == wire.Full {
