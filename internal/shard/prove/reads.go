@@ -26,12 +26,14 @@ const (
 	maxQueuedReads = 16384
 	readsPerJob    = 64
 
-	// A queue has a window of buckets being read. It widens while jobs are quick, and
-	// narrows when they are slow. So a flood gets all that the disk can give, and yet
-	// the log's writes find only about slowJob's worth of reads ahead of them.
 	minWindow, maxWindow = 16, 8 * readsPerJob
-	slowJob              = 20 * time.Millisecond
 )
+
+// A queue has a window of buckets being read, which widens while its jobs are quick and
+// narrows when they take longer than this. So lookups get all of the disk that is spare,
+// and are first to give way: they keep its queue too short for the others to narrow, or
+// for the log's writes to wait long. That holds between replicas that share a disk, too.
+var slowJob = [purposes]time.Duration{forRounds: time.Second, forSpends: 80 * time.Millisecond, forLookups: 20 * time.Millisecond}
 
 // read is work that needs a state's bucket from the disk.
 type read struct {
@@ -62,9 +64,9 @@ func (q *readQueue) take() []read {
 }
 
 // finish notes that a job has read n buckets.
-func (q *readQueue) finish(n int, took time.Duration) {
+func (q *readQueue) finish(n int, slow bool) {
 	q.reading -= n
-	if took > slowJob {
+	if slow {
 		q.widened = max(q.widened-n, 0)
 	} else if len(q.waiting) > 0 {
 		q.widened = min(q.widened+n, maxWindow-minWindow)
@@ -106,7 +108,7 @@ func (p *Prover) startReaders(purpose purpose) {
 			defer func() { took = p.env.Elapsed() - start }()
 			return p.readTogether(view, purpose, reads, errs)
 		}, func(err error) {
-			q.finish(len(reads), took)
+			q.finish(len(reads), took > slowJob[purpose])
 			for i, r := range reads {
 				p.finishRead(r, cmp.Or(err, errs[i]))
 			}

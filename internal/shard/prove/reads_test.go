@@ -59,42 +59,71 @@ func TestAFurtherJobStartsOnlyForAWholeBatch(t *testing.T) {
 	}
 }
 
-// flood keeps a queue full for 2,000 jobs, on a disk that reads one bucket after another, and whose
-// answers take a further delay. It returns the buckets read a second, and the most work that the disk had waiting.
-func flood(q *readQueue, each, delay time.Duration) (rate float64, backlog time.Duration) {
-	type job struct {
-		n          int
-		start, end time.Duration
-	}
-	var jobs []job
-	var now, busyUntil time.Duration
-	total := 0
-	for i := range 2000 {
-		q.waiting = make([]read, 2*maxWindow)
-		for n := len(q.take()); n > 0; n = len(q.take()) {
-			busyUntil = max(busyUntil, now) + time.Duration(n)*each
-			jobs = append(jobs, job{n, now, busyUntil + delay})
+// sharedDisk reads one bucket after another, and its answers take a further 2 ms.
+type sharedDisk struct {
+	now, busyUntil time.Duration
+	jobs           []diskJob
+}
+
+type diskJob struct {
+	from       *demand
+	n          int
+	start, end time.Duration
+}
+
+// demand is a queue that gets reads at a steady rate, and drops those that it has no room for.
+type demand struct {
+	readQueue
+	purpose        purpose
+	rate           float64
+	offered, given float64
+}
+
+// run serves demands for four seconds at so many buckets a second. It counts only the
+// last two, and returns the most work that the disk had waiting in those.
+func (d *sharedDisk) run(limit float64, demands ...*demand) (backlog time.Duration) {
+	const tick = 500 * time.Microsecond
+	reads := make([]read, maxQueuedReads)
+	for left := 4 * time.Second; left > 0; left, d.now = left-tick, d.now+tick {
+		for ; len(d.jobs) > 0 && d.jobs[0].end <= d.now; d.jobs = d.jobs[1:] {
+			j := d.jobs[0]
+			j.from.finish(j.n, j.end-j.start > slowJob[j.from.purpose])
+			j.from.given += float64(j.n) / 2
 		}
-		if i >= 20 {
-			backlog = max(backlog, busyUntil-now)
+		for _, q := range demands {
+			q.offered += q.rate * tick.Seconds()
+			q.waiting = reads[:min(len(q.waiting)+int(q.offered), len(reads))]
+			q.offered -= float64(int(q.offered))
+			for n := len(q.take()); n > 0; n = len(q.take()) {
+				d.busyUntil = max(d.busyUntil, d.now) + time.Duration(float64(n)*float64(time.Second)/limit)
+				d.jobs = append(d.jobs, diskJob{q, n, d.now, d.busyUntil + 2*time.Millisecond})
+			}
+			if left > 2*time.Second {
+				q.given, backlog = 0, 0
+			}
 		}
-		now, total = jobs[0].end, total+jobs[0].n
-		q.finish(jobs[0].n, now-jobs[0].start)
-		jobs = jobs[1:]
+		backlog = max(backlog, d.busyUntil-d.now)
 	}
-	for _, j := range jobs {
-		q.finish(j.n, 0)
-	}
-	return float64(total) / now.Seconds(), backlog
+	return backlog
 }
 
 func TestAFloodGetsTheWholeDiskAndKeepsItsQueueShort(t *testing.T) {
-	q := new(readQueue) // one disk, whose speed changes
-	for _, limit := range []float64{100_000, 2000, 20_000, 100, 100_000} {
-		each := time.Duration(float64(time.Second) / limit)
-		rate, backlog := flood(q, each, 2*time.Millisecond)
-		if rate < 0.85*limit || backlog > max(2*slowJob, minWindow*each) {
-			t.Errorf("a disk that reads %.0f buckets a second gave %.0f, with a queue of %v", limit, rate, backlog)
+	disk, flood := new(sharedDisk), &demand{purpose: forLookups, rate: 200_000}
+	for _, limit := range []float64{100_000, 2000, 20_000, 500, 100_000} { // its speed changes
+		if backlog := disk.run(limit, flood); flood.given < 0.85*limit || backlog > 2*slowJob[forLookups] {
+			t.Errorf("a disk that reads %.0f buckets a second gave %.0f, with a queue of %v", limit, flood.given, backlog)
 		}
+	}
+}
+
+func TestLookupsGiveWayOnASharedDisk(t *testing.T) {
+	rounds, spends := &demand{purpose: forRounds, rate: 7000}, &demand{purpose: forSpends, rate: 7000}
+	demands := []*demand{rounds, spends}
+	for range 3 {
+		demands = append(demands, &demand{purpose: forLookups, rate: 100_000})
+	}
+	new(sharedDisk).run(20_000, demands...)
+	if len(rounds.waiting) > maxWindow || len(spends.waiting) > maxWindow {
+		t.Errorf("%d reads for rounds wait, and %d for spends", len(rounds.waiting), len(spends.waiting))
 	}
 }
