@@ -57,6 +57,9 @@ func (v *view) openFrom(b *bucket, known []proof.Leaf) bool {
 		b.leaves = known
 		return true
 	}
+	if len(known) == 0 { // as for nearly every old state, so make no room
+		return v.complete(b, nil)
+	}
 	room := make([]proof.Leaf, 0, max(len(known), b.count))
 	return v.complete(b, v.certifiedPart(b, append(room, known...)))
 }
