@@ -8,7 +8,9 @@
 // admitted, and refusing a call costs half as much as serving it. So a gateway that
 // lets its clients overshoot spends seconds on nothing but refusals.
 //
-// Its network link may fill before its cores do. link.go finds that rate, and the lower holds.
+// There is one rate. It is cut to that pace, or for as long as phones show that the network
+// link is full (link.go). It rises again as far as both have room, and goes once it is unused.
+// A connection that cannot send what it is owed is refused by the same lot, and alone.
 //
 // It reads no clock and starts no goroutine. The gateway measures the [Signs].
 package admission
@@ -89,7 +91,7 @@ type sample struct {
 
 // New returns a controller that has no limit yet.
 func New(round time.Duration) *Controller {
-	return &Controller{window: max(round, time.Second), rate: math.Inf(1), link: link{rate: math.Inf(1)}, paidUntil: math.MinInt64 / 2}
+	return &Controller{window: max(round, time.Second), rate: math.Inf(1), paidUntil: math.MinInt64 / 2}
 }
 
 // Interval is how often to call Observe.
@@ -97,7 +99,9 @@ func (c *Controller) Interval() time.Duration { return c.window / samples }
 
 // Rate returns the requests that are admitted in a second. It is infinite while the gateway keeps up,
 // and lower while answers are late, or they would stay so.
-func (c *Controller) Rate() float64 { return min(c.rate/max(c.lateness(), 1), c.link.limit()) }
+func (c *Controller) Rate() float64 {
+	return max(c.rate/max(c.lateness(), 1)*c.link.drain(), minLinkRate)
+}
 
 // Observe takes the newest signs, and sets the rate.
 func (c *Controller) Observe(now time.Duration, s Signs) {
@@ -105,20 +109,23 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	newest := &c.recent[0]
 	*newest = sample{Signs: s, judged: c.judged, limited: c.backlog(now) > 0.5}
 	newest.strain = c.strain()
-	c.link.observe(c.window, newest.limited)
+	round := c.link.observe()
 	worst, limited := 0.0, false
 	for _, s := range c.recent {
 		worst, limited = max(worst, s.strain), limited || s.limited
 	}
+	unlimited := math.IsInf(c.rate, 1)
 	switch {
-	case math.IsInf(c.rate, 1) && c.behindFor() < stallSigns: // it may only have stalled, which says nothing of its pace
+	case c.link.fullFor > 0:
+		c.rate = c.link.cut(c.rate, round.admitted/c.window.Seconds())
+	case unlimited && c.behindFor() < stallSigns: // it may only have stalled, which says nothing of its pace
 	case newest.strain > 1:
 		c.rate = max(usedShare*c.pace(), minRate)
-	case worst > 1: // clients are still holding back, so calm shows nothing
-	case !limited:
-		c.rate = math.Inf(1)
-	case newest.limited: // the nearer to falling behind, the more gently
-		c.rate *= 1 + (1-worst)*(1-worst)/samples
+	case !limited && worst <= 1:
+		c.rate, c.link.known = math.Inf(1), false
+	case newest.limited: // the nearer to falling behind, the more gently. Just after it, clients hold back, and calm shows nothing
+		idle := max(1-worst, 0)
+		c.rate *= 1 + min(idle*idle, c.link.room(round))/samples
 	}
 }
 
@@ -151,7 +158,7 @@ func (c *Controller) strain() float64 { return max(c.coreWait(), c.lateness()) }
 func (c *Controller) lateness() float64 {
 	// A queue that is gone by the next sign came from a stall, not from the load.
 	answers := min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())
-	if !c.LinkLimited() { // or phones have shown the full link already, and sooner
+	if !c.link.known { // or phones have shown the full link already, and sooner
 		answers = max(answers, 2*c.recent[0].Link)
 	}
 	return float64(answers) / float64(c.window)

@@ -11,8 +11,9 @@ const (
 	minTrips = 8
 	// The link has a queue if even the quickest trip takes minQueue longer than is usual.
 	minQueue = 15 * time.Millisecond
-	// usualRounds is how far back the usual trip is looked for.
-	usualRounds = 30
+	// The usual trip is looked for over usualRounds while phones repeat their requests, and otherwise over
+	// quietRounds: a queue that outlasts a drain and troubles nobody is only the distance of other phones.
+	usualRounds, quietRounds = 30, 4
 
 	// A link is first found full only if phones repeat lossyShare of all requests, and at least
 	// minRepeats in a round, which is all that three ordinary tokens may send.
@@ -36,7 +37,7 @@ const (
 	riseInRound, crowdPower = 0.75, 1.3
 )
 
-// link finds the rate that the gateway's network link carries. Its queue is beyond the
+// link finds whether the gateway's network link is full. Its queue is beyond the
 // socket, so it shows only in phones' trips: the time from a Key to its Request.
 //
 // A round's proofs fill the queue for part of each round on any link, and a far phone's trip
@@ -44,8 +45,10 @@ const (
 // later for half of one. All are late too when the near phones leave, so a steady queue first counts
 // only if phones are repeating their requests. journal/full-link.md has the measurements.
 type link struct {
-	rate   float64 // infinite until the link has been full
-	lowest float64 // to which rate may fall before the queue has gone
+	known     bool // it has been full since the gateway last had no rate
+	repeating bool // phones repeated many requests in the last round
+	// While it is full, the rate may fall by the share fall, to lowest.
+	fall, lowest float64
 
 	signs  int
 	now    moment
@@ -55,8 +58,8 @@ type link struct {
 	usual [usualRounds]time.Duration
 	queue time.Duration // by which the quickest of the trips last judged was late
 
-	// Counts of signs: since trips were judged, with a queue, with a growing one, with a full link, and with the rate not reached.
-	unjudged, queuedFor, grownFor, fullFor, unusedFor int
+	// Counts of signs: since trips were judged, with a queue, with a growing one, and with a full link.
+	unjudged, queuedFor, grownFor, fullFor int
 }
 
 // moment is what happened between two signs.
@@ -71,44 +74,45 @@ func (c *Controller) NoteTrip(trip time.Duration) {
 // NoteRepeat counts an admitted request that its phone has sent again, once for each request.
 func (c *Controller) NoteRepeat() { c.link.now.repeats++ }
 
-// LinkLimited reports whether the link has lately been full.
-func (c *Controller) LinkLimited() bool { return !math.IsInf(c.link.rate, 1) }
-
-// limit is the rate to admit now.
-func (l *link) limit() float64 {
-	if math.IsInf(l.rate, 1) {
-		return l.rate
-	}
-	return max(l.rate*math.Pow(drainShare, float64(l.fullFor)/samples), minLinkRate)
-}
-
-// observe ends a moment. limited is whether requests were coming as fast as the rate.
-func (l *link) observe(window time.Duration, limited bool) {
+// observe ends a moment, and returns the sums of the last round.
+func (l *link) observe() moment {
 	queued := l.hasQueue()
 	round := l.endMoment(queued)
-	l.queuedFor, l.unusedFor = countWhile(queued, l.queuedFor), countWhile(!limited, l.unusedFor)
-	rounds, unlimited := float64(l.queuedFor)/samples, math.IsInf(l.rate, 1)
+	l.queuedFor = countWhile(queued, l.queuedFor)
+	rounds := float64(l.queuedFor) / samples
 	lossy := round.repeats > max(minRepeats, round.admitted*max(lossyShare, provenFull/rounds))
-	flooded := unlimited && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
-	deep := !unlimited && queued && l.queue > deepQueue
-	if deep && l.fullFor == 0 {
-		l.lowest = deepFall * l.rate
+	flooded := !l.known && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
+	deep := l.known && queued && l.queue > deepQueue
+	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
+	l.fall, l.repeating = laterFall, round.repeats > round.admitted*lossyShare
+	if deep {
+		l.fall = deepFall
 	}
-	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || !unlimited), l.fullFor)
+	return round
+}
+
+// cut returns the rate that follows this one while the link is full, given the rate that was lately admitted.
+func (l *link) cut(rate, admitted float64) float64 {
 	switch {
-	case l.fullFor > 0 && unlimited:
-		l.rate, l.unusedFor = max(round.admitted/window.Seconds(), minLinkRate), 0
-		l.lowest = firstFall * l.rate
-	case l.fullFor > 0:
-		l.rate = max(l.rate*(1-fallInRound/samples), l.lowest, minLinkRate)
-	case l.unusedFor > 4*samples:
-		l.rate = math.Inf(1)
-	default:
-		// Most of a spend's bytes leave a round later, so it rises gently while the link is busy or the crowd large.
-		idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
-		l.rate *= 1 + riseInRound*idle*idle*math.Pow(served, crowdPower)/samples
-		l.lowest = laterFall * l.rate
+	case !l.known:
+		l.known, l.lowest, rate = true, firstFall*admitted, admitted
+	case l.fullFor == 1:
+		l.lowest = l.fall * rate
 	}
+	return max(rate*(1-fallInRound/samples), l.lowest, minLinkRate)
+}
+
+// drain is the share of the rate to admit until the link's queue has gone.
+func (l *link) drain() float64 { return math.Pow(drainShare, float64(l.fullFor)/samples) }
+
+// room is the most by which the rate may rise in a round. Most of a spend's bytes leave
+// a round later, so it is little while the link is busy or the crowd large.
+func (l *link) room(round moment) float64 {
+	if !l.known {
+		return 1
+	}
+	idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
+	return riseInRound * idle * idle * math.Pow(served, crowdPower)
 }
 
 func countWhile(holds bool, count int) int {
@@ -149,8 +153,9 @@ func (l *link) hasQueue() bool {
 		*usual = quartile
 	}
 	var queue time.Duration
-	for _, usual := range l.usual {
-		if usual > 0 {
+	for age := range usualRounds {
+		usual := l.usual[(l.signs/samples+usualRounds-age)%usualRounds]
+		if usual > 0 && (l.repeating || age < quietRounds) {
 			queue = max(queue, quickest-usual)
 		}
 	}

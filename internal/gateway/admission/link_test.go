@@ -82,7 +82,7 @@ func TestAQueueThatKeepsGrowingIsActedOnInHalfARound(t *testing.T) {
 		for sign := range c.signs {
 			o.carryFor(o.Interval(), traffic{c.phones, 0, usual + time.Duration(sign+1)*c.step}, streams)
 		}
-		if o.LinkLimited() != c.full {
+		if math.IsInf(o.Rate(), 1) == c.full {
 			t.Errorf("%s: the rate is %.0f", name, o.Rate())
 		}
 	}
@@ -99,5 +99,16 @@ func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
 	}
 	if rate := o.carryFor(4*o.Interval(), traffic{2000, 80, 5 * usual}); rate >= known*2/3 {
 		t.Errorf("a deep queue took the rate from %.0f only to %.0f", known, rate)
+	}
+}
+
+func TestALimitedLinkRecoversWhenItsNearPhonesLeave(t *testing.T) {
+	const near, far = 20 * time.Millisecond, 150 * time.Millisecond
+	o := observer{Controller: admission.New(time.Second)}
+	o.carry(2, traffic{2000, 80, near})
+	o.carry(2, traffic{2000, 1000, 3 * near})
+	known := o.carry(1, traffic{2000, 80, near})
+	if rate := o.carry(7, traffic{2000, 80, far}); rate < known {
+		t.Errorf("7 s after they left, the rate has gone from %.0f to %.0f", known, rate)
 	}
 }
