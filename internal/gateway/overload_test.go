@@ -15,6 +15,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/passes"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -389,6 +390,24 @@ func TestAStreamThatLeavesABusyGatewayLeavesNoSpendThereForGood(t *testing.T) {
 		if err != nil || outcomes[0] != client.Certified {
 			t.Fatalf("the first spend is %v: %v", outcomes[0], err)
 		}
+	})
+}
+
+func TestAShardsShareOfRefusalsSparesSpendsThatAnotherGatewayTook(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 2)
+		g := n.Start(0, gateway.Config{})
+		n.Start(1, gateway.Config{})
+		c, _ := client.New(n.Public(), client.Options{Gateways: []string{"http://127.0.0.1:7401"}, Dial: n.Dial})
+		defer c.Close()
+		term, taken := openTerminal(t, n, ""), n.Spend("taken", "bob")
+		if result, _ := c.Submit(t.Context(), taken); result.Outcome != client.Accepted {
+			t.Fatal(result.Outcome)
+		}
+		g.Handle(roster.Node{Name: roster.AggregatorName(0, 0), Role: roster.Aggregator}, &wire.Flooded{Share: wire.WholeShare})
+		time.Sleep(moment)
+		term.send(spendRequest(1, taken), spendRequest(2, n.Spend("other", "bob")))
+		term.after(moment, outcomes{1: accepted, 2: refused})
 	})
 }
 

@@ -30,3 +30,12 @@ func TestEveryReplicaKnowsAnAcceptedSpendAFewTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestARetryOfASpendJustCertifiedIsNotRefusedForOverload(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound := n.certify(1, 1)[0]
+	n.Run(time.Second)
+	n.replica(n.leader(0)).cfg.Strained = func() bool { return true }
+	n.expectRefusal(wire.Overloaded)
+	n.expect(wire.Bound, n.submit(bound.spend))
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/admit"
@@ -11,6 +12,7 @@ import (
 
 // term is the parts that a replica has only while it leads.
 type term struct {
+	usePass  func(passes.Key) bool
 	flow     *flow.Controller
 	admitter *admit.Admitter
 	proposer *propose.Proposer
@@ -22,7 +24,7 @@ type term struct {
 
 func (t *term) handle(from roster.Node, m any) bool {
 	if submit, ok := m.(*wire.Submit); ok {
-		t.admitter.Submit(from, submit)
+		t.admitter.Submit(from, submit, t.usePass)
 		return true
 	}
 	return t.proposer.Handle(from, m) || t.guest != nil && t.guest.Handle(from, m)
@@ -36,7 +38,7 @@ func (t *term) tick() {
 }
 
 func (r *Replica) beginTerm() {
-	t := &term{flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
+	t := &term{usePass: r.usePass, flow: flow.NewController(r.cfg.Flow, r.env.Network.RoundLength, &r.gauges, r.env.Elapsed())}
 	t.proposer = propose.Start(r.env, propose.Config{
 		Ledger: r.ledger, Log: r.log, Rounds: r.rounds, Flow: t.flow, Calendar: &r.calendar, Routes: r.routes, Wake: r.advance,
 	})

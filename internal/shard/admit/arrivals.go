@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
@@ -59,8 +60,8 @@ func (q *arrivals) drop(n int) {
 }
 
 // Submit takes a gateway's spends, as far as the rate allows. It refuses the rest
-// here, before they have cost anything.
-func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
+// here, before they have cost anything, unless usePass shows one to have been lately accepted.
+func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.Key) bool) {
 	q, now := &a.arrivals, a.env.Elapsed()
 	count, whole := spendbatch.Batch(m.Data).Count()
 	switch {
@@ -85,7 +86,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
 		switch {
-		case s.paid || logsNone || a.isPending(s.raw):
+		case s.paid || logsNone || a.isRetry(s.raw, usePass):
 			q.spends = append(q.spends, s)
 		case yielding:
 			refusals.Add(s.Origin, wire.Again, nil)
@@ -97,11 +98,12 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit) {
 	a.gather()
 }
 
-// isPending reports whether a spend's state is in the log already. Such a spend
-// adds no work but its screening, and its sender may have been told that it is accepted.
-func (a *Admitter) isPending(s spendbatch.Spend) bool {
-	_, pending := a.pending.find(s.StateID())
-	return pending
+// isRetry reports whether a spend's state is in the log already, or was lately certified. Such
+// a spend adds no work but its screening, and its sender may have been told that it is accepted.
+func (a *Admitter) isRetry(s spendbatch.Spend, usePass func(passes.Key) bool) bool {
+	id := s.StateID()
+	_, pending := a.pending.find(id)
+	return pending || usePass(passes.KeyOf(&id))
 }
 
 // paidFor counts the spends that were charged at the door.
