@@ -119,13 +119,17 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	case c.link.fullFor > 0:
 		c.rate = c.link.cut(c.rate, round.admitted/c.window.Seconds())
 	case unlimited && c.behindFor() < stallSigns: // it may only have stalled, which says nothing of its pace
+	case newest.strain > 1 && c.link.known: // the cores' pace may be more than the link carries
+		c.rate = min(c.rate, max(usedShare*c.pace(), minRate))
 	case newest.strain > 1:
 		c.rate = max(usedShare*c.pace(), minRate)
 	case !limited && worst <= 1:
 		c.rate, c.link.known = math.Inf(1), false
+	case c.link.known && worst <= 1:
+		c.rate *= 1 + c.link.room(round)/samples
 	case newest.limited: // the nearer to falling behind, the more gently. Just after it, clients hold back, and calm shows nothing
 		idle := max(1-worst, 0)
-		c.rate *= 1 + min(idle*idle, c.link.room(round))/samples
+		c.rate *= 1 + idle*idle/samples
 	}
 }
 

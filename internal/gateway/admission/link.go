@@ -11,9 +11,8 @@ const (
 	minTrips = 8
 	// The link has a queue if even the quickest trip takes minQueue longer than is usual.
 	minQueue = 15 * time.Millisecond
-	// The usual trip is looked for over usualRounds while phones repeat their requests, and otherwise over
-	// quietRounds: a queue that outlasts a drain and troubles nobody is only the distance of other phones.
-	usualRounds, quietRounds = 30, 4
+	// usualRounds is how far back the usual trip is looked for.
+	usualRounds = 30
 
 	// A link is first found full only if phones repeat lossyShare of all requests, and at least
 	// minRepeats in a round, which is all that three ordinary tokens may send.
@@ -45,8 +44,7 @@ const (
 // later for half of one. All are late too when the near phones leave, so a steady queue first counts
 // only if phones are repeating their requests. journal/full-link.md has the measurements.
 type link struct {
-	known     bool // it has been full since the gateway last had no rate
-	repeating bool // phones repeated many requests in the last round
+	known bool // it has been full since the gateway last had no rate
 	// While it is full, the rate may fall by the share fall, to lowest.
 	fall, lowest float64
 
@@ -84,7 +82,7 @@ func (l *link) observe() moment {
 	flooded := !l.known && l.grownFor >= floodSigns && l.queue >= floodQueue && round.trips > max(minRepeats, round.admitted*lossyShare)
 	deep := l.known && queued && l.queue > deepQueue
 	l.fullFor = countWhile(queued && (flooded || deep || l.fullFor > 0) || rounds >= 1 && (lossy || l.known), l.fullFor)
-	l.fall, l.repeating = laterFall, round.repeats > round.admitted*lossyShare
+	l.fall = laterFall
 	if deep {
 		l.fall = deepFall
 	}
@@ -108,9 +106,6 @@ func (l *link) drain() float64 { return math.Pow(drainShare, float64(l.fullFor)/
 // room is the most by which the rate may rise in a round. Most of a spend's bytes leave
 // a round later, so it is little while the link is busy or the crowd large.
 func (l *link) room(round moment) float64 {
-	if !l.known {
-		return 1
-	}
 	idle, served := 1-round.queued/samples, round.admitted/max(round.admitted+round.refused, 1)
 	return riseInRound * idle * idle * math.Pow(served, crowdPower)
 }
@@ -153,9 +148,8 @@ func (l *link) hasQueue() bool {
 		*usual = quartile
 	}
 	var queue time.Duration
-	for age := range usualRounds {
-		usual := l.usual[(l.signs/samples+usualRounds-age)%usualRounds]
-		if usual > 0 && (l.repeating || age < quietRounds) {
+	for _, usual := range l.usual {
+		if usual > 0 {
 			queue = max(queue, quickest-usual)
 		}
 	}

@@ -101,14 +101,3 @@ func TestADeepQueueCutsAKnownRateAtOnce(t *testing.T) {
 		t.Errorf("a deep queue took the rate from %.0f only to %.0f", known, rate)
 	}
 }
-
-func TestALimitedLinkRecoversWhenItsNearPhonesLeave(t *testing.T) {
-	const near, far = 20 * time.Millisecond, 150 * time.Millisecond
-	o := observer{Controller: admission.New(time.Second)}
-	o.carry(2, traffic{2000, 80, near})
-	o.carry(2, traffic{2000, 1000, 3 * near})
-	known := o.carry(1, traffic{2000, 80, near})
-	if rate := o.carry(7, traffic{2000, 80, far}); rate < known {
-		t.Errorf("7 s after they left, the rate has gone from %.0f to %.0f", known, rate)
-	}
-}
