@@ -64,17 +64,28 @@ func (d *Dispatcher) attend(r *request) {
 // would draw a second proof into the same queue.
 func (d *Dispatcher) lost(rt *route, at Instant) bool {
 	passedBy, silentFor := max(rt.servedUpTo-at, 0), d.now-max(at, rt.servedAt)
-	return passedBy+silentFor >= resendAfter
+	if passedBy+silentFor < resendAfter {
+		return false
+	}
+	if passedBy > 0 {
+		return true
+	}
+	// Silence may be only a stall of the connection. One copy goes, and its answer shows the rest lost.
+	first := d.now-rt.copiedAt >= recheckEvery
+	if first {
+		rt.copiedAt = d.now
+	}
+	return first
 }
 
 // noteServed takes an answer to one of r's tries. Only the latest has its time kept.
 func (rt *route) noteServed(r *request, try uint8, now Instant) {
 	rt.servedAt = now
 	latest := r.toLeader
-	if r.Lookup {
+	if r.Lookup || try == probeTry {
 		latest = r.toReader
 	}
-	if try == r.try && latest.open {
+	if (try == r.try || try == probeTry) && latest.open {
 		rt.servedUpTo = max(rt.servedUpTo, latest.at)
 	}
 }

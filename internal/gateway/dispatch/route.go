@@ -26,6 +26,7 @@ type route struct {
 
 	// When the shard last served a request, and when the newest try that it has served was sent.
 	servedAt, servedUpTo Instant
+	copiedAt             Instant // when its silence last had a try sent again
 
 	// The longest that a spend has waited for a proof from the newest round to give any.
 	proofRound  uint64
@@ -62,7 +63,7 @@ func (d *Dispatcher) routeTo(shard uint16) *route {
 		}
 	}
 	rt := &route{
-		shard: shard, leaderSeen: d.now, servedAt: d.now, servedUpTo: d.now,
+		shard: shard, leaderSeen: d.now, servedAt: d.now, servedUpTo: d.now, copiedAt: d.now,
 		spends:  pipe{window: spendWindow, maxBatch: wire.MaxEntrySpends},
 		lookups: pipe{window: lookupWindow, maxBatch: maxLookupBatch, path: d.newPath()},
 		owed:    pipe{window: owedWindow, maxBatch: maxLookupBatch, path: d.newPath()},
