@@ -23,9 +23,11 @@ With every disk of a shard taking 1 to 2 s to sync, twelve clients heard 27 roun
 
 The gateway now says *unknown* at the deadline, with that round. The SDK asks one more gateway, as the first may be alone in being cut off, and ends within a second. A timer in the SDK would also cover a gateway that dies. We left it out, since in a pause of the committee every waiting phone would open HTTPS to ask for the newest round.
 
+A later run showed a second case: a log so slow that it accepted a spend three rounds after its deadline. The gateway no longer passes such a notice on, and tries the spend again.
+
 ## Sending again
 
-A try used to be lost after 2 s, or 8 s on a limited link, which is longer than a lookup lives. Now the shard's progress past the try, and its silence, must add up to 2 s. A shard that is only behind is sent nothing twice.
+A try used to be lost after 2 s, or 8 s on a limited link, which is longer than a lookup lives. Now the shard's progress past the try, and its silence, must add up to 2 s. A shard that is only behind is sent nothing twice, and one that is silent gets one copy at a time: sending all again after a stall of its connection cost a full link a part of what it served.
 
 Two versions failed first. Dating an answer by a request's first try, and taking the two times separately, each recovered a burst of lost lookups one every 2 s.
 

@@ -33,7 +33,7 @@ Requests served a second in the simulation, at three times capacity, with a queu
 | As landed, but with proofs held for up to 0.85 of a round; three runs | 306 to 359 | 415 to 462 |
 
 - **Admission alone did nothing.** With 3% admitted, the link stayed full of Hellos and ClientHellos. A phone sent three Hellos in 500 ms, and Go's HTTP library finished each handshake that the client had given up. An empty Hello takes 68 bytes and not 298. The price is one more round trip when a Hello is really lost, or its gateway is dead.
-- **The gateway repeated itself too.** A shard's answers ran over 2 s late, so it asked again: 44,922 times in one real run, which certified nothing for 15 s. Judging loss by the order of answers did not stop that. Waiting 8 s while the link is limited left 1,224 and 0.
+- **The gateway repeated itself too.** A shard's answers ran over 2 s late, so it asked again: 44,922 times in one real run, which certified nothing for 15 s. Judging loss by the order of answers did not stop that. Waiting 8 s while the link is limited left 1,224 and 0. A [general rule](accepted-questions.md#sending-again) has since replaced that wait.
 - **Holding proofs for 0.85 of a round** served up to a sixth more, and was taken out. When the pace fell to that floor, proofs came long after their forecast, phones asked again, and a link with room refused 7 to 16% in two runs of four.
 - **The pace starts at 1.6 times a second,** until its first bad second. On a wide link, phones' median over the first 12 s was 863 ms, against 929 over 15 s before. A stall ends the fast start: one such run, with the hold of 0.85, had 1,055.
 
@@ -76,7 +76,6 @@ So we pay about a tenth on two links to stop the collapses on the third. None of
 - The first 1.5 s admit several seconds' work, and the shard's TCP then competes with the flood for the link.
 - With round trips from 15 to 400 ms, the simulation served only 35 to 40% of capacity.
 - If the near phones leave while the link is limited, the rest look like a queue. The rate stays at 64 a second until the usual trip is forgotten, in up to 30 s.
-- While the link is limited, a lost lookup is not sent again: it lives 5 s, and the wait is 8 s.
 - An empty Hello with a good cookie draws a whole Key. Whoever has seen a cookie can aim Keys at its address for 12 s, for 68 bytes each.
 - A link that drops without a queue is not seen. Callers who together repeat 300 requests a second, and a sixth of all, can pretend that a link is full if they first lower the usual time.
 - Heavy loss can still turn a phone to HTTPS: three lost Hellos do.

@@ -95,5 +95,24 @@ The flooding clients' own refusals had a p99 of up to 3.8 s in calls, and 9.9 s 
 - A stall of 170 ms at 1,500 connections a second turns away those beyond the count, though the gateway has cores to spare.
 - The code is no shorter: about 730 lines, from 715. The TypeScript client does not rest after a late refusal.
 - Waste is known by caller. On an open network everyone is one caller, and a maker's devices are not judged together.
-- Passes are for the gateway that admitted the spend. Another busy gateway may refuse the question.
 - The window to each shard in `dispatch`, and the bound on one stream's pending requests, are still rules of their own.
+
+## Unsent answers
+
+At 1.4 million spends a second, 2.6 GB sat in the gateways' sockets and 0.6% was refused. A gateway counted an answer as sent once the kernel had it. We reproduced that with 200 streams behind `tc` at 40 Mbit/s, which carries about 4,000 spends a second, in a surge of 10 s. Each row includes those above it, and is one run.
+
+| Change | Unknown at 20,000 a second | Refused |
+|---|---|---|
+| None | 147,310 | 96 |
+| `TCP_NOTSENT_LOWAT`, and a stream is refused while what it is owed would take 1.5 to 3 rounds to leave | 84,455 | 81,532 |
+| Its refusals leave before its proofs | 11,230 | 158,357 |
+
+The first change alone did limit admission within 2 s, but the refusals queued behind the proofs. The second matters on a full core too. In the simulation under load, one gateway on one core certified 68 and 76% of its capacity at twice that, and 44% at four times. With refusals first it certified 95 and 96%, and 90 and 92%.
+
+Each stream is judged by its own speed. A sign for the whole gateway would let clients that read slowly have others refused. The price is that TCP shares a full link evenly, so the busiest streams keep the backlog of the surge's first seconds for as long as it lasts. Those are probably the unknown that remain, and a fifth of the usual load was still refused 3 s after.
+
+**Not cured:** a link that is full inwards too (`link.narrow` at 5 MiB a second). The leader's connection gets one share among hundreds, while lookups from followers stay quick, so the gateway sees it 6 s late and certifies next to nothing.
+
+## One rate
+
+The cores and the link had a rate each, with two ways to lift the limit. They now share one. Three attempts to share more each served less in `fulllink_test.go`, or failed it, in three runs: one rule for the rise, letting the cores' pace raise the rate of a full link, and forgetting the usual trip after four rounds with few repeats. The commit "Give a gateway one rate for its cores and its link" has all three. Those runs also had the needless copies to a silent shard that [accepted-questions.md](accepted-questions.md) describes, so they do not show each attempt's cost by itself.

@@ -68,3 +68,31 @@ func spendOnAStream(t *testing.T, c *client.Client, s proof.Spend) client.Outcom
 	defer stream.Close()
 	return <-results
 }
+
+func TestASpendIsNotCalledAcceptedAfterItsDeadline(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		var lateAcceptance func()
+		n.Do(func() {
+			n.Shards[0].Stalled = true
+			n.Lose = func(from, to string, m any) bool {
+				_, answers := m.(*wire.Answers)
+				if answers && lateAcceptance == nil {
+					lateAcceptance = func() { n.Arrive(from, to, m) }
+				}
+				return answers
+			}
+		})
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, nil)
+		for range 10 {
+			n.Certify()
+		}
+		term.after(moment, nil)
+		heal(n)
+		lateAcceptance()
+		term.after(moment, nil)
+		if a := term.after(time.Second, outcomes{1: accepted})[1]; a.Acceptance.Deadline <= 11 {
+			t.Fatalf("it is accepted as %v", a.Acceptance)
+		}
+	})
+}

@@ -89,6 +89,12 @@ func (d *Dispatcher) accept(r *request, rt *route, shard uint16, body []byte) {
 		return
 	}
 	place := Acceptance{shard, position, deadline}
+	if covered, passed := d.progress(place); passed && !covered {
+		// A slow log has taken it only after its deadline, so nothing can be promised.
+		r.apply(onDoubt)
+		d.endTry(r, 2*recheckEvery)
+		return
+	}
 	d.first[r.ID] = r.slot // ahead of any rival or forgery
 	d.notify(r, place)
 	for joined := range d.table.joined(r) {
