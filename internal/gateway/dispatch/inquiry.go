@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -58,7 +59,11 @@ func (d *Dispatcher) flushInquiry(rt *route) {
 	}
 	rt.inquiry, q.sentAt = inquiry{}, d.now
 	d.inquiries = append(d.inquiries, q)
-	d.host.Send(d.bestReader(rt).Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
+	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
+	asked := slices.MinFunc(rt.readers, func(a, b *reader) int {
+		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(a.load(), b.load()))
+	})
+	d.host.Send(asked.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
 }
 
 // TakeRecognized acts on a replica's answer to an inquiry.

@@ -67,12 +67,12 @@ const strainPatience = 10 * time.Second
 //
 // The wait is only an estimate, so it counts only while a stage is behind or spends are being
 // refused. And while one is behind the rate is at most twice the usual, which cuts a flood off
-// at the first sign, before its wait has built up.
+// at the first sign, before its wait has built up. journal/shard-floods.md has the measurements.
 func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	usual, most := c.usual(now), float64(c.limits.MaxRate)
 	flooded, capacity := c.gauges.Flooded(now), usual
 	if !flooded { // the shard may be far from its limit, so the window's estimate is believed
-		capacity = max(c.Capacity(), usual)
+		capacity = max(min(c.Capacity(), cmp.Or(c.window.pace, most)), usual)
 	}
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
@@ -153,7 +153,7 @@ func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.forgetOutage(now)
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
-	c.demand.review(c.usual(now), now)
+	c.reviewDemand(now)
 	return v
 }
 

@@ -66,6 +66,14 @@ func TestAQueueThatTheCommitteeCausedCountsOnlyOnceItGrows(t *testing.T) {
 	}
 }
 
+func TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake(t *testing.T) {
+	c := busy()
+	c.Land(c.Launch(3000, start-150*ms), start)
+	if v := c.Review(Load{Queued: 20_000}, start); v.Bottleneck != SlicesBehind {
+		t.Fatalf("%+v", v)
+	}
+}
+
 func TestTheStagesWaitsAddUp(t *testing.T) {
 	if v := busy().Review(Load{Screening: 500 * ms, Log: time.Second, Proofs: 750 * ms}, start); !near(v.Rate, 10_000) {
 		t.Fatalf("%+v", v)

@@ -9,6 +9,8 @@ const (
 	// bucketDepth is how much of its rate the bucket saves up. The gateways start to refuse when
 	// a quarter of that is left, which takes in what they send before they have heard.
 	bucketDepth = time.Second
+	// longestBurst is how long more than the usual may be offered before the shorter wait of a flood applies.
+	longestBurst = 1500 * time.Millisecond
 	// maxShare leaves the leader a sample of what is offered, and with it word of how much.
 	maxShare = 0.99
 	// tellEvery is how often at most a leader tells what it refuses.
@@ -46,7 +48,9 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 	allowed := min(max(int(b.credit), 0), n)
 	b.credit -= float64(allowed)
 	c.demand.note(n+withheld, now)
-	if withheld > 0 || n > 0 && b.credit <= min(b.depth(), 2*c.usual(now))/4 {
+	runningDry := b.credit <= min(b.depth(), 2*c.usual(now))/4
+	noBurst := c.demand.overFor(now) >= longestBurst && b.verdict.Aim < c.demand.weight(now)
+	if withheld > 0 || n > 0 && (runningDry || noBurst) {
 		c.gauges.NoteFlood(now)
 		b.refusing = true
 	}
@@ -76,7 +80,7 @@ func (c *Controller) TakeNotice(now time.Duration) Notice {
 		return Notice{}
 	}
 	n := Notice{Followers: b.refusing}
-	if demand := c.demand.weight(now); c.gauges.Flooded(now) && c.Saturated(now) && demand > b.verdict.Aim {
+	if demand := c.demand.weight(now); c.gauges.Flooded(now) && demand > b.verdict.Aim {
 		n.Share = min(1-b.verdict.Aim/demand, maxShare)
 	}
 	n.Gateways = n.Share > 0 || b.toldShare > 0

@@ -7,9 +7,11 @@ import (
 
 const (
 	// A shard is saturated once it has been offered overUsual times what it has
-	// lately served, for overFor. Spends that reach a stalled leader in one bunch do not last that long.
-	overUsual = 1.2
-	overFor   = 3 * PulseEvery
+	// lately served, for surgeAfter. Spends that reach a stalled leader in one bunch do not last that long.
+	overUsual  = 1.2
+	surgeAfter = 3 * PulseEvery
+	// keptUpFor is how long no stage may be behind before a higher load counts as served.
+	keptUpFor = time.Second
 	// quicker is how much faster than other averages the one behind the gateways' share follows the demand.
 	quicker = 4
 	// slower is how much more slowly what was served is forgotten.
@@ -39,21 +41,34 @@ func (d *demand) each(now time.Duration) float64 {
 	return (d.logged.at(now) + 1) / (d.paid.at(now) + 1)
 }
 
-// review takes the weight a second that the shard is getting through.
-func (d *demand) review(usual float64, now time.Duration) {
+// reviewDemand notes whether clearly more is offered than was lately served. A shard can attest more
+// than it can see through, for a moment. So a rise counts as served only once it has been kept up with for a while.
+func (c *Controller) reviewDemand(now time.Duration) {
+	d := &c.demand
 	offered := d.each(now) * d.offered.at(now)
-	d.served = recent{max(d.served.at(now/slower), min(offered, usual)), now / slower}
-	if offered <= overUsual*max(d.served.amount, usual) {
+	if d.overSince == 0 || now-max(d.overSince, c.behindAt) >= keptUpFor {
+		d.served = recent{max(d.served.at(now/slower), min(offered, c.usual(now))), now / slower}
+	}
+	if offered <= overUsual*max(d.served.amount, c.gauges.throughput, minWindow) {
 		d.overSince = 0
 		return
 	}
 	d.overSince = cmp.Or(d.overSince, now)
 }
 
-// Saturated reports whether the shard is short of capacity because it is offered clearly more than it
-// has lately served. Another leader would then do no better. One that sickens under the usual load is not saturated.
+// overFor is how long clearly more has been offered than was lately served.
+func (d *demand) overFor(now time.Duration) time.Duration {
+	if d.overSince == 0 {
+		return 0
+	}
+	return now - d.overSince
+}
+
+// Saturated reports whether the load is why the shard is short of capacity, so that another leader would
+// do no better. Either the load has risen, or spends are refused though about the usual gets through.
+// A leader that sickens under the usual load is not saturated.
 func (c *Controller) Saturated(now time.Duration) bool {
-	over := c.demand.overSince != 0 && now-c.demand.overSince >= overFor
-	short := c.bucket.verdict.Bottleneck != NoBottleneck || c.gauges.Flooded(now)
-	return over && short || c.bucket.toldShare > 0
+	flooded := c.gauges.Flooded(now)
+	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck
+	return short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
 }

@@ -146,3 +146,10 @@ func TestLateAndBunchedRoundsDoNotRaiseTheUsualRate(t *testing.T) {
 		}
 	}
 }
+
+func TestAMildFloodIsRefusedOnceItHasOutlastedABurst(t *testing.T) {
+	c := busy()
+	if share, _ := offer(c, Load{Log: time.Second}, 15_000, 1, start, start+4*time.Second); share == 0 {
+		t.Fatal("nothing is refused, and the wait is left to grow")
+	}
+}

@@ -1,7 +1,7 @@
 // Package flow holds every rule by which a shard paces itself. There are three,
 // and each has a file:
 //
-//	admission  how many spends a second are let in
+//	admission  how many spends a second are let in (with bucket, which deals them out, and demand)
 //	window     how much work may be on its way to the certifiers
 //	schedule   when a slice takes a step, and its last
 //

@@ -31,6 +31,8 @@ type window struct {
 	attested recent
 	shown    float64 // attested, at the last review
 	lastLate time.Duration
+	// pace is the rate of the latest step, if that was large and slow enough to show a limit. Else it is zero.
+	pace float64
 
 	// A step may take time that depends neither on its size nor on the distance,
 	// such as a read from a slow disk. No window cures that, so once even the
@@ -48,6 +50,7 @@ type Flight struct {
 	load   int  // its weight and all that was ahead of it
 	least  bool // the window could not have been smaller
 	start  time.Duration
+	since  time.Duration // the oldest of its load began
 }
 
 // size is never below twice what has lately been attested in flightTime. One step that was held
@@ -126,7 +129,10 @@ func (c *Controller) Launch(weight int, now time.Duration) *Flight {
 	if len(w.flights) == 0 && (w.lastLost == 0 || now-w.lastLost > flightTime) {
 		w.waitingSince = now
 	}
-	f := &Flight{weight: weight, load: w.load() + weight, least: w.size() == minWindow, start: now}
+	f := &Flight{weight: weight, load: w.load() + weight, least: w.size() == minWindow, start: now, since: now}
+	if len(w.flights) > 0 {
+		f.since = w.flights[0].start
+	}
 	w.flights = append(w.flights, f)
 	c.schedule.stepped, c.schedule.hurry = now, false
 	return f
@@ -143,7 +149,13 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 	if late {
 		w.rate, w.lastLate = rate, now
 	} else {
-		w.rate = max(w.rate, rate)
+		// What was ahead of it may have been nearly done, so that counts from its own start.
+		took := max(now-f.since-c.distance(), flightTime/maxGrowth)
+		w.rate = max(w.rate, float64(f.load)/took.Seconds())
+	}
+	w.pace = 0
+	if f.load >= 4*minWindow && now-f.start-c.distance() > flightTime/2 {
+		w.pace = rate
 	}
 	w.noteOverhead(now-f.start, f.least && late)
 	w.attested.add(f.weight, now)

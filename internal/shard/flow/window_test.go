@@ -177,3 +177,24 @@ func TestStepsLostWhileTheCommitteeWasAwayCauseNoSkip(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallStepBehindALargeOneDoesNotInflateTheWindow(t *testing.T) {
+	c := busy()
+	large := c.Launch(16_000, start)
+	small := c.Launch(10, start+190*ms)
+	c.Land(large, start+200*ms)
+	c.Land(small, start+210*ms)
+	if size := c.window.size(); size != 16_000 {
+		t.Fatalf("a window of %d, where 16,000 took 200 ms", size)
+	}
+}
+
+func TestOneLateStepDoesNotShrinkTheWindowBelowWhatHasBeenGettingThrough(t *testing.T) {
+	c := busy()
+	late := c.Launch(100, start-time.Second)
+	c.Land(c.Launch(20_000, start-100*ms), start)
+	c.Land(late, start)
+	if c.Review(Load{}, start); c.StepLimit() < 4000 {
+		t.Fatalf("steps of %d", c.StepLimit())
+	}
+}

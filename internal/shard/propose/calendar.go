@@ -6,7 +6,6 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
@@ -21,7 +20,7 @@ type Calendar struct {
 	sequencer string
 	heardAt   time.Duration
 	beganAt   time.Duration // when that agenda was first heard, repeats aside
-	// earlier has the shard's cuts in the few rounds before the agenda's certified one, oldest first.
+	// earlier has the shard's cuts in the rounds before the agenda's certified one, oldest first.
 	earlier []proof.Position
 }
 
@@ -50,7 +49,7 @@ func (c *Calendar) keepEarlier(next *wire.Agenda) {
 		return
 	}
 	c.earlier = append(c.earlier, a.Cuts[:next.Certified-a.Certified]...)
-	c.earlier = c.earlier[max(len(c.earlier)-rounds.MaxLag, 0):]
+	c.earlier = c.earlier[max(len(c.earlier)-flow.DeadlineRounds, 0):]
 }
 
 // cutsAfter returns the shard's cuts in the sealed rounds after an applied one, if it has them all.

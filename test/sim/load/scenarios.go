@@ -54,6 +54,7 @@ var Scenarios = []Scenario{
 	{Name: "sick-link", layout: Layout{}, play: sickLeader(func(m *machine) { m.setLink(200) })},
 	{Name: "sick-processor", layout: Layout{}, play: sickLeader(func(m *machine) { m.cpu.change(func() { m.cpu.capacity = 0.4 }) })},
 	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
+	{Name: "very-slow-disks", layout: Layout{Shards: 2}, play: verySlowDisks},
 	{Name: "far-shard", layout: Layout{Shards: 3}, play: farShard},
 	{Name: "far-committee", layout: Layout{Shards: 2}, play: farCommittee},
 	{Name: "narrow-links", Open: true, layout: Layout{Shards: 2}, play: narrowLinks},

@@ -1,0 +1,54 @@
+package gateway_test
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/proof"
+)
+
+func inFirstRange(n *gatewaytest.Network, seed uint64) proof.Spend {
+	for i := 0; ; i++ {
+		if s := n.Spend(fmt.Sprint(seed, "/", i), "bob"); s.StateID()[0] < 64 {
+			return s
+		}
+	}
+}
+
+func TestAGatewayRefusesTheShareThatTheLeaderNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := gatewaytest.New(t, 1, 1)
+		g := n.Start(0, gateway.Config{})
+		term := openTerminal(t, n, "")
+		tell := func(replica int, share uint16) {
+			g.Handle(roster.Node{Name: roster.AggregatorName(0, replica), Role: roster.Aggregator, Index: replica}, &wire.Flooded{Share: share})
+			time.Sleep(moment)
+		}
+		spend := func(tag uint64) { term.send(spendRequest(tag, n.Spend(tag, "bob"))) }
+
+		tell(1, wire.WholeShare) // a follower has no say
+		spend(1)
+		term.after(moment, outcomes{1: accepted})
+
+		tell(0, wire.WholeShare/2)
+		for tag := range uint64(4) { // of one range, so that one dispatcher draws for them all
+			term.send(spendRequest(2+tag, inFirstRange(n, tag)))
+		}
+		term.after(moment, outcomes{2: accepted, 3: refused, 4: accepted, 5: refused})
+
+		// A retry passes, and so does a lookup while the replicas are quick.
+		tell(0, wire.WholeShare)
+		term.send(spendRequest(6, n.Spend(uint64(1), "bob")), lookupRequest(7, proof.Hash{}))
+		term.after(moment, outcomes{6: accepted, 7: proved})
+
+		time.Sleep(time.Second) // the leader has not repeated it
+		spend(8)
+		term.after(moment, outcomes{8: accepted})
+	})
+}
