@@ -27,7 +27,7 @@ A later run showed a second case: a log so slow that it accepted a spend three r
 
 ## Sending again
 
-A try used to be lost after 2 s, or 8 s on a limited link, which is longer than a lookup lives. Now the shard's progress past the try, and its silence, must add up to 2 s. A shard that is only behind is sent nothing twice, and one that is silent gets one copy at a time: sending all again after a stall of its connection cost a full link a part of what it served.
+A try used to be lost after 2 s, or 8 s on a limited link, which is longer than a lookup lives. Now the shard's progress past the try, and its silence, must add up to 2 s. A shard that is only behind is sent nothing twice, and one that is silent gets one copy at a time: sending all again after a stall of its connection left a full link with a short queue serving 125 to 390 requests a second, against 320 to 440 with one copy.
 
 Two versions failed first. Dating an answer by a request's first try, and taking the two times separately, each recovered a burst of lost lookups one every 2 s.
 
