@@ -149,9 +149,9 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 	if late {
 		w.rate, w.lastLate = rate, now
 	} else {
-		// What was ahead of it may have been nearly done, so that counts from its own start.
+		// What was ahead of it may have been nearly done, so beyond the first guess that counts from its own start.
 		took := max(now-f.since-c.distance(), flightTime/maxGrowth)
-		w.rate = max(w.rate, float64(f.load)/took.Seconds())
+		w.rate = max(w.rate, float64(f.load)/took.Seconds(), min(rate, firstRate))
 	}
 	w.pace = 0
 	if f.load >= 4*minWindow && now-f.start-c.distance() > flightTime/2 {
