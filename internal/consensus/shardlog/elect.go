@@ -22,7 +22,8 @@ const (
 	rankStagger  = 40 * time.Millisecond   // between replicas' campaigns
 	headStart    = 2 * time.Second         // of the preferred replica, on a new log
 	pollTime     = 300 * time.Millisecond  // to gather pre-votes or pongs
-	claimTime    = 1500 * time.Millisecond // to gather grants, and again for votes
+	claimTime    = 1500 * time.Millisecond // to gather grants
+	voteTime     = stallAfter + pollTime   // to gather votes, from the slowest disks that count as fit
 	graceTime    = 150 * time.Millisecond  // for the last grants of a claim that looks lost
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
@@ -219,7 +220,7 @@ func (l *Log) tryMandate(c *campaign) {
 	l.wal.RaiseTerm(term - 1)
 	l.rebuild()
 	l.election.campaign = c
-	c.mandate, c.deadline = mandate, l.env.Elapsed()+claimTime
+	c.mandate, c.deadline = mandate, l.env.Elapsed()+voteTime
 	l.step(&pb.Message{Type: pb.MsgTimeoutNow.Enum()})
 	l.drain()
 }

@@ -257,3 +257,19 @@ func TestSlowDisksEverywhereStillElectALeader(t *testing.T) {
 		s.await("another leader", 3*time.Second, func() bool { return s.leader() != nil && s.leader() != old })
 	}
 }
+
+// A replica counts as fit until a sync takes stallAfter, so a leader may yield to it until then.
+func TestTheSlowestDisksThatCountAsFitStillElectALeader(t *testing.T) {
+	for seed := range uint64(10) {
+		s := newShard(t, seed, 3+2*int(seed%2))
+		s.commit(2)
+		s.converge()
+		for _, r := range s.replicas {
+			r.jobDelay = stallAfter - 4*tick
+		}
+		old := s.leader()
+		old.yield()
+		s.await("it to step down", time.Second, func() bool { return old.term == 0 })
+		s.await("a leader", 10*stallAfter, func() bool { return s.leader() != nil })
+	}
+}
