@@ -469,3 +469,25 @@ func TestTheLeadStaysWhenNoReplicaHasRoom(t *testing.T) {
 		t.Errorf("%q leads", n.leader(0))
 	}
 }
+
+// Its slices are attested in time, so nothing but the rounds that pass them over shows the fault.
+func TestALeaderYieldsOnceItHasMissedTwoRoundsAndNotForOne(t *testing.T) {
+	t.Parallel()
+	for missed, stays := range map[uint64]bool{1: true, 3: false} {
+		n := newNetwork(t, 2)
+		n.certify(2, 5)
+		leader, first := n.leader(1), n.afterRound()+1
+		n.Hook = func(p *simloop.Packet) {
+			switch m := p.Message.(type) {
+			case *wire.Offer:
+				p.Drop = p.From.Name == leader && m.Round >= first && m.Round < first+missed
+			case *wire.Relay:
+				p.Drop = true
+			}
+		}
+		n.expect(wire.Bound, n.offer(n.freshIn(1, 5)...))
+		if n.leader(1) == leader != stays {
+			t.Errorf("%s missed %d rounds, and %s leads", leader, missed, n.leader(1))
+		}
+	}
+}
