@@ -139,7 +139,7 @@ func (s *storm) fault() {
 		}
 	case 18:
 		if running {
-			r.yield()
+			r.log.Yield(r.log.peers()...) // fit or not, as a host may be out of date
 		}
 	case 19:
 		for _, n := range s.Nodes() {
