@@ -11,7 +11,7 @@ import (
 //
 //	node    hash(32) left(4) right(4)
 //	twig    left(4) right(4)
-//	bucket  chain(32) count(1) tags(2 x count), padded to a multiple of 16
+//	bucket  chain(32) count(1) tags(2 x count), padded to a multiple of 8
 //	tail    chain(32) count(1) added(1) tags(2 x added), padded to a multiple of 8
 //
 // A tail is a bucket that only grew, whose first tags are in the layers below.
@@ -37,7 +37,7 @@ const (
 	twigSize     = nodeSize - proof.HashSize
 	bucketHeader = proof.HashSize + 1
 	tailHeader   = bucketHeader + 1
-	bucketStep   = 16 // a bucket moves on one insert in eight
+	bucketStep   = 8 // a bucket moves on one insert in four
 
 	maxArenaBytes = 1 << 32 // about a billion leaves in one subtree
 )
