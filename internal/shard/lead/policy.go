@@ -233,8 +233,8 @@ func (p *Policy) able(now time.Duration, test func(follower) bool) (replicas []i
 	return replicas
 }
 
-// best keeps the followers that are about as good as any, and of them those whose
-// machines have the fewest leaders. The cheapest comes first.
+// best keeps the followers that are about as good as any. Of those it prefers ones that do not
+// rest, and then those whose machines have the fewest leaders. The cheapest comes first.
 func (p *Policy) best(replicas []int) []int {
 	if len(replicas) == 0 {
 		return nil
@@ -242,6 +242,9 @@ func (p *Policy) best(replicas []int) []int {
 	slices.SortStableFunc(replicas, func(a, b int) int { return cmp.Compare(p.followers[a].Cost, p.followers[b].Cost) })
 	least := p.followers[replicas[0]].Cost
 	replicas = slices.DeleteFunc(replicas, func(r int) bool { return p.followers[r].Cost > least+margin })
+	if slices.ContainsFunc(replicas, func(r int) bool { return !p.followers[r].Resting }) {
+		replicas = slices.DeleteFunc(replicas, func(r int) bool { return p.followers[r].Resting })
+	}
 	fewest := p.neighbours[slices.MinFunc(replicas, func(a, b int) int { return cmp.Compare(p.neighbours[a], p.neighbours[b]) })]
 	return slices.DeleteFunc(replicas, func(r int) bool { return p.neighbours[r] > fewest })
 }
