@@ -111,6 +111,8 @@ The first change alone did limit admission within 2 s, but the refusals queued b
 
 Each stream is judged by its own speed. A sign for the whole gateway would let clients that read slowly have others refused. The price is that TCP shares a full link evenly, so the busiest streams keep the backlog of the surge's first seconds for as long as it lasts. Those are probably the unknown that remain, and a fifth of the usual load was still refused 3 s after.
 
+Light streams on a lossy link were at first refused too, as their nearly empty chunks were counted whole: a link at about its capacity certified 76% in place of 99%. Only a stream with a whole chunk waiting is now judged.
+
 **Not cured:** a link that is full inwards too (`link.narrow` at 5 MiB a second). The leader's connection gets one share among hundreds, while lookups from followers stay quick, so the gateway sees it 6 s late and certifies next to nothing.
 
 ## One rate

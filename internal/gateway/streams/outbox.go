@@ -201,10 +201,14 @@ func (o *outbox) release(chunks []*pb.Batch) {
 // usualAnswer is about the bytes of an answer with its proof.
 const usualAnswer = 1 << 10
 
-// toSend estimates the bytes that the stream's requests so far have yet to be sent.
+// toSend estimates the bytes that the stream is still owed. They count only once a whole chunk
+// waits: a light stream's are nearly empty, and its slow writes are those of a lossy link.
 func (o *outbox) toSend() int {
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	if len(o.chunks) < 2 {
+		return 0
+	}
 	return o.backlog + usualAnswer*int(o.owed.Load())
 }
 
