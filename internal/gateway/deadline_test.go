@@ -96,3 +96,15 @@ func TestASpendIsNotCalledAcceptedAfterItsDeadline(t *testing.T) {
 		}
 	})
 }
+
+func TestAProofIsAskedForAgainWhileItsShardIsSilent(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, outcomes{1: accepted})
+		lose[wire.Answers](n) // the leader's proof, and then the answer to the first question
+		n.Certify()
+		term.after(5*time.Second, nil)
+		heal(n)
+		term.after(3*time.Second, outcomes{1: certified})
+	})
+}

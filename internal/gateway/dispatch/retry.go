@@ -61,7 +61,7 @@ func (d *Dispatcher) attend(r *request) {
 
 // lost reports whether what was asked of a shard at some time will not be answered. A shard that
 // is still serving requests of about that time is only behind, or its link is, and a second copy
-// would draw a second proof into the same queue.
+// would draw a second proof into the same queue. A caller that is told true must send the copy.
 func (d *Dispatcher) lost(rt *route, at Instant) bool {
 	passedBy, silentFor := max(rt.servedUpTo-at, 0), d.now-max(at, rt.servedAt)
 	if passedBy+silentFor < resendAfter {
@@ -199,7 +199,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.awaitRound(r, r.place.Deadline)
 	case !settled:
 		d.awaitRound(r, d.tip.CutRound()+1)
-	case !passed && rt.withLeader(r) && !d.lost(rt, r.decidedAt):
+	case !passed && rt.withLeader(r) && !r.toReader.open && !d.lost(rt, r.decidedAt):
 	case !d.asking(r, rt) && rt.owed.clear(r, d.now):
 		d.ask(r, rt, &rt.owed, probeTry)
 	}
