@@ -52,3 +52,44 @@ func TestAGatewayRefusesTheShareThatTheLeaderNames(t *testing.T) {
 		term.after(moment, outcomes{8: accepted})
 	})
 }
+
+// Two copies of a spend are in flight apart, since a forgery was ahead of the first. That one
+// is accepted while a follower is asked about the second, which a third has joined.
+func TestARetryIsAnsweredThoughTheCopyThatItJoinedWasHeldForAnInquiry(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		var held []func()
+		hold := func(from, to string, m any) bool {
+			switch m.(type) {
+			case *wire.Answers, *wire.Recognized:
+				held = append(held, func() { n.Arrive(from, to, m) })
+				return true
+			}
+			return false
+		}
+		const step = 60 * time.Millisecond
+		spend := n.SpendIn(0, 127, "voucher")
+		forged := spend
+		forged[proof.SpendSize-1] ^= 1
+		n.Do(func() { n.Lose = hold })
+		term.send(spendRequest(1, forged))
+		term.after(step, nil)
+		term.send(spendRequest(2, spend))
+		term.after(step, nil)
+		heal(n)
+		held[0]()
+		term.after(moment, outcomes{1: refused})
+
+		n.Arrive(roster.AggregatorName(0, 0), roster.GatewayName(0), &wire.Flooded{Share: wire.WholeShare})
+		term.after(step, nil)
+		n.Do(func() { n.Lose = hold })
+		term.send(spendRequest(3, spend), spendRequest(4, spend))
+		term.after(step, nil)
+		heal(n)
+		held[1]()
+		term.after(moment, outcomes{2: accepted})
+		held[2]()
+		term.after(moment, outcomes{3: accepted, 4: accepted})
+		n.Certify()
+		term.after(moment, outcomes{2: certified, 3: certified, 4: certified})
+	})
+}

@@ -92,6 +92,9 @@ func (d *Dispatcher) endInquiry(i int, recognized []int) {
 		_, known := slices.BinarySearch(recognized, place)
 		switch {
 		case r == nil: // an earlier try has been answered meanwhile
+		case known && r.after != r.slot: // others have joined it, so it can join none
+			r.standing = owed
+			d.attend(r)
 		case known:
 			r.standing = owed
 			r.apply(onPoll)
