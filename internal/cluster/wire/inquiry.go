@@ -23,7 +23,7 @@ type Recognized struct {
 // Answer returns the answer to m.
 func (m *Inquiry) Answer(accepted func(passes.Key) bool) *Recognized {
 	answer := &Recognized{Tag: m.Tag}
-	for place, key := range m.States {
+	for place, key := range m.States[:min(len(m.States), MaxEntrySpends)] {
 		if accepted(key) {
 			answer.Places = append(answer.Places, place)
 		}

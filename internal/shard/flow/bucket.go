@@ -2,6 +2,7 @@ package flow
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
@@ -42,9 +43,11 @@ func (b *bucket) fill(v Verdict, now time.Duration) {
 }
 
 // Admit returns how many of n spends may come in just now, and why no more may. It charges for them.
-// withheld is how many more their gateway has refused for the leader.
+// withheld is how many more their gateway has refused for the leader. It is believed only up to twice
+// what the share explains, or one gateway could have all the others refuse a flood that it made up.
 func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck) {
 	b := &c.bucket
+	withheld = min(withheld, int(math.Ceil(2*float64(n)*b.toldShare/(1-b.toldShare))))
 	allowed := min(max(int(b.credit), 0), n)
 	b.credit -= float64(allowed)
 	c.demand.note(n+withheld, now)

@@ -153,3 +153,19 @@ func TestAMildFloodIsRefusedOnceItHasOutlastedABurst(t *testing.T) {
 		t.Fatal("nothing is refused, and the wait is left to grow")
 	}
 }
+
+func TestOneGatewayCannotKeepAFloodGoingByItsWordAlone(t *testing.T) {
+	c, now := busy(), start+3*time.Second
+	share, _ := offer(c, justBehind, 40_000, 1, start, now)
+	for ; now < start+10*time.Second; now += 10 * ms {
+		c.Review(justBehind, now)
+		allowed, _ := c.Admit(20, 1<<30, now)
+		c.Settle(allowed, allowed, now)
+		if n := c.TakeNotice(now); n.Gateways {
+			share = n.Share
+		}
+	}
+	if share != 0 {
+		t.Fatalf("a share of %.3f, with 2,000 spends a second", share)
+	}
+}
