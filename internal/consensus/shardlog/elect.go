@@ -27,7 +27,6 @@ const (
 	graceTime    = 150 * time.Millisecond  // for the last grants of a claim that looks lost
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
-	patience     = 2 * time.Second         // with rivals that never finish
 	reluctance   = 500 * time.Millisecond  // that a poor candidate leaves to better ones
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
@@ -40,7 +39,6 @@ type election struct {
 	silence    int           // ticks since the leader was heard
 	leaderMark uint64        // the mark that it last gave
 	notBefore  time.Duration // of the next campaign
-	asideUntil time.Duration // when patience with rivals runs out
 	doubtUntil time.Duration // words from this term's leader are not believed before then
 	doubtTerm  uint64
 	rivals     rivals

@@ -30,7 +30,7 @@ func (l *Log) fromLeader(m *pb.Message, mark uint64) {
 		l.forgetLeader()
 		return
 	}
-	e.silence, e.leaderMark, e.notBefore, e.asideUntil = 0, mark, 0, 0
+	e.silence, e.leaderMark, e.notBefore = 0, mark, 0
 	l.repair.short = proof.Position{} // a leader holds all that was marked
 	if c := e.campaign; c != nil && c.candidacy == nil && c.ping == 0 {
 		e.campaign = nil
@@ -63,33 +63,16 @@ func (l *Log) forgetLeader() {
 	l.drain()
 }
 
-func (l *Log) onPreVote(peer int, s *Signal, m *pb.Message) {
-	if peer == l.leader && s.Term > l.wal.Term() {
-		l.loseLeader("campaigning")
-	}
-	// A replica that is claiming is ahead of its rival, and of two equal rivals the preferred one carries on.
-	// But one that has asked for votes will not get that of a rival with a longer log.
-	if c := l.election.campaign; c != nil {
+func (l *Log) onPreVote(s *Signal, m *pb.Message) {
+	// A replica that is claiming is ahead of its rival. But one that has asked
+	// for votes will not get that of a rival with a longer log.
+	if c := l.election.campaign; c != nil && c.candidacy != nil {
 		outdone := c.mandate != nil && s.position().Compare(l.wal.Last()) > 0
-		claiming := c.candidacy != nil && !outdone
-		winsTie := s.position() == l.wal.Last() && l.rank(l.self) < l.rank(peer)
-		if claiming || winsTie {
+		if !outdone {
 			return
 		}
 	}
 	l.deliver(m)
-}
-
-// standAside follows a vote or pre-vote for a rival. A rival that hears no
-// answers would ask for ever, so patience runs out, and returns after a rest.
-func (l *Log) standAside() {
-	e, now := &l.election, l.env.Elapsed()
-	if now > e.asideUntil+restTime {
-		e.asideUntil = now + patience
-	}
-	if now < e.asideUntil && (e.campaign == nil || e.campaign.candidacy == nil) {
-		e.campaign, e.notBefore = nil, max(e.notBefore, now+asideTime)
-	}
 }
 
 // onPreVoteAnswer keeps grants from Raft, which would enter the next term unclaimed.

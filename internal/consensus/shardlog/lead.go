@@ -53,10 +53,11 @@ func (l *Log) stopLeading() {
 }
 
 // stepDown ends the lead, and waits before it stands again.
-func (l *Log) stepDown(why string, wait time.Duration) {
+func (l *Log) stepDown(why string) {
 	l.env.Log.Info("no longer leading the shard", "term", l.Claim().Term, "why", why)
 	// One that yielded has the longest log, so it would win any election that its
 	// successor fails, and might then be too sick even to start its term.
+	wait := asideTime
 	if l.Yielding() {
 		wait = restTime
 	}

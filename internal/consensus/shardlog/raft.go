@@ -54,7 +54,7 @@ func (l *Log) step(m *pb.Message) {
 // deliver gives Raft a peer's message. A leader that it would depose steps down first.
 func (l *Log) deliver(m *pb.Message) {
 	if l.leading != nil && m.GetTerm() > l.wal.Term() && m.GetType() != pb.MsgPreVote {
-		l.stepDown("a peer is in a later term", asideTime)
+		l.stepDown("a peer is in a later term")
 	}
 	l.step(m)
 	l.drain()
@@ -105,8 +105,7 @@ func (l *Log) changeRole(state *raft.SoftState) bool {
 	case leads && l.leading == nil:
 		l.startLeading()
 	case !leads && l.leading != nil:
-		// It may be deaf, and its peers would stand aside for a campaign that cannot end.
-		l.stepDown("a majority of the shard is silent", restTime)
+		l.stepDown("a majority of the shard is silent")
 		return false
 	case state.RaftState == raft.StateFollower && l.election.campaign != nil && l.election.campaign.mandate != nil:
 		l.election.campaign = nil
@@ -148,10 +147,6 @@ func (l *Log) signal(m *pb.Message) {
 	case pb.MsgVote:
 		s.Mandate = l.election.campaign.mandate
 		l.election.campaign.request = s
-	case pb.MsgPreVoteResp, pb.MsgVoteResp:
-		if !s.Reject {
-			l.standAside()
-		}
 	case pb.MsgSnap:
 		base := m.GetSnapshot().GetMetadata()
 		s.LogTerm, s.Index = base.GetTerm(), base.GetIndex()
@@ -176,7 +171,7 @@ func (l *Log) onSignal(peer int, s *Signal) {
 	case pb.MsgSnap:
 		l.onSnapshot(s, m)
 	case pb.MsgPreVote:
-		l.onPreVote(peer, s, m)
+		l.onPreVote(s, m)
 	case pb.MsgPreVoteResp:
 		l.onPreVoteAnswer(peer, s, m)
 	case pb.MsgVote:

@@ -96,7 +96,7 @@ func (l *Log) setLost(lost bool) {
 	}
 	l.repair.lost = lost
 	if lost && l.leading != nil {
-		l.stepDown("an entry is lost", asideTime)
+		l.stepDown("an entry is lost")
 	}
 }
 

@@ -74,7 +74,7 @@ func (l *Log) onRefused(seat int, by fence.Claim) {
 	r.taken = max(r.taken, taken)
 	switch c := l.election.campaign; {
 	case taken > own.Term && l.leading != nil:
-		l.stepDown("a later term has been claimed", asideTime)
+		l.stepDown("a later term has been claimed")
 	case taken > own.Term:
 		l.campaignAfter(l.jittered(tick))
 	case c != nil && c.mandate == nil:
@@ -92,6 +92,6 @@ func (l *Log) heedRumour() {
 	s.unwitnessed++
 	if s.unwitnessed >= rumourTicks && r.rumoured > l.Claim().Term {
 		r.giveWay()
-		l.stepDown("marks are being refused for a later term", asideTime)
+		l.stepDown("marks are being refused for a later term")
 	}
 }
