@@ -20,6 +20,8 @@ type damageWatch struct {
 func (w damageWatch) Enabled(context.Context, slog.Level) bool { return true }
 
 func (w damageWatch) Handle(ctx context.Context, record slog.Record) error {
+	w.m.run.logging.Lock() // a job may log from several goroutines
+	defer w.m.run.logging.Unlock()
 	text := record.Message
 	if strings.Contains(text, "from the stored outline") {
 		w.m.run.saw("starts-from-an-outline")

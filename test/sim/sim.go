@@ -40,6 +40,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -66,11 +67,12 @@ type Result struct {
 // run is one simulation.
 type run struct {
 	*simloop.World
-	plan   plan
-	log    io.Writer
-	result Result
-	events int
-	dice   *rand.Rand
+	plan    plan
+	log     io.Writer
+	result  Result
+	events  int
+	logging sync.Mutex
+	dice    *rand.Rand
 
 	machines []*machine
 	former   []*machine // replicas whose shard was restarted without them

@@ -21,6 +21,8 @@ var counts = map[string][]string{
 		"minRoom", "maxRoom", "GatherSpends", "busyBatch", "minBatch", "MaxArrivals", "minWindow", "firstRate",
 		"defaultMaxRate", "defaultMinStep", "defaultMaxSlice", "MaxWaiters",
 	},
+	"internal/shard/prove":       {"maxLookups", "maxQueuedReads"},
+	"internal/shard":             {"rememberedSpends"},
 	"internal/shard/answer":      {"maxUnsent", "maxQueued"},
 	"internal/shard/ledger":      {"minBusyRound", "minHintedRound", "readAhead"},
 	"internal/gateway/dispatch":  {"spendWindow", "lookupWindow", "owedWindow", "maxLookupBatch", "leaderHandicap", "maxClaims"},

@@ -36,7 +36,7 @@ type client struct {
 
 func (r *run) newClient(home int) *client {
 	return &client{home: home, Client: requests.NewClient(requests.Settings{
-		Gateways: r.gatewayCount(), Round: r.Network.RoundLength, Random: r.Rand().Float64, Sent: new(requests.Sent),
+		Gateways: r.gatewayCount(), Round: r.Network.RoundLength, Random: r.Rand().Float64, Sent: &r.sent,
 	})}
 }
 

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -53,6 +54,7 @@ func (m *machine) startGateway(env loop.Env) (loop.Handler, error) {
 		process: m.process, controller: admission.New(round), passes: passes.New(1 << 20 / work.Scale),
 		reading: queue{on: m.cpu, most: &m.jobCores}, writing: queue{on: m.cpu, most: &m.jobCores}, socket: queue{on: m.link, most: &unbounded},
 	}
+	g.thread.most = new(min(math.Ceil(m.cpu.capacity/4), dispatch.MaxDispatchers)) // it stands for a dispatcher to each four cores
 	g.refusing, g.refusals = g.writing, g.socket
 	var err error
 	g.view, err = dispatch.NewView(env.Network, env.Shape, g, env.Log)

@@ -21,6 +21,7 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/certifier/check"
+	requests "keelstone.example/keelstone/internal/client/machine"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -42,7 +43,7 @@ type Layout struct {
 	SharedCores                float64
 	ReplicaCores, GatewayCores float64
 	GatewayMbit                float64
-	CertifyDelay               time.Duration
+	Round, CertifyDelay        time.Duration
 	// Spare is the memory that a replica's cap leaves beside its tree. Zero is no cap.
 	Spare int64
 	// Impatient is the share of wallets that ask about an accepted spend whose proof is late.
@@ -69,6 +70,7 @@ type run struct {
 	machines []*machine
 	gateways []*gateway
 	clients  []*client
+	sent     requests.Sent // as among the streams of one Client
 	offered  traffic
 	failing  bool // certification is
 
@@ -95,7 +97,7 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 		genesis: genesis.Generated{Leaves: 20_000, Seed: seed}, leaders: map[uint16]leader{},
 	}
 	r.World = simloop.New(seed, simloop.Options{
-		Shards: r.Shards, Gateways: r.gatewayCount(), Roots: sim.GenesisRoots(r.genesis), Leaves: r.genesis.Leaves, Log: log,
+		RoundLength: r.Round, Shards: r.Shards, Gateways: r.gatewayCount(), Roots: sim.GenesisRoots(r.genesis), Leaves: r.genesis.Leaves, Log: log,
 	})
 	r.Latency = simloop.Span{Min: 100 * time.Microsecond, Max: 300 * time.Microsecond}
 	r.Hook = func(p *simloop.Packet) { p.Delay = r.machineOf(p.From).away }

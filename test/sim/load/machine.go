@@ -54,6 +54,8 @@ func (m *machine) freeze(frozen bool) {
 	})
 }
 
+func (m *machine) setCores(cores float64) { m.cpu.change(func() { m.cpu.capacity = cores }) }
+
 func (m *machine) setLink(mbit float64) {
 	m.link.change(func() { m.link.capacity = mbit * 1e6 / 8 })
 }

@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -45,20 +46,29 @@ var Scenarios = []Scenario{
 	{Name: "surge-4x", Open: true, layout: oneMachine, play: surge(100_000, 4)},
 	{Name: "shard-surge-2x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
 	{Name: "shard-surge-4x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
-	{Name: "gateway-surge-2x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
+	{Name: "gateway-surge-2x", layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
 	{Name: "gateway-surge-4x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
-	{Name: "gateway-link-surge", Open: true, layout: Layout{Gateways: 1, GatewayMbit: 300, Impatient: 0.2}, play: surge(15_000, 2)},
+	{Name: "gateway-link-surge", layout: Layout{Gateways: 1, GatewayMbit: 300, Impatient: 0.2}, play: surge(15_000, 2)},
 
 	{Name: "sick-disk", layout: Layout{}, play: sickLeader(func(m *machine) { m.syncTime = 400 * ms })},
 	{Name: "sick-distance", layout: Layout{}, play: sickLeader(func(m *machine) { m.away = 200 * ms })},
 	{Name: "sick-link", layout: Layout{}, play: sickLeader(func(m *machine) { m.setLink(200) })},
-	{Name: "sick-processor", layout: Layout{}, play: sickLeader(func(m *machine) { m.cpu.change(func() { m.cpu.capacity = 0.4 }) })},
+	{Name: "sick-processor", layout: Layout{}, play: sickLeader(func(m *machine) { m.setCores(0.4) })},
+	{Name: "sick-in-turn", layout: Layout{}, play: sickInTurn},
+	{Name: "weak-favourite", layout: Layout{}, play: weakFavourite},
+	{Name: "short-rounds", layout: Layout{Shards: 2, Round: 100 * ms}, play: shortRounds},
 	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
 	{Name: "very-slow-disks", layout: Layout{Shards: 2}, play: verySlowDisks},
 	{Name: "far-shard", layout: Layout{Shards: 3}, play: farShard},
 	{Name: "far-committee", layout: Layout{Shards: 2}, play: farCommittee},
-	{Name: "narrow-links", Open: true, layout: Layout{Shards: 2}, play: narrowLinks},
+	{Name: "narrow-links", layout: Layout{Shards: 2}, play: narrowLinks},
 	{Name: "stalls", layout: Layout{Shards: 2}, play: stalls},
+	{Name: "shard-surge-10x", layout: Layout{ReplicaCores: 1}, play: flood},
+	{Name: "forgeries", layout: Layout{ReplicaCores: 1}, play: forgeries},
+	{Name: "hung-disks", layout: Layout{Shards: 2}, play: hungDisks},
+	{Name: "weak-certifiers", layout: Layout{Shards: 2}, play: weakCertifiers},
+	{Name: "silent-certifiers", layout: Layout{Shards: 2}, play: silentCertifiers},
+	{Name: "lookup-flood", Open: true, layout: Layout{ReplicaCores: 1}, play: lookupFlood},
 }
 
 // warmUp offers some traffic until the shard has settled.
@@ -86,7 +96,7 @@ func oldStates(r *run) {
 }
 
 func hostileTenth(r *run) {
-	r.warmUp(traffic{spends: 0.9 * peak, hostile: 0.1 * peak})
+	r.warmUp(traffic{spends: 0.9 * peak, forgeries: 0.05 * peak, crafted: 0.05 * peak})
 	r.wait("attack", 8*second).p99(1300 * ms).allCertified().moves(0)
 }
 
@@ -209,6 +219,33 @@ func sickLeader(impair func(*machine)) func(*run) {
 	}
 }
 
+// sickInTurn slows each leader's disk until it has gone. So the third must yield to one that rests.
+func sickInTurn(r *run) {
+	r.warmUp(traffic{spends: 10_000})
+	for range 3 {
+		m := r.leaders[0].machine
+		well := m.syncTime
+		m.syncTime = 600 * ms
+		r.wait("sick", 5*second).allCertified().after(2 * second).p99(1200 * ms)
+		m.syncTime = well
+		r.Run(2 * second)
+	}
+}
+
+// weakFavourite gives the preferred replica a link that is enough to follow with, and not to lead.
+func weakFavourite(r *run) {
+	r.warmUp(traffic{spends: 2000})
+	r.leaders[0].setLink(10)
+	r.wait("two minutes", 120*second).nothingLost().moves(3)
+}
+
+// shortRounds has one shard's witnesses lost where four rounds are less than a new leader needs to start.
+func shortRounds(r *run) {
+	r.warmUp(traffic{spends: 5000})
+	r.loseWitnesses()
+	r.wait("lost", 4*second).moves(4)
+}
+
 // slowDisks makes every sync of one shard slow. No leader can mend that, so it must refuse what it cannot certify in time.
 func slowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
@@ -257,4 +294,64 @@ func stalls(r *run) {
 	r.Run(2 * second)
 	r.phase("long stall", func() { stall(5 * second) }).nothingLost().moves(0)
 	r.wait("3 s later", 6*second).moves(0).after(3 * second).p99(1300 * ms).allCertified()
+}
+
+// flood offers ten times the capacity, which a leader has no time even to refuse.
+func flood(r *run) {
+	r.warmUp(traffic{spends: 18_000})
+	capacity := r.capacity()
+	r.offered.spends = 10 * capacity
+	r.wait("flood", 8*second).goodput(80, capacity).certifiedWithin(5 * second).nothingLost().moves(1)
+}
+
+// forgeries offers a shard more signatures than it can check.
+func forgeries(r *run) {
+	r.warmUp(traffic{spends: 15_000})
+	r.offered.forgeries = 500_000
+	r.wait("flood", 8*second).nothingLost().certifiedWithin(6 * second).refusalsP99(200 * ms).certifies(40)
+	r.offered.forgeries = 0
+	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
+}
+
+// hungDisks stops every disk of one shard for longer than a spend's deadline, while rounds go on.
+func hungDisks(r *run) {
+	r.warmUp(traffic{spends: 30_000})
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 12 * second })
+	r.wait("hung", 12*second).after(5 * second).nothingLost()
+}
+
+// weakCertifiers leaves the committee cores for about half of the load.
+func weakCertifiers(r *run) {
+	r.warmUp(traffic{spends: 60_000})
+	r.each(r.Roster.Certifiers(), func(m *machine) { m.setCores(0.2) })
+	r.wait("weak", 15*second).certifies(60).certifiedWithin(5500 * ms).nothingLost()
+	r.each(r.Roster.Certifiers(), func(m *machine) { m.setCores(8) })
+	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
+}
+
+func (r *run) loseWitnesses() {
+	r.Hook = func(p *simloop.Packet) {
+		_, witness := p.Message.(*wire.SlicePart)
+		p.Drop = witness && r.machineOf(p.From).id.Shard == 1
+	}
+}
+
+// silentCertifiers loses one shard's witnesses for longer than a spend's deadline, while rounds go on.
+func silentCertifiers(r *run) {
+	r.warmUp(traffic{spends: 30_000})
+	usual := r.Hook
+	r.loseWitnesses()
+	lost := r.wait("lost", 14*second).moves(3)
+	lost.atMost("% expired or unknown", 8.5, lost.percent(newSpend, expired, unknown))
+	r.Hook = usual
+	r.wait("5 s later", 8*second).after(5 * second).allCertified()
+}
+
+// lookupFlood has old states read faster than a shard can, beside spends that it could serve.
+func lookupFlood(r *run) {
+	r.warmUp(traffic{spends: 15_000})
+	r.offered.oldStates = 150_000
+	r.wait("flood", 8*second).nothingLost().certifiedWithin(5 * second).certifies(50)
+	r.offered.oldStates = 0
+	r.wait("3 s later", 5*second).after(3 * second).p99(1300 * ms).allCertified()
 }

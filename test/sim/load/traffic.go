@@ -17,14 +17,15 @@ const (
 
 // traffic is what clients offer, in real requests a second. It is open-loop, and may be changed at any time.
 type traffic struct {
-	spends, oldStates, hostile float64
+	spends, oldStates, forgeries, crafted float64
 }
 
 func (r *run) startTraffic() {
 	for i := range streams {
 		r.clients = append(r.clients, r.newClient(i))
 	}
-	attacker := r.newClient(0)
+	attackers := []*client{r.newClient(0), r.newClient(1), r.newClient(2)}
+	attacker := func() *client { return attackers[r.dice.IntN(len(attackers))] }
 	r.arrivals(&r.offered.spends, func() { r.send(r.anyClient(), newSpend, r.fresh()) })
 	r.arrivals(&r.offered.oldStates, func() {
 		if len(r.certified) > 0 && r.Chance(0.25) {
@@ -33,17 +34,17 @@ func (r *run) startTraffic() {
 		}
 		r.send(r.anyClient(), oldLookup, dispatch.Order{Lookup: true, ID: r.genesis.Leaf(r.dice.Uint64N(r.genesis.Leaves)).ID})
 	})
-	r.arrivals(&r.offered.hostile, func() {
+	r.arrivals(&r.offered.forgeries, func() {
 		o := r.fresh()
-		if r.Chance(0.5) {
-			o.Spend.Payload[0] = forgedMark
-			r.send(attacker, forgery, o)
-			return
-		}
+		o.Spend.Payload[0] = forgedMark
+		r.send(attacker(), forgery, o)
+	})
+	r.arrivals(&r.offered.crafted, func() {
+		o := r.fresh()
 		for o.ID[0] != 0 {
 			o = r.fresh()
 		}
-		r.send(attacker, crafted, o)
+		r.send(attacker(), crafted, o)
 	})
 }
 

@@ -51,20 +51,19 @@ func Parse(root, folder string) (*Package, error) {
 }
 
 // Constant gives a constant a new value, in which %s stands for the old one.
-// A line that declares several takes only one such edit.
+// A line that declares several goes by the first name, and all of them change.
 func (p *Package) Constant(name, format string) (Edit, error) {
 	for _, f := range p.files {
 		for node := range ast.Preorder(f.syntax) {
 			spec, ok := node.(*ast.ValueSpec)
-			if !ok {
+			if !ok || spec.Names[0].Name != name || spec.Values == nil {
 				continue
 			}
-			for i, value := range spec.Values {
-				if spec.Names[i].Name == name {
-					before, old := f.between(spec.Pos(), value.Pos()), f.between(value.Pos(), value.End())
-					return Edit{f.path, before + old, before + strings.ReplaceAll(format, "%s", old)}, nil
-				}
+			var values []string
+			for _, value := range spec.Values {
+				values = append(values, strings.ReplaceAll(format, "%s", f.between(value.Pos(), value.End())))
 			}
+			return Edit{f.path, f.between(spec.Pos(), spec.End()), f.between(spec.Pos(), spec.Values[0].Pos()) + strings.Join(values, ", ")}, nil
 		}
 	}
 	return Edit{}, fmt.Errorf("package %s has no constant %s", p.Name, name)
