@@ -110,15 +110,21 @@ func TestABacklogGoesInSlicesOfBoundedSize(t *testing.T) {
 	}
 }
 
+// seemFar has a leader believe that the sequencer is a trip away, whatever it later measures.
+func seemFar(r *Replica, trip time.Duration) {
+	for later := range time.Duration(2) {
+		sent := time.Hour + 2*trip + later
+		r.gauges.NotePulse(sent, sent+trip)
+	}
+}
+
 func TestNoRoundIsSkippedThatIsASpendsLastChance(t *testing.T) {
 	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
 	n.Hook = leaveOutShard1
 	spends := n.submit(n.freshIn(1, 5)...)
 	n.await("they are accepted", spends, accepted)
 	n.until("two rounds are left", func() bool { return n.round == spends[0].deadline-2 })
-	for range 2 { // so it believes that it can reach no round
-		n.replica(n.leader(1)).term.flow.NoteLastStep(time.Minute)
-	}
+	seemFar(n.replica(n.leader(1)), time.Minute) // so it believes that it can reach no round
 	n.Hook = nil
 	n.Node(n.leader(0)).Restart() // a new ballot, so that it builds afresh
 	n.expect(wire.Bound, spends)
@@ -127,14 +133,10 @@ func TestNoRoundIsSkippedThatIsASpendsLastChance(t *testing.T) {
 func TestASliceThatIsKeptForANewBallotIsOfferedAtItsFirstAgenda(t *testing.T) {
 	n := newNetworkOf(t, simloop.Options{Shards: 2, Replicas: 1})
 	next, leader := n.afterRound()+1, n.leader(1)
-	for range 2 { // so it finishes its slice early, and skips the rounds after that
-		n.replica(leader).term.flow.NoteLastStep(600 * time.Millisecond)
-	}
+	seemFar(n.replica(leader), 600*time.Millisecond) // so it finishes its slice early, and skips the rounds after that
 	spends := n.submit(n.freshIn(1, 5)...)
 	n.Run(500 * time.Millisecond)
-	for range 2 {
-		n.replica(leader).term.flow.NoteLastStep(time.Minute)
-	}
+	seemFar(n.replica(leader), time.Minute)
 	n.submit(n.freshIn(1, 5)...)
 	n.Run(300 * time.Millisecond)
 

@@ -80,25 +80,6 @@ func TestTheStagesWaitsAddUp(t *testing.T) {
 	}
 }
 
-func TestStepsThatAreLostOneAfterAnotherStopAdmission(t *testing.T) {
-	c, now := busy(), start
-	for range 3 {
-		f := c.Launch(100, now)
-		now += time.Second
-		c.Lose([]*Flight{f}, now)
-	}
-	f := c.Launch(100, now)
-	if v := c.Review(Load{}, now); v != (Verdict{Bottleneck: SlicesBehind}) {
-		t.Fatalf("%+v", v)
-	}
-	c.Lose([]*Flight{f}, now)
-	now += time.Second // their spends have expired, and nothing followed
-	c.Launch(100, now)
-	if v := c.Review(Load{}, now); v.Bottleneck != NoBottleneck {
-		t.Fatalf("much later: %+v", v)
-	}
-}
-
 func TestNothingIsSavedUpForAStageThatIsBehind(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)
@@ -169,7 +150,7 @@ func TestOneSlowAnswerAReplayedOneAndOneFromTheFutureShowNoDistance(t *testing.T
 		g.NoteEcho(seat, start+ms, start+time.Second)
 		g.NoteEcho(seat, time.Hour, start+time.Second)
 	}
-	if distance, unanswered := g.Distance(), g.Unanswered(start+time.Second); distance != ms || unanswered < 800*ms {
+	if distance, unanswered := g.Distance(), g.unanswered(5, start+time.Second); distance != ms || unanswered < 800*ms {
 		t.Fatalf("distance %v, unanswered for %v", distance, unanswered)
 	}
 }

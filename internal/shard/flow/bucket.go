@@ -32,9 +32,6 @@ type bucket struct {
 func (b *bucket) depth() float64 { return b.verdict.Rate * bucketDepth.Seconds() }
 
 func (b *bucket) fill(v Verdict, now time.Duration) {
-	if b.verdict.Rate == 0 { // it was shut, and light traffic need not wait for it to fill
-		b.credit = minWindow
-	}
 	b.verdict = v
 	// A burst of costly spends weighs nine times what was paid. All of that debt would
 	// keep everyone out long after the work was done, which the wait sees to anyway.

@@ -34,7 +34,7 @@ func NewController(limits Limits, roundLength time.Duration, gauges *Gauges, now
 		schedule: schedule{hurry: true},
 	}
 	if gauges.Flooded(now) { // what the shard got through is then no guess, but its limit
-		c.window.rate, c.window.lastLate, c.behindAt = c.usual(now), now, now
+		c.window.rate, c.behindAt = c.usual(now), now
 	}
 	return c
 }

@@ -72,15 +72,6 @@ func TestTheRateClimbsBackOnceNoStageIsBehind(t *testing.T) {
 	}
 }
 
-func TestLightTrafficGetsInAsSoonAsAShutBucketOpens(t *testing.T) {
-	c := busy()
-	c.Review(Load{RoundsUsed: 7}, start)
-	c.Review(Load{}, start)
-	if n, _ := c.Admit(100, 0, start); n != 100 {
-		t.Fatalf("%d of 100 came in", n)
-	}
-}
-
 func TestOnlyARefusalIsAFloodAndItIsToldOnce(t *testing.T) {
 	c := busy()
 	c.Review(Load{}, start)

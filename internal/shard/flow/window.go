@@ -9,9 +9,6 @@ const (
 	// flightTime is how long a step may take, from its start until five seats
 	// have attested it, beyond what the distance to them takes.
 	flightTime = 200 * time.Millisecond
-	// forgetAfter is how long a low rate is believed with no step being late.
-	// Small steps cannot show that it has recovered.
-	forgetAfter = 5 * time.Second
 
 	minWindow     = 512    // weight
 	firstRate     = 80_000 // weight a second, until steps show otherwise
@@ -30,7 +27,6 @@ type window struct {
 	flights  []*Flight // oldest first
 	attested recent
 	shown    float64 // attested, at the last review
-	lastLate time.Duration
 	// pace is the rate of the latest step, if that was large and slow enough to show a limit. Else it is zero.
 	pace float64
 
@@ -39,9 +35,6 @@ type window struct {
 	// smallest steps are late, the quickest of them is allowed for.
 	overhead  time.Duration
 	leastLate []time.Duration // what those in a row took
-
-	// waitingSince outlasts steps that are lost, if others follow them at once.
-	waitingSince, lastLost time.Duration
 }
 
 // Flight is a step that waits for its attestations.
@@ -68,12 +61,12 @@ func (w *window) room() int { return w.size() - w.load() }
 
 func (w *window) fits(weight int) bool { return weight <= w.room() || len(w.flights) == 0 }
 
-// age is how long steps have been waited for with none getting through.
+// age is how long the oldest step has been waited for.
 func (w *window) age(now time.Duration) time.Duration {
 	if len(w.flights) == 0 {
 		return 0
 	}
-	return now - w.waitingSince
+	return now - w.flights[0].start
 }
 
 // measure returns the rate that a flight which ended now would show, and whether it is late.
@@ -87,11 +80,8 @@ func (w *window) review(distance, now time.Duration) {
 	w.shown = w.attested.at(now)
 	if len(w.flights) > 0 {
 		if rate, late := w.flights[0].measure(distance, now); late {
-			w.rate, w.lastLate = min(w.rate, rate), now
+			w.rate = min(w.rate, rate)
 		}
-	}
-	if now-w.lastLate > forgetAfter {
-		w.rate = max(w.rate, firstRate)
 	}
 }
 
@@ -126,9 +116,6 @@ func (c *Controller) Capacity() float64 {
 // Launch takes a step that is starting.
 func (c *Controller) Launch(weight int, now time.Duration) *Flight {
 	w := &c.window
-	if len(w.flights) == 0 && (w.lastLost == 0 || now-w.lastLost > flightTime) {
-		w.waitingSince = now
-	}
 	f := &Flight{weight: weight, load: w.load() + weight, least: w.size() == minWindow, start: now, since: now}
 	if len(w.flights) > 0 {
 		f.since = w.flights[0].start
@@ -147,7 +134,7 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 	w := &c.window
 	rate, late := f.measure(c.distance(), now)
 	if late {
-		w.rate, w.lastLate = rate, now
+		w.rate = rate
 	} else {
 		// What was ahead of it may have been nearly done, so beyond the first guess that counts from its own start.
 		took := max(now-f.since-c.distance(), flightTime/maxGrowth)
@@ -160,23 +147,14 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 	w.noteOverhead(now-f.start, f.least && late)
 	w.attested.add(f.weight, now)
 	w.remove(f)
-	w.lastLost = 0
-	if len(w.flights) > 0 {
-		w.waitingSince = w.flights[0].start
-	}
 }
 
 // Lose takes the steps, oldest first, that a round went on without. Their spends
 // have missed one round already, so they go again at once.
 func (c *Controller) Lose(lost []*Flight, now time.Duration) {
 	c.schedule.hurry = true
-	if len(lost) == 0 {
-		return
-	}
 	c.window.review(c.distance(), now)
 	for _, f := range lost {
 		c.window.remove(f)
 	}
-	c.window.lastLost = now
-	c.NoteLastStep(2 * (now - lost[0].start)) // all that is known is that it takes longer
 }
