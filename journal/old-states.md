@@ -53,6 +53,16 @@ Cost is the replicas' processor time, less that of the same spends with no old l
 
 The second column also has other changes of the same days, and the first had a host that stole one or two cores.
 
+The last runs were on one network, in this order:
+
+| Load | Result |
+|---|---|
+| The first load above with 85,000 spends, for three minutes | p99 1,372, 1,326 and 1,119 ms by the minute, and no move. 0.03% of spends and 8% of old lookups were refused. The leader counted no shed spend, so the gateways probably refused them, in the bursts. We did not find out |
+| 60,000 spends with uploads, and 30,000 old lookups; 25 s | None refused. p99 1,073 ms, and 36 ms for lookups. A bucket took 1.75 reads by now |
+| 60,000 spends and 60,000 old lookups; 20 s | No spend refused, p99 1,152 ms. The disk gave 82,000 reads a second, and 45,600 lookups were answered. The rest were refused, and the median lookup took 0.9 s |
+
+With 90,000 spends and frequent bursts, on a host that stole four cores, the machine was over its capacity: a fifth of the spends were refused, and the lead moved twice. So these loads leave it little slack.
+
 ## Reads must not delay spends
 
 A fixed depth is wrong for some disk. Hundreds of reads in flight are needed here, and at 100 IOPS they would hold each sync for seconds. So each queue's window widens while its jobs are quick, and narrows when they are slow.

@@ -17,13 +17,12 @@ const queueDepth = 64
 
 // request is struct iocb. An opcode of zero is a read.
 type request struct {
-	index            uint64
-	_                [2]uint32
-	opcode, priority uint16
-	fd               uint32
-	buf, size        uint64
-	offset           int64
-	_                [2]uint64
+	index     uint64
+	_         [3]uint32 // a key, flags, the opcode and a priority
+	fd        uint32
+	buf, size uint64
+	offset    int64
+	_         [2]uint64
 }
 
 // completion is struct io_event.
