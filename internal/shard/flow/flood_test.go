@@ -160,3 +160,19 @@ func TestOneGatewayCannotKeepAFloodGoingByItsWordAlone(t *testing.T) {
 		t.Fatalf("a share of %.3f, with 2,000 spends a second", share)
 	}
 }
+
+func TestWithNoRiseALeaderIsSaturatedOnlyIfItRefusesSpendsAndGetsHalfTheUsualThrough(t *testing.T) {
+	for _, c := range []struct {
+		attested        int
+		refuses, wanted bool
+	}{{5000, true, true}, {4000, true, false}, {10_000, false, false}} {
+		controller := busy()
+		controller.Land(controller.Launch(c.attested, start), start)
+		if c.refuses {
+			flood(controller, start)
+		}
+		if controller.Saturated(start) != c.wanted {
+			t.Errorf("%+v", c)
+		}
+	}
+}
