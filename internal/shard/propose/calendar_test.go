@@ -1,0 +1,34 @@
+package propose
+
+import (
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestACalendarKeepsTheCutsOfRoundsThatAreCertifiedButNotApplied(t *testing.T) {
+	cuts := func(first, last uint64) (all []proof.Position) {
+		for round := first; round <= last; round++ {
+			all = append(all, proof.Position{Term: 1, Index: 10 * round})
+		}
+		return all
+	}
+	var c Calendar
+	for _, step := range []struct {
+		certified, sealed, applied uint64
+		known                      bool
+	}{
+		{5, 6, 3, false}, {5, 6, 4, true},
+		{7, 8, 4, true}, {8, 8, 4, true}, {8, 8, 7, true}, {8, 8, 9, true}, {8, 8, 3, false},
+		{10, 11, 8, false}, {10, 11, 9, true}, // it has missed the agenda with round 9
+	} {
+		c.Take(roster.Node{}, &wire.Agenda{Certified: step.certified, Cuts: cuts(step.certified, step.sealed)}, 0)
+		got, known := c.cutsAfter(step.applied)
+		if known != step.known || known && !slices.Equal(got, cuts(step.applied+1, step.sealed)) {
+			t.Errorf("%+v: %v, %v", step, got, known)
+		}
+	}
+}
