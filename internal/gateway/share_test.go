@@ -93,3 +93,28 @@ func TestARetryIsAnsweredThoughTheCopyThatItJoinedWasHeldForAnInquiry(t *testing
 		term.after(moment, outcomes{2: certified, 3: certified, 4: certified})
 	})
 }
+
+func TestAFollowerThatHasFallenBehindIsNotAskedAboutAcceptedSpends(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+		var asked []string
+		n.Certify()
+		n.Do(func() {
+			n.Shards[0].Behind = [3]uint64{0, 1, 0}
+			n.Lose = func(_, to string, m any) bool {
+				if _, inquiry := m.(*wire.Inquiry); inquiry {
+					asked = append(asked, to)
+				}
+				return false
+			}
+		})
+		n.Arrive(roster.AggregatorName(0, 0), roster.GatewayName(0), &wire.Flooded{Share: wire.WholeShare})
+		term.after(2*moment, nil)
+		term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+		term.after(moment, outcomes{1: refused})
+		n.Do(func() {
+			if len(asked) != 1 || asked[0] != roster.AggregatorName(0, 2) {
+				t.Errorf("it asked %v", asked)
+			}
+		})
+	})
+}

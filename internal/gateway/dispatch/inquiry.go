@@ -60,8 +60,9 @@ func (d *Dispatcher) flushInquiry(rt *route) {
 	rt.inquiry, q.sentAt = inquiry{}, d.now
 	d.inquiries = append(d.inquiries, q)
 	// A follower can answer before it has applied the newest round, and in a flood it is far less busy than the leader.
+	// But one that has fallen behind the other may lack the log's newest spends.
 	asked := slices.MinFunc(rt.readers, func(a, b *reader) int {
-		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(a.load(), b.load()))
+		return cmp.Or(trueFirst(a.Ready, b.Ready), trueFirst(!a.Leader, !b.Leader), cmp.Compare(b.Round, a.Round), cmp.Compare(a.load(), b.load()))
 	})
 	d.host.Send(asked.Node.Name, &wire.Inquiry{Tag: q.tags[0], States: q.states})
 }
