@@ -2,12 +2,31 @@ package shard
 
 import (
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/shard/flow"
+	"keelstone.example/keelstone/proof"
 )
+
+func TestRetriesThatWaitToBeScreenedAreBoundedInNumber(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
+	spend := n.fresh(1)
+	n.await("it is accepted", n.submit(spend...), accepted)
+	n.slowJobs[n.leader(0)].each = time.Minute
+	spend[0][proof.SpendSize-1] ^= 1 // they need not even be signed
+	flood := n.submit(slices.Repeat(spend, flow.MaxArrivals*5/4)...)
+	n.Run(50 * time.Millisecond)
+	if waiting := len(flood) - count(flood, wire.Refused); waiting > flow.MaxArrivals+wire.MaxEntrySpends {
+		t.Fatalf("%d wait", waiting)
+	}
+}
 
 func TestAGatewayCannotInventAFlood(t *testing.T) {
 	n := newNetwork(t, 1)

@@ -86,7 +86,7 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
 		switch {
-		case s.paid || logsNone || a.isRetry(s.raw, usePass):
+		case s.paid || q.len()+q.inJobs < flow.MaxArrivals && (logsNone || a.isRetry(s.raw, usePass)): // the rate bounds only those that pay
 			q.spends = append(q.spends, s)
 		case yielding:
 			refusals.Add(s.Origin, wire.Again, nil)
