@@ -8,9 +8,6 @@ import "time"
 // These are the longest and shortest gaps, as divisors of a round.
 const longestGap, shortestGap = 2, 12
 
-// longestCatchUp is how long a closed round is kept waiting for a backlog, however patient it is.
-const longestCatchUp = 250 * time.Millisecond
-
 // schedule is when a leader takes its steps.
 type schedule struct {
 	stepped time.Duration // the latest began
@@ -69,7 +66,7 @@ func (c *Controller) reach(weight int) time.Duration {
 // a leader that is far away or overloaded takes it before the close, and no round waits for it.
 func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.Duration) {
 	reach := c.reach(w.Weight)
-	lastBy := slot.Close + min(slot.Patience/2-reach, longestCatchUp)
+	lastBy := slot.Close + slot.Patience/2 - reach
 	toLast := max(min(lastBy, slot.Close)-now, slot.Overdue)
 	gap := min(max(toLast, c.round/shortestGap), c.round/longestGap)
 	due := w.Weight >= c.limits.MinStep && now-c.schedule.stepped >= gap

@@ -74,7 +74,6 @@ func TestTheSchedule(t *testing.T) {
 		"while the close is held up":    {nil, Slot{Close: start, Overdue: time.Second, Patience: 100 * ms}, some, Wait},
 		"at the close":                  {nil, closed, some, LastStep},
 		"with time to catch up":         {nil, closed, Waiting{Weight: 600, Full: true}, Step},
-		"for long, in a patient round":  {nil, Slot{Closed: true, Close: start - 250*ms, Patience: 2 * time.Second}, Waiting{Weight: 600, Full: true}, LastStep},
 		"with none":                     {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
 		"with much in flight":           {inFlight(16_000), open(140 * ms), some, LastStep},
 		"far from the sequencer":        {farSequencer, open(250 * ms), some, LastStep},
