@@ -7,6 +7,7 @@
 // A seed counts only if it fails twice with the bug, and passes without it. A bug that
 // no run can show names the direct test that must fail instead.
 //
+// The bugs whose names start with "without-" each take away one rule of flow or of the lead: see rules.go.
 // With -search, each chosen bug meets every scenario of package load, and the command prints what they miss.
 // The command exits with 1 if a bug is missed.
 package main

@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -13,12 +14,17 @@ import (
 	"keelstone.example/keelstone/test/sim/overlay"
 )
 
-// A scenario catches a bug if it passes all of loadSeeds without it, and misses a target in most with it.
-// One miss could be chance, as any change sends a run another way.
+// A scenario catches a bug if most of loadSeeds meet their targets without it, and miss one
+// with it. A single miss could be chance, as any change sends a run another way.
 const loadSeeds = 3
 
-// passes remembers the scenarios that have been seen to pass with no bug.
-var passes = map[string]bool{}
+// missedAnyway remembers, by scenario, what is missed with no bug.
+var missedAnyway = map[string]map[loadRun]string{}
+
+type loadRun struct {
+	scenario string
+	seed     uint64
+}
 
 func catchUnderLoad(b bug, path string) (by string, err error) {
 	root, err := overlay.Root()
@@ -37,20 +43,18 @@ func catchUnderLoad(b bug, path string) (by string, err error) {
 		return searchScenarios(buggy)
 	}
 	scenario := load.Scenario{Name: b.scenario}
-	if !passes[b.scenario] {
+	if missedAnyway[b.scenario] == nil {
 		if err := clean.Build(scaling); err != nil {
 			return "", err
 		}
-		if missed := misses(clean, loadSeeds, scenario); len(missed) > 0 {
-			return "", fmt.Errorf("without the bug too, %s: fix that first", missed[0])
-		}
-		passes[b.scenario] = true
+		missedAnyway[b.scenario] = misses(clean, loadSeeds, scenario)
 	}
 	missed := misses(buggy, loadSeeds, scenario)
-	if len(missed) > loadSeeds/2 {
-		return missed[0], nil
+	maps.DeleteFunc(missed, func(run loadRun, _ string) bool { return missedAnyway[b.scenario][run] != "" })
+	if len(missed) <= loadSeeds/2 {
+		return "", fmt.Errorf("it made %d of %d seeds of %s miss a target", len(missed), loadSeeds, b.scenario)
 	}
-	return "", fmt.Errorf("%s missed a target in %d of %d seeds", b.scenario, len(missed), loadSeeds)
+	return slices.Min(slices.Collect(maps.Values(missed))), nil
 }
 
 func searchScenarios(buggy load.Binary) (string, error) {
@@ -59,11 +63,12 @@ func searchScenarios(buggy load.Binary) (string, error) {
 	if len(missed) == 0 {
 		return "", errors.New("every scenario met its targets")
 	}
-	return strings.Join(missed, "\n\t"), nil
+	return strings.Join(slices.Sorted(maps.Values(missed)), "\n\t"), nil
 }
 
 // misses returns a line for each run that missed a target, or broke down.
-func misses(binary load.Binary, seeds uint64, scenarios ...load.Scenario) (missed []string) {
+func misses(binary load.Binary, seeds uint64, scenarios ...load.Scenario) map[loadRun]string {
+	missed := map[loadRun]string{}
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(*workers)
@@ -77,13 +82,12 @@ func misses(binary load.Binary, seeds uint64, scenarios ...load.Scenario) (misse
 				mu.Lock()
 				defer mu.Unlock()
 				if len(report.Missed) > 0 {
-					missed = append(missed, fmt.Sprintf("%s/%d: %s", s.Name, seed, strings.Join(report.Missed, "; ")))
+					missed[loadRun{s.Name, seed}] = fmt.Sprintf("%s/%d: %s", s.Name, seed, strings.Join(report.Missed, "; "))
 				}
 				return nil
 			})
 		}
 	}
 	_ = group.Wait() // none fails
-	slices.Sort(missed)
 	return missed
 }

@@ -68,6 +68,7 @@ type run struct {
 	report  Report
 
 	machines []*machine
+	shared   *resource // the processor, with SharedCores
 	gateways []*gateway
 	clients  []*client
 	sent     requests.Sent // as among the streams of one Client
@@ -120,42 +121,49 @@ func Run(name string, seed uint64, log io.Writer) (Report, error) {
 }
 
 func (r *run) startMachines() {
-	shared := &resource{world: r.World, capacity: r.SharedCores}
+	r.shared = &resource{world: r.World, capacity: r.SharedCores}
 	for _, id := range r.Roster.Nodes {
-		m := &machine{run: r, id: id, cpu: shared, syncTime: 2 * time.Millisecond}
-		var start simloop.Boot
-		var cores, mbit float64
-		switch id.Role {
-		case roster.Certifier:
-			start = startCertifier
-		case roster.Aggregator:
-			start, cores = r.startReplica, r.ReplicaCores
-		case roster.Gateway:
-			start, cores, mbit = m.startGateway, r.GatewayCores, r.GatewayMbit
-		default:
-			continue
+		if id.Role != roster.Operator {
+			r.addMachine(id)
 		}
-		if r.SharedCores == 0 {
-			m.cpu = &resource{world: r.World, capacity: cmp.Or(cores, 8)}
-		}
-		m.link = &resource{world: r.World}
-		m.setLink(cmp.Or(mbit, 25_000))
-		m.freeze(false)
-		m.Node = r.AddStopped(id.Name, func(env loop.Env) (loop.Handler, error) { return m.boot(env, start) })
-		r.machines = append(r.machines, m)
 	}
 	for _, m := range r.machines {
 		m.Restart()
 	}
 }
 
+func (r *run) addMachine(id roster.Node) *machine {
+	m := &machine{run: r, id: id, cpu: r.shared, link: &resource{world: r.World}, syncTime: 2 * time.Millisecond}
+	var start simloop.Boot = startCertifier
+	var cores, mbit float64
+	switch id.Role { //nolint:exhaustive // there are no others here
+	case roster.Aggregator:
+		start, cores = m.startReplica, r.ReplicaCores
+	case roster.Gateway:
+		start, cores, mbit = m.startGateway, r.GatewayCores, r.GatewayMbit
+	}
+	if r.SharedCores == 0 {
+		m.cpu = &resource{world: r.World, capacity: cmp.Or(cores, 8)}
+	}
+	m.setLink(cmp.Or(mbit, 25_000))
+	m.freeze(false)
+	m.Node = r.AddStopped(id.Name, func(env loop.Env) (loop.Handler, error) { return m.boot(env, start) })
+	r.machines = append(r.machines, m)
+	return m
+}
+
 func startCertifier(env loop.Env) (loop.Handler, error) {
 	return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 4}})
 }
 
-func (r *run) startReplica(env loop.Env) (loop.Handler, error) {
+func (m *machine) startReplica(env loop.Env) (loop.Handler, error) {
+	r := m.run
+	var leaves genesis.Source
+	if _, original := r.Genesis.Cut.Of(m.id.Shard); original {
+		leaves = r.genesis
+	}
 	return shard.Start(env, shard.Config{
-		Genesis: r.Genesis, Leaves: r.genesis, MemoryCap: r.Spare,
+		Genesis: r.Genesis, Leaves: leaves, MemoryCap: r.Spare,
 		Store: leafstore.Options{MinMemtable: 1 << 14, BlockPages: 8, Workers: 1, Fillers: 1},
 		Log:   shardlog.Config{SegmentBytes: 64 << 20 / work.Scale, TailBytes: 1 << 30 / work.Scale},
 		StartGuest: func(env loop.Env, log *shard.GuestLog) shard.Guest {

@@ -26,7 +26,7 @@ func build(t *testing.T) Binary {
 	}
 	edits, err := Edits(root)
 	if err != nil {
-		t.Logf("bring build.go up to date: %v", err)
+		t.Fatalf("bring build.go up to date: %v", err)
 	}
 	binary := Binary(filepath.Join(t.TempDir(), "worker"))
 	if err := binary.Build(edits); err != nil {

@@ -1,0 +1,105 @@
+package main
+
+import "slices"
+
+// The rules of flow and of the lead are taken away here, one at a time. A rule stays in the
+// product only if clients are the worse without it, so each names a scenario under load, a
+// theme, or a test of whole nodes. The few that name a unit test have not been shown to
+// earn their place in that way: journal/rules-under-load.md lists them.
+var rules = slices.Concat(admissionRules, gatewayRules, windowRules, scheduleRules, leadRules, electionRules)
+
+// without makes the bug of lacking a rule, from triples as plant does.
+func without(rule string, triples ...string) bug { return plant("without-"+rule, triples...) }
+
+const (
+	flowFolder = "internal/shard/flow"
+
+	windowFile   = "internal/shard/flow/window.go"
+	scheduleFile = "internal/shard/flow/schedule.go"
+)
+
+var windowRules = []bug{
+	without("window", windowFile, `max(w.rate, 2*w.shown)`, `max(w.rate, 1e9)`).under("narrow-links"),
+	without("window-floor", windowFile, `max(w.rate, 2*w.shown)`, `w.rate`).
+		by(flowFolder, "TestOneLateStepDoesNotShrinkTheWindowBelowWhatHasBeenGettingThrough"),
+	without("window-falls-early", windowFile, `w.rate = min(w.rate, rate)`, `_ = rate`).under("silent-certifiers"),
+	without("window-overhead", windowFile, `max(c.gauges.Distance(), c.window.overhead)`, `c.gauges.Distance()`).
+		by(shardFolder, "TestAShardWhoseSlicesAreLateLetsNothingExpire"),
+	without("window-distance", windowFile, `max(c.gauges.Distance(), c.window.overhead)`, `c.window.overhead`).
+		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
+}
+
+var scheduleRules = []bug{
+	without("early-steps", scheduleFile, `wanted := due ||`, `wanted := due && false ||`).under("stalls"),
+	without("hurry", scheduleFile, ` || c.schedule.hurry`, ``).under("far-quiet-shard"),
+	without("skip", scheduleFile, `case w.MaySkip &&`, `case false &&`).
+		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
+	without("early-last-step", scheduleFile, `slot.Patience/2 - reach`, `slot.Patience/2`).under("far-shard"),
+	without("last-round-ignores-window", "internal/shard/propose/steps.go", ` && !first && e.Deadline > round`, ` && !first`).
+		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
+	without("batches-shrink", "internal/shard/flow/screening.go", `return cmp.Or(s.batch, GatherSpends)`, `return cmp.Or(MaxBatch, 0)`).
+		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
+	without("sequencer-distance", scheduleFile, ` + c.gauges.sequencer.time()`, ``).
+		by(shardFolder, "TestADistantLeaderDelaysOnlyItsOwnSpends"),
+}
+
+const (
+	admissionFile = "internal/shard/flow/admission.go"
+	bucketFile    = "internal/shard/flow/bucket.go"
+	demandFile    = "internal/shard/flow/demand.go"
+	loadFile      = "internal/shard/admit/load.go"
+	arrivalsFile  = "internal/shard/admit/arrivals.go"
+	shareFile     = "internal/gateway/dispatch/share.go"
+	gatewayFile   = "internal/gateway/admission/admission.go"
+)
+
+var admissionRules = []bug{
+	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
+		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
+	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
+	without("shard-wait-for-steps", admissionFile, `c.window.age(now) - `, `- `).
+		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
+	without("shard-wait-in-the-queue", admissionFile, `c.backlog.own(load.Queued, flooded)`, `0`).under("shard-surge-4x"),
+	without("shard-wait-for-proofs", loadFile, `a.cfg.Prover.ProofWait(),`, `0,`).
+		by(shardFolder, "TestAdmissionWaitsForLateProofs"),
+	without("shard-rounds-left", admissionFile, `7-load.RoundsUsed`, `7`).
+		by(shardFolder, "TestAdmissionStopsBeforeABacklogCanExpire"),
+	without("shard-memory-left", admissionFile, `(1 - load.Memory)`, `1`).
+		by(shardFolder, "TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare"),
+	without("shard-committee-excused", admissionFile, `c.backlog.heldUp = true`, ``).
+		by(flowFolder, "TestAQueueThatTheCommitteeCausedCountsOnlyOnceItGrows"),
+	without("shard-rate-climbs", admissionFile, `float64(now-c.behindAt)/`, `0/`).under("cores-come-back"),
+	without("shard-window-as-capacity", admissionFile, `if !flooded { //`, `if false { //`).under("stalls"),
+	without("shard-pace-of-steps", admissionFile, `cmp.Or(c.window.pace, most)`, `most`).
+		by(flowFolder, "TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake"),
+	without("shard-aims-lower-in-a-flood", admissionFile, `timesUsual(wait, floodWait)`, `timesUsual(wait, stallWait)`).
+		by(flowFolder, "TestGatewaysRefuseAFloodAndTheLeaderNone"),
+	without("shard-settling", bucketFile, `c.bucket.credit += float64(paid - weight)`, ``).
+		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),
+	without("shard-share", shareFile, `s.parts = leader.share`, ``).under("shard-surge-10x"),
+	without("shard-share-of-lookups", shareFile, `s.lookupTook > idleLookup && `, `false && `).under("shard-surge-with-reads"),
+	without("shard-followers-told", loadFile, `if notice.Followers {`, `if false {`).by(shardFolder, "TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused"),
+	without("shard-late-screening-shed", arrivalsFile, `q.oldest(now) > flow.ScreeningLimit`, `now < 0`).
+		by(shardFolder, "TestSpendsThatCannotBeScreenedInTimeAreRefused"),
+	without("shard-yield-sends-back", arrivalsFile, `yielding := `, `yielding := false && `).
+		by(shardFolder, "TestALeaderThatIsYieldingRefusesNothing"),
+	without("shard-proofs-wait-for-links", "internal/shard/answer/outlet.go", `return behind > keepingUp`, `return false`).
+		by("internal/shard/answer", "TestProofsWaitForMostGatewaysButNotForASlowFew"),
+	without("dispatch-clogged", "internal/gateway/dispatch/pipe.go", `	p.cloggedAt = now
+	return true`, `return false`).under("forgeries"),
+	without("dispatch-window", "internal/gateway/dispatch/pipe.go", `p.sent-p.heard < p.window`, `true`).
+		by("internal/gateway", "TestSlowShardGetsNoMoreThanItAnswers"),
+}
+
+var gatewayRules = []bug{
+	without("gateway-wait-for-a-core", gatewayFile, `min(c.recent[0].Requests, c.recent[1].Requests)`, `0`).under("gateway-forgeries"),
+	without("gateway-late-answers", gatewayFile, `min(c.recent[0].Answers, c.recent[1].Answers+c.Interval())`, `time.Duration(0)`).under("gateway-surge-2x"),
+	without("gateway-unsent-bytes", gatewayFile, `from.Unsent.Seconds()/`, `0/`).under("gateway-link-surge"),
+	without("gateway-rate", gatewayFile, `float64(c.paidUntil-now) / `, `0 / `).under("gateway-surge-2x"),
+	without("gateway-memory", gatewayFile, `, 1+(newest.Memory-0.75)/0.2)`, `)`).
+		by("internal/gateway", "TestABusyGatewayAnswersOnlyForAcceptedSpends"),
+	without("gateway-waste", gatewayFile, `fullness*(1+from.Waste)`, `fullness`).
+		by("internal/gateway", "TestAnOverloadedShardCostsTheWastefulTheirShareFirst"),
+	without("gateway-stall-is-no-load", gatewayFile, `c.behindFor() < stallSigns`, `c.behindFor() < 1`).under("gateway-stall"),
+	without("client-throttle", "internal/client/machine/throttle.go", `halvings > 0 && random()`, `false && random()`).under("gateway-surge-2x"),
+}
