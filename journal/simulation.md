@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each package had its own fault tests, with stand-ins for its neighbours, and all passed. The promises are about the whole, and runs on real processes take seconds for one fault and do not replay. So `test/sim` runs the real certifier, sequencer, log, tree, leaf store and replica together on a simulated clock, network and disk. Only the gateway is a model.
+Each package had its own fault tests, with stand-ins for its neighbours, and all passed. The promises are about the whole, and runs on real processes take seconds for one fault and do not replay. So `test/sim` runs the real certifier, sequencer, log, tree, leaf store and replica together on a simulated clock, network and disk. Only the gateway is a model. [A second simulation](rules-under-load.md) adds load.
 
 ## Decisions
 
