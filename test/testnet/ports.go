@@ -4,8 +4,9 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"os"
 	"time"
+
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 const (
@@ -19,9 +20,7 @@ const (
 
 // firstPort keeps clear of outgoing connections, as one could take the port of a node that is down.
 func firstPort() int {
-	var low, high int
-	lent, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
-	if _, err := fmt.Sscan(string(lent), &low, &high); err == nil && low < usualFirstPort+blocks*blockPorts && high+blocks*blockPorts < 1<<16 {
+	if low, high := setup.LentPorts(); low < usualFirstPort+blocks*blockPorts && high+blocks*blockPorts < 1<<16 {
 		return max(usualFirstPort, high+1)
 	}
 	return usualFirstPort

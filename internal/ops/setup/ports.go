@@ -2,8 +2,10 @@ package setup
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 	"sync"
 )
@@ -19,14 +21,17 @@ const (
 var leases sync.Map
 
 // FreePorts returns the first of count consecutive loopback ports that are free
-// now. They lie below the range that systems lend to outgoing connections.
+// now. They lie outside the range that the system lends to outgoing connections,
+// one of which could take the port of a node that is down.
 //
 // The nodes will not listen for a while, and meanwhile another network might
 // choose the same ports. So this process binds the UDP port before the first until
 // it exits, which other callers respect and no node needs.
 func FreePorts(count int) (int, error) {
-	for range 100 {
-		base := 10000 + 100*rand.IntN(200)
+	low, high := LentPorts()
+	bases := basePorts(count, low, high)
+	for _, i := range rand.Perm(len(bases)) {
+		base := bases[i]
 		lease, err := net.ListenPacket("udp", address(loopback, base-1))
 		if err != nil {
 			continue
@@ -38,6 +43,35 @@ func FreePorts(count int) (int, error) {
 		lease.Close()
 	}
 	return 0, errors.New("found no run of free ports: choose one with --base-port")
+}
+
+// LentPorts returns the range of ports that the system lends to outgoing connections.
+func LentPorts() (low, high int) {
+	text, _ := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range") // only Linux has it
+	if _, err := fmt.Sscan(string(text), &low, &high); err != nil {
+		return 49152, maxPort
+	}
+	return low, high
+}
+
+// basePorts returns where runs of count ports may start: from 10000 to 29900, or in place of
+// those that are lent, from the top down. If all are lent, it makes do with the former.
+func basePorts(count, low, high int) (bases []int) {
+	var usual []int
+	for i := range 200 {
+		first := 10000 + 100*i
+		usual = append(usual, first)
+		for _, base := range []int{first, (maxPort-count)/100*100 - 100*i} {
+			if base+count <= low || base-1 > high {
+				bases = append(bases, base)
+				break
+			}
+		}
+	}
+	if len(bases) == 0 {
+		return usual
+	}
+	return bases
 }
 
 func portsFree(first, count int) bool {

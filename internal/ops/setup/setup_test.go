@@ -240,6 +240,23 @@ func FuzzParseHostsAndCommittee(f *testing.F) {
 	})
 }
 
+func TestNoPortIsChosenThatTheSystemLendsToOutgoingConnections(t *testing.T) {
+	for _, lent := range [][2]int{{32768, 60999}, {49152, 65535}, {16384, 32767}, {1024, 60999}, {15000, 65535}} {
+		bases := basePorts(250, lent[0], lent[1])
+		if len(bases) < 40 {
+			t.Errorf("with %v lent, there are only %d runs", lent, len(bases))
+		}
+		for _, base := range bases {
+			if last := base + 249; last > maxPort || last >= lent[0] && base-1 <= lent[1] {
+				t.Fatalf("with %v lent, a run starts at %d", lent, base)
+			}
+		}
+	}
+	if len(basePorts(250, 1024, maxPort)) == 0 {
+		t.Error("no network can start where all ports are lent")
+	}
+}
+
 func TestFreePortsAreNotHandedOutTwice(t *testing.T) {
 	given := map[int]bool{}
 	for range 60 { // enough that chance alone would repeat one
