@@ -92,7 +92,7 @@ func TestFollowersKnowOfAFloodOnlyWhileSpendsAreRefused(t *testing.T) {
 	want := func(flooded bool) {
 		t.Helper()
 		for _, node := range n.Roster.Replicas(0) {
-			if n.replica(node.Name).flooded() != flooded {
+			if r := n.replica(node.Name); r.gauges.Flooded(r.env.Elapsed()) != flooded {
 				t.Fatalf("%s: flooded is not %v", node.Name, flooded)
 			}
 		}
@@ -116,7 +116,7 @@ func TestAPauseIsNoFlood(t *testing.T) {
 	n.expect(wire.Refused, n.submit(n.fresh(1)...))
 	n.Run(2 * flow.PulseEvery)
 	for _, node := range n.Roster.Replicas(0) {
-		if n.replica(node.Name).flooded() {
+		if r := n.replica(node.Name); r.gauges.Flooded(r.env.Elapsed()) {
 			t.Errorf("%s counts the shard as flooded", node.Name)
 		}
 	}

@@ -173,8 +173,6 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 	}
 }
 
-func (r *Replica) flooded() bool { return r.gauges.Flooded(r.env.Elapsed()) }
-
 // eligible reports whether a replica whose tree is loaded may stand for election.
 func (r *Replica) eligible() bool {
 	return !r.leaving && !r.rounds.OutOfRoom() && r.log.Reaches(r.mustReach)
