@@ -70,3 +70,18 @@ With syncs of 1.5 s in the simulation, keeping two rounds' cuts lost 4.9% of spe
 - A refusal waits for a follower to say that it is no retry, and on a full core that can take over 0.2 s.
 - A lookup of a lately certified state always passes, and I suspected those of taking the core. Holding them at 1,400 a second gained nothing: 78 to 96% at four times.
 - When gateways and replicas share a full machine, the proofs wait at the gateways. The leader hears of that two seconds late.
+
+## A stall is not an overload
+
+Just after a recovery, a test's lone spend was refused as *overloaded*, in 4 runs of 16 on a starved machine with rounds of 250 ms. A trial build logged each verdict.
+The clients had saved up about 1,500 spends. The new leader had seen no load, so it took 512 a second as usual, and its first steps were slow. A queue of 668 then counted as five rounds, and the rate was zero.
+In another run it was zero behind 26 spends, since one step had taken 0.7 s. The wait alone cannot tell a stall from an overload. My first guess, a replica's lag, was wrong: the logs showed none.
+
+Now, while under 4,096 spends a second are offered and there is no flood, a spend that may not come in is sent round again after 500 ms. A shard that really is slower than that gathers copies, and they make it a flood.
+Short memory and a backlog that is about to expire still refuse at once. The same test then passed 18 runs of 18. On the simulated clock a stall of 3.5 s refused 80 of 501 spends before, and none after.
+
+Three other ways were weighed, and not built:
+
+- **Taking the spends while little is in hand.** A shard that is slow for good would let them expire.
+- **A higher floor for the usual rate.** It does not help when one step is late.
+- **Sending them round at once.** A gateway tries again after 50 ms, so 200 spends would look like a flood.

@@ -20,9 +20,18 @@ func TestAdmissionWaitsForLateProofs(t *testing.T) {
 	}
 	late := n.submit(n.fresh(5)...)
 	n.Run(3 * time.Second)
-	if q := n.expect(wire.Refused, n.submit(n.fresh(1)...))[0]; q.reason != wire.Overloaded || answered(late[0]) {
-		t.Fatalf("refused for reason %d; the late proofs came: %v", q.reason, answered(late[0]))
+	few, many := n.submit(n.fresh(1)...), []*request(nil)
+	n.Run(50 * time.Millisecond)
+	for range 2 { // the first makes it a flood
+		many = n.submit(n.fresh(5000)...)
+		n.Run(50 * time.Millisecond)
 	}
+	for _, q := range n.expect(wire.Refused, many) {
+		if q.reason != wire.Overloaded || answered(late[0]) {
+			t.Fatalf("refused for reason %d; the late proofs came: %v", q.reason, answered(late[0]))
+		}
+	}
+	n.expect(wire.Again, few)
 	n.expect(wire.Bound, late)
 	n.certify(1, 5)
 }

@@ -28,6 +28,29 @@ func TestOneStallRefusesNothing(t *testing.T) {
 	}
 }
 
+// The bunch is what clients save up during an outage. The leader has seen no load to compare it with.
+func TestAStalledShardWithLittleToDoIsNotOverloaded(t *testing.T) {
+	t.Parallel()
+	for _, bunch := range []int{1, 1500} {
+		n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+		until := n.Elapsed() + 3500*time.Millisecond
+		n.Hook = func(p *simloop.Packet) {
+			if _, ok := p.Message.(*wire.SlicePart); ok {
+				p.Delay = max(until-n.Elapsed(), 0)
+			}
+		}
+		all := n.offer(n.fresh(bunch)...)
+		for range 50 {
+			n.Run(100 * time.Millisecond)
+			all = append(all, n.offer(n.fresh(10)...)...)
+		}
+		n.await("all are answered", all, answered)
+		if count(all, wire.Bound) != len(all) {
+			t.Errorf("after a bunch of %d, %d of %d were refused", bunch, count(all, wire.Refused), len(all))
+		}
+	}
+}
+
 func TestTheWholeLoadIsAdmittedOnceTheLinkHasRoom(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t, 2)

@@ -82,7 +82,9 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 	allowed, bottleneck := a.flow.Admit(asked, int(m.Withheld), now)
 	answer.CountShed(bottleneck, int(m.Withheld))
 	a.tellLoad()
-	refusals := a.cfg.Outlet.UrgentReplies()
+	stuck := bottleneck == flow.RoundsBehind && a.backlog > 0 // what it has logged is about to expire
+	refusals, light := a.cfg.Outlet.UrgentReplies(), a.flow.Light(now) && !logsNone && !stuck
+	var putOff []uint64
 	for i, raw := range spendbatch.Batch(m.Data).All() {
 		s := spend{Origin: answer.OriginOf(from, m.Tags[i]), came: now, raw: raw, paid: i < allowed}
 		switch {
@@ -90,11 +92,16 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 			q.spends = append(q.spends, s)
 		case yielding:
 			refusals.Add(s.Origin, wire.Again, nil)
+		case light:
+			putOff = append(putOff, m.Tags[i])
 		default:
 			refusals.Shed(s.Origin, bottleneck)
 		}
 	}
 	refusals.Send()
+	if len(putOff) > 0 {
+		a.env.After(flow.PutOffFor, func() { a.cfg.Outlet.AgainAll(from, putOff) })
+	}
 	a.gather()
 }
 

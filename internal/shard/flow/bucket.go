@@ -12,6 +12,11 @@ const (
 	bucketDepth = time.Second
 	// longestBurst is how long more than the usual may be offered before the shorter wait of a flood applies.
 	longestBurst = 1500 * time.Millisecond
+	// lightLoad is the spends a second that cannot be why a shard is behind, or not for long.
+	lightLoad = 8 * minWindow
+	// PutOffFor is how long a spend that meets a stall waits to be sent again. Were
+	// it short, the copies of a few spends would look like a flood.
+	PutOffFor = 500 * time.Millisecond
 	// maxShare leaves the leader a sample of what is offered, and with it word of how much.
 	maxShare = 0.99
 	// tellEvery is how often at most a leader tells what it refuses.
@@ -50,11 +55,18 @@ func (c *Controller) Admit(n, withheld int, now time.Duration) (int, Bottleneck)
 	c.demand.note(n+withheld, now)
 	runningDry := b.credit <= min(b.depth(), 2*c.usual(now))/4
 	noBurst := c.demand.overFor(now) >= longestBurst && b.verdict.Aim < c.demand.weight(now)
-	if withheld > 0 || n > 0 && (runningDry || noBurst) {
+	if withheld > 0 || n > 0 && (runningDry || noBurst) && !c.Light(now) {
 		c.gauges.NoteFlood(now)
 		b.refusing = true
 	}
 	return allowed, cmp.Or(b.verdict.Bottleneck, RateSpent)
+}
+
+// Light reports whether so little is offered that a wait shows a stall, and no overload. Spends that may not
+// come in are then to be sent again. If the shard really is that slow, their copies soon make it a flood.
+func (c *Controller) Light(now time.Duration) bool {
+	little := c.demand.offered.at(now) < float64(min(lightLoad, c.limits.MaxRate/2))
+	return little && !c.gauges.Flooded(now) && c.bucket.verdict.Bottleneck != MemoryShort
 }
 
 // Settle gives back what screened spends paid, and charges the weight of those that were
