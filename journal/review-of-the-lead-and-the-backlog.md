@@ -61,3 +61,13 @@ then needs: the errors for which it does so last as long as the snapshot.
 - A new leader counts as unready from its election. With every job at 0.3 s, one yielded before its term had started, so the rule against a second move does not hold there.
 - With a single gateway, that gateway can move the lead without limit. It can also simply serve nobody.
 - A seat that asks again for a step that was dropped sits the slice out. Two liars can then stop that slice at its last attested step, which costs the rest a round.
+
+## A second reading of this review's tests
+
+| Test | Verdict |
+|---|---|
+| Screening on three replicas, the storm's yields, the slowest fit disks, and both tests of a full leader | As strict as before, or new and sound |
+| The policy's row for a full leader whose followers rest | It follows the changed rule, and now also holds in a surge |
+| Two missed rounds move the lead | It tried one and three. It now tries two as well |
+| A leader whose memory stays short, dropped as a repeat | The test that stayed also passed with no leader at all. It now needs a successor that certifies |
+| The bound on unanswered spends | As strict, but it would have passed with a room that its spends only just fill. It now checks that they overfill it |

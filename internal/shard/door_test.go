@@ -65,6 +65,9 @@ func TestUnansweredSpendsAreBoundedByTheMemoryThatIsSpare(t *testing.T) {
 	n.until("it takes spends", n.open)
 	n.Hook = func(p *simloop.Packet) { _, p.Drop = p.Message.(*ballot.Prepare) }
 	l := n.replica(n.leader(0)).ledger
+	if l.Room() > 35*1500 {
+		t.Fatalf("the spends would not overfill a room of %d", l.Room())
+	}
 	for range 40 {
 		n.submit(n.fresh(1500)...)
 		n.Run(20 * time.Millisecond)

@@ -416,6 +416,8 @@ func TestALeaderThatStaysShortOfMemoryYields(t *testing.T) {
 	if !n.RunUntil(12*time.Second, func() bool { return n.leader(0) != strained }) {
 		t.Fatal("it still leads")
 	}
+	n.until("its successor takes spends", n.open)
+	n.certify(1, 5)
 }
 
 func TestASoleShardKeepsItsLeaderThroughAnOutageOfTheCommittee(t *testing.T) {
@@ -473,7 +475,7 @@ func TestTheLeadStaysWhenNoReplicaHasRoom(t *testing.T) {
 // Its slices are attested in time, so nothing but the rounds that pass them over shows the fault.
 func TestALeaderYieldsOnceItHasMissedTwoRoundsAndNotForOne(t *testing.T) {
 	t.Parallel()
-	for missed, stays := range map[uint64]bool{1: true, 3: false} {
+	for missed, stays := range map[uint64]bool{1: true, 2: false, 3: false} {
 		n := newNetwork(t, 2)
 		n.certify(2, 5)
 		leader, first := n.leader(1), n.afterRound()+1
