@@ -54,6 +54,8 @@ const (
 )
 
 var admissionRules = []bug{
+	without("light-load", flowFolder+"/bucket.go", `return little &&`, `return false && little &&`).
+		by(shardFolder, "TestAStalledShardWithLittleToDoIsNotOverloaded"),
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
 	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
