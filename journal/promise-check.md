@@ -2,7 +2,7 @@
 
 The testers are models that wrote none of the product. They ran real processes over loopback, on AMD EPYC machines: the first on 14 shared cores, and the others on 32.
 
-The newest is [the eighth check](#the-eighth-check-at-4ca4add). **Result, from bd240d8 to 7e35e90.** No record held a wrong proof, a second binding, a fork or a lost spend. **Once, 65 accepted spends expired with no shard down,** while every sync on the machine took about a second; their clients were told. **A burst of costly spends could shut a shard's door for 16 s,** which is fixed. The promise checker itself raised false alarms about recovered shards, and is fixed too. No run had a quiet machine, none passed 10,000 spends a second, and `--sick` was left out.
+The newest is [the ninth check](#the-ninth-check-at-24ee91e). **Result, from bd240d8 to 7e35e90.** No record held a wrong proof, a second binding, a fork or a lost spend. **Once, 65 accepted spends expired with no shard down,** while every sync on the machine took about a second; their clients were told. **A burst of costly spends could shut a shard's door for 16 s,** which is fixed. The promise checker itself raised false alarms about recovered shards, and is fixed too. No run had a quiet machine, none passed 10,000 spends a second, and `--sick` was left out.
 
 ## The promises, and what checks each
 
@@ -38,6 +38,26 @@ A name in `code` is a rule of the promise checker, and one in *italics* a scenar
 | Tokens, TLS, the datagram's secrecy, audits, backups, S3 and long archive outages, the TypeScript SDK | Not checked here |
 
 The checker sees an acceptance by datagram or single call only with its result, so `paused` and `deadline` are looser for those than for streams.
+
+## The ninth check, at 24ee91e
+
+This came after the changes to admission, the lead and failover. Each run had an 8-core machine, passed at the first try, and broke no promise. The last two have the two fixes below, less the later exception for a backlog that is about to expire. Their tester wrote those fixes.
+
+| Flags | Faults passed | Spends |
+|---|---|---|
+| `--seed 22001 --faults 32 --hand 8 --parallel 4` | 32 | 136,589 |
+| `--seed 22002 --checkers --only '^checker' --hand 5` | 10 | 16,784 |
+| `--seed 22003 --rate 500 --archive --wallets 20 --parallel 2 --hand 4`, with `--only`: kills, power loss, old disks, lost shards, silent gateways, partitions and a liar | 16 | 115,761 |
+| `--seed 22004 --sick`: every scenario | 38 | 270,823 |
+| As the first, with seed 22005 | 32 | 116,469 |
+| As the third, with seed 22006 | 16 | 113,417 |
+
+The simulation passed 4,344 seeds: 3,000 from 2200001, and 64 of each of the 21 themes, from 1000220001 to 21000220001. No run asked for over 500 spends a second, so none shows an overload.
+
+Two ordinary tests had failed, and both causes are fixed:
+
+- **A shard with little to do called itself overloaded** just after a recovery. See [a stall is not an overload](shard-floods.md#a-stall-is-not-an-overload).
+- **Two nodes could not listen after a restart,** as their ports were taken. `init` chose ports from 10000 to 29900, and that machine lends those from 16384 to outgoing connections, the likely takers. It now avoids the range that the system lends.
 
 ## The eighth check, at 4ca4add
 
