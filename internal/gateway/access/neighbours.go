@@ -68,6 +68,12 @@ func showsOnlyNeighbours(id proof.Hash, stateProof []byte) bool {
 	return some && own == nil
 }
 
+// ShowsLeaf reports whether a proof about id holds any leaf in full, for which its replica may have read a disk.
+func ShowsLeaf(id proof.Hash, stateProof []byte) bool {
+	_, some := findLeaf(id, stateProof)
+	return some
+}
+
 // spentIn returns the round in which a proof says that id was spent.
 func spentIn(id proof.Hash, stateProof []byte) (round uint64, spent bool) {
 	own, _ := findLeaf(id, stateProof)

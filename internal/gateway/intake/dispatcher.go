@@ -7,6 +7,7 @@ import (
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/gateway/clock"
 	"keelstone.example/keelstone/internal/gateway/dispatch"
 )
@@ -23,7 +24,8 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	}
 	m.shards.finished.Add(1)
 	switch {
-	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending:
+	// An answer that waited for a round, or for a busy disk, says nothing of the link.
+	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending && !access.ShowsLeaf(final.ID, final.Proof):
 		m.shards.answered(waited, clock.Now())
 	case final.Failure == dispatch.Overloaded:
 		m.shards.refusedAt.Store(int64(clock.Now()))
