@@ -61,6 +61,24 @@ All four went, and so did giving up on a leader that is seen to campaign, which 
 These six moved no target, and failed no test of whole nodes: forgetting a low window after 5 s; a step's age outlasting its loss; the times of the last two last steps; forgetting those in an outage;
 credit for a bucket that opens; and a bound on how long a closed round waits for a backlog.
 
+## A second reading
+
+A reader who had not made the deletions tried to bring the incidents back, with and without the eleven rules. Times are simulated.
+
+| Attempt | With the rules | Without |
+|---|---|---|
+| A bare majority of three or five, on fixed links of 1 to 100 ms, 20 seeds. Worst time to replace a dead or sick leader | 1.2 s | 1.2 s |
+| The same, with a leader that is deaf to its peers | 2.8 s | 2.8 s |
+| The committee is away for 3 s. The accepted spends are answered after | 1.0 s | 1.0 s |
+| Then 7 s of a trickle, and 4,000 spends a second for 2 s | Not run | All certified |
+| Every leader's slices arrive 300 or 700 ms late, at 100 spends a second for 15 s | All certified | All certified |
+| **They arrive 1.2 s late** | **All 1,500 certified, in one new term** | **None certified, in four** |
+
+**Deleting the times of the last steps was wrong, and that is still open.** Probes do not show such a delay. Each step is lost before it lands, so the window learns no overhead, and no leader builds for a later round.
+Putting back those times and their forgetting in an outage certifies all 1,500. But `TestAMoveThatDidNotHelpIsNotRepeated` then sees the lead move once too often, as it does with all eleven rules back. The cause is not known.
+
+The tests that were removed only restated their rules. Nothing was aimed at a step's age, a bucket's first credit or the bound on catching up.
+
 ## Wrong guesses
 
 - **That batches of signatures need not shrink.** No scenario missed that. But with every job at 150 ms the leader then took 30,000 spends at once, and rounds stopped at their deadline. It stays.

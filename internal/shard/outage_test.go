@@ -1,0 +1,39 @@
+package shard
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// The few spends after the outage make only small steps, which must be enough to open the window again.
+func TestAnOutageOfTheCommitteeLeavesNoLastingHarm(t *testing.T) {
+	t.Parallel()
+	for _, link := range []time.Duration{time.Millisecond, 40 * time.Millisecond} {
+		n := newNetwork(t, 2)
+		n.Latency = simloop.Span{Min: link, Max: link}
+		trickle := func(seconds int) (all []*request) {
+			for range 5 * seconds {
+				all = append(all, n.offer(n.freshIn(1, 1)...)...)
+				n.Run(200 * time.Millisecond)
+			}
+			return all
+		}
+		trickle(3)
+		n.Hook = func(p *simloop.Packet) { p.Drop = strings.HasPrefix(p.To.Name, "certifier") }
+		during := trickle(3)
+		n.Hook = nil
+		n.await("all are answered", during, answered)
+		during = slices.DeleteFunc(during, func(q *request) bool { return !accepted(q) })
+		if len(n.expect(wire.Bound, during)) == 0 {
+			t.Fatal("no spend was accepted in the outage")
+		}
+		n.expect(wire.Bound, trickle(7))
+		flooded, _ := n.flood(4000, 2)
+		n.expect(wire.Bound, flooded)
+	}
+}
