@@ -39,3 +39,10 @@ These rest on reading, except where a figure is given.
 - A gateway that lies about a deadline can end a client's request as *unknown* within a second. It could already end one by refusing it.
 - A follower that has only just been cut off from its leader looks as far on as the other until the next round.
 - Anyone who knows a state's ID can use up its passes, after which questions about it take their chance with the rest.
+
+## A later reading: stalls, and waits for a disk
+
+- **Found: a stall of over 10 s left a spend *unknown*,** where it had been refused. The leader holds each try for 500 of every 550 ms, so one was nearly always out when the gateway gave up. Now a spend whose tries have all come back is refused in its last second, as *no quorum*. The test failed before.
+- **Held, by reading.** Nothing goes round for ever, as the gateway's 10 s end it. A spend that is put off is not logged, and each copy pays like a new one. Only its tag is kept, and copies count as load, so a few thousand at most are held.
+- **The changed test of late proofs** is as strict: the lone spend must still stay out, and a flood must be refused before the proofs come. The three tightened tests of the lead and the backlog only gained checks.
+- **Left:** a spend is *unknown* if its leader dies while it holds the try. And a gateway now judges its link by lookups of unspent states alone, of which it needs about 64 a second. Lookups of lately spent states need no disk, but are left out too. With fewer, only the shards' own limits and the queue for each shard hold it back.

@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
+	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -301,4 +302,25 @@ func TestSlowShardGetsNoMoreThanItAnswers(t *testing.T) {
 		want[offered+1] = proved
 		term.after(2500*time.Millisecond, want)
 	})
+}
+
+// A stalled leader holds each try for a while, so one is nearly always out.
+func TestASpendThatIsOnlyEverSentRoundIsRefused(t *testing.T) {
+	for _, held := range []time.Duration{0, flow.PutOffFor, flow.PutOffFor + 200*time.Millisecond} {
+		scenario(t, func(t *testing.T, n *gatewaytest.Network, term *terminal) {
+			n.Do(func() {
+				n.Lose = func(from, to string, m any) bool {
+					submit, is := m.(*wire.Submit)
+					if is {
+						again := &wire.Answers{Bulk: wire.Bulk{Data: wire.AppendAnswer(nil, submit.Tags[0], wire.Again, nil)}}
+						time.AfterFunc(held, func() { n.Arrive(to, from, again) })
+					}
+					return is
+				}
+			})
+			term.send(spendRequest(1, n.SpendIn(0, 127, "voucher")))
+			term.after(8*time.Second, nil)
+			wantRefusal(t, term.after(3*time.Second, outcomes{1: refused})[1], pb.Refusal_REFUSAL_NO_QUORUM)
+		})
+	}
 }

@@ -13,6 +13,9 @@ const (
 	sweepPause = 2 * time.Millisecond
 	// recheckEvery is how often a request is looked at while it waits for something else.
 	recheckEvery = 250 * time.Millisecond
+	// lastTryBefore its time is up, a spend whose tries have all come back is refused. A stalled
+	// leader holds each try for half of that, and one that was still out would leave the spend unknown.
+	lastTryBefore = time.Second
 )
 
 // sweep attends to the requests that are due. When all is well it finds none.
@@ -137,7 +140,7 @@ func (rt *route) withLeader(r *request) bool {
 func (d *Dispatcher) attendUnaccepted(r *request, rt *route) {
 	p, end := &rt.spends, r.Born+d.timing.UnacceptedLife
 	switch {
-	case d.now > end || d.leaderless(rt):
+	case d.now > end || d.leaderless(rt), d.now > end-lastTryBefore && r.tried() && !r.maybeLogged():
 		d.giveUp(r, shardDown)
 	case d.withholds(r, rt, p), d.findsQueueFull(r, p):
 		d.shed(r, Overloaded)
