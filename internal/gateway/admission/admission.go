@@ -31,7 +31,7 @@ type Signs struct {
 	Answers time.Duration
 	// Memory is the share in use of the room for requests.
 	Memory float64
-	// ShardsRefuse is whether a shard has just refused a request for overload.
+	// ShardsRefuse is whether a shard has just refused a spend for overload.
 	ShardsRefuse bool
 	// Finished counts the requests that have ever had their final answer.
 	Finished int64

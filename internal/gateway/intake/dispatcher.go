@@ -27,7 +27,7 @@ func (m meter) Finished(final dispatch.Reply, lookup bool, waited time.Duration)
 	// An answer that waited for a round, or for a busy disk, says nothing of the link.
 	case final.Outcome == pb.Outcome_OUTCOME_PROOF && !final.Pending && !access.ShowsLeaf(final.ID, final.Proof):
 		m.shards.answered(waited, clock.Now())
-	case final.Failure == dispatch.Overloaded:
+	case final.Failure == dispatch.Overloaded && !lookup: // lookups give way at a busy disk long before spends are short of anything
 		m.shards.refusedAt.Store(int64(clock.Now()))
 	}
 }

@@ -44,3 +44,14 @@ func TestOldStatesThatWaitForADiskDoNotLookLikeAFullLink(t *testing.T) {
 		})
 	}
 }
+
+// While shards refuse, a caller with many retries and old lookups loses spends too.
+func TestOnlyARefusedSpendShowsThatShardsAreFull(t *testing.T) {
+	for _, lookup := range []bool{true, false} {
+		m := meter{new(shardWatch)}
+		m.Finished(dispatch.Refused(dispatch.Overloaded), lookup, 0)
+		if m.shards.refusing(clock.Now()) == lookup {
+			t.Errorf("after a refusal with lookup %v, refusing is %v", lookup, lookup)
+		}
+	}
+}

@@ -80,8 +80,8 @@ func (g *gateway) Elapsed() dispatch.Instant { return g.m.run.Elapsed() + 1 }
 func (*gateway) Resent() {}
 
 // Finished implements dispatch.Meter.
-func (g *gateway) Finished(final dispatch.Reply, _ bool, _ time.Duration) {
-	if final.Failure == dispatch.Overloaded {
+func (g *gateway) Finished(final dispatch.Reply, lookup bool, _ time.Duration) {
+	if final.Failure == dispatch.Overloaded && !lookup {
 		g.refusedAt = g.Elapsed()
 	}
 }
