@@ -37,3 +37,18 @@ func TestAnOutageOfTheCommitteeLeavesNoLastingHarm(t *testing.T) {
 		n.expect(wire.Bound, flooded)
 	}
 }
+
+// Every leader's slices take longer than a round waits, and its probes do not show it. Only the
+// time of its last steps tells it to build for a later round.
+func TestAShardWhoseStepsTakeLongerThanARoundStillCertifies(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 2)
+	n.certify(1, 5)
+	n.Hook = func(p *simloop.Packet) {
+		if _, ok := p.Message.(*wire.SlicePart); ok && p.From.Name == n.leader(1) {
+			p.Delay = 1200 * time.Millisecond
+		}
+	}
+	flooded, _ := n.flood(100, 15)
+	n.expect(wire.Bound, flooded)
+}

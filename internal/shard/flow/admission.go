@@ -150,6 +150,7 @@ func timesUsual(wait, aim float64) float64 { return min(max(1+(aim-wait)/waitSpa
 // Review takes the load just now, and sets the rate.
 func (c *Controller) Review(load Load, now time.Duration) Verdict {
 	c.window.review(c.distance(), now)
+	c.forgetOutage(now)
 	v := c.judge(load, now)
 	c.bucket.fill(v, now)
 	c.reviewDemand(now)

@@ -74,7 +74,11 @@ func (g *Gauges) NotePulse(sent, now time.Duration) { g.sequencer.note(sent, now
 // Distance is the time to five seats and back.
 func (g *Gauges) Distance() time.Duration { return g.nth(proof.Quorum, roundTrip.time) }
 
-// unanswered is how long the oldest probe that so many seats have not answered has waited.
+// Unanswered is how long the oldest probe that five seats have not answered has waited.
+func (g *Gauges) Unanswered(now time.Duration) time.Duration {
+	return g.unanswered(proof.Quorum, now)
+}
+
 func (g *Gauges) unanswered(seats int, now time.Duration) time.Duration {
 	return g.nth(seats, func(r roundTrip) time.Duration { return max(now-r.answered-PulseEvery, 0) })
 }

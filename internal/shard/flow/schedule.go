@@ -10,8 +10,9 @@ const longestGap, shortestGap = 2, 12
 
 // schedule is when a leader takes its steps.
 type schedule struct {
-	stepped time.Duration // the latest began
-	hurry   bool          // the next is not to wait for its time
+	stepped   time.Duration    // the latest began
+	hurry     bool             // the next is not to wait for its time
+	lastSteps [2]time.Duration // how long the last steps of the latest slices took
 }
 
 // Slot is a round's timetable, by the leader's clock.
@@ -52,11 +53,27 @@ func (c *Controller) StepLimit() int { return c.window.size() / 2 }
 // LastStepLimit is what the window has room for. A last step cannot wait for more.
 func (c *Controller) LastStepLimit() int { return max(c.window.room(), minWindow) }
 
+// NoteLastStep takes the time from a slice's last step to its attestations.
+func (c *Controller) NoteLastStep(took time.Duration) {
+	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
+}
+
+// forgetOutage drops the times of the last steps while five seats cannot be reached. They
+// say nothing of how long the next will take, and would have rounds skipped once the seats are back.
+func (c *Controller) forgetOutage(now time.Duration) {
+	if c.gauges.Unanswered(now) > c.distance()+maxDoubt {
+		clear(c.schedule.lastSteps[:])
+	}
+}
+
 // reach is how long a last step of this weight would take to come before the
-// sequencer. The trip to the sequencer counts both ways, since word of the close came by it.
+// sequencer: what the window says, or more if the last two both took more. The
+// trip to the sequencer counts both ways, since word of the close came by it.
 func (c *Controller) reach(weight int) time.Duration {
 	filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
-	return c.distance() + time.Duration(filled*float64(flightTime)) + c.gauges.sequencer.time()
+	expected := c.distance() + time.Duration(filled*float64(flightTime))
+	seen := min(c.schedule.lastSteps[0], c.schedule.lastSteps[1])
+	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
 }
 
 // Next returns the move for a slice. For Wait, it also returns when the last

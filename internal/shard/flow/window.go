@@ -153,8 +153,12 @@ func (c *Controller) Land(f *Flight, now time.Duration) {
 // have missed one round already, so they go again at once.
 func (c *Controller) Lose(lost []*Flight, now time.Duration) {
 	c.schedule.hurry = true
+	if len(lost) == 0 {
+		return
+	}
 	c.window.review(c.distance(), now)
 	for _, f := range lost {
 		c.window.remove(f)
 	}
+	c.NoteLastStep(2 * (now - lost[0].start)) // all that is known is that it takes longer
 }

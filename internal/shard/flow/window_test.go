@@ -3,6 +3,8 @@ package flow
 import (
 	"testing"
 	"time"
+
+	"keelstone.example/keelstone/proof"
 )
 
 func TestTheWindowIsWhatGetsThroughInTime(t *testing.T) {
@@ -56,6 +58,7 @@ func TestTimeThatNoWindowCuresIsAllowedForUntilItEnds(t *testing.T) {
 func TestTheSchedule(t *testing.T) {
 	open := func(left time.Duration) Slot { return Slot{Close: start + left, Patience: 100 * ms} }
 	closed := Slot{Closed: true, Close: start, Patience: 100 * ms}
+	slowLastSteps := func(c *Controller) { c.NoteLastStep(400 * ms); c.NoteLastStep(600 * ms) }
 	farSequencer := func(c *Controller) { c.gauges.NotePulse(ms, 301*ms); c.gauges.NotePulse(2*ms, 302*ms) }
 	inFlight := func(weight int) func(*Controller) { return func(c *Controller) { c.Launch(weight, start-100*ms) } }
 	some := Waiting{Weight: 600}
@@ -65,20 +68,25 @@ func TestTheSchedule(t *testing.T) {
 		waiting Waiting
 		want    Move
 	}{
-		"early in the round":            {nil, open(700 * ms), some, Wait},
-		"at half of what is left":       {nil, open(300 * ms), some, Step},
-		"with little waiting":           {nil, open(300 * ms), Waiting{Weight: 500}, Wait},
-		"with a backlog":                {nil, open(700 * ms), Waiting{Weight: 600, Full: true}, Step},
-		"with the window full":          {inFlight(16_000), open(700 * ms), Waiting{Weight: 600, Full: true}, Wait},
-		"after steps were lost":         {func(c *Controller) { c.Lose(nil, start) }, open(700 * ms), Waiting{Weight: 1}, Step},
-		"while the close is held up":    {nil, Slot{Close: start, Overdue: time.Second, Patience: 100 * ms}, some, Wait},
-		"at the close":                  {nil, closed, some, LastStep},
-		"with time to catch up":         {nil, closed, Waiting{Weight: 600, Full: true}, Step},
-		"with none":                     {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
-		"with much in flight":           {inFlight(16_000), open(140 * ms), some, LastStep},
-		"far from the sequencer":        {farSequencer, open(250 * ms), some, LastStep},
-		"too late for the round":        {farSequencer, open(190 * ms), Waiting{Weight: 1, MaySkip: true}, Skip},
-		"too late, and near a deadline": {farSequencer, open(190 * ms), Waiting{Weight: 1}, LastStep},
+		"early in the round":             {nil, open(700 * ms), some, Wait},
+		"at half of what is left":        {nil, open(300 * ms), some, Step},
+		"with little waiting":            {nil, open(300 * ms), Waiting{Weight: 500}, Wait},
+		"with a backlog":                 {nil, open(700 * ms), Waiting{Weight: 600, Full: true}, Step},
+		"with the window full":           {inFlight(16_000), open(700 * ms), Waiting{Weight: 600, Full: true}, Wait},
+		"after steps were lost":          {func(c *Controller) { c.Lose(nil, start) }, open(700 * ms), Waiting{Weight: 1}, Step},
+		"while the close is held up":     {nil, Slot{Close: start, Overdue: time.Second, Patience: 100 * ms}, some, Wait},
+		"at the close":                   {nil, closed, some, LastStep},
+		"with time to catch up":          {nil, closed, Waiting{Weight: 600, Full: true}, Step},
+		"with none":                      {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
+		"with much in flight":            {inFlight(16_000), open(140 * ms), some, LastStep},
+		"far from the sequencer":         {farSequencer, open(250 * ms), some, LastStep},
+		"after one slow last step":       {func(c *Controller) { c.NoteLastStep(400 * ms) }, open(440 * ms), some, Wait},
+		"after two":                      {slowLastSteps, open(440 * ms), some, LastStep},
+		"after two lost, one in the air": {loseTwice, open(440 * ms), some, LastStep},
+		"too slow for the round":         {slowLastSteps, open(390 * ms), Waiting{Weight: 1, MaySkip: true}, Skip},
+		"too slow, and near a deadline":  {slowLastSteps, open(390 * ms), Waiting{Weight: 1}, LastStep},
+		"too late for the round":         {farSequencer, open(190 * ms), Waiting{Weight: 1, MaySkip: true}, Skip},
+		"too late, and near a deadline":  {farSequencer, open(190 * ms), Waiting{Weight: 1}, LastStep},
 	} {
 		controller := busy()
 		controller.schedule = schedule{stepped: start - 300*ms}
@@ -88,6 +96,12 @@ func TestTheSchedule(t *testing.T) {
 		if got, _ := controller.Next(c.slot, c.waiting, start); got != c.want {
 			t.Errorf("%s: move %d, want %d", name, got, c.want)
 		}
+	}
+}
+
+func loseTwice(c *Controller) {
+	for range 2 {
+		c.Lose([]*Flight{c.Launch(10, start-200*ms)}, start)
 	}
 }
 
@@ -137,13 +151,28 @@ func TestADistantLeaderIsWokenForItsLastStep(t *testing.T) {
 func TestAStepFollowsASkippedRoundAtOnce(t *testing.T) {
 	c := busy()
 	c.schedule = schedule{stepped: start}
-	c.gauges.NotePulse(ms, 401*ms)
-	c.gauges.NotePulse(2*ms, 402*ms)
+	c.NoteLastStep(400 * ms)
+	c.NoteLastStep(400 * ms)
 	few := Waiting{Weight: 1, MaySkip: true}
 	for i, want := range []Move{Skip, Step} {
 		slot := Slot{Close: start + time.Duration(i)*time.Second, Patience: 100 * ms}
 		if got, _ := c.Next(slot, few, start); got != want {
 			t.Fatalf("round %d: move %d, want %d", i, got, want)
+		}
+	}
+}
+
+func TestStepsLostWhileTheCommitteeWasAwayCauseNoSkip(t *testing.T) {
+	for away, want := range map[time.Duration]Move{0: Skip, 2 * time.Second: Step} {
+		c := busy()
+		for seat := range proof.Quorum {
+			c.gauges.NoteEcho(seat, start-away-ms, start-away)
+		}
+		loseTwice(c)
+		c.Review(Load{}, start)
+		slot := Slot{Close: start + 300*ms, Patience: 100 * ms}
+		if got, _ := c.Next(slot, Waiting{Weight: 1, MaySkip: true}, start); got != want {
+			t.Errorf("away for %v: move %d, want %d", away, got, want)
 		}
 	}
 }

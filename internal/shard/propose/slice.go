@@ -42,6 +42,7 @@ type slice struct {
 // step is a slice as far as one of its steps.
 type step struct {
 	start  time.Duration
+	last   bool         // it was taken as the last
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
@@ -151,6 +152,9 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 // land offers a step. Whoever attested it has checked those before it too.
 func (s *slice) land(number int) {
 	now, st := s.p.env.Elapsed(), s.steps[number]
+	if st.last && st.flight != nil {
+		s.p.flow.NoteLastStep(now - st.start)
+	}
 	for _, earlier := range s.steps[:number+1] {
 		if earlier.flight != nil {
 			s.p.flow.Land(earlier.flight, now)

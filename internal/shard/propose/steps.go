@@ -131,7 +131,7 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 
 // takeStep starts to build a step, and leaves its slice in a state.
 func (p *Proposer) takeStep(s *slice, next stretch, then state) {
-	st := &step{start: p.env.Elapsed()}
+	st := &step{last: then == finished, start: p.env.Elapsed()}
 	if next.weight > 0 {
 		st.flight = p.flow.Launch(next.weight, st.start)
 	}
