@@ -169,7 +169,8 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 	}
 
 	inTime := !w.Late && !w.Unready
-	if inTime && len(p.able(now, func(f follower) bool { return f.Cost+margin < cost.total() })) == 0 {
+	keepsUp := inTime && now >= p.surgeUntil // in a surge, it is in time only by refusing
+	if keepsUp && len(p.able(now, func(f follower) bool { return f.Cost+margin < cost.total() })) == 0 {
 		p.proven++
 	}
 	asGood := p.able(now, func(f follower) bool { return !f.Resting && f.Cost <= cost.total()+margin })
