@@ -1,7 +1,7 @@
 # Simulating load, and taking each rule away
 
 **Decision.** `test/sim/load` runs the real request machine, gateway admission, dispatcher, replicas and certifiers on finite processors and links, against targets for goodput and waits.
-`test/planted` takes away each rule of flow and of the lead, and names what must then fail. Eleven rules that nothing missed were deleted.
+`test/planted` takes away each rule of flow and of the lead, and names what must then fail. Eleven rules that nothing missed were deleted, and review brought two of them back.
 
 ## The problem
 
@@ -74,8 +74,8 @@ A reader who had not made the deletions tried to bring the incidents back, with 
 | Every leader's slices arrive 300 or 700 ms late, at 100 spends a second for 15 s | All certified | All certified |
 | **They arrive 1.2 s late** | **All 1,500 certified, in one new term** | **None certified, in four** |
 
-**Deleting the times of the last steps was wrong, and that is still open.** Probes do not show such a delay. Each step is lost before it lands, so the window learns no overhead, and no leader builds for a later round.
-Putting back those times and their forgetting in an outage certifies all 1,500. But `TestAMoveThatDidNotHelpIsNotRepeated` then sees the lead move once too often, as it does with all eleven rules back. The cause is not known.
+**Deleting the times of the last steps was wrong.** Probes do not show such a delay. Each step is lost before it lands, so the window learns no overhead, and no leader builds for a later round.
+Putting back those times and their forgetting in an outage certifies all 1,500. Both are back. `TestAMoveThatDidNotHelpIsNotRepeated` then saw the lead move once too often: the new leader was in time for 21 pulses, only because it refused the flood, and so its move counted as a help. A pulse in a surge now proves nothing.
 
 The tests that were removed only restated their rules. Nothing was aimed at a step's age, a bucket's first credit or the bound on catching up.
 
