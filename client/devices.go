@@ -30,7 +30,7 @@ type DeviceOptions struct {
 	// has come. A device calls that before it takes a gateway to be silent.
 	DialDatagram func(ctx context.Context, address string, receive func([]byte)) (io.WriteCloser, error)
 	// MayConnect, if set, is asked before each try by HTTPS, with the call's context.
-	// If it says no, the try fails as one that could not connect, at almost no cost.
+	// If it says no, the try repeats a Hello, and a second later fails as one that could not connect.
 	MayConnect func(ctx context.Context) bool
 	// Seal, if set, stands in for the HPKE library: it seals one message, and exports 16 bytes.
 	Seal func(to [32]byte, info, associated, plaintext []byte, export string) (enc, ciphertext, exported []byte, err error)

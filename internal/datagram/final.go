@@ -24,9 +24,6 @@ const (
 // handsOver is the bit of a short checkpoint's seats that no seat has. It says that the next committee follows.
 const handsOver = 1 << proof.CommitteeSize
 
-// leafSize covers a leaf's state ID, payload and round.
-const leafSize = 2*proof.HashSize + 8
-
 // AppendFinal appends the answer about the state with this ID. It changes a, which must have
 // no checkpoint: c is that, or nil.
 func AppendFinal(dst []byte, a *pb.StreamAnswer, c *proof.Checkpoint, id proof.Hash) []byte {
@@ -34,7 +31,7 @@ func AppendFinal(dst []byte, a *pb.StreamAnswer, c *proof.Checkpoint, id proof.H
 		at := a.Acceptance
 		dst = appendShort(append(dst, justCertified), c)
 		dst = appendVarints(dst, uint64(at.Shard), at.Term, at.Index, at.Deadline-c.Round)
-		return append(dst, a.Proof[:len(a.Proof)-leafSize]...)
+		return append(dst, a.Proof[:len(a.Proof)-proof.LeafSize]...)
 	}
 	if c != nil {
 		a.Checkpoint = appendShort(make([]byte, 0, proof.MaxCheckpointSize), c)
@@ -45,11 +42,11 @@ func AppendFinal(dst []byte, a *pb.StreamAnswer, c *proof.Checkpoint, id proof.H
 }
 
 func isJustCertified(a *pb.StreamAnswer, round uint64, id proof.Hash) bool {
-	if a.Outcome != pb.Outcome_OUTCOME_CERTIFIED || a.Acceptance.GetDeadline() < max(round, 1) || len(a.Proof) <= leafSize {
+	if a.Outcome != pb.Outcome_OUTCOME_CERTIFIED || a.Acceptance.GetDeadline() < max(round, 1) || len(a.Proof) <= proof.LeafSize {
 		return false
 	}
-	leaf := a.Proof[len(a.Proof)-leafSize:]
-	return proof.Hash(leaf) == id && binary.BigEndian.Uint64(leaf[2*proof.HashSize:]) == round
+	leaf := proof.DecodeLeaf(a.Proof[len(a.Proof)-proof.LeafSize:])
+	return leaf.ID == id && leaf.Round == round
 }
 
 // ParseFinal gives back what AppendFinal was given, with the checkpoint in its binary form.

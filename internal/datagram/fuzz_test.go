@@ -63,7 +63,7 @@ func FuzzPlaintexts(f *testing.F) {
 	f.Add(Part{1, 2, []byte{3}}.Append(nil))
 	f.Add(Announcement{Signature: []byte{1}, Chain: [][]byte{{0x30, 0}}}.Encode())
 	f.Add(AppendFinal(nil, &pb.StreamAnswer{}, &proof.Checkpoint{Certificate: proof.Certificate{Votes: make([]proof.Vote, 1)}}, proof.Hash{}))
-	fresh := &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Acceptance: &pb.Acceptance{Deadline: 1}, Proof: make([]byte, leafSize+1)}
+	fresh := &pb.StreamAnswer{Outcome: pb.Outcome_OUTCOME_CERTIFIED, Acceptance: &pb.Acceptance{Deadline: 1}, Proof: make([]byte, proof.LeafSize+1)}
 	f.Add(AppendFinal(nil, fresh, &proof.Checkpoint{}, proof.Hash{}))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if a, err := ParseFinal(b, proof.Hash{}, proof.Hash{}, proof.Hash{}); err == nil && len(a.Checkpoint) > 0 {
