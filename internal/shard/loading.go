@@ -87,6 +87,9 @@ func (h loadHost) Inherit(next chain.Round, done func([][]proof.Leaf)) {
 
 func (h loadHost) applied(round ledger.Applied) {
 	r := h.r
+	if r.ledger.Loaded() {
+		r.log.SetEligible(r.eligible()) // this round may be the shard's birth
+	}
 	weight := len(round.Leaves) // only the leader that logged them knows which were costly
 	if r.term != nil {
 		weight = max(weight, r.term.admitter.Applied())

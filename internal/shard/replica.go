@@ -53,7 +53,7 @@ type Config struct {
 	Flow       flow.Limits
 	Store      leafstore.Options
 	MinOutline int64           // see ledger.Config
-	Log        shardlog.Config // Shard is filled in
+	Log        shardlog.Config // Shard and Awaited are filled in
 }
 
 // Replica is one aggregator. Its methods run on the loop.
@@ -97,7 +97,8 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if !ok {
 		return nil, fmt.Errorf("%s is not in the roster", env.Name)
 	}
-	cfg.Log.Shard = self.Shard
+	_, founding := cfg.Genesis.Cut.Of(self.Shard)
+	cfg.Log.Shard, cfg.Log.Awaited = self.Shard, !founding
 	env.FS = disk.Guard(env.FS, env.Log)
 	r := &Replica{env: env, cfg: cfg, shard: self.Shard, outlet: answer.NewOutlet(env), relay: &relay{Env: env, shard: self.Shard}}
 	r.accepted.Table = passes.New(rememberedSpends)

@@ -217,3 +217,35 @@ func TestACededRangeOutlastsTheJobsThatBeganBeforeItsSplit(t *testing.T) {
 		t.Fatalf("the range is dropped, and the read: %v", read)
 	}
 }
+
+// Until it is born, a shard has nothing that its parent lacks, and so nothing to lose.
+func TestASplitSurvivesLosingMostNewDisksBeforeItEnds(t *testing.T) {
+	n := newNetwork(t, 1)
+	bound, reporting := n.certify(2, 60), false
+	n.Hook = func(p *simloop.Packet) {
+		_, progress := p.Message.(*wire.SplitProgress)
+		p.Drop = progress && !reporting
+	}
+	children := n.startSplit()
+	n.Node(children[2].Name).Kill()
+	n.Run(10 * time.Second) // time enough for the other two to hold an election
+	for _, node := range children[:2] {
+		n.Node(node.Name).Kill()
+		n.Node(node.Name).Disk = disk.NewMem()
+	}
+	for _, node := range children {
+		n.Node(node.Name).Restart()
+	}
+	reporting = true
+	n.until("both shards take spends", func() bool { return len(n.cut) == 2 && n.open() })
+	n.proves(n.leader(1), slices.Concat(bound, n.certify(2, 60)))
+}
+
+func TestANewShardLeadsAtOnceThoughItsPreferredReplicaIsDown(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.Node(n.startSplit()[1].Name).Kill()
+	n.until("the split is certified", func() bool { return len(n.cut) == 2 })
+	if !n.RunUntil(500*time.Millisecond, func() bool { return n.leader(1) != "" }) {
+		t.Fatal("the new shard's clients wait for a leader")
+	}
+}

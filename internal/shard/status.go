@@ -23,11 +23,11 @@ func (r *Replica) paused() bool {
 }
 
 // caughtUp reports whether the tree is at the committee's newest round, or close
-// behind it, and the log at the leader's.
+// behind it, and the log at the leader's. There is no log until the shard is born.
 func (r *Replica) caughtUp() bool {
 	l := r.ledger
 	treeCaughtUp := l.Loaded() && l.Standing() == ledger.CaughtUp && !l.Lagging()
-	return treeCaughtUp && r.log.CaughtUp()
+	return treeCaughtUp && (!l.Born() || r.log.CaughtUp())
 }
 
 // Status is what the replica tells the gateways.

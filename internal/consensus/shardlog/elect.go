@@ -73,7 +73,7 @@ func (l *Log) stagger() time.Duration { return time.Duration(l.rank(l.self)) * r
 
 // firstWait leaves a replica that has just started time to hear from a leader.
 func (l *Log) firstWait() time.Duration {
-	if l.rank(l.self) > 0 && l.wal.Term() == 0 {
+	if l.rank(l.self) > 0 && l.wal.Term() == 0 && !l.config.Awaited {
 		return headStart + l.stagger()
 	}
 	return l.stagger()

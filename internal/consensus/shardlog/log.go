@@ -64,6 +64,7 @@ var (
 // Config is a log's settings. Zero sizes mean the defaults.
 type Config struct {
 	Shard        uint16
+	Awaited      bool   // clients wait for its first leader, so the preferred replica gets no head start
 	SegmentBytes int64  // of one file; 64 MiB
 	TailBytes    int64  // kept behind the host's synced cut, for lagging peers; 1 GiB
 	HoldEntries  uint64 // kept for a Hold before new spends should be refused; 4 million, in 400 MB of memory
