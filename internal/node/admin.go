@@ -49,13 +49,14 @@ func (n *node) serveReadiness(w http.ResponseWriter, r *http.Request) {
 	if l, ok := n.service.(*looped); ok && !ready {
 		fmt.Fprint(w, l.waiting(ctx))
 	}
+	fmt.Fprint(w, n.rosters.refused.outdated())
 }
 
 func (n *node) ready(ctx context.Context) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, probePatience)
 	defer cancel()
 	ready, err := n.service.ready(ctx)
-	return ready && !n.stopping.Load(), err
+	return ready && !n.stopping.Load() && n.rosters.refused.outdated() == "", err
 }
 
 // localOnly keeps other machines from taking profiles, which slow a node, when

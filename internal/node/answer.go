@@ -31,7 +31,7 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 // compareRosters takes a peer's roster if it is newer, and replies with this node's.
 // The operator is also told how the node stands.
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
-	n.rosters.offer(from.Name, signed)
+	n.rosters.offer(from, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), answerPatience)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -58,7 +59,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	l := &looped{toOperator: make(chan any, 16)}
 	l.runner = loop.NewRunner(func(to string, m any) {
 		if to != roster.OperatorName {
-			n.transport.Send(to, l.completeStatus(m))
+			n.transport.Send(to, l.completeStatus(m, n.rosters.refused.outdated()))
 			return
 		}
 		select {
@@ -109,8 +110,8 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 }
 
 // completeStatus adds to a status what the logic does not know: the build's name, and
-// whether the gate holds it back. Statuses are sent from the loop.
-func (l *looped) completeStatus(m any) any {
+// whether the gate or an old roster holds it back. Statuses are sent from the loop.
+func (l *looped) completeStatus(m any, outdated string) any {
 	status, ok := m.(*wire.Status)
 	if !ok {
 		return m
@@ -118,7 +119,7 @@ func (l *looped) completeStatus(m any) any {
 	whole := *status
 	whole.Release = release.Version()
 	if l.gate != nil {
-		whole.Held = l.gate.Held()
+		whole.Held = cmp.Or(l.gate.Held(), outdated)
 		whole.Ready = whole.Ready && whole.Held == ""
 	}
 	return &whole
@@ -144,6 +145,7 @@ func (n *node) startReplica(env loop.Env) (vouch.Logic, error) {
 		MemoryCap:  int64(n.settings.MemoryCap),
 		Log:        logConfig(n.settings.MemoryCap),
 		Strained:   strained.Load,
+		Outdated:   n.rosters.refused.outdated,
 	})
 }
 

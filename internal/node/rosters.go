@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -42,6 +43,7 @@ type rosters struct {
 	canvassed chan struct{}
 	// disowned is the key that they said was replaced, if any. It is set before canvassed is closed.
 	disowned proof.PublicKey
+	refused  refusedRosters
 }
 
 func newRosters(n *node) (*rosters, error) {
@@ -71,18 +73,19 @@ func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
 }
 
 // offer adopts signed if it is a valid successor.
-func (r *rosters) offer(from string, signed []byte) {
-	if bytes.Equal(signed, r.newest.Load().signed) {
-		return
+func (r *rosters) offer(from roster.Node, signed []byte) {
+	var err error
+	if !bytes.Equal(signed, r.newest.Load().signed) {
+		err = r.adopt(signed)
 	}
-	err := r.adopt(signed)
 	if errors.Is(err, errNotCanvassed) {
 		<-r.canvassed
 		err = r.adopt(signed)
 	}
 	if err != nil {
-		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from, "error", err) })
+		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
 	}
+	r.refused.note(from, signed, err, r.current())
 }
 
 func (r *rosters) adopt(signed []byte) error {
@@ -108,7 +111,7 @@ func (r *rosters) adopt(signed []byte) error {
 		return err
 	}
 	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
-		return err
+		return fmt.Errorf("%w: %w", errUnstored, err)
 	}
 	r.folder.Superseded = false
 	n.log.Info("adopted a new roster", "version", next.Version)
@@ -158,15 +161,25 @@ func (n *node) retire() {
 }
 
 // gossip compares rosters with one peer after another until ctx ends, so that
-// a node that was down when one was published still gets it.
+// a node that was down when one was published still gets it. While it cannot take
+// some certifier's, it asks them all, to learn at once of a change that it misses.
 func (r *rosters) gossip(ctx context.Context) {
 	r.canvass(ctx)
 	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
 		mine := r.newest.Load()
-		peers := mine.roster.Servers()
-		peer := peers[rand.IntN(len(peers))]
-		if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
-			r.offer(peer.Name, reply.Roster)
+		servers := mine.roster.Servers()
+		peers := []roster.Node{servers[rand.IntN(len(servers))]}
+		if r.refused.any() {
+			peers = append(roster.Except(mine.roster.Certifiers(), peers[0].Name), peers[0])
 		}
+		var calls sync.WaitGroup
+		for _, peer := range peers {
+			calls.Go(func() {
+				if reply, err := gossip.Call(ctx, r.node.transport, peer, mine.signed); err == nil {
+					r.offer(peer, reply.Roster)
+				}
+			})
+		}
+		calls.Wait()
 	}
 }

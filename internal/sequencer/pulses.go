@@ -46,5 +46,10 @@ func (s *Sequencer) onPulse(from roster.Node, m *wire.Pulse) {
 	for _, replica := range s.env.Roster().Replicas(from.Shard) {
 		answer.Neighbours[replica.Index] = leaders[replica.Machine()]
 	}
+	for _, split := range s.env.Roster().Splits {
+		if split.Parent == from.Shard {
+			answer.Splits = append(answer.Splits, split.Shard)
+		}
+	}
 	s.env.Send(from.Name, answer)
 }

@@ -1,12 +1,14 @@
 package shard
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/lead"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -67,9 +69,14 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 		c.Delay, c.Doubt = c.Delay+unseen, c.Doubt+unseen
 	}
 	c.Lost, c.Quiet = r.reach.Gaps()
-	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.log.Trouble() != nil
-	if r.term != nil && r.term.admitter.ReviewHealth() == wire.Full {
+	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.term != nil && r.term.admitter.ReviewHealth() == wire.Full
+	switch trouble := r.log.Trouble(); {
+	case errors.Is(trouble, shardlog.ErrDiskShort):
 		c.Full = true
+	case trouble != nil:
+		c.Unable = trouble.Error()
+	case r.cfg.Outdated != nil:
+		c.Unable = r.cfg.Outdated()
 	}
 	return c
 }
@@ -143,7 +150,7 @@ func (r *Replica) takeHealth(from roster.Node, m any) bool {
 		r.lead.NoteNeighbours(m.Neighbours)
 		r.gauges.NotePulse(m.Sent, now)
 		if r.term != nil {
-			r.term.othersLate = m.OthersLate
+			r.term.othersLate, r.term.sequencerKnows = m.OthersLate, m.Splits
 		}
 	case *wire.Flooded:
 		if from.Shard == r.shard {

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
@@ -97,8 +99,10 @@ func (h loadHost) applied(round ledger.Applied) {
 	r.gauges.NoteRound(weight, r.env.Network.RoundLength, r.env.Elapsed())
 }
 
+// splitDue waits for the sequencer to know of the split. Until the split is certified
+// nothing can be built past it, and a sequencer leaves out one that its roster lacks.
 func (h loadHost) splitDue(s wire.Split) {
-	if h.r.term != nil {
-		h.r.term.admitter.Split(s)
+	if t := h.r.term; t != nil && (h.r.shard == 0 || slices.Contains(t.sequencerKnows, s.Shard)) {
+		t.admitter.Split(s)
 	}
 }

@@ -49,6 +49,8 @@ type Config struct {
 	// Strained, if set, reports that the process is close to its cap just now,
 	// whatever the replica's own estimate says.
 	Strained func() bool
+	// Outdated, if set, says why the node cannot take the roster that the network uses, if that is so.
+	Outdated func() string
 
 	Flow       flow.Limits
 	Store      leafstore.Options

@@ -19,7 +19,8 @@ type term struct {
 	guest    Guest // in shard 0
 	guestLog *GuestLog
 
-	othersLate bool // the sequencer last said that most other shards are
+	othersLate     bool     // the sequencer last said that most other shards are
+	sequencerKnows []uint16 // the shards that its roster splits from this one
 }
 
 func (t *term) handle(from roster.Node, m any) bool {

@@ -195,6 +195,11 @@ func (r *Roster) Node(name string) (Node, bool) {
 	return Node{}, false
 }
 
+// Covers reports whether r lists every server of other, with the same key.
+func (r *Roster) Covers(other *Roster) bool {
+	return !slices.ContainsFunc(other.Servers(), func(n Node) bool { return !r.Lists(n.Name, n.Key) })
+}
+
 // ByKey finds the node whose present key this is.
 func (r *Roster) ByKey(key ed25519.PublicKey) (Node, bool) {
 	for i := range r.Nodes {

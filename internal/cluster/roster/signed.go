@@ -71,16 +71,21 @@ func Open(signed []byte, network proof.Hash, operator ed25519.PublicKey) (*Roste
 	return r, nil
 }
 
-// Disowns reports whether a signed roster says that an operator's key has been replaced.
-// Nothing is verified, so that is only the word of whoever holds the roster.
-func Disowns(signed []byte, operator ed25519.PublicKey) bool {
+// Unverified reads a signed roster without checking it, so the result is only the
+// word of whoever holds the roster. It is empty if that cannot be read.
+func Unverified(signed []byte) *Roster {
 	var file struct {
 		Roster Roster `json:"roster"`
 	}
 	if len(signed) > MaxSignedSize || json.Unmarshal(signed, &file) != nil {
-		return false
+		return new(Roster)
 	}
-	n, _ := file.Roster.Node(OperatorName)
+	return &file.Roster
+}
+
+// Disowns reports whether an unverified roster says that an operator's key has been replaced.
+func Disowns(signed []byte, operator ed25519.PublicKey) bool {
+	n, _ := Unverified(signed).Node(OperatorName)
 	return n.Had(operator) && !n.Key.Equal(operator)
 }
 

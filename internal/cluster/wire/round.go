@@ -115,6 +115,8 @@ type PulseAnswer struct {
 	OthersLate bool // most of the other shards are
 	// Neighbours counts, for each replica of the leader's shard, the other shards' leaders on its machine.
 	Neighbours [roster.MaxReplicas]uint8
+	// Splits lists the shards that the sequencer's roster splits from the leader's.
+	Splits []uint16
 }
 
 // Echo is sent straight back by a certifier, to show a replica how far away it is.

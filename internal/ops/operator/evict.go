@@ -205,7 +205,7 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) bool {
 	if err != nil {
 		return false
 	}
-	if !slices.ContainsFunc(e.Roster.Servers(), func(n roster.Node) bool { return !theirs.Lists(n.Name, n.Key) }) {
+	if theirs.Covers(e.Roster) {
 		return reply.Ready
 	}
 	offer, operator := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)

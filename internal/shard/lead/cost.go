@@ -20,6 +20,8 @@ type Condition struct {
 	Delay time.Duration // to sync, and to reach five seats
 	Doubt time.Duration // how much of that two lying seats may have added
 	Full  bool          // it has no room on its disk or in memory
+	// Unable says why it cannot do a leader's work, if it has room for that.
+	Unable string
 	// A leader counts the nodes that it has lost, and a follower those that are only
 	// quiet. So a node that stops is missed by the followers first.
 	Lost, Quiet Gaps
@@ -28,6 +30,8 @@ type Condition struct {
 // Hindrance says why the replica could serve none of its shard's clients, if that is so.
 func (c Condition) Hindrance() string {
 	switch {
+	case c.Unable != "":
+		return c.Unable
 	case c.Full:
 		return "it is short of disk or memory"
 	case c.Lost.Seats:
@@ -57,7 +61,7 @@ func (c Condition) cost(g Gaps) Cost {
 		timed: c.Delay,
 		doubt: c.Doubt + time.Duration(min(g.Gateways, 1))*peerCost, // one gateway may lie
 	}
-	if c.Full || g.AllGateways {
+	if c.Full || c.Unable != "" || g.AllGateways {
 		cost.lack += shardCost
 	}
 	if g.Seats {
