@@ -7,6 +7,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/shard"
 )
 
@@ -39,7 +40,8 @@ func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 		reply.Ready, _ = n.ready(ctx)
 		reply.Consents = n.consents()
 		if l, ok := n.service.(*looped); ok && n.folder.Self().Role.KeepsRounds() {
-			reply.Latest, reply.Log = l.latest(ctx, from), l.logReach(ctx)
+			reply.Latest, reply.Held = l.latest(ctx, from)
+			reply.Log = l.logReach(ctx)
 		}
 	}
 	return reply.Encode()
@@ -61,15 +63,27 @@ func (l *looped) logReach(ctx context.Context) gossip.LogReach {
 	return reach
 }
 
-// latest asks the logic, in the operator's name, for its newest certified round. It is nil if there is no answer.
-func (l *looped) latest(ctx context.Context, operator roster.Node) (latest *wire.Latest) {
+// latest asks the logic, in the operator's name, for its newest certified round. It is nil if
+// there is no answer. A node that is held back gives the round that it has stored.
+func (l *looped) latest(ctx context.Context, operator roster.Node) (latest *wire.Latest, held bool) {
+	var stored wire.Latest
+	held, _ = l.ask(ctx, func() bool {
+		gate, ok := l.gate.(*vouch.Gate)
+		if ok {
+			stored = gate.Newest()
+		}
+		return ok && (gate.Logic() == nil || gate.Held() != "")
+	})
+	if held {
+		return &stored, true
+	}
 	replies := l.consult(ctx, operator, &wire.LatestRequest{})
 	for _, reply := range replies {
 		if m, ok := reply.(*wire.Latest); ok {
 			latest = m
 		}
 	}
-	return latest
+	return latest, false
 }
 
 // consult gives the logic a message in the operator's name, and waits for a reply. It

@@ -249,3 +249,32 @@ func TestANewShardLeadsAtOnceThoughItsPreferredReplicaIsDown(t *testing.T) {
 		t.Fatal("the new shard's clients wait for a leader")
 	}
 }
+
+// The archive's runs from before a split are made from the log and the ceded range's leaves together.
+func TestAReplicaWithoutACededRangeClaimsNoLogFromBeforeItsSplit(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.startArchive()
+	n.startSplit()
+	n.until("both shards take spends", func() bool { return len(n.cut) == 2 && n.open() })
+	n.untilArchived()
+	b.SetDown(true)
+	n.certify(1, 10)
+	for _, node := range n.Split(1, 200) {
+		n.addReplica(node.Name, nil)
+	}
+	n.until("the third shard is released", func() bool { return len(n.replica(n.leader(1)).children.Released()) == 1 })
+	n.Run(5 * time.Second)
+	kept, rebuilt := n.leader(1), n.follower(1)
+	n.rebuild(rebuilt)
+
+	first, archived := n.replica(kept).LogReach()
+	if first == 0 || first > archived+1 {
+		t.Fatalf("the replica with the range reaches from %d, and the archive ends at %d", first, archived)
+	}
+	if r := n.replica(rebuilt); r.log.First() > archived+1 || len(r.ledger.Missing(ledger.Span(n.cut[2]))) == 0 {
+		t.Fatal("the rebuilt replica should have the log, and lack the range")
+	}
+	if first, _ := n.replica(rebuilt).LogReach(); first <= archived+1 {
+		t.Fatalf("the rebuilt replica claims that it could archive from %d", first)
+	}
+}

@@ -39,8 +39,14 @@ func (r *Replica) Status() wire.Status {
 	return s
 }
 
-// LogReach returns the log's first index, and the last whose spends are known to be archived.
-func (r *Replica) LogReach() (first, archived uint64) { return r.log.First(), r.archiver.LogIndex() }
+// LogReach returns the first index whose spends this replica could archive, or zero if it
+// cannot tell, and the last whose spends are known to be archived.
+func (r *Replica) LogReach() (first, archived uint64) {
+	if lacking, known := r.splitter.LacksCededUpTo(); known {
+		first = max(r.log.First(), lacking+1)
+	}
+	return first, r.archiver.LogIndex()
+}
 
 // announce gives the status to the metrics and the gateways. A leader also tells
 // the checkers what they need keep no longer.

@@ -21,15 +21,17 @@ type Reply struct {
 	// The rest is told only to the operator.
 	Ready  bool
 	Latest *wire.Latest // nil from a gateway
+	// Held says that Latest is only what the node has stored: it waits to learn of any later round.
+	Held bool
 	// Consents is set by a certifier whose operator has approved the roster's committee.
 	Consents bool
-	// Log is set by a replica.
+	// Log is set by a replica. It is zero if the replica cannot tell.
 	Log LogReach
 }
 
 // LogReach tells which signed spends a replica has that the archive may lack.
 type LogReach struct {
-	First    uint64 // the log's first index
+	First    uint64 // the first index whose spends it could archive
 	Archived uint64 // the last whose spends the replica has read back from the archive
 }
 

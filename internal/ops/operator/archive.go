@@ -12,15 +12,16 @@ import (
 // errUnarchived ends a plan's complaint that the change would leave a gap in the archive.
 var errUnarchived = errors.New("let the archive catch up first, or give those spends up with `keelstone archive stop`")
 
-// aloneHasUnarchived reports whether a replica's log is the only one that reaches
-// back to the archive's end. A new replica gets the leaves, but not the old log.
+// aloneHasUnarchived reports whether a replica's log may be the only one that reaches back to the
+// archive's end. A new replica gets the leaves, but not the old log. One that gives no answer may have it all.
 func (s *Survey) aloneHasUnarchived(replicas []roster.Node, name string) bool {
 	needed := s.logs[name].First
 	for _, n := range replicas {
 		needed = max(needed, s.logs[n.Name].Archived+1)
 	}
-	return s.Ready[name] && !slices.ContainsFunc(replicas, func(n roster.Node) bool {
-		return n.Name != name && s.Ready[n.Name] && s.logs[n.Name].First <= needed
+	return !slices.ContainsFunc(replicas, func(n roster.Node) bool {
+		first := s.logs[n.Name].First
+		return n.Name != name && s.Ready[n.Name] && first != 0 && first <= needed
 	})
 }
 

@@ -18,12 +18,14 @@ func TestAReplicaIsKeptWhileItAloneHasUnarchivedSpends(t *testing.T) {
 		"another reaches the archive's end":     {[3]gossip.LogReach{{First: 1, Archived: 10}, {First: 11}, {First: 20}}, false},
 		"only it cannot read the archive":       {[3]gossip.LogReach{{First: 1}, {First: 11, Archived: 30}, {First: 20}}, false},
 		"its own log is no longer":              {[3]gossip.LogReach{{First: 11}, {First: 11}, {First: 20}}, false},
-		"it is down":                            {[3]gossip.LogReach{{}, {First: 11}, {First: 20}}, false},
+		"it is down":                            {[3]gossip.LogReach{{}, {First: 11}, {First: 20}}, true},
+		"it is down, and another has the rest":  {[3]gossip.LogReach{{}, {First: 11, Archived: 10}, {First: 20}}, false},
+		"a ready one did not answer in time":    {[3]gossip.LogReach{{First: 1, Archived: 9}, {Archived: 9}, {First: 20}}, true},
 	} {
 		replicas := roster.NewReplicas(0, 0, 3)
 		s := &Survey{Ready: map[string]bool{}, logs: map[string]gossip.LogReach{}}
 		for i, n := range replicas {
-			s.logs[n.Name], s.Ready[n.Name] = c.logs[i], c.logs[i].First > 0
+			s.logs[n.Name], s.Ready[n.Name] = c.logs[i], c.logs[i] != gossip.LogReach{}
 		}
 		if kept := s.aloneHasUnarchived(replicas, replicas[0].Name); kept != c.kept {
 			t.Errorf("when %s, kept is %t", what, kept)

@@ -73,23 +73,17 @@ func (o *Operator) followOffice(ctx context.Context, seat int, request string) e
 	return err
 }
 
-// handoverRuledOut returns a test for successive surveys. Once five certifiers have the
-// roster, three honest ones vote for no committee but the roster's. A handover that they voted
-// for earlier was among the rounds then in flight, so a later round shows that it has lost.
+// handoverRuledOut returns a test for successive surveys. Once five certifiers have the roster, three
+// honest ones vote for no committee but the roster's. A handover that one of them voted for earlier was
+// among the rounds in flight past its newest, so a round later than that shows that it has lost.
 func (o *Operator) handoverRuledOut() func(*Survey) bool {
-	var told bool
 	var lastInFlight uint64
 	return func(s *Survey) bool {
-		switch {
-		case !told: // this survey's round may be from before some were told
-			uninformed := slices.DeleteFunc(o.Roster.Certifiers(), func(n roster.Node) bool { return s.Current[n.Name] })
-			told = roster.Seats-len(uninformed) >= proof.Quorum
-		case lastInFlight == 0:
+		told := slices.DeleteFunc(slices.Clone(s.running), func(name string) bool { return !s.Current[name] })
+		if lastInFlight == 0 && len(told) >= proof.Quorum {
 			lastInFlight = s.Latest.Header.Round + ballot.MaxAncestors + 1
-		default:
-			return s.Latest.Header.Round > lastInFlight
 		}
-		return false
+		return lastInFlight != 0 && s.Latest.Header.Round > lastInFlight
 	}
 }
 

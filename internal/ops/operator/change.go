@@ -111,8 +111,12 @@ var errTooFewReady = errors.New("bring them back first")
 // planWhenReady gives running nodes a while to become ready, if the plan needs more that are.
 // On a busy machine they lag for a moment, most of all just after another change.
 func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(*draft, *Survey) error) (*draft, error) {
+	var complaint error
 	for giveUp := time.Now().Add(readyPatience); ; time.Sleep(pollEvery) {
 		survey, err := o.Survey(ctx)
+		if ctx.Err() != nil && complaint != nil {
+			return nil, complaint
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -121,6 +125,7 @@ func (o *Operator) planWhenReady(ctx context.Context, request string, plan func(
 		}
 		d := o.newDraft(request)
 		err = plan(d, survey)
+		complaint = err
 		catchingUp := slices.ContainsFunc(o.Roster.Servers(), func(n roster.Node) bool { return !survey.Ready[n.Name] && !survey.down[n.Name] })
 		switch {
 		case time.Now().After(giveUp):

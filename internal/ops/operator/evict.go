@@ -62,7 +62,7 @@ func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
 	}
 	return o.await(ctx, "the replicas that got their names back to catch up", func(s *Survey) bool {
 		for shard := range e.reclaimedAny {
-			if _, born := s.Latest.Cut.Of(shard); born && !force && !s.caughtUp(o.Roster.Replicas(shard)) {
+			if !s.unborn(shard) && !force && !s.caughtUp(o.Roster.Replicas(shard)) {
 				return false
 			}
 		}
@@ -96,7 +96,7 @@ func holdsOnlyCopy(stranger roster.Node, now, own *roster.Roster) bool {
 
 // caughtUp reports whether every node of a group is ready, or down.
 func (s *Survey) caughtUp(group []roster.Node) bool {
-	return !slices.ContainsFunc(group, func(n roster.Node) bool { return s.Current[n.Name] && !s.Ready[n.Name] })
+	return !slices.ContainsFunc(group, func(n roster.Node) bool { return !s.Ready[n.Name] && !s.down[n.Name] })
 }
 
 // evict gives a stranger's name back to the operator's replica, or to a new one.
@@ -135,10 +135,16 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 // canSpare reports whether a shard can lose one of these strangers, and no spend that could have been kept.
 func (e *eviction) canSpare(ctx context.Context, s *Survey, strangers []roster.Node, own *roster.Roster) bool {
 	shard := strangers[0].Shard
-	if _, born := s.Latest.Cut.Of(shard); !born {
+	if s.unborn(shard) {
 		return true
 	}
 	replicas := e.Roster.Replicas(shard)
+	// Whoever takes the name of a shard's only replica has had nobody to copy from.
+	neverServed := len(replicas) == 1
+	if !s.RoundIsKnown() && !neverServed {
+		return false // no replica can be ready yet, so their time has not begun to run
+	}
+	mine := slices.DeleteFunc(slices.Clone(replicas), func(n roster.Node) bool { return !own.Lists(n.Name, n.Key) })
 	if _, begun := e.usefulUntil[shard]; !begun {
 		e.usefulUntil[shard] = time.Now().Add(strangerPatience)
 	}
@@ -147,11 +153,9 @@ func (e *eviction) canSpare(ctx context.Context, s *Survey, strangers []roster.N
 			e.usefulUntil[shard] = time.Now().Add(strangerPatience)
 		}
 	}
-	if !s.caughtUp(replicas) && time.Now().Before(e.usefulUntil[shard]) {
+	if !s.caughtUp(mine) && time.Now().Before(e.usefulUntil[shard]) {
 		return false
 	}
-	// Whoever takes the name of a shard's only replica has had nobody to copy from.
-	neverServed := len(replicas) == 1
 	return len(strangers) > 1 || s.countReady(replicas, "") > 0 || neverServed
 }
 

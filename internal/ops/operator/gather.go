@@ -37,8 +37,10 @@ type findings struct {
 	certifiers testimony
 	// claimed has the nodes' rosters whole. Their keys are kept as former ones, which can do nothing.
 	claimed []*roster.Roster
-	// latest is the newest certified round that any of them knows.
-	latest chain.Block
+	// latest is the newest certified round that any of them knows, and bearers the
+	// certifiers that bear it out. One that waits at its start counts, as a thief's roster may hold it there.
+	latest  chain.Block
+	bearers int
 	// genesis has the shards that no split made.
 	genesis proof.Cut
 	// answered and down are by name. A node that is neither still obeys the old key, or is stuck.
@@ -75,8 +77,8 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 func (o *Operator) ask(ctx context.Context, own *roster.Roster) *findings {
 	f := &findings{own: own, genesis: o.Genesis.Cut, answered: map[string]bool{}, down: map[string]bool{}}
 	nodes := own.Servers()
-	replies, errs, latest := o.canvass(ctx, nodes)
-	f.latest = latest
+	replies, errs, seen := o.canvass(ctx, nodes)
+	f.latest, f.bearers = seen.Latest, len(seen.running)+len(seen.held)
 	var answers []heldRoster
 	for i, n := range nodes {
 		f.down[n.Name] = isDown(errs[i]) && ctx.Err() == nil
@@ -207,6 +209,8 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 		return fmt.Sprintf("%s to be given %s", strings.Join(deaf, ", "), config.TrustFile) + orForce
 	case len(f.certifiers) < proof.Quorum:
 		return fmt.Sprintf("five certifiers to run with %s", config.TrustFile)
+	case f.bearers < proof.Quorum:
+		return "five certifiers to give their newest round"
 	case len(ousted) > 0:
 		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you)",
 			strings.Join(ousted, ", "), config.TrustFile)

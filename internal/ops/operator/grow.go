@@ -34,7 +34,6 @@ func (o *Operator) Grow(ctx context.Context, shard uint16, want int, hosts []set
 func planGrowth(d *draft, s *Survey, shard uint16, want int, hosts []setup.Host) error {
 	present := d.roster.Replicas(shard)
 	have, ready, majority := len(present), s.countReady(present, ""), want/2+1
-	_, born := s.Latest.Cut.Of(shard)
 	switch {
 	case have == 0:
 		return fmt.Errorf("there is no shard %d", shard)
@@ -42,7 +41,7 @@ func planGrowth(d *draft, s *Survey, shard uint16, want int, hosts []setup.Host)
 		return errDone
 	case have > want:
 		return fmt.Errorf("shard %d has %d replicas, and cannot shrink", shard, have)
-	case !born:
+	case s.unborn(shard):
 		return fmt.Errorf("the split that makes shard %d is not finished", shard)
 	case have == 1:
 		return fmt.Errorf("shard %d would pause while new replicas caught up: growing needs three", shard)

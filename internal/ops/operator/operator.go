@@ -10,7 +10,6 @@ package operator
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -23,9 +22,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
-	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/trust"
-	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
@@ -109,10 +106,9 @@ type Survey struct {
 	Current, Ready map[string]bool
 	// Consenting counts the certifiers that have approved that roster's committee.
 	Consenting int
-	// Latest is the newest certified round that any of them knows, and that is believed.
-	Latest chain.Block
-	down   map[string]bool
-	logs   map[string]gossip.LogReach // of the replicas that are current
+	sighting
+	down map[string]bool
+	logs map[string]gossip.LogReach // of the replicas that are current
 }
 
 // Survey shows the roster to every node, which publishes it. If a node has a
@@ -122,11 +118,11 @@ func (o *Operator) Survey(ctx context.Context) (*Survey, error) {
 		return nil, err
 	}
 	nodes := o.Roster.Servers()
-	replies, errs, latest := o.canvass(ctx, nodes)
+	replies, errs, seen := o.canvass(ctx, nodes)
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, Latest: latest, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
+	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, sighting: seen, down: map[string]bool{}, logs: map[string]gossip.LogReach{}}
 	for i, reply := range replies {
 		if reply == nil {
 			s.down[nodes[i].Name] = isDown(errs[i])
@@ -160,37 +156,6 @@ func (o *Operator) show(ctx context.Context, nodes []roster.Node) ([]*gossip.Rep
 	}
 	calls.Wait()
 	return replies, errs
-}
-
-// canvass is show, and also returns the newest round that any node has and the judge believes.
-func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, latest chain.Block) {
-	latest = o.Genesis
-	for again := false; ; again = true {
-		// These calls begin after the judge's question arose, so their replies answer it.
-		question := cmp.Or(o.judge.Ask(), new(wire.LatestRequest))
-		replies, errs = o.show(ctx, nodes)
-		var claims []chain.Round
-		for i, reply := range replies {
-			if reply != nil && reply.Latest != nil {
-				o.judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
-				claims = append(claims, reply.Latest.Round)
-			}
-		}
-		unconfirmed := false
-		for _, round := range claims {
-			if round.Header.Round <= latest.Header.Round || round.Thin() {
-				continue
-			}
-			err := o.judge.Round(round)
-			if err == nil {
-				latest = round.Block
-			}
-			unconfirmed = unconfirmed || errors.Is(err, trust.ErrUnconfirmed)
-		}
-		if again || !unconfirmed {
-			return replies, errs, latest
-		}
-	}
 }
 
 func (o *Operator) catchUp(from string, theirs *roster.Roster, signed []byte) error {

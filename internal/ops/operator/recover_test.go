@@ -39,7 +39,7 @@ func TestAResumedRecoveryRemembersWhichShardsWereSilent(t *testing.T) {
 	var pending Change
 	must(config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &pending))
 	second := newRun()
-	must(second.chooseShards(&Survey{Latest: o.Genesis}, &pending))
+	must(second.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, &pending))
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
 		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
 	}

@@ -29,14 +29,14 @@ func (o *Operator) Move(ctx context.Context, name, host string) (roster.Node, er
 		}
 		replicas := d.roster.Replicas(old.Shard)
 		need, ready := len(replicas)/2+1, s.countReady(replicas, name)
-		_, born := s.Latest.Cut.Of(old.Shard)
+		born := !s.unborn(old.Shard)
 		switch {
 		case len(replicas) < 3:
 			return fmt.Errorf("shard %d cannot do without %s while its successor catches up: moving needs three replicas", old.Shard, name)
 		case born && ready < need: // before its split ends, a shard holds nothing of its own
 			return fmt.Errorf("shard %d needs %d other replicas to be ready, and has %d: %w", old.Shard, need, ready, errTooFewReady)
 		case born && d.roster.Archive != "" && s.aloneHasUnarchived(replicas, name):
-			return fmt.Errorf("only %s has signed spends that the archive may lack: %w", name, errUnarchived)
+			return fmt.Errorf("only %s may have signed spends that the archive lacks: %w", name, errUnarchived)
 		}
 		return d.replace(old, d.site.NewKey(name), host)
 	})

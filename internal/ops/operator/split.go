@@ -55,6 +55,9 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 }
 
 func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
+	if !s.RoundIsKnown() {
+		return errNoRound
+	}
 	if awaited := awaitedSplits(d.roster.Splits, s.Latest.Cut); len(awaited) > 0 {
 		return fmt.Errorf("an earlier split is not finished: start its replicas, and wait for it with `keelstone split --shard %d --at %d`",
 			awaited[0].Parent, awaited[0].First)

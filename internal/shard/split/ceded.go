@@ -19,6 +19,7 @@ type cededRange struct {
 	ledger.Span // the new shard and its range, as it got it
 	round       uint64
 	roots       *proof.Roots
+	index       uint64 // of the old shard's log, in that round's cut
 }
 
 // listState says how far the search for them has got.
@@ -65,7 +66,7 @@ func (s *Splitter) searchCuts(upTo chain.Round, p ledger.Placement) (found []ced
 		if err != nil || !p.In(before) { // the rest went before this shard was born
 			break
 		}
-		found = append(found, cededRange{ledger.Span(split.Cut.Owner(last + 1)), split.Header.Round, split.Roots})
+		found = append(found, cededRange{ledger.Span(split.Cut.Owner(last + 1)), split.Header.Round, split.Roots, p.Span(split.Cut).Index})
 		last = p.Span(before.Cut).Last
 	}
 	return found, err
@@ -111,6 +112,20 @@ func (s *Splitter) want(c cededRange, subtree uint8) *fetch.Want {
 		return err
 	}
 	return w
+}
+
+// LacksCededUpTo returns the log's index at the last split whose range the store lacks, or zero.
+// Archiving the log up to there takes that range's leaves. known is false until the splits are listed.
+func (s *Splitter) LacksCededUpTo() (index uint64, known bool) {
+	if !s.ledger.Loaded() || s.ceded.state != listed {
+		return 0, false
+	}
+	for _, c := range s.ceded.list {
+		if len(s.ledger.Missing(c.Span)) > 0 {
+			index = max(index, c.index)
+		}
+	}
+	return index, true
 }
 
 // KeepCeded keeps the store to the ceded ranges that are not released, no more and no less.

@@ -1,0 +1,82 @@
+package operator
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
+)
+
+var errNoRound = fmt.Errorf("five certifiers must run to say which round is the newest: %w", errTooFewReady)
+
+// sighting is how far the nodes have shown the network to be.
+type sighting struct {
+	// Latest is the newest certified round that any of them knows, and that is believed. What it shows
+	// has happened. That something has not happened follows only if RoundIsKnown.
+	Latest chain.Block
+	// These name the certifiers that gave a round, and none later than Latest.
+	// One that is held may have gone back in time.
+	running, held []string
+}
+
+// RoundIsKnown reports whether only rounds in flight can be later than Latest. Any five
+// certifiers include an honest one that voted for the newest.
+func (s sighting) RoundIsKnown() bool { return len(s.running) >= proof.Quorum }
+
+// unborn reports whether the split that makes a shard is known not to have ended.
+func (s sighting) unborn(shard uint16) bool {
+	_, born := s.Latest.Cut.Of(shard)
+	return !born && s.RoundIsKnown()
+}
+
+// canvass is show, and also says what round the nodes have reached.
+func (o *Operator) canvass(ctx context.Context, nodes []roster.Node) (replies []*gossip.Reply, errs []error, seen sighting) {
+	seen.Latest = o.Genesis
+	for again := false; ; again = true {
+		// These calls begin after the judge's question arose, so their replies answer it.
+		question := cmp.Or(o.judge.Ask(), new(wire.LatestRequest))
+		replies, errs = o.show(ctx, nodes)
+		var claims []chain.Round
+		for i, reply := range replies {
+			if reply != nil && reply.Latest != nil {
+				o.judge.Hear(nodes[i], question.ID, reply.Latest.Handovers)
+				claims = append(claims, reply.Latest.Round)
+			}
+		}
+		unconfirmed := false
+		for _, round := range claims {
+			if round.Header.Round <= seen.Latest.Header.Round || round.Thin() {
+				continue
+			}
+			err := o.judge.Round(round)
+			if err == nil {
+				seen.Latest = round.Block
+			}
+			unconfirmed = unconfirmed || errors.Is(err, trust.ErrUnconfirmed)
+		}
+		if again || !unconfirmed {
+			seen.countCertifiers(nodes, replies)
+			return replies, errs, seen
+		}
+	}
+}
+
+func (s *sighting) countCertifiers(nodes []roster.Node, replies []*gossip.Reply) {
+	for i, reply := range replies {
+		switch {
+		case nodes[i].Role != roster.Certifier || reply == nil || reply.Latest == nil:
+		case reply.Latest.Round.Header.Round > s.Latest.Header.Round: // it was not believed
+		case reply.Held:
+			s.held = append(s.held, nodes[i].Name)
+		default:
+			s.running = append(s.running, nodes[i].Name)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package operator
+
+import (
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// surveyAt is a survey that every certifier answered, and in which so many were running at a round.
+func surveyAt(cast simloop.Cast, round uint64, running int) *Survey {
+	s := &Survey{Current: map[string]bool{}, Ready: map[string]bool{}, down: map[string]bool{}}
+	s.Latest = cast.Genesis
+	s.Latest.Header.Round = round
+	var replies []*gossip.Reply
+	for seat, n := range cast.Roster.Certifiers() {
+		s.Current[n.Name] = true
+		replies = append(replies, &gossip.Reply{Latest: new(wire.Latest), Held: seat >= running})
+	}
+	s.countCertifiers(cast.Roster.Certifiers(), replies)
+	return s
+}
+
+func TestACancellationCountsRoundsOnlyFromOneThatFiveCertifiersGave(t *testing.T) {
+	cast := simloop.NewCast(1, simloop.Options{})
+	ruledOut := new(Operator).handoverRuledOut()
+	for _, s := range []*Survey{surveyAt(cast, 0, 0), surveyAt(cast, 0, 0), surveyAt(cast, 90, 4), surveyAt(cast, 100, 5), surveyAt(cast, 103, 5)} {
+		if ruledOut(s) {
+			t.Fatalf("a handover is ruled out at round %d, and rounds stopped at 100", s.Latest.Header.Round)
+		}
+	}
+	if !ruledOut(surveyAt(cast, 104, 5)) {
+		t.Fatal("a handover is not ruled out past the rounds that were in flight")
+	}
+}
+
+func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
+	cast := simloop.NewCast(1, simloop.Options{})
+	f := &findings{own: cast.Roster, answered: map[string]bool{}, bearers: 4}
+	for _, n := range cast.Roster.Servers() {
+		f.answered[n.Name] = true
+	}
+	for range roster.Seats {
+		f.certifiers = append(f.certifiers, cast.Roster)
+	}
+	if f.awaited(nil) == "" {
+		t.Fatal("it would judge which restarts have happened by four certifiers' rounds")
+	}
+}
+
+func TestAStrangerIsKeptUntilItIsKnownWhatItHolds(t *testing.T) {
+	cast := simloop.NewCast(1, simloop.Options{})
+	cast.Split(0, 100)
+	own := cast.Roster
+	cast.Rekey("aggregator-1-0")
+	e := &eviction{Operator: &Operator{Folder: &config.Folder{Roster: cast.Roster}}}
+	if e.canSpare(t.Context(), surveyAt(cast, 0, 0), strangersIn(cast.Roster.Aggregators(), own), own) {
+		t.Fatal("a shard was taken for unborn, though no certifier was running")
+	}
+	s := surveyAt(cast, 0, 7)
+	if s.caughtUp(own.Replicas(1)) {
+		t.Fatal("replicas that did not answer were taken to have caught up")
+	}
+}
