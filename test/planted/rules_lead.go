@@ -25,11 +25,11 @@ var leadRules = []bug{
 	without("lead-cost-of-unfitness", policyFile, `cost.lack += unfitCost`, ``).by(policyFolder, "TestWhenALeaderYields"),
 	without("lead-cost-of-lagging", policyFile, `h.Cost += behindCost`, ``).
 		by(shardFolder, "TestALeaderYieldsToNoFollowerThatLags"),
-	without("lead-cost-of-fullness", costFile, `if c.Full || g.AllGateways`, `if g.AllGateways`).
+	without("lead-cost-of-fullness", costFile, `if c.Full || c.Unable != "" || g.AllGateways`, `if c.Unable != "" || g.AllGateways`).
 		by(shardFolder, "TestALeaderThatStaysShortOfMemoryYields"),
 	without("lead-cost-of-gateways", costFile, ` + time.Duration(g.Gateways)*peerCost,`, `,`).
 		by(shardFolder, "TestALyingGatewayCannotKeepTheLeadMoving"),
-	without("lead-cost-of-all-gateways", costFile, `if c.Full || g.AllGateways`, `if c.Full`).
+	without("lead-cost-of-all-gateways", costFile, `if c.Full || c.Unable != "" || g.AllGateways`, `if c.Full || c.Unable != ""`).
 		by(shardFolder, "TestTheLeadReachesAReplicaThatItsLeaderIsCutOffFrom"),
 	without("lead-cost-of-peers", costFile, `cost.delay += time.Duration(g.Peers) * peerCost`, ``).
 		by(shardFolder, "TestTheLeadReachesAReplicaThatItsLeaderIsCutOffFrom"),
