@@ -59,10 +59,7 @@ is for checking, and for finishing a change that was interrupted.`,
 }
 
 func publish(ctx context.Context, o *operator.Operator) (any, string, error) {
-	if _, err := o.Resume(ctx); err != nil {
-		return nil, "", err
-	}
-	survey, err := o.Survey(ctx)
+	survey, err := o.Publish(ctx)
 	if err != nil {
 		return nil, "", err
 	}

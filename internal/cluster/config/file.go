@@ -2,11 +2,13 @@ package config
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -18,10 +20,11 @@ import (
 // Version is the format of the JSON files in a folder.
 const Version = 1
 
-// Exists reports whether anything has this path.
+// Exists is false only if nothing has this path. One that cannot be looked up counts as there, so
+// that whoever goes on to use it meets the real error.
 func Exists(path string) bool {
 	_, err := os.Lstat(path)
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR)
 }
 
 // WriteFile durably replaces a file that people read or edit. After a crash it

@@ -96,6 +96,7 @@ func (o *Operator) begin(ctx context.Context, request string, plan func(*draft, 
 		return pending, err
 	}
 	d, err := o.planWhenReady(ctx, request, plan)
+	o.othersPending = pending != nil && err != nil
 	if err != nil {
 		return nil, err
 	}
@@ -204,7 +205,7 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 		return nil, err
 	}
 	crashPoint("committed")
-	if err := o.noteDisplaced(c.Leaving); err != nil {
+	if err := errors.Join(o.noteDisplaced(c.Leaving), o.noteSplit(c)); err != nil {
 		return nil, err
 	}
 	if err := o.adoptPending(); err != nil {
@@ -243,6 +244,23 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 		crashPoint("installed")
 	}
 	return c, nil
+}
+
+// Publish carries any pending change through, and surveys the network. One that only had to
+// add nodes is then over, so that the same command, given later, makes a new one.
+func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
+	c, err := o.Resume(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s, err := o.Survey(ctx)
+	if err != nil || c == nil || len(c.Joining) == 0 {
+		return s, err
+	}
+	if first := c.Joining[0]; c.Lost != nil || first.Role == roster.Certifier && !s.Ready[first.Name] {
+		return s, nil // a recovery or a handover has steps left
+	}
+	return s, o.forget()
 }
 
 func (o *Operator) adoptPending() error {
@@ -347,6 +365,9 @@ func (o *Operator) await(ctx context.Context, what string, shown func(*Survey) b
 			return err
 		case shown(survey):
 			crashPoint("shown")
+			if o.othersPending {
+				return nil
+			}
 			return o.forget()
 		}
 		o.Waiting("waiting for " + what)

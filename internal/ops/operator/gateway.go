@@ -20,23 +20,7 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 		return roster.Node{}, err
 	}
 	change, err := o.begin(ctx, fmt.Sprint("add a gateway on ", host.ClientNames()), func(d *draft, _ *Survey) error {
-		number := len(d.roster.Gateways())
-		if len(d.network.Gateways) > number {
-			return fmt.Errorf("%s lists %d gateways and the roster only %d: copy the newest %s beside it",
-				o.Path(config.NetworkFile), len(d.network.Gateways), number, config.RosterFile)
-		}
-		public, err := o.loadPublic()
-		if err != nil {
-			return err
-		}
-		if public.CA != o.Network.CA {
-			o.Say(fmt.Sprintf("the ca in %s was edited, and stays so: give the new gateway a %s and %s that clients trust",
-				o.publicPath(), config.TLSCertFile, config.TLSKeyFile))
-		}
-		d.Joining, d.clientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
-		d.site.SkipBusyPorts(3)
-		d.network.Gateways = append(slices.Clone(d.network.Gateways), d.site.ClientURL(d.clientNames[0]))
-		return d.enlist([]setup.Host{host})
+		return o.planGateway(d, host)
 	})
 	if err != nil {
 		return roster.Node{}, err
@@ -44,6 +28,26 @@ func (o *Operator) AddGateway(ctx context.Context, host setup.Host) (roster.Node
 	n := change.Joining[0]
 	err = o.await(ctx, n.Name+" to start", func(s *Survey) bool { return s.Ready[n.Name] })
 	return n, err
+}
+
+func (o *Operator) planGateway(d *draft, host setup.Host) error {
+	number := len(d.roster.Gateways())
+	if len(d.network.Gateways) > number {
+		return fmt.Errorf("%s lists %d gateways and the roster only %d: copy the newest %s beside it",
+			o.Path(config.NetworkFile), len(d.network.Gateways), number, config.RosterFile)
+	}
+	public, err := o.loadPublic()
+	if err != nil {
+		return err
+	}
+	if public.CA != o.Network.CA {
+		o.Say(fmt.Sprintf("the ca in %s was edited, and stays so: give the new gateway a %s and %s that clients trust",
+			o.publicPath(), config.TLSCertFile, config.TLSKeyFile))
+	}
+	d.Joining, d.clientNames = []roster.Node{roster.NewNode(roster.Gateway, 0, number)}, host.ClientNames()
+	d.site.SkipBusyPorts(3)
+	d.network.Gateways = append(slices.Clone(d.network.Gateways), d.site.ClientURL(d.clientNames[0]))
+	return d.enlist([]setup.Host{host})
 }
 
 // RemoveGateway shuts a gateway's key out, and takes its URL out of the network

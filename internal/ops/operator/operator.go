@@ -43,6 +43,8 @@ type Operator struct {
 	transport *transport.Transport
 	verifier  *proof.Verifier // the judge's
 	judge     *trust.Judge
+	// othersPending says that the pending change is another command's, as this one had nothing to change.
+	othersPending bool
 }
 
 // Open opens the operator's folder within root, the folder that init wrote.

@@ -134,11 +134,14 @@ func (o *Operator) listAllGateways(r *roster.Roster) error {
 	own := *o.Network
 	own.Gateways = slices.Clone(own.Gateways)
 	for _, n := range r.Gateways() {
-		if n.Index >= len(own.Gateways) {
-			own.Gateways = append(own.Gateways, setup.NewSite(o.Folder).UsualURL(n))
+		for len(own.Gateways) <= n.Index { // a number that r lacks gets no URL
+			own.Gateways = append(own.Gateways, "")
+		}
+		if own.Gateways[n.Index] == "" {
+			own.Gateways[n.Index] = setup.NewSite(o.Folder).UsualURL(n)
 		}
 	}
-	if len(own.Gateways) == len(o.Network.Gateways) {
+	if slices.Equal(own.Gateways, o.Network.Gateways) {
 		return nil
 	}
 	return o.keepNetwork(&own)

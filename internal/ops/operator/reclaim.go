@@ -52,6 +52,10 @@ func (f *findings) reclaim(trust config.Trust) *roster.Roster {
 		m.addGateways(held)
 	}
 	m.fillShards()
+	m.fillGaps(m.next.Gateways())
+	for seat := range roster.Seats {
+		m.fillGaps(m.next.Checkers(seat))
+	}
 	for _, held := range f.rosters {
 		m.addRestarts(held, f.latest.Cut)
 	}
@@ -160,11 +164,26 @@ func (m *merger) addReplica(n roster.Node, usurped bool) {
 func (m *merger) addGateways(held *roster.Roster) {
 	for _, n := range held.Gateways() {
 		if _, listed := m.next.Node(n.Name); !listed && n.Index < setup.MaxGateways {
-			removed := roster.NewNode(roster.Gateway, 0, n.Index)
-			removed.FormerKeys = []ed25519.PublicKey{unheldKey()}
-			m.next.Put(removed)
+			m.listAsRemoved(roster.NewNode(roster.Gateway, 0, n.Index))
 		}
 	}
+}
+
+// fillGaps lists as removed the numbers that others have used below the last of a group.
+func (m *merger) fillGaps(group []roster.Node) {
+	for _, later := range group {
+		for index := range later.Index {
+			n := roster.NewNode(later.Role, later.Shard, index)
+			if _, listed := m.next.Node(n.Name); !listed {
+				m.listAsRemoved(n)
+			}
+		}
+	}
+}
+
+func (m *merger) listAsRemoved(n roster.Node) {
+	n.FormerKeys = []ed25519.PublicKey{unheldKey()}
+	m.next.Put(n)
 }
 
 // addRestarts keeps the restarts that a certified cut has passed. A stranger's other ones never happen.

@@ -56,7 +56,7 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 	if err := o.switchKeys(); err != nil {
 		return nil, err
 	}
-	if err := o.handOut(); err != nil {
+	if err := o.handOut(ctx); err != nil {
 		return nil, err
 	}
 	crashPoint("handed-out")
@@ -67,7 +67,7 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 		}
 	}
 	crashPoint("taken-over")
-	if err := o.handOut(); err != nil { // to the gateways that were kept
+	if err := o.handOut(ctx); err != nil { // to the gateways that were kept
 		return nil, err
 	}
 	if _, err := o.Resume(ctx); err != nil {
@@ -175,7 +175,7 @@ func (o *Operator) switchKeys() error {
 
 // handOut writes what the new keys need into every folder that is here: the trust,
 // the authority, and the gateways' certificates.
-func (o *Operator) handOut() error {
+func (o *Operator) handOut(ctx context.Context) error {
 	own, err := o.own()
 	if err != nil {
 		return err
@@ -198,6 +198,9 @@ func (o *Operator) handOut() error {
 		return err
 	}
 	for _, n := range own.ServingGateways() {
+		if err := o.install(ctx, n, nil); err != nil { // if its addition was interrupted
+			return err
+		}
 		if !setup.NeedsCertificate(o.FolderOf(n), o.Network.CA) {
 			continue
 		}

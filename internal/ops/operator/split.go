@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
@@ -29,9 +31,14 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 		return SplitResult{}, err
 	}
 	var shard uint16
-	change, err := o.begin(ctx, fmt.Sprintf("split %d at %d", parent, first), func(d *draft, s *Survey) error {
+	request := fmt.Sprintf(splitRequest+"%d at %d", parent, first)
+	change, err := o.begin(ctx, request, func(d *draft, s *Survey) error {
+		unreported, err := o.unreported()
+		if err != nil {
+			return err
+		}
 		for _, earlier := range o.Roster.Splits {
-			if earlier.Parent == parent && earlier.First == first {
+			if earlier.Parent == parent && (earlier.First == first || earlier.Shard == unreported[request]) {
 				shard = earlier.Shard
 				return errDone
 			}
@@ -51,7 +58,23 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 		newReplicas := o.Roster.Replicas(shard)
 		return born && 2*s.countReady(newReplicas, "") > len(newReplicas)
 	})
-	return result, err
+	if err != nil {
+		return result, err
+	}
+	return result, o.editUnreported(func(shards map[string]uint16) {
+		maps.DeleteFunc(shards, func(_ string, made uint16) bool { return made == shard })
+	})
+}
+
+// splitRequest begins the Request of a split.
+const splitRequest = "split "
+
+// noteSplit remembers the pending change, if it is a split.
+func (o *Operator) noteSplit(c *Change) error {
+	if !strings.HasPrefix(c.Request, splitRequest) {
+		return nil
+	}
+	return o.editUnreported(func(shards map[string]uint16) { shards[c.Request] = c.Joining[0].Shard })
 }
 
 func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {

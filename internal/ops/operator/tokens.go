@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,15 +41,32 @@ func FindTokens(dir string) (*Tokens, error) {
 	case roster.Gateway:
 	case roster.Operator:
 		t.Remote = site.Spread()
-		for _, n := range f.Roster.ServingGateways() {
-			if folder := filepath.Join(filepath.Dir(f.Dir), site.Path(n)); config.Exists(folder) {
-				t.Copies = append(t.Copies, filepath.Join(folder, config.TokensFile))
-			}
+		for _, folder := range gatewayFolders(f) {
+			t.Copies = append(t.Copies, filepath.Join(folder, config.TokensFile))
 		}
 	default:
 		return nil, fmt.Errorf("%s is neither the folder that init wrote nor a gateway's", dir)
 	}
 	return t, nil
+}
+
+// gatewayFolders lists those that lie beside the operator's. It includes any whose gateway
+// a stranger has removed from the roster, since a rotation brings that one back.
+func gatewayFolders(operator *config.Folder) (folders []string) {
+	root, site := filepath.Dir(operator.Dir), setup.NewSite(operator)
+	for _, n := range operator.Roster.ServingGateways() {
+		if folder := filepath.Join(root, site.Path(n)); config.Exists(folder) {
+			folders = append(folders, folder)
+		}
+	}
+	for _, folder := range nodeFolders(root) {
+		n, _ := operator.Roster.Node(filepath.Base(folder))
+		network, err := proof.LoadNetwork(filepath.Join(folder, config.NetworkFile))
+		if n.Role == roster.Gateway && n.Removed() && err == nil && network.ID == operator.Network.ID {
+			folders = append(folders, folder)
+		}
+	}
+	return folders
 }
 
 // LoadAny loads the operator's folder within dir if there is one, and otherwise dir itself.
@@ -62,6 +80,27 @@ func LoadAny(dir string) (*config.Folder, error) {
 // Edit changes the master file and publishes it. It refuses if a copy has been
 // changed on its own, as publishing could then bring back a revoked token.
 func (t *Tokens) Edit(edit func(path string) error) error {
+	return t.alone(func() error {
+		if err := t.checkCopies(); err != nil {
+			return err
+		}
+		if err := edit(t.Master); err != nil {
+			return err
+		}
+		return t.writeCopies()
+	})
+}
+
+// alone runs a whole command under one lock. Otherwise the copies of an older master could be written last.
+func (t *Tokens) alone(command func() error) error {
+	lock, err := pidfile.Acquire(t.Master + "." + config.PIDFile)
+	if err != nil {
+		return fmt.Errorf("cannot change the tokens: %w", err)
+	}
+	return errors.Join(command(), lock.Release())
+}
+
+func (t *Tokens) checkCopies() error {
 	master, err := os.ReadFile(t.Master)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -71,10 +110,7 @@ func (t *Tokens) Edit(edit func(path string) error) error {
 			return fmt.Errorf("%s differs from %s: put what should hold in the second, then run `keelstone token publish`", path, t.Master)
 		}
 	}
-	if err := edit(t.Master); err != nil {
-		return err
-	}
-	return t.Publish()
+	return nil
 }
 
 // Open lets anyone use a local network that has no tokens.
@@ -86,12 +122,16 @@ func (t *Tokens) Open() error {
 }
 
 // Publish replaces each copy with the master file.
-func (t *Tokens) Publish() error {
+func (t *Tokens) Publish() error { return t.alone(t.writeCopies) }
+
+// writeCopies writes all that it can, so that one bad folder keeps a revocation from no other gateway.
+func (t *Tokens) writeCopies() error {
 	master, err := os.ReadFile(t.Master)
+	if err != nil {
+		return err
+	}
 	for _, path := range t.Copies {
-		if err == nil {
-			err = config.WriteFile(path, master, 0o600)
-		}
+		err = errors.Join(err, config.WriteFile(path, master, 0o600))
 	}
 	return err
 }

@@ -1,0 +1,74 @@
+package operator
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newNetworkFolder opens the operator's folder of a network that does not run.
+func newNetworkFolder(t *testing.T, options setup.Options) *Operator {
+	t.Helper()
+	options.Dir, options.BasePort, options.Shards, options.Replicas, options.Round = t.TempDir(), 9000, 1, 1, time.Second
+	options.Archive = t.TempDir()
+	_, err := setup.Init(t.Context(), options)
+	check(t, err)
+	o, err := Open(options.Dir)
+	check(t, err)
+	t.Cleanup(func() { check(t, o.Close()) })
+	return o
+}
+
+func TestARotationInstallsAPendingGatewayBeforeItRenewsItsCertificate(t *testing.T) {
+	host := setup.Host{Name: "a.test"}
+	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{host}})
+	d := o.newDraft("add a gateway")
+	check(t, o.planGateway(d, host))
+	check(t, o.commit(d))
+
+	check(t, o.stageKeys())
+	check(t, o.switchKeys())
+	check(t, o.handOut(t.Context()))
+	check(t, o.install(t.Context(), d.Joining[0], nil))
+	folder, err := config.Load(o.FolderOf(d.Joining[0]))
+	check(t, err)
+	if folder.OperatorKey != o.OperatorKey || setup.NeedsCertificate(folder.Dir, o.Network.CA) {
+		t.Fatal("the new gateway has the old keys")
+	}
+}
+
+func TestARotationFillsTheGapsThatOthersLeftAmongCheckers(t *testing.T) {
+	own := &roster.Roster{Version: 1, Nodes: withKeys(roster.Members(1, 3, 1))}
+	own.Put(withKeys([]roster.Node{roster.NewNode(roster.Checker, 3, 2)})[0])
+	f := &findings{own: own, rosters: []*roster.Roster{own}, genesis: proof.EvenCut(1)}
+	f.latest.Cut = f.genesis
+	next := f.reclaim(config.Trust{Key: proof.PublicKey(unheldKey())})
+	check(t, next.Check())
+	if serving := next.ServingCheckers(3); len(serving) != 1 || serving[0].Index != 2 {
+		t.Fatalf("seat 3 has the checkers %v", serving)
+	}
+}
+
+func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1})
+	own, third := o.Roster.Next(), roster.NewNode(roster.Gateway, 0, 2)
+	third.Key, third.Address = unheldKey(), "127.0.0.1:9101"
+	own.Remove(roster.GatewayName(0))
+	own.Put(third)
+	check(t, o.listAllGateways(own))
+	if urls := setup.URLsInUse(o.Network, own); !slices.Equal(urls, []string{"http://127.0.0.1:9100"}) {
+		t.Fatalf("clients get %q", urls)
+	}
+}
