@@ -50,7 +50,8 @@ func newPublishCommand() *cobra.Command {
 		Short: "Send the newest roster to every node",
 		Long: `Sends the newest signed roster to every node, and says which did not take it. The
 commands that change the roster do this themselves, and nodes pass it on, so this
-is for checking, and for finishing a change that was interrupted.`,
+is for checking, and for finishing a change that was interrupted. After that, the
+same move or gateway add is a new one.`,
 		Example: `  keelstone roster publish --dir net`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd, publish) },
 	}
