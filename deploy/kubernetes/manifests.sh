@@ -3,7 +3,7 @@
 #
 #   manifests.sh IMAGE FOLDER... | kubectl apply --server-side -n NAMESPACE -f -
 #
-# MEMORY (8Gi), CPU (2) and DISK (200Gi for a replica, 2Gi otherwise) size the nodes.
+# MEMORY (8Gi), CPU (2) and DISK (200Gi for a replica, 2Gi for a gateway, 100Gi otherwise) size the nodes.
 # docs/operating.md says how to make the folders.
 set -euo pipefail
 here=$(dirname "$0")
@@ -49,6 +49,7 @@ for folder; do
 	node=$(setting name)
 	group=${node%-*} disk=2Gi
 	[[ $node != aggregator-* ]] || disk=200Gi
+	[[ $node != certifier-* && $node != checker-* ]] || disk=100Gi
 	secret
 	fill node.yaml
 	[[ $node != gateway-* ]] || fill gateway.yaml

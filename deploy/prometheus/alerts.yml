@@ -269,12 +269,12 @@ groups:
         annotations:
           summary: "Spends that wait for the archive fill {{ $value | humanizePercentage }} of a checker's room."
           runbook: docs/runbook.md#keelstonelastsecondsfilling
-      - alert: KeelstoneLastSecondsForgotten
+      - alert: KeelstoneLastSecondsFull
         expr: max by (network) (keelstone_certifier_kept_short_shards) > 0
         labels: {severity: page}
         annotations:
-          summary: "Checkers have forgotten spends that the archive lacks."
-          runbook: docs/runbook.md#keelstonelastsecondsforgotten
+          summary: "A certifier or checker has no room to keep more spends for the archive."
+          runbook: docs/runbook.md#keelstonelastsecondsfull
       - alert: KeelstoneArchiveErrors
         expr: increase(keelstone_aggregator_archive_errors_total[5m]) > 0
         for: 15m

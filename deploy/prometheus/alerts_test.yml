@@ -159,7 +159,7 @@ tests:
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="KeelstoneLastSecondsFilling",network="lagging"}', value: 1}
-          - {labels: '{alertname="KeelstoneLastSecondsForgotten",network="full"}', value: 1}
+          - {labels: '{alertname="KeelstoneLastSecondsFull",network="full"}', value: 1}
 
   - name: strangers at the peer port set off nothing, and another release and a slow peer do
     interval: 1m

@@ -4,6 +4,7 @@
 //
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
+//   - No round gets a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until four peers have said what they
 //     know. State that parity cannot correct is lost state.
 //
@@ -55,7 +56,7 @@ type Certifier struct {
 	checker  *check.Checker
 	crew     *crew.Crew
 	catchUp  catchUp
-	recent   kept.Rounds
+	recent   *kept.Rounds
 
 	latest    *chain.Round  // nil until a round after the genesis is known
 	undecided []chain.Round // later ones, which wait for something to vouch for them
@@ -73,11 +74,18 @@ func Start(env loop.Env, cfg Config) (*Certifier, error) {
 	}
 	env.Loop, env.FS = withLies(env.Loop), disk.Guard(env.FS, env.Log)
 	c := &Certifier{env: env, cfg: cfg, trust: trust.ForNode(env)}
-	c.checker, c.crew = check.Start(env, cfg.Check), crew.Start(env, cfg.Checkers)
+	var err error
+	c.checker, err = check.Start(env, cfg.Check)
+	if err == nil {
+		c.recent, err = kept.OpenRounds(env)
+	}
+	if err != nil {
+		return nil, err
+	}
+	c.crew = crew.Start(env, cfg.Checkers)
 	if err := c.load(); err != nil {
 		return nil, err
 	}
-	var err error
 	c.registry, err = fence.OpenRegistry(env)
 	if err != nil {
 		return nil, errors.Join(err, c.store.close())
@@ -110,7 +118,9 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Echo:
 		if from.Role == roster.Aggregator {
-			c.env.Send(from.Name, c.crew.Answer(from, m))
+			answer := c.crew.Answer(from, m)
+			answer.Full = answer.Full || answer.Checker == c.env.Name && c.checker.Short(from.Shard)
+			c.env.Send(from.Name, answer)
 		}
 	case *check.Report, *wire.Disconnected:
 		c.crew.Handle(from, m)
@@ -129,7 +139,10 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	case *wire.Latest:
 		c.onLatest(from, m)
 	case *wire.RoundsRequest:
-		c.recent.Serve(c.env, from, m)
+		c.recent.Serve(from, m)
+	case *wire.Archived:
+		c.recent.Hear(from, m)
+		c.checker.Handle(from, m)
 	case *Inquiry:
 		c.onInquiry(from, m)
 	case *Knowledge:
@@ -177,6 +190,7 @@ func (c *Certifier) enterEpoch() {
 // briefChecker follows every change of the epoch, of readiness, or of the settled or the newest round.
 func (c *Certifier) briefChecker() {
 	brief := check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.Ready(), Settled: c.settled.Header.Round, Cut: c.settled.Cut}
+	brief.Certified = c.latestRound().Header.Round
 	c.checker.Brief(brief)
 	c.crew.Follow(brief, c.latestRound().Block)
 }

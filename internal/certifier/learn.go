@@ -6,7 +6,6 @@ import (
 	"log/slog"
 	"slices"
 
-	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/trust"
@@ -46,6 +45,17 @@ func (c *Certifier) learnRound(round *chain.Round) error {
 	return errs[len(errs)-1]
 }
 
+// keepAnyway keeps a round that a lock stands on, also if it came after a later one or
+// is not believed yet. Whoever asks for it judges it.
+func (c *Certifier) keepAnyway(round chain.Round) {
+	if c.recent.Has(round.Header.Round) || round.Check() != nil {
+		return
+	}
+	if _, err := c.trust.Votes(round.Checkpoint()); err == nil {
+		c.recent.Keep(round)
+	}
+}
+
 // sift takes the rounds that are believed, and keeps those that may still be.
 func (c *Certifier) sift(rounds []chain.Round) []error {
 	errs := c.trust.Sift(rounds, nil)
@@ -53,7 +63,7 @@ func (c *Certifier) sift(rounds []chain.Round) []error {
 	for i, round := range rounds {
 		if errs[i] == nil && round.Header.Round > c.latestRound().Header.Round {
 			c.latest = &round
-			c.recent.Add(c.env.Roster(), round)
+			c.recent.Add(round)
 			latestRound.Set(float64(round.Header.Round))
 			c.settle(round.Block)
 			c.briefChecker()
@@ -95,7 +105,8 @@ func (c *Certifier) followEpoch() {
 	}
 	if _, err := c.trust.Votes(c.latestRound().Checkpoint()); err != nil {
 		// Retired keys signed it, while even this certifier's roster was too old to show that.
-		c.latest, c.settled, c.recent = nil, chain.Block{}, kept.Rounds{}
+		c.latest, c.settled = nil, chain.Block{}
+		c.recent.Distrust()
 	}
 	c.enterEpoch()
 	c.store.newEpoch = true

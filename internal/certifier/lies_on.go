@@ -89,7 +89,7 @@ func (c *Certifier) lie(from roster.Node, m any) bool {
 	case *ballot.Commit:
 		answer = func() any {
 			signatures := c.signatures(epoch.CommitStatements(m.Open.Ballot, &m.Prepared))
-			return &ballot.CommitVote{Reply: c.reply(&m.Open), Round: m.Prepared.Block.Header.Round, Signatures: signatures}
+			return &ballot.CommitVote{Reply: c.reply(&m.Open), Round: m.Prepared.Block.Header.Round, Signatures: signatures, Kept: m.Prepared.Block.Header.Round}
 		}
 	}
 	if answer == nil || !fault.Active("certifier.sign-anything") {

@@ -143,7 +143,16 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 
 func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
 	for _, round := range m.Certified[:min(len(m.Certified), maxHeld)] {
-		_ = c.learnRound(&round) // the vote does not rest on it
+		_ = c.learnRound(&round) // the vote rests on the lock, and not on believing this
+		c.keepAnyway(round)
+	}
+	// The new lock leaves out the rounds that are certified, so they go to the disk first.
+	c.recent.WhenSaved(func() { c.commit(from, m) })
+}
+
+func (c *Certifier) commit(from roster.Node, m *ballot.Commit) {
+	if c.store.closed {
+		return
 	}
 	heeded := c.heed(from, &m.Open)
 	if !heeded {
@@ -159,8 +168,12 @@ func (c *Certifier) onCommit(from roster.Node, m *ballot.Commit) {
 		c.refuse(round, err)
 		return
 	}
+	var kept uint64
+	for _, certified := range m.Certified {
+		kept = max(kept, certified.Header.Round)
+	}
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		return &ballot.CommitVote{Reply: r, Round: round, Signatures: s}
+		return &ballot.CommitVote{Reply: r, Round: round, Signatures: s, Kept: kept}
 	})
 	c.settle(m.Prepared.Block)
 }

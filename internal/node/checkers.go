@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/certifier/check"
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 )
 
@@ -34,7 +36,7 @@ func keepReading[T any](life context.Context, n *node, read func() (T, error)) f
 	return func() T { return *newest.Load() }
 }
 
-// ungated is a checker in the place of a gate. It stores nothing, so there is nothing to vouch for.
+// ungated is a checker in the place of a gate. It has no votes or rounds, so there is nothing to vouch for.
 type ungated struct{ *check.Remote }
 
 func (u ungated) Logic() loop.Handler { return u.Remote }
@@ -42,10 +44,15 @@ func (u ungated) Held() string        { return "" }
 
 func (n *node) startChecker(life context.Context, env loop.Env) gate {
 	key := keepReading(life, n, n.folder.AttestKey)
-	return ungated{check.StartRemote(env, n.checkConfig(), key)}
+	var remote *check.Remote
+	err := os.MkdirAll(n.folder.Path(config.DataDir), 0o700)
+	if err == nil {
+		remote, err = check.StartRemote(env, n.checkConfig(), key)
+	}
+	if err != nil {
+		n.fail(err)
+	}
+	return ungated{remote}
 }
 
-// checkConfig is the same for a checker and for a certifier that checks for itself.
-func (n *node) checkConfig() check.Config {
-	return check.Config{KeptBytes: keptBytes(n.folder.Self(), n.rosters.current())}
-}
+func (n *node) checkConfig() check.Config { return check.Config{} }

@@ -36,6 +36,7 @@ type attempt struct {
 	beaten  [proof.CommitteeSize]proof.Ballot // the higher ballot that each says it has promised
 	clocks  [proof.CommitteeSize]int64        // each certifier's clock in ms, less Elapsed
 	approve [proof.CommitteeSize]proof.Hash
+	kept    [proof.CommitteeSize]uint64 // see ballot.CommitVote
 	honours [proof.CommitteeSize][]roster.Restart
 }
 

@@ -27,6 +27,7 @@ type sealedRound struct {
 
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
+	commit       *ballot.Commit
 	commitVotes  *ballot.Tally
 }
 
@@ -138,10 +139,27 @@ func (s *Sequencer) commit(r *sealedRound) {
 	a := s.attempt
 	r.since = s.env.Elapsed()
 	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
-	m := ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
-	m.Certified = s.recent
-	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendExcept(r.commitVotes.Voted, m) })
+	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
+	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendCommit(r) })
 	fault.Point("sequencer.kill.committing")
+}
+
+func (s *Sequencer) sendCommit(r *sealedRound) {
+	m := *r.commit
+	m.Certified = s.recent
+	s.sendExcept(r.commitVotes.Voted&s.keepers(), &m)
+}
+
+// keepers returns the seats that have the latest certificate on their disks, or all if there is
+// no archive. The next is shown to nobody until five do. Whoever kept that one alone, through
+// the loss of shard 0, would leave a round whose certificate nobody has or can make again.
+func (s *Sequencer) keepers() (seats ballot.Seats) {
+	for seat, kept := range s.attempt.kept {
+		if kept >= s.latest.Header.Round || s.env.Roster().Archive == "" {
+			seats.Add(seat)
+		}
+	}
+	return seats
 }
 
 func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
@@ -149,10 +167,11 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 	if r == nil || r.commitVotes == nil {
 		return
 	}
+	a.kept[from.Index] = max(a.kept[from.Index], m.Kept)
 	if err := r.commitVotes.Add(from.Index, m.Signatures); err != nil {
 		s.badReply(from, err)
 	}
-	if !r.commitVotes.Voted.Quorum() {
+	if !r.commitVotes.Voted.Quorum() || !s.keepers().Quorum() {
 		return
 	}
 	s.endPhase(r, "commit")
@@ -162,12 +181,17 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 		return
 	}
 	s.failures, a.refused = 0, 0
-	for s.attempt == a && s.latest.Header.Round < r.round() {
+	for s.attempt == a && s.latest.Header.Round < r.round() && s.keepers().Quorum() {
 		oldest := a.sealed[0]
 		a.sealed = a.sealed[1:]
 		votes := r.commitVotes.Votes(len(r.prepared.Ancestors) - int(r.round()-oldest.round()))
 		s.observe("total", oldest.closed)
 		s.certify(chain.Round{Block: oldest.block, Next: oldest.next, Certificate: proof.Certificate{Ballot: a.open.Ballot, Votes: votes}})
+	}
+	for _, later := range a.sealed {
+		if s.attempt == a && later.commit != nil && !s.keepers().Quorum() {
+			s.sendCommit(later)
+		}
 	}
 	s.closeIfDue()
 }

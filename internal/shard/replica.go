@@ -81,8 +81,6 @@ type Replica struct {
 
 	hindrance string // why it could not serve as leader, at the last pulse
 
-	archivedTold uint64 // the round that the checkers last heard the archive has reached
-
 	loading
 
 	// A replica follows, or is elected and still reading its log, or has a term.

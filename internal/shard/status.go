@@ -48,8 +48,7 @@ func (r *Replica) LogReach() (first, archived uint64) {
 	return first, r.archiver.LogIndex()
 }
 
-// announce gives the status to the metrics and the gateways. A leader also tells
-// the checkers what they need keep no longer.
+// announce gives the status to the metrics and the gateways.
 func (r *Replica) announce() {
 	s := r.Status()
 	meters.Round.Set(float64(s.Round))
@@ -62,8 +61,4 @@ func (r *Replica) announce() {
 		meters.Leader.Set(1)
 	}
 	loop.Broadcast(r.env, r.env.Roster().Gateways(), &s)
-	if s.Leader && s.Archived.Round > r.archivedTold {
-		r.archivedTold = s.Archived.Round
-		loop.Broadcast(r.env, r.env.Roster().Attesters(), &s.Archived)
-	}
 }

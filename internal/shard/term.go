@@ -45,7 +45,7 @@ func (r *Replica) beginTerm() {
 	})
 	t.admitter = admit.Start(r.env, admit.Config{
 		Ledger: r.ledger, Log: r.log, Prover: r.prover, Outlet: r.outlet, Flow: t.flow,
-		Sealed: r.calendar.Sealed, Paused: r.paused, Strained: r.strained, Marked: t.proposer.SendAhead,
+		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained, Marked: t.proposer.SendAhead,
 	})
 	r.term = t
 	r.env.Log.Info("leading", "term", r.elected, "round", r.ledger.Round(), "pending", t.admitter.Pending())

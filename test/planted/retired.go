@@ -28,7 +28,7 @@ var retiredKeyBugs = []bug{
 		by("internal/consensus/rounds", "TestANewReplicaCrossesALongFinishedEpochAndStoresNoForgery"),
 	plant("archive-gives-no-path", "internal/shard/restore/rounds.go", `if !r.cfg.Rounds.Judge().NeedsTie(from.Checkpoint()) {`, `if true {`).
 		by("internal/shard/restore", "TestTheArchiveAloneGivesALongFinishedEpoch"),
-	plant("certifier-gives-no-path", "internal/certifier/check/kept/rounds.go", `count > 0 && first+count < len(k.list)`, `false`).
+	plant("certifier-gives-no-path", "internal/certifier/check/kept/serve_rounds.go", `n > 0 && reply.Rounds[n-1].Header.Round < r.newest.Header.Round`, `false`).
 		by("internal/shard/restore", "TestTheCertifiersAloneGiveALongFinishedEpoch"),
 	plant("rescue-takes-untied-batch", "internal/ops/rescue/rounds.go", `round.Header == last.Header || `, `true || `).
 		by("internal/ops/rescue", "TestNoBatchIsTakenFromAnArchiveThatRetiredKeysForged"),

@@ -141,8 +141,9 @@ type shift struct {
 func (c *checker) boot(env loop.Env) (loop.Handler, error) {
 	s := &shift{Loop: env.Loop, c: c}
 	env.Loop, c.status, c.licence = s, wire.Status{}, nil
-	s.node = check.StartRemote(env, check.Config{Workers: 2}, func() ed25519.PrivateKey { return c.attests })
-	return s, nil
+	var err error
+	s.node, err = check.StartRemote(env, check.Config{Workers: 2}, func() ed25519.PrivateKey { return c.attests })
+	return s, err
 }
 
 // Handle implements loop.Handler.

@@ -124,7 +124,7 @@ func (l *life) assent(message any) any {
 		return &ballot.PrepareVote{Reply: reply, Round: header.Round, Signature: sign(epoch.PrepareStatement(reply.Ballot, header))}
 	case *ballot.Commit:
 		epoch, reply := under(&m.Open)
-		vote := &ballot.CommitVote{Reply: reply, Round: m.Prepared.Block.Header.Round}
+		vote := &ballot.CommitVote{Reply: reply, Round: m.Prepared.Block.Header.Round, Kept: m.Prepared.Block.Header.Round}
 		for _, statement := range epoch.CommitStatements(reply.Ballot, &m.Prepared) {
 			vote.Signatures = append(vote.Signatures, sign(statement))
 		}

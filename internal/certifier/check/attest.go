@@ -29,14 +29,14 @@ func (c *Checker) onQuery(leader roster.Node, step wire.StepID) {
 	}
 	gap := 0
 	if b := s.find(step); b != nil {
-		if int(step.Step) < b.step() {
+		if int(step.Step) < b.saved() {
 			c.attest(leader.Name, step, b.facts[step.Step])
 			return
 		}
 		gap = b.firstGap()
 	}
 	if gap > int(step.Step) {
-		return // it has all come, and waits for entries or workers
+		return // it has all come, and waits for entries, workers or the disk
 	}
 	if s.wanted != step.Round {
 		s.wanted, s.quietSince = step.Round, now

@@ -31,7 +31,11 @@ type build struct {
 	unchecked int           // subtrees that no checked part of the next step covers
 	tree      *witness.Round
 	added     int
-	kept      *kept.Slice // outlives the build
+
+	// With an archive, a step is attested only once its spends are on the disk.
+	keeps   bool
+	spends  [][]byte    // of the next step's checked parts
+	unsaved []kept.Step // the last of the checked steps
 }
 
 // arrivals is what has come of one step.
@@ -51,6 +55,9 @@ func (b *build) subtrees() int { return int(b.id.Last-b.id.First) + 1 }
 
 // step is the number of the step that is being checked.
 func (b *build) step() int { return len(b.facts) }
+
+// saved is the number of steps that may be attested.
+func (b *build) saved() int { return len(b.facts) - len(b.unsaved) }
 
 // lacks reports whether a part is new.
 func (b *build) lacks(m *wire.SlicePart) bool {
@@ -81,11 +88,14 @@ func (b *build) endStep(shard uint16) (began time.Duration) {
 	began = b.steps[b.step()].began
 	delete(b.steps, b.step())
 	b.unchecked = b.subtrees()
-	b.facts = append(b.facts, attest.Fact{
+	step := kept.Step{Spends: b.spends, Fact: attest.Fact{
 		Round: b.id.Round, Shard: shard, First: first, Last: b.id.Last, Added: uint64(b.added),
 		Before: attest.Digest(b.tree.Before[first:end]), After: attest.Digest(b.tree.After[first:end]),
-	})
-	b.kept.EndStep(b.facts[len(b.facts)-1])
+	}}
+	if b.step() > 0 {
+		step.From = b.facts[b.step()-1]
+	}
+	b.facts, b.unsaved, b.spends = append(b.facts, step.Fact), append(b.unsaved, step), nil
 	return began
 }
 

@@ -1,9 +1,10 @@
 // Package check is the half of a seat that checks slices and attests them, inside
-// the voter's process or as a [Remote] one. It holds no tree and keeps nothing on
-// disk. It hears from its voter only by a [Brief], and attestations go to the shard's leader.
+// the voter's process or as a [Remote] one. It holds no tree.
+// It hears from its voter only by a [Brief], and attestations go to the shard's leader.
 //
 // Invariants:
 //   - A leaf can only come from a spend whose signature this checker checked.
+//   - On a network with an archive, nothing is attested until its spends are synced.
 //   - Memory is bounded for each shard, whatever its replicas send.
 package check
 
@@ -38,8 +39,6 @@ type Config struct {
 	Workers int
 	// SpendBytes and WitnessBytes bound the memory that one shard can take.
 	SpendBytes, WitnessBytes int
-	// KeptBytes bounds the attested spends, of all shards, that wait for the archive.
-	KeptBytes int
 }
 
 // Brief is all that a checker knows of the rounds.
@@ -49,13 +48,13 @@ type Brief struct {
 	Attesting bool
 	// Nothing up to the Settled round, whose cut is Cut, needs checking any more.
 	// It may go back, since a new ballot may build a prepared round again.
-	Settled uint64
-	Cut     proof.Cut
+	Settled   uint64
+	Cut       proof.Cut
+	Certified uint64
 
 	// The rest is for a checker outside the voter's process. It has no Licence until it is approved.
-	Licence   *wire.Licence
-	Shards    []uint16 // those that the licence is for
-	Certified uint64
+	Licence *wire.Licence
+	Shards  []uint16 // those that the licence is for
 }
 
 // Checker turns what the shards send into attestations. It lives on the loop.
@@ -86,14 +85,18 @@ type shard struct {
 }
 
 // Start returns a checker that attests nothing until it is briefed.
-func Start(env loop.Env, cfg Config) *Checker {
+func Start(env loop.Env, cfg Config) (*Checker, error) {
 	// One processor is left for the loop, so that votes never queue behind checks.
 	cfg.Workers = cmp.Or(cfg.Workers, min(max(runtime.GOMAXPROCS(0)-1, 1), maxWorkers))
 	cfg.SpendBytes = cmp.Or(cfg.SpendBytes, DefaultSpendBytes)
 	cfg.WitnessBytes = cmp.Or(cfg.WitnessBytes, DefaultWitnessBytes)
-	c := &Checker{env: env, cfg: cfg, kept: kept.New(env, cfg.KeptBytes)}
+	store, err := kept.OpenSlices(env)
+	if err != nil {
+		return nil, err
+	}
+	c := &Checker{env: env, cfg: cfg, kept: store}
 	loop.Every(env, tickEvery, c.tick)
-	return c
+	return c, nil
 }
 
 // Handle implements loop.Handler.
@@ -155,9 +158,11 @@ func (c *Checker) forgetSettled(s *shard) {
 }
 
 func (c *Checker) tick() {
+	c.kept.Tick()
 	for _, s := range c.shards {
 		s.flush()
 		c.askForEntries(s)
+		c.keep(s)
 	}
 	c.pump()
 }

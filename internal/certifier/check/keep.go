@@ -1,17 +1,57 @@
 package check
 
-import "keelstone.example/keelstone/internal/certifier/check/kept"
+import (
+	"slices"
+	"time"
 
-// keep has a checked part's spends kept until the archive has them.
-func (b *build) keep(p *part, entries []*entry) {
-	if b.kept == nil {
-		return
+	"keelstone.example/keelstone/internal/certifier/check/kept"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// Horizon is how far past the newest certified round a seat attests: about a minute, and
+// well beyond the furthest round that a leader may be at work on. Without it, a lying
+// replica could fill its shard's room with rounds that no archive will ever reach.
+func Horizon(roundLength time.Duration) uint64 { return max(uint64(time.Minute/roundLength), 16) }
+
+// signedSpends is for a job. It copies out the spends of a part that has passed its check.
+func signedSpends(m *wire.SlicePart, entries []*entry) []byte {
+	spends := make([][]byte, len(m.Refs)/wire.RefSize)
+	for i := range spends {
+		index, slot := m.Ref(i)
+		spends[i] = entries[index-m.Base].signed[slot]
 	}
-	signed := make([]*kept.Entry, len(entries))
-	for offset, e := range entries {
-		if e != nil {
-			signed[offset] = e.signed
-		}
-	}
-	b.kept.AddPart(p.Refs, signed)
+	return slices.Concat(spends...)
 }
+
+// keep has a shard's checked steps synced, one write at a time, and attests each once it is.
+func (c *Checker) keep(s *shard) {
+	for _, b := range s.builds {
+		for len(b.unsaved) > 0 && len(b.unsaved[0].Spends) == 0 {
+			c.attestSaved(b, 1)
+		}
+		inReach := b.id.Round <= c.brief.Certified+Horizon(c.env.Network.RoundLength)
+		if len(b.unsaved) == 0 || !inReach || !c.kept.Takes(s.id) {
+			continue
+		}
+		count := len(b.unsaved)
+		c.kept.Save(slices.DeleteFunc(slices.Clone(b.unsaved), func(step kept.Step) bool { return len(step.Spends) == 0 }), func(saved bool) {
+			if saved {
+				c.attestSaved(b, count)
+			}
+			c.keep(s)
+		})
+	}
+}
+
+// attestSaved attests a build's oldest unsaved steps, which are on the disk now or need not be.
+func (c *Checker) attestSaved(b *build, count int) {
+	for range count {
+		step := b.id
+		step.Step, b.unsaved[0] = uint8(b.saved()), kept.Step{}
+		b.unsaved = b.unsaved[1:]
+		c.attest(b.leader, step, b.facts[step.Step])
+	}
+}
+
+// Short reports whether a shard should take no new spends, as this checker has little room to keep them.
+func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) }

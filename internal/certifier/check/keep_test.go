@@ -1,12 +1,15 @@
 package check
 
 import (
+	"errors"
 	"maps"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -52,44 +55,169 @@ func (r *rig) wantForgotten(s slice) {
 	}
 }
 
+// archived is what a replica says once the rig's archive has a round.
+func archived(round uint64) *wire.Archived {
+	return &wire.Archived{Place: "somewhere", Round: round, Based: true}
+}
+
+// losePower starts the checker again on what its disk has kept.
+func (r *rig) losePower() {
+	r.Node(subject).Crash()
+	r.Node(subject).Restart()
+	r.Run(beat)
+	r.subject().Brief(r.brief)
+}
+
 func TestEveryAttestedStepIsKeptUntilItIsArchived(t *testing.T) {
 	defer func(old int) { kept.PageSpends = old }(kept.PageSpends)
 	kept.PageSpends = 7
 	r := newArchivingRig(t, Config{})
 	a, b, c := r.entry(0, 1, 20), r.entry(0, 2, 11), r.entry(0, 3, 5)
-	first := r.deliver(r.stepsOn(nil, 0, []*wire.Ahead{a}, []*wire.Ahead{b}))
+	first := r.deliver(r.stepsOn(nil, 0, []*wire.Ahead{a}, nil, []*wire.Ahead{b}))
+	r.wantAttested(first)
 	again := r.deliver(r.slice(0, a, c)) // the leader has given up on the first, which may be locked all the same
 	r.settle()
-	r.send(shard1, &wire.Archived{Round: 1})
+	r.losePower()
 	r.wantKept(first, 0, a)
-	r.wantKept(first, 1, a, b)
+	r.wantKept(first, 2, a, b)
 	r.wantKept(again, 0, a, c)
 
-	r.send(follower, &wire.Archived{Round: 1})
+	r.send(shard0, archived(100))
+	r.send(follower, archived(100))
 	r.wantForgotten(first)
 	r.wantForgotten(again)
+	if files := r.Node(subject).Disk.Files(); len(files) > 0 {
+		t.Fatalf("these are left: %v", files)
+	}
 }
 
-func TestNothingIsKeptWithoutAnArchive(t *testing.T) {
+func TestOnlyMostReplicasWordOfTheRostersArchiveFreesASlice(t *testing.T) {
+	for name, second := range map[string]func(*rig){
+		"one replica, twice":      func(r *rig) { r.send(shard0, archived(100)) },
+		"another shard's replica": func(r *rig) { r.send(shard1, archived(100)) },
+		"an earlier round":        func(r *rig) { r.send(follower, archived(0)) },
+		"another place":           func(r *rig) { r.send(follower, &wire.Archived{Place: "elsewhere", Round: 100, Based: true}) },
+		"an archive with no base": func(r *rig) { r.send(follower, &wire.Archived{Place: "somewhere", Round: 100}) },
+		"an archive that has moved": func(r *rig) {
+			r.Roster.Archive = "elsewhere"
+			r.send(follower, &wire.Archived{Place: "elsewhere", Round: 100, Based: true})
+		},
+		"a replica that has moved": func(r *rig) {
+			r.Rekey(shard0)
+			r.send(follower, archived(100))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newArchivingRig(t, Config{})
+			s := r.deliver(r.slice(0, r.entry(0, 1, 5)))
+			r.send(shard0, archived(100))
+			second(r)
+			r.wantKept(s, 0, s.entries...)
+		})
+	}
+}
+
+func TestNoStepIsAttestedBeforeItIsSynced(t *testing.T) {
+	r := newArchivingRig(t, Config{})
+	r.Node(subject).Disk.FailSyncs(true)
+	r.wantUnattested(r.deliver(r.slice(0, r.entry(0, 1, 5))))
+	if !errors.Is(r.Err(), disk.ErrInjected) {
+		t.Fatalf("the checker goes on after a failed sync: %v", r.Err())
+	}
+}
+
+func TestAFullDiskPutsOffTheAttestation(t *testing.T) {
+	r := newArchivingRig(t, Config{})
+	r.Node(subject).Disk.SetHook(func(op disk.Op, _ string) error {
+		if op == disk.OpWrite {
+			return disk.ErrFull
+		}
+		return nil
+	})
+	s := r.deliver(r.slice(0, r.entry(0, 1, 5)))
+	r.query(s)
+	r.wantUnattested(s)
+	if !r.subject().Short(0) {
+		t.Error("the shard is not told to refuse spends")
+	}
+	r.Node(subject).Disk.SetHook(nil)
+	r.Run(2 * time.Second)
+	r.wantAttested(s)
+	r.losePower()
+	r.wantKept(s, 0, s.entries...)
+}
+
+func TestAShardWithNoRoomIsNotAttestedAndLosesNothing(t *testing.T) {
+	r := newArchivingRig(t, Config{})
+	first := r.deliver(r.slice(0, r.entry(0, 1, 100)))
+	r.wantAttested(first)
+	r.settle(first)
+	r.Node(subject).Disk.SetFree(16<<20 + 50*proof.SpendSize)
+	r.Run(2 * tickEvery)
+	second := r.deliver(r.slice(0, r.entry(0, 2, 5)))
+	r.wantUnattested(second)
+	r.wantAttested(r.deliver(r.slice(1, r.entry(1, 1, 5))))
+	if got := r.handed(first, 0); len(got) != 100 {
+		t.Fatalf("%d of 100 spends are kept", len(got))
+	}
+
+	r.send(shard0, archived(100))
+	r.send(follower, archived(100))
+	r.Run(2 * tickEvery)
+	r.wantAttested(second)
+}
+
+func TestARoundThatNoArchiveWillSoonReachTakesNoRoom(t *testing.T) {
+	r := newArchivingRig(t, Config{})
+	r.brief.Settled = 1 << 40
+	r.wantUnattested(r.deliver(r.slice(0, r.entry(0, 1, 5))))
+	if files := r.Node(subject).Disk.Files(); len(files) > 0 {
+		t.Fatalf("it has written %v", files)
+	}
+}
+
+func TestADamagedCopyOfAStepHidesNoOther(t *testing.T) {
+	for spoiled := range 2 {
+		r := newArchivingRig(t, Config{})
+		a := r.entry(0, 1, 20)
+		s := r.deliver(r.slice(0, a))
+		r.losePower()
+		r.deliver(r.slice(0, a))
+		files := r.Node(subject).Disk
+		if err := files.FlipBit(files.Files()[spoiled], 8*10*proof.SpendSize); err != nil {
+			t.Fatal(err)
+		}
+		r.wantKept(s, 0, a)
+	}
+}
+
+func TestAFailedReadGivesNoAnswerAndDeletesNothing(t *testing.T) {
+	r := newArchivingRig(t, Config{})
+	s := r.deliver(r.slice(0, r.entry(0, 1, 5)))
+	r.Node(subject).Disk.SetHook(func(op disk.Op, _ string) error {
+		if op == disk.OpRead {
+			return disk.ErrInjected
+		}
+		return nil
+	})
+	r.send(roster.OperatorName, &kept.Request{Round: 1, Before: s.Facts[0].Before, After: s.Facts[0].After})
+	wantNo[kept.Page](r)
+	r.losePower()
+	r.Node(subject).Disk.SetHook(nil)
+	r.wantKept(s, 0, s.entries...)
+}
+
+func TestWithoutAnArchiveNothingMoreIsKept(t *testing.T) {
 	r := newArchivingRig(t, Config{})
 	before := r.deliver(r.slice(0, r.entry(0, 1, 5)))
 	r.settle()
 	r.Roster.Archive = ""
-	r.wantForgotten(r.deliver(r.slice(0, r.entry(0, 2, 5))))
-	r.wantForgotten(before)
-}
+	after := r.deliver(r.slice(0, r.entry(0, 2, 5)))
+	r.wantAttested(after)
+	r.wantForgotten(after)
+	r.wantKept(before, 0, before.entries...) // its shard may be lost
 
-func TestTheLargestShardForgetsItsOldestSliceAtTheBound(t *testing.T) {
-	r := newArchivingRig(t, Config{KeptBytes: 500 * proof.SpendSize})
-	quiet := r.entry(1, 1, 10)
-	ofDeadShard := r.deliver(r.slice(1, quiet))
-	var busy []slice
-	for index := range uint64(8) {
-		busy = append(busy, r.deliver(r.slice(0, r.entry(0, index+1, 100))))
-		r.settle()
-	}
-	r.wantKept(ofDeadShard, 0, quiet)
-	r.wantKept(busy[7], 0, busy[7].entries...)
-	r.wantKept(busy[5], 0, busy[5].entries...)
-	r.wantForgotten(busy[2])
+	r.send(shard0, &wire.Archived{Round: 100, Based: true})
+	r.send(follower, &wire.Archived{Round: 100, Based: true})
+	r.wantForgotten(before)
 }

@@ -2,11 +2,13 @@ package check
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -25,7 +27,10 @@ const (
 )
 
 // Report tells a voter that one of its checkers is alive, and which key it attests with.
-type Report struct{ Key proof.PublicKey }
+type Report struct {
+	Key   proof.PublicKey
+	Short []uint16 // those of its shards that it has little room for
+}
 
 // Remote is a checker in a process of its own. Its methods are called on the loop.
 type Remote struct {
@@ -38,14 +43,18 @@ type Remote struct {
 // StartRemote starts a checker that is briefed over the network. key returns the key
 // that it attests with, or nil while it has none. That is not the node's key, which
 // the network's operator made.
-func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) *Remote {
+func StartRemote(env loop.Env, cfg Config, key func() ed25519.PrivateKey) (*Remote, error) {
 	self, _ := env.Roster().Node(env.Name)
-	env.Loop, env.Key = withLies(env.Loop), nil
-	r := &Remote{Checker: Start(env, cfg), voter: roster.CertifierName(self.Seat()), key: key}
+	env.Loop, env.Key, env.FS = withLies(env.Loop), nil, disk.Guard(env.FS, env.Log)
+	checker, err := Start(env, cfg)
+	if err != nil {
+		return nil, err
+	}
+	r := &Remote{Checker: checker, voter: roster.CertifierName(self.Seat()), key: key}
 	r.report()
 	loop.Every(env, ReportEvery, r.report)
 	loop.Every(env, statusEvery, r.sendStatus)
-	return r
+	return r, nil
 }
 
 // Handle implements loop.Handler.
@@ -77,7 +86,8 @@ func publicOf(key ed25519.PrivateKey) proof.PublicKey {
 
 func (r *Remote) report() {
 	if key := r.key(); key != nil {
-		r.env.Send(r.voter, &Report{Key: publicOf(key)})
+		short := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Short(shard) })
+		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: short})
 	}
 }
 

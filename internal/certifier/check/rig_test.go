@@ -46,7 +46,7 @@ func newRig(t testing.TB, cfg Config) *rig {
 		r.AddStub(n.Name, func(_ roster.Node, m any) { r.heard = append(r.heard, m) })
 	}
 	cfg.Workers = 2
-	r.Add(subject, func(env loop.Env) (loop.Handler, error) { return Start(env, cfg), nil })
+	r.Add(subject, func(env loop.Env) (loop.Handler, error) { return Start(env, cfg) })
 	r.Run(300 * time.Millisecond)
 	r.subject().Brief(r.brief)
 	return r

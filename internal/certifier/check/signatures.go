@@ -65,9 +65,9 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 	for i := range entries {
 		e := &entries[i]
 		n := e.count
-		e.bindings, e.lastRound = make([]binding, n), spendbatch.Forever
+		e.bindings, e.signed, e.lastRound = make([]binding, n), make([]spendbatch.Spend, n), spendbatch.Forever
 		for slot, spend := range e.raw.All() {
-			e.bindings[slot] = binding{ids[slot], spend.Payload()}
+			e.bindings[slot], e.signed[slot] = binding{ids[slot], spend.Payload()}, spend
 			e.lastRound = min(e.lastRound, spend.LastRound())
 		}
 		e.raw, e.valid = nil, valid[:n]

@@ -89,7 +89,7 @@ func (c *Checker) addPart(from roster.Node, m *wire.SlicePart) {
 	b := s.find(m.StepID)
 	if b == nil {
 		b = s.begin(buildOf(m.StepID), from.Name, c.env.Shape)
-		b.kept = c.kept.Begin(s.id, m.Round)
+		b.keeps = c.env.Roster().Archive != ""
 	}
 	if m.Round <= s.wanted { // a later round's steps say nothing of the one that is overdue
 		s.quietSince = now
@@ -175,16 +175,21 @@ func (c *Checker) startPart(s *shard) bool {
 				continue
 			}
 			b.waiting = slices.Delete(b.waiting, i, i+1)
+			var spends []byte
 			var err error
-			c.run(func() { err = checkPart(b.tree, p.SlicePart, entries) }, func() {
+			c.run(func() {
+				err = checkPart(b.tree, p.SlicePart, entries)
+				if err == nil && b.keeps {
+					spends = signedSpends(p.SlicePart, entries)
+				}
+			}, func() {
 				s.witnessBytes -= p.size()
 				switch {
 				case !slices.Contains(s.builds, b):
 				case err != nil:
 					c.reject(s, b, p, err)
 				default:
-					b.keep(p, entries)
-					c.accept(s, b, p)
+					c.accept(s, b, p, spends)
 				}
 			})
 			return true
@@ -229,7 +234,10 @@ func (c *Checker) reject(s *shard, b *build, p *part, err error) {
 	})
 }
 
-func (c *Checker) accept(s *shard, b *build, p *part) {
+func (c *Checker) accept(s *shard, b *build, p *part, spends []byte) {
+	if len(spends) > 0 {
+		b.spends = append(b.spends, spends)
+	}
 	b.added += p.leaves()
 	s.witnessBytes += p.leaves() * proof.LeafSize
 	b.unchecked -= int(p.PartLast-p.PartFirst) + 1
@@ -238,5 +246,5 @@ func (c *Checker) accept(s *shard, b *build, p *part) {
 	}
 	began := b.endStep(s.id)
 	sliceSeconds.Observe((c.env.Elapsed() - began).Seconds())
-	c.attest(b.leader, p.StepID, b.facts[p.Step])
+	c.keep(s)
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
@@ -36,9 +35,9 @@ type binding struct{ id, payload proof.Hash }
 // may read it.
 type entry struct {
 	index    uint64
-	count    int              // of spends
-	raw      spendbatch.Batch // nil once checked
-	signed   *kept.Entry      // the same spends, for as long as the archive may need them
+	count    int                // of spends
+	raw      spendbatch.Batch   // nil once checked
+	signed   []spendbatch.Spend // once checked
 	bindings []binding
 	valid    []bool
 	// lastRound is the earliest that any of its spends has signed. It can stand for
@@ -119,7 +118,7 @@ func (c *Checker) addSpends(from roster.Node, m *wire.Ahead) {
 	if m.Index <= s.floor || s.entries[m.Index] != nil {
 		return
 	}
-	e := &entry{index: m.Index, count: count, raw: m.Data, signed: c.kept.Entry(m.Data)}
+	e := &entry{index: m.Index, count: count, raw: m.Data}
 	if s.spendBytes+e.size() > c.cfg.SpendBytes {
 		turnedAway.WithLabelValues("spends").Inc()
 		s.overflowed = true

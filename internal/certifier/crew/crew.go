@@ -21,13 +21,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const (
-	briefEvery = 250 * time.Millisecond
-	// licenceTime is how far ahead a licence reaches. leastRounds is well beyond the
-	// furthest round that a leader may be at work on, for networks with long rounds.
-	licenceTime = time.Minute
-	leastRounds = 16
-)
+const briefEvery = 250 * time.Millisecond
 
 // Approved returns the keys that the seat's operator has approved, by checker's name.
 type Approved func() map[string]proof.PublicKey
@@ -82,6 +76,7 @@ func (c *Crew) Handle(from roster.Node, message any) {
 	case *check.Report:
 		if message.Key == m.key {
 			m.noteReport(c.env.Elapsed())
+			m.short = message.Short
 		}
 	case *wire.Disconnected:
 		m.noteBreak()
@@ -100,7 +95,7 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 		c.takeComplaint(replica.Shard, m)
 	}
 	if p.checker != nil {
-		answer.Checker = p.checker.name
+		answer.Checker, answer.Full = p.checker.name, slices.Contains(p.checker.short, replica.Shard)
 	}
 	return answer
 }
@@ -159,7 +154,7 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 	if m == nil {
 		return &brief
 	}
-	rounds := max(uint64(licenceTime/c.env.Network.RoundLength), leastRounds)
+	rounds := check.Horizon(c.env.Network.RoundLength)
 	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
 	for _, span := range c.cut() {
 		if c.postOf(span.Shard).checker == m {

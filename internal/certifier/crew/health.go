@@ -31,8 +31,9 @@ var healthNames = [...]string{steady: "steady", returned: "returned", silent: "s
 
 // member is an approved checker.
 type member struct {
-	name string
-	key  proof.PublicKey
+	name  string
+	key   proof.PublicKey
+	short []uint16 // see check.Report
 
 	heardUntil time.Duration // when its last report stops counting; zero if its connection has broken since
 	goneAt     time.Duration

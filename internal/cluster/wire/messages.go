@@ -8,7 +8,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 3
+const Version = 4
 
 // listing is one kind of message.
 type listing struct {

@@ -128,6 +128,8 @@ type Echo struct {
 	Lag     time.Duration
 	// Checker, in the answer, names the node that checks the replica's shard for the seat, if any does.
 	Checker string
+	// Full, in the answer, says that this node has little room left to keep the shard's spends for the archive.
+	Full bool `cbor:",omitempty"`
 }
 
 // Probe asks a gateway, a checker or a replica for a ProbeAnswer, which shows that the link works both ways.

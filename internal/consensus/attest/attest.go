@@ -3,8 +3,8 @@
 //
 // An attestation is a fact about the tree and not a vote: these roots become
 // those by adding so many leaves of this round, each signed by its owner. A fact
-// cannot contradict another, so signing one needs no ballot, no sync and no
-// memory. Three of any five attesters are honest. A voter therefore takes their
+// cannot contradict another, so signing one needs no ballot and no memory of
+// others. Three of any five attesters are honest. A voter therefore takes their
 // word for a slice that it never saw, and no round waits for a particular seat.
 package attest
 

@@ -137,6 +137,8 @@ type CommitVote struct {
 	Reply
 	Round      uint64
 	Signatures []proof.Signature
+	// Kept is the last of the Commit's Certified rounds. With an archive, the certifier has synced them.
+	Kept uint64
 }
 
 // MaxReason bounds Refusal.Reason.

@@ -15,20 +15,18 @@ const maxArchiveLag, maxArchiveRounds = 10 * time.Second, 3
 
 // archiveStatus sums up what the replicas say of the archive.
 func (s *Service) archiveStatus(t *dispatch.Tip) *pb.Archive {
-	if s.config.Roster().Archive == "" {
-		status := &pb.Archive{State: "none"}
-		if s.config.Network.CA != "" { // only a network on many machines has its own authority
-			status.Detail = "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"
-		}
-		return status
+	place := s.config.Roster().Archive
+	if place == "" {
+		return &pb.Archive{State: "none", Detail: "a shard that loses all its disks leaves no copy of its leaves; see `keelstone archive set`"}
 	}
 	replicas := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role == roster.Aggregator })
-	return sumUpArchive(t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
+	return sumUpArchive(place, t.Newest.Round(), t.Cut, replicas, s.config.Network.RoundLength)
 }
 
 // sumUpArchive takes each shard as its best-informed replica has it, which is any
 // that knows of something missing, and the network as its worst shard.
-func sumUpArchive(newest uint64, cut proof.Cut, replicas []dispatch.Report, roundLength time.Duration) *pb.Archive {
+// What a replica says of another place counts for nothing.
+func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatch.Report, roundLength time.Duration) *pb.Archive {
 	status := &pb.Archive{State: "current", Round: newest}
 	if len(cut) == 0 {
 		status.State, status.Detail = "copying", "no shard has reported yet"
@@ -38,7 +36,7 @@ func sumUpArchive(newest uint64, cut proof.Cut, replicas []dispatch.Report, roun
 	for _, span := range cut {
 		round, based, baseless := uint64(0), false, false
 		for _, r := range replicas {
-			if r.Node.Shard != span.Shard {
+			if r.Node.Shard != span.Shard || r.Archived.Place != place {
 				continue
 			}
 			round, based = max(round, r.Archived.Round), based || r.Archived.Based

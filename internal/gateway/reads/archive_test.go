@@ -11,7 +11,7 @@ import (
 )
 
 func TestTheArchiveIsNotCurrentBeforeAnyShardHasReported(t *testing.T) {
-	if status := sumUpArchive(0, nil, nil, time.Second); status.State != "copying" {
+	if status := sumUpArchive("", 0, nil, nil, time.Second); status.State != "copying" {
 		t.Errorf("the archive is called %q", status.State)
 	}
 }
@@ -28,8 +28,18 @@ func TestOneReplicaThatKnowsOfAHoleOutweighsOneThatDoesNot(t *testing.T) {
 		for i, archived := range known {
 			replicas = append(replicas, dispatch.Report{Node: roster.NewNode(roster.Aggregator, 0, i), Status: wire.Status{Archived: archived}})
 		}
-		if status := sumUpArchive(100, proof.EvenCut(1), replicas, time.Second); status.State != want {
+		if status := sumUpArchive("", 100, proof.EvenCut(1), replicas, time.Second); status.State != want {
 			t.Errorf("with %+v the archive is %s, want %s", known, status.State, want)
+		}
+	}
+}
+
+func TestAReportOfTheOldPlaceDoesNotMakeTheNewOneCurrent(t *testing.T) {
+	old := wire.Status{Archived: wire.Archived{Place: "old", Round: 2, Based: true}}
+	replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: old}}
+	for place, want := range map[string]string{"old": "current", "new": "copying"} {
+		if status := sumUpArchive(place, 2, proof.EvenCut(1), replicas, time.Second); status.State != want {
+			t.Errorf("the %s archive is %s, want %s", place, status.State, want)
 		}
 	}
 }

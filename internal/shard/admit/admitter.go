@@ -52,6 +52,8 @@ type Config struct {
 	Sealed func() (round, cut uint64)
 	// Paused reports whether rounds are paused.
 	Paused func() bool
+	// SeatsFull reports whether too few seats have room to keep more spends for the archive.
+	SeatsFull func() bool
 	// Strained reports whether the process is close to its memory cap just now.
 	Strained func() bool
 	// Marked is given each entry of spends, just before they are called accepted.

@@ -13,7 +13,7 @@ func (a *Admitter) ReviewHealth() wire.Reason {
 	if !a.cfg.Log.Witnessed() || a.cfg.Paused() {
 		return wire.NoQuorum
 	}
-	if a.ledger.Room() == 0 || a.cfg.Log.Trouble() != nil {
+	if a.ledger.Room() == 0 || a.cfg.Log.Trouble() != nil || a.cfg.SeatsFull() {
 		return wire.Full
 	}
 	lasting := a.flow.NoteStrain(a.backlog <= 0 && a.cfg.Strained(), a.env.Elapsed())

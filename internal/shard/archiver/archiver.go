@@ -1,6 +1,7 @@
 // Package archiver keeps the network's archive up to date with one replica's shard.
 //
-// It stands beside the rounds, and no round waits for it. Its source is the
+// It stands beside the rounds, and no round waits for it: the seats keep what it
+// lacks, until most of the shard's replicas tell them that it has that. Its source is the
 // shard's log, which it holds back from trimming until the archive has it. So
 // writing the newest round and catching up after an outage are the same work.
 //
@@ -66,6 +67,8 @@ type Archiver struct {
 	// newest is the last round to archive. It trails the applied one for a
 	// moment, so that a round's proofs go out before its archiving takes a core.
 	newest chain.Round
+
+	nextReceipt time.Duration
 }
 
 // session is the writing of one place.
@@ -177,7 +180,9 @@ func (a *Archiver) Follow(l *ledger.Ledger) {
 			return
 		}
 		l.After(a.env.Network.RoundLength/8, func() {
-			a.newest = applied.Round
+			if applied.Round.Header.Round > a.newest.Header.Round { // timers that are due together fire in any order
+				a.newest = applied.Round
+			}
 			a.advance()
 		})
 	})
@@ -192,6 +197,7 @@ func (a *Archiver) Tick(leading bool) {
 	}
 	a.advance()
 	a.tell()
+	a.sendReceipt()
 	a.measure()
 }
 
@@ -246,7 +252,7 @@ func (a *Archiver) tell() {
 
 // Hear takes what another replica of the shard knows of the archive.
 func (a *Archiver) Hear(from roster.Node, m *wire.Archived) {
-	if a.session != nil && from.Shard == a.cfg.Shard {
+	if a.session != nil && from.Shard == a.cfg.Shard && m.Place == a.session.place {
 		a.session.peers[from.Index] = *m
 	}
 }

@@ -3,10 +3,14 @@ package archiver
 import (
 	"cmp"
 	"slices"
+	"time"
 
+	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/shard/meters"
 )
+
+const receiptEvery = time.Second
 
 // Lacks reports whether there is an archive that may yet need the shard's leaves of a round.
 func (a *Archiver) Lacks(round uint64) bool {
@@ -35,7 +39,7 @@ func (a *Archiver) Status() wire.Archived {
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd}
+	status := wire.Archived{Place: s.place, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
@@ -44,6 +48,20 @@ func (a *Archiver) Status() wire.Archived {
 		status.Hole = cmp.Or(status.Hole, l.hole)
 	}
 	return status
+}
+
+// sendReceipt tells the seats what they need keep no longer, again and again, as they forget it
+// when they restart. With no archive, that is whatever this replica has applied.
+func (a *Archiver) sendReceipt() {
+	if a.env.Elapsed() < a.nextReceipt {
+		return
+	}
+	a.nextReceipt = a.env.Elapsed() + receiptEvery
+	receipt := a.Status()
+	if a.session == nil {
+		receipt.Round, receipt.Based = a.newest.Header.Round, true
+	}
+	loop.Broadcast(a.env, a.env.Roster().Attesters(), &receipt)
 }
 
 func (a *Archiver) measure() {

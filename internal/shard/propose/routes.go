@@ -32,6 +32,7 @@ type route struct {
 	movedAt time.Duration
 	asked   time.Duration // when the newest Echo that the voter has answered was sent
 	lag     time.Duration // the worst since the last Echo
+	full    bool          // see wire.Echo
 }
 
 // NewRoutes returns routes that lead to the voters of the seats that have no checkers.
@@ -72,11 +73,11 @@ func (r *Routes) Take(seat int, m *wire.Echo) bool {
 	if m.Sent <= old.asked || m.Sent > now {
 		return false
 	}
-	old.asked = m.Sent
+	old.asked, old.full = m.Sent, m.Full
 	if m.Checker == old.to || !r.possible(seat, m.Checker) {
 		return false
 	}
-	*old = route{to: m.Checker, movedAt: now, asked: m.Sent}
+	*old = route{to: m.Checker, movedAt: now, asked: m.Sent, full: m.Full}
 	return true
 }
 
@@ -103,6 +104,21 @@ func (r *Routes) Unstaffed(sitting proof.Committee) bool {
 		}
 	}
 	return vacant > 0 && working < proof.Quorum
+}
+
+// Full reports whether seats with no room for this shard's spends leave fewer than five that could attest them.
+func (r *Routes) Full() bool {
+	full, working := 0, 0
+	for _, route := range r.seats {
+		switch {
+		case route.to == "" || r.env.Elapsed()-route.asked >= voterSilence:
+		case route.full:
+			full++
+		default:
+			working++
+		}
+	}
+	return full > 0 && working < proof.Quorum
 }
 
 // BySeat names the node that checks this shard for each seat, if any does.

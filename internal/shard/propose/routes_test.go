@@ -38,3 +38,19 @@ func TestANewcomerIsNotOneOfTheFiveUntilItSits(t *testing.T) {
 		t.Error("five sitting certifiers beside a newcomer are no quorum")
 	}
 }
+
+func TestTheSeatsAreFullOnceFewerThanFiveHaveRoom(t *testing.T) {
+	for _, c := range []struct {
+		roomy, full int
+		want        bool
+	}{{5, 2, false}, {4, 3, true}, {4, 1, true}, {4, 0, false}} {
+		listed := &roster.Roster{}
+		routes := NewRoutes(loop.Env{Loop: stoppedClock{}, Roster: func() *roster.Roster { return listed }})
+		for seat := range c.roomy + c.full {
+			routes.Take(seat, &wire.Echo{Sent: time.Minute, Checker: roster.CertifierName(seat), Full: seat >= c.roomy})
+		}
+		if routes.Full() != c.want {
+			t.Errorf("%+v: Full is %v", c, !c.want)
+		}
+	}
+}

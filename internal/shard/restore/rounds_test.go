@@ -34,7 +34,7 @@ type world struct {
 	listed    chaintest.Keys // in the roster
 	handovers []proof.Handover
 	bucket    buckettest.Memory
-	recent    kept.Rounds // of every honest seat
+	recent    []chain.Round // of every honest seat
 	keeper    *rounds.Keeper
 }
 
@@ -89,9 +89,7 @@ func (w *world) archive(all []chain.Round) {
 }
 
 func (w *world) keepRecent(from int) {
-	for _, round := range w.chain.Rounds[from:] {
-		w.recent.Add(w.Roster, round)
-	}
+	w.recent = w.chain.Rounds[from:]
 }
 
 // start runs the seats and the replica. The liars send lie ten times a second, and answer nothing.
@@ -104,14 +102,19 @@ func (w *world) start(lie func() any) {
 			continue
 		}
 		var self *simloop.Node
+		var recent *kept.Rounds
 		self = w.AddStub(n.Name, func(from roster.Node, m any) {
 			switch m := m.(type) {
 			case *wire.LatestRequest:
 				self.Env.Send(from.Name, &wire.Latest{ID: m.ID, Round: w.chain.Latest(), Handovers: w.handovers})
 			case *wire.RoundsRequest:
-				w.recent.Serve(self.Env, from, m)
+				recent.Serve(from, m)
 			}
 		})
+		recent, _ = kept.OpenRounds(self.Env) // its disk is empty
+		for _, round := range w.recent {
+			recent.Add(round)
+		}
 	}
 	w.Add(name, func(env loop.Env) (_ loop.Handler, err error) {
 		env.Network, env.Shape = w.chain.Network, proof.Standard

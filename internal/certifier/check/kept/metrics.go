@@ -10,19 +10,21 @@ func gauge(name, help string) prometheus.Gauge {
 }
 
 var (
-	keptBytes   = gauge("kept_bytes", "Memory that holds attested spends until the archive has them.")
-	limitBytes  = gauge("kept_limit_bytes", "The bound on that memory.")
-	shardsShort = gauge("kept_short_shards", "Shards with attested spends that were forgotten for lack of room, and are not archived yet.")
+	keptBytes   = gauge("kept_bytes", "Disk space that holds attested spends until the archive has them.")
+	limitBytes  = gauge("kept_limit_bytes", "The space that they may take: half of that and of what is free.")
+	shardsShort = gauge("kept_short_shards", "Shards for which too little of that space is left, so that this seat asks them to refuse new spends.")
 )
 
 func (k *Slices) measure() {
+	var bytes int64
 	short := 0
-	for _, sh := range k.shards {
-		if sh.dropped > sh.archived {
+	for id, s := range k.shards {
+		bytes += s.bytes
+		if k.Short(id) {
 			short++
 		}
 	}
-	keptBytes.Set(float64(k.bytes))
-	limitBytes.Set(float64(k.limit))
+	keptBytes.Set(float64(bytes))
+	limitBytes.Set(float64(bytes+k.free) / 2)
 	shardsShort.Set(float64(short))
 }

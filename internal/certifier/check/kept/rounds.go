@@ -1,72 +1,139 @@
 package kept
 
 import (
-	"cmp"
-	"io/fs"
+	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// maxRounds is over an hour's, and takes at most 40 MB.
-const maxRounds = 4096
+const (
+	roundSeries  = "rounds"
+	roundSpan    = 64 // rounds in a file
+	roundVersion = 1
+	// spareRounds are kept although they are archived, or there is no archive. They mend
+	// its damage, and lead on from a backup. That is over an hour's, and at most 40 MB.
+	spareRounds = 4096
+	// maxWaiting bounds the votes that wait for the disk. Others are dropped, like lost messages.
+	maxWaiting = 64
+)
 
-// Rounds is the newest certified rounds that a voter has learned. Shard 0
-// archives rounds, and if it is the only shard, no other disk has the last few.
-// The zero Rounds is empty. It lives on the loop.
+// Rounds is the certified rounds that a voter has learned, until shard 0 has archived
+// them. If that is the only shard, no other disk has them. It lives on the loop.
 type Rounds struct {
-	list []chain.Round // in order, with holes where a message was lost
+	env      loop.Env
+	series   *series
+	receipts receipts
+	serving  map[string]bool // the nodes that a job is reading for
+
+	newest  chain.Round
+	lately  []uint64      // the numbers of the last that were kept
+	unsaved []chain.Round // as they came
+	waiting []waiter
 }
 
-// Add takes a verified round, which is later than any before. With no archive
-// only a backup can bring a shard back, and that needs no earlier round's roots.
-func (k *Rounds) Add(r *roster.Roster, round chain.Round) {
-	if len(k.list) == maxRounds {
-		k.list[0], k.list = chain.Round{}, k.list[1:]
-	}
-	switch last := len(k.list) - 1; {
-	case r.Archive == "":
-		round.Roots = nil
-	case last >= 0 && !k.list[last].Thin() && k.list[last].Header.Root == round.Header.Root:
-		round.Roots = k.list[last].Roots
-	}
-	k.list = append(k.list, round)
+// waiter waits for the first few of the unsaved rounds.
+type waiter struct {
+	rounds int
+	then   func()
 }
 
-// Serve answers the operator or a replica.
-func (k *Rounds) Serve(env loop.Env, from roster.Node, m *wire.RoundsRequest) {
-	if from.Role != roster.Operator && from.Role != roster.Aggregator {
-		return
-	}
-	first, _ := k.find(m.From)
-	count := max(0, min(m.Count, wire.MaxRecent, len(k.list)-first))
-	reply := &wire.Recent{Rounds: slices.Clone(k.list[first : first+count])}
-	if count > 0 && first+count < len(k.list) {
-		reply.Tie = k.tie(reply.Rounds[count-1].Block)
-	}
-	env.Send(from.Name, reply)
-}
-
-func (k *Rounds) find(number uint64) (at int, found bool) {
-	return slices.BinarySearchFunc(k.list, number, func(r chain.Round, number uint64) int { return cmp.Compare(r.Header.Round, number) })
-}
-
-// tie leads from a round to the newest. It is nil if a round that it needs was missed.
-func (k *Rounds) tie(from chain.Block) *proof.Consistency {
-	newest := k.list[len(k.list)-1].Checkpoint()
-	path, err := chain.HistoryPath(from, newest.Round, func(number uint64) (chain.Block, error) {
-		at, found := k.find(number)
-		if !found {
-			return chain.Block{}, fs.ErrNotExist
+// OpenRounds finds what earlier runs have kept.
+func OpenRounds(env loop.Env) (*Rounds, error) {
+	k := &Rounds{env: env, series: &series{env: env, name: roundSeries, span: roundSpan}, receipts: receipts{}, serving: map[string]bool{}}
+	err := findFiles(env.FS, func(name string) *series {
+		if name != roundSeries {
+			return nil
 		}
-		return k.list[at].Block, nil
+		return k.series
 	})
 	if err != nil {
-		return nil
+		return nil, fmt.Errorf("find the kept rounds: %w", err)
 	}
-	return &proof.Consistency{From: from.Header, To: newest, Path: path}
+	return k, nil
+}
+
+// Has reports whether a round is among the last that were kept.
+func (k *Rounds) Has(number uint64) bool { return slices.Contains(k.lately, number) }
+
+// Add keeps a round that is believed, and later than any before.
+func (k *Rounds) Add(round chain.Round) {
+	k.newest = round
+	k.Keep(round)
+}
+
+// Keep starts to sync a round. With no archive only a backup can
+// bring a shard back, and that needs no earlier round's roots.
+func (k *Rounds) Keep(round chain.Round) {
+	if k.env.Roster().Archive == "" {
+		round.Roots = nil
+	}
+	if len(k.unsaved) >= spareRounds { // nothing has been signed on top of these, so it is as if they had not come
+		k.waiting = nil
+		return
+	}
+	k.lately = append(k.lately[max(len(k.lately)-roundSpan, 0):], round.Header.Round)
+	k.unsaved = append(k.unsaved, round)
+	k.save()
+}
+
+// Distrust is for when the newest round turns out to be forged. The true ones take the place of any that are stored.
+func (k *Rounds) Distrust() { k.newest, k.lately = chain.Round{}, nil }
+
+// WhenSaved runs f once the rounds so far are synced, or at once on a network with no archive.
+func (k *Rounds) WhenSaved(f func()) {
+	switch {
+	case len(k.unsaved) == 0 || k.env.Roster().Archive == "":
+		f()
+	case len(k.waiting) < maxWaiting:
+		k.waiting = append(k.waiting, waiter{len(k.unsaved), f})
+	}
+}
+
+// save writes the oldest unsaved rounds that share a file.
+func (k *Rounds) save() {
+	if len(k.unsaved) == 0 || !k.series.idle() {
+		return
+	}
+	last := k.series.lastOf(k.unsaved[0].Header.Round)
+	batch := k.unsaved
+	if other := slices.IndexFunc(batch, func(r chain.Round) bool { return k.series.lastOf(r.Header.Round) != last }); other > 0 {
+		batch = batch[:other]
+	}
+	k.series.append(last, func() (records []byte) {
+		for _, round := range batch {
+			records = disk.AppendRecord(records, wire.Pack(roundVersion, round))
+		}
+		return records
+	}, func(synced bool) {
+		if synced {
+			k.saved(len(batch))
+		} else {
+			k.env.After(retryFull, k.save)
+		}
+	})
+}
+
+func (k *Rounds) saved(count int) {
+	waiting := k.waiting
+	k.unsaved, k.waiting = k.unsaved[count:], nil
+	k.save()
+	for _, w := range waiting {
+		if w.rounds -= count; w.rounds > 0 {
+			k.waiting = append(k.waiting, w)
+		} else {
+			w.then()
+		}
+	}
+}
+
+// Hear takes a replica's word of how far its shard is archived.
+func (k *Rounds) Hear(from roster.Node, m *wire.Archived) {
+	if newest := k.newest.Header.Round; from.Shard == 0 && newest > spareRounds {
+		k.series.release(min(k.receipts.take(k.env.Roster(), from, m), newest-spareRounds))
+	}
 }

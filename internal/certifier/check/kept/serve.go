@@ -1,9 +1,14 @@
 package kept
 
 import (
+	"errors"
+	"io"
+	"slices"
+
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -31,56 +36,112 @@ type Page struct {
 	Spends  spendbatch.Batch
 }
 
+// maxHead bounds the record of a head.
+const maxHead = 1 << 10
+
+// stored is where a step's spends lie.
+type stored struct {
+	head
+	file   string
+	offset int64
+}
+
+// serve gives no answer if a file cannot be read, since "not kept here" might be wrong.
 func (k *Slices) serve(to roster.Node, m *Request) {
 	if k.serving {
 		return
 	}
-	parts, total := k.find(m)
-	page := &Page{Request: *m, Total: total}
+	var names []string
+	if s := k.shards[m.Shard]; s != nil {
+		for _, f := range s.from(m.Round) {
+			if f.last == s.lastOf(m.Round) {
+				names = append(names, f.name)
+			}
+		}
+	}
+	var page *Page
+	var err error
 	k.serving = true
-	k.env.Go(func() { page.Spends = gather(parts, m.Skip) }, func() {
+	k.env.Go(func() { page, err = readPage(k.env.FS, names, m) }, func() {
 		k.serving = false
+		if err != nil {
+			k.env.Log.Error("cannot read the kept spends", "shard", m.Shard, "round", m.Round, "error", err)
+			return
+		}
 		k.env.Send(to.Name, page)
 	})
 }
 
-// find returns the parts up to the step that a request names, and their number of spends.
-func (k *Slices) find(m *Request) (parts []part, total uint64) {
-	for _, sh := range k.shards {
-		for _, s := range sh.slices {
-			for _, step := range s.steps {
-				f := step.fact
-				if f.Shard == m.Shard && f.Round == m.Round && f.Before == m.Before && f.After == m.After {
-					return s.parts[:step.parts], f.Added
+// readPage is a job. It reads the whole slice, so that every page passes over the same damage.
+func readPage(files disk.FS, names []string, m *Request) (*Page, error) {
+	steps, err := readHeads(files, names, m)
+	if err != nil {
+		return nil, err
+	}
+again:
+	for {
+		page := &Page{Request: *m}
+		for _, step := range stepsTo(steps, m.After) {
+			spends, err := step.read(files)
+			if errors.Is(err, disk.ErrCorrupt) || errors.Is(err, io.EOF) { // another copy may be whole
+				steps = slices.DeleteFunc(steps, func(other stored) bool { return other == step })
+				continue again
+			}
+			if err != nil {
+				return nil, err
+			}
+			for _, spend := range spends.All() {
+				if page.Total >= m.Skip && page.Total-m.Skip < uint64(PageSpends) {
+					page.Spends = append(page.Spends, spend...)
 				}
+				page.Total++
 			}
 		}
+		return page, nil
 	}
-	return nil, 0
 }
 
-// gather is a job. It copies out one page of the spends that parts refer to.
-func gather(parts []part, skip uint64) (page spendbatch.Batch) {
-	bySlot := map[*Entry][]spendbatch.Spend{} // spends differ in length, so finding one takes a pass
-	count := 0
-	for _, p := range parts {
-		refs := wire.SlicePart{Refs: p.refs}
-		total := uint64(len(p.refs) / wire.RefSize)
-		for i := skip; i < total; i++ {
-			offset, slot := refs.Ref(int(i))
-			e := p.entries[offset]
-			if e == nil || count == PageSpends { // an entry is nil if it came before the archive did
-				return page
+// readHeads lists the steps of the slices that start as a request's does, oldest first.
+func readHeads(files disk.FS, names []string, m *Request) (steps []stored, err error) {
+	for _, name := range names {
+		err := scan(files, name, func(f disk.File, offset int64) (int64, error) {
+			record, err := disk.ReadRecordAt(f, offset, maxHead)
+			if err != nil {
+				return 0, err
 			}
-			if bySlot[e] == nil {
-				for _, spend := range e.spends.All() {
-					bySlot[e] = append(bySlot[e], spend)
-				}
+			step := stored{file: name, offset: offset + disk.RecordHeader + int64(len(record))}
+			if err := wire.Unpack(headVersion, record, &step.head); err != nil {
+				return 0, err
 			}
-			page = append(page, bySlot[e][slot]...)
-			count++
+			if step.Fact.Round == m.Round && step.Fact.Before == m.Before {
+				steps = append(steps, step)
+			}
+			return step.offset + disk.RecordHeader + int64(step.Size), nil
+		})
+		if err != nil {
+			return nil, err
 		}
-		skip -= min(skip, total)
 	}
-	return page
+	return steps, nil
+}
+
+// stepsTo returns the steps of a slice that ends at some roots, in order, or none.
+func stepsTo(steps []stored, after proof.Hash) []stored {
+	paths := map[proof.Hash][]stored{}
+	for _, step := range steps {
+		before, reached := paths[step.From.After]
+		if paths[step.Fact.After] == nil && (reached || step.From.Added == 0) {
+			paths[step.Fact.After] = append(slices.Clip(before), step)
+		}
+	}
+	return paths[after]
+}
+
+func (s stored) read(files disk.FS) (spendbatch.Batch, error) {
+	f, err := files.Open(s.file)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return disk.ReadRecordAt(f, s.offset, s.Size)
 }

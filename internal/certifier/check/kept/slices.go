@@ -1,209 +1,124 @@
-// Package kept holds "the last seconds": what clients have proofs of, and the
-// archive lacks as yet. If a shard loses every disk, `keelstone recover` asks for it.
+// Package kept holds, on a seat's disk, what a certificate covers and the archive
+// lacks as yet. If a shard loses every disk, `keelstone recover` asks for it.
 //
-// Five seats attested each certified slice, so at least three honest ones have
-// seen its spends. A checker cannot tell which of the steps that it attests a
-// round will take, or which prepared rounds will be certified. So it keeps them
-// all, and is asked for a slice by the roots before and after it.
+// A seat syncs a step's spends before it attests them, so three honest disks outside
+// the shard have every slice that is certified or could be. A checker cannot tell which
+// steps a round will take, or which prepared rounds will be certified. So it keeps them
+// all, and is asked for a slice by the roots before and after it. An answer proves
+// nothing until it gives a certified root.
 //
-// Keeping copies nothing: it holds on to the buffers that the spends came in.
-// It is all in memory, and an answer proves nothing until it gives a certified root.
+// Nothing is deleted until most of its shard's replicas say that they could be
+// recovered from the archive. A seat with no room stops attesting.
 package kept
 
 import (
-	"cmp"
+	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
-	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 const (
-	// DefaultBytes holds 40 s of a network at 150,000 spends a second.
-	DefaultBytes = 1 << 30
-	// overhead is charged for each slice, step, part and entry, so that tiny ones are bounded too.
-	overhead    = 160
-	pointerSize = 8
+	sliceSeries = "shard-%d"
+	sliceSpan   = 8 // rounds in a file
+	headVersion = 1
+
+	// A shard's room is what the disk has free, less what the shard holds. So no shard takes over
+	// half of the disk, and one whose leader floods or lies leaves room for the others. Under
+	// shortRoom its leader is to refuse new spends. Those that it has accepted may use all but leastRoom.
+	shortRoom, leastRoom = 256 << 20, 16 << 20
 )
 
 // Slices is one checker's attested slices. It lives on the loop.
 type Slices struct {
-	env    loop.Env
-	limit  int
-	bytes  int
-	shards []*shard
+	env      loop.Env
+	shards   map[uint16]*series
+	receipts receipts
+	free     int64
 	// serving is set while a job makes a page. The operator asks for one at a time.
 	serving bool
 }
 
-type shard struct {
-	id     uint16
-	slices []*Slice // the oldest is first
-	bytes  int
-	// archived is the last round that the archive has, and dropped the last of
-	// which a slice was given up for lack of room.
-	archived, dropped uint64
+// Step is the spends that one step adds to a slice.
+type Step struct {
+	Fact   attest.Fact // what the slice has reached with it
+	From   attest.Fact // and had before; zero for its first step
+	Spends [][]byte    // whole spends, in pieces
 }
 
-// Entry is the spends of one log entry. Many parts refer to it, and it is counted once.
-type Entry struct {
-	spends spendbatch.Batch
-	uses   int
+// head is the record before that of a step's spends.
+type head struct {
+	Fact, From attest.Fact
+	Size       int
 }
 
-// Slice is the checked parts of one attempt at a shard's share of a round.
-// The methods of a nil Slice do nothing.
-type Slice struct {
-	owner *Slices
-	shard *shard // nil once it has been let go
-	round uint64
-	parts []part
-	steps []step
-}
-
-// part names some of a slice's spends, as a wire.SlicePart does.
-type part struct {
-	refs    []byte
-	entries []*Entry // by the offset in a reference; nil where there is none
-}
-
-func (p part) size() int { return overhead + len(p.refs) + pointerSize*len(p.entries) }
-
-// step is an attested fact, and how many of the slice's parts lead to it.
-type step struct {
-	fact  attest.Fact
-	parts int
-}
-
-// New returns a store that holds up to limit bytes, or DefaultBytes if that is zero.
-func New(env loop.Env, limit int) *Slices {
-	k := &Slices{env: env, limit: cmp.Or(limit, DefaultBytes)}
-	k.measure()
-	return k
-}
-
-// Entry returns what a part needs to refer to a log entry's spends, which must not
-// change afterwards. It is nil on a network with no archive.
-func (k *Slices) Entry(spends spendbatch.Batch) *Entry {
-	if k.env.Roster().Archive == "" {
-		return nil
-	}
-	return &Entry{spends: spends}
-}
-
-// Begin starts to keep a slice. On a network with no archive it returns nil, and
-// lets go of whatever is left from a time when there was one.
-func (k *Slices) Begin(shardID uint16, round uint64) *Slice {
-	if k.env.Roster().Archive == "" {
-		for _, sh := range k.shards {
-			k.release(sh, round)
+// OpenSlices finds what earlier runs have kept.
+func OpenSlices(env loop.Env) (*Slices, error) {
+	k := &Slices{env: env, shards: map[uint16]*series{}, receipts: receipts{}}
+	err := findFiles(env.FS, func(name string) *series {
+		var shard uint16
+		if _, err := fmt.Sscanf(name, sliceSeries, &shard); err != nil {
+			return nil
 		}
-		return nil
-	}
-	sh := k.shard(shardID)
-	s := &Slice{owner: k, shard: sh, round: round}
-	sh.slices = append(sh.slices, s)
-	k.grow(sh, overhead)
-	return s
-}
-
-func (k *Slices) shard(id uint16) *shard {
-	if i := slices.IndexFunc(k.shards, func(sh *shard) bool { return sh.id == id }); i >= 0 {
-		return k.shards[i]
-	}
-	sh := &shard{id: id}
-	k.shards = append(k.shards, sh)
-	return sh
-}
-
-// AddPart keeps a checked part of the step that is under way. entries holds
-// those that refs names, by offset.
-func (s *Slice) AddPart(refs []byte, entries []*Entry) {
-	if s == nil || s.shard == nil || len(refs) == 0 {
-		return
-	}
-	p := part{refs, entries}
-	size := p.size()
-	for _, e := range entries {
-		if e == nil {
-			continue
-		}
-		e.uses++
-		if e.uses == 1 {
-			size += overhead + len(e.spends)
-		}
-	}
-	s.parts = append(s.parts, p)
-	s.owner.grow(s.shard, size)
-}
-
-// EndStep records the fact that the parts so far have reached.
-func (s *Slice) EndStep(fact attest.Fact) {
-	if s != nil && s.shard != nil {
-		s.steps = append(s.steps, step{fact, len(s.parts)})
-		s.owner.grow(s.shard, overhead)
-	}
-}
-
-// grow counts more bytes, and makes room for them. The largest shard gives way,
-// so that one whose leader floods or lies cannot push out the last seconds of
-// another. Its oldest slice goes, since the archive catches up from that end.
-func (k *Slices) grow(sh *shard, bytes int) {
-	sh.bytes, k.bytes = sh.bytes+bytes, k.bytes+bytes
-	for k.bytes > k.limit {
-		largest := slices.MaxFunc(k.shards, func(a, b *shard) int { return cmp.Compare(a.bytes, b.bytes) })
-		oldest := largest.slices[0]
-		if largest.dropped <= largest.archived {
-			k.env.Log.Error("the archive is so far behind that attested spends are being forgotten; only the shard's own disks hold them",
-				"shard", largest.id, "archived", largest.archived, "round", oldest.round)
-		}
-		largest.dropped = max(largest.dropped, oldest.round)
-		largest.slices[0], largest.slices = nil, largest.slices[1:]
-		k.forget(oldest)
-	}
-	k.measure()
-}
-
-// release lets go of a shard's slices up to a round.
-func (k *Slices) release(sh *shard, round uint64) {
-	sh.archived = round
-	sh.slices = slices.DeleteFunc(sh.slices, func(s *Slice) bool {
-		if s.round > round {
-			return false
-		}
-		k.forget(s)
-		return true
+		return k.shard(shard)
 	})
+	if err != nil {
+		return nil, fmt.Errorf("find the kept spends: %w", err)
+	}
+	k.Tick()
+	return k, nil
+}
+
+func (k *Slices) shard(id uint16) *series {
+	if k.shards[id] == nil {
+		k.shards[id] = &series{env: k.env, name: fmt.Sprintf(sliceSeries, id), span: sliceSpan}
+	}
+	return k.shards[id]
+}
+
+// Tick measures the disk. If that fails, the next write finds out why.
+func (k *Slices) Tick() {
+	if free, err := k.env.FS.Free(); err == nil {
+		k.free = free
+	}
 	k.measure()
 }
 
-// forget takes a slice's bytes off the counts. A job may still be reading its parts.
-func (k *Slices) forget(s *Slice) {
-	size := overhead * (1 + len(s.steps))
-	for _, p := range s.parts {
-		size += p.size()
-		for _, e := range p.entries {
-			if e == nil {
-				continue
+func (k *Slices) room(shard uint16) int64 { return k.free - k.shard(shard).bytes }
+
+// Short reports whether a shard has so little room that it should take no new spends.
+func (k *Slices) Short(shard uint16) bool {
+	return k.env.Roster().Archive != "" && (k.room(shard) < shortRoom || k.env.Elapsed() < k.shard(shard).fullTill)
+}
+
+// Takes reports whether Save may be called for a shard: it has room, and no write is under way.
+func (k *Slices) Takes(shard uint16) bool { return k.shard(shard).idle() && k.room(shard) >= leastRoom }
+
+// Save syncs some steps of one slice, whose earlier steps it has saved. done hears false if the disk was full.
+func (k *Slices) Save(steps []Step, done func(saved bool)) {
+	fact := steps[0].Fact
+	k.shard(fact.Shard).append(fact.Round, func() (records []byte) {
+		for _, step := range steps {
+			h := head{Fact: step.Fact, From: step.From}
+			for _, piece := range step.Spends {
+				h.Size += len(piece)
 			}
-			e.uses--
-			if e.uses == 0 {
-				size += overhead + len(e.spends)
-			}
+			records = disk.AppendRecord(records, wire.Pack(headVersion, h))
+			records = disk.AppendRecord(slices.Grow(records, disk.RecordHeader+h.Size), step.Spends...)
 		}
-	}
-	s.shard.bytes, k.bytes = s.shard.bytes-size, k.bytes-size
-	s.shard, s.parts, s.steps = nil, nil, nil
+		return records
+	}, done)
 }
 
 // Handle takes a replica's word of how far its shard is archived, and the operator's requests.
 func (k *Slices) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Archived:
-		k.release(k.shard(from.Shard), m.Round)
+		k.shard(from.Shard).release(k.receipts.take(k.env.Roster(), from, m))
 	case *Request:
 		k.serve(from, m)
 	}
