@@ -24,8 +24,8 @@ var diskBugs = []bug{
 		by("internal/consensus/shardlog/wal", "TestABadSectorAnywhereCostsOneEntryWhichAPeerMends"),
 	plant("new-term-joined-to-a-stale-tail", "internal/consensus/shardlog/wal/open.go", `next.previousTerm != last.Term`, `next.previousTerm < last.Term`).
 		by("internal/consensus/shardlog/wal", "TestAnUnreadableHeaderNeverJoinsANewTermToAStaleTail"),
-	plant("outage-taken-for-damage", guardFile, `return size <= Align`, `return true`).
+	plant("outage-taken-for-damage", guardFile, `return onlyFailure`, `return onlyFailure || true`).
 		by("internal/shard", "TestADiskOnWhichEveryReadFailsStopsTheNodeAndCostsNothing"),
-	plant("unreadable-vote-forgotten", "internal/sys/disk/cell.go", `if !legible[slot] && HasUnreadable(`, `if false && HasUnreadable(`).
+	plant("unreadable-vote-forgotten", "internal/sys/disk/cell_read.go", `case HasUnreadable(slot):`, `case false:`).
 		by("internal/sys/disk", "TestACellNeverFallsBackFromAValueThatItCannotRead"),
 }

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	iofs "io/fs"
 	"path"
 )
@@ -23,6 +22,7 @@ type Cell struct {
 	file     File
 	copySize int    // bytes of the file for each copy
 	sequence uint64 // of the stored value; its parity picks the slot
+	cutShort bool   // the file lacks its end
 	record   []byte
 	failed   error
 }
@@ -37,14 +37,16 @@ const (
 
 // OpenCell opens the named cell and returns its value, which is empty at first.
 // A cell that does not exist is made with room for capacity bytes; one with
-// less room than that is enlarged. If the newest value may be lost the error
-// matches ErrCorrupt, and removing the file starts afresh.
+// less room than that, or that is cut short, is written again. If the newest value
+// may be lost the error matches ErrCorrupt, and SetAside starts afresh. If it
+// may only be out of reach, the error matches ErrUnreadable.
 func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	c, value, err := openCell(fs, name)
 	switch {
-	case err == nil && c.Capacity() >= capacity:
+	case err == nil && c.Capacity() >= capacity && !c.cutShort:
 		return c, value, nil
 	case err == nil:
+		capacity = max(capacity, c.Capacity())
 		if err := c.Close(); err != nil {
 			return nil, nil, err
 		}
@@ -63,18 +65,21 @@ func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 }
 
 // OpenCellOrReset is OpenCell for a value that peers can supply again. If that
-// is lost it passes the error to lost, and starts afresh.
+// is lost it passes the error to lost, sets the file aside, and starts afresh.
 func OpenCellOrReset(fs FS, name string, capacity int, lost func(error)) (*Cell, []byte, error) {
 	c, value, err := OpenCell(fs, name, capacity)
 	if !errors.Is(err, ErrCorrupt) {
 		return c, value, err
 	}
 	lost(err)
-	if err := fs.Remove(name); err != nil {
+	if err := SetAside(fs, name); err != nil {
 		return nil, nil, err
 	}
 	return OpenCell(fs, name, capacity)
 }
+
+// SetAside frees the name of a damaged file, and keeps its bytes under another.
+func SetAside(fs FS, name string) error { return fs.Rename(name, name+".damaged") }
 
 func openCell(fs FS, name string) (*Cell, []byte, error) {
 	f, err := fs.Open(name)
@@ -100,44 +105,10 @@ func (c *Cell) load() (value []byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	c.copySize = len(contents) / (cellSlots * CellCopies)
-	found := false
-	var legible [cellSlots]bool
-	for i := range cellSlots * CellCopies {
-		payload, intact, err := readCopy(contents[i*c.copySize:][:c.copySize])
-		if err != nil {
-			return nil, err
-		}
-		legible[i/CellCopies] = legible[i/CellCopies] || intact || payload != nil
-		if len(payload) < cellPrefix {
-			continue
-		}
-		if sequence := binary.BigEndian.Uint64(payload); !found || sequence > c.sequence {
-			found, c.sequence, value = true, sequence, payload[cellPrefix:]
-		}
-	}
-	if !found {
-		return nil, ErrCorrupt
-	}
-	for slot, size := 0, CellCopies*c.copySize; slot < cellSlots; slot++ {
-		if !legible[slot] && HasUnreadable(contents[slot*size:][:size]) {
-			return nil, fmt.Errorf("what may be the newest value cannot be read: %w", ErrCorrupt)
-		}
-	}
-	return bytes.Clone(value), nil
-}
-
-// readCopy returns a copy's sequence and value, or nil if it has none, and
-// whether it is exactly as it was written.
-func readCopy(buf []byte) (payload []byte, intact bool, err error) {
-	if payload, ok := readProtected(buf, protectedVersion); ok {
-		return payload, bytes.HasPrefix(buf, appendProtected(nil, protectedVersion, payload)), nil
-	}
-	payload, _, err = ReadRecord(buf)
-	if len(payload) > 0 && payload[0] == plainVersion {
-		return payload[1:], true, nil
-	}
-	return nil, errors.Is(err, io.EOF), checkVersion(buf, protectedVersion)
+	c.copySize = copySizeOf(contents)
+	c.cutShort = len(contents) < cellSlots*CellCopies*c.copySize
+	c.sequence, value, err = newestValue(contents, c.copySize)
+	return bytes.Clone(value), err
 }
 
 func appendCellRecord(dst []byte, sequence uint64, value []byte) []byte {

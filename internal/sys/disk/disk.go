@@ -28,6 +28,10 @@ import (
 // ErrCorrupt marks stored bytes that are not what was written.
 var ErrCorrupt = errors.New("stored data is damaged")
 
+// ErrUnreadable marks bytes that the disk would not give. They may be sound, and the
+// next read may get them, so it never matches ErrCorrupt and is no reason to delete anything.
+var ErrUnreadable = errors.New("the disk cannot read it")
+
 // ErrFull matches, under errors.Is, a failure for lack of space.
 var ErrFull error = syscall.ENOSPC
 

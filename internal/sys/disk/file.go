@@ -59,7 +59,8 @@ func writeWhole(fs FS, name, temp string, write func(File) error) error {
 }
 
 // ReadFile returns what WriteFile stored. The error matches io/fs.ErrNotExist
-// if there is no such file, and ErrCorrupt if it is damaged.
+// if there is no such file, ErrUnreadable if a copy that may be sound cannot be read, and
+// ErrCorrupt if every copy is damaged.
 func ReadFile(fs FS, name string) ([]byte, error) {
 	data, _, err := readFile(fs, name)
 	return data, err
@@ -98,6 +99,9 @@ func readFile(fs FS, name string) (data, contents []byte, err error) {
 		if data, ok := readProtected(contents[start:], twoCopiesVersion); ok {
 			return data, contents, nil
 		}
+	}
+	if HasUnreadable(contents) {
+		return nil, nil, fmt.Errorf("%s: %w", name, ErrUnreadable)
 	}
 	return nil, nil, fmt.Errorf("%s: %w", name, cmp.Or(checkVersion(contents, twoCopiesVersion), ErrCorrupt))
 }

@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"sync"
@@ -14,8 +13,9 @@ var errFrozen = errors.New("the file is open only for reading")
 // Frozen returns the files under root in a form that recovery code can open
 // without changing them. What it makes, renames or removes is kept in memory,
 // and a write to a real file fails. It needs no permission to write.
+// It is not under Guard, so a failed read is never mistaken for wrong bytes.
 func Frozen(root string) FS {
-	return Guard(&frozenFS{Mem: NewMem(), root: root}, slog.New(slog.DiscardHandler)) // the reader reports damage
+	return &frozenFS{Mem: NewMem(), root: root}
 }
 
 type frozenFS struct {
@@ -44,6 +44,14 @@ func (f *frozenFS) Remove(name string) error {
 		return err
 	}
 	return nil
+}
+
+// Rename only hides a real file.
+func (f *frozenFS) Rename(from, to string) error {
+	if err := f.Mem.Rename(from, to); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return f.Remove(from)
 }
 
 // List gives the real files only.

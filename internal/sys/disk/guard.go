@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -16,24 +17,24 @@ var ErrSyncFailed = errors.New("a sync failed, so check the disk and restart the
 
 // Guard sorts a real disk's failures into the three kinds that a node can act on:
 //
-//   - Damage. A block that cannot be read, on a disk that otherwise works, reads as
-//     bytes that fail every checksum. So each store mends it as it would a flipped bit.
+//   - A block that cannot be read, on a disk that otherwise works, reads as bytes
+//     that fail every checksum. So the node goes on, and looks for another copy.
 //   - No room. A full disk and a spent quota both match ErrFull, and can be waited out.
 //   - Anything else stops the node. That includes every failed sync, and failed reads
-//     when the rest of the file cannot be read either: an outage is not damage, and
-//     "mending" it would throw sound data away.
+//     when the rest of the file cannot be read either.
 //
-// Guard never writes over an unreadable block by itself, in case it comes back.
+// No probe can tell a bad sector from an error that will pass. So a store keeps what
+// it cannot read until it holds a verified copy, and Guard never writes over it by itself.
 func Guard(fs FS, log *slog.Logger) FS { return guardedFS{fs, log} }
 
 // unreadable is what Guard gives in place of a block. It is not zeros, which mean "never written".
 var unreadable = bytes.Repeat([]byte("\xffunread\xff"), Align/8)
 
 // HasUnreadable reports whether bytes that were read under Guard, from a block
-// boundary on, include a block that the disk could not give.
+// boundary on, include a block that the disk could not give. The last may be short.
 func HasUnreadable(read []byte) bool {
-	for ; len(read) >= Align; read = read[Align:] {
-		if bytes.HasPrefix(read, unreadable) {
+	for block := range slices.Chunk(read, Align) {
+		if bytes.HasPrefix(unreadable, block) {
 			return true
 		}
 	}
@@ -116,7 +117,7 @@ func (f *guardedFile) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 // readBlock fills block from a file of this size, and reports whether it is a bad one. It is bad only
-// if it fails before and after another block was read, so a passing outage is not taken for damage.
+// if it fails before and after another block was read.
 func (f *guardedFile) readBlock(block []byte, at, size int64) (bad bool, err error) {
 	err = f.tryBlock(block, at)
 	if !IsMediaError(err) || !f.readsElsewhere(block, at, size) {
@@ -126,7 +127,7 @@ func (f *guardedFile) readBlock(block []byte, at, size int64) (bad bool, err err
 		return false, err
 	}
 	if _, known := f.bad.LoadOrStore(at, true); !known {
-		f.log.Warn("a block cannot be read, and counts as damaged; replace the disk if there are more", "file", f.name, "offset", at, "error", err)
+		f.log.Warn("a block cannot be read; looking for another copy. Replace the disk if there are more", "file", f.name, "offset", at, "error", err)
 	}
 	copy(block, unreadable)
 	return true, nil
@@ -141,16 +142,28 @@ func (f *guardedFile) tryBlock(block []byte, at int64) error {
 	return err
 }
 
-// readsElsewhere reports whether the disk gives some other block of the file, if there is one.
+// readsElsewhere reports whether the disk gives some other block of the file, if there is
+// one. Zeros prove nothing: a file system makes them up for space that was never written.
 func (f *guardedFile) readsElsewhere(scratch []byte, failed, size int64) bool {
 	f.DropCache() // the page cache would answer for a dead disk
-	for _, at := range []int64{0, blockOf(size / 2), blockOf(size - 1)} {
-		if at != failed && f.tryBlock(scratch, at) == nil {
+	others := []int64{0, blockOf(size / 2), blockOf(size - 1)}
+	for distance := int64(Align); distance < size; distance *= 2 {
+		others = append(others, failed-distance, failed+distance)
+	}
+	onlyFailure := true
+	for _, at := range others {
+		switch {
+		case at == failed || at < 0 || at >= size:
+		case f.tryBlock(scratch, at) != nil:
+			onlyFailure = false
+		case !allZero(scratch):
 			return true
 		}
 	}
-	return size <= Align
+	return onlyFailure
 }
+
+func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
 // WriteAt also mends a bad block that it touches. The kernel must read a block to change a
 // part of it, and a disk replaces a bad sector only when all of it is written.

@@ -64,7 +64,7 @@ func TestACellNeverFallsBackFromAValueThatItCannotRead(t *testing.T) {
 		fs := NewMem()
 		must(t, errors.Join(storeCell(fs, []byte("old")), storeCell(fs, []byte("new"))))
 		must(t, errors.Join(fs.SpoilSector("cell", 2*slot*Align), fs.SpoilSector("cell", (2*slot+1)*Align)))
-		if got, err := loadCell(guard(fs)); !errors.Is(err, ErrCorrupt) {
+		if got, err := loadCell(guard(fs)); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrCorrupt) {
 			t.Fatalf("without slot %d: %q, %v", slot, got, err)
 		}
 	}

@@ -8,8 +8,15 @@ import (
 	"slices"
 )
 
-// Report takes what an offline inspection finds wrong with the named file.
+// Report takes what an offline inspection finds wrong with the named file, or
+// why it could not look: see CannotTell.
 type Report func(file string, problem error)
+
+// CannotTell reports whether err is a failure to open or read a file, which says nothing of its contents.
+func CannotTell(err error) bool {
+	_, refused := errors.AsType[*fs.PathError](err)
+	return refused && !errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrUnreadable)
+}
 
 // InspectCell returns a cell's value, or nil if it has none or does not exist.
 // Unlike OpenCell, it reports a bad copy even when another is good.
@@ -27,8 +34,12 @@ func InspectCell(files FS, name string, report Report) []byte {
 		report(name, err)
 		return value
 	}
+	if c.cutShort {
+		report(name, fmt.Errorf("it is cut short, and the node will write it again from a copy that is left: %w", ErrCorrupt))
+		return value
+	}
 	for i := range cellSlots * CellCopies {
-		if _, intact, _ := readCopy(contents[i*c.copySize:][:c.copySize]); !intact {
+		if _, intact, _ := readCopy(copyAt(contents, c.copySize, i)); !intact {
 			report(name, fmt.Errorf("copy %d of %d is bad, and the node will correct it or use another: %w", i+1, cellSlots*CellCopies, ErrCorrupt))
 		}
 	}

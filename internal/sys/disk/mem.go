@@ -22,6 +22,7 @@ type Mem struct {
 	boot    int               // files opened in an earlier boot are closed
 	free    int64
 	hook    Hook
+	failing func(name string, offset int64) bool // see FailReads
 }
 
 // dirChange binds name to node, or removes it if node is nil. A rename also

@@ -242,6 +242,32 @@ func (m *Mem) SpoilSector(name string, offset int64) error {
 	return nil
 }
 
+// FailReads makes reads fail with EIO for each block that failing chooses, until it is called
+// again. Nil ends that. No stored byte changes. As on ext4, space that was never written still
+// reads as zeros. So that a store can be tempted to destroy a block, one that is written whole
+// reads again. failing must not call the Mem.
+func (m *Mem) FailReads(failing func(name string, offset int64) bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.failing = failing
+	for _, n := range m.files {
+		n.rewritten = nil
+		if failing != nil {
+			n.rewritten = map[int64]bool{}
+		}
+	}
+}
+
+// readFails reports whether FailReads covers a byte from start up to end. It spares newer files.
+func (m *Mem) readFails(name string, n *inode, start, end int64) bool {
+	for i := start / pageSize; n.rewritten != nil && i*pageSize < end; i++ {
+		if len(n.pages[i]) > 0 && !n.rewritten[i] && m.failing(name, i*pageSize) {
+			return true
+		}
+	}
+	return false
+}
+
 // SpoilRandomSector is SpoilSector for one that FlipRandomBit might choose. It reports whether there was one.
 func (m *Mem) SpoilRandomSector(name string, rng *rand.Rand) bool {
 	m.mu.Lock()

@@ -16,7 +16,8 @@ type inode struct {
 	size       int64
 	synced     map[int64][]byte // the durable contents of pages changed since the last sync
 	syncedSize int64
-	bad        []int64 // the offsets of sectors that cannot be read
+	bad        []int64        // the offsets of sectors that cannot be read
+	rewritten  map[int64]bool // pages written since FailReads, which the kernel or the drive has at hand
 }
 
 // hasBad reports whether a sector from start up to end cannot be read.
@@ -62,6 +63,9 @@ func (n *inode) write(p []byte, offset int64) {
 		page := padded(n.dirty(i), at+count)
 		copy(page[at:], p[:count])
 		n.pages[i] = page
+		if n.rewritten != nil && count == pageSize {
+			n.rewritten[i] = true
+		}
 		p, offset = p[count:], offset+int64(count)
 		n.size = max(n.size, offset)
 	}
@@ -131,7 +135,7 @@ func (f *memFile) ReadAt(p []byte, offset int64) (n int, err error) {
 		if !f.accepts(p, offset) {
 			return fs.ErrInvalid
 		}
-		if f.node.hasBad(offset, offset+int64(len(p))) {
+		if f.node.hasBad(offset, offset+int64(len(p))) || f.fs.readFails(f.name, f.node, offset, offset+int64(len(p))) {
 			return syscall.EIO
 		}
 		n = int(min(int64(len(p)), max(0, f.node.size-offset)))
@@ -151,6 +155,11 @@ func (f *memFile) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(OpWrite, func() error {
 		if !f.accepts(p, offset) {
 			return fs.ErrInvalid
+		}
+		for _, edge := range []int64{offset, offset + int64(len(p))} { // Linux reads a page to change a part of it
+			if edge%pageSize != 0 && f.fs.readFails(f.name, f.node, edge, edge+1) {
+				return syscall.EIO
+			}
 		}
 		if err := f.node.mendByWriting(offset, offset+int64(len(p))); err != nil {
 			return err
