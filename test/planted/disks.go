@@ -14,7 +14,7 @@ var diskBugs = []bug{
 	plant("damaged-rounds-never-fetched", "internal/consensus/rounds/damage.go", `k.damaged = k.history.Damaged()`, `k.damaged = nil`).in(sim.BadDisks),
 
 	// In a run, healthy peers hide these.
-	plant("history-cut-at-a-damaged-round", historyFile, `} else if torn {`, `} else if torn || true {`).
+	plant("history-cut-at-a-damaged-round", historyFile, `} else if torn && rec.Header.Round-1 > v.synced {`, `} else if torn || true {`).
 		by("internal/store/history", "TestAFlippedBitInAnyRecordCostsOnlyThatRecord"),
 	plant("handovers-with-a-gap", historyFile, `handovers, round = nil, round-1`, `round = round - 1`).
 		by("internal/consensus/rounds", "TestAReplicaWorksWithoutADamagedHandoverAndThenMendsIt"),

@@ -2,10 +2,12 @@ package rounds
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -58,6 +60,29 @@ func (k *Keeper) fetchDamaged() {
 	if from, count := k.AnyDamaged(); count > 0 {
 		k.fetch(from, count)
 	}
+	if k.turn%rereadTicks == 0 && !k.storing && errors.Is(k.history.Unsure(), disk.ErrUnreadable) {
+		k.reread()
+	}
+}
+
+// rereadTicks is how often the end of the history is tried again while it cannot be read.
+const rereadTicks = 10
+
+// reread does not leave it to peers to supply those rounds, since theirs may be unreadable too.
+func (k *Keeper) reread() {
+	k.storing, k.storingSince = true, k.env.Elapsed()
+	var err error
+	k.env.Go(func() { err = k.history.Reread() }, func() {
+		k.storing, k.latest = false, k.history.Latest()
+		k.heardOf = max(k.heardOf, k.Number())
+		if err != nil {
+			k.env.Fail(fmt.Errorf("read certified rounds: %w", err))
+			return
+		}
+		k.keep(slices.Clone(k.unsaved))
+		k.cfg.Changed()
+		k.store()
+	})
 }
 
 // storedParents runs in a job. It returns the hashes that the stored rounds give for

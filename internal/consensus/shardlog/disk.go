@@ -52,6 +52,8 @@ type diskState struct {
 	tidyAt               time.Duration
 	checkAt              time.Duration
 	checking             bool
+	rereadAt             time.Duration
+	rereading            bool
 	full                 bool // a write failed for lack of space, and none has worked since
 	space                space
 	lastSyncs            uint64

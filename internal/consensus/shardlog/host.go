@@ -1,6 +1,7 @@
 package shardlog
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -51,6 +52,9 @@ func (l *Log) First() uint64 { return l.wal.Base().Index + 1 }
 // matches disk.ErrCorrupt while the next entry is being repaired: try again.
 func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
 	stored, err := l.wal.Read(after, min(upTo, l.readable.Load()), maxRead)
+	if errors.Is(err, disk.ErrCorrupt) {
+		l.hostLacks.Store(after + 1)
+	}
 	entries := make([]Entry, len(stored))
 	for i, e := range stored {
 		entries[i] = Entry{e.Position, e.Data}
@@ -80,12 +84,25 @@ func (l *Log) Compact(cut proof.Position) {
 	l.startJobs()
 }
 
+// Rewind takes back Compact for any later cut: the host needs the entries after this one again.
+func (l *Log) Rewind(cut proof.Position) {
+	if cut.Index < l.hostCut.Index {
+		l.hostCut = cut
+	}
+}
+
 // Hold keeps the entries after an index from being trimmed, in place of the last
 // hold. It never gives way: a log that cannot grow any more reports Trouble instead.
 func (l *Log) Hold(after uint64) { l.hold = after }
 
 // Release ends the hold.
 func (l *Log) Release() { l.hold = math.MaxUint64 }
+
+// MayRestore is false while Restore would drop entries that are held, only because a block
+// cannot be read. That ends when it can, or when a leader is heard from.
+func (l *Log) MayRestore(cut proof.Position) bool {
+	return !l.wal.Hides() || l.wal.Contains(cut) || cut.Index <= max(l.hold, l.wal.Base().Index)
+}
 
 // Restore is Compact for a cut that the log may not hold, in which case the log
 // starts again after it. The host calls it at each start, and after copying a tree.

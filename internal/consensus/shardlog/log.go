@@ -111,6 +111,8 @@ type Log struct {
 	readable      atomic.Uint64  // the marked index, for Read
 	hostCut       proof.Position // the host's tree is synced up to here
 	hold          uint64         // see Hold
+	withheld      proof.Position // Raft is shown no entry up to here: see doWithout
+	hostLacks     atomic.Uint64  // the index of the last entry that the host could not read
 	certifiedTerm uint64         // of the newest certified cut, which the log may not hold
 
 	node     *raft.RawNode
@@ -129,6 +131,9 @@ type Log struct {
 func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	l := &Log{env: env, config: config.withDefaults(), host: host, self: nobody, nonce: env.Rand().Uint64(), hold: math.MaxUint64}
 	l.roster = env.Roster()
+	if l.roster.Archive != "" { // until the host says how much the archive has
+		l.hold = 0
+	}
 	for _, n := range l.roster.Replicas(config.Shard) {
 		l.names = append(l.names, n.Name)
 		if n.Name == env.Name {
@@ -140,6 +145,12 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 	}
 	if err := l.openFiles(); err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
+	}
+	if err := l.wal.LostState(); err != nil {
+		env.Log.Error("the log's state is damaged, so its entries must come from a peer", "error", err)
+	}
+	if l.wal.Hides() {
+		env.Log.Warn("the log may go on past a block that cannot be read; trying that again until a leader sends the rest", "held", l.wal.Last())
 	}
 	l.dropVoidTerm()
 	l.rebuild()
@@ -237,7 +248,12 @@ func (l *Log) tick() {
 	} else {
 		l.tickFollower()
 	}
+	if err := l.wal.Failed(); err != nil {
+		l.fail(err)
+		return
+	}
 	l.tickRepair()
+	l.reread()
 	l.tickDisk()
 	l.settle()
 }

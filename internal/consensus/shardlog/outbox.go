@@ -38,7 +38,7 @@ func (l *Log) announceMark() {
 	for _, peer := range l.peers() {
 		if p := l.progress(peer); p.State == tracker.StateReplicate && len(l.leading.followers[peer].runs) == 0 {
 			l.sendAppend(peer, p.Next-1, wal.Entry{})
-			if p.Next <= l.wal.Base().Index {
+			if p.Next <= l.storage().base().Index {
 				l.node.ReportUnreachable(raftID(peer)) // probing leads to a snapshot
 			}
 		}

@@ -22,7 +22,7 @@ const (
 // forcedVote is the context that makes Raft vote although it knows a leader.
 const forcedVote = "CampaignTransfer"
 
-func (l *Log) storage() storage { return storage{l.wal, len(l.names)} }
+func (l *Log) storage() storage { return storage{l.wal, &l.withheld, len(l.names)} }
 
 // rebuild replaces the Raft node with a follower that knows no leader, and
 // whose commit index is the mark. A leader's may be higher, and the next leader
@@ -217,6 +217,7 @@ func (l *Log) onSnapshot(s *Signal, m *pb.Message) {
 		m.Snapshot = l.storage().snapshotAt(base)
 		l.deliver(m)
 	} else {
+		l.wal.GiveUpHidden()
 		l.behind(base)
 	}
 }

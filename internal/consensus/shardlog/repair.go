@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -71,11 +72,39 @@ func (l *Log) tickRepair() {
 	}
 }
 
+// reread tries this replica's own unreadable blocks again, now and then.
+func (l *Log) reread() {
+	d := &l.disk
+	if d.rereading || l.env.Elapsed() < d.rereadAt {
+		return
+	}
+	job := l.wal.Reread()
+	if job == nil {
+		return
+	}
+	d.rereading = true
+	l.env.Go(job.Run, func() {
+		d.rereading, d.rereadAt = false, l.env.Elapsed()+fetchTime
+		if l.closed {
+			return
+		}
+		if err := job.Done(); err != nil {
+			l.fail(err)
+		}
+	})
+}
+
 // doWithout deals with a damaged entry that no peer has supplied.
 func (l *Log) doWithout(p proof.Position, nowhere bool) {
 	switch {
-	case p.Index <= l.hostCut.Index: // the tree has it
-		l.wal.Rebase(p)
+	case p.Index <= l.hostCut.Index: // the tree has it, so a follower can copy that in its place
+		// The archive must do without it only if every copy is known to be bad, and it has had all that comes before.
+		hopeless := nowhere && !l.wal.Unreadable(p) && l.hostLacks.Load() == p.Index
+		if p.Index <= l.hold || hopeless {
+			l.wal.Rebase(p)
+		} else {
+			l.withhold(p)
+		}
 		if p.Index > l.commit {
 			l.rebuild()
 		}
@@ -87,6 +116,17 @@ func (l *Log) doWithout(p proof.Position, nowhere bool) {
 		l.rebuild()
 	default:
 		l.setLost(nowhere)
+	}
+}
+
+// withhold keeps a damaged entry that is held for the archive, and goes on seeking it in turn with any others.
+func (l *Log) withhold(p proof.Position) {
+	if p.Index > l.withheld.Index {
+		l.withheld = p
+	}
+	l.repair.lost = false
+	if l.env.Elapsed()-l.repair.since >= fetchTime {
+		l.wal.Postpone()
 	}
 }
 
@@ -112,9 +152,10 @@ func (l *Log) onFetch(peer int, f *Fetch) {
 	case l.repair.serving&bit == 0:
 		l.repair.serving |= bit
 		var entries []wal.Entry
-		l.env.Go(func() { entries, _ = l.wal.Read(f.Position.Index-1, f.Position.Index, 0) }, func() {
+		var err error
+		l.env.Go(func() { entries, err = l.wal.Read(f.Position.Index-1, f.Position.Index, 0) }, func() {
 			l.repair.serving &^= bit
-			if l.closed {
+			if l.closed || disk.CannotTell(err) { // "not held" would have the peer give the entry up
 				return
 			}
 			answer.Base = l.wal.Base()

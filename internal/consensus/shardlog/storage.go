@@ -22,7 +22,16 @@ const (
 // ahead of the disk, which is safe because acknowledgements wait for the sync.
 type storage struct {
 	wal      *wal.Log
+	withheld *proof.Position
 	replicas int
+}
+
+// base is the position before the first entry that can be sent.
+func (s storage) base() proof.Position {
+	if base := s.wal.Base(); base.Index >= s.withheld.Index || !s.wal.Contains(*s.withheld) {
+		return base
+	}
+	return *s.withheld
 }
 
 func (s storage) members() *pb.ConfState {
@@ -43,7 +52,7 @@ func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
 }
 
 func (s storage) Entries(lo, hi, _ uint64) ([]*pb.Entry, error) {
-	if lo <= s.wal.Base().Index {
+	if lo <= s.base().Index {
 		return nil, raft.ErrCompacted
 	}
 	entries := make([]*pb.Entry, s.wal.Span(lo-1, min(hi-1, lo-1+maxRunEntries), maxRunBytes))
@@ -64,9 +73,9 @@ func (s storage) Term(index uint64) (uint64, error) {
 	return 0, raft.ErrUnavailable
 }
 
-func (s storage) FirstIndex() (uint64, error)     { return s.wal.Base().Index + 1, nil }
+func (s storage) FirstIndex() (uint64, error)     { return s.base().Index + 1, nil }
 func (s storage) LastIndex() (uint64, error)      { return s.wal.Last().Index, nil }
-func (s storage) Snapshot() (*pb.Snapshot, error) { return s.snapshotAt(s.wal.Base()), nil }
+func (s storage) Snapshot() (*pb.Snapshot, error) { return s.snapshotAt(s.base()), nil }
 
 // quietLogger drops Raft's commentary, which repeats at every tick of a
 // campaign, and keeps its panics.

@@ -81,7 +81,7 @@ func (l *Ledger) readNext(number uint64) {
 	}, func(err error) bool {
 		l.building = false
 		if err != nil {
-			l.NoteDamage(err)
+			l.NoteFailedRead(err)
 			return false
 		}
 		l.next = next

@@ -21,7 +21,7 @@ type Repairer interface {
 	Reload(why string)
 	// ReloadPast is Reload, at this round or a later one.
 	ReloadPast(round uint64, why string)
-	// Distrust has the next reload drop a subtree and get it again.
+	// Distrust has the next reload set a subtree aside and get it again.
 	Distrust(subtree uint8)
 }
 
@@ -32,7 +32,7 @@ func (l *Ledger) NoteDamage(err error) bool {
 		return rounds.IsDamage(err)
 	}
 	l.cfg.Repairer.Distrust(subtree)
-	// Later on the loop, so that all the damage that one job found is dropped at once.
+	// Later on the loop, so that all the damage that one job found is set aside at once.
 	l.After(0, func() { l.cfg.Repairer.Reload(err.Error()) })
 	if !l.Retired() {
 		l.state, l.view.Snapshot = damaged, nil
@@ -58,10 +58,17 @@ func (l *Ledger) Fail(err error) {
 	}
 }
 
+// NoteFailedRead is Fail for a read of this replica's disk that may also fail for harmless reasons.
+func (l *Ledger) NoteFailedRead(err error) {
+	if !l.NoteDamage(err) && disk.IsMediaError(err) {
+		l.env.Fail(err)
+	}
+}
+
 // FailLoading is Fail for the work of loading, which starts again after an
 // error that time or a peer can mend.
 func (l *Ledger) FailLoading(err error) {
-	passing := errors.Is(err, disk.ErrFull) || errors.Is(err, history.ErrNotYet) || rounds.IsDamage(err)
+	passing := errors.Is(err, disk.ErrFull) || errors.Is(err, history.ErrNotYet) || errors.Is(err, errNoRoots) || rounds.IsDamage(err)
 	if passing {
 		l.After(reloadAfter, func() { l.cfg.Repairer.Reload(err.Error()) })
 		return

@@ -71,6 +71,7 @@ type Ledger struct {
 	env     loop.Env
 	cfg     Config
 	state   state
+	opened  bool // Open has ended, and set the next three
 	store   *leafstore.Store
 	tree    *tree.Tree
 	outline *outline.Outline // every fold goes through it

@@ -22,10 +22,11 @@ const Dir = "leaves"
 const maxLoaders = 16
 
 // Open closes the store and tree of a retired ledger that no job uses, opens
-// the store afresh, and drops some subtrees from it.
-func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8, done func(error)) {
+// the store afresh, and sets some subtrees aside.
+func (l *Ledger) Open(previous *Ledger, options leafstore.Options, suspects Suspects, done func(error)) {
 	l.store, l.tree, l.outline = previous.store, previous.tree, previous.outline // so that they are closed even if this job never runs
 	l.Run(func() error {
+		old := l.store
 		if l.tree != nil {
 			l.tree.Close()
 			_ = l.store.Close() // what it had not synced is replayed
@@ -45,13 +46,13 @@ func (l *Ledger) Open(previous *Ledger, options leafstore.Options, drop []uint8,
 		}
 		l.store, l.tree = store, tree.New(l.env.Shape, store)
 		l.outline = outline.New(l.env.FS, l.tree, l.cfg.MinOutline)
-		for _, subtree := range drop {
-			if err := store.Drop(subtree); err != nil {
-				return err
-			}
-		}
+		store.CheckReplacements(l.checkCopy)
+		l.setAside(suspects, old)
 		return nil
-	}, done)
+	}, func(err error) {
+		l.opened = err == nil
+		done(err)
+	})
 }
 
 // Origin says where the leaves came from that a tree is about to be loaded over.
@@ -171,6 +172,10 @@ func (l *Ledger) DropStale(span Span, p Placement) error {
 // does nothing while a job that began before the split may yet read it.
 func (l *Ledger) DropRange(span Span) {
 	gone := len(l.Missing(span)) > int(span.Last-span.First)
+	for subtree := range span.Subtrees {
+		_, aside := l.store.Aside(subtree)
+		gone = gone && !aside
+	}
 	inUse := l.upkeep.flushing || l.building || l.jobs.beforeSplit > 0
 	if gone || inUse {
 		return

@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -124,11 +123,7 @@ func (l *Ledger) flush() {
 // ReadDurable runs in a job. It returns the newest round up to which the store
 // holds all that the shard owned, given that it holds span at all.
 func (l *Ledger) ReadDurable(span Span, p Placement) (chain.Round, error) {
-	lowest := uint64(math.MaxUint64)
-	for subtree := range span.Subtrees {
-		round, _ := l.store.Round(subtree)
-		lowest = min(lowest, round)
-	}
+	lowest, _ := l.StoredRound(span)
 	// A range that a split took counts until the round of that split is on disk.
 	for subtree := range span.Above {
 		round, held := l.store.Round(subtree)

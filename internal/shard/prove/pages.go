@@ -35,14 +35,19 @@ type pageReader = func(start proof.Hash, from, to uint64, maxLeaves int) (leaves
 // scan starts a job that reads leaves up to a round, and reports whether it did.
 // It does not if that round is not applied, or if limit scans already run.
 func (p *Prover) scan(limit int, round uint64, work func(pageReader) error, done func(error)) bool {
-	if !p.ledger.Loaded() || round > p.ledger.Round() || p.scans >= limit {
+	return p.ledger.Loaded() && round <= p.ledger.Round() && p.scanStore(limit, work, done)
+}
+
+// scanStore is scan for whatever the store holds.
+func (p *Prover) scanStore(limit int, work func(pageReader) error, done func(error)) bool {
+	if p.scans >= limit {
 		return false
 	}
 	p.scans++
 	p.ledger.Run(func() error { return work(p.ledger.Store().ScanFrom) }, func(err error) {
 		p.scans--
 		done(err)
-		p.ledger.NoteDamage(err)
+		p.ledger.NoteFailedRead(err)
 	})
 	return true
 }
@@ -63,6 +68,10 @@ func (p *Prover) owns(subtree uint8) bool {
 func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released []uint16) {
 	subtree, span := m.Start[0], p.ledger.View().Span
 	reply, owned := &wire.Leaves{ID: m.ID, Cannot: true, Released: released}, p.owns(subtree)
+	if !p.ledger.Loaded() && p.ledger.Opened() {
+		p.serveStored(from, m, reply)
+		return
+	}
 	if p.ledger.Loaded() {
 		_, held := p.ledger.Store().Round(subtree)
 		_, born := p.ledger.Applied().Cut.Of(from.Shard)
@@ -85,13 +94,30 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 			}
 			to = head
 		}
-		leaves, next, err := read(m.Start, m.From, to, CopyLeaves)
-		if err == nil {
-			reply.Cannot, reply.Next = false, next
-			reply.Data = wire.AppendLeaves(nil, leaves)
-		}
-		return err
+		return readPage(read, m, to, reply)
 	})
+}
+
+// serveStored is ServeLeaves while no tree is loaded. The asker checks what it gets.
+func (p *Prover) serveStored(from roster.Node, m *wire.LeavesRequest, reply *wire.Leaves) {
+	head, held := p.ledger.Store().Head(m.Start[0])
+	if self, _ := p.env.Roster().Node(p.env.Name); held && head > 0 && from.Shard == self.Shard {
+		reply.Lacks = head + 1
+	}
+	send := func(error) { p.env.Send(from.Name, reply) }
+	if !held || head < m.To || !p.scanStore(maxCopyScans, func(read pageReader) error { return readPage(read, m, m.To, reply) }, send) {
+		send(nil)
+	}
+}
+
+// readPage runs in a job. It puts in reply the page that m asks for, up to a round.
+func readPage(read pageReader, m *wire.LeavesRequest, to uint64, reply *wire.Leaves) error {
+	leaves, next, err := read(m.Start, m.From, to, CopyLeaves)
+	if err == nil {
+		reply.Cannot, reply.Next = false, next
+		reply.Data = wire.AppendLeaves(nil, leaves)
+	}
+	return err
 }
 
 // knownToDiffer reports whether a subtree changed between two rounds. If either is

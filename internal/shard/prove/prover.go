@@ -26,13 +26,14 @@ type Ledger interface {
 	View() ledger.View
 	Applied() chain.Round
 	Tail() []*ledger.Entry // only to say that a state is pending
+	Opened() bool
 	Store() *leafstore.Store
 	Subscribe(func(ledger.Applied))
 
 	Run(work func() error, done func(error))
 	After(time.Duration, func())
 	Fail(error)
-	NoteDamage(error) bool
+	NoteFailedRead(error)
 }
 
 // Config is what a Prover stands on.

@@ -2,6 +2,8 @@ package recovery
 
 import (
 	"errors"
+	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
@@ -26,10 +28,10 @@ func (r *Loader) then(next func()) func(error) {
 }
 
 func (r *Loader) open(old *ledger.Ledger) {
-	drop := r.distrusted
-	r.target.Ledger.Open(old, r.cfg.Store, drop, r.then(func() {
-		r.distrusted = r.distrusted[len(drop):]
-		r.plan()
+	suspects := ledger.Suspects{Subtrees: r.distrusted, Reread: r.reread}
+	r.target.Ledger.Open(old, r.cfg.Store, suspects, r.then(func() {
+		r.distrusted, r.reread = r.distrusted[len(suspects.Subtrees):], false
+		r.review()
 	}))
 }
 
@@ -38,15 +40,20 @@ func (r *Loader) plan() {
 	l := r.target.Ledger
 	placement, span := l.Placement(), l.SpanIn(r.cfg.Rounds.Latest())
 	var durable chain.Round
-	var whole bool
+	var whole, mendable bool // at that round; it is mendable if it lacks only what is set aside
+	replayAside := r.replayAside
 	l.Run(func() (err error) {
-		err = r.fillGenesis(l, span)
-		if err != nil || len(l.Missing(span)) > 0 {
+		err = r.fillGenesis(l, span, replayAside)
+		if _, stored := l.StoredRound(span); err != nil || !stored {
 			return err
 		}
 		durable, err = l.ReadDurable(span, placement)
-		whole = err == nil && len(l.Missing(placement.Span(durable.Cut))) == 0
-		return err
+		if err != nil {
+			return err
+		}
+		whole = len(l.Missing(placement.Span(durable.Cut))) == 0
+		_, mendable = l.StoredRound(placement.Span(durable.Cut))
+		return nil
 	}, func(err error) {
 		peerLacks, skipTo := r.peerLacks, r.skipTo
 		r.peerLacks, r.skipTo = 0, 0
@@ -61,6 +68,10 @@ func (r *Loader) plan() {
 			r.load(durable, ledger.OwnDisk)
 		case peerLacks != 0 && peerLacks <= r.cfg.Rounds.Number():
 			r.copyEarlier(peerLacks - 1)
+		case mendable && !durable.Thin() && r.canResume(durable):
+			// Peers that are mending too have not reached the newest round. But of all
+			// of them, the one that is furthest back can be served by any other.
+			r.copy(durable, ledger.Copied)
 		default:
 			r.copyLatest()
 		}
@@ -87,11 +98,15 @@ func (r *Loader) justRestarted(round chain.Round) bool {
 
 // fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks. A
 // restarted shard has no log from there, and takes its leaves whole from its source.
-func (r *Loader) fillGenesis(l *ledger.Ledger, span ledger.Span) error {
+// So does a subtree that is set aside, unless the log can replay all its rounds.
+func (r *Loader) fillGenesis(l *ledger.Ledger, span ledger.Span, replayAside bool) error {
 	if _, restarted := r.env.Roster().RestartOf(span.Shard); restarted || r.cfg.Genesis == nil {
 		return nil
 	}
-	lacking := l.Missing(span)
+	lacking := slices.DeleteFunc(l.Missing(span), func(subtree uint8) bool {
+		_, aside := l.Store().Aside(subtree)
+		return aside && !replayAside
+	})
 	for len(lacking) > 0 {
 		run := 1
 		for run < len(lacking) && lacking[run] == lacking[run-1]+1 {
@@ -142,7 +157,25 @@ func (r *Loader) copyEarlier(number uint64) {
 
 // copy brings the store to a certified round. The ceded ranges come too, and
 // before the log forgets the entries that made them.
+//
+// A subtree that is set aside may be of a later round. The log must then have the difference.
 func (r *Loader) copy(round chain.Round, origin ledger.Origin) {
+	l := r.target.Ledger
+	aside, newest := subtreesWith(l.Store().Aside)
+	if newest <= round.Header.Round {
+		r.fetch(round, origin)
+		return
+	}
+	r.logLeads(aside, round.Header.Round, newest, func(leads bool) {
+		if leads {
+			r.fetch(round, origin)
+		} else {
+			l.After(flow.Tick, r.copyLatest)
+		}
+	})
+}
+
+func (r *Loader) fetch(round chain.Round, origin ledger.Origin) {
 	l := r.target.Ledger
 	r.target.Ceded(round, func(ceded []*fetch.Want, err error) {
 		if err != nil {
@@ -175,18 +208,26 @@ func (r *Loader) load(round chain.Round, origin ledger.Origin) {
 		r.loadThin(round, origin)
 		return
 	}
-	l.Load(round, origin, func(snapshot *tree.Snapshot) {
-		if !r.canResume(round) {
-			r.Reload("the log moved on while the tree was loading")
-			return
-		}
-		r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
-		if r.skipping {
-			r.skipping, r.skipTook = false, r.env.Elapsed()-r.skipBegan
-		}
-		l.Begin(snapshot, round)
-		r.cfg.Host.Loaded()
-	})
+	l.Load(round, origin, func(snapshot *tree.Snapshot) { r.begin(snapshot, round, start) })
+}
+
+// begin puts a loaded tree into service, once that costs the log nothing.
+func (r *Loader) begin(snapshot *tree.Snapshot, round chain.Round, start time.Duration) {
+	l := r.target.Ledger
+	if !r.canResume(round) {
+		r.Reload("the log moved on while the tree was loading")
+		return
+	}
+	if !r.cfg.Log.MayRestore(l.SpanIn(round).Position) {
+		l.After(flow.Tick, func() { r.begin(snapshot, round, start) })
+		return
+	}
+	r.env.Log.Info("tree loaded", "round", round.Header.Round, "root", round.Header.Root, "took", r.env.Elapsed()-start)
+	if r.skipping {
+		r.skipping, r.skipTook = false, r.env.Elapsed()-r.skipBegan
+	}
+	l.Begin(snapshot, round)
+	r.cfg.Host.Loaded()
 }
 
 // loadThin loads a round that has no roots to compare, once a later one is there to check it.

@@ -71,11 +71,14 @@ type Loader struct {
 	target Target
 
 	// What the next loading must take into account.
-	distrusted []uint8 // subtrees to drop and get again
+	distrusted []uint8 // subtrees to set aside and get again
+	reread     bool    // those that are set aside may have failed to read only for a while
 	minIndex   uint64  // the tree must be at a cut no lower than this
 	minRound   uint64  // and at a round no lower than this
 	peerLacks  uint64  // after a copy stalled: the peers have only the rounds before this
 	skipTo     uint64  // the round to copy, though the disk is whole at an earlier one
+
+	replayAside bool // the log can bring the subtrees that are set aside from the genesis to where they were
 
 	skipping  bool // the loading under way is a skip
 	skipBegan time.Duration
@@ -167,7 +170,7 @@ func (r *Loader) Tick() {
 	// The round may be one that no peer can reach without this replica, whose
 	// own disk, or an earlier round and its own log, may serve after all.
 	if !l.Loaded() && p.Misses > 0 && r.env.Elapsed()-p.PageAt > stalledAfter {
-		r.minIndex, r.minRound, r.peerLacks = 0, 0, p.PeerLacks
+		r.minIndex, r.minRound, r.peerLacks, r.reread = 0, 0, p.PeerLacks, true
 		r.Reload("no peer has supplied leaves for a while")
 	}
 }

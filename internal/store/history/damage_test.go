@@ -118,6 +118,7 @@ func TestRoundsBeyondATornAppendComeBackOnceItIsFilled(t *testing.T) {
 	const torn = 775
 	_, err := s.rounds.WriteAt(make([]byte, sectorSize), startOf(t, s, torn+1)/sectorSize*sectorSize-sectorSize)
 	must(t, err)
+	s.noteSynced(&view{tail: make([]int64, torn-5)}) // as it is until the append that has the zeros is synced
 	s = open(t, files)
 	if got := s.Latest().Header.Round; got >= torn || len(s.Damaged()) > 0 {
 		t.Fatalf("the latest is round %d, and %v are called damaged", got, s.Damaged())

@@ -44,12 +44,14 @@ type Store struct {
 	rounds  disk.File
 	index   disk.File
 	roots   disk.File // see ring
+	synced  disk.File // see syncedFile
 	view    atomic.Pointer[view]
 	damage  damageSet
 	found   int64 // the size of rounds at Open
 
 	writing sync.Mutex
-	broken  error // guarded by writing. Set once a sync has failed
+	broken  error     // guarded by writing. Set once a sync has failed
+	last    lastBlock // guarded by writing
 }
 
 // view is what the store holds at one moment. It is immutable once published.
@@ -59,6 +61,15 @@ type view struct {
 	tail      []int64 // offsets of the rounds after those pages
 	end       int64   // of the last record
 	handovers []proof.Handover
+	synced    uint64 // the highest round that is known to have been stored
+	unreadEnd bool   // some of the file after end cannot be read
+}
+
+// fork returns a copy that can be added to.
+func (v *view) fork() view {
+	next := *v
+	next.tail, next.handovers = slices.Clip(v.tail), slices.Clip(v.handovers)
+	return next
 }
 
 // Latest returns the newest stored round, which at first is the genesis.
@@ -138,8 +149,7 @@ func (s *Store) Append(rounds ...chain.Round) error {
 		return s.broken
 	}
 	old := s.view.Load()
-	v := *old
-	v.tail, v.handovers = slices.Clip(v.tail), slices.Clip(v.handovers)
+	v := old.fork()
 	var data []byte
 	var withNewRoots []record
 	for _, r := range rounds {
@@ -165,13 +175,21 @@ func (s *Store) Append(rounds ...chain.Round) error {
 	if err := s.writeRoots(withNewRoots...); err != nil {
 		return err
 	}
-	if err := s.write(data, old.end); err != nil {
+	if s.last.end != old.end {
+		s.last.read(s.rounds, old.end)
+	}
+	if err := s.write(s.last.before(data, old.end)); err != nil {
 		return err
 	}
-	if ahead := v; v.end < s.found && s.extend(&ahead) == nil && ahead.count() > v.count() {
-		v = ahead
+	v.unreadEnd = v.unreadEnd && v.end < s.found
+	if ahead := v; v.end < s.found && s.extend(&ahead) == nil && ahead.count() >= v.count() {
+		v.unreadEnd = ahead.unreadEnd
+		if ahead.count() > v.count() {
+			v = ahead
+		}
 	}
 	s.writePages(&v)
+	s.noteSynced(&v)
 	s.view.Store(&v)
 	return nil
 }
@@ -209,6 +227,7 @@ func (s *Store) write(data []byte, offset int64) error {
 	if _, err := s.rounds.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("history: %w", err)
 	}
+	s.last.wrote(data, offset)
 	return s.sync(s.rounds)
 }
 
@@ -221,7 +240,7 @@ func (s *Store) sync(f disk.File) error {
 
 // Close releases the files. Everything appended is already durable.
 func (s *Store) Close() (err error) {
-	for _, f := range []disk.File{s.rounds, s.index, s.roots} {
+	for _, f := range []disk.File{s.rounds, s.index, s.roots, s.synced} {
 		if f != nil {
 			err = errors.Join(err, f.Close())
 		}

@@ -117,6 +117,21 @@ func (rec record) follows(parent record) error {
 	return errors.Join(rec.CheckThin(), rec.Follows(parent.Block))
 }
 
+// InspectEnd reports a history whose latest good round is before one that it is known to have stored.
+func InspectEnd(files disk.FS, latest uint64, report disk.Report) error {
+	file, err := files.Open(syncedFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	synced, err := readSynced(file)
+	if latest < synced {
+		report(roundsFile, errCutShort(latest, synced))
+	}
+	return errors.Join(err, file.Close())
+}
+
 // InspectIndex checks the checksum of each whole page of the index.
 func InspectIndex(files disk.FS, report disk.Report) error {
 	index, err := files.Open(indexFile)

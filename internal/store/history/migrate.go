@@ -43,7 +43,7 @@ func migrate(files disk.FS, genesis chain.Block) error {
 	if first.Header.Network != genesis.Header.Network {
 		return otherNetwork(first.Header)
 	}
-	for _, name := range []string{indexFile, migratingFile} {
+	for _, name := range []string{indexFile, syncedFile, migratingFile} {
 		if err := files.Remove(name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
@@ -67,15 +67,16 @@ func migrate(files disk.FS, genesis chain.Block) error {
 	return files.SyncDir(".")
 }
 
-// copyFrom appends the rounds of a file up to the first bad one, and reports whether no good one follows that.
+// copyFrom appends the rounds of a file up to the first bad one, and reports whether no good one can follow that.
 func (s *Store) copyFrom(old disk.File) (whole bool, err error) {
 	var batch []chain.Round
 	var offset int64
 	for round := uint64(1); ; round++ {
 		rec, err := readAt(old, offset, round)
 		if isDamage(err) {
+			unread, unreadErr := unreadableFrom(old, offset)
 			_, _, err = nextRecord(old, offset, round-1)
-			return errors.Is(err, io.EOF), errors.Join(unlessEOF(err), s.Append(batch...))
+			return errors.Is(err, io.EOF) && !unread, errors.Join(unlessEOF(err), unreadErr, s.Append(batch...))
 		}
 		if err != nil {
 			return false, err

@@ -38,6 +38,9 @@ func openNamed(files disk.FS, rounds string, genesis chain.Block) (*Store, error
 		s.roots, err = openOrCreate(files, RootsFile)
 	}
 	if err == nil {
+		s.synced, err = openOrCreate(files, syncedFile)
+	}
+	if err == nil {
 		err = files.SyncDir(".")
 	}
 	if err != nil {
@@ -75,6 +78,9 @@ func (s *Store) load() error {
 		return err
 	}
 	v := new(view)
+	if v.synced, err = readSynced(s.synced); err != nil {
+		return err
+	}
 	for ; v.pages < uint64(indexed/pageSize); v.pages++ {
 		if _, whole, err := s.page(v.pages); err != nil {
 			return err
@@ -92,6 +98,8 @@ func (s *Store) load() error {
 		return otherNetwork(v.latest.Header)
 	}
 	s.writePages(v)
+	s.noteSynced(v)
+	s.last.read(s.rounds, v.end)
 	s.view.Store(v)
 	return nil
 }
@@ -100,6 +108,7 @@ func (s *Store) load() error {
 //
 // It stops at a torn append, though. Those rounds were never stored, so it may be that no
 // peer has them, and that the sequencer must first carry on from the round before.
+// Only what comes after the last round that is known to have been synced can be torn.
 func (s *Store) extend(v *view) error {
 	for {
 		rec, start, err := nextRecord(s.rounds, v.end, v.count())
@@ -112,7 +121,7 @@ func (s *Store) extend(v *view) error {
 		if lost > 0 {
 			if torn, err := looksTorn(s.rounds, v.end, start); err != nil {
 				return err
-			} else if torn {
+			} else if torn && rec.Header.Round-1 > v.synced {
 				break
 			}
 			for n := range lost {
@@ -124,6 +133,9 @@ func (s *Store) extend(v *view) error {
 	err := s.settle(v)
 	if err == nil {
 		v.latest.Roots, err = s.ring().read(v.latest)
+	}
+	if err == nil {
+		v.unreadEnd, err = unreadableFrom(s.rounds, v.end)
 	}
 	if err != nil {
 		return err

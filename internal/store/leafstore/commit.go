@@ -15,6 +15,11 @@ func (s *Store) commit() error {
 	if err := s.space.sync(); err != nil {
 		return s.fail(err)
 	}
+	s.mu.Lock()
+	for i := range s.subtrees {
+		s.subtrees[i].beforeSetback = nil
+	}
+	s.mu.Unlock()
 	s.trimmed = append(s.trimmed, s.trimJournal()...)
 	s.encoded = s.appendManifest(s.encoded[:0])
 	if err := s.makeRoom(len(s.encoded)); errors.Is(err, disk.ErrFull) {
@@ -81,7 +86,7 @@ func (s *Store) reopenManifest(capacity int) (err error) {
 		return err
 	}
 	if s.discardOld {
-		if err := s.fs.Remove(manifestName); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		if err := disk.SetAside(s.fs, manifestName); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 			return err
 		}
 		s.discardOld = false

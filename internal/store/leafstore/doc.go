@@ -24,6 +24,7 @@
 //     refers to it.
 //   - A page's checksum covers its run and position, so a stale page in a reused
 //     block is damage like any other. Damage is never returned as data.
+//   - Pages that fail to read stay in the manifest until a checked copy replaces them.
 //   - After a failed sync nothing more is written.
 //
 // All methods are safe for concurrent use, and no goroutine outlives a call.

@@ -18,7 +18,7 @@ var (
 )
 
 // DamageError reports stored leaves that cannot be read. It matches
-// disk.ErrCorrupt. The cure is to Drop the subtree and Fill it from a peer.
+// disk.ErrCorrupt. The cure is to SetAside the subtree and Fill it from a peer.
 type DamageError struct {
 	Subtree uint8
 	Err     error

@@ -100,10 +100,14 @@ func (f *Filler) apply() error {
 		return f.err
 	}
 	pieces, err := f.writer.finish()
-	if err == nil {
-		err = f.install(pieces)
-	}
 	if err != nil {
+		return f.abort(err)
+	}
+	if err := f.checkReplacement(pieces); err != nil {
+		f.store.releasePieces(pieces)
+		return f.abort(err)
+	}
+	if err := f.install(pieces); err != nil {
 		return f.abort(err)
 	}
 	f.Abort()
@@ -118,7 +122,10 @@ func (f *Filler) install(pieces []piece) error {
 	if s.failed == nil && t.drops == f.drops && !t.held() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		t.parts, t.head = partitionsOf(pieces, f.writer.last, f.round), f.round
+		for _, p := range t.aside {
+			s.retire(p.base, p.delta)
+		}
+		t.parts, t.head, t.aside = partitionsOf(pieces, f.writer.last, f.round), f.round, nil
 		return nil
 	}
 	defer s.releasePieces(pieces)

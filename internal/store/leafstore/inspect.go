@@ -2,7 +2,6 @@ package leafstore
 
 import (
 	"errors"
-	"math"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -29,20 +28,14 @@ func Inspect(frozen disk.FS, report disk.Report) (*Store, error) {
 	for i := range s.subtrees {
 		for _, p := range s.subtrees[i].parts {
 			for _, r := range [...]*run{p.base, p.delta} {
-				if r != nil && r.minRound > s.subtrees[i].durable {
-					s.inspectRun(p, r, report)
+				if r == nil || r.minRound <= s.subtrees[i].durable {
+					continue
+				}
+				if err := s.scanRun(uint8(i), r, func([]proof.Leaf) error { return nil }); err != nil {
+					report(dataName, err)
 				}
 			}
 		}
 	}
 	return s, nil
-}
-
-func (s *Store) inspectRun(p *partition, r *run, report disk.Report) {
-	var sc scratch
-	defer sc.release()
-	all := r.source(s.space, &sc, selectPrefixes(p.first, p.last, 0, math.MaxUint64))
-	if err := drain(all, func([]proof.Leaf) error { return nil }); err != nil {
-		report(dataName, blame(p.subtree(), err))
-	}
 }

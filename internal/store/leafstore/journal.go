@@ -75,9 +75,11 @@ func (s *Store) writeJournal(lag, atLeast int) error {
 // journalStart returns the first page that some partition relies on.
 func (s *Store) journalStart() int {
 	start := s.journal.end
-	for p := range s.partitions() {
-		if p.journaled > 0 {
-			start = min(start, p.journalFrom)
+	for i := range s.subtrees {
+		for _, p := range s.subtrees[i].named() {
+			if p.journaled > 0 {
+				start = min(start, p.journalFrom)
+			}
 		}
 	}
 	return start
@@ -97,7 +99,8 @@ func (s *Store) trimJournal() []uint32 {
 func (s *Store) replayJournal() error {
 	var sc scratch
 	defer sc.release()
-	if err := s.space.claim(s.journal.blocks); err != nil {
+	gone := s.space.claim(s.journal.blocks) != nil
+	if gone {
 		blocks := s.journal.trimmed + len(s.journal.blocks)
 		s.journal = journal{extent{trimmed: blocks}, blocks * s.space.blockPages}
 	} else if start := s.journalStart(); start < s.journal.end {
@@ -105,16 +108,21 @@ func (s *Store) replayJournal() error {
 			return err
 		}
 	}
-	reported := -1
-	for p := range s.partitions() {
-		if p.mem.len == p.journaled {
+	short := func(p *partition) bool { return p.mem.len != p.journaled }
+	for i := range s.subtrees {
+		t := &s.subtrees[i]
+		if !slices.ContainsFunc(t.named(), short) || !t.held() && !gone {
 			continue
 		}
-		p.mem, p.journaled, p.round = memtable{}, 0, p.flushed
-		if reported != int(p.subtree()) {
-			reported = int(p.subtree())
-			s.damaged = append(s.damaged, blame(p.subtree(), fmt.Errorf("its newest rounds are lost from the journal: %w", disk.ErrCorrupt)))
+		if !gone {
+			t.beforeSetback = asStored(t.parts)
 		}
+		for _, p := range t.named() {
+			if short(p) {
+				p.mem, p.journaled, p.round = memtable{}, 0, p.flushed
+			}
+		}
+		s.damaged = append(s.damaged, blame(uint8(i), fmt.Errorf("its newest rounds are lost from the journal: %w", disk.ErrCorrupt)))
 	}
 	return nil
 }

@@ -39,8 +39,8 @@ func (s *Store) appendManifest(dst []byte) []byte {
 	dst = appendInts(dst, formatVersion, uint64(s.space.blockPages), s.lastRun.Load(), uint64(s.journal.end), uint64(s.journal.trimmed))
 	dst = appendBlocks(dst, s.journal.blocks)
 	for i := range s.subtrees {
-		dst = appendInts(dst, uint64(len(s.subtrees[i].parts)))
-		for _, p := range s.subtrees[i].parts {
+		dst = appendInts(dst, uint64(len(s.subtrees[i].named())))
+		for _, p := range s.subtrees[i].named() {
 			dst = appendInts(dst, uint64(p.last&0xff), p.onDisk(), uint64(p.journaled))
 			if p.journaled > 0 {
 				dst = appendInts(dst, p.flushed, uint64(p.journalFrom))

@@ -17,8 +17,8 @@ const (
 // Open opens the store in the root of fs, or makes an empty one there. It reads
 // no leaves but the journal's, and changes nothing in a store that exists.
 //
-// Damage does not fail it. A damaged subtree is not held, or is held at an
-// earlier round, and Damaged says why.
+// Damage does not fail it. A damaged subtree is set aside, or is held at an earlier
+// round, and Damaged says why. A manifest that cannot be read does fail it.
 func Open(fs disk.FS, options Options) (*Store, error) {
 	options, err := options.withDefaults()
 	if err != nil {
@@ -84,11 +84,17 @@ func (s *Store) readManifest() (*manifest, error) {
 	return parseManifest(encoded)
 }
 
-// loadSubtrees takes the subtrees whose runs are sound, and notes the others as damaged.
+// loadSubtrees takes the subtrees whose runs are sound, and sets the others aside.
+// One with blocks that the data file does not have is lost.
 func (s *Store) loadSubtrees(m *manifest) error {
-	errs := make([]error, len(m.parts))
+	errs, claimed := make([]error, len(m.parts)), make([]bool, len(m.parts))
 	_ = parallel.Run(len(m.parts), s.options.Fillers, func(i int) error {
-		errs[i] = s.loadRuns(m.parts[i])
+		var runs []piece
+		runs, errs[i] = s.claimRuns(m.parts[i])
+		claimed[i] = errs[i] == nil
+		for next := 0; errs[i] == nil && next < len(runs); next++ {
+			errs[i] = runs[next].run.loadFences(s.space)
+		}
 		return nil
 	})
 	for i, err := range errs {
@@ -97,6 +103,9 @@ func (s *Store) loadSubtrees(m *manifest) error {
 			s.subtrees[i].parts = m.parts[i]
 		case errors.Is(err, disk.ErrCorrupt):
 			s.damaged = append(s.damaged, blame(uint8(i), err))
+			if claimed[i] {
+				s.subtrees[i].aside = m.parts[i]
+			}
 		default:
 			return err
 		}
@@ -104,28 +113,20 @@ func (s *Store) loadSubtrees(m *manifest) error {
 	return nil
 }
 
-// loadRuns claims and indexes all of a subtree's runs, or none.
-func (s *Store) loadRuns(parts []*partition) (err error) {
-	var claimed []piece
-	defer func() {
-		if err != nil {
-			s.releasePieces(claimed)
-		}
-	}()
+// claimRuns claims the blocks of all of a subtree's runs, or of none.
+func (s *Store) claimRuns(parts []*partition) (claimed []piece, err error) {
 	for _, p := range parts {
 		for _, r := range [...]*run{p.base, p.delta} {
 			if r == nil {
 				continue
 			}
 			if err := s.space.claim(r.blocks); err != nil {
-				return err
+				s.releasePieces(claimed)
+				return nil, err
 			}
 			r.retain()
 			claimed = append(claimed, piece{run: r})
-			if err := r.loadFences(s.space); err != nil {
-				return err
-			}
 		}
 	}
-	return nil
+	return claimed, nil
 }

@@ -17,6 +17,9 @@ type subtree struct {
 	stored  bool          // the stored manifest has it
 	drops   int           // times dropped
 	damage  error         // work: found by a rewrite; it gets no more until dropped
+
+	aside         []*partition // what the manifest keeps of it while it is not held: see SetAside
+	beforeSetback []*partition // see SetBackFrom
 }
 
 type roundLeaves struct {
@@ -25,6 +28,14 @@ type roundLeaves struct {
 }
 
 func (t *subtree) held() bool { return len(t.parts) > 0 }
+
+// named returns the partitions that the manifest gives it.
+func (t *subtree) named() []*partition {
+	if t.held() {
+		return t.parts
+	}
+	return t.aside
+}
 
 // find returns the index of the partition that covers a prefix.
 func (t *subtree) find(prefix uint16) int {
@@ -54,7 +65,7 @@ func (p *partition) len() int { return p.base.len() + p.fresh() }
 
 // onDisk is the round up to which every leaf is in a run or the journal.
 func (p *partition) onDisk() uint64 {
-	if p.journaled == p.mem.len {
+	if p.journaled >= p.mem.len {
 		return p.round
 	}
 	return p.mem.at(p.journaled).Round - 1

@@ -19,6 +19,7 @@ type Store struct {
 	space   *space
 	lastRun atomic.Uint64 // the highest run ID given out
 	damaged []error       // found by Open
+	check   Check         // see CheckReplacements
 
 	memtableLimit atomic.Int64 // in leaves; 0 for none
 
@@ -30,7 +31,7 @@ type Store struct {
 	// work admits one writer at a time. It is taken before mu.
 	work       sync.Mutex
 	manifest   *disk.Cell // nil if it must be reopened
-	discardOld bool       // the manifest file is unreadable
+	discardOld bool       // the manifest file is damaged
 	encoded    []byte     // reused for each manifest
 	journal    journal
 	trimmed    []uint32 // blocks cut from the journal, but still named by the stored manifest
@@ -151,7 +152,7 @@ func (s *Store) Drop(index uint8) error {
 	s.abandonMerge() // it may be of this subtree, and its blocks may end the file
 	s.mu.Lock()
 	t := &s.subtrees[index]
-	for _, p := range t.parts {
+	for _, p := range t.named() {
 		s.retire(p.base, p.delta)
 	}
 	*t = subtree{drops: t.drops + 1}

@@ -23,6 +23,7 @@ type Cell struct {
 	copySize int    // bytes of the file for each copy
 	sequence uint64 // of the stored value; its parity picks the slot
 	cutShort bool   // the file lacks its end
+	badBlock bool   // some of the file could not be read
 	record   []byte
 	failed   error
 }
@@ -37,22 +38,32 @@ const (
 
 // OpenCell opens the named cell and returns its value, which is empty at first.
 // A cell that does not exist is made with room for capacity bytes; one with
-// less room than that, or that is cut short, is written again. If the newest value
+// less room, a bad block or no end is written again. If the newest value
 // may be lost the error matches ErrCorrupt, and SetAside starts afresh. If it
 // may only be out of reach, the error matches ErrUnreadable.
 func OpenCell(fs FS, name string, capacity int) (*Cell, []byte, error) {
 	c, value, err := openCell(fs, name)
 	switch {
-	case err == nil && c.Capacity() >= capacity && !c.cutShort:
-		return c, value, nil
-	case err == nil:
-		capacity = max(capacity, c.Capacity())
-		if err := c.Close(); err != nil {
-			return nil, nil, err
-		}
-	case !errors.Is(err, iofs.ErrNotExist):
+	case errors.Is(err, iofs.ErrNotExist):
+		return makeCell(fs, name, capacity, nil)
+	case err != nil:
 		return nil, nil, err
 	}
+	usable := c.Capacity() >= capacity && !c.cutShort
+	if usable && !c.badBlock {
+		return c, value, nil
+	}
+	if err := c.Close(); err != nil {
+		return nil, nil, err
+	}
+	c, value, err = makeCell(fs, name, max(capacity, c.Capacity()), value)
+	if usable && errors.Is(err, ErrFull) { // the next Store will have to mend it
+		return openCell(fs, name)
+	}
+	return c, value, err
+}
+
+func makeCell(fs FS, name string, capacity int, value []byte) (*Cell, []byte, error) {
 	size := (protectedSize(cellPrefix+max(capacity, len(value))) + Align - 1) / Align * Align
 	contents := make([]byte, cellSlots*CellCopies*size)
 	for i := range CellCopies {
@@ -107,6 +118,7 @@ func (c *Cell) load() (value []byte, err error) {
 	}
 	c.copySize = copySizeOf(contents)
 	c.cutShort = len(contents) < cellSlots*CellCopies*c.copySize
+	c.badBlock = HasUnreadable(contents)
 	c.sequence, value, err = newestValue(contents, c.copySize)
 	return bytes.Clone(value), err
 }

@@ -22,7 +22,7 @@ func Open(fs disk.FS, options Options) (*Log, error) {
 	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
 	// Without the state, records fail to link unless the log was never trimmed,
 	// which leaves it like one on a new disk.
-	state, value, err := disk.OpenCellOrReset(fs, stateFile, stateSize, func(error) {})
+	state, value, err := disk.OpenCellOrReset(fs, stateFile, stateSize, func(err error) { l.lostState = err })
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +54,7 @@ func (l *Log) recover() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	var newest, unread []*record
+	var newest, unread, hidden []*record
 	all := l.segments
 	l.segments = nil
 	for i, s := range all {
@@ -72,9 +72,14 @@ func (l *Log) recover() error {
 				l.bridge(unread[0], r)
 			}
 			l.replay(r)
+			hidden = append(hidden, unread...)
+			if l.record(r.Index) == r { // its leader had all that came before
+				hidden = nil
+			}
 			newest, unread = found[i], nil
 		}
 	}
+	l.keepHidden(append(hidden, unread...))
 	l.term = l.Term()
 	err := l.cutTornBatch(newest)
 	l.evicted = l.Last().Index
@@ -158,7 +163,8 @@ func (l *Log) replay(r *record) {
 // cutTornBatch ends the log at the first bad record of the last batch written,
 // which may never have been synced, and makes the rest of that batch durable.
 // Nothing is written to the segment again, and the next record replaces the
-// torn one, so an older torn batch needs no check.
+// torn one, so an older torn batch needs no check. A record that cannot be read
+// may be sound, and stays.
 func (l *Log) cutTornBatch(newest []*record) error {
 	if len(newest) == 0 {
 		return nil
@@ -172,6 +178,7 @@ func (l *Log) cutTornBatch(newest []*record) error {
 			break
 		}
 		switch _, err := load([]record{*r}); {
+		case errors.Is(err, disk.ErrUnreadable):
 		case err != nil && !errors.Is(err, disk.ErrCorrupt):
 			return err
 		case err != nil && l.record(r.Index) == r:

@@ -13,10 +13,13 @@ import (
 // ErrCompacted means that the log starts after the entry that was asked for.
 var ErrCompacted = errors.New("the log no longer has that entry")
 
+// errUnreadable also matches disk.ErrCorrupt, since a reader does the same about both: it waits for a copy.
+var errUnreadable = fmt.Errorf("%w, or %w", disk.ErrUnreadable, disk.ErrCorrupt)
+
 // Read returns the entries after one index and up to another: at least one if
 // there is any, and then no more than fit in maxBytes on disk. It stops before
 // a damaged entry. If that is the first, the error matches disk.ErrCorrupt,
-// and Damaged reports the entry.
+// and Damaged reports the entry. Failed reports any other failure of the disk.
 func (l *Log) Read(after, upTo uint64, maxBytes int64) ([]Entry, error) {
 	copies, err := l.copyRecords(after, upTo, maxBytes)
 	if err != nil {
@@ -109,9 +112,12 @@ func load(records []record) (int, error) {
 		start := int(r.offset-first.offset) + dataOffset
 		end := start + int(r.size)
 		if r.headless {
-			return i, disk.ErrCorrupt
+			return i, errUnreadable
 		}
 		if n < end || disk.Checksum(0, buf[start:end]) != r.sum {
+			if disk.HasUnreadable(buf[start-dataOffset:][:r.stored()]) {
+				return i, errUnreadable
+			}
 			return i, disk.ErrCorrupt
 		}
 		r.data = buf[start:end:end]
@@ -119,23 +125,35 @@ func load(records []record) (int, error) {
 	return len(records), nil
 }
 
-// blame explains a failed load. The segment may have been reused meanwhile;
-// otherwise the entry is unreadable, and a peer's copy is the cure either way.
+// blame explains a failed load. The segment may have been reused meanwhile.
 func (l *Log) blame(failed *record, cause error) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if failed.Index <= l.base.Index {
 		return ErrCompacted
 	}
+	err := fmt.Errorf("log entry %d in %s: %w", failed.Index, failed.segment.name, cause)
 	r := l.record(failed.Index)
-	onlyOnDisk := r != nil && r.Position == failed.Position && r.data == nil
-	if onlyOnDisk && !slices.Contains(l.damaged, r) {
-		l.damaged = append(l.damaged, r)
+	switch onlyOnDisk := r != nil && r.Position == failed.Position && r.data == nil; {
+	case !onlyOnDisk:
+	case !errors.Is(cause, disk.ErrCorrupt):
+		l.failedRead = err
+	default:
+		r.unreadable = errors.Is(cause, disk.ErrUnreadable)
+		if !slices.Contains(l.damaged, r) {
+			l.damaged = append(l.damaged, r)
+		}
 	}
-	if !errors.Is(cause, disk.ErrCorrupt) {
-		cause = errors.Join(disk.ErrCorrupt, cause)
+	return err
+}
+
+// Postpone puts the entry that Damaged names after the others that are damaged.
+func (l *Log) Postpone() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.damaged) > 1 {
+		l.damaged = append(l.damaged[1:], l.damaged[0])
 	}
-	return fmt.Errorf("log entry %d in %s: %w", failed.Index, failed.segment.name, cause)
 }
 
 // Damaged returns an entry that Read found damaged and that is still in the log.
@@ -163,7 +181,7 @@ func (l *Log) Mend(p proof.Position, data []byte) bool {
 	if !wanted || len(data) != int(r.size) || disk.Checksum(0, data) != r.sum {
 		return false
 	}
-	r.data = data
+	r.data, r.unreadable = data, false
 	l.mended = append(l.mended, r)
 	return true
 }

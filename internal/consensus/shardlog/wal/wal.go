@@ -21,7 +21,7 @@
 // record there. Other data is checked whenever it is read. So a flipped bit in the last
 // batch looks like a torn write, and costs the good entries after it. An unreadable
 // header costs only its own entry, which the records on either side identify, unless
-// that is the first of its term: the log then ends before it.
+// that is the first of its term: the log then ends before it, until it can be read.
 package wal
 
 import (
@@ -57,12 +57,16 @@ type Log struct {
 	rand    *rand.Rand
 	state   *disk.Cell
 
-	// mu guards what Read sees: the next three fields, and the data and place
+	// mu guards what Read sees: the next four fields, and the data and place
 	// of each record. The owner reads base and records without it.
-	mu      sync.Mutex
-	base    proof.Position
-	records []*record // records[i] is the entry at base.Index+1+i
-	damaged []*record // whose stored data failed its checksum
+	mu         sync.Mutex
+	base       proof.Position
+	records    []*record // records[i] is the entry at base.Index+1+i
+	damaged    []*record // whose stored data failed its checksum
+	failedRead error     // see Failed
+
+	hidden    []*record // see Hides
+	lostState error     // see LostState
 
 	term    uint64
 	marked  uint64
@@ -81,9 +85,14 @@ type record struct {
 	offset  int64 // meaningless while segment is nil, which it is until the record is synced
 	// headless says that the stored header cannot be read. The size and the sum are then unknown.
 	headless bool
+	// unreadable says that it is among the damaged for a failed read, and may be sound.
+	unreadable bool
 }
 
 func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum} }
+
+// LostState returns the damage for which Open had to start the term and the base afresh, or nil.
+func (l *Log) LostState() error { return l.lostState }
 
 // Base is the position just before the first entry.
 func (l *Log) Base() proof.Position {
@@ -169,6 +178,7 @@ func (l *Log) Append(e Entry) {
 		panic("wal: an entry leaves a gap, replaces a marked one or is too long")
 	}
 	l.RaiseTerm(e.Term)
+	l.hidden = nil
 	r := &record{header: header{Position: e.Position, previousTerm: previous.Term, marked: l.marked, size: uint32(len(e.Data)), sum: e.Sum}}
 	if len(e.Data) > 0 {
 		r.data = e.Data
@@ -196,6 +206,9 @@ func (l *Log) Forget(index uint64) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if r := l.record(index); r != nil && r.unreadable {
+		l.hidden = append(l.hidden, r)
+	}
 	l.cutFrom(index)
 }
 

@@ -1,0 +1,112 @@
+package leafstore
+
+import (
+	"math"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// Leaves that fail to read may be sound, and may be the only copy. So their subtree is
+// set aside, not dropped: it is not held, but the manifest goes on naming its pages, and
+// the next Open tries them again. Only a fill that passes the store's check replaces it.
+
+// Check says why the leaves that scan visits are not a subtree's at a round, or returns nil.
+type Check func(subtree uint8, round uint64, scan func(visit func([]proof.Leaf) error) error) error
+
+// CheckReplacements sets what a fill must pass to replace a subtree that is set
+// aside. Call it before any fill. Without it every fill passes.
+func (s *Store) CheckReplacements(check Check) { s.check = check }
+
+// SetAside stops holding a subtree, and keeps its pages. It writes nothing. Until the first
+// commit after Open, it also keeps the rounds that Open could not read from the journal.
+func (s *Store) SetAside(index uint8) {
+	s.work.Lock()
+	defer s.work.Unlock()
+	s.abandonMerge()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := &s.subtrees[index]
+	if !t.held() {
+		return
+	}
+	kept := t.beforeSetback
+	if kept == nil {
+		kept = asStored(t.parts)
+	}
+	*t = subtree{drops: t.drops + 1, aside: kept}
+}
+
+// asStored returns copies of partitions as a manifest would give them back.
+func asStored(parts []*partition) (stored []*partition) {
+	for _, p := range parts {
+		frozen := *p
+		frozen.mem, frozen.round = memtable{}, p.onDisk()
+		stored = append(stored, &frozen)
+	}
+	return stored
+}
+
+// Aside returns the round of a subtree that is set aside, or false if it is not.
+func (s *Store) Aside(subtree uint8) (round uint64, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return lowestRound(s.subtrees[subtree].aside)
+}
+
+// SetBackFrom returns the round that a subtree would have, had Open been able to read all
+// the journal. It reports false if that cost it nothing. The next commit forgets those
+// rounds, so first either find them elsewhere or call SetAside.
+func (s *Store) SetBackFrom(subtree uint8) (round uint64, ok bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return lowestRound(s.subtrees[subtree].beforeSetback)
+}
+
+func lowestRound(parts []*partition) (round uint64, ok bool) {
+	if len(parts) == 0 {
+		return 0, false
+	}
+	round = math.MaxUint64
+	for _, p := range parts {
+		round = min(round, p.round)
+	}
+	return round, true
+}
+
+// Verify reads every page of a subtree's runs. Nothing may write to the store meanwhile.
+func (s *Store) Verify(subtree uint8) error {
+	for _, p := range s.subtrees[subtree].parts {
+		for _, r := range [...]*run{p.base, p.delta} {
+			if err := s.scanRun(subtree, r, func([]proof.Leaf) error { return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Store) scanRun(subtree uint8, r *run, visit func([]proof.Leaf) error) error {
+	if r == nil {
+		return nil
+	}
+	var sc scratch
+	defer sc.release()
+	first, last := prefixRange(subtree)
+	return blame(subtree, drain(r.source(s.space, &sc, selectPrefixes(first, last, 0, math.MaxUint64)), visit))
+}
+
+// checkReplacement reads a fill back from the disk, if it would replace a subtree that is set aside.
+func (f *Filler) checkReplacement(pieces []piece) error {
+	s := f.store
+	if _, aside := s.Aside(f.subtree); !aside || s.check == nil {
+		return nil
+	}
+	return s.check(f.subtree, f.round, func(visit func([]proof.Leaf) error) error {
+		for _, p := range pieces {
+			if err := s.scanRun(f.subtree, p.run, visit); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
