@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -17,6 +18,9 @@ import (
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
+// exitCannotTell is for a folder that could not all be read.
+const exitCannotTell exitCode = 9
+
 func init() { register(groupKeep, newCheckCommand) }
 
 func newCheckCommand() *cobra.Command {
@@ -25,7 +29,8 @@ func newCheckCommand() *cobra.Command {
 		Short: "Check a stopped node's folder, or a backup, and change nothing",
 		Long: `Verifies every checksum and certificate in the folder, rebuilds each subtree and
 compares it with its certified root, and names what is damaged. It exits with 1 if
-anything is. It needs no network, and no permission to write.
+anything is, and with 9 if it cannot tell, because some file cannot be opened or
+read. It needs no network, and no permission to write.
 
 Given a backup, or - for standard input, it verifies its checksums. The contents
 are verified when a backup is taken, and again when it is restored.`,
@@ -73,18 +78,28 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 	bar.clear()
 	if pidfile.Held(f.Path(config.PIDFile)) {
 		return running
-	} else if err != nil {
+	}
+	if err != nil && (len(r.Unreadable) == 0 || cmd.Context().Err() != nil) {
 		return errors.Join(err, r.Err())
 	}
-	err = emit(cmd, map[string]any{
-		"intact": r.Err() == nil, "node": f.Name, "round": r.Latest.Round, "root": r.Latest.Root, "tree_round": r.TreeRound,
-		"subtrees": r.Subtrees, "leaves": r.Leaves, "log_entries": r.LogEntries, "fingerprint": f.Fingerprint(),
-		"damage": append([]inspect.Damage{}, r.Damage...), "unlisted": r.Unlisted,
-	}, describeCheck(f, r))
-	if err == nil && r.Err() != nil {
-		return exitCode(exitError)
+	verdict, exit, text := "intact", error(nil), describeCheck(f, r)
+	switch {
+	case err != nil:
+		verdict, exit, text = "cannot tell", exitCannotTell, describeUnreadable(f, err)
+	case r.Err() != nil:
+		verdict, exit = "damaged", exitCode(exitError)
 	}
-	return err
+	err = emit(cmd, map[string]any{
+		"verdict": verdict, "intact": exit == nil, "node": f.Name, "round": r.Latest.Round, "root": r.Latest.Root, "tree_round": r.TreeRound,
+		"subtrees": r.Subtrees, "leaves": r.Leaves, "log_entries": r.LogEntries, "needs_peer": r.NeedsPeer, "fingerprint": f.Fingerprint(),
+		"damage": append([]inspect.Damage{}, r.Damage...), "unlisted": r.Unlisted, "unreadable": append([]inspect.Damage{}, r.Unreadable...),
+	}, text)
+	return cmp.Or(err, exit)
+}
+
+func describeUnreadable(f *config.Folder, err error) string {
+	return fmt.Sprintf("cannot tell whether %s is intact, since not all of it can be read:\n  %s\n", f.Name, strings.ReplaceAll(err.Error(), "\n", "\n  ")) +
+		"It may be sound, so keep it. Check who owns the files and whether the disk works, and try again."
 }
 
 func describeCheck(f *config.Folder, r *inspect.Result) string {
@@ -97,10 +112,16 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 	if role == roster.Aggregator {
 		fmt.Fprintf(&text, "%d subtrees with %d leaves match their certified roots, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
 	}
+	if r.NeedsPeer {
+		fmt.Fprintf(&text, "its leaves and log do not reach round %d, so it is no whole copy of its shard\n", r.Latest.Round)
+	}
 	if r.Err() == nil {
 		return text.String() + f.Name + " is intact"
 	}
 	fmt.Fprintf(&text, "%s is DAMAGED:\n  %s\n", f.Name, strings.ReplaceAll(r.Err().Error(), "\n", "\n  "))
+	if role == roster.Aggregator && len(f.Roster.Replicas(f.Self().Shard)) == 1 {
+		return text.String() + "Its shard has no other replica, so keep data/. If the node does not become ready, use `keelstone recover`."
+	}
 	return text.String() + "While its peers are healthy, move data/ aside or restore a backup with --replace, and start\n" +
 		"the node: it takes the rest from them. Files outside data/ must come from your own copies."
 }

@@ -42,6 +42,12 @@ type Result struct {
 	Subtrees   int
 	Leaves     uint64
 	LogEntries int
+	// NeedsPeer says that the leaves and the log together do not reach Latest, as when a replica lags.
+	NeedsPeer bool
+
+	// Unreadable is what could not be opened or read. The check then cannot tell whether the
+	// folder is sound, and names no damage, since what it missed may explain the rest.
+	Unreadable []Damage
 
 	Damage   []Damage
 	Unlisted int // more damage than that
@@ -51,10 +57,7 @@ type Result struct {
 
 // Err describes the damage, or is nil if there is none.
 func (r *Result) Err() error {
-	var lines []string
-	for _, d := range r.Damage {
-		lines = append(lines, d.File+": "+d.Problem)
-	}
+	lines := describe(r.Damage)
 	if r.Unlisted > 0 {
 		lines = append(lines, fmt.Sprintf("and %d more", r.Unlisted))
 	}
@@ -64,20 +67,31 @@ func (r *Result) Err() error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
+func describe(problems []Damage) (lines []string) {
+	for _, d := range problems {
+		lines = append(lines, d.File+": "+d.Problem)
+	}
+	return lines
+}
+
 // in returns a Report for the files under dir.
 func (r *Result) in(dir ...string) disk.Report {
 	return func(file string, problem error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if len(r.Damage) == maxListed {
+		found := Damage{path.Join(path.Join(dir...), file), strings.ReplaceAll(problem.Error(), "\n", "; ")}
+		switch {
+		case disk.CannotTell(problem):
+			r.Unreadable = append(r.Unreadable, found)[:min(len(r.Unreadable)+1, maxListed)]
+		case len(r.Damage) == maxListed:
 			r.Unlisted++
-			return
+		default:
+			r.Damage = append(r.Damage, found)
 		}
-		r.Damage = append(r.Damage, Damage{path.Join(path.Join(dir...), file), strings.ReplaceAll(problem.Error(), "\n", "; ")})
 	}
 }
 
-// Folder checks everything in f. An error means that it could not finish.
+// Folder checks everything in f. An error means that it could not finish, as when something is Unreadable.
 func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
 	r := &Result{Latest: f.Network.Genesis}
 	r.checkSettings(f)
@@ -87,6 +101,14 @@ func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, 
 		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
 	case roster.Aggregator:
 		err = (&replica{r, f, progress}).check(ctx)
+	}
+	if disk.CannotTell(err) {
+		r.in()(config.DataDir, err)
+		err = nil
+	}
+	if len(r.Unreadable) > 0 {
+		r.Damage, r.Unlisted = nil, 0
+		err = errors.Join(err, errors.New(strings.Join(describe(r.Unreadable), "\n")))
 	}
 	return r, errors.Join(err, ctx.Err())
 }

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -49,36 +51,73 @@ func (c *replica) check(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	roots, cut, err := c.checkRounds(ctx, store)
+	at, cut, err := c.checkRounds(ctx, store)
 	if err != nil {
 		return err
 	}
-	c.checkLeaves(ctx, store, roots, report)
+	c.checkLeaves(ctx, store, at, report)
 	c.checkRange(store, cut, report)
 	c.checkShare(ctx)
-	c.LogEntries, err = wal.Inspect(Frozen(c.folder, shardlog.Dir), c.in(config.DataDir, shardlog.Dir))
-	return err
+	return c.checkLog(store, at, cut)
 }
 
-// checkRounds returns the certified roots of the rounds that the subtrees are
-// at, and the newest cut.
-func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[uint64]*proof.Roots, proof.Cut, error) {
-	roots, cut, highest := map[uint64]*proof.Roots{}, c.folder.Genesis.Cut, uint64(1)
+// reached is what the history has of a round that some subtree is at.
+type reached struct {
+	cut proof.Cut
+	// The newest round up to it that is stored with its subtree roots. Those that a
+	// replica took from certifiers have none, and neither have old ones.
+	withRoots chain.Round
+}
+
+// checkRounds returns what it found of the rounds that the subtrees are at, and the newest cut.
+func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[uint64]*reached, proof.Cut, error) {
+	at, highest := map[uint64]*reached{}, uint64(1)
 	for s := range proof.Subtrees {
 		round, _ := store.Round(uint8(s))
-		roots[round], highest = nil, max(highest, round)
+		at[round], highest = nil, max(highest, round)
 	}
-	roots[0] = c.folder.Genesis.Roots
-	report := c.in(config.DataDir, rounds.Dir)
+	newest := reached{c.folder.Genesis.Cut, chain.Round{Block: c.folder.Genesis}}
+	at[0] = new(newest)
+	files, report := Frozen(c.folder, rounds.Dir), c.in(config.DataDir, rounds.Dir)
 	_, err := Rounds(c.folder, math.MaxUint64, workers(), func(round chain.Round) error {
-		if _, wanted := roots[round.Header.Round]; wanted {
-			roots[round.Header.Round] = round.Roots
+		c.Latest, newest.cut = round.Header, round.Cut
+		if !round.Thin() {
+			newest.withRoots = round
 		}
-		c.Latest, cut = round.Header, round.Cut
+		if _, wanted := at[round.Header.Round]; wanted {
+			at[round.Header.Round] = new(newest)
+		}
 		c.progress("verifying rounds", min(1, float64(round.Header.Round)/float64(highest)))
 		return ctx.Err()
 	}, report)
-	return roots, cut, errors.Join(err, history.InspectIndex(Frozen(c.folder, rounds.Dir), report))
+	if err != nil {
+		return nil, nil, err
+	}
+	return at, newest.cut, errors.Join(history.InspectEnd(files, c.Latest.Round, report), history.InspectIndex(files, report))
+}
+
+// checkLog also requires the log to lead from the stored leaves to the newest cut, unless a peer can.
+func (c *replica) checkLog(store *leafstore.Store, at map[uint64]*reached, cut proof.Cut) error {
+	base, last, err := wal.Inspect(Frozen(c.folder, shardlog.Dir), c.in(config.DataDir, shardlog.Dir))
+	if err != nil {
+		return err
+	}
+	c.LogEntries = int(last - base)
+	shard := c.folder.Self().Shard
+	span, born := cut.Of(shard)
+	stored := span.Index // how far in the log every subtree is
+	for s := int(span.First); born && s <= int(span.Last); s++ {
+		if round, held := store.Round(uint8(s)); held && at[round] != nil {
+			then, _ := at[round].cut.Of(shard)
+			stored = min(stored, then.Index)
+		}
+	}
+	c.NeedsPeer = stored < span.Index && (base > stored || last < span.Index)
+	if c.NeedsPeer && len(c.folder.Roster.Replicas(shard)) == 1 {
+		c.in(config.DataDir)(shardlog.Dir, fmt.Errorf("round %d needs the entries %d to %d, but the log has %d to %d, and the shard has no other replica",
+			c.Latest.Round, stored+1, span.Index, base+1, last))
+	}
+	return nil
 }
 
 // Rounds is history.Inspect for an aggregator's folder, with every certificate
@@ -140,17 +179,25 @@ func (c *replica) eachSubtree(step string, check func(subtree uint8)) {
 	_ = group.Wait() // check reports its own errors
 }
 
-func (c *replica) checkLeaves(ctx context.Context, store *leafstore.Store, roots map[uint64]*proof.Roots, report disk.Report) {
+func (c *replica) checkLeaves(ctx context.Context, store *leafstore.Store, at map[uint64]*reached, report disk.Report) {
+	for _, round := range slices.Sorted(maps.Keys(at)) {
+		if at[round] == nil {
+			report(leafstore.DataFile, fmt.Errorf("a part of the tree cannot be checked, as the history lacks its round, %d", round))
+		}
+	}
 	c.eachSubtree("rebuilding the tree", func(s uint8) {
 		round, held := store.Round(s)
-		if !held {
+		if !held || at[round] == nil {
 			return
 		}
-		if roots[round] == nil {
-			report(leafstore.DataFile, fmt.Errorf("subtree %d cannot be checked, as the history lacks its round, %d", s, round))
-			return
+		known := at[round].withRoots
+		leaves, err := Subtree(ctx, known.Roots[s], func(visit func([]proof.Leaf) error) error { return store.Scan(s, 0, known.Header.Round, visit) })
+		if err == nil && known.Header.Round < round { // the later leaves have only their pages' checksums
+			err = store.Scan(s, known.Header.Round+1, round, func(batch []proof.Leaf) error {
+				leaves += uint64(len(batch))
+				return ctx.Err()
+			})
 		}
-		leaves, err := Subtree(ctx, roots[round][s], func(visit func([]proof.Leaf) error) error { return store.Scan(s, 0, round, visit) })
 		if err != nil {
 			report(leafstore.DataFile, fmt.Errorf("subtree %d at round %d: %w", s, round, err))
 			return

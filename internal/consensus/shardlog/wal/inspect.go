@@ -3,18 +3,26 @@ package wal
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// Inspect reads every entry of the log in frozen files, and returns how many
-// there are. A bad entry in the last batch is not reported, unless the log had
-// called it final: a crash leaves that batch torn.
-func Inspect(frozen disk.FS, report disk.Report) (entries int, err error) {
+// Inspect reads every entry of the log in frozen files, and returns the indexes of its
+// base and its last entry. A bad entry in the last batch is not reported, unless the log
+// had called it final: a crash leaves that batch torn.
+func Inspect(frozen disk.FS, report disk.Report) (base, last uint64, err error) {
+	names, err := frozen.List(".")
+	if err != nil {
+		return 0, 0, err
+	}
 	disk.InspectCell(frozen, stateFile, report)
 	l, err := Open(frozen, Options{})
 	if err != nil {
-		return 0, err
+		return 0, 0, err
+	}
+	if len(l.files()) > 0 && !slices.Contains(names, stateFile) {
+		report(stateFile, fmt.Errorf("it is missing: %w", disk.ErrCorrupt))
 	}
 	defer l.Close()
 	for _, r := range l.records {
@@ -23,18 +31,23 @@ func Inspect(frozen disk.FS, report disk.Report) (entries int, err error) {
 		}
 		var copies [dataOffset]byte
 		if _, err := r.segment.file.ReadAt(copies[:], r.offset); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		if !bytes.Equal(copies[:headerSlot], copies[headerSlot:]) {
 			report(r.segment.name, fmt.Errorf("entry %d: one of the two copies of its header is bad", r.Index))
 		}
 	}
-	return len(l.records), l.inspectEnd(report)
+	return l.base.Index, l.Last().Index, l.inspectEnd(report)
 }
 
 // inspectEnd looks for a stored record which says that the log was final beyond
-// where it now ends.
+// where it now ends, and for segments that have lost their ends.
 func (l *Log) inspectEnd(report disk.Report) error {
+	for _, s := range l.files() {
+		if s.size%disk.Align != 0 || s.used > s.size {
+			report(s.name, fmt.Errorf("it is cut short, at byte %d: %w", s.size, disk.ErrCorrupt))
+		}
+	}
 	for _, s := range l.segments {
 		records, err := (&segment{name: s.name, salt: s.salt, file: s.file, size: s.size}).scan()
 		if err != nil {

@@ -1,0 +1,111 @@
+package inspect_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/ops/inspect/inspecttest"
+	"keelstone.example/keelstone/internal/store/history"
+	"keelstone.example/keelstone/internal/store/leafstore"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+func dataFolder(t *testing.T, r *inspecttest.Replica, name string) disk.FS {
+	files, err := disk.Sub(disk.OS(r.Path(config.DataDir)), name)
+	check(t, err)
+	return files
+}
+
+// addRound certifies one more leaf, and stores that round without its subtree roots. It returns the leaf.
+func addRound(t *testing.T, r *inspecttest.Replica) proof.Leaf {
+	leaf := proof.Leaf{ID: proof.Hash{255, 255, 255, 255}, Round: inspecttest.Rounds + 1}
+	var all []proof.Leaf
+	for subtree := range proof.Subtrees {
+		check(t, r.Source.Scan(uint8(subtree), func(batch []proof.Leaf) error { all = append(all, batch...); return nil }))
+	}
+	parent := r.Chain.Latest()
+	cut := slices.Clone(parent.Cut)
+	cut[0].Position = proof.Position{Term: 1, Index: 2}
+	block := parent.Child(parent.Header.Time+1000, cut, chaintest.NewTree(proof.Standard, append(all, leaf)).Roots(), inspecttest.Leaves+1, nil)
+	round := chain.Round{Block: block, Certificate: r.Chain.Keys.Sign(block.Header).Certificate}
+	round.Roots = nil
+	stored, err := history.Open(dataFolder(t, r, "history"), r.Genesis)
+	check(t, err)
+	defer stored.Close()
+	check(t, stored.Append(round))
+	return leaf
+}
+
+func TestLeavesAtARoundWithoutRootsAreNotDamage(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	leaf := addRound(t, r)
+	store, err := leafstore.Open(dataFolder(t, r, "leaves"), leafstore.Options{})
+	check(t, err)
+	check(t, store.Append(0, 255, leaf.Round, []proof.Leaf{leaf}))
+	check(t, store.Flush())
+	check(t, store.Close())
+	got := run(t, r)
+	check(t, got.Err())
+	if got.Subtrees != 256 || got.Leaves != inspecttest.Leaves+1 || got.TreeRound != leaf.Round {
+		t.Fatalf("found %+v", got)
+	}
+}
+
+func TestALogThatDoesNotReachTheNewestRoundIsDamageWithoutAPeer(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	addRound(t, r)
+	if got := run(t, r); got.Err() != nil || !got.NeedsPeer {
+		t.Fatalf("a replica of three: %v, and it needs a peer: %v", got.Err(), got.NeedsPeer)
+	}
+	r.Roster.Nodes = slices.DeleteFunc(r.Roster.Nodes, func(n roster.Node) bool { return n.Role == roster.Aggregator && n.Index > 0 })
+	wantDamage(t, run(t, r), "data/log", "needs the entries")
+}
+
+func TestFilesThatAreCutShortOrGoneAreNamed(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	log, err := wal.Open(dataFolder(t, r, "log"), wal.Options{SegmentBytes: 1 << 20})
+	check(t, err)
+	job := log.Tidy()
+	job.Run()
+	check(t, job.Done())
+	check(t, log.Close())
+	check(t, run(t, r).Err())
+	segments, err := filepath.Glob(r.Path("data/log/*.seg"))
+	check(t, err)
+	check(t, os.Truncate(segments[0], 10_000))
+	check(t, os.Truncate(r.Path(rounds), 10_000))
+	check(t, os.Remove(r.Path("data/log/state")))
+	got := run(t, r)
+	wantDamage(t, got, "data/log/"+filepath.Base(segments[0]), "cut short")
+	wantDamage(t, got, "data/log/state", "missing")
+	wantDamage(t, got, rounds, "once reached 300")
+}
+
+// A link to itself cannot be opened by anyone, root included.
+func TestAFileThatCannotBeOpenedIsNotDamage(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	certifier, err := config.Load(filepath.Join(r.Dir, "..", "certifier-0"))
+	check(t, err)
+	check(t, os.MkdirAll(certifier.Path(config.DataDir), 0o700))
+	check(t, os.Remove(r.Path(manifest)))
+	for f, name := range map[*config.Folder]string{r.Folder: manifest, certifier: "data/ballot"} {
+		check(t, os.Symlink(filepath.Base(name), f.Path(name)))
+		got, err := inspect.Folder(t.Context(), f, func(string, float64) {})
+		if err == nil || len(got.Damage) > 0 || len(got.Unreadable) == 0 || got.Unreadable[0].File != name {
+			t.Errorf("%s: got %v, with %v damaged and %v unreadable", f.Name, err, got.Damage, got.Unreadable)
+		}
+	}
+}
