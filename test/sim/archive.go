@@ -27,7 +27,7 @@ type archived struct {
 }
 
 func (r *run) startArchive() {
-	if !r.inTheme(Archives) && !r.inTheme(Restarts) && !r.inTheme(LossyArchives) {
+	if !r.inTheme(Archives) && !r.inTheme(Restarts) && !r.inTheme(LossyArchives) && !r.inTheme(FailedReads) {
 		return
 	}
 	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"

@@ -11,7 +11,7 @@ var signsOfDamage = []string{"damaged", "certified root", "must be copied from a
 
 // damageWatch reads a node's log. A node that finds damage repairs it from a
 // peer and carries on, which would hide a bug that corrupts its own data. So a
-// machine may report damage only if bits were flipped on it, or sectors spoiled.
+// machine may report damage only if bits were flipped on it, or its reads have failed.
 type damageWatch struct {
 	slog.Handler
 	m *machine
@@ -34,7 +34,7 @@ func (w damageWatch) Handle(ctx context.Context, record slog.Record) error {
 	})
 	if r := w.m.run; slices.ContainsFunc(signsOfDamage, func(sign string) bool { return strings.Contains(text, sign) }) {
 		r.saw("damage-reports")
-		harmless := w.m.spoiled != nil && strings.Contains(text, "a block cannot be read") // a certifier has a second copy
+		harmless := w.m.misread && !w.m.certifies() && !strings.Contains(text, "state is damaged") // it looks for a copy, and resets nothing
 		if w.m.Up() && !w.m.rotten && !harmless && r.plan.mode != twoFaced {
 			r.failf("damage-from-nowhere", "%s, on which no bit was flipped: %s", w.m, text)
 		}

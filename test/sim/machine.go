@@ -52,6 +52,7 @@ type machine struct {
 	rotten  bool     // it may hold damage that nothing has read yet
 	flips   int      // times that every page of a certifier has had a bit flipped
 	spoiled []string // files that have had an unreadable sector
+	misread bool     // its reads have failed for a while
 	conduct conduct
 
 	replayer *replayer      // if it is one
@@ -202,7 +203,7 @@ func (r *run) supervise() {
 			m.Err = nil
 			r.notef("%s stopped: %v", m, err)
 			injected := strings.Contains(err.Error(), disk.ErrInjected.Error()) // a failed sync hides its cause from errors.Is
-			injected = injected || errors.Is(err, leafstore.ErrFailed) && m.life.badSync
+			injected = injected || errors.Is(err, leafstore.ErrFailed) && m.life.badSync || m.stoppedForAFailedRead(err)
 			if !injected && (m.life.started || !errors.Is(err, disk.ErrFull)) && r.plan.mode != twoFaced {
 				r.failf("node-stopped", "%s: %v", m, err)
 			}

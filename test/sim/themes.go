@@ -23,6 +23,7 @@ const (
 	RetiredKeys
 	BadDisks
 	LastingCuts
+	FailedReads
 
 	themeSeeds = 1_000_000_000
 )
@@ -66,6 +67,9 @@ var themes = map[uint64][]func(*run){
 	BadDisks: {
 		(*run).spoilSectors, (*run).spoilSectors, (*run).spoilSectors, (*run).failForLackOfRoom, (*run).failForLackOfRoom, (*run).flipBits,
 		(*run).fillDisk, (*run).stopOne, (*run).stopMidStep, (*run).blackout, (*run).replaceCertifier, (*run).splitShard,
+	},
+	FailedReads: {
+		(*run).failReads, (*run).failReads, (*run).failReads, (*run).failReads, (*run).stopArchive, (*run).stopOne, (*run).blackout, (*run).splitShard,
 	},
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},
