@@ -18,6 +18,7 @@ type Runner struct {
 	send   func(to string, m any)
 	queue  chan func()
 	start  time.Time
+	timers timers
 	rand   *rand.Rand
 	failed context.Context //nolint:containedctx // it is the runner's lifetime
 	fail   context.CancelCauseFunc
@@ -65,7 +66,10 @@ func (r *Runner) Now() time.Time { return time.Now().Add(fault.Delay("clock.offs
 func (r *Runner) Elapsed() time.Duration { return time.Since(r.start) }
 
 // After implements Loop.
-func (r *Runner) After(d time.Duration, f func()) { time.AfterFunc(d, func() { r.Post(f) }) }
+func (r *Runner) After(d time.Duration, f func()) {
+	r.timers.add(r.Elapsed()+max(d, 0), f)
+	time.AfterFunc(d, func() { r.Post(r.timers.runFirst) })
+}
 
 // Go implements Loop.
 func (r *Runner) Go(work, done func()) {
