@@ -46,13 +46,15 @@ func (s *Source) check(subtrees []uint8, workers int, reading Reading) error {
 				}
 				refuted = append(refuted, leaves)
 			}
-			root, err := s.scan(subtree, reading(subtree))
-			if err != nil && !errors.Is(err, errWrongRoot) {
-				return err
-			}
-			if err == nil && root == s.want.Round.Roots[subtree] {
-				likeliest.CompareAndSwap(int64(first), int64(s.accounts[subtree]))
-				return nil
+			for _, s.redated[subtree] = range s.datings(subtree) {
+				root, err := s.scan(subtree, reading(subtree))
+				if err != nil && !errors.Is(err, errWrongRoot) {
+					return err
+				}
+				if err == nil && root == s.want.Round.Roots[subtree] {
+					likeliest.CompareAndSwap(int64(first), int64(s.accounts[subtree]))
+					return nil
+				}
 			}
 		}
 		return errWrongRoot

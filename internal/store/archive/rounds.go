@@ -182,6 +182,33 @@ func (a *Archive) readUpTo(ctx context.Context, from, number uint64) (round chai
 	return round, run, nil
 }
 
+// storedBlocks returns those of some rounds that the archive has, unverified.
+func (a *Archive) storedBlocks(ctx context.Context, first, last uint64) (map[uint64]chain.Block, error) {
+	blocks, next := map[uint64]chain.Block{}, max(1, first-first%rootsEvery)
+	for walker := a.RoundsChain().walk(next); next <= last; {
+		run, err := walker.read(ctx)
+		var rounds []chain.Round
+		if err == nil {
+			rounds, err = parseRounds(run)
+		}
+		if err != nil && !Unreachable(err) {
+			next, err = a.NextRounds(ctx, next)
+			walker = a.RoundsChain().walk(next)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, round := range rounds {
+			number := round.Header.Round
+			if parent := blocks[number-1]; round.Thin() && round.Header.Root == parent.Header.Root {
+				round.Roots = parent.Roots
+			}
+			blocks[number], next = round.Block, number+1
+		}
+	}
+	return blocks, nil
+}
+
 // NextRounds returns the first round of the first object that starts after a round, or Newest if none does.
 func (a *Archive) NextRounds(ctx context.Context, after uint64) (uint64, error) {
 	return a.above(ctx, roundsSeries, after)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -36,12 +35,13 @@ func (s *Source) readRuns() error {
 // damaged, since only the roots can tell whether that one was needed.
 func (s *Source) readChain(shard proof.ShardCut) error {
 	from, to := uint64(Newest), uint64(0)
+	oldest := slices.Min(s.bases[s.want.First : int(s.want.Last)+1]) // whose one cut rules out most subtrees
 	for _, subtree := range s.want.subtrees() {
-		if subtree >= shard.First && s.bases[subtree] < s.unread[subtree] {
+		if s.bases[subtree] < s.unread[subtree] && s.mayOwn(shard, subtree, oldest) && s.mayOwn(shard, subtree, s.bases[subtree]) {
 			from, to = min(from, s.bases[subtree]+1), max(to, s.unread[subtree])
 		}
 	}
-	if from > to || shard.Last < s.want.First && !s.ownedAt(shard.Shard, from-1) {
+	if from > to {
 		return nil
 	}
 	next, err := s.archive.firstRun(s.ctx, shard.Shard, from)
@@ -93,7 +93,7 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 	if fault != nil && !ended {
 		note(&s.damage, fault)
 	}
-	run, err := s.archive.runFromSpends(s.ctx, shard, round)
+	run, _, err := s.archive.RunFromSpends(s.ctx, shard, round)
 	switch {
 	case Unreachable(err):
 		return 0, err
@@ -101,6 +101,7 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 		note(&s.lacks, err)
 	case run.Last >= round:
 		s.add(run.Leaves, round)
+		s.noteDoubts(run.Leaves)
 		return run.Last + 1, nil
 	}
 	switch {
@@ -120,50 +121,18 @@ func (s *Source) bridge(shard uint16, round uint64, gap Run, fault error) (next 
 	return min(nextRun, nextSpends), err
 }
 
-// runFromSpends rebuilds the run that holds a round from its signed spends. If there are
-// none, the run ends before that round.
-//
-// Spends do not name their rounds, but their IDs rise within each. This takes the rising
-// stretches for the run's last rounds. That is right for a run that was written as its
-// one busy round closed, and for one of a busy shard. A wrong guess fails the roots.
-func (a *Archive) runFromSpends(ctx context.Context, shard uint16, round uint64) (Run, error) {
-	first, found, err := a.floor(ctx, spendsOf(shard), round)
-	if !found {
-		return Run{}, err
+// mayOwn reports whether a shard may have had a subtree at any time after a round. A split only ever
+// gives away the top of a range. The cut is not verified: a wrong one can only make a root fail.
+func (s *Source) mayOwn(shard proof.ShardCut, subtree uint8, after uint64) bool {
+	if subtree <= shard.Last {
+		return subtree >= shard.First
 	}
-	names, err := a.siblings(ctx, spendsOf(shard), first, 0)
-	run := Run{Link: Link{First: first}, Shard: shard}
-	for _, name := range names { // writers that raced may each have left one
-		if name.round == first {
-			run.Last = max(run.Last, name.last)
-		}
+	cut, known := s.cuts[after]
+	if !known {
+		round, _, _ := s.archive.storedRound(s.ctx, max(1, after)) // without it, the shard's chain is read
+		cut, s.cuts[after] = round.Cut, round.Cut
 	}
-	if err != nil || run.Last < round {
-		return Run{}, err
-	}
-	o, err := a.get(ctx, address{run.SpendsName(), kindSpends, shard, first})
-	if err != nil {
-		return Run{}, err
-	}
-	for _, spend := range spendbatch.Batch(o.body).All() {
-		run.Leaves = append(run.Leaves, proof.Leaf{ID: spend.StateID(), Payload: spend.Payload()})
-	}
-	number := run.Last
-	for i := range slices.Backward(run.Leaves) {
-		run.Leaves[i].Round = number
-		if i > 0 && byID(run.Leaves[i-1], run.Leaves[i]) > 0 {
-			number--
-		}
-	}
-	return run, nil
-}
-
-// ownedAt reports whether a shard's range may have reached the wanted subtrees
-// after a round. The cut is not verified: a wrong one can only make a root fail.
-func (s *Source) ownedAt(shard uint16, number uint64) bool {
-	round, _, err := s.archive.storedRound(s.ctx, max(1, number))
-	then, born := round.Cut.Of(shard)
-	return err != nil || !born || then.Last >= s.want.First
+	return cut.Check() != nil || cut.Owner(subtree).First <= shard.First
 }
 
 // firstRun returns from, or the first round of a shard's chain if it was born later.

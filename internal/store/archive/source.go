@@ -76,9 +76,15 @@ type Source struct {
 	held     [proof.Subtrees]bool   // it starts from want.Held
 	accounts [proof.Subtrees]int    // its place in want.Unarchived
 
+	// doubts are rebuilt leaves that may be of other rounds, and redated those that stand in for them.
+	doubts  [proof.Subtrees][][]proof.Leaf
+	redated [proof.Subtrees][]proof.Leaf
+
 	spill spill
 	// unread is the last round whose leaves the spill lacks, for each subtree.
 	unread [proof.Subtrees]uint64
+
+	cuts map[uint64]proof.Cut // of the bases' rounds, as far as they were needed
 
 	damage []error // objects that were needed, and are missing or bad
 	lacks  []error // gaps, and chains that stop short of the round, which may be no loss
@@ -90,7 +96,7 @@ func (a *Archive) Source(ctx context.Context, want Want) (*Source, error) {
 	if want.Round.Thin() && (want.First > 0 || want.Last < proof.Subtrees-1) {
 		return nil, fmt.Errorf("round %d has no subtree roots to check leaves against: choose a later one", want.Round.Header.Round)
 	}
-	s := &Source{archive: a, ctx: ctx, want: want, spill: spill{files: want.Scratch}}
+	s := &Source{archive: a, ctx: ctx, want: want, spill: spill{files: want.Scratch}, cuts: map[uint64]proof.Cut{}}
 	if want.allHeld() {
 		return s, nil
 	}
@@ -203,6 +209,10 @@ func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash
 	if len(s.want.Unarchived) > 0 {
 		unarchived = s.want.Unarchived[s.accounts[subtree]](subtree)
 	}
+	if redated := s.redated[subtree]; len(redated) > 0 {
+		unarchived = slices.Concat(unarchived, redated)
+		slices.SortStableFunc(unarchived, byID)
+	}
 	return tree.SubtreeRoot(s.want.Shape, func(hash func([]proof.Leaf) error) error {
 		var batch []proof.Leaf
 		give := func() error {
@@ -231,10 +241,13 @@ func (s *Source) scan(subtree uint8, visit func([]proof.Leaf) error) (proof.Hash
 }
 
 // merge gives take a subtree's leaves up to the round, in ID order: its base's, and the later ones.
+// As in the tree, a state keeps its first leaf.
 func (s *Source) merge(subtree uint8, unarchived []proof.Leaf, take func(*proof.Leaf) error) error {
 	round := s.want.Round.Header.Round
+	var lastOld proof.Hash
+	var hasOld bool
 	takeRecent := func(leaf *proof.Leaf) error {
-		if leaf.Round <= s.bases[subtree] || leaf.Round > round {
+		if leaf.Round <= s.bases[subtree] || leaf.Round > round || hasOld && leaf.ID == lastOld {
 			return nil
 		}
 		return take(leaf)
@@ -244,6 +257,7 @@ func (s *Source) merge(subtree uint8, unarchived []proof.Leaf, take func(*proof.
 			for i := 0; i < len(old) && failed == nil; i++ {
 				failed = recent.takeBefore(&old[i].ID, takeRecent)
 				if failed == nil && old[i].Round <= round {
+					lastOld, hasOld = old[i].ID, true
 					failed = take(&old[i])
 				}
 			}

@@ -37,6 +37,14 @@ func spillName(subtree uint8) string { return fmt.Sprint("subtree-", subtree) }
 
 func byID(a, b proof.Leaf) int { return a.ID.Compare(b.ID) }
 
+// ByIDThenRound puts a state's first leaf before any other that is said to be its own.
+func ByIDThenRound(a, b proof.Leaf) int {
+	if order := byID(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.Round, b.Round)
+}
+
 func (s *spill) add(leaf proof.Leaf) {
 	s.waiting[leaf.ID[0]] = append(s.waiting[leaf.ID[0]], leaf)
 	s.count++
@@ -51,7 +59,7 @@ func (s *spill) flushIfFull() error {
 
 func (s *spill) flush() error {
 	_ = parallel.Run(proof.Subtrees, runtime.GOMAXPROCS(0), func(subtree int) error { // it has no errors
-		slices.SortFunc(s.waiting[subtree], byID)
+		slices.SortFunc(s.waiting[subtree], ByIDThenRound)
 		return nil
 	})
 	var data []byte
@@ -87,7 +95,7 @@ func (s *spill) addPiece(subtree uint8, data []byte) error {
 }
 
 // read lets use take a subtree's flushed leaves in ID order, with some more that are in that order.
-// A state comes only once, and from those if they have it: they may repeat a run that was half written.
+// A state comes only once: from those if they have it, as they may repeat a run that was half written, and otherwise with its first round.
 func (s *spill) read(subtree uint8, more []proof.Leaf, use func(*merger) error) error {
 	sources := []func(*proof.Leaf) error{func(leaf *proof.Leaf) error {
 		if len(more) == 0 {
@@ -115,7 +123,7 @@ func (s *spill) read(subtree uint8, more []proof.Leaf, use func(*merger) error) 
 	}
 	m := new(merger)
 	for rank, next := range sources {
-		c := &cursor{next: next, rank: rank}
+		c := &cursor{next: next, rank: min(rank, 1)}
 		switch err := next(&c.leaf); {
 		case err == nil:
 			heap.Push(m, c)
@@ -146,7 +154,7 @@ func (m *merger) Push(c any)    { m.cursors = append(m.cursors, c.(*cursor)) }
 
 func (m *merger) Less(i, j int) bool {
 	a, b := m.cursors[i], m.cursors[j]
-	return cmp.Or(a.leaf.ID.Compare(b.leaf.ID), a.rank-b.rank) < 0
+	return cmp.Or(a.leaf.ID.Compare(b.leaf.ID), a.rank-b.rank, cmp.Compare(a.leaf.Round, b.leaf.Round)) < 0
 }
 
 func (m *merger) Pop() any {

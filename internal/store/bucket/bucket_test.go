@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,6 +39,12 @@ func TestS3(t *testing.T)     { testPromises(t, open(t, onS3(buckettest.StartS3(
 
 func testPromises(t *testing.T, b bucket.Bucket) {
 	ctx := t.Context()
+	if _, err := b.Read(ctx, bucket.Label, 10); !errors.Is(err, fs.ErrNotExist) {
+		t.Errorf("reading the label of a new bucket: %v", err)
+	}
+	if err := b.Create(ctx, bucket.Label, nil); err != nil {
+		t.Fatal(err)
+	}
 	if _, err := b.Read(ctx, "none/such", 10); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("reading a missing object: %v", err)
 	}
@@ -45,9 +52,6 @@ func testPromises(t *testing.T, b bucket.Bucket) {
 		t.Errorf("listing a missing folder: %v, %v", entries, err)
 	}
 
-	if err := b.Create(ctx, bucket.Label, nil); err != nil {
-		t.Fatal(err)
-	}
 	for race := range 10 {
 		name := fmt.Sprint("race/deep/", race)
 		var group errgroup.Group
@@ -165,6 +169,11 @@ func TestAMissingFolderIsAnOutage(t *testing.T) {
 		if b := open(t, point); b.Create(t.Context(), "a/b", nil) == nil || b.Replace(t.Context(), "a/b", nil) == nil {
 			t.Errorf("wrote under a mount point that holds %s", left)
 		}
+		_, readErr := open(t, point).Read(t.Context(), "b/c", 10)
+		_, listErr := open(t, point).List(t.Context(), "b")
+		if listErr == nil || errors.Is(readErr, fs.ErrNotExist) {
+			t.Errorf("under a mount point that holds %s, objects are called missing: %v, %v", left, readErr, listErr)
+		}
 	}
 }
 
@@ -176,5 +185,18 @@ func TestBadPlacesAreRefused(t *testing.T) {
 		if _, err := bucket.Clean(place); err == nil || strings.Contains(err.Error(), "secret") {
 			t.Errorf("%.50q: %v", place, err)
 		}
+	}
+}
+
+func TestS3AsksAgainForAnAnswerThatBreaksOff(t *testing.T) {
+	var gets atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		w.Header().Set("Content-Length", "5")
+		fmt.Fprint(w, "whole"[:min(5, 2*gets.Add(1))])
+	}))
+	defer server.Close()
+	if data, err := open(t, "s3://bucket?region=here&endpoint="+server.URL).Read(t.Context(), "object", 10); err != nil || string(data) != "whole" {
+		t.Errorf("%q in %d reads, %v", data, gets.Load(), err)
 	}
 }

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,21 +19,31 @@ import (
 //
 // A root that is missing or has no Label is most likely a network share that is
 // not mounted, and objects written there would be lost with the machine. So it
-// never makes the root, and writes nothing else where there is no Label.
+// never makes the root, and where there is no Label it writes nothing else, and calls nothing else missing.
 type folder string
 
 func (f folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
 
-// explain tells a missing root, which is an outage, from a missing object.
-func (f folder) explain(err error) error {
+// explain tells a missing root or Label, which is an outage, from a missing object.
+func (f folder) explain(name string, err error) error {
 	if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	_, rootErr := os.Stat(string(f))
-	if rootErr != nil {
+	if name != Label {
+		return cmp.Or(f.checkLabel(), err)
+	}
+	if _, rootErr := os.Stat(string(f)); rootErr != nil {
 		return fmt.Errorf("the folder %s does not exist on this machine: make or mount it", string(f))
 	}
 	return err
+}
+
+// checkLabel's error does not match fs.ErrNotExist.
+func (f folder) checkLabel() error {
+	if _, err := os.Stat(f.path(Label)); err != nil {
+		return fmt.Errorf("the folder %s holds no archive on this machine, so mount it: %s", string(f), f.explain(Label, err).Error())
+	}
+	return nil
 }
 
 func (f folder) Create(_ context.Context, name string, data []byte) error {
@@ -44,13 +55,13 @@ func (f folder) Replace(_ context.Context, name string, data []byte) error {
 }
 
 func (f folder) put(name string, data []byte, write func(string, fs.FileMode, func(io.Writer) error) error) error {
-	if _, err := os.Stat(f.path(Label)); err != nil && name != Label {
-		return fmt.Errorf("the folder %s holds no archive on this machine, so mount it: %s", string(f), f.explain(err).Error())
+	if err := f.checkLabel(); err != nil && name != Label {
+		return err
 	}
 	if err := f.makeFolder(path.Dir(name)); err != nil {
-		return f.explain(err)
+		return f.explain(name, err)
 	}
-	return f.explain(write(f.path(name), 0o640, func(w io.Writer) error {
+	return f.explain(name, write(f.path(name), 0o640, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
 	}))
@@ -75,7 +86,7 @@ func (f folder) makeFolder(name string) error {
 func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) {
 	file, err := os.Open(f.path(name))
 	if err != nil {
-		return nil, f.explain(err)
+		return nil, f.explain(name, err)
 	}
 	defer file.Close()
 	info, err := file.Stat()
@@ -89,7 +100,7 @@ func (f folder) Read(_ context.Context, name string, limit int) ([]byte, error) 
 
 func (f folder) List(_ context.Context, name string) ([]Entry, error) {
 	found, err := os.ReadDir(f.path(name))
-	err = f.explain(err)
+	err = f.explain(name, err)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}

@@ -127,9 +127,21 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 	}
 }
 
-func (s *s3) Read(ctx context.Context, name string, limit int) ([]byte, error) {
+// Read asks again for an answer that was cut short, which the client does not.
+func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s3Patience)
 	defer cancel()
+	for range s3Tries {
+		if data, err = s.read(ctx, name, limit); !errors.Is(err, errCutShort) {
+			break
+		}
+	}
+	return data, err
+}
+
+var errCutShort = errors.New("the server's answer broke off")
+
+func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err error) {
 	var options minio.GetObjectOptions
 	if err := options.SetRange(0, int64(limit)-1); err != nil {
 		return nil, err
@@ -145,11 +157,15 @@ func (s *s3) Read(ctx context.Context, name string, limit int) ([]byte, error) {
 	}
 	defer body.Close()
 	if info.Size < 0 { // a proxy has left out the length
-		return io.ReadAll(io.LimitReader(body, int64(limit)))
+		data, err = io.ReadAll(io.LimitReader(body, int64(limit)))
+	} else {
+		data = make([]byte, min(info.Size, int64(limit)))
+		_, err = io.ReadFull(body, data)
 	}
-	data := make([]byte, min(info.Size, int64(limit)))
-	_, err = io.ReadFull(body, data)
-	return data, err
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errCutShort, err)
+	}
+	return data, nil
 }
 
 // List follows S3's continuation tokens, since a page holds at most 1,000 names.
