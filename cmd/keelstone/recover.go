@@ -21,16 +21,17 @@ func newRecoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover --dir D --shard S",
 		Short: "Bring back a shard that has lost every replica",
-		Long: `Finds the shard's leaves in the archive, and its last seconds in the checkers' memory,
+		Long: `Finds the shard's leaves in the archive, and its last seconds on the committee's disks,
 and checks them all against the newest certified round. If anything is missing, it
 says what, and changes nothing. It never goes back to an earlier round.
 
-Then it shuts the old replicas out for good, writes folders for new ones, and waits
+Then it has the certifiers stop the shard from accepting spends, in case it comes
+back. It shuts the old replicas out for good, writes folders for new ones, and waits
 until those have loaded the archive and take spends. On one machine, "keelstone up"
 starts them. On many, copy each to its machine and start it there.
 
-It needs five certifiers, which must have heard nothing of the shard for 20 rounds.
-Do not restart certifiers or checkers first: they would forget the last seconds.` + rerunHelp,
+It needs five certifiers, which must have heard nothing of the shard for 20 rounds,
+and it must be able to read the archive, even with --backup.` + rerunHelp,
 		Example: `  keelstone recover --dir net --shard 2
   keelstone recover --dir net --shard all --hosts new-machines.txt
   keelstone recover --dir net --shard 0 --backup shard-0.backup`,

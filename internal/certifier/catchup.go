@@ -28,6 +28,8 @@ const (
 type Inquiry struct {
 	Nonce uint64 // differs at each start, so that an old answer does not count
 	Epoch uint32 // the asker knows the handovers up to it
+	// Suspend counts only from the operator.
+	Suspend *fence.Suspension `cbor:",omitempty"`
 }
 
 // Knowledge is all that a certifier can prove to a peer. A liar can only leave
@@ -39,9 +41,10 @@ type Knowledge struct {
 	Open      *ballot.Open
 	Lock      *ballot.Prepared
 	Fence     fence.Export
-	// Marking and Silent list shards, as the registry judges them. They prove nothing,
-	// and are for the operator, who is looking for lost ones.
-	Marking, Silent []uint16 `cbor:",omitempty"`
+	// Marking, Silent and Suspended list shards, as the registry judges them. They prove
+	// nothing, and are for the operator, who is looking for lost ones.
+	Marking, Silent []uint16         `cbor:",omitempty"`
+	Suspended       fence.Suspension `cbor:",omitzero"`
 }
 
 type catchUp struct {
@@ -82,11 +85,14 @@ func (c *Certifier) onInquiry(from roster.Node, m *Inquiry) {
 	knowledge := &Knowledge{
 		Nonce: m.Nonce, Handovers: handovers[min(uint64(m.Epoch), uint64(len(handovers))):],
 		Latest: c.latest, Open: c.open, Lock: c.voter.State.Lock, Fence: c.registry.Export(),
-		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent),
+		Marking: c.shardsThat(c.registry.Marking), Silent: c.shardsThat(c.registry.Silent), Suspended: c.registry.Suspended(),
 	}
 	if from.Role != roster.Operator {
 		c.env.Send(from.Name, knowledge)
 		return
+	}
+	if m.Suspend != nil {
+		c.registry.Suspend(*m.Suspend)
 	}
 	// The newest round is otherwise stored only with the next vote. If it restarts shard 0, and
 	// the committee then lost power, nobody would tell the new replicas of it or certify it again.

@@ -123,13 +123,8 @@ func TestARecoveryThatIsKilledAtEachStepIsRunAgain(t *testing.T) {
 			return slices.ContainsFunc(n.Replicas(0), func(r *testnet.Node) bool { return r.Faults()["sequencer.lose"].Fired > 0 })
 		})
 	}, 0)
-	for _, step := range []string{"prepared", "staged", "committed", "adopted", "published", "retired", "installed", "restarted", "archived"} {
-		crashing := n.Program
-		crashing.Env = append(slices.Clone(n.Env), "KEELSTONE_CRASH_AT="+step)
-		out := crashing.Run("recover", "--dir", n.Folder(), "--shard", "0", "--timeout", n.Patience.String())
-		if out.Code != 137 {
-			t.Fatalf("it did not reach the step %q, and exited with %d: %s", step, out.Code, out.Stderr)
-		}
+	for _, step := range []string{"prepared", "staged", "committed", "suspended", "adopted", "published", "retired", "installed", "restarted", "archived"} {
+		n.crashRecovery(step)
 		if step == "prepared" { // from here on it needs nothing from their memory
 			n.restartCertifiers()
 		}

@@ -16,6 +16,7 @@ var restartBugs = []bug{
 	plant("restart-below-the-marks", "internal/ops/restart/plan.go", `1 << 11, 1 << 32`, `1 << 11, 1`).in(sim.Restarts),
 	plant("lost-leaves-built-on", restartFile, `slices.ContainsFunc(blocks, s.cfg.LeavesLost)`, `len(blocks) < 0`).in(sim.Restarts),
 	plant("rounds-in-flight-not-awaited", lookFile, `round >= *l.stoppedBy+flushRounds`, `true`).in(sim.Restarts),
+	plant("suspended-shard-marked", "internal/consensus/fence/registry.go", `if suspended {`, `if false {`).in(sim.Restarts),
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
 	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
 

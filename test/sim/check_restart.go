@@ -25,6 +25,9 @@ type restartChecks struct {
 	notedAt   map[seatShard]time.Duration
 	lostUntil map[proof.Hash]time.Duration // by header
 	settled   map[uint16]chain.Block       // a destroyed shard's roots must stay as in this round
+	// givenUp has the honest seats that have noted a mark of each shard since it was given up, under the roster of that version.
+	givenUp   map[uint16]ballot.Seats
+	givenUpIn uint64
 }
 
 type seatShard struct {
@@ -66,6 +69,7 @@ func (r *run) noteSent(m *machine, to string, message any) {
 	case *fence.Noted:
 		leader, _ := r.Roster.Node(to)
 		o.checks.notedAt[seatShard{m.id.Index, leader.Shard}] = r.Elapsed()
+		o.checks.noted(r, m, leader.Shard)
 	case *ballot.Open, *ballot.Prepare, *ballot.Commit:
 		if m == o.machine && !slices.Contains(o.said, message) {
 			o.said = append(o.said, message)
@@ -100,11 +104,33 @@ func (c *restartChecks) isMarking(r *run, shard uint16) bool {
 
 // looked takes the operator's word on which leaves a recovery needs.
 func (c *restartChecks) looked(r *run, outlook *restart.Outlook, what fate) {
+	c.kept[outlook.Latest.Header.Round] = outlook.Latest // which may be from a replica
 	if slices.ContainsFunc(outlook.Restarts, func(s roster.Restart) bool { return s.Shard == 0 }) || what != destroyed {
 		return
 	}
 	for _, s := range outlook.Restarts {
 		c.settled[s.Shard] = outlook.Latest.Block
+	}
+}
+
+// gaveUp takes the operator's word that some shards can accept nothing more.
+func (c *restartChecks) gaveUp(r *run, shards []uint16) {
+	c.givenUp, c.givenUpIn = map[uint16]ballot.Seats{}, r.Roster.Version
+	for _, shard := range shards {
+		c.givenUp[shard] = 0
+	}
+}
+
+// noted holds it to that word.
+func (c *restartChecks) noted(r *run, by *machine, shard uint16) {
+	seats, givenUp := c.givenUp[shard]
+	if !givenUp || r.Roster.Version != c.givenUpIn {
+		return
+	}
+	seats.Add(by.id.Index)
+	c.givenUp[shard] = seats
+	if (seats | r.plan.suspects).Quorum() {
+		r.failf("marked-after-given-up", "shard %d was given up, and can get its log marked", shard)
 	}
 }
 

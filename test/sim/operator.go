@@ -35,6 +35,7 @@ const (
 	idle   stage = iota
 	struck       // shards are about to be lost
 	looking
+	suspending // the last look
 	enacting
 )
 
@@ -47,6 +48,7 @@ type operator struct {
 	fate            fate
 	losses, crashes int
 	said            []any // in its ballots
+	suspended       bool  // a certifier may have suspended the shards
 	checks          restartChecks
 }
 
@@ -86,14 +88,17 @@ func (o *operator) supervise() {
 		o.stage = looking
 	case errors.Is(err, restart.ErrAlive):
 		r.saw("live-shards-not-restarted")
+		o.callOff()
 		o.shards = slices.DeleteFunc(o.shards, func(shard uint16) bool { return r.leader(shard) != nil && o.checks.isMarking(r, shard) })
 		o.next()
 	case errors.Is(err, restart.ErrUnborn): // the newest shard's split is only locked, for all that the certifiers know
+		o.callOff()
 		r.saw("shards-lost-at-their-birth")
 		if newest := slices.Max(o.shards); len(o.shards) > 1 {
 			o.shards, o.later = slices.DeleteFunc(o.shards, func(shard uint16) bool { return shard == newest }), append(o.later, newest)
 		}
 	case errors.Is(err, restart.ErrNoSequencer): // the storm has kept shard 0 from marking
+		o.callOff()
 	default:
 		r.failf("node-stopped", "the operator: %v", err)
 	}
@@ -102,12 +107,21 @@ func (o *operator) supervise() {
 	}
 }
 
+// callOff lets suspended shards go on.
+func (o *operator) callOff() {
+	if r := o.run; o.suspended {
+		r.saw("suspensions-lifted")
+		r.Roster, o.suspended = r.Roster.Next(), false
+	}
+	o.stage = looking
+}
+
 func (o *operator) boot(env loop.Env) (loop.Handler, error) {
 	r := o.run
 	l := &life{Loop: env.Loop, m: o.machine, node: simloop.HandlerFunc(func(roster.Node, any) {})}
 	o.life, env.Loop = l, l
 	o.Disk.SetHook(o.onDisk)
-	cfg := restart.Config{Genesis: r.Genesis, Waiting: func(what string) { env.Log.Debug(what) }}
+	cfg := restart.Config{Genesis: r.Genesis, Waiting: func(what string) { env.Log.Debug(what) }, Suspending: func() { o.suspended = true }}
 	var err error
 	switch o.stage {
 	case looking:
@@ -115,6 +129,8 @@ func (o *operator) boot(env loop.Env) (loop.Handler, error) {
 		if o.fate == unharmed && r.rounds.issued > 0 && r.Chance(0.5) {
 			l.After(0, o.signBlindly)
 		}
+	case suspending:
+		l.node = restart.StartLastLook(env, cfg, o.shards, o.gaveUp)
 	case enacting:
 		o.mayCrashMidStep()
 		l.node, err = restart.StartEnact(env, cfg, o.rebuildable, o.enacted)
@@ -140,7 +156,7 @@ func (o *operator) mayCrashMidStep() {
 	o.fuse = &fuse{kind: reflect.TypeOf(step), left: 1 + rng.IntN(14), blow: func() { o.mayCrash(0.7) }}
 }
 
-// looked publishes the restart, at times only after so long that the shards may have come back.
+// looked goes on to the last look, at times only after so long that the shards may have come back.
 func (o *operator) looked(outlook *restart.Outlook) {
 	r := o.run
 	o.checks.looked(r, outlook, o.fate)
@@ -149,7 +165,29 @@ func (o *operator) looked(outlook *restart.Outlook) {
 	}
 	o.secure(outlook.Latest.Header.Round, func() {
 		wait := either(o.fate == missing && r.Chance(0.5), r.between(0, r.silence()), 0)
-		o.life.After(wait, func() { o.publish(outlook.Restarts) })
+		o.life.After(wait, func() {
+			o.stage = suspending
+			o.Restart()
+		})
+	})
+}
+
+// gaveUp publishes the restart, at times only after so long that the suspended shards may have come back.
+func (o *operator) gaveUp(outlook *restart.Outlook) {
+	r, version := o.run, o.run.Roster.Version
+	o.checks.gaveUp(r, o.shards)
+	if o.mayCrash(0.1) {
+		return
+	}
+	o.secure(outlook.Latest.Header.Round, func() {
+		wait := either(o.fate == missing && r.Chance(0.5), r.between(0, r.silence()), 0)
+		o.life.After(wait, func() {
+			if r.Roster.Version != version { // a real operator makes one change at a time
+				o.Restart()
+				return
+			}
+			o.publish(outlook.Restarts)
+		})
 	})
 }
 
@@ -180,7 +218,7 @@ func (o *operator) publish(restarts []roster.Restart) {
 	if err := errors.Join(r.Roster.Check(), before.CheckSuccessor(r.Roster)); err != nil {
 		r.failf("bad-restart", "%v", err)
 	}
-	o.stage = enacting
+	o.stage, o.suspended = enacting, false
 	if !o.mayCrash(0.2) {
 		o.Restart()
 	}

@@ -11,6 +11,7 @@ import (
 
 // Inspect checks the checksums and signatures of a certifier's stored claims and marks.
 func Inspect(files disk.FS, network proof.Hash, nodes *roster.Roster, report disk.Report) {
+	disk.InspectFile(files, suspensionFile, report)
 	records, err := parseRecords(disk.InspectCell(files, recordsFile, report))
 	if err != nil {
 		report(recordsFile, err)

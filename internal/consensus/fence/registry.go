@@ -2,6 +2,7 @@ package fence
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -41,6 +42,8 @@ type Registry struct {
 	hearsay hearsay
 	state   state
 
+	suspension suspensions
+
 	activeAt  time.Duration
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
 	pastClock map[uint16]sighting      // see ceiling
@@ -69,6 +72,9 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 		rosterVersion: env.Roster().Version,
 	}
 	r.dropVoidClaims()
+	if err := r.loadSuspension(); err != nil {
+		return nil, errors.Join(err, cell.Close())
+	}
 	return r, nil
 }
 
@@ -166,7 +172,14 @@ func (r *Registry) note(n *Note) any {
 	case n.Mark.Term < rec.Claim.Term:
 		return &Refused{rec.Claim}
 	}
-	r.heardAt[n.Claim.Shard] = r.env.Elapsed()
+	suspended := r.suspension.obeyed.Covers(r.env.Roster().Version, n.Claim.Shard)
+	if suspended && !r.Marking(n.Claim.Shard) {
+		r.env.Log.Error("a shard is back that `keelstone recover` has given up; run that again to let it go on", "shard", n.Claim.Shard)
+	}
+	r.heardAt[n.Claim.Shard] = r.env.Elapsed() // so that the operator learns of it
+	if suspended {
+		return nil
+	}
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
 	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}

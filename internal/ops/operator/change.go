@@ -198,6 +198,9 @@ func (o *Operator) Resume(ctx context.Context) (*Change, error) {
 	if err := o.checkKey(); err != nil {
 		return nil, err
 	}
+	if err := o.dropUnpublishedRecovery(); err != nil {
+		return nil, err
+	}
 	c := new(Change)
 	if err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), c); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil

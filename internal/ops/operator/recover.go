@@ -48,14 +48,17 @@ type recovery struct {
 	client  restart.Client
 	// silent are other shards that have no leader, and whose leaves may be lost too.
 	silent []uint16
-	turns  sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
+	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
+	all, suspended bool
+	shown          uint64   // the newest round of any node, before the first look
+	turns          sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.
 //
 //  1. The certifiers say that the shards are silent, and which round is the newest.
 //  2. Their leaves are found and checked against it, and the archive is completed.
-//  3. One roster gives them new replicas, and asks for a restart of their logs.
+//  3. Five certifiers suspend them. One roster then gives them new replicas, and asks for a restart of their logs.
 //  4. A certified round makes the restart, and the archive is completed up to it.
 //  5. The new replicas load themselves from the archive.
 //
@@ -107,15 +110,41 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 	if err := r.enact(ctx); err != nil {
 		return result, err
 	}
-	err = o.await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
-		result.Latest = s.Latest
-		return r.allServe(s)
-	})
+	result.Latest, err = r.awaitReplicas(ctx)
 	if err != nil {
 		return result, err
 	}
 	result.Shards, result.Replicas = r.Shards, r.replicas()
 	return result, os.RemoveAll(r.journalDir())
+}
+
+// awaitReplicas is the last step. It says which replicas it waits for, and returns the newest round.
+func (r *recovery) awaitReplicas(ctx context.Context) (latest chain.Block, err error) {
+	waiting, laggards := r.Waiting, ""
+	defer func() { r.Waiting = waiting }()
+	r.Waiting = func(what string) { waiting(what + laggards) }
+	err = r.await(ctx, "the new replicas to start, and to load their leaves", func(s *Survey) bool {
+		latest, laggards = s.Latest, r.laggards(s)
+		return r.allServe(s)
+	})
+	if err != nil {
+		err = fmt.Errorf("%w%s", err, laggards)
+	}
+	return latest, err
+}
+
+// laggards ends a message with how each new replica stands that is not ready.
+func (r *recovery) laggards(s *Survey) (text string) {
+	for _, n := range r.replicas() {
+		switch {
+		case s.Ready[n.Name]:
+		case s.Current[n.Name]:
+			text += fmt.Sprintf("; %s runs and is not ready (its log says why)", n.Name)
+		default:
+			text += fmt.Sprintf("; %s does not answer", n.Name)
+		}
+	}
+	return text
 }
 
 // allServe reports whether most replicas of each lost shard are ready.

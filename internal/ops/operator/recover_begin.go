@@ -5,8 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
+	"path/filepath"
 	"slices"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/rescue"
@@ -21,33 +24,117 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
 		return nil
 	}
-	if r.Roster.Archive == "" && len(r.Backups) < len(r.Shards) {
-		return errors.New("the network has no archive, so give a backup of each lost shard with --backup")
-	}
-	if err := r.place(); err != nil {
-		return err
-	}
-	look, err := r.look(ctx)
-	if errors.Is(err, restart.ErrAlive) && resumes { // they came back after the last run stopped waiting, and were not lost again
+	r.shown = s.Latest.Header.Round
+	look, err := r.firstLook(ctx)
+	if errors.Is(err, restart.ErrAlive) && resumes && !r.suspended { // they came back after the last run stopped waiting, and were not lost again
 		return nil
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = r.giveUp(ctx, look)
 	}
-	look, err = r.prepare(ctx, look)
 	if err != nil {
-		return fmt.Errorf("the network was not changed: %w", err)
+		return r.callOff(ctx, err)
 	}
-	d, err := r.plan(look.Restarts)
-	if err != nil {
-		return err
-	}
-	crashPoint("prepared")
-	if err := r.commit(d); err != nil {
+	crashPoint("suspended")
+	if err := r.adoptPending(); err != nil {
 		return err
 	}
 	_, err = r.Resume(ctx)
 	return err
+}
+
+// firstLook is the first step. If every shard is lost, the certifiers' round says which there are.
+func (r *recovery) firstLook(ctx context.Context) (*restart.Outlook, error) {
+	for {
+		if r.Roster.Archive == "" && len(r.Backups) < len(r.Shards) {
+			return nil, errors.New("the network has no archive, so give a backup of each lost shard with --backup")
+		}
+		if err := r.place(); err != nil {
+			return nil, err
+		}
+		look, err := r.look(ctx, r.client.Look)
+		if err != nil || !r.all || len(look.Latest.Cut) <= len(r.Shards) {
+			return look, err
+		}
+		r.Shards = slices.Sorted(slices.Values(shardsIn(look.Latest.Cut)))
+		r.rescue.Shards = r.Shards
+	}
+}
+
+// giveUp takes the second step, stores the roster of the third, and has the shards suspended. The second may
+// take minutes, in which the old replicas may come back. So it starts again if they have added leaves.
+func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
+	for first := true; ; first = false {
+		if err := r.prepare(ctx, look); err != nil {
+			return err
+		}
+		d, err := r.plan(look.Restarts)
+		if err != nil {
+			return err
+		}
+		crashPoint("prepared")
+		if err := r.commit(d); err != nil {
+			return err
+		}
+		crashPoint("committed")
+		checked := look
+		look, err = r.look(ctx, r.client.LastLook)
+		if err != nil {
+			return err
+		}
+		// Once they are suspended, only a liar can show a later term at each look.
+		sameTerms := slices.EqualFunc(checked.Restarts, look.Restarts, func(was, is roster.Restart) bool { return is.Replaces <= was.Replaces })
+		if r.sameLeaves(checked, look) && (sameTerms || !first) {
+			return nil
+		}
+	}
+}
+
+// sameLeaves reports whether a later look needs no leaves of the lost shards that an earlier one did not.
+func (r *recovery) sameLeaves(earlier, later *restart.Outlook) bool {
+	grew := func(shard uint16) bool {
+		span, _ := earlier.Latest.Cut.Of(shard)
+		return !later.Latest.AddsNothing(earlier.Latest.Block, span.First, span.Last)
+	}
+	newlyBinding := func(b chain.Block) bool { return later.Binding[b.Header.Hash()] && !earlier.Binding[b.Header.Hash()] }
+	return !slices.ContainsFunc(r.Shards, grew) && !slices.ContainsFunc(later.Locked, newlyBinding)
+}
+
+// callOff ends a recovery that has published nothing. If a certifier may have suspended
+// the shards, it publishes the roster again under the next version, which lets them go on.
+func (r *recovery) callOff(ctx context.Context, why error) error {
+	err := r.dropUnpublishedRecovery()
+	if err == nil && r.suspended {
+		err = r.commit(r.newDraft("call off " + r.request))
+		if err == nil {
+			_, err = r.Resume(context.WithoutCancel(ctx)) // each call has a limit of its own
+		}
+		if err == nil {
+			err = r.forget()
+		}
+	}
+	if err != nil {
+		return errors.Join(why, fmt.Errorf("the shards may stay suspended until this command is run again: %w", err))
+	}
+	return fmt.Errorf("the network was not changed: %w", why)
+}
+
+// dropUnpublishedRecovery forgets the pending change if that is a recovery whose roster was never
+// adopted, and so never shown. Its shards may have come back since, so only a new look may give them up.
+func (o *Operator) dropUnpublishedRecovery() error {
+	var c Change
+	err := config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &c)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	listed := func(lost roster.Node) bool {
+		n, _ := o.Roster.Node(lost.Name)
+		return n.Key.Equal(lost.Key)
+	}
+	if err != nil || !slices.ContainsFunc(c.Lost, listed) {
+		return err
+	}
+	return o.forget()
 }
 
 // allHaveWorked reports whether a cut has entries of each lost shard's log since its last restart.
@@ -72,51 +159,46 @@ func (r *recovery) place() (err error) {
 	return err
 }
 
-// look is the first step.
-func (r *recovery) look(ctx context.Context) (*restart.Outlook, error) {
+// look takes a look, and refuses a committee that is behind the archive or any other node.
+func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16) (*restart.Outlook, error)) (*restart.Outlook, error) {
+	r.Waiting("reading the end of the archive")
 	archived, err := r.rescue.NewestArchived(ctx)
 	if err != nil {
 		return nil, err
 	}
-	look, err := r.client.Look(ctx, r.Shards)
+	look, err := take(ctx, r.Shards)
 	if err != nil {
 		return nil, err
 	}
 	r.silent = append(r.silent, look.Silent...)
-	return look, errors.Join(r.judge.Adopt(look.Handovers, look.Latest.Header), rescue.CheckForward(archived, look.Latest, look.Locked))
+	return look, cmp.Or(
+		r.judge.Adopt(look.Handovers, look.Latest.Header),
+		rescue.CheckForward("the archive", archived, look.Latest, look.Locked),
+		rescue.CheckForward("a node", r.shown, look.Latest, look.Locked),
+	)
 }
 
-// prepare is the second step. It may take minutes, in which the old replicas may
-// come back. So it ends with another look, which it returns, and starts again if they have added leaves.
-func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) (*restart.Outlook, error) {
+// prepare is the second step.
+func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) error {
 	for _, file := range r.Backups {
 		if err := r.rescue.AddBackup(ctx, file); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	for {
-		if err := r.rescue.Prepare(ctx, look.Latest); err != nil {
-			return nil, err
-		}
-		for _, block := range look.Locked {
-			if err := r.secure(ctx, block); err != nil {
-				r.Say(fmt.Sprintf("round %d is locked, and can be passed over only if at most two certifiers have locked it: %v", block.Header.Round, err))
-			}
-		}
-		checked := look.Latest
-		var err error
-		look, err = r.look(ctx)
-		if err != nil {
-			return nil, err
-		}
-		grew := func(shard uint16) bool {
-			span, _ := checked.Cut.Of(shard)
-			return !look.Latest.AddsNothing(checked.Block, span.First, span.Last)
-		}
-		if !slices.ContainsFunc(r.Shards, grew) {
-			return look, nil
+	if err := r.rescue.Prepare(ctx, look.Latest); err != nil {
+		return err
+	}
+	for _, block := range look.Locked {
+		err := r.secure(ctx, block)
+		switch {
+		case err == nil:
+		case look.Binding[block.Header.Hash()]:
+			return fmt.Errorf("round %d must be certified first, as no five certifiers answer that have not locked it: %w", block.Header.Round, err)
+		default:
+			r.Say(fmt.Sprintf("round %d is locked by a few certifiers, and will be passed over: %v", block.Header.Round, err))
 		}
 	}
+	return nil
 }
 
 // secure is the restart.Rebuildable of the lost shards, and of any other that may be lost.

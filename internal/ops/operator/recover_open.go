@@ -21,7 +21,8 @@ import (
 
 // chooseShards settles which shards are lost. A run that resumes another takes that one's word.
 func (r *recovery) chooseShards(s *Survey, pending *Change) error {
-	if r.Shards == nil {
+	r.all = r.Shards == nil
+	if r.all {
 		r.silent = r.Roster.Shards()
 	}
 	switch {
@@ -30,7 +31,7 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 		for _, n := range pending.Lost {
 			r.Shards = append(r.Shards, n.Shard)
 		}
-	case r.Shards == nil:
+	case r.all:
 		r.Shards = shardsIn(s.Latest.Cut)
 	}
 	r.Shards = slices.Compact(slices.Sorted(slices.Values(r.Shards)))
@@ -62,14 +63,12 @@ func shardsIn(cut proof.Cut) (shards []uint16) {
 // open readies the search for the shards' data, and the calls to the certifiers.
 func (r *recovery) open(ctx context.Context) error {
 	a, err := r.openArchive(ctx)
-	if err != nil && r.Backups == nil {
+	if err != nil { // a backup is no reason to go on: the archive may have later rounds than any node
 		return err
-	}
-	if err != nil {
-		r.Say(fmt.Sprintf("going on with backups alone: %v", err))
 	}
 	current := func() *roster.Roster { return r.Roster }
 	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.key, Roster: current, Consult: r.consult, Waiting: r.Waiting}
+	r.client.Suspending = func() { r.suspended = true }
 	r.rescue = rescue.New(rescue.Config{
 		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Consult: r.consult,
 		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,

@@ -118,6 +118,9 @@ func (o *Operator) stageKeys() error {
 	if _, err := o.loadPublic(); err != nil {
 		return err
 	}
+	if err := o.dropUnpublishedRecovery(); err != nil {
+		return err
+	}
 	if config.Exists(o.Path(pendingDir)) {
 		if err := o.adoptPending(); err != nil {
 			return err

@@ -4,31 +4,69 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// archive writes what the lost replicas would have.
-func (r *Rescue) archive(ctx context.Context, tails []*tail, latest chain.Round) error {
+const (
+	stagingDir = "staged"
+	// stagingTries bounds the steps that are repeated because a replica, old or new, wrote the archive meanwhile.
+	stagingTries = 5
+)
+
+// staged runs a step for which Archive shows the step's own writes, and makes them only if it succeeds.
+func (r *Rescue) staged(ctx context.Context, step func() error) (err error) {
 	if r.Archive == nil {
-		return nil
+		return step()
 	}
-	for _, t := range tails {
-		if err := r.archiveTail(ctx, t); err != nil {
-			return err
+	for range stagingTries {
+		if err = r.stageOnce(ctx, step); !errors.Is(err, archive.ErrOvertaken) {
+			break
 		}
 	}
-	if !slices.Contains(r.Shards, 0) {
-		return nil
+	return err
+}
+
+func (r *Rescue) stageOnce(ctx context.Context, step func() error) (err error) {
+	scratch, err := r.scratch(stagingDir)
+	if err != nil {
+		return err
 	}
-	return r.archiveRounds(ctx, latest)
+	defer func(a *archive.Archive) {
+		r.Archive, err = a, errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, stagingDir)))
+	}(r.Archive)
+	staged := r.Archive.Stage(scratch)
+	r.Archive, r.written = staged.Archive, nil
+	if err := step(); err != nil {
+		return err
+	}
+	r.Waiting("completing the archive")
+	if err := staged.Commit(ctx); err != nil {
+		return err
+	}
+	clear(r.variants)
+	for _, line := range r.written {
+		r.Say(line)
+	}
+	return nil
+}
+
+// scratch returns an empty folder.
+func (r *Rescue) scratch(name string) (disk.FS, error) {
+	dir := filepath.Join(r.Dir, name)
+	return disk.OS(dir), errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700))
 }
 
 // archiveTail continues the shard's chain with a tail that is known to be right.
 func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
+	if r.Archive == nil {
+		return nil
+	}
 	end := t.end
 	if len(t.missing) > 0 {
 		last := t.missing[len(t.missing)-1]
@@ -36,7 +74,7 @@ func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
 		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Gap: true}, nil); err != nil {
 			return err
 		}
-		r.Say(fmt.Sprintf("shard %d: the leaves of rounds %d to %d were found, but not their signed spends, so the archive has a gap there", t.shard, end.First, last))
+		r.written = append(r.written, fmt.Sprintf("shard %d: the leaves of rounds %d to %d were found, but not their signed spends, so the archive has a gap there", t.shard, end.First, last))
 	}
 	spends := 0
 	for _, s := range t.slices {
@@ -46,29 +84,76 @@ func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
 			return err
 		}
 		spends += len(v.spends)
-		delete(r.variants, s.Request)
 	}
 	if spends > 0 {
-		r.Say(fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which only the checkers had", t.shard, spends, t.slices[0].Round, end.Last))
+		r.written = append(r.written, fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which the archive lacked", t.shard, spends, t.slices[0].Round, end.Last))
 	}
 	return nil
 }
 
-// archiveRounds does shard 0's work of archiving the rounds, up to latest.
-func (r *Rescue) archiveRounds(ctx context.Context, latest chain.Round) error {
+// archiveRounds does shard 0's work, if that is lost. It reads the rounds up to latest as a new replica
+// does, and writes each object that is missing or damaged. Some replica has the rounds up to held.
+func (r *Rescue) archiveRounds(ctx context.Context, held uint64, latest chain.Round) error {
+	if r.Archive == nil || !slices.Contains(r.Shards, 0) {
+		return nil
+	}
 	end, err := r.Archive.RoundsChain().Tip(ctx)
-	if err != nil || end.Last >= latest.Header.Round {
+	from := min(held, end.Last)
+	if err != nil || from >= latest.Header.Round {
 		return err
 	}
-	parent, err := r.round(ctx, end.Last)
+	parent, err := r.round(ctx, from)
 	if err != nil {
 		return err
 	}
+	reader, mended := r.Archive.RoundsAfter(parent.Block, r.Verifier), uint64(0)
+	for number := from + 1; number <= latest.Header.Round; number = parent.Header.Round + 1 {
+		round, err := reader.Next(ctx)
+		switch {
+		case err == nil:
+			parent = round
+			r.Waiting(fmt.Sprintf("reading rounds: %d of %d", number, latest.Header.Round))
+		case mended == number:
+			return err
+		default:
+			if err := r.mendRounds(ctx, parent, latest, err); err != nil {
+				return err
+			}
+			reader, mended = r.Archive.RoundsAfter(parent.Block, r.Verifier), number
+		}
+	}
+	if parent.Header != latest.Header {
+		return differentRounds(latest.Header.Round)
+	}
+	return nil
+}
+
+// mendRounds writes the rounds from after parent to the archive's next object, which could not be
+// read because of a fault. An object that is whole and says something else may show a fork, and stays.
+func (r *Rescue) mendRounds(ctx context.Context, parent, latest chain.Round, fault error) error {
+	target, is := r.Archive, func(kind error) bool { return errors.Is(fault, kind) }
+	switch {
+	case is(archive.ErrTruncated) || is(archive.ErrDamaged) || is(archive.ErrForeign):
+		target = target.Replacing()
+	case !is(archive.ErrMissing) && !is(archive.ErrNotYet):
+		return fault
+	}
+	next, err := r.Archive.NextRounds(ctx, parent.Header.Round+1)
+	if err != nil {
+		return err
+	}
+	if !is(archive.ErrNotYet) {
+		r.written = append(r.written, fmt.Sprintf("mended %v", fault))
+	}
 	err = r.walkBatches(ctx, parent, latest, func(parent chain.Round, rounds []chain.Round) error {
-		_, err := r.Archive.PutRounds(ctx, parent.Header, rounds)
+		lacking := next - 1 - parent.Header.Round
+		_, err := target.PutRounds(ctx, parent.Header, rounds[:min(uint64(len(rounds)), lacking)])
+		if err == nil && lacking <= uint64(len(rounds)) {
+			return errEnough
+		}
 		return err
 	})
-	if errors.Is(err, fs.ErrExist) { // a new replica has them, and has taken over
+	if errors.Is(err, errEnough) {
 		return nil
 	}
 	return err

@@ -12,6 +12,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/rounds"
+	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
 	"keelstone.example/keelstone/internal/ops/backup"
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -28,6 +30,7 @@ type backupCopy struct {
 	file, data string
 	history    *history.Store
 	store      *leafstore.Store
+	log        *wal.Log // nil unless it is of a stopped replica
 }
 
 // AddBackup unpacks and checks a backup of a lost shard, whose leaves then start
@@ -80,11 +83,14 @@ func (r *Rescue) addBackup(ctx context.Context, file string) error {
 		return err
 	}
 	b.store, err = leafstore.Open(disk.OS(filepath.Join(b.data, ledger.Dir)), leafstore.Options{})
+	if err := b.openLog(filepath.Join(dir, config.DataDir, shardlog.Dir)); err != nil {
+		r.Say(fmt.Sprintf("going on without the log in %s: %v", file, err))
+	}
 	return errors.Join(err, vouch.MarkRestored(disk.OS(b.data)))
 }
 
-// standIn gives read a want whose leaves start from the backup's.
-func (b *backupCopy) standIn(want archive.Want, read func(archive.Want) error) error {
+// standIn gives read a want whose leaves start from the backup's, and go on with its log.
+func (b *backupCopy) standIn(shard uint16, want archive.Want, read func(archive.Want) error) error {
 	span, oldest := ledger.Span{First: want.First, Last: want.Last}, uint64(math.MaxUint64)
 	for subtree := range span.Subtrees {
 		round, held := b.store.Round(subtree)
@@ -98,8 +104,11 @@ func (b *backupCopy) standIn(want archive.Want, read func(archive.Want) error) e
 		return err
 	}
 	want.Held = &archive.Held{Round: then.Block, Store: b.store}
+	logged, unread := b.replay(shard, then.Block)
+	want.Unarchived = withLogged(want.Unarchived, logged)
 	if err := read(want); err != nil {
-		return fmt.Errorf("%s, of round %d, and what has been archived since, are not enough: %w", b.file, oldest, err)
+		return fmt.Errorf("%s, with its leaves of round %d and its log of %d later rounds, and what has been archived since, are not enough: %w",
+			b.file, oldest, len(logged), errors.Join(err, unread))
 	}
 	return nil
 }
@@ -123,7 +132,10 @@ func (b *backupCopy) close() (err error) {
 	if b.store != nil {
 		err = errors.Join(err, b.store.Close())
 	}
-	b.history, b.store = nil, nil
+	if b.log != nil {
+		err = errors.Join(err, b.log.Close())
+	}
+	b.history, b.store, b.log = nil, nil, nil
 	return err
 }
 

@@ -62,6 +62,9 @@ func (d Drill) Run(ctx context.Context) (Verdict, error) {
 		run.Round = latest.Header
 		err = run.readLeaves(ctx, latest)
 	}
+	if archive.Unreachable(err) {
+		err = fmt.Errorf("cannot tell whether the archive is sound, since some of it could not be read: %w", err)
+	}
 	return run.Verdict, err
 }
 
@@ -204,9 +207,15 @@ func (d *drill) readLeaves(ctx context.Context, round chain.Block) error {
 				return func([]proof.Leaf) error { return nil }
 			})
 		}
+		unread := err
+		if err == nil {
+			unread = errors.Join(source.Damage()...)
+		}
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
+		case archive.Unreachable(unread):
+			return unread
 		case err == nil:
 			for _, damage := range source.Damage() {
 				d.add(damage)

@@ -2,18 +2,18 @@
 // certified round. It is the half of `keelstone recover` that deals in data; package
 // restart is the half that gives the shard a new log.
 //
-// Nearly all of it is in the archive, or in a backup. The last seconds are in the
-// checkers' memory, and the last rounds in the voters'. Once the whole has given the
-// certified roots, those are added to the archive. So the new replicas need no other
-// source, and mirrors meet no gap.
+// Nearly all of it is in the archive, or in a backup. The last seconds are with the
+// checkers, and the last rounds with the voters. Whatever the archive lacks is first
+// staged on top of it, for all lost shards together. That is then read as a new replica
+// will read it, with no other source, and only if it gives the certified roots is it written.
 //
-// Nothing is written to the archive that has not been checked, and what is written
-// is only what the lost replicas would have written. So any step may be repeated.
+// What is written is only what the lost replicas would have written. So any step may be repeated.
 //
 // A [Drill] reads an archive in the same way, and only says whether it would do.
 package rescue
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,6 +55,7 @@ type Rescue struct {
 	told        map[uint64]chain.Round      // what nodes last gave, and is believed
 	variants    map[kept.Request][]*variant // of each slice that was fetched and is not archived yet
 	uncertified map[proof.Hash]chain.Block  // by their headers' hashes
+	written     []string                    // what to say once the staged writes have been made
 	unreachable unreachable
 	patience    time.Duration
 	waited      [roster.Seats]time.Duration // in this step; see askAll
@@ -73,32 +74,46 @@ func New(cfg Config) *Rescue {
 // does it complete the archive. Otherwise it says, for each shard, what is missing.
 func (r *Rescue) Prepare(ctx context.Context, latest chain.Round) error {
 	r.judge.Believe(latest.Header)
-	return r.persist(ctx, func() error { return r.prepare(ctx, latest) })
+	return r.persist(ctx, func() error { return r.staged(ctx, func() error { return r.prepare(ctx, latest) }) })
 }
 
 func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	r.told[latest.Header.Round] = latest
-	// The last seconds are fetched first, as they are only in memory.
-	var tails []*tail
-	var errs []error
-	for _, shard := range r.Shards {
-		t, err := r.findTail(ctx, shard, latest, nil)
-		if err != nil {
-			errs = append(errs, fmt.Errorf("shard %d: %w", shard, err))
-			continue
-		}
-		tails = append(tails, t)
-	}
 	if err := r.checkHistory(ctx, latest); err != nil {
-		return errors.Join(append(errs, err)...)
-	}
-	for _, t := range tails {
-		errs = append(errs, r.verify(ctx, t, latest.Block, true))
-	}
-	if err := errors.Join(errs...); err != nil {
 		return err
 	}
-	return r.archive(ctx, tails, latest)
+	var errs []error
+	for _, shard := range r.parentsFirst(latest.Cut) {
+		err := r.stageTail(ctx, shard, latest)
+		if err == nil && r.backups[shard] == nil { // or else the first new replica gets the backup's copy, which has been checked
+			err = r.rehearse(ctx, shard, latest.Block)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+// parentsFirst orders the lost shards by their ranges. A shard's leaves from before its birth are in the tail of one below it.
+func (r *Rescue) parentsFirst(cut proof.Cut) []uint16 {
+	return slices.SortedFunc(slices.Values(r.Shards), func(a, b uint16) int {
+		one, _ := cut.Of(a)
+		other, _ := cut.Of(b)
+		return cmp.Compare(one.First, other.First)
+	})
+}
+
+// stageTail finds what the archive lacks of a shard, and adds what is known to be right.
+func (r *Rescue) stageTail(ctx context.Context, shard uint16, latest chain.Round) error {
+	t, err := r.findTail(ctx, shard, latest, nil)
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	if t.doubtful() || r.backups[shard] != nil {
+		if err := r.verify(ctx, t, latest.Block, true); err != nil {
+			return err
+		}
+	}
+	return r.archiveTail(ctx, t)
 }
 
 // Complete is for the rounds that have been certified since Prepare. It adds to the
@@ -107,7 +122,7 @@ func (r *Rescue) Complete(ctx context.Context, rounds []chain.Round) error {
 	for _, round := range rounds {
 		r.judge.Believe(round.Header)
 	}
-	return r.persist(ctx, func() error { return r.complete(ctx, rounds) })
+	return r.persist(ctx, func() error { return r.staged(ctx, func() error { return r.complete(ctx, rounds) }) })
 }
 
 func (r *Rescue) complete(ctx context.Context, rounds []chain.Round) error {
@@ -115,18 +130,15 @@ func (r *Rescue) complete(ctx context.Context, rounds []chain.Round) error {
 		r.told[round.Header.Round] = round
 	}
 	latest := rounds[len(rounds)-1]
-	var tails []*tail
-	for _, shard := range r.Shards {
-		t, err := r.findTail(ctx, shard, latest, nil)
-		if err == nil && t.doubtful() {
-			err = r.verify(ctx, t, latest.Block, true)
-		}
-		if err != nil {
+	if err := r.archiveRounds(ctx, latest.Header.Round, latest); err != nil {
+		return err
+	}
+	for _, shard := range r.parentsFirst(latest.Cut) {
+		if err := r.stageTail(ctx, shard, latest); err != nil {
 			return err
 		}
-		tails = append(tails, t)
 	}
-	return r.archive(ctx, tails, latest)
+	return nil
 }
 
 // Secure returns nil if some shards' leaves can be had up to a round that is locked

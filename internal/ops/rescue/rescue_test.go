@@ -194,8 +194,8 @@ func TestACommitteeThatIsBehindTheArchiveIsRefused(t *testing.T) {
 	w.must(w.rescue.Prepare(t.Context(), w.Latest()))
 	newest, err := w.rescue.NewestArchived(t.Context())
 	w.must(err)
-	if CheckForward(newest, w.Rounds[1], []chain.Block{w.Rounds[2].Block}) == nil {
+	if CheckForward("the archive", newest, w.Rounds[1], []chain.Block{w.Rounds[2].Block}) == nil {
 		t.Error("it may go back to round 2")
 	}
-	w.must(CheckForward(newest, w.Rounds[2], []chain.Block{w.Rounds[3].Block}))
+	w.must(CheckForward("the archive", newest, w.Rounds[2], []chain.Block{w.Rounds[3].Block}))
 }

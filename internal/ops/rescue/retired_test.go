@@ -50,7 +50,7 @@ func TestAFinishedEpochIsArchivedFromTheOneSeatWhosePathsAreTrue(t *testing.T) {
 		}
 		return []any{lie}, nil
 	}
-	w.must(w.rescue.archiveRounds(t.Context(), w.Latest()))
+	w.must(w.rescue.archiveRounds(t.Context(), 0, w.Latest()))
 	archived := w.rescue.Archive.RoundsAfter(w.Rounds[0].Block, proof.NewVerifier(w.Network))
 	for _, want := range w.Rounds[1:] {
 		if got, err := archived.Next(t.Context()); err != nil || got.Header != want.Header {

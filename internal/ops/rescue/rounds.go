@@ -73,9 +73,14 @@ func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.R
 	return *rounds
 }
 
-// fromNodes returns a round that the archive does not have, or has damaged. why is its reason, if there is an archive.
+// fromNodes returns a round that the archive does not have, or has damaged, from a node or its backup. why is its reason, if there is an archive.
 func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain.Round, error) {
 	if _, known := r.told[number]; !known {
+		for _, b := range r.backups {
+			if round, err := b.history.Get(number); err == nil && round.VerifyThin(r.Verifier) == nil {
+				return round, nil
+			}
+		}
 		r.askForRounds(ctx, number)
 	}
 	round, known := r.told[number]
@@ -97,6 +102,10 @@ func (r *Rescue) round(ctx context.Context, number uint64) (round chain.Round, e
 		}
 	}
 	return r.fromNodes(ctx, number, err)
+}
+
+func differentRounds(number uint64) error {
+	return fmt.Errorf("the archive and the certifiers have different rounds %d: stop the network and audit the committee", number)
 }
 
 // errEnough ends a walk early.
@@ -122,7 +131,7 @@ func (r *Rescue) walk(ctx context.Context, parent, last chain.Round, visit func(
 		}
 		switch {
 		case number == last.Header.Round && archived != nil && round.Header != last.Header:
-			return fmt.Errorf("the archive and the certifiers have different rounds %d: stop the network and audit the committee", number)
+			return differentRounds(number)
 		case number == last.Header.Round:
 			round = last
 		case archived == nil:
@@ -195,10 +204,13 @@ func (r *Rescue) checkHistory(ctx context.Context, latest chain.Round) error {
 			return fmt.Errorf("the rounds since %s: %w", b.file, err)
 		}
 	}
-	if len(r.backups) > 0 {
-		return nil
+	held := latest.Header.Round
+	if len(r.backups) == 0 {
+		held = r.askForRounds(ctx, latest.Header.Round)
 	}
-	held := r.askForRounds(ctx, latest.Header.Round)
+	if r.Archive != nil && slices.Contains(r.Shards, 0) {
+		return r.archiveRounds(ctx, held, latest)
+	}
 	if held >= latest.Header.Round {
 		return nil
 	}

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
+	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -24,6 +25,60 @@ type variant struct {
 	seats  ballot.Seats
 	// sure is set if three seats give it and none another, or once the roots have shown it right.
 	sure bool
+	// stored is set if it is from no seat, but from a backup's log or the archive's spends.
+	stored bool
+}
+
+// dropRepeats makes a stored variant the leaves that its round is known to have added, if it has
+// them all. A log may offer a round a state that is spent already.
+func (v *variant) dropRepeats(added []proof.Leaf) {
+	var spends []spendbatch.Spend
+	for i, leaf := range v.leaves {
+		if v.stored && len(spends) < len(added) && leaf == added[len(spends)] {
+			spends = append(spends, v.spends[i])
+		}
+	}
+	if len(added) > 0 && len(spends) == len(added) {
+		v.leaves, v.spends = added, spends
+	}
+}
+
+// maxStored bounds the signed spends that one tail takes from a backup's log or the archive, to about 2 GB.
+// The leaves of earlier rounds are in the backup or the archive as they are.
+const maxStored = 8 << 20
+
+// fromStores returns a slice as a backup's log has it, or else the archive's signed spends, or nil.
+func (r *Rescue) fromStores(ctx context.Context, t *tail, c change) (v *variant, err error) {
+	if t.stored > maxStored {
+		return nil, nil
+	}
+	if b := r.backups[c.Shard]; b != nil {
+		v, _ = b.offered(c) // what it cannot read is named if it turns out to be needed
+	}
+	if v == nil {
+		v, err = r.fromSpends(ctx, t, c)
+	}
+	if v == nil || len(v.leaves) == 0 || !r.signed(v.spends) {
+		return nil, err
+	}
+	v.stored, t.stored = true, t.stored+len(v.leaves)
+	return v, nil
+}
+
+func (r *Rescue) fromSpends(ctx context.Context, t *tail, c change) (v *variant, err error) {
+	if c.Round < t.rebuilt.First || c.Round > t.rebuilt.Last {
+		t.rebuilt, t.rebuiltSpends, err = r.Archive.RunFromSpends(ctx, c.Shard, c.Round)
+	}
+	if archive.Unreachable(err) {
+		return nil, err
+	}
+	var batch spendbatch.Batch
+	for i, leaf := range t.rebuilt.Leaves {
+		if leaf.Round == c.Round {
+			batch = append(batch, t.rebuiltSpends[i]...)
+		}
+	}
+	return newVariant(batch, c.Round), nil
 }
 
 // fetchSlice returns the variants of a slice that can be had, the likeliest first.

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
@@ -18,9 +19,13 @@ import (
 type tail struct {
 	shard uint16
 	end   archive.Link
-	// missing are the rounds that added leaves and that no checker has, and slices the later ones.
+	// missing are the rounds that added leaves and whose spends nobody has, and slices the later ones.
 	missing []uint64
 	slices  []slice
+
+	stored        int         // the spends that it has from a backup's log or the archive
+	rebuilt       archive.Run // the last that was made from its spends
+	rebuiltSpends []spendbatch.Spend
 }
 
 // slice is one round's part of a tail.
@@ -56,12 +61,22 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 		}
 		parent = block
 	}
-	// Checkers forget the oldest first. And whatever stands in for one round has all before it.
+	// Whatever stands in for one round has all before it.
 	for _, c := range slices.Backward(changes) {
 		var variants []*variant
 		if len(t.missing) == 0 && !c.Before.IsZero() {
 			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, shard))
 			variants = r.fetchSlice(ctx, c)
+		}
+		// A stored slice is believed only once all its leaves have been read, which those in a range that was given away are not.
+		if len(t.missing) == 0 && r.Archive != nil && (len(variants) == 0 || !variants[0].sure) && !c.cedes(parent) {
+			v, err := r.fromStores(ctx, t, c)
+			if err != nil {
+				return nil, err
+			}
+			if v != nil {
+				variants = append(slices.Clip(variants), v)
+			}
 		}
 		if len(variants) == 0 {
 			t.missing = append(t.missing, c.Round)

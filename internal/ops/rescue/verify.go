@@ -15,7 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/genesis"
-	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -41,6 +40,9 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block, certifi
 		lost := 0 // slices, up to the last that has no right variant
 		for i := range t.slices {
 			s := &t.slices[i]
+			for _, v := range s.variants {
+				v.dropRepeats(added[s.Round])
+			}
 			right := slices.IndexFunc(s.variants, func(v *variant) bool {
 				return slices.Equal(v.leaves, added[s.Round]) || v.sure && s.cedes(block) // which was not all read
 			})
@@ -62,18 +64,31 @@ func (r *Rescue) verify(ctx context.Context, t *tail, block chain.Block, certifi
 	}
 }
 
+// rehearse reads a shard's leaves as its new replicas will: from the archive alone.
+func (r *Rescue) rehearse(ctx context.Context, shard uint16, block chain.Block) error {
+	leaves, err := r.readRange(ctx, &tail{shard: shard}, r.wantOf(shard, block), nil, nil)
+	if err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
+	r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", shard, leaves, block.Header.Round))
+	return nil
+}
+
+func (r *Rescue) wantOf(shard uint16, block chain.Block) archive.Want {
+	span, _ := block.Cut.Of(shard)
+	return archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Genesis: genesis.Of(r.Network)}
+}
+
 // readShard checks a shard's leaves against a block's roots, and returns those of the
 // tail's slices, by round and in ID order. What the shard has given away in a split since
 // a doubtful slice is checked too, as of the shard's last slice there.
 func (r *Rescue) readShard(ctx context.Context, t *tail, block chain.Block, certified bool) (map[uint64][]proof.Leaf, error) {
-	span, _ := block.Cut.Of(t.shard)
-	added := map[uint64][]proof.Leaf{}
-	want := archive.Want{Round: block, First: span.First, Last: span.Last, Shape: proof.Standard, Genesis: genesis.Of(r.Network), Unarchived: t.accounts()}
-	var leaves int
+	added, want := map[uint64][]proof.Leaf{}, r.wantOf(t.shard, block)
+	want.Unarchived = t.accounts()
 	var err error
 	if b := r.backups[t.shard]; b != nil {
-		err = b.standIn(want, func(want archive.Want) error {
-			leaves, err = r.readRange(ctx, t, want, added, func(s *archive.Source) error {
+		err = b.standIn(t.shard, want, func(want archive.Want) error {
+			_, err := r.readRange(ctx, t, want, added, func(s *archive.Source) error {
 				if !certified {
 					return nil
 				}
@@ -81,8 +96,8 @@ func (r *Rescue) readShard(ctx context.Context, t *tail, block chain.Block, cert
 			})
 			return err
 		})
-	} else if leaves, err = r.readRange(ctx, t, want, added, nil); err == nil {
-		r.Say(fmt.Sprintf("shard %d: its %d leaves give the roots of round %d", t.shard, leaves, block.Header.Round))
+	} else {
+		_, err = r.readRange(ctx, t, want, added, nil)
 	}
 	if !slices.ContainsFunc(t.slices, func(s slice) bool { return s.cedes(block) && !s.variants[0].sure }) {
 		return added, err
@@ -99,12 +114,11 @@ func (r *Rescue) readShard(ctx context.Context, t *tail, block chain.Block, cert
 // readRange checks the wanted subtrees, counts their leaves, and appends those of the
 // tail's slices to added. then, if set, gets the source once it has passed.
 func (r *Rescue) readRange(ctx context.Context, t *tail, want archive.Want, added map[uint64][]proof.Leaf, then func(*archive.Source) error) (count int, err error) {
-	scratch := filepath.Join(r.Dir, scratchDir)
-	if err := os.MkdirAll(scratch, 0o700); err != nil {
+	want.Scratch, err = r.scratch(scratchDir)
+	if err != nil {
 		return 0, err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
-	want.Scratch = disk.OS(scratch)
+	defer func() { err = errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, scratchDir))) }()
 	r.Waiting(fmt.Sprintf("reading the recent leaves of shard %d", t.shard))
 	source, err := r.Archive.Source(ctx, want)
 	if err != nil {
@@ -148,6 +162,7 @@ func (r *Rescue) readRange(ctx context.Context, t *tail, want archive.Want, adde
 // accounts lists the ways to take one variant of each slice that are worth a try: the
 // likeliest, and then the likeliest without each few seats. Usually they are all one.
 // Three are left out too, in case the roster lists a checker that its seat has disowned.
+// So are stored slices, which may be wrong where something else has their leaves.
 func (t *tail) accounts() (accounts []archive.Account) {
 	var choices [][]*variant
 	for size := 0; size <= 3 && len(t.slices) > 0; size++ {
@@ -155,21 +170,23 @@ func (t *tail) accounts() (accounts []archive.Account) {
 			if liars.Len() != size {
 				continue
 			}
-			choice := t.choiceWithout(liars)
-			if !slices.ContainsFunc(choices, func(other []*variant) bool { return slices.Equal(other, choice) }) {
-				choices = append(choices, choice)
-				accounts = append(accounts, func(subtree uint8) []proof.Leaf { return leavesIn(subtree, choice) })
+			all := t.choiceWithout(liars)
+			for _, choice := range [][]*variant{all, slices.DeleteFunc(slices.Clone(all), func(v *variant) bool { return v.stored && !v.sure })} {
+				if !slices.ContainsFunc(choices, func(other []*variant) bool { return slices.Equal(other, choice) }) {
+					choices = append(choices, choice)
+					accounts = append(accounts, func(subtree uint8) []proof.Leaf { return leavesIn(subtree, choice) })
+				}
 			}
 		}
 	}
 	return accounts
 }
 
-// choiceWithout takes the first variant of each slice that another seat vouches for. It
+// choiceWithout takes the first variant of each slice that is stored, or that another seat vouches for. It
 // leaves out a slice that only the liars have, since later bases may have its true leaves.
 func (t *tail) choiceWithout(liars ballot.Seats) (choice []*variant) {
 	for _, s := range t.slices {
-		first := slices.IndexFunc(s.variants, func(v *variant) bool { return v.sure || v.seats&^liars != 0 })
+		first := slices.IndexFunc(s.variants, func(v *variant) bool { return v.sure || v.stored || v.seats&^liars != 0 })
 		if first >= 0 {
 			choice = append(choice, s.variants[first])
 		}
@@ -184,6 +201,6 @@ func leavesIn(subtree uint8, variants []*variant) (leaves []proof.Leaf) {
 		end := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].ID[0] > subtree })
 		leaves = append(leaves, v.leaves[start:end]...)
 	}
-	slices.SortFunc(leaves, func(a, b proof.Leaf) int { return a.ID.Compare(b.ID) })
+	slices.SortFunc(leaves, archive.ByIDThenRound)
 	return leaves
 }

@@ -14,7 +14,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// maxCalls bounds the calls to one certifier that are under way. More are dropped, like lost messages.
+// maxCalls bounds the calls to one node that are under way. More are dropped, like lost messages.
 const maxCalls = 16
 
 var errDone = errors.New("done")
@@ -25,16 +25,27 @@ type Client struct {
 	Genesis chain.Block
 	Key     ed25519.PrivateKey // the operator's
 	Roster  func() *roster.Roster
-	// Consult sends a certifier a message, and returns the replies that it has made since the last call.
+	// Consult sends a node a message, and returns the replies that it has made since the last call.
 	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
 	// Waiting, if set, is told often what is being waited for.
 	Waiting func(string)
+	// Suspending is as in Config.
+	Suspending func()
 }
 
 // Look waits until the shards can be restarted. It changes nothing.
-func (c Client) Look(ctx context.Context, shards []uint16) (outlook *Outlook, err error) {
+func (c Client) Look(ctx context.Context, shards []uint16) (*Outlook, error) {
+	return c.look(ctx, shards, StartLook)
+}
+
+// LastLook is Look, and suspends the shards. See StartLastLook.
+func (c Client) LastLook(ctx context.Context, shards []uint16) (*Outlook, error) {
+	return c.look(ctx, shards, StartLastLook)
+}
+
+func (c Client) look(ctx context.Context, shards []uint16, start func(loop.Env, Config, []uint16, func(*Outlook)) loop.Handler) (outlook *Outlook, err error) {
 	err = c.run(ctx, nil, func(env loop.Env, cfg Config) (loop.Handler, error) {
-		return StartLook(env, cfg, shards, func(o *Outlook) {
+		return start(env, cfg, shards, func(o *Outlook) {
 			outlook = o
 			env.Fail(errDone)
 		}), nil
@@ -59,16 +70,16 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	defer cancel()
 	var runner *loop.Runner
 	var handler loop.Handler
-	var calls [roster.Seats]int
+	calls := map[string]int{}
 	runner = loop.NewRunner(func(name string, m any) {
 		to, _ := c.Roster().Node(name)
-		if calls[to.Index] == maxCalls {
+		if calls[name] == maxCalls {
 			return
 		}
-		calls[to.Index]++
+		calls[name]++
 		var replies []any
 		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
-			calls[to.Index]--
+			calls[name]--
 			for _, reply := range replies {
 				handler.Handle(to, reply)
 			}
@@ -79,7 +90,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
 	}
 	waiting := "waiting for the certifiers"
-	handler, err := start(env, Config{Genesis: c.Genesis, Waiting: func(what string) {
+	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Waiting: func(what string) {
 		waiting = what
 		if c.Waiting != nil {
 			c.Waiting(what)

@@ -26,7 +26,8 @@ const (
 var (
 	ErrAlive       = errors.New("it has a leader, so it is not lost")
 	ErrUnborn      = errors.New("the newest certified round does not name it: recover any other lost shard first, and if it still does not, move its replicas")
-	ErrNoSequencer = errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too")
+	ErrNoSequencer = errors.New("shard 0 has no leader either, so no round can be certified: bring it back first, or recover it too if its disks are lost. " +
+		"If `keelstone status` says that its replicas wait for the lost ones, run `keelstone resume --last-state` on them")
 )
 
 // Outlook is how some lost shards stand.
@@ -37,24 +38,37 @@ type Outlook struct {
 	// Locked are the rounds after Latest that may have to be certified before shard 0
 	// can restart. Parents come first. With shard 0 alive, no later round changes a lost shard's roots.
 	Locked []chain.Block
+	// Binding says, by their headers' hashes, which of those no five certifiers that answer can pass over.
+	Binding map[proof.Hash]bool
 	// Silent lists every shard that could be restarted.
 	Silent []uint16
 	// Restarts are for the roster, one for each shard that was asked about.
 	Restarts []roster.Restart
 }
 
-// looker waits until some shards can be restarted. It changes nothing.
+// looker waits until some shards can be restarted.
 type looker struct {
 	task
 	shards []uint16
 	done   func(*Outlook)
+	// last is set if the shards are then to be suspended.
+	last bool
 	// stoppedBy is a round that was certified when none of the shards was marking any more.
 	stoppedBy *uint64
 }
 
-// StartLook calls done once the shards can be restarted, or fails the loop.
+// StartLook calls done once the shards can be restarted, or fails the loop. It changes nothing.
 func StartLook(env loop.Env, cfg Config, shards []uint16, done func(*Outlook)) loop.Handler {
 	l := &looker{task: newTask(env, cfg), shards: shards, done: done}
+	l.repeat(l.review)
+	return l
+}
+
+// StartLastLook is StartLook, and also waits until five certifiers have suspended the shards.
+// From then on they can accept nothing, so the outlook stays true. However it ends, the
+// caller must publish a new roster, with or without the restarts: see fence.Suspension.
+func StartLastLook(env loop.Env, cfg Config, shards []uint16, done func(*Outlook)) loop.Handler {
+	l := &looker{task: newTask(env, cfg), shards: shards, done: done, last: true}
 	l.repeat(l.review)
 	return l
 }
@@ -67,8 +81,15 @@ func (l *looker) review() {
 		l.waitFor("five certifiers to answer: %d do", answering.Len())
 		return
 	}
+	if slices.ContainsFunc(l.shards, func(shard uint16) bool { return l.survey.suspended(shard) != 0 }) {
+		l.noteSuspension()
+	}
 	if err := l.refusal(); err != nil {
 		l.fail(err)
+		return
+	}
+	if round, lacks := l.survey.lacksHandover(); lacks {
+		l.waitFor("a certifier or a replica that has round %d, in which the committee handed over", round)
 		return
 	}
 	round := l.survey.latest.Header.Round
@@ -94,8 +115,31 @@ func (l *looker) review() {
 		l.fail(err)
 		return
 	}
+	if l.last && !l.suspend() {
+		return
+	}
 	l.ended = true
 	l.done(outlook)
+}
+
+// suspend asks the certifiers to suspend the shards, and reports whether five have. Each
+// has heard nothing of them for the whole silence before, and notes nothing after.
+func (l *looker) suspend() bool {
+	l.noteSuspension()
+	l.survey.suspend = &fence.Suspension{Roster: l.env.Roster().Version, Shards: l.shards}
+	for _, shard := range l.shards {
+		if seats := l.survey.suspended(shard); !seats.Quorum() {
+			l.waitFor("five certifiers to store that shard %d may accept no more spends: %d have", shard, seats.Len())
+			return false
+		}
+	}
+	return true
+}
+
+func (l *looker) noteSuspension() {
+	if l.cfg.Suspending != nil {
+		l.cfg.Suspending()
+	}
 }
 
 // refusal says why the shards cannot be restarted, however long one waits.
@@ -117,7 +161,7 @@ func (l *looker) refusal() error {
 func (l *looker) outlook() (*Outlook, error) {
 	o := &Outlook{Latest: l.survey.latest, Handovers: l.survey.judge.Handovers()}
 	if slices.Contains(l.shards, 0) {
-		o.Locked = l.survey.locked()
+		o.Locked, o.Binding = l.survey.locked()
 	}
 	for _, span := range o.Latest.Cut {
 		if l.survey.silent(span.Shard).Quorum() {

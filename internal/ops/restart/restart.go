@@ -2,7 +2,8 @@
 //
 //  1. A look waits until five certifiers have long heard no mark of the shard. It says
 //     which rounds' leaves must exist, and what restart to sign.
-//  2. The caller publishes that in a roster, with new keys for the shard's replicas.
+//  2. A last look has five certifiers suspend the shard, so that it can accept nothing more.
+//     The caller then publishes the restart in a roster, with new keys for the shard's replicas.
 //  3. An enactment waits for the round in which the sequencer restarts the shard. If
 //     shard 0 is lost there is no sequencer, so it runs one itself.
 //  4. The new replicas load their tree at that round or a later one, and no earlier.
@@ -24,6 +25,8 @@ type Config struct {
 	Genesis chain.Block
 	// Waiting, if set, is told often what is being waited for.
 	Waiting func(string)
+	// Suspending, if set, is called whenever a look asks for a suspension, or finds one.
+	Suspending func()
 }
 
 // task is what a look and an enactment share.

@@ -9,8 +9,10 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/proof"
 )
 
 const (
@@ -26,6 +28,7 @@ type survey struct {
 	judge   *trust.Judge
 	latest  chain.Round // the newest that anyone has shown
 	reports [roster.Seats]report
+	suspend *fence.Suspension // goes with each question, once it is set
 }
 
 type report struct {
@@ -41,8 +44,20 @@ func newSurvey(env loop.Env, genesis chain.Block) *survey {
 }
 
 func (s *survey) ask() {
-	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch()})
+	loop.Broadcast(s.env, s.env.Roster().Certifiers(), &certifier.Inquiry{Nonce: s.nonce, Epoch: s.judge.Epoch(), Suspend: s.suspend})
 	s.judge.AskSeats(s.env)
+	if _, lacks := s.lacksHandover(); lacks {
+		loop.Broadcast(s.env, s.env.Roster().Aggregators(), new(wire.LatestRequest))
+	}
+}
+
+// lacksHandover reports whether an epoch is known to have ended in a round that nobody has shown. A liar
+// can tell the certifiers just that much. They then drop their locks on it, so only a replica can have it.
+func (s *survey) lacksHandover() (round uint64, lacks bool) {
+	if handovers := s.judge.Handovers(); len(handovers) > 0 {
+		round = handovers[len(handovers)-1].Round
+	}
+	return round, round > s.latest.Header.Round
 }
 
 // handle takes the certifiers' answers, and reports whether m was one.
@@ -52,6 +67,9 @@ func (s *survey) handle(from roster.Node, m any) bool {
 		s.take(from, m)
 	case *wire.Latest:
 		s.judge.Hear(from, m.ID, m.Handovers)
+		if from.Role == roster.Aggregator {
+			_ = s.learn(m.Round) // another may have a true one
+		}
 	default:
 		return false
 	}
@@ -118,8 +136,15 @@ func (s *survey) silent(shard uint16) ballot.Seats {
 	return s.saying(func(k *certifier.Knowledge) bool { return slices.Contains(k.Silent, shard) })
 }
 
+// suspended leaves out a seat that has another roster, since its suspension ends when it gets this one.
+func (s *survey) suspended(shard uint16) ballot.Seats {
+	return s.saying(func(k *certifier.Knowledge) bool { return k.Suspended.Covers(s.env.Roster().Version, shard) })
+}
+
 // locked returns the blocks above the newest certified round that any seat has locked. Parents come first.
-func (s *survey) locked() (blocks []chain.Block) {
+// binding are those that cannot be passed over, since fewer than five seats answer without a lock on them.
+func (s *survey) locked() (blocks []chain.Block, binding map[proof.Hash]bool) {
+	lockers := map[proof.Hash]int{}
 	epoch := ballot.CurrentEpoch(s.env.Network, s.judge.Handovers())
 	for _, k := range s.fresh {
 		if k.Lock == nil || epoch.Verify(k.Lock) != nil {
@@ -127,10 +152,16 @@ func (s *survey) locked() (blocks []chain.Block) {
 		}
 		above, _ := k.Lock.Above(s.latest.Header)
 		for _, block := range above {
-			if !slices.ContainsFunc(blocks, func(b chain.Block) bool { return b.Header == block.Header }) {
+			hash := block.Header.Hash()
+			lockers[hash]++
+			if lockers[hash] == 1 {
 				blocks = append(blocks, block)
 			}
 		}
 	}
-	return blocks
+	binding = map[proof.Hash]bool{}
+	for hash, count := range lockers {
+		binding[hash] = s.answering().Len()-count < proof.Quorum
+	}
+	return blocks, binding
 }
