@@ -12,10 +12,10 @@
 //     older round is read only with a history path to its epoch's handover.
 //   - Unspent and Expired are never older than Options.MaxAge, nor than a round
 //     that this client had verified before it asked. Expired is also from a round
-//     dated after the request began, unless the result is Dead.
-//   - A request is retried, across gateways, until Options.Timeout. It is never
-//     reported Refused if one of its tries may have been logged, or another of this
-//     client's requests may have. docs/requests.md says how much it remembers.
+//     dated when a true deadline could fall, unless the result is Dead.
+//   - A request is retried, across gateways, until Options.Timeout. A spend is never
+//     reported Refused if one of its tries may have been logged, or another request
+//     may have, by this client or by one before it. docs/requests.md has the rules.
 //   - A request is in flight at two gateways only if the first fell silent, or its
 //     answer is overdue. Slow rounds cause a second try for one request in 32.
 //   - Accepted, Refused, Unknown and the deadline behind an Expired cannot be
@@ -82,6 +82,11 @@ type Options struct {
 	MaxAge time.Duration
 	// RetryOverloaded also retries the refusals Overloaded and RateLimited.
 	RetryOverloaded bool
+	// NewSpends is the caller's word that no earlier client has sent any spend that this one
+	// is given. Any refusal of all its tries is then Refused. Otherwise that takes the word of
+	// the spend's shard that it has not logged it, and other refusals are Unknown.
+	// Leave it unset in a wallet that sends saved spends again after a restart.
+	NewSpends bool
 	// Carrier is the protocol under streams.
 	Carrier Carrier
 	// Dial opens connections, for a program that needs a tunnel. The default is TCP,
@@ -147,7 +152,7 @@ func New(network *proof.Network, o Options) (*Client, error) {
 		}
 	}
 	o.Timeout = cmp.Or(o.Timeout, max(15*time.Second, 3*network.RoundLength))
-	o.MaxAge = cmp.Or(o.MaxAge, max(30*time.Second, 10*network.RoundLength))
+	o.MaxAge = cmp.Or(o.MaxAge, network.MaxAge())
 	paths := o.settlePaths()
 	s := &shared{
 		network: network,
@@ -188,7 +193,7 @@ func (o *Options) settlePaths() carrier.Config {
 }
 
 // SetToken replaces the token of a client and its forks, as a wallet must before its
-// device token expires. A stream that is open keeps the token that opened it.
+// device token expires. A stream connects again with it for its next request.
 func (c *Client) SetToken(token string) error { return c.setToken(token) }
 
 func (s *shared) currentToken() string { return *s.token.Load() }

@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 )
@@ -31,7 +32,7 @@ func newWorld(t *testing.T, o client.Options) *world {
 	w := &world{Network: gatewaytest.New(t, 2, 2), t: t}
 	w.Start(0, gateway.Config{})
 	w.Start(1, gateway.Config{})
-	o.Dial = w.dial
+	o.Dial, o.NewSpends = w.dial, true // refusals_test.go has clients that cannot say so
 	var err error
 	w.client, err = client.New(w.Public(), o)
 	if err != nil {
@@ -187,7 +188,7 @@ func TestNeverRefusedAfterATryThatMayHaveGotThrough(t *testing.T) {
 				w.refuse(reason)
 				w.restartGateways()
 			})
-			w.want(w.spend(w.Spend("voucher", "bob")), client.Unknown, 0)
+			w.want(w.spend(w.Spend("voucher", "bob")), client.Unknown, client.Refusal(dispatch.ShardRefusal(reason).Refusal))
 		})
 	}
 }
@@ -224,7 +225,7 @@ func TestASpendThatMayBeLoggedIsNotRefusedWhenSentAgain(t *testing.T) {
 					w.Start(i, gateway.Config{TokensFile: t.TempDir() + "/tokens.json"})
 				}
 				time.Sleep(time.Second)
-				if r := w.want(w.spend(spend), client.Unknown, 0); !strings.Contains(r.Reason, "an earlier request") {
+				if r := w.want(w.spend(spend), client.Unknown, client.Unauthorized); !strings.Contains(r.Reason, "an earlier request") {
 					t.Errorf("the reason is %q", r.Reason)
 				}
 				w.want(w.spend(w.Spend("another", "bob")), client.Refused, client.Unauthorized)

@@ -88,16 +88,29 @@ func TestAMadeUpDeadlineDoesNotHideThatASpendIsDead(t *testing.T) {
 	})
 }
 
-// A device whose clock is ahead sees the same as one whose network's dates lag.
-func TestAClockThatIsAheadStillHearsOfAnExpiry(t *testing.T) {
-	s := newStory()
-	for ahead, want := range map[time.Duration]Outcome{-time.Minute: Expired, 0: Expired, 20 * time.Second: Unknown} {
+// The gateway shows the state unspent in round 1, and may have the spend certified in round 2. A clock that
+// is ahead sees the same as one whose network's dates lag.
+func TestOnlyARoundThatCouldBeTheDeadlineShowsAnExpiry(t *testing.T) {
+	const second = time.Second
+	for name, c := range map[string]struct {
+		dated, takes time.Duration // from the request's start, by the device's clock
+		want         Outcome
+	}{
+		"a true deadline":              {9 * second, 10 * second, Expired},
+		"the earliest true deadline":   {6 * second, 7 * second, Expired},
+		"a made-up deadline":           {5 * second, 7 * second, Unknown},
+		"a clock that is ahead":        {-11 * second, 10 * second, Unknown},
+		"a clock that is behind":       {13 * second, 0, Unknown},
+		"a clock that is a bit behind": {11 * second, 10 * second, Expired},
+	} {
 		synctest.Test(t, func(t *testing.T) {
-			time.Sleep(time.Until(time.UnixMilli(s.Rounds[1].Header.Time).Add(ahead)))
-			c := s.client(t, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
-			c.options.MaxAge = 30 * time.Second
-			if r, _ := c.Spend(t.Context(), s.mine); r.Outcome != want || r.Unproven != (want == Unknown) {
-				t.Errorf("%v ahead, the spend is %v: %s", ahead, r.Outcome, r.Reason)
+			s := newStory()
+			s.spendTakes = c.takes
+			time.Sleep(time.Until(time.UnixMilli(s.Rounds[1].Header.Time).Add(-c.dated)))
+			client := s.client(t, s.answer(pb.Outcome_OUTCOME_EXPIRED, 1, s.mine))
+			client.options.MaxAge, client.options.Timeout = 30*second, 15*second
+			if r, _ := client.Spend(t.Context(), s.mine); r.Outcome != c.want || r.Unproven != (c.want == Unknown) {
+				t.Errorf("%s: the spend is %v: %s", name, r.Outcome, r.Reason)
 			}
 		})
 	}

@@ -18,7 +18,7 @@ func TestAnExpiredSpendIsDeadOnlyOnceItsLastRoundHasPassed(t *testing.T) {
 		stream, results := w.openStream(client.StreamOptions{})
 		pass := func(rounds int) {
 			for range rounds {
-				time.Sleep(100 * time.Millisecond)
+				time.Sleep(time.Second)
 				w.Certify()
 			}
 			time.Sleep(100 * time.Millisecond)

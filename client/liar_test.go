@@ -25,6 +25,7 @@ type story struct {
 	*chaintest.Chain
 	mine, rival, other proof.Spend // rival is the one bound; other is for another state
 	trees              []*chaintest.Tree
+	spendTakes         time.Duration
 }
 
 func newStory() *story {
@@ -54,7 +55,11 @@ type liar struct {
 	answer *pb.Answer
 }
 
-func (l liar) Spend(context.Context, *pb.SpendRequest) (*pb.Answer, error)   { return l.answer, nil }
+func (l liar) Spend(context.Context, *pb.SpendRequest) (*pb.Answer, error) {
+	time.Sleep(l.story.spendTakes)
+	return l.answer, nil
+}
+
 func (l liar) Lookup(context.Context, *pb.LookupRequest) (*pb.Answer, error) { return l.answer, nil }
 
 func (l liar) GetRound(context.Context, *pb.GetRoundRequest) (*pb.Round, error) {

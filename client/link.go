@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -39,6 +40,7 @@ type link struct {
 	stream  *Stream
 	turn    int
 	gateway *gateway
+	token   string // the client's, when it was dialled
 	conn    carrier.Stream
 	pulse   *carrier.Pulse
 	fail    context.CancelCauseFunc
@@ -62,13 +64,15 @@ type link struct {
 	answer pb.StreamAnswer
 }
 
-// linkTo returns the link to a gateway, which may be new, or may have just failed. The caller holds mu.
+// linkTo returns the link to a gateway, which may be new, or may have just failed. One with
+// an earlier token is replaced, and lasts only until its tries have ended. The caller holds mu.
 func (s *Stream) linkTo(turn int) *link {
-	if l := s.links[turn]; l != nil && s.now < l.redialAt {
+	token := s.client.currentToken()
+	if l := s.links[turn]; l != nil && s.now < l.redialAt && l.token == token {
 		return l
 	}
 	ctx, fail := context.WithCancelCause(s.life)
-	l := &link{stream: s, turn: turn, gateway: s.route.gateway(turn), fail: fail, redialAt: machine.Never, wake: make(chan struct{}, 1)}
+	l := &link{stream: s, turn: turn, gateway: s.route.gateway(turn), token: token, fail: fail, redialAt: machine.Never, wake: make(chan struct{}, 1)}
 	l.pulse = carrier.NewPulse(l.probe, &s.caution)
 	s.links[turn] = l
 	s.workers.Go(func() { l.end(l.serve(ctx)) })
@@ -114,8 +118,16 @@ func (l *link) end(err error) {
 		case p.preparing && errors.Is(err, carrier.ErrUnauthorized):
 			return p.failed(machine.Cancel, err)
 		}
-		return p.unsent(err)
+		return p.notOpened(err)
 	})
+}
+
+// notOpened notes a try whose stream could not be opened.
+func (r *request) notOpened(err error) machine.Event {
+	if errors.Is(err, carrier.ErrUnauthorized) {
+		return r.refused(&pb.Failure{Refusal: pb.Refusal_REFUSAL_UNAUTHORIZED, Message: strings.TrimPrefix(err.Error(), "unauthorized: ")})
+	}
+	return r.unsent(err)
 }
 
 // tell changes the link's state, and gives an event to each try that is on it.
@@ -153,9 +165,9 @@ func (l *link) watch(ctx context.Context) {
 	}
 }
 
-// dropIfSpare ends a link that has no tries, unless the stream is at its gateway. The caller holds mu.
+// dropIfSpare ends a link that has no tries, unless it is the one that the stream uses. The caller holds mu.
 func (l *link) dropIfSpare() {
-	if l.trouble == nil && l.tries == 0 && l.turn != l.stream.route.Current() {
+	if l.trouble == nil && l.tries == 0 && l != l.stream.links[l.stream.route.Current()] {
 		l.trouble, l.redialAt = errUnused, 0
 		l.fail(errUnused)
 	}

@@ -64,10 +64,14 @@ func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.B
 // for a bundle even of one state, as only a bundle waits for a round's late votes.
 func (c *Client) proveAgain(ctx context.Context, claims []proof.Answer) (*proof.Bundle, error) {
 	ids := make([]proof.Hash, len(claims))
+	var minRound uint64 // an earlier round cannot contradict the claims
 	for i, claim := range claims {
-		ids[i] = claim.ID
+		ids[i], minRound = claim.ID, max(minRound, claim.Round)
+		if !claim.Spent {
+			minRound = max(minRound, claim.AsOf)
+		}
 	}
-	bundle, answers, err := c.Prove(ctx, ids, 0)
+	bundle, answers, err := c.Prove(ctx, ids, minRound)
 	if err != nil {
 		return nil, err
 	}
@@ -87,9 +91,6 @@ func sameAnswer(was, now proof.Answer) error {
 	sameBinding := was.Spent && now.Payload == was.Payload && now.Round == was.Round
 	if now.Spent && !sameBinding {
 		return fmt.Errorf("%w: the state was bound to %v in round %d", ErrAnswerDiffers, now.Payload, now.Round)
-	}
-	if !was.Spent && now.AsOf < was.AsOf {
-		return fmt.Errorf("%w: it is as of round %d, and the network's is as of round %d", ErrAnswerDiffers, was.AsOf, now.AsOf)
 	}
 	return nil
 }

@@ -28,6 +28,8 @@ type request struct {
 	began     time.Time
 
 	sent bool // some try has got as far as sending
+	// onlyOwn is set once it is known that no other client has had the spend logged.
+	onlyOwn bool
 	// suspected is set from CheckRounds until the next try is sent.
 	suspected bool
 	// The first acceptance. deadline is zero until then.
@@ -48,7 +50,7 @@ func (s *shared) clock() machine.Time { return time.Since(s.born) }
 func (r *request) start(by *route, ask *machine.Ask) {
 	by.askAfterHome()
 	ask.Lookup, ask.ID, ask.Payload, ask.LastRound = r.lookup, r.id, r.spend.Payload, r.spend.LastRound
-	r.began, r.why = time.Now(), "no gateway can be reached"
+	r.began, r.why, r.onlyOwn = time.Now(), "no gateway can be reached", by.owner.options.NewSpends
 	r.Start(by.Client, r.began.Sub(by.owner.born), ask)
 	r.minRound = max(r.minRound, r.MinRound, by.owner.rounds.newest.Load())
 }
@@ -131,11 +133,11 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 		outcome = Conflict
 	case a.Outcome != pb.Outcome_OUTCOME_EXPIRED:
 		return fmt.Errorf("%v comes with a proof that the state is unspent", a.Outcome)
-	case evidence.checkpoint.Time < r.began.UnixMilli() && !r.spend.Dead(answer):
-		// The spend may have been sent before, and certified just after that round.
-		*result = r.unprovenExpiry(evidence, "its proof is dated before this request")
-		return nil
 	default:
+		if why := s.doubtExpiry(r, evidence); why != "" && !r.spend.Dead(answer) {
+			*result = r.unprovenExpiry(evidence, why)
+			return nil
+		}
 		outcome = Expired
 	}
 	*result = r.result(outcome)
@@ -150,6 +152,29 @@ func (s *shared) readProof(r *request, a *pb.StreamAnswer, evidence *round, resu
 		result.Reason = "its deadline round was certified without it; send it again"
 	}
 	return nil
+}
+
+const (
+	// A deadline is ten rounds after the leader's newest, and four of those may have closed before the spend came.
+	minRoundsToDeadline = 6
+	// maxDatedAhead is how far ahead of the true time a round can be dated.
+	maxDatedAhead = 5 * time.Second
+)
+
+// doubtExpiry says why a round in which the state is unspent cannot be the spend's deadline or
+// later, or returns "". The deadline is the gateway's word, and the next round may have the spend.
+func (s *shared) doubtExpiry(r *request, evidence *round) string {
+	// All are counted from the start, so that setting the clock meanwhile changes nothing.
+	dated := time.Duration(evidence.checkpoint.Time-r.began.UnixMilli()) * time.Millisecond
+	switch {
+	case dated < 0:
+		return "its proof is dated before this request"
+	case dated+r.Waited < minRoundsToDeadline*s.network.RoundLength:
+		return "its proof is dated before any deadline that this client could have been given"
+	case dated > time.Since(r.began)+maxDatedAhead:
+		return "this device's clock is behind"
+	}
+	return ""
 }
 
 // readCut checks the report of an expiry that has no absence proof. That is never Expired:
@@ -214,6 +239,7 @@ func busy(text string) *pb.Failure {
 
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
+	r.onlyOwn = r.onlyOwn || f.NotLogged || Refusal(f.Refusal) == Invalid // judge has checked that it is forged
 	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
 }
 
@@ -243,22 +269,21 @@ func (r *request) conclude(result *Result) {
 		return
 	}
 	*result = r.result(Unknown)
-	result.Reason, result.RetryAfter = r.refusalText, end.RetryAfter
+	result.Refusal, result.Reason, result.RetryAfter = Refusal(end.Refusal), r.refusalText, end.RetryAfter
 	if end.Refusal != r.refusal { // it was held back from a busy gateway
 		result.Reason = busyText
 	}
 	switch {
+	case end.Outcome == machine.AsRefused && (r.lookup || r.onlyOwn):
+		result.Outcome = Refused
 	case end.Outcome == machine.AsRefused:
-		result.Outcome, result.Refusal = Refused, Refusal(end.Refusal)
+		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"
 	case end.Outcome == machine.AsSentBefore:
 		result.Reason = "an earlier request may have got through, and this one was refused: " + result.Reason
 	case end.Refusal == 0:
 		result.Reason, result.Err = r.why, r.wrong
 	default:
 		result.Reason, result.Err = "an earlier try may have got through, and the last was refused: "+result.Reason, r.wrong
-		if Refusal(end.Refusal) == Unauthorized {
-			result.Refusal = Unauthorized
-		}
 	}
 }
 

@@ -24,7 +24,7 @@ const (
 	Certified                // the state is bound to this spend's payload
 	Conflict                 // the state is bound to another payload
 	Expired                  // the state was proved unspent at the Deadline round or later
-	Refused                  // by the gateways' word, nothing that this client sent was logged
+	Refused                  // by the gateways' word, the spend is neither logged nor certified
 	Spent                    // of a lookup
 	Unspent                  // of a lookup, as of AsOfRound
 )
@@ -90,7 +90,7 @@ type Result struct {
 	Dead bool
 
 	// For Refused and Unknown. Reason is for a person, and may be the gateway's text.
-	// An Unknown has a Refusal only if that is Unauthorized: get a new token, and send the spend again.
+	// An Unknown has a Refusal if its last try was refused. After Unauthorized, get a new token before you send it again.
 	Refusal    Refusal
 	Reason     string
 	RetryAfter time.Duration

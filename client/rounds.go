@@ -85,7 +85,7 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 
 // Latest returns the newest certified round. It is no older than any that this client has verified.
 func (c *Client) Latest(ctx context.Context) (proof.Checkpoint, error) {
-	fresh := proof.Freshness{MinRound: c.rounds.newest.Load()}
+	fresh := proof.Freshness{MinRound: c.rounds.newest.Load(), MaxAge: proof.AnyAge}
 	return c.getRound(ctx, nil, func(_ context.Context, _ *gateway, got *round) error {
 		if err := c.rounds.checkCurrent(got); err != nil {
 			return err

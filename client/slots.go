@@ -100,7 +100,7 @@ func (s *Stream) open(p *slot, a machine.Action) {
 	var e machine.Event
 	switch {
 	case l.trouble != nil:
-		e = p.unsent(l.trouble)
+		e = p.notOpened(l.trouble)
 	case l.up:
 		e = l.ready()
 	default:

@@ -166,7 +166,7 @@ func TestToken(t *testing.T) {
 			w.want(w.spend(w.Spend("voucher", "bob")), client.Certified, 0)
 			w.openStream(client.StreamOptions{})
 
-			w.client, _ = client.New(w.Public(), client.Options{Carrier: carrier, Token: "wrong", Dial: w.Dial})
+			w.client, _ = client.New(w.Public(), client.Options{Carrier: carrier, Token: "wrong", NewSpends: true, Dial: w.Dial})
 			w.want(w.spend(w.Spend("another", "bob")), client.Refused, client.Unauthorized)
 			if _, err := w.client.OpenStream(t.Context(), client.StreamOptions{OnResult: func(*client.Result) {}}); err == nil {
 				t.Fatal("opened a stream with a wrong token")

@@ -93,7 +93,7 @@ func TestCallsPassAPlainProxyThatSpeaksOnlyHTTP1(t *testing.T) {
 		server.Start()
 		t.Cleanup(func() { listener.Break(); server.Close() })
 		w.client, _ = client.New(w.Public(), client.Options{
-			Gateways: []string{server.URL},
+			Gateways: []string{server.URL}, NewSpends: true,
 			Dial: func(ctx context.Context, _, _ string) (net.Conn, error) {
 				far, err := listener.Dial(ctx, "127.0.0.1")
 				return w.wires[0].connect(t.Context(), far), err

@@ -229,7 +229,7 @@ func (v *Verifier) VerifyBundle(b *Bundle, fresh Freshness) ([]Answer, error) {
 		return nil, err
 	}
 	if slices.ContainsFunc(answers, func(a Answer) bool { return !a.Spent }) {
-		if err := fresh.Check(b.Checkpoint.Header); err != nil {
+		if err := fresh.check(b.Checkpoint.Header, v.maxAge); err != nil {
 			return nil, err
 		}
 	}
@@ -248,7 +248,7 @@ func (v *Verifier) BundleClaims(b *Bundle) ([]Answer, error) {
 	}
 	answers := make([]Answer, len(b.States))
 	for i, s := range b.States {
-		answers[i], err = round.State(s.ID, s.Proof, Freshness{})
+		answers[i], err = round.State(s.ID, s.Proof, Freshness{MaxAge: AnyAge})
 		if err != nil {
 			return nil, err
 		}

@@ -79,7 +79,7 @@ func TestABundleGivesBackEachStateProof(t *testing.T) {
 	w, rng := newBundleWorld(), rand.New(rand.NewPCG(2, 2))
 	for count := 1; count <= proof.MaxBundleStates; count++ {
 		b := w.bundle(rng, count)
-		parsed, answers, err := w.verify(encoded(t, b), proof.Freshness{})
+		parsed, answers, err := w.verify(encoded(t, b), proof.Freshness{MaxAge: proof.AnyAge})
 		must(t, err)
 		if !reflect.DeepEqual(parsed, b) || len(answers) != count {
 			t.Fatalf("a bundle of %d states comes back as another", count)
@@ -93,7 +93,7 @@ func TestAnAlteredBundleFailsOrIsStillTrue(t *testing.T) {
 	w, rng := newBundleWorld(), rand.New(rand.NewPCG(3, 3))
 	b := w.bundle(rng, 3)
 	alterations(rng, encoded(t, b), func(altered []byte) {
-		parsed, answers, err := w.verify(altered, proof.Freshness{})
+		parsed, answers, err := w.verify(altered, proof.Freshness{MaxAge: proof.AnyAge})
 		if err != nil {
 			return
 		}
@@ -130,7 +130,7 @@ func FuzzBundle(f *testing.F) {
 		f.Add(encoded(f, b))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		b, answers, err := w.verify(data, proof.Freshness{})
+		b, answers, err := w.verify(data, proof.Freshness{MaxAge: proof.AnyAge})
 		if err != nil {
 			return
 		}

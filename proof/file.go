@@ -126,7 +126,7 @@ func (v *Verifier) VerifyFile(f *File, fresh Freshness) (*Finding, error) {
 		return nil, err
 	}
 	if found.Kind == KindState && !found.Answer.Spent {
-		if err := fresh.Check(found.Checkpoint.Header); err != nil {
+		if err := fresh.check(found.Checkpoint.Header, v.maxAge); err != nil {
 			return nil, err
 		}
 	}
@@ -179,7 +179,7 @@ func (v *Verifier) stateClaim(f *File) (*Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	answer, err := round.State(*f.StateID, f.Proof, Freshness{})
+	answer, err := round.State(*f.StateID, f.Proof, Freshness{MaxAge: AnyAge})
 	if err != nil {
 		return nil, err
 	}

@@ -30,7 +30,7 @@ func verifyFile(network *proof.Network, data []byte) (*proof.Finding, error) {
 	if err != nil {
 		return nil, err
 	}
-	return proof.NewVerifier(network).VerifyFile(file, proof.Freshness{})
+	return proof.NewVerifier(network).VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 }
 
 func TestFilesSurviveWindows(t *testing.T) {

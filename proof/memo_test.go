@@ -26,7 +26,7 @@ func TestABusyRoundIsAsStrict(t *testing.T) {
 	round := certify(t, shape, tree.Root())
 	for i := range 6000 {
 		leaf := leaves[i%len(leaves)]
-		if answer, err := round.State(leaf.ID, tree.Prove(leaf.ID), proof.Freshness{}); err != nil || answer.Payload != leaf.Payload {
+		if answer, err := round.State(leaf.ID, tree.Prove(leaf.ID), proof.Freshness{MaxAge: proof.AnyAge}); err != nil || answer.Payload != leaf.Payload {
 			t.Fatalf("proof %d: %v", i, err)
 		}
 	}
@@ -34,14 +34,14 @@ func TestABusyRoundIsAsStrict(t *testing.T) {
 		good := tree.Prove(leaf.ID)
 		alterations(rng, good, func(altered []byte) {
 			for range 2 { // nor is a bad proof remembered
-				_, err := round.State(leaf.ID, altered, proof.Freshness{})
+				_, err := round.State(leaf.ID, altered, proof.Freshness{MaxAge: proof.AnyAge})
 				refused(t, "an altered proof", err)
 			}
 		})
 		for bit := range 12 { // nor does one path's top serve another
 			neighbour := leaf.ID
 			neighbour[bit/8] ^= 0x80 >> (bit % 8)
-			if answer, err := round.State(leaf.ID, tree.Prove(neighbour), proof.Freshness{}); err == nil && !answer.Spent {
+			if answer, err := round.State(leaf.ID, tree.Prove(neighbour), proof.Freshness{MaxAge: proof.AnyAge}); err == nil && !answer.Spent {
 				t.Fatalf("a spent state proved unspent by the path that differs at bit %d", bit)
 			}
 		}
@@ -52,7 +52,7 @@ func BenchmarkBusyRound(b *testing.B) {
 	root, id, siblings, bucket := deepProof()
 	p := proof.AppendStateProof(nil, proof.Standard, id, siblings, chaintest.Tags(proof.Standard, bucket), proof.Hash{}, bucket)
 	for round := certify(b, proof.Standard, root); b.Loop(); {
-		if _, err := round.State(id, p, proof.Freshness{}); err != nil {
+		if _, err := round.State(id, p, proof.Freshness{MaxAge: proof.AnyAge}); err != nil {
 			b.Fatal(err)
 		}
 	}

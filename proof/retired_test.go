@@ -39,8 +39,8 @@ func TestARetiredKeyCompletesNoAbandonedRound(t *testing.T) {
 		"the true one, with late votes":   {withLateVotes, trueProof, nil},
 	} {
 		_, alone := v.Verify(c.checkpoint)
-		_, file := v.VerifyFile(v.StateFile(c.checkpoint, id, c.stateProof, nil), proof.Freshness{})
-		_, bundle := v.VerifyBundle(v.Bundle(c.checkpoint, []proof.ProvedState{{ID: id, Proof: c.stateProof}}), proof.Freshness{})
+		_, file := v.VerifyFile(v.StateFile(c.checkpoint, id, c.stateProof, nil), proof.Freshness{MaxAge: proof.AnyAge})
+		_, bundle := v.VerifyBundle(v.Bundle(c.checkpoint, []proof.ProvedState{{ID: id, Proof: c.stateProof}}), proof.Freshness{MaxAge: proof.AnyAge})
 		span := v.VerifyConsistency(proof.Consistency{From: c.checkpoint.Header, To: c.checkpoint})
 		for kind, err := range map[string]error{"alone": alone, "in a file": file, "in a bundle": bundle, "in a consistency proof": span} {
 			if !errors.Is(err, c.want) || errors.Is(err, proof.ErrInvalid) {
@@ -81,15 +81,15 @@ func TestAFileCannotBringAnAbandonedHandover(t *testing.T) {
 			t.Fatal(err)
 		}
 		file, bundle := forger.StateFile(c, id, tree.Prove(id), nil), forger.Bundle(c, []proof.ProvedState{{ID: id, Proof: tree.Prove(id)}})
-		if _, err := forger.VerifyFile(file, proof.Freshness{}); err != nil {
+		if _, err := forger.VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge}); err != nil {
 			t.Fatalf("the forgery has some other fault: %v", err)
 		}
 		for _, known := range [][]proof.Handover{truth.Network.Handovers[:1], truth.Network.Handovers} {
 			network := *truth.Network
 			network.Handovers = known
 			v := proof.NewVerifier(&network)
-			_, errFile := v.VerifyFile(file, proof.Freshness{})
-			_, errBundle := v.VerifyBundle(bundle, proof.Freshness{})
+			_, errFile := v.VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
+			_, errBundle := v.VerifyBundle(bundle, proof.Freshness{MaxAge: proof.AnyAge})
 			if !errors.Is(errFile, proof.ErrInvalid) || !errors.Is(errBundle, proof.ErrInvalid) || int(v.Epoch()) != len(known) {
 				t.Errorf("round %d, with %d handovers known: the file %v, the bundle %v, epoch %d", handover.Round, len(known), errFile, errBundle, v.Epoch())
 			}

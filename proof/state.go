@@ -1,7 +1,9 @@
 package proof
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 )
 
@@ -69,19 +71,30 @@ type Answer struct {
 }
 
 // Freshness says how old an "unspent" answer may be. A "spent" answer is true
-// for ever. The zero value takes any age, which suits only a look at the past.
+// for ever. The zero value takes only a recent one.
 type Freshness struct {
 	MinRound uint64        // such as the highest round seen so far
-	MaxAge   time.Duration // by the header's time; 0 is no limit
+	MaxAge   time.Duration // by the header's time; zero is Network.MaxAge, and AnyAge no limit
 	Now      time.Time     // zero is time.Now()
 }
 
-// Check returns an ErrStale if the header is too old.
-func (f Freshness) Check(h Header) error {
+// AnyAge is the MaxAge for a look at the past. The state may have been spent since.
+const AnyAge = time.Duration(math.MaxInt64)
+
+const leastMaxAge = 30 * time.Second
+
+// MaxAge is how old an "unspent" may be by default: 30 s, or ten rounds if that is longer.
+func (n *Network) MaxAge() time.Duration { return max(leastMaxAge, 10*n.RoundLength) }
+
+// Check returns an ErrStale if the header is too old. It knows no network, so a zero MaxAge is 30 s.
+func (f Freshness) Check(h Header) error { return f.check(h, leastMaxAge) }
+
+func (f Freshness) check(h Header, defaultMaxAge time.Duration) error {
+	f.MaxAge = cmp.Or(f.MaxAge, defaultMaxAge)
 	if h.Round < f.MinRound {
 		return fmt.Errorf("%w: it is as of round %d, want round %d or later", ErrStale, h.Round, f.MinRound)
 	}
-	if f.MaxAge == 0 {
+	if f.MaxAge == AnyAge {
 		return nil
 	}
 	if f.Now.IsZero() {
@@ -99,7 +112,7 @@ func (c *Certified) State(id Hash, stateProof []byte, fresh Freshness) (Answer, 
 	header := &c.checkpoint.Header
 	answer, err := verifyState(c.shape, header.Root, header.Round, &id, stateProof, &c.memo)
 	if err == nil && !answer.Spent {
-		err = fresh.Check(*header)
+		err = fresh.check(*header, c.maxAge)
 	}
 	if err != nil {
 		return Answer{}, err

@@ -181,9 +181,11 @@ func TestFreshness(t *testing.T) {
 		fresh proof.Freshness
 		want  error
 	}{
-		{proof.Freshness{}, nil},
-		{proof.Freshness{MinRound: 1}, nil},
-		{proof.Freshness{MinRound: 2}, proof.ErrStale},
+		{proof.Freshness{Now: dated.Add(30 * time.Second)}, nil},
+		{proof.Freshness{Now: dated.Add(31 * time.Second)}, proof.ErrStale},
+		{proof.Freshness{MinRound: 1, Now: dated.Add(31 * time.Second)}, proof.ErrStale},
+		{proof.Freshness{MinRound: 1, MaxAge: proof.AnyAge, Now: dated.AddDate(1000, 0, 0)}, nil},
+		{proof.Freshness{MinRound: 2, MaxAge: proof.AnyAge}, proof.ErrStale},
 		{proof.Freshness{MaxAge: time.Minute, Now: dated.Add(time.Minute)}, nil},
 		{proof.Freshness{MaxAge: time.Minute, Now: dated.Add(time.Minute + time.Millisecond)}, proof.ErrStale},
 	} {

@@ -177,6 +177,7 @@ func (f *benchFlags) settle(cmd *cobra.Command) error {
 			return usagef("--start must be Unix seconds or a time such as 2030-01-31T12:00:00Z")
 		}
 	}
+	f.network.options.NewSpends = true
 	f.network.options.Calls = client.HTTPS // on standing connections; phones choose for themselves
 	if f.grpc {
 		f.network.options.Carrier = client.GRPC

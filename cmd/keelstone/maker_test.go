@@ -13,8 +13,8 @@ func TestAMakersDevicesSpendUntilTheyAreRevoked(t *testing.T) {
 	u.up("")
 	phone := u.run(0, "maker mint NET --key first.key phone")["token"].(string)
 	later := u.run(0, "maker mint NET --key second.key phone")["token"].(string)
-	u.spend(5, 1, 1, "")
-	u.spend(5, 1, 1, "--token "+later)
+	u.spend(5, 1, 1, "--new")
+	u.spend(5, 1, 1, "--new --token "+later)
 	u.spend(0, 1, 1, "--token "+phone)
 
 	await := func(what, token string, admitted bool) {

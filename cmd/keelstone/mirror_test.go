@@ -46,7 +46,8 @@ func (u *user) mirrorsAndExports(place string) {
 	u.want(u.run(0, "lookup NET %s --state-id %s", mirror, spent[0]["state_id"]), "payload", hash(100), "round", spent[0]["round"])
 	u.run(0, "consistency NET %s --from 1 --to %v", mirror, last["round"])
 	u.run(0, "audit NET %s --from 0 --to %v", mirror, last["round"])
-	u.want(u.spend(5, 7, 107, mirror+" --timeout 1s"), "outcome", "refused")
+	u.want(u.spend(5, 7, 107, mirror+" --timeout 1s --new"), "outcome", "refused")
+	u.want(u.spend(6, 7, 107, mirror+" --timeout 1s"), "outcome", "unknown") // a mirror sees no log
 
 	export := u.start("export --dir copy --from %v --to %v", spent[5]["round"], last["round"])
 	want := fmt.Sprintf(`{"state_id":"%s","payload":"%s","round":%v}`+"\n", last["state_id"], hash(106), last["round"])

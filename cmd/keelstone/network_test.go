@@ -130,7 +130,7 @@ func TestHostsWithTLSTokensAndAnImport(t *testing.T) {
 		machine.await("ready")
 	}
 	u.want(u.run(0, "lookup NET --state-id %s", hash(1)), "outcome", "spent", "payload", hash(2), "round", 0)
-	u.spend(5, 3, 4, "")
+	u.spend(5, 3, 4, "--new")
 	network, err := proof.LoadNetwork(u.path("net/network.json"))
 	u.check(err)
 	for _, url := range network.Gateways {
@@ -138,6 +138,6 @@ func TestHostsWithTLSTokensAndAnImport(t *testing.T) {
 	}
 	u.run(0, "token revoke --dir net shop")
 	u.eventually("the token to stop working", func() bool {
-		return u.start("spend NET --key owner --source %s --payload %s --token %s", hash(3), hash(4), token).wait() == 5
+		return u.start("spend NET --key owner --source %s --payload %s --token %s", hash(3), hash(4), token).wait() == 6 // unknown, as that spend is certified
 	})
 }

@@ -67,7 +67,7 @@ func refreshFile(cmd *cobra.Command, c *client.Client, data []byte, out proofOut
 	if err != nil {
 		return err
 	}
-	found, err := c.Verifier().VerifyFile(file, proof.Freshness{})
+	found, err := c.Verifier().VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func refreshBundle(cmd *cobra.Command, c *client.Client, data []byte, out proofO
 	if err != nil {
 		return err
 	}
-	answers, err := c.Verifier().VerifyBundle(bundle, proof.Freshness{})
+	answers, err := c.Verifier().VerifyBundle(bundle, proof.Freshness{MaxAge: proof.AnyAge})
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func newStateResult(r client.Result) stateResult {
 // reason starts a refusal's with its kind, for scripts to match.
 func reason(r client.Result) string {
 	switch {
-	case r.Outcome == client.Refused && r.Reason != "":
+	case r.Refusal != 0 && r.Reason != "":
 		return r.Refusal.String() + ": " + r.Reason
 	case r.Outcome == client.Refused:
 		return r.Refusal.String()

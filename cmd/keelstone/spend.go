@@ -36,6 +36,10 @@ With --last-round N, no round after N can certify the spend, and it is taken onl
 while N is at least ten rounds away. Run it again once N has passed: if the spend
 was not certified, --out then gets the proof that it is dead for good.
 
+"Refused" means that the spend is neither logged nor certified. A gateway that turns
+it away by itself, as for its token, cannot know that, so the outcome is then
+"unknown" unless you say --new.
+
 Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it again).`,
 		Example: `  keelstone spend --network net/network.json --key alice.key --out spent.json \
     --source $(openssl rand -hex 32) --payload $(openssl rand -hex 32)`,
@@ -47,6 +51,7 @@ Exit codes: 0 certified, 3 conflict, 4 expired, 5 refused, 6 unknown (run it aga
 	textFlag(cmd, &f.source, "source", "the `hash` of the state to spend")
 	textFlag(cmd, &f.payload, "payload", "the `hash` to bind it to")
 	cmd.Flags().Uint64Var(&f.lastRound, "last-round", 0, "the last `round` that may certify the spend (default: any)")
+	cmd.Flags().BoolVar(&f.network.options.NewSpends, "new", false, "this spend has never been sent, so any refusal is \"refused\"")
 	require(cmd, "key", "source", "payload")
 	return cmd
 }

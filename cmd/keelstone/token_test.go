@@ -24,7 +24,7 @@ func TestALocalNetworkIsOpenOnlyUntilItsFirstToken(t *testing.T) {
 
 	u.check(os.Remove(u.path("net/gateway-0/tokens.json")))
 	u.start("up --dir net").await("ready")
-	u.spend(5, 2, 2, "")
+	u.spend(5, 2, 2, "--new")
 
 	u.run(0, "token publish --dir net")
 	u.eventually("the tokens to be back", func() bool {
@@ -42,7 +42,7 @@ func TestALocalNetworkOfAnEarlierReleaseIsToldHowToOpen(t *testing.T) {
 	u.check(os.Remove(u.path("net/operator/tokens.json")))
 	u.check(os.Remove(u.path("net/gateway-0/tokens.json")))
 	up := u.up("")
-	const spend = "spend NET --key owner --source %s --payload %[1]s"
+	const spend = "spend NET --key owner --source %s --payload %[1]s --new"
 	refused := u.start(spend, hash(1))
 	code := refused.wait()
 	for _, told := range []string{up.Stderr.String(), refused.Stdout.String() + refused.Stderr.String()} {

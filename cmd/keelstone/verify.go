@@ -39,7 +39,13 @@ Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 			if err != nil {
 				return err
 			}
+			if fresh.MaxAge == 0 && (cmd.Flags().Changed("max-age") || showsDead(n, data)) {
+				fresh.MaxAge = proof.AnyAge
+			}
 			result, err := verifyFile(n, data, fresh)
+			if errors.Is(err, proof.ErrStale) {
+				return fmt.Errorf("%s is too old to show a state unspent, as it may have been spent since (look it up, or see --max-age): %w", args[0], err)
+			}
 			if errors.Is(err, proof.ErrNeedsRefresh) {
 				return reportNeedsRefresh(cmd, args[0], data, err)
 			}
@@ -51,8 +57,18 @@ Exit codes: 0 verified, 1 not verified, 7 too many of its signers have retired
 	}
 	network.addFile(cmd)
 	cmd.Flags().Uint64Var(&fresh.MinRound, "min-round", 0, "take \"unspent\" only as of this `round` or later")
-	cmd.Flags().DurationVar(&fresh.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent (default: any age)")
+	cmd.Flags().DurationVar(&fresh.MaxAge, "max-age", 0, "take \"unspent\" only from a round this recent; 0 takes any age (default 30s, or ten rounds if longer)")
 	return cmd
+}
+
+// showsDead reports whether a file claims that its spend is dead, which is true for ever.
+func showsDead(network *proof.Network, data []byte) bool {
+	file, err := proof.ParseFile(data)
+	if err != nil {
+		return false
+	}
+	claim, err := proof.NewVerifier(network).Claim(file)
+	return err == nil && claim.Dead()
 }
 
 // reportNeedsRefresh prints no part of the file's answer, which is unproven.

@@ -221,7 +221,7 @@ func (q *request) take(a wire.Answer, certified *proof.Certified) (err error) {
 	case wire.Refused:
 		q.reason = wire.Reason(a.Body[0])
 	case wire.Bound, wire.Conflict, wire.Expired, wire.Proof, wire.Pending:
-		q.answer, err = certified.State(q.id, a.Body, proof.Freshness{})
+		q.answer, err = certified.State(q.id, a.Body, proof.Freshness{MaxAge: proof.AnyAge})
 	}
 	q.kind, q.finals = a.Kind, q.finals+1
 	if q.kind == wire.Bound && accepted(q) && q.answer.Round > q.deadline {

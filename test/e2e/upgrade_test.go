@@ -121,7 +121,8 @@ func (n *network) checkStoredFiles() {
 			n.ask(exitDone, "check", path).is("intact", true)
 		}
 	}
-	n.verifyStored(n.Path("proofs/unspent.json")).is("outcome", "unspent")
+	n.verifyStored(n.Path("proofs/unspent.json"), "--max-age", "0").is("outcome", "unspent")
+	n.ask(exitError, "verify", "--network", n.Path("before.json"), n.Path("proofs/unspent.json")) // by default it is too old
 	n.client("verify", n.Path("proofs/consistency.json")).is("from", 1)
 	n.ask(exitDone, "verify", "--network", n.Path("after.json"), n.Path("proofs/consistency.json")).is("from", 1)
 }
@@ -129,7 +130,7 @@ func (n *network) checkStoredFiles() {
 // verifyStored returns what a state's proof shows to a network file from before
 // store.sh replaced seat 3. With a file that lists that handover, it must need a
 // refresh if that seat's former key is one of its five signers, and verify otherwise.
-func (n *network) verifyStored(path string) answer {
+func (n *network) verifyStored(path string, flags ...string) answer {
 	n.t.Helper()
 	file, err := proof.LoadFile(path)
 	if err != nil {
@@ -144,8 +145,8 @@ func (n *network) verifyStored(path string) answer {
 	if c.Epoch == 0 && slices.ContainsFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 }) {
 		want = exitNeedsRefresh
 	}
-	n.ask(want, "verify", "--network", n.Path("after.json"), path)
-	return n.ask(exitDone, "verify", "--network", n.Path("before.json"), path)
+	n.ask(want, append([]string{"verify", "--network", n.Path("after.json"), path}, flags...)...)
+	return n.ask(exitDone, append([]string{"verify", "--network", n.Path("before.json"), path}, flags...)...)
 }
 
 // writeNetworkFiles writes before.json and after.json: the public file without the

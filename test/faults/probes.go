@@ -72,7 +72,7 @@ func (p *probes) spends() (spends [probeRanges]proof.Spend) {
 func (p *probes) connect(gateways []string, timeout time.Duration) *client.Client {
 	network := *p.network
 	network.Gateways = gateways
-	c, err := client.New(&network, client.Options{Timeout: timeout})
+	c, err := client.New(&network, client.Options{Timeout: timeout, NewSpends: true})
 	p.e.must(err)
 	return c
 }

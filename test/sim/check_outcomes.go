@@ -144,7 +144,7 @@ func (c *call) checkExpiry(reply dispatch.Reply) {
 
 func (c *call) checkProof(reply dispatch.Reply) {
 	r, s := c.host.run, c.errand.spend
-	got, err := reply.Evidence.State(c.order.ID, reply.Proof, proof.Freshness{MinRound: c.order.MinRound})
+	got, err := reply.Evidence.State(c.order.ID, reply.Proof, proof.Freshness{MinRound: c.order.MinRound, MaxAge: proof.AnyAge})
 	if err != nil {
 		c.failf("bad-proof", "gets %v with a proof that fails: %v", reply.Outcome, err)
 		return

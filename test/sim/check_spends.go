@@ -176,7 +176,7 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 		r.failf("bad-proof", "%s gives a proof with no checkpoint", from.m)
 		return
 	}
-	got, err := certified.State(q.id, a.Body, proof.Freshness{})
+	got, err := certified.State(q.id, a.Body, proof.Freshness{MaxAge: proof.AnyAge})
 	if err != nil {
 		r.failf("bad-proof", "%s on %v in round %d: %v", from.m, q.id, certified.Round(), err)
 		return

@@ -29,7 +29,7 @@ func TestBundles(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		answers, err := v.VerifyBundle(b, proof.Freshness{})
+		answers, err := v.VerifyBundle(b, proof.Freshness{MaxAge: proof.AnyAge})
 		if err != nil {
 			return err
 		}

@@ -22,7 +22,7 @@ func TestFiles(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		finding, err := v.VerifyFile(file, proof.Freshness{})
+		finding, err := v.VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 		switch {
 		case err != nil || !c.Valid:
 		case finding.Kind == proof.KindState:

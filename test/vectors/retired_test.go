@@ -32,7 +32,7 @@ func TestRetiredKeys(t *testing.T) {
 		if online := err == nil && v.CheckCurrent(&claim.Checkpoint.Header) == nil; online != c.Online {
 			t.Errorf("taken online: %v", online)
 		}
-		_, err = v.VerifyFile(file, proof.Freshness{})
+		_, err = v.VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 		return err
 	})
 }

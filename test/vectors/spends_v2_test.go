@@ -120,7 +120,7 @@ func TestFilesWithSpendsOfTheSecondVersion(t *testing.T) {
 		if err != nil {
 			return err
 		}
-		finding, err := v.VerifyFile(file, proof.Freshness{})
+		finding, err := v.VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 		if err != nil {
 			return err
 		}

@@ -41,7 +41,7 @@ const (
 	// The deadline, or the spend's last round, was certified without it. Comes with
 	// an absence proof or, while the shard is down, with only the round's cut.
 	Outcome_OUTCOME_EXPIRED Outcome = 4
-	// This request logged nothing.
+	// This request logged nothing. An earlier one may have, unless the failure says not_logged.
 	Outcome_OUTCOME_REFUSED Outcome = 5
 	// The spend may or may not have been logged. Send it again.
 	Outcome_OUTCOME_UNKNOWN Outcome = 6
@@ -659,7 +659,10 @@ type Failure struct {
 	Cut []*ShardCut `protobuf:"bytes,4,rep,name=cut,proto3" json:"cut,omitempty"`
 	// It is this gateway that is overloaded, and not a shard. Go to another, or
 	// send this one no new request until retry_after_ms has passed.
-	GatewayBusy   bool `protobuf:"varint,5,opt,name=gateway_busy,json=gatewayBusy,proto3" json:"gateway_busy,omitempty"`
+	GatewayBusy bool `protobuf:"varint,5,opt,name=gateway_busy,json=gatewayBusy,proto3" json:"gateway_busy,omitempty"`
+	// The shard's leader has looked, and the spend is neither in its log nor certified.
+	// Without this, a refusal says nothing of an earlier request for the same spend.
+	NotLogged     bool `protobuf:"varint,6,opt,name=not_logged,json=notLogged,proto3" json:"not_logged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -725,6 +728,13 @@ func (x *Failure) GetCut() []*ShardCut {
 func (x *Failure) GetGatewayBusy() bool {
 	if x != nil {
 		return x.GatewayBusy
+	}
+	return false
+}
+
+func (x *Failure) GetNotLogged() bool {
+	if x != nil {
+		return x.NotLogged
 	}
 	return false
 }
@@ -1956,13 +1966,15 @@ const file_keelstone_v1_keelstone_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1a\n" +
-	"\bdeadline\x18\x04 \x01(\x04R\bdeadline\"\xc7\x01\n" +
+	"\bdeadline\x18\x04 \x01(\x04R\bdeadline\"\xe6\x01\n" +
 	"\aFailure\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.keelstone.v1.RefusalR\arefusal\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12(\n" +
 	"\x03cut\x18\x04 \x03(\v2\x16.keelstone.v1.ShardCutR\x03cut\x12!\n" +
-	"\fgateway_busy\x18\x05 \x01(\bR\vgatewayBusy\"t\n" +
+	"\fgateway_busy\x18\x05 \x01(\bR\vgatewayBusy\x12\x1d\n" +
+	"\n" +
+	"not_logged\x18\x06 \x01(\bR\tnotLogged\"t\n" +
 	"\bShardCut\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\rR\x05first\x12\x12\n" +

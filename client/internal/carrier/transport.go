@@ -144,7 +144,11 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if t.onlyHTTP1.Load() {
 		return t.http1.RoundTrip(r)
 	}
-	response, err := t.http2.RoundTrip(r)
+	// With GetBody, the library sends a request again unseen if its stream is refused. HAProxy
+	// refuses the stream of a gateway that has died, which may have logged the spend.
+	once := *r
+	once.GetBody = nil
+	response, err := t.http2.RoundTrip(&once)
 	// Without TLS the library may hide the cause. A server that ever spoke HTTP/2 may have taken the request.
 	neverHTTP2 := t.onlyHTTP1.Load() && !t.spokeHTTP2.Load()
 	causeHidden := err != nil && r.URL.Scheme == "http" && neverHTTP2

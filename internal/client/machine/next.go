@@ -227,7 +227,7 @@ func (r *Request) finish(outcome Outcome, left legacy) {
 			r.close(i)
 		}
 	}
-	left.deadline = r.deadline
+	left.promise = promise{r.deadline, r.began}
 	if sentBefore := r.client.Sent.end(&r.ask, left); sentBefore {
 		outcome = AsSentBefore
 	}

@@ -28,13 +28,19 @@ const (
 type sentPart struct {
 	mu       sync.Mutex
 	underWay map[uint64]int32 // counts the requests for each state, by shortID
-	// unsettled has the states that were left Accepted or Unknown, each with its deadline if that is known.
-	unsettled map[proof.Hash]uint64
+	// unsettled has the states that were left Accepted or Unknown.
+	unsettled map[proof.Hash]promise
 	// spilled has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared.
 	spilled *[spilledBits / 8]byte
 	// certified is a ring of fingerprints, whose oldest is at next.
 	certified []uint64
 	next      int
+}
+
+// promise is the deadline of a spend that may be logged, if that is known, and when it was first sent.
+type promise struct {
+	deadline uint64
+	since    Time
 }
 
 func (s *Sent) lock(id proof.Hash) *sentPart {
@@ -44,23 +50,26 @@ func (s *Sent) lock(id proof.Hash) *sentPart {
 }
 
 // begin notes a new request. It reports whether a spend of the state was left accepted
-// or unknown, and the deadline that it was promised, if any.
-func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
+// or unknown, and what that was promised.
+func (s *Sent) begin(now Time, ask *Ask) (earlier promise, unsettled bool) {
 	part := s.lock(ask.ID)
 	defer part.mu.Unlock()
-	deadline, unsettled = part.unsettled[ask.ID]
+	earlier, unsettled = part.unsettled[ask.ID]
+	if !unsettled || ask.Lookup {
+		earlier = promise{since: now}
+	}
 	unsettled = unsettled || part.underWay[shortID(ask.ID)] > 0
 	if ask.Lookup {
-		return 0, unsettled
+		return earlier, unsettled
 	}
 	if part.underWay == nil {
-		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]uint64{}
+		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]promise{}
 	}
 	part.underWay[shortID(ask.ID)]++
 	if ask.LastRound != 0 {
-		deadline = min(deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
+		earlier.deadline = min(earlier.deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
 	}
-	return deadline, unsettled
+	return earlier, unsettled
 }
 
 // legacy is what a request leaves behind. An expiry leaves nothing: another request
@@ -68,7 +77,7 @@ func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 type legacy struct {
 	boundTo     *proof.Hash // if the state was proved spent
 	maybeLogged bool
-	deadline    uint64
+	promise     promise
 	refused     bool
 }
 
@@ -94,7 +103,7 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 	case left.boundTo != nil:
 		part.settle(ask.ID, *left.boundTo)
 	case left.maybeLogged:
-		part.keepUnsettled(ask.ID, left.deadline)
+		part.keepUnsettled(ask.ID, left.promise)
 	}
 	return left.refused && part.mayBeLogged(ask)
 }
@@ -106,7 +115,7 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	return unsettled || spilled || p.underWay[shortID(ask.ID)] > 0 || slices.Contains(p.certified, fingerprint(ask.ID, ask.Payload))
 }
 
-func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
+func (p *sentPart) keepUnsettled(id proof.Hash, latest promise) {
 	earlier, known := p.unsettled[id]
 	if !known && len(p.unsettled) == keptInPart {
 		if p.spilled == nil {
@@ -118,7 +127,10 @@ func (p *sentPart) keepUnsettled(id proof.Hash, deadline uint64) {
 		}
 		clear(p.unsettled)
 	}
-	p.unsettled[id] = max(earlier, deadline)
+	if known {
+		latest = promise{max(earlier.deadline, latest.deadline), min(earlier.since, latest.since)}
+	}
+	p.unsettled[id] = latest
 }
 
 // settle notes the payload that a state is bound to. After a Conflict, that may be an earlier request's.

@@ -164,7 +164,7 @@ func spellOut(id proof.Hash, r dispatch.Reply) (*pb.Answer, error) {
 	if r.Proof == nil {
 		return a, nil
 	}
-	state, err := r.Evidence.State(id, r.Proof, proof.Freshness{})
+	state, err := r.Evidence.State(id, r.Proof, proof.Freshness{MaxAge: proof.AnyAge})
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, fmt.Errorf("a replica's proof does not verify; send the request again: %w", err))
 	}

@@ -84,7 +84,7 @@ func TestReplaysUseNoQuota(t *testing.T) {
 		}
 		a.Stop(0)
 		a.start(0, gateway.Config{TokensFile: tokens})
-		c := a.client(client.Options{Token: secret})
+		c := a.client(client.Options{Token: secret, NewSpends: true})
 		a.spend(c, 1, client.Certified, time.Second)
 		a.replay(30 * time.Second)
 		a.Certify()
@@ -92,7 +92,7 @@ func TestReplaysUseNoQuota(t *testing.T) {
 		if third, _ := a.spend(c, 3, client.Refused); third.Refusal != client.RateLimited {
 			t.Fatal(third)
 		}
-		if unknown, _ := a.spend(a.client(client.Options{Token: "wrong"}), 4, client.Refused); unknown.Refusal != client.Unauthorized {
+		if unknown, _ := a.spend(a.client(client.Options{Token: "wrong", NewSpends: true}), 4, client.Refused); unknown.Refusal != client.Unauthorized {
 			t.Fatal(unknown)
 		}
 		a.wantSubmits(2)
@@ -105,7 +105,7 @@ func TestReplaysReviveNothing(t *testing.T) {
 		a.Do(func() { a.Shards[0].Stalled = true })
 		var tenRounds []time.Duration
 		for i := range 10 {
-			tenRounds = append(tenRounds, time.Duration(2+i)*100*time.Millisecond)
+			tenRounds = append(tenRounds, time.Duration(1+i)*time.Second)
 		}
 		a.spend(c, "expires", client.Expired, tenRounds...)
 		a.Do(func() { a.Shards[0].Stalled, a.Shards[0].Refusing = false, wire.Full })

@@ -44,7 +44,7 @@ func TestABackloggedGatewayRefusesANewPhoneInOneRoundTrip(t *testing.T) {
 	scenario(t, 1, func(t *testing.T, a *air) {
 		stop := a.crowd("127.0.0.1:7400")
 		defer stop()
-		result, took := a.spend(a.client(client.Options{}), 1, client.Refused)
+		result, took := a.spend(a.client(client.Options{NewSpends: true}), 1, client.Refused)
 		if result.Refusal != client.Overloaded || took > roundTrip+10*time.Millisecond || len(a.seen(datagram.Request)) > 0 || a.https > 0 {
 			t.Fatalf("got %q after %v", result.Reason, took)
 		}

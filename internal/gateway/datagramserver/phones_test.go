@@ -308,7 +308,7 @@ func TestAPhoneThatSawItsSpendAcceptedIsNotToldRefused(t *testing.T) {
 		}
 		a.Stop(0)
 		a.start(0, gateway.Config{TokensFile: tokens})
-		c, spend := a.client(client.Options{Calls: client.Datagrams, Token: secret}), a.Spend(1, "bob")
+		c, spend := a.client(client.Options{Calls: client.Datagrams, Token: secret, NewSpends: true}), a.Spend(1, "bob")
 		first, _ := c.Submit(t.Context(), spend)
 		if err := c.SetToken("wrong"); err != nil {
 			t.Fatal(err)

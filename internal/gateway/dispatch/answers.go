@@ -120,11 +120,15 @@ func (d *Dispatcher) notify(r *request, place Acceptance) {
 func (d *Dispatcher) takeRefusal(r *request, rt *route, reason wire.Reason) {
 	forged := reason == wire.Invalid && !r.state.logged() // so no try can have been logged
 	// A leader that has since stood down does not speak for the next.
-	if forged || !r.maybeLogged() && rt.withLeader(r) {
-		d.finish(r, Refused(ShardRefusal(reason)), d.timing.BriefHold)
-	} else {
+	if !forged && (r.maybeLogged() || !rt.withLeader(r)) {
 		d.endTry(r, 2*recheckEvery)
+		return
 	}
+	why := afterLooking[reason]
+	if why == nil || !d.stillLeads(rt) {
+		why = ShardRefusal(reason)
+	}
+	d.finish(r, Refused(why), d.timing.BriefHold)
 }
 
 func isProof(a wire.Answer, evidence *Round) bool {
@@ -145,7 +149,9 @@ func (d *Dispatcher) takeLookupAnswer(r *request, a wire.Answer, evidence *Round
 }
 
 func (d *Dispatcher) finishLookup(r *request, proved Reply) {
-	if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {
+	if d.mayBeOvertaken(r.ID, proved) {
+		proved = Refused(outOfTouch)
+	} else if why := d.table.sinks[r.slot].Withhold(r.ID, proved.Proof, d.now); why != nil {
 		proved = Refused(why)
 	}
 	d.finish(r, proved, 0)
@@ -166,7 +172,7 @@ func (d *Dispatcher) takeProbeAnswer(r *request, a wire.Answer, evidence *Round)
 		return
 	}
 	proved := Reply{Evidence: evidence, Proof: a.Body}
-	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.place.Deadline})
+	state, err := evidence.State(r.ID, a.Body, proof.Freshness{MinRound: r.place.Deadline, MaxAge: proof.AnyAge})
 	switch {
 	case err != nil:
 		return

@@ -66,9 +66,10 @@ type Dispatcher struct {
 	meter  Meter
 	timing Timing
 
-	now   Instant // when the present call began
-	tip   *Tip    // the one that the routes follow
-	table table
+	now     Instant // when the present call began
+	tip     *Tip    // the one that the routes follow
+	inTouch bool    // when they last did
+	table   table
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32
 	claims    claims

@@ -14,9 +14,21 @@ var (
 	shardDown  = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: this gateway cannot reach the state's shard; try again shortly, or try another")
 	notYet     = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "min_round has not been certified yet; try again later")
 	tooLate    = Refusal(pb.Refusal_REFUSAL_TOO_LATE, 1000, "the spend's last round is under ten rounds away; sign it again with a later one")
+	readOnly   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this is a mirror, which takes no spends; send it to a gateway")
+	outOfTouch = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "this gateway has lost touch with the network, so the state may have been spent since its newest round; try another")
 	noAnswer   = &pb.Failure{RetryAfterMs: 250, Message: "the spend may have been logged, but has no outcome yet; send the same spend again"}
 	overdue    = &pb.Failure{RetryAfterMs: 250, Message: "the deadline round is certified, but the spend's shard has sent no proof of its outcome; send the same spend again"}
 )
+
+// ReadOnly is the reason of the replicas that a mirror plays. No node sends it.
+const ReadOnly wire.Reason = 255
+
+// afterLooking has the refusals that a leader gives only once it has looked for the spend in its tree and its log.
+var afterLooking = map[wire.Reason]*pb.Failure{wire.Full: notLogged(full), wire.NoQuorum: notLogged(noQuorum), wire.TooLate: notLogged(tooLate)}
+
+func notLogged(f *pb.Failure) *pb.Failure {
+	return &pb.Failure{Refusal: f.Refusal, RetryAfterMs: f.RetryAfterMs, Message: f.Message, NotLogged: true}
+}
 
 const unprovenMessage = "the deadline round was certified while the shard was down, and its cut stops short of the spend; " +
 	"this is unproven, so send the same spend again"
@@ -37,6 +49,8 @@ func ShardRefusal(reason wire.Reason) *pb.Failure {
 		return full
 	case wire.TooLate:
 		return tooLate
+	case ReadOnly:
+		return readOnly
 	}
 	return noQuorum
 }

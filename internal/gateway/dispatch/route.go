@@ -20,6 +20,8 @@ type route struct {
 
 	leader     target  // the last that it had
 	leaderSeen Instant // when it last had one
+	followed   bool    // see stillLeads
+	countedAt  Instant // when that was worked out
 	share      share
 	readers    []*reader
 	moved      bool // its requests are to be revisited
@@ -36,7 +38,7 @@ type route struct {
 // reroute follows the newest cut and the replicas' statuses, and attends at once
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
-	d.tip = d.view.Chain.Tip()
+	d.tip, d.inTouch = d.view.Chain.Tip(), d.view.InTouch()
 	replicas := d.view.Nodes.byShard()
 	moved := false
 	for _, shard := range d.tip.Cut {

@@ -32,6 +32,8 @@ func (s *Service) unfit() string {
 		return "shutting down"
 	case len(heard) == 0:
 		return "no replica or certifier is heard from"
+	case s.config.View.Chain.Paused() && !s.config.View.InTouch():
+		return errOutOfTouch.Error()
 	}
 	return ""
 }

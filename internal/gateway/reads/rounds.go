@@ -21,10 +21,16 @@ const (
 	maxHandovers = 256
 )
 
+var errOutOfTouch = errors.New("this gateway has lost touch with the network, and cannot tell which round is the newest")
+
 // GetRound serves the call of that name.
 func (s *Service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Round, error) {
 	if r.Round == nil {
-		return pb.EncodeRound(s.freshTip(ctx).Newest.Checkpoint()), nil
+		newest := s.freshTip(ctx).Newest
+		if !s.config.View.InTouch() {
+			return nil, connect.NewError(connect.CodeUnavailable, errOutOfTouch)
+		}
+		return pb.EncodeRound(newest.Checkpoint()), nil
 	}
 	if err := s.checkRange(ctx, 0, *r.Round); err != nil {
 		return nil, err
@@ -41,12 +47,17 @@ func (s *Service) checkRange(ctx context.Context, from, to uint64) error {
 	if from > to {
 		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("from (%d) must not be after to (%d)", from, to))
 	}
-	if to > s.config.View.Chain.Tip().Newest.Round() {
-		if newest := s.freshTip(ctx).Newest.Round(); to > newest {
-			return connect.NewError(connect.CodeNotFound, fmt.Errorf("round %d is not certified yet; the newest is %d", to, newest))
-		}
+	if to <= s.config.View.Chain.Tip().Newest.Round() {
+		return nil
 	}
-	return nil
+	switch newest := s.freshTip(ctx).Newest.Round(); {
+	case to <= newest:
+		return nil
+	case !s.config.View.InTouch():
+		return connect.NewError(connect.CodeUnavailable, errOutOfTouch)
+	default:
+		return connect.NewError(connect.CodeNotFound, fmt.Errorf("round %d is not certified yet; the newest is %d", to, newest))
+	}
 }
 
 // rounds returns from 1 to count consecutive rounds.

@@ -15,6 +15,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/internal/gateway/access"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/store/tree"
 	"keelstone.example/keelstone/internal/sys/release"
 	"keelstone.example/keelstone/proof"
@@ -116,7 +117,7 @@ func (f *Front) roster() *roster.Roster {
 // announce tells the gateway the newest round, and that every replica has it.
 func (f *Front) announce() {
 	v, replicas := f.mirror.view.Load(), f.roster().Nodes
-	status := &wire.Status{Ready: true, Round: v.Header.Round, Release: release.Version(), Leader: true, Term: 1, Refusing: wire.NoQuorum}
+	status := &wire.Status{Ready: true, Round: v.Header.Round, Release: release.Version(), Leader: true, Term: 1, Refusing: dispatch.ReadOnly}
 	for _, n := range replicas {
 		f.gateway.Handle(n, status)
 	}
@@ -154,7 +155,7 @@ func (f *Front) answer(m any) any {
 	case *wire.Submit:
 		reply := new(wire.Answers)
 		for _, tag := range m.Tags {
-			reply.Data = wire.AppendAnswer(reply.Data, tag, wire.Refused, []byte{byte(wire.NoQuorum)})
+			reply.Data = wire.AppendAnswer(reply.Data, tag, wire.Refused, []byte{byte(dispatch.ReadOnly)})
 		}
 		return reply
 	case *wire.Inquiry:

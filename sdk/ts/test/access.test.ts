@@ -46,7 +46,7 @@ test("gateways with TLS and tokens", async (t) => {
   );
 
   const outcomes = async (network: sdk.Network, options: sdk.ClientOptions) => {
-    const client = new sdk.Client(network, options);
+    const client = new sdk.Client(network, { newSpends: true, ...options });
     const results = await Promise.all([client, client.stream()].map((via) => via.spend(local.fresh())));
     client.close();
     return results.map((result) => (result.outcome === "refused" ? result.refusal : result.outcome));
@@ -56,7 +56,7 @@ test("gateways with TLS and tokens", async (t) => {
   assert.deepEqual(await outcomes(network, { token: deviceToken(600) }), ["certified", "certified"]);
   reader.setToken(deviceToken(-600));
   const expired = await reader.spend(local.fresh());
-  assert(expired.outcome === "refused" && expired.reason.includes("expired"));
+  assert(expired.outcome === "unknown" && expired.refusal === "unauthorized" && expired.reason.includes("expired"));
   reader.setToken(deviceToken(600));
   assert.equal((await reader.spend(local.fresh())).outcome, "certified");
   assert.deepEqual(await outcomes(network, {}), ["unauthorized", "unauthorized"]);

@@ -233,7 +233,8 @@ test("a spend is refused once both its requests are", async (t) => {
   const answering = new Set<number>();
   const passes = (gateway: number) => (kind: number) => kind !== Kind.answer || answering.add(gateway).size === 2;
   const relays = [await relay(t, 0, passes(0), guarded), await relay(t, 1, passes(1), guarded)];
-  const client = new Client(guarded.network, { gateways: relays.map(({ url }) => url), calls: "datagram" });
+  const gateways = relays.map(({ url }) => url);
+  const client = new Client(guarded.network, { gateways, calls: "datagram", newSpends: true });
   t.after(() => client.close());
   const result = await client.spend(guarded.fresh());
   assert(result.outcome === "refused" && result.refusal === "unauthorized", result.outcome);
@@ -252,7 +253,7 @@ async function busy(t: TestContext, httpsRoom: boolean) {
 
 test("a hello that draws Busy is refused, with nothing sealed and no call", async (t) => {
   const seen = await busy(t, false);
-  const result = await clientOf(t, [seen]).spend(local.fresh());
+  const result = await clientOf(t, [seen], { newSpends: true }).spend(local.fresh());
   assert(result.outcome === "refused" && result.refusal === "overloaded");
   assert(seen.kinds.every((kind) => kind === Kind.hello) && seen.connections === 0);
 });

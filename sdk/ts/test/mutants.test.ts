@@ -23,7 +23,7 @@ function isValid({ kind, input, ca, host }: Case): boolean {
   try {
     if (kind === "announcement") verifyAnnouncement(bytes, network.id, parseAuthorities(ca), host, NOW_MS);
     else if (kind === "network file") new sdk.Verifier(sdk.parseNetwork(bytes));
-    else sdk.verifyProofFile(new sdk.Verifier(network), bytes);
+    else sdk.verifyProofFile(new sdk.Verifier(network), bytes, { maxAgeMs: Infinity });
     return true;
   } catch (error) {
     if (kind !== "announcement" && error instanceof TypeError) throw error;

@@ -17,7 +17,7 @@ type Late = { afterMs: number; silent: boolean; answer: Answer };
 
 function proofOf(name: string, outcome: pb.Outcome) {
   const { file } = vector("files", name);
-  const found = sdk.verifyProofFile(new sdk.Verifier(network), file);
+  const found = sdk.verifyProofFile(new sdk.Verifier(network), file, { maxAgeMs: Infinity });
   assert(found.kind === "state");
   const answer = {
     outcome,
@@ -72,6 +72,8 @@ async function takes<T>(ms: number, work: Promise<T>): Promise<T> {
 
 function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
   const tried: string[] = [];
+  /** Each one's last subprotocol, until it is closed. */
+  const sockets: (string | undefined)[] = [];
   const silences = new Map<string, Promise<unknown>>();
   const probe = async (url: string) => silences.get(new URL(url).port);
   async function next(url: string): Promise<Answer | "hang up"> {
@@ -91,14 +93,15 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
       if (step === "hang up") throw new TypeError("fetch failed");
       return respond(pb.AnswerSchema, step);
     },
-    openSocket(url) {
+    openSocket(url, protocols) {
+      const number = sockets.push(protocols.at(-1)) - 1;
       const socket: sdk.Socket = {
         binaryType: "blob",
         onopen: null,
         onmessage: null,
         onclose: null,
         onerror: null,
-        close() {},
+        close: () => sockets.splice(number, 1, "closed"),
         send,
       };
       const fire = (handler: unknown, event = {}) => setTimeout(() => (handler as (event: object) => void)(event));
@@ -120,7 +123,8 @@ function scripted(steps: Step[], options: sdk.ClientOptions = {}) {
     close() {},
   };
   const gateways = ["http://127.0.0.1:1", "http://127.0.0.1:2"];
-  return { tried, client: new sdk.Client(network, { platform, gateways, maxAgeMs: Infinity, ...options }) };
+  const usual = { platform, gateways, maxAgeMs: Infinity, newSpends: true };
+  return { tried, sockets, client: new sdk.Client(network, { ...usual, ...options }) };
 }
 
 for (const carrier of ["single calls", "a stream"]) {
@@ -320,9 +324,40 @@ for (const carrier of ["single calls", "a stream"]) {
       checkpoint: sdk.fromHex(vector("checkpoints", "the genesis").checkpoint),
     };
     const expiries = [{ ...absent, acceptance }, absent].map((answer) => ({ ...answer, outcome: pb.Outcome.EXPIRED }));
-    scenario("an expiry rests on an absence proof", expiries.slice(1), {}, async (via) => {
-      const result = await at(network.genesis.time, () => via.spend(spend));
-      assert(result.outcome === "expired" && result.proven);
+    const expiresAfter = (afterMs: number): Late => ({ afterMs, silent: false, answer: expiries[1] as Answer });
+    // The round's date and the answer's arrival, from the request's start by the device's clock.
+    for (const [name, datedMs, takesMs, outcome] of [
+      ["a true deadline", 9000, 10_000, "expired"],
+      ["the earliest true deadline", 6000, 7000, "expired"],
+      ["a made-up deadline", 5000, 7000, "unknown"],
+      ["a clock that is behind", 13_000, 0, "unknown"],
+      ["a clock that is a bit behind", 11_000, 10_000, "expired"],
+    ] as const) {
+      scenario(`with ${name}, an absence proof gives ${outcome}`, [expiresAfter(takesMs)], {}, async (via) => {
+        const result = await at(network.genesis.time - datedMs, () => via.spend(spend));
+        assert.equal(result.outcome, outcome);
+        assert(result.outcome === "expired" ? result.proven : result.outcome === "unknown" && result.unproven);
+      });
+    }
+    const resent = [{ outcome: pb.Outcome.UNKNOWN }];
+    scenario("a deadline counts from the first call", resent, brief, async (via) => {
+      assertUntold(await via.spend(spend));
+      await sleep(8000);
+      resent[0] = expiries[1] as (typeof resent)[0];
+      assert.equal((await at(network.genesis.time, () => via.spend(spend))).outcome, "expired");
+    });
+
+    const restarted = { newSpends: false, timeoutMs: 1500 };
+    for (const refusal of ["OVERLOADED", "NO_QUORUM", "UNAUTHORIZED", "RATE_LIMITED"] as const) {
+      const steps = [refused(pb.Refusal[refusal])];
+      scenario(`${refusal} does not speak for what an earlier client sent`, steps, restarted, async (via) => {
+        const result = await via.spend(spend);
+        assert(result.outcome === "unknown" && result.refusal === refusal.toLowerCase().replace("_", " "));
+      });
+    }
+    const looked = { outcome: pb.Outcome.REFUSED, failure: { refusal: pb.Refusal.NO_QUORUM, notLogged: true } };
+    scenario("a spend that its shard has not logged is refused", [looked], restarted, async (via) => {
+      assert.equal((await via.spend(spend)).outcome, "refused");
     });
     const overtakenProof = [...expiries.slice(1), certified.answer];
     scenario("an absence proof from before the request is no expiry", overtakenProof, {}, async (via, tried) => {
@@ -573,6 +608,22 @@ test("each spend on a stream is reported once, through repeated answers and lost
     assert(sockets > 3);
   }));
 
+test("a stream connects again with a new token, and closes the old socket once it is idle", () =>
+  simulated(async () => {
+    const { client, sockets } = scripted([{ afterMs: 2000, silent: false, answer: certified.answer }], {
+      token: "old",
+    });
+    const stream = client.stream();
+    const first = stream.spend(spend);
+    await sleep(100);
+    client.setToken("new");
+    const results = await Promise.all([first, stream.spend(spend)]);
+    await sleep(1000);
+    assert(results.every(({ outcome }) => outcome === "certified"));
+    assert.deepEqual(sockets, ["closed", "keelstone.token.new"]);
+    client.close();
+  }));
+
 test("a WebSocket that the browser forbids is a gateway that cannot be reached", () =>
   simulated(async () => {
     let sockets = 0;
@@ -596,6 +647,50 @@ test("a read that runs out of time leaves its gateway, and one that is cancelled
       await gatewaysAsked((client) => client.latest({ signal: abortsAfter(1000, "AbortError") })),
     ];
     assert.deepEqual(asked, [2, 2, 2, 1]);
+  }));
+
+/** A gateway that gives one response to each call, by its name. */
+function answering(responses: Record<string, () => Response>) {
+  const fetch = async (url: unknown) => responses[String(url).replace(/.*\//, "")]?.() ?? new Response(null);
+  return scripted([], { platform: { fetch, openSocket: () => assert.fail(), neverSent: () => false, close() {} } })
+    .client;
+}
+
+const genesis = sdk.fromHex(vector("checkpoints", "the genesis").checkpoint);
+const emptyProof = sdk.fromHex(vector("states", "unspent in an empty tree").proof);
+
+test("no round is taken from before one that a consistency proof has verified", () =>
+  simulated(async () => {
+    const proof = sdk.fromHex(vector("consistency", "the genesis to round 1").proof);
+    const client = answering({
+      Consistency: () => respond(pb.ConsistencyResponseSchema, { proof }),
+      GetRound: () => respond(pb.RoundSchema, { checkpoint: genesis }),
+      Lookup: () => respond(pb.AnswerSchema, { checkpoint: genesis, proof: emptyProof }),
+    });
+    assert.equal((await client.lookup(certified.stateId)).outcome, "unspent");
+    await client.consistency(0, 1);
+    await assert.rejects(client.lookup(certified.stateId), sdk.UnavailableError);
+    await assert.rejects(client.latest(), sdk.UnavailableError);
+  }));
+
+test("a gateway that is behind a proof does not get it called false", () =>
+  simulated(async () => {
+    const asOf = new sdk.Verifier(network).checkpoint(genesis);
+    const states = [asOf.state(certified.stateId, emptyProof, { maxAgeMs: Infinity })];
+    const client = answering({
+      GetRound: () => respond(pb.RoundSchema, { checkpoint: genesis }),
+      Prove: () => respond(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states }) }),
+    });
+    await assert.rejects(client.refresh(vector("files", "certified").file), sdk.UnavailableError);
+    const bundle = sdk.encodeBundle({ states: [certified] });
+    await assert.rejects(client.refreshBundle(bundle), sdk.UnavailableError);
+  }));
+
+test("in a browser, only the shard's word makes a spend refused", (t) =>
+  simulated(async () => {
+    t.mock.method(globalThis, "fetch", async () => respond(pb.AnswerSchema, refused(pb.Refusal.RATE_LIMITED)));
+    const client = new sdk.Client(network, { gateways: ["http://127.0.0.1:1"], newSpends: true });
+    assert.equal((await client.spend(spend)).outcome, "unknown");
   }));
 
 test("gateways off loopback need TLS", () => {

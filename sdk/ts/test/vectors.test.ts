@@ -6,6 +6,7 @@ import * as sdk from "../src/index.js";
 import { fromHex, InvalidError, toHex } from "../src/index.js";
 import { claimOf } from "../src/verify/file.js";
 import { openState } from "../src/verify/state.js";
+import { ANY_AGE } from "../src/verify/verifier.js";
 import { network, read, type Vector, vector, vectors } from "./vectors.js";
 
 function verifierFor(v: Pick<Vector, "handovers">): sdk.Verifier {
@@ -41,7 +42,7 @@ function checkSpend(v: Vector): void {
 }
 
 function checkFile(v: Vector): void {
-  const found = sdk.verifyProofFile(new sdk.Verifier(network), JSON.stringify(v.file));
+  const found = sdk.verifyProofFile(new sdk.Verifier(network), JSON.stringify(v.file), ANY_AGE);
   if (found.kind === "consistency") assert.deepEqual(consistencyAnswer(found), v.consistency);
   else assert.deepEqual([stateAnswer(found.outcome === "spent" ? found : undefined), found.dead], [v.state, v.dead]);
   assert.deepEqual(sdk.toProofFile(found), v.file);
@@ -53,7 +54,7 @@ const checks: Record<string, (v: Vector) => void> = {
   files: checkFile,
   files_v2: checkFile,
   bundles(v) {
-    const bundle = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle));
+    const bundle = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle), ANY_AGE);
     const states = bundle.states.map((s) => ({
       state_id: s.stateId,
       answer: stateAnswer(s.outcome === "spent" ? s : undefined),
@@ -75,7 +76,7 @@ const checks: Record<string, (v: Vector) => void> = {
     assert.deepEqual(consistencyAnswer(verifierFor(v).consistency(fromHex(v.proof))), v.answer);
   },
   retired(v) {
-    assert.deepEqual(sdk.toProofFile(sdk.verifyProofFile(verifierFor(v), v.file)), v.file);
+    assert.deepEqual(sdk.toProofFile(sdk.verifyProofFile(verifierFor(v), v.file, ANY_AGE)), v.file);
   },
   networks(v) {
     new sdk.Verifier(sdk.parseNetwork(v.file));
@@ -132,10 +133,12 @@ test("no byte of a consistency proof, or of the checkpoint in it, can change", (
 
 test("an altered bundle is invalid, unless it now truly speaks of another state", () => {
   const v = vector("bundles", "two states in one bucket");
-  const original = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle)).states.map((s) => s.stateId);
+  const original = sdk.verifyBundle(verifierFor(v), fromHex(v.bundle), ANY_AGE).states.map((s) => s.stateId);
   for (const bytes of alterations(v.bundle)) {
     try {
-      const others = sdk.verifyBundle(verifierFor(v), bytes).states.filter((s) => !original.includes(s.stateId));
+      const others = sdk
+        .verifyBundle(verifierFor(v), bytes, ANY_AGE)
+        .states.filter((s) => !original.includes(s.stateId));
       assert.deepEqual(
         others.map((s) => s.outcome),
         ["unspent"],
@@ -196,6 +199,26 @@ test("unspent goes stale, and spent does not", () => {
   for (const freshness of [{ minRound: 1000 }, { maxAgeMs: Number.MIN_SAFE_INTEGER }, { maxAgeMs: Number.NaN }]) {
     assert.throws(() => verify("unspent", freshness), sdk.StaleError);
     assert.equal(verify("certified", freshness).kind, "state");
+  }
+});
+
+test("by default, unspent verifies offline for 30 s", (t) => {
+  const { file } = vector("files", "unspent");
+  const verifier = new sdk.Verifier(network);
+  const found = sdk.verifyProofFile(verifier, file, ANY_AGE);
+  assert(found.kind === "state");
+  const bundle = sdk.encodeBundle({ states: [found] });
+  let ageMs = 0;
+  t.mock.method(Date, "now", () => found.asOf.header.time + ageMs);
+  for (const verify of [
+    () => sdk.verifyProofFile(verifier, file),
+    () => sdk.verifyBundle(verifier, bundle),
+    () => found.asOf.state(found.stateId, found.proof),
+  ]) {
+    ageMs = 30_000;
+    verify();
+    ageMs++;
+    assert.throws(verify, sdk.StaleError);
   }
 });
 

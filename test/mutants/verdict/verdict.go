@@ -42,7 +42,7 @@ func (c Case) Verify(network *proof.Network) (err error) {
 	default:
 		var file *proof.File
 		if file, err = proof.ParseFile(c.Input); err == nil {
-			_, err = proof.NewVerifier(network).VerifyFile(file, proof.Freshness{})
+			_, err = proof.NewVerifier(network).VerifyFile(file, proof.Freshness{MaxAge: proof.AnyAge})
 		}
 	}
 	return err

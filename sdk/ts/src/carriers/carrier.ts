@@ -21,6 +21,7 @@ export function streamed(question: Question): Streamed {
 export type Reply = Pick<pb.Answer, "outcome" | "proof" | "checkpoint" | "acceptance"> & {
   readonly failure?: Pick<pb.Failure, "refusal" | "message" | "retryAfterMs" | "cut"> & {
     readonly gatewayBusy?: boolean;
+    readonly notLogged?: boolean;
   };
   readonly pending?: boolean;
 };

@@ -20,6 +20,8 @@ const MAX_SILENT_REVIEWS = 6;
 
 /** One WebSocket to one gateway. It matches answers to tries, and neither verifies nor retries. */
 export class Link {
+  /** The gateway's, when it was opened. */
+  readonly token: string | undefined;
   readonly #gateway: Gateway;
   readonly #socket: Socket;
   /** Settles once the socket is open, with nothing, or with why it did not open. */
@@ -38,6 +40,7 @@ export class Link {
   /** `wanted` says whether to stay open while idle. */
   constructor(gateway: Gateway, wanted: () => boolean) {
     this.#gateway = gateway;
+    this.token = gateway.token;
     this.#pulse = new Pulse(PROBE_AFTER_MS, () => this.#probe());
     this.#socket = gateway.openSocket();
     this.#socket.binaryType = "arraybuffer";

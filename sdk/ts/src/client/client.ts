@@ -7,7 +7,7 @@ import type { ProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import type { Network } from "../verify/network.js";
 import type { Spend } from "../verify/spend.js";
-import { type CertifiedRound, type Consistency, Verifier } from "../verify/verifier.js";
+import { type CertifiedRound, type Consistency, defaultMaxAgeMs, Verifier } from "../verify/verifier.js";
 import { Courier } from "./courier.js";
 import type { CallOptions, LookupOptions, Settings } from "./options.js";
 import { Pending } from "./pending.js";
@@ -35,6 +35,13 @@ export interface ClientOptions {
   readonly maxAgeMs?: number;
   /** Also retries the refusals "overloaded" and "rate limited". */
   readonly retryOverloaded?: boolean;
+  /**
+   * The caller's word that no earlier client has sent any spend that this one is given. Any refusal of all its tries is
+   * then "refused". Otherwise that takes the word of the spend's shard that it has not logged it, and other refusals
+   * are "unknown". Leave it unset in a wallet that sends saved spends again after a restart. In a browser it changes
+   * nothing, as a browser may itself send a request twice.
+   */
+  readonly newSpends?: boolean;
   /** What carries single spends and lookups: by default "auto". */
   readonly calls?: CallCarrier;
   /** Replaces fetch and WebSocket, for a program that needs a tunnel or runs somewhere unusual. */
@@ -49,9 +56,9 @@ export interface ClientOptions {
  * - An answer is taken only from the newest epoch that the client knows. An older round is read only with a history
  *   path to its epoch's handover.
  * - "unspent" and "expired" are never older than maxAgeMs, nor than a round that this client had verified before it
- *   asked. "expired" is also from a round dated after the request began, unless it is `dead`.
- * - A spend is never reported "refused" if one of its tries may have been logged, or another of this client's requests
- *   may have.
+ *   asked. "expired" is also from a round dated when a true deadline could fall, unless it is `dead`.
+ * - A spend is never reported "refused" if one of its tries may have been logged, or another request may have, by
+ *   this client or by one before it.
  * - "accepted", "refused", "unknown" and the deadline behind "expired" cannot be proved, and are the gateway's word.
  */
 export class Client {
@@ -77,8 +84,9 @@ export class Client {
       roundMs,
       patienceMs: 4000 + 2 * roundMs,
       timeoutMs: options.timeoutMs ?? Math.max(15_000, 3 * roundMs),
-      maxAgeMs: options.maxAgeMs ?? Math.max(30_000, 10 * roundMs),
+      maxAgeMs: options.maxAgeMs ?? defaultMaxAgeMs(network),
       retryOverloaded: options.retryOverloaded ?? false,
+      newSpends: options.newSpends === true && platform !== webPlatform,
     };
     this.#trust = new Trust(new Verifier(network));
     this.#platform = platform;
@@ -93,7 +101,7 @@ export class Client {
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);
   }
 
-  /** Replaces the token, as a wallet must before its device token expires. An open stream keeps the one that opened it. */
+  /** Replaces the token, as a wallet must before its device token expires. A stream connects again with it. */
   setToken(token: string): void {
     checkToken(token);
     for (const gateway of this.#gateways) gateway.token = token;

@@ -16,6 +16,7 @@ export interface Settings {
   readonly timeoutMs: number;
   readonly maxAgeMs: number;
   readonly retryOverloaded: boolean;
+  readonly newSpends: boolean;
   /** How long a read of rounds waits for one gateway before it tries the next. */
   readonly patienceMs: number;
 }

@@ -22,9 +22,8 @@ export async function refresh(rounds: Rounds, network: Network, file: Json, opti
       throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
     return toProofFile(now);
   }
-  const [now] = (await rounds.prove([claim.stateId], options)).states;
+  const [now] = (await proveAgain(rounds, [claim], options)).states;
   check(now, "the bundle is empty");
-  requireSameAnswer(claim, now);
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
 }
 
@@ -36,11 +35,14 @@ export async function refreshBundle(
   options: CallOptions,
 ): Promise<Bundle> {
   await rounds.round(undefined, options); // which learns every handover, since the bundle may have left some out
-  const claims = bundleClaims(verifier.copy(), bytes).states;
-  const bundle = await rounds.prove(
-    claims.map((claim) => claim.stateId),
-    options,
-  );
+  return proveAgain(rounds, bundleClaims(verifier.copy(), bytes).states, options);
+}
+
+async function proveAgain(rounds: Rounds, claims: readonly State[], options: CallOptions): Promise<Bundle> {
+  // An earlier round cannot contradict the claims.
+  const minRound = Math.max(...claims.map((c) => (c.outcome === "spent" ? c.round : c.asOf.header.round)));
+  const ids = claims.map((claim) => claim.stateId);
+  const bundle = await rounds.prove(ids, { ...options, minRound });
   for (const [i, now] of bundle.states.entries()) requireSameAnswer(claims[i], now);
   return bundle;
 }
@@ -55,6 +57,6 @@ function requireSameAnswer(was: State | undefined, now: State): void {
 }
 
 function sameAnswer(was: State, now: State): boolean {
-  if (was.outcome === "unspent") return now.outcome === "unspent" && now.asOf.header.round >= was.asOf.header.round;
+  if (was.outcome === "unspent") return now.outcome === "unspent";
   return now.outcome === "spent" && now.payload === was.payload && now.round === was.round;
 }

@@ -31,7 +31,12 @@ export interface CutRound {
   readonly cut: pb.ShardCut[];
 }
 
-type Rules = Pick<Settings, "network" | "maxAgeMs">;
+type Rules = Pick<Settings, "network" | "roundMs" | "maxAgeMs" | "newSpends">;
+
+/** A deadline is ten rounds after the leader's newest, and four of those may have closed before the spend came. */
+const MIN_ROUNDS_TO_DEADLINE = 6;
+/** How far ahead of the true time a round can be dated. */
+const MAX_DATED_AHEAD_MS = 5000;
 
 const REFUSALS: Readonly<Record<number, Refusal>> = {
   [pb.Refusal.INVALID]: "invalid",
@@ -53,6 +58,8 @@ export abstract class Request<T> {
   abstract readonly question: Question;
   /** No earlier round can show that the state is unspent. */
   minRound: number;
+  /** How long before this one the first request began that left the state accepted or unknown. */
+  waitedMs = 0;
   protected readonly rules: Rules;
   /** From the answer that settles the request. */
   protected result: T | undefined;
@@ -147,6 +154,9 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   readonly question: { spend: Spend; untilAccepted: boolean };
   readonly #onAccepted: ((accepted: Accepted) => void) | undefined;
   readonly #beganMs = Date.now();
+  readonly #beganAt = performance.now();
+  /** It is known that no other client has had the spend logged. */
+  #onlyOwn = this.rules.newSpends;
 
   constructor(
     spend: Spend,
@@ -178,6 +188,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       (refusal === "invalid" && verifySpend(this.rules.network, this.spend)) ||
       (refusal === "too late" && this.spend.lastRound === undefined);
     check(!disproved, `the spend is refused as ${refusal}, which it is not`);
+    if (refusal) this.#onlyOwn ||= refusal === "invalid" || reply.failure?.notLogged === true;
     return super.judge(reply, evidence, httpsRoom);
   }
 
@@ -186,7 +197,11 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     if (outcome === "answer" && this.result) return this.result;
     if (outcome === "accepted") return this.#accepted();
     const setback = { ...this.#about(), reason: this.reasonFor(ending), retryAfterMs };
-    if (outcome === "refused" && refusal) return { ...setback, outcome, refusal };
+    if (outcome === "refused" && refusal) {
+      if (this.#onlyOwn) return { ...setback, outcome, refusal };
+      const reason = `${setback.reason} (this request logged nothing, but an earlier one for the same spend may have)`;
+      return { ...setback, outcome: "unknown", reason, refusal };
+    }
     if (outcome === "unknown" && this.wrong) throw this.wrong;
     if (!refusal) return { ...setback, outcome: "unknown" };
     const earlier =
@@ -194,7 +209,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
         ? "request may have got through, and this one"
         : "try may have got through, and the last";
     const reason = `an earlier ${earlier} was refused: ${setback.reason}`;
-    return { ...setback, outcome: "unknown", reason, ...(refusal === "unauthorized" && { refusal }) };
+    return { ...setback, outcome: "unknown", reason, refusal };
   }
 
   protected conclude(reply: Reply, evidence: CertifiedRound | undefined): Verdict {
@@ -216,11 +231,25 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     }
     check(reply.outcome === pb.Outcome.EXPIRED, "the outcome comes with a proof that the state is unspent");
     const dead = isDead(this.spend, state);
-    // The spend may have been sent before, and certified just after that round.
-    if (state.asOf.header.time < this.#beganMs && !dead)
-      return this.#unproven("its proof is dated before this request");
+    const doubt = !dead && this.#doubtExpiry(state.asOf);
+    if (doubt) return this.#unproven(doubt);
     this.result = { ...state, ...this.#about(), outcome: "expired", proven: true, dead };
     return { kind: "answered", finding: "absent" };
+  }
+
+  /**
+   * Why a round in which the state is unspent cannot be the spend's deadline or later. The deadline is the gateway's
+   * word, and the next round may have the spend.
+   */
+  #doubtExpiry({ header }: CertifiedRound): string | undefined {
+    // All are counted from the start, so that setting the clock meanwhile changes nothing.
+    const datedMs = header.time - this.#beganMs;
+    if (datedMs < 0) return "its proof is dated before this request";
+    if (datedMs + this.waitedMs < MIN_ROUNDS_TO_DEADLINE * this.rules.roundMs) {
+      return "its proof is dated before any deadline that this client could have been given";
+    }
+    if (datedMs > performance.now() - this.#beganAt + MAX_DATED_AHEAD_MS) return "this device's clock is behind";
+    return undefined;
   }
 
   /** Never "expired": the cut is certified, but the spend's place in the log is only the gateway's word. */

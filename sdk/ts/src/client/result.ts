@@ -41,7 +41,7 @@ export type Conflict = About & StateProof & Binding & { readonly outcome: "confl
 export type Expired = About &
   StateProof & { readonly outcome: "expired"; readonly dead: boolean; readonly proven: true };
 
-/** By the gateways' word, nothing that this client sent was logged. The signature still stands. */
+/** By the gateways' word, the spend is neither logged nor certified. The signature still stands. */
 export type Refused = About & Setback & { readonly outcome: "refused"; readonly refusal: Refusal };
 
 /** The spend may have been logged. Send the same one again. */
@@ -50,8 +50,8 @@ export type Unknown = About &
     readonly outcome: "unknown";
     /** The gateway says that the spend missed its deadline, but cannot prove it, as while the shard is down. */
     readonly unproven?: true;
-    /** The last try was refused for its token. Get a new one before you send the spend again. */
-    readonly refusal?: "unauthorized";
+    /** Why the last try was refused, if it was. After "unauthorized", get a new token before you send it again. */
+    readonly refusal?: Refusal;
   };
 
 export type SpendResult = Certified | Conflict | Expired | Refused | Unknown;

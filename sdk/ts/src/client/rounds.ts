@@ -5,7 +5,7 @@ import { pause, timedOut, Watchdog, within } from "../time.js";
 import { type Bundle, checkBundleSize, openBundle, unpackBundle } from "../verify/bundle.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import { check } from "../verify/errors.js";
-import type { CertifiedRound, Consistency } from "../verify/verifier.js";
+import { ANY_AGE, type CertifiedRound, type Consistency } from "../verify/verifier.js";
 import { type CallOptions, checkRound, type LookupOptions, type Settings } from "./options.js";
 import { refusalOf } from "./request.js";
 import { BadAnswerError, messageOf, printable, UnavailableError } from "./result.js";
@@ -83,7 +83,7 @@ export class Rounds {
         return this.#trust.withPath(gateway, round, signal);
       }
       this.#trust.verifier.requireCurrent(round);
-      round.requireFresh({ minRound });
+      round.requireFresh({ ...ANY_AGE, minRound });
       return round;
     });
   }
@@ -96,6 +96,7 @@ export class Rounds {
         this.#trust.verifier.claimedConsistency(proof),
       );
       check(got.from.round === from && got.to.header.round === to, "the consistency proof is of other rounds");
+      this.#trust.note(got.to.header);
       return { ...got, to: await this.#trust.withPath(gateway, got.to, signal) };
     });
   }

@@ -32,7 +32,8 @@ export class NotTakenError extends Error {
 /** Many spends and lookups over one WebSocket. It connects when first used, and fails over as single calls do. */
 export class Stream {
   readonly #courier: Courier;
-  readonly #links = new Map<Gateway, Link>();
+  /** One with an earlier token lasts only until its tries have ended. */
+  #links: { gateway: Gateway; link: Link }[] = [];
   readonly #pending = new Pending();
   readonly #maxPending: number;
   #closed = false;
@@ -47,10 +48,11 @@ export class Stream {
     this.#maxPending = options.maxPending ?? DEFAULT_MAX_PENDING;
     const rotation = new Rotation(gateways);
     const stream = (gateway: Gateway, errand: Errand) => {
-      let link = this.#links.get(gateway);
-      if (!link || link.closed) {
-        link = new Link(gateway, () => rotation.at(rotation.current) === gateway);
-        this.#links.set(gateway, link);
+      let link = this.#linkTo(gateway);
+      if (!link) {
+        const added: Link = new Link(gateway, () => this.#linkTo(rotation.at(rotation.current)) === added);
+        this.#links = [{ gateway, link: added }, ...this.#links.filter((other) => !other.link.closed)];
+        link = added;
       }
       return link.open(errand);
     };
@@ -75,7 +77,11 @@ export class Stream {
   close(): void {
     this.#closed = true;
     this.#pending.abort(new Error("the stream was closed"));
-    for (const link of this.#links.values()) link.close();
+    for (const { link } of this.#links) link.close();
+  }
+
+  #linkTo(gateway: Gateway): Link | undefined {
+    return this.#links.find((l) => l.gateway === gateway && !l.link.closed && l.link.token === gateway.token)?.link;
   }
 
   async #take<O extends CallOptions, T>(options: O, work: (options: O) => Promise<T>): Promise<T> {

@@ -31,7 +31,7 @@ export class Trust {
       const round = this.#known.get(key) ?? this.verifier.claimedCheckpoint(checkpoint);
       if (this.#known.size >= MAX_CHECKPOINTS) this.#known.clear();
       this.#known.set(key, round);
-      this.#note(round.header);
+      this.note(round.header);
       return round;
     });
   }
@@ -48,7 +48,7 @@ export class Trust {
   }
 
   /** A later epoch outranks any round number, which retired keys may have made up. */
-  #note({ epoch, round }: Header): void {
+  note({ epoch, round }: Header): void {
     if (epoch < this.#newestEpoch) return;
     this.newest = epoch > this.#newestEpoch ? round : Math.max(this.newest, round);
     this.#newestEpoch = epoch;

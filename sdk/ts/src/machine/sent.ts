@@ -15,6 +15,12 @@ export interface Legacy {
   readonly refused?: boolean;
 }
 
+/** The deadline of a spend that may be logged, or 0, and when it was first sent. */
+interface Promised {
+  readonly deadline: number;
+  readonly since: number;
+}
+
 /**
  * What a client knows across requests: which states have a spend that may have been logged. A gateway's refusal speaks
  * only for one request, so without this a spend could be "accepted", and then "refused" when it is sent again.
@@ -25,27 +31,27 @@ export interface Legacy {
 export class SentSpends {
   /** Counts the requests for each state. */
   readonly #underWay = new Map<Hash, number>();
-  /** The states that were left "accepted" or "unknown", each with its deadline if that is known. */
-  readonly #unsettled = new Map<Hash, number>();
+  /** The states that were left "accepted" or "unknown". */
+  readonly #unsettled = new Map<Hash, Promised>();
   /** Has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared. */
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
 
-  /** Notes a new request. If a spend of the state is under way or unsettled, returns its promised deadline, or 0. */
-  begin({ id, spend }: About): number | undefined {
-    const deadline = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? 0 : undefined);
+  /** Notes a new request. If a spend of the state is under way or unsettled, returns what that was promised. */
+  begin({ id, spend }: About, now: number): Promised | undefined {
+    const earlier = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? { deadline: 0, since: now } : undefined);
     if (spend) this.#count(id, 1);
     // One after the last round is a lie, or was promised to another signature.
-    return deadline && Math.min(deadline, spend?.lastRound ?? Infinity);
+    return earlier && { ...earlier, deadline: Math.min(earlier.deadline, spend?.lastRound ?? Infinity) };
   }
 
   /** Notes that a request has ended. For one that was refused, it reports whether another may have been logged. */
-  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, deadline: number): boolean {
+  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, promised: Promised): boolean {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
     this.#count(id, -1);
-    if (maybeLogged) this.#keepUnsettled(id, deadline);
+    if (maybeLogged) this.#keepUnsettled(id, promised);
     return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
@@ -63,7 +69,7 @@ export class SentSpends {
     if (this.#certified.size > KEPT) this.#certified.delete(oldest);
   }
 
-  #keepUnsettled(id: Hash, deadline: number): void {
+  #keepUnsettled(id: Hash, latest: Promised): void {
     if (this.#unsettled.size === KEPT && !this.#unsettled.has(id)) {
       this.#spilled ??= new Uint8Array(SPILLED_BITS / 8);
       for (const old of this.#unsettled.keys()) {
@@ -72,7 +78,8 @@ export class SentSpends {
       }
       this.#unsettled.clear();
     }
-    this.#unsettled.set(id, Math.max(this.#unsettled.get(id) ?? 0, deadline));
+    const { deadline, since } = this.#unsettled.get(id) ?? latest;
+    this.#unsettled.set(id, { deadline: Math.max(deadline, latest.deadline), since: Math.min(since, latest.since) });
   }
 
   #mayBeLogged(id: Hash, payload: Hash): boolean {

@@ -7,7 +7,14 @@ import { encodeCheckpoint, encodeHandover, readCheckpoint, readHandover } from "
 import { check } from "./errors.js";
 import { MAX_FILE_BYTES } from "./json.js";
 import { goesRight, readBucket } from "./state.js";
-import type { CertifiedRound, Freshness, State, StateProof, Verifier } from "./verifier.js";
+import {
+  ANY_AGE,
+  type CertifiedRound,
+  type Freshness,
+  type State,
+  type StateProof,
+  type Verifier,
+} from "./verifier.js";
 
 export const MAX_BUNDLE_STATES = 64;
 const MAGIC = utf8ToBytes("KSB");
@@ -122,7 +129,7 @@ export function unpackBundle(bytes: Uint8Array): Unpacked {
 }
 
 /** Verifies each state's proof against a round whose votes have been checked. */
-export function openBundle(asOf: CertifiedRound, { states }: Unpacked, freshness: Freshness = {}): Bundle {
+export function openBundle(asOf: CertifiedRound, { states }: Unpacked, freshness: Freshness): Bundle {
   return { kind: "bundle", asOf, states: states.map((s) => asOf.state(s.stateId, s.proof, freshness)) };
 }
 
@@ -130,7 +137,7 @@ export function openBundle(asOf: CertifiedRound, { states }: Unpacked, freshness
 export function bundleClaims(verifier: Verifier, bytes: Uint8Array): Bundle {
   const unpacked = unpackBundle(bytes);
   for (const handover of unpacked.handovers) verifier.learn(handover);
-  return openBundle(verifier.claimedCheckpoint(unpacked.checkpoint), unpacked);
+  return openBundle(verifier.claimedCheckpoint(unpacked.checkpoint), unpacked, ANY_AGE);
 }
 
 /**

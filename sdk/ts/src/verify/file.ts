@@ -2,7 +2,7 @@ import { fromHex, type Hash, parseHash, toHex } from "./bytes.js";
 import { check } from "./errors.js";
 import { type Fields, type Json, list, parseFile } from "./json.js";
 import { encodeSpend, isDead, parseSpend, type Spend, spendVersion, stateId, verifySpend } from "./spend.js";
-import type { Consistency, Freshness, State, StateProof, Verifier } from "./verifier.js";
+import { ANY_AGE, type Consistency, type Freshness, type State, type StateProof, type Verifier } from "./verifier.js";
 
 /** What JSON.stringify turns into a file for `keelstone verify`. It makes no claim of its own. */
 export interface ProofFile {
@@ -79,7 +79,7 @@ function readClaim(verifier: Verifier, f: Fields): Finding {
     return verifier.claimedConsistency(proof);
   }
   const round = verifier.claimedCheckpoint(fromHex(f.checkpoint, "the checkpoint"));
-  const state = round.state(parseHash(f.state_id, "the state ID"), proof);
+  const state = round.state(parseHash(f.state_id, "the state ID"), proof, ANY_AGE);
   const [key, another] = Object.values(SPEND_KEYS).filter((name) => (f[name] ?? null) !== null);
   if (!key) return state;
   const spend = parseSpend(fromHex(f[key], "the spend"));

@@ -21,7 +21,14 @@ import { type Bucket, openState, type PathStep } from "./state.js";
 /** How old "unspent" may be. "Spent" is true for ever. */
 export interface Freshness {
   readonly minRound?: number;
+  /** By default 30 s, or ten rounds if that is longer. Infinity takes any age, for a look at the past. */
   readonly maxAgeMs?: number;
+}
+
+export const ANY_AGE: Freshness = { maxAgeMs: Number.POSITIVE_INFINITY };
+
+export function defaultMaxAgeMs({ roundMs }: Network): number {
+  return Math.max(30_000, 10 * roundMs);
 }
 
 /** A verified state proof. */
@@ -56,6 +63,7 @@ export interface Consistency {
 /** A round whose certificate has been verified. Only a Verifier makes one. */
 class CertifiedRound {
   readonly hash: Hash;
+  readonly #network: Network;
   readonly #checkpoint: Checkpoint;
   readonly #handovers: readonly Handover[];
   readonly header: Header;
@@ -64,7 +72,13 @@ class CertifiedRound {
   /** Leads to the handover that ended this round's epoch, or is empty. With one, a proof never needs a refresh. */
   readonly historyPath: readonly Hash[];
 
-  constructor(checkpoint: Checkpoint, handovers: readonly Handover[], historyPath: readonly Hash[] = []) {
+  constructor(
+    network: Network,
+    checkpoint: Checkpoint,
+    handovers: readonly Handover[],
+    historyPath: readonly Hash[] = [],
+  ) {
+    this.#network = network;
     this.historyPath = historyPath;
     this.#checkpoint = checkpoint;
     this.#handovers = handovers;
@@ -93,13 +107,15 @@ class CertifiedRound {
   }
 
   /** Throws StaleError if this round is too old. A limit that is NaN is never met. */
-  requireFresh({ minRound = 0, maxAgeMs = Number.POSITIVE_INFINITY }: Freshness): void {
+  requireFresh({ minRound = 0, maxAgeMs = defaultMaxAgeMs(this.#network) }: Freshness): void {
     const { round, time } = this.header;
     if (!(round >= minRound)) throw new StaleError(`the answer is as of round ${round}, before round ${minRound}`);
     const age = Date.now() - time;
     if (!(age <= maxAgeMs)) {
       const seconds = Math.round(age / 1000);
-      throw new StaleError(`round ${round} is ${seconds} s old: rounds are paused, or this device's clock is wrong`);
+      throw new StaleError(
+        `round ${round} is ${seconds} s old by this device's clock, too old to show a state unspent`,
+      );
     }
   }
 }
@@ -169,7 +185,7 @@ export class Verifier {
       check(last, `a history path comes without the handover that ended epoch ${header.epoch}`);
       checkDescent(header, last, historyPath);
       const checkpoint = Reader.whole(round.checkpoint, "checkpoint", readCheckpoint);
-      return new CertifiedRound(checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
+      return new CertifiedRound(this.network, checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
     }
     if (!this.needsPath(round)) return round;
     const signers = this.#keysOf(header.epoch).filter((_, seat) => round.signers.includes(seat));
@@ -227,7 +243,7 @@ export class Verifier {
     this.#checkOrigin(header);
     if (header.round === 0) check(!term && !attempt && !votes.length, "the genesis cannot have a certificate");
     else checkVotes(checkpoint, this.#committeeOf(header));
-    return new CertifiedRound(checkpoint, this.#handovers.slice(0, header.epoch));
+    return new CertifiedRound(this.network, checkpoint, this.#handovers.slice(0, header.epoch));
   }
 
   #checkOrigin(header: Header): void {

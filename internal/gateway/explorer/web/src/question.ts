@@ -117,7 +117,8 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
     // A verifier of its own, so that a stranger's file teaches the page's client nothing. It starts from all that the
     // client has learned, since keys may have retired after the network file was written.
     const verify = isBundle(bytes) ? verifyBundle : verifyProofFile;
-    return { kind: "found", finding: verify(client.verifier.copy(), bytes), fileName: file.name };
+    const finding = verify(client.verifier.copy(), bytes, { maxAgeMs: Infinity }); // the page dates each "unspent"
+    return { kind: "found", finding, fileName: file.name };
   } catch (error) {
     if (error instanceof NeedsRefreshError) {
       const advice = "It is shown neither true nor false. Run keelstone refresh on it, or look its state up here.";

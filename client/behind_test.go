@@ -1,0 +1,143 @@
+package client_test
+
+import (
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/gateway"
+	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
+)
+
+// only returns a new client of the first gateway.
+func (w *world) only() *client.Client {
+	c, err := client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[:1], Dial: w.Dial, Timeout: 2 * time.Second})
+	w.must(err)
+	w.t.Cleanup(c.Close)
+	return c
+}
+
+// hearOnly cuts the gateways off from all other nodes.
+func (w *world) hearOnly(names ...string) {
+	w.Do(func() {
+		w.Lose = func(from, to string, _ any) bool { return !slices.Contains(names, from) && !slices.Contains(names, to) }
+	})
+}
+
+func (w *world) isHealthy() bool {
+	response, err := (&http.Client{Transport: &http.Transport{DialContext: w.Dial, DisableKeepAlives: true}}).Get(w.Public().Gateways[0] + "/health")
+	w.must(err)
+	defer response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// No round comes to the gateway. Whether one could be certified without it depends on whom it hears.
+func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
+	for heard, inTouch := range map[string]bool{
+		"aggregator-0-2": false,
+		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1": false,
+		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                   true,
+		"aggregator-0-2 aggregator-0-1":                                        true,
+	} {
+		bubble.Run(t, heard, func(t *testing.T) {
+			w, ctx := newWorld(t, client.Options{}), t.Context()
+			spent, unspent := w.bind(w.SpendIn(0, 127, "spent")), proof.Hash{}
+			w.hearOnly(strings.Fields(heard)...)
+			time.Sleep(2 * time.Second)
+			c := w.only()
+			_, lookupErr := c.Lookup(ctx, unspent, 0)
+			_, _, proveErr := c.Prove(ctx, []proof.Hash{spent, unspent}, 0)
+			_, latestErr := c.Latest(ctx)
+			for _, err := range []error{lookupErr, proveErr, latestErr} {
+				if (err == nil) != inTouch || err != nil && !strings.Contains(err.Error(), "lost touch") {
+					t.Errorf("got %v", err)
+				}
+			}
+			if _, err := c.Round(ctx, 3); strings.Contains(err.Error(), "not certified yet") != inTouch {
+				t.Errorf("a later round: %v", err)
+			}
+			time.Sleep(4 * time.Second)
+			if r, err := c.Lookup(ctx, spent, 0); r.Outcome != client.Spent || w.isHealthy() != inTouch {
+				t.Errorf("a spent state is %v (%v), and healthy is %v", r.Outcome, err, w.isHealthy())
+			}
+		})
+	}
+}
+
+func TestAGatewayThatHasHeardNobodyDeniesNoRound(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.hearOnly()
+		w.Stop(0)
+		w.Start(0, gateway.Config{})
+		_, roundErr := w.only().Round(t.Context(), 1)
+		_, consistencyErr := w.only().Consistency(t.Context(), 0, 1)
+		_, latestErr := w.only().Latest(t.Context())
+		for _, err := range []error{roundErr, consistencyErr, latestErr} {
+			if err == nil || !strings.Contains(err.Error(), "unavailable") {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestAGatewayThatIsBehindAProofDoesNotGetItCalledFalse(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		spend := w.Spend("voucher", "bob")
+		before, err := w.client.Lookup(ctx, spend.StateID(), 0)
+		w.must(err)
+		w.Do(func() { // the first gateway's replicas stay at that round
+			w.Lose = func(_, to string, m any) bool {
+				switch m := m.(type) {
+				case *wire.Status:
+					if to == "gateway-0" {
+						m.Round = before.AsOfRound
+					}
+					return false
+				case *wire.Answers:
+					if a, _, _ := wire.NextAnswer(m.Data); to == "gateway-0" {
+						m.Checkpoint, m.Data = before.Checkpoint, wire.AppendAnswer(nil, a.Tag, wire.Proof, before.Proof)
+					}
+					return false
+				}
+				return to == "gateway-0"
+			}
+		})
+		w.client, err = client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[1:], Dial: w.Dial})
+		w.must(err)
+		bundle, _, err := w.client.Prove(ctx, []proof.Hash{w.bind(spend)}, 0)
+		w.must(err)
+		_, fileErr := w.only().Refresh(ctx, w.client.Verifier().StateFile(bundle.Checkpoint, spend.StateID(), bundle.States[0].Proof, nil))
+		_, bundleErr := w.only().RefreshBundle(ctx, bundle)
+		for _, err := range []error{fileErr, bundleErr} {
+			if err == nil || errors.Is(err, client.ErrAnswerDiffers) {
+				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+func TestByDefaultUnspentVerifiesOfflineForThirtySeconds(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		bundle, _, err := w.client.Prove(t.Context(), []proof.Hash{{1}}, 0)
+		w.must(err)
+		v := proof.NewVerifier(w.Public())
+		file := v.StateFile(bundle.Checkpoint, proof.Hash{1}, bundle.States[0].Proof, nil)
+		for age, want := range map[time.Duration]error{30 * time.Second: nil, 31 * time.Second: proof.ErrStale} {
+			fresh := proof.Freshness{Now: time.UnixMilli(bundle.Checkpoint.Time).Add(age)}
+			_, fileErr := v.VerifyFile(file, fresh)
+			_, bundleErr := v.VerifyBundle(bundle, fresh)
+			if !errors.Is(fileErr, want) || !errors.Is(bundleErr, want) {
+				t.Errorf("after %v: %v, and %v", age, fileErr, bundleErr)
+			}
+		}
+	})
+}

@@ -1,0 +1,25 @@
+# A wallet whose clock was behind heard *expired* of a certified spend
+
+**Found by** the tester of the clients' known limits, a model. The manual had admitted it.
+
+**How it showed.** With a clock 15 s behind, a mock gateway passed off a proof from just before the spend was certified as its expiry.
+
+**Cause.** The proof had to be dated after the request began, by the device's clock. The SDKs trusted that clock even when the proof
+itself, dated 12 s in its future, showed it to be wrong.
+
+**Fix.** No round is dated over 5 s ahead. One that seems to be shows that the clock is behind, and the outcome is *unknown*, marked
+unproven. Time since the request began is counted on the monotonic clock, so setting the clock meanwhile changes nothing. With
+[the bound on deadlines](bug-lying-gateway-makes-up-a-deadline.md), a clock that is under six rounds behind gives a liar nothing from
+before the request.
+
+**Test.** `TestOnlyARoundThatCouldBeTheDeadlineShowsAnExpiry`, and its TypeScript twin. It replaces a test that required *expired*
+from a clock that was a minute behind.
+
+**Cost.** A device whose clock is over about 5 s behind hears *unknown*, marked unproven, of a true expiry.
+
+## What remains
+
+This is only part of a fix. With a clock over six rounds behind, a liar can choose a proof whose date suits that clock, or wait until
+the one that it has does. For a clock 15 s behind, that wait is about 8 s. No check by the client alone can stop it: every byte and
+every reading of its clocks is the same as for a right clock and a true expiry 15 s earlier. It needs something that the client chose
+and certifiers signed, such as a nonce that five seats sign with their newest round. That is a new protocol, and was not tried.
