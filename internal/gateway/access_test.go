@@ -110,6 +110,7 @@ func TestTokensChangeWhileRunning(t *testing.T) {
 		want("with a damaged file", "Spend", secret, body, "OUTCOME_ACCEPTED")
 		os.Remove(path)
 		want("with the file gone", "Spend", "", body, "REFUSAL_UNAUTHORIZED")
+		want("with the file gone, and a token", "Spend", secret, body, "REFUSAL_UNAUTHORIZED")
 
 		term := openTerminal(t, n, secret)
 		if err := os.WriteFile(path, stored, 0o600); err != nil {

@@ -244,8 +244,8 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 			}
 		}
 		if tick%int(time.Second/reads.StatusEvery) == 0 {
-			g.streams.CloseStuck()
 			g.reloadFiles()
+			g.streams.Sweep()
 			g.saveHandovers()
 		}
 		select {
@@ -257,7 +257,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 
 func (g *Gateway) reloadFiles() {
 	if err := g.access.Reload(); err != nil {
-		g.config.Log.Error("keeping the previous tokens, and taking no spends without one", "error", err)
+		g.config.Log.Error("taking no spends without a token, and none at all if the tokens file has gone", "error", err)
 	}
 	if g.keyPair != nil {
 		if err := g.keyPair.Reload(time.Now()); err != nil {

@@ -29,9 +29,6 @@ func (c *Caller) AdmitLookups(n int, findRoom func() *pb.Failure) *pb.Failure {
 	if l.own.rate == nil && !l.revoked {
 		return findRoom()
 	}
-	if lapsed := c.device.lapsed(now); lapsed != nil {
-		return c.refuseN(lapsed, n)
-	}
 	if l.revoked {
 		return c.refuseN(l.unauthorized, n)
 	}

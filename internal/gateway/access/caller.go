@@ -60,16 +60,13 @@ func (c *Caller) Anonymous() bool { return c.anonymous }
 // Device reports whether the caller is one of a maker's devices.
 func (c *Caller) Device() bool { return c.device != nil }
 
-// Admit counts one request, or says why it is refused.
+// Admit counts one request, or says why it is refused. On a stream, [StreamToken.Check] comes first.
 func (c *Caller) Admit(spend bool) *pb.Failure {
 	l := c.limits.Load()
 	if l.own.rate == nil && !l.revoked {
 		return nil
 	}
 	now := time.Now()
-	if lapsed := c.device.lapsed(now); lapsed != nil {
-		return c.Refuse(lapsed)
-	}
 	// Its own limits come first, so that a flood does not use up what is shared.
 	switch {
 	case l.revoked || (spend && !l.maySpend()):

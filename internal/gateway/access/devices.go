@@ -99,11 +99,8 @@ type grant struct {
 	expires time.Time
 }
 
-// lapsed says why a device's token no longer counts, or returns nil. d may be nil.
+// lapsed says why the last token that a device showed no longer counts, or returns nil.
 func (d *device) lapsed(now time.Time) *pb.Failure {
-	if d == nil {
-		return nil
-	}
 	return d.maker.terms.Load().judge(d.id, d.grant.Load(), now)
 }
 

@@ -220,11 +220,11 @@ func TestAnOpenStreamLosesItsDeviceWithItsToken(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			g, token := gateWith(t, Maker{}), mint("phone")
-			c, _ := g.Identify(token, netip.Addr{})
-			if c.Admit(true) != nil || end(g.file.path) != nil || g.Reload() != nil {
+			stream := g.open(token)
+			if stream.spend() != nil || end(g.file.path) != nil || g.Reload() != nil {
 				t.Fatal("it was not admitted, or the change failed")
 			}
-			if open, anew := c.Admit(false), g.spend(token); open != want || anew != want {
+			if open, anew := stream.spend(), g.spend(token); open != want || anew != want {
 				t.Errorf("got %v and %v, want %v", open, anew, want)
 			}
 		})
@@ -310,16 +310,16 @@ func processorTime() time.Duration {
 func TestANewTokenRevivesNoStreamAndRefillsNoLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		g := gateWith(t, Maker{DeviceQuota: 2})
-		thief, _ := g.Identify(mint("phone"), netip.Addr{})
+		thief := g.open(mint("phone"))
 		changeKey := func(m *Maker) { m.Keys = []proof.PublicKey{publicOf(strangersKey)} }
-		if thief.Admit(true) != nil || EditMaker(g.file.path, "acme", changeKey) != nil || g.Reload() != nil {
+		if thief.spend() != nil || EditMaker(g.file.path, "acme", changeKey) != nil || g.Reload() != nil {
 			t.Fatal("it was not admitted, or the change failed")
 		}
 		renewed := MintDeviceToken(strangersKey, network, "phone", time.Now().Add(time.Hour))
 		if second, third := g.spend(renewed), g.spend(renewed); second != nil || third != overQuota {
 			t.Errorf("with a quota of two, the second and third spends got %v and %v", second, third)
 		}
-		if why := thief.Admit(false); why != unknownMaker {
+		if why := thief.spend(); why != unknownMaker {
 			t.Errorf("the stream of the old key's token got %v", why)
 		}
 	})

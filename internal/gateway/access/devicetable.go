@@ -63,7 +63,7 @@ func (r *deviceRow) find(name deviceName, tag uint32) *Caller {
 }
 
 // add returns the newcomer, or the same device if another request has just added it.
-// One whose token has lapsed hands its limits to the newcomer, so that its open streams stay lapsed.
+// One whose token has lapsed hands its limits to the newcomer, but not its count of streams, which may be a thief's.
 func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
 	row, tag := t.row(newcomer.device.deviceName)
 	row.mu.Lock()

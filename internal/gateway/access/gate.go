@@ -7,8 +7,10 @@
 package access
 
 import (
+	"errors"
 	"fmt"
 	"hash/maphash"
+	"io/fs"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -48,6 +50,7 @@ type Gate struct {
 	file                                     watchedFile // belongs to Reload
 	devices                                  deviceTable
 	checker                                  checker
+	version                                  atomic.Uint64 // counts the policies that have been applied
 
 	mu     sync.RWMutex
 	public bool // it listens off loopback
@@ -99,9 +102,9 @@ func (g *Gate) HasFile() bool {
 // isOpen reports whether anyone may do anything. The caller holds mu.
 func (g *Gate) isOpen() bool { return g.policy.Open && !g.public }
 
-// Reload is called from one goroutine at a time. If the file has gone or is
-// broken, callers without a token can no longer spend. The tokens and makers already
-// read stay, or a file caught in the middle of a copy would stop every shop.
+// Reload is called from one goroutine at a time. If the file has gone, nobody can
+// spend. If it is broken, the tokens and makers already read stay, or a file caught
+// in the middle of a copy would stop every shop.
 func (g *Gate) Reload() error {
 	changed, err := g.file.refresh()
 	if !changed && err == nil {
@@ -115,6 +118,9 @@ func (g *Gate) Reload() error {
 	defer g.mu.Unlock()
 	if err != nil {
 		g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
+		if errors.Is(err, fs.ErrNotExist) {
+			g.policy.Tokens, g.policy.Makers = nil, nil
+		}
 		g.apply()
 		return fmt.Errorf("%s: %w", g.file.path, err)
 	}
@@ -125,6 +131,7 @@ func (g *Gate) Reload() error {
 
 // apply gives every caller its limits under the present policy. The caller holds mu.
 func (g *Gate) apply() {
+	defer g.version.Add(1)
 	tokens := map[proof.Hash]*Caller{}
 	for _, t := range g.policy.Tokens {
 		c := g.tokens[t.Hash]

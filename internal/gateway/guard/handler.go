@@ -47,6 +47,8 @@ const (
 // Call is what a handler knows of its HTTP request.
 type Call struct {
 	Caller *access.Caller
+	// Stream is set for a call that lasts as long as its connection.
+	Stream *access.StreamToken
 	// badToken is why its token was refused, if it was.
 	badToken *pb.Failure
 	Conn     *conns.Conn

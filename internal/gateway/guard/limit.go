@@ -33,6 +33,7 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 			opened := gate.OpenStream(v.Caller)
 			if opened {
 				defer gate.CloseStream(v.Caller)
+				v.Stream = gate.Keep(tokenOf(r), v.Conn.ClientOf(r), v.Caller)
 				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
 				err = errors.Join(v.Control.SetReadDeadline(time.Time{}), v.Control.SetWriteDeadline(time.Time{}))
 			} else {
@@ -75,6 +76,20 @@ func (v *Call) check(r *http.Request, kind Kind) error {
 	}
 	if kind == Auditing {
 		return v.Caller.MayAudit()
+	}
+	return nil
+}
+
+// ErrOutdated ends a stream whose client would be better served by a new one.
+var ErrOutdated = connect.NewError(connect.CodeUnavailable, errors.New("the caller's token or rights have changed; open the stream again"))
+
+// CheckStream returns the error that ends a stream of answers, or nil if it may go on.
+func (v *Call) CheckStream() error {
+	switch why, outdated := v.Stream.Check(); {
+	case outdated:
+		return ErrOutdated
+	case why != nil:
+		return connect.NewError(connect.CodeUnauthenticated, errors.New(why.Message))
 	}
 	return nil
 }

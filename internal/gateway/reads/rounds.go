@@ -98,6 +98,9 @@ func (s *Service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, str
 		if ctx.Err() != nil {
 			return connect.NewError(connect.CodeUnavailable, guard.ErrCutOff)
 		}
+		if err := guard.CallOf(ctx).CheckStream(); err != nil {
+			return err
+		}
 		rounds, err := s.rounds(ctx, next, int(min(newest-next+1, wire.MaxRounds)))
 		if err != nil {
 			return err

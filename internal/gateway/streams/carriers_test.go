@@ -44,7 +44,7 @@ func TestAWriteThatOutlivesTheCutOffIsEnded(t *testing.T) {
 			}
 			return
 		case <-time.After(10 * time.Millisecond):
-			s.close() // as CloseStuck does
+			s.close() // as Sweep does
 		}
 	}
 	t.Fatal("the stream's writer is blocked for good")

@@ -56,7 +56,7 @@ func FuzzExchange(f *testing.F) {
 	if err != nil {
 		f.Fatal(err)
 	}
-	from := accesstest.Caller(f, access.Token{Rate: 1e7})
+	from := accesstest.StreamToken(f, access.Token{Rate: 1e7})
 	exchange := func(t *testing.T, message, answers []byte) {
 		in := intake.New(intake.Config{View: known, RoundLength: rounds.Network.RoundLength, Cores: 1})
 		go in.Run(t.Context())

@@ -31,6 +31,7 @@ type carrier interface {
 // session is one Exchange stream.
 type session struct {
 	*outbox
+	token        *access.StreamToken
 	carrier      carrier
 	intake       *intake.Intake
 	briefHold    time.Duration // how long a refusal waits for company
@@ -42,9 +43,9 @@ type session struct {
 
 var errFlooding = errors.New(access.Flooding.Message)
 
-func (all *Service) newSession(c carrier, from *access.Caller) *session {
-	out := newOutbox(c.abort, &all.backlog, from)
-	return &session{outbox: out, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
+func (all *Service) newSession(c carrier, token *access.StreamToken) *session {
+	out := newOutbox(c.abort, &all.backlog, token.Caller)
+	return &session{outbox: out, token: token, carrier: c, intake: all.intake, briefHold: all.briefHold, probes: newProbeLimiter()}
 }
 
 // newProbeLimiter allows far more signs of life than a client has use for. They
@@ -53,8 +54,8 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
-func (all *Service) exchange(c carrier, from *access.Caller) error {
-	s := all.newSession(c, from)
+func (all *Service) exchange(c carrier, token *access.StreamToken) error {
+	s := all.newSession(c, token)
 	defer s.retire()
 	added := all.add(s)
 	if !added {
@@ -106,6 +107,10 @@ func (s *session) read() error {
 
 // admitAll admits or refuses each request of a message, and counts them.
 func (s *session) admitAll(message pb.Batch) (requests int, err error) {
+	lapsed, outdated := s.token.Check()
+	if outdated {
+		return 0, guard.ErrOutdated
+	}
 	now := clock.Now()
 	wait := s.drain.wait(now, s.toSend())
 	var r pb.StreamRequest
@@ -122,7 +127,7 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 		if err != nil {
 			return requests, &malformedError{fmt.Errorf("not an ExchangeRequest: %w", err)}
 		}
-		why := s.admit(&r, now, wait)
+		why := s.admit(&r, lapsed, now, wait)
 		if why != nil {
 			intake.CountRefusal(why, len(r.StateId) > 0)
 			s.Deliver(r.Tag, dispatch.Refused(why), now, s.briefHold)
@@ -134,9 +139,12 @@ func (s *session) admitAll(message pb.Batch) (requests int, err error) {
 	return requests, nil
 }
 
-// admit passes a request to the dispatcher, or says why not.
-func (s *session) admit(r *pb.StreamRequest, now clock.Instant, wait time.Duration) *pb.Failure {
+// admit passes a request to the dispatcher, or says why not. lapsed is why the stream's token no longer counts, if so.
+func (s *session) admit(r *pb.StreamRequest, lapsed *pb.Failure, now clock.Instant, wait time.Duration) *pb.Failure {
 	owed := s.expect(now)
+	if lapsed != nil {
+		return s.caller.Refuse(lapsed)
+	}
 	o := dispatch.Order{Lookup: len(r.StateId) > 0, ClientTag: r.Tag, Born: now}
 	if why := s.caller.Admit(!o.Lookup); why != nil {
 		return why

@@ -79,15 +79,17 @@ func (all *Service) remove(s *session) {
 	all.running.Done()
 }
 
-// CloseStuck cuts off clients that have stopped reading. One sweep a second is
-// cheaper than a deadline on every write.
-func (all *Service) CloseStuck() {
+// Sweep cuts off clients that have stopped reading, and ends outdated streams before they
+// are next used. One sweep a second is cheaper than a deadline on every write.
+func (all *Service) Sweep() {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	now := clock.Now()
 	for s := range all.open {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
+			s.close()
+		} else if _, outdated := s.token.Check(); outdated {
 			s.close()
 		}
 	}

@@ -13,7 +13,10 @@ import (
 )
 
 // Caller returns the caller that has a token with these limits.
-func Caller(t testing.TB, token access.Token) *access.Caller {
+func Caller(t testing.TB, token access.Token) *access.Caller { return StreamToken(t, token).Caller }
+
+// StreamToken returns a token with these limits, as a stream keeps it.
+func StreamToken(t testing.TB, token access.Token) *access.StreamToken {
 	path := filepath.Join(t.TempDir(), "tokens.json")
 	token.Name = "caller"
 	secret, addErr := access.AddToken(path, token)
@@ -22,5 +25,5 @@ func Caller(t testing.TB, token access.Token) *access.Caller {
 		t.Fatal(addErr, err)
 	}
 	from, _ := gate.Identify(secret, netip.Addr{})
-	return from
+	return gate.Keep(secret, netip.Addr{}, from)
 }
