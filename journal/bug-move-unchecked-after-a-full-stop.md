@@ -14,6 +14,6 @@
 
 **A first idea that was wrong.** I meant to make a rotation wait for five *running* certifiers too. But a thief's roster can name nodes or an archive that never answer, and so hold every certifier at its start, and only the rotation removes that roster. So a rotation takes stored rounds. It can still miss a restart if three of the five certifiers are on old disks and no replica answers.
 
-**Tests.** `TestChangesAreCheckedWhileNodesWaitAfterAFullStop`, `TestARotationWaitsForFiveCertifiersRounds` and `TestAStrangerIsKeptUntilItIsKnownWhatItHolds`. Each failed with the old rule put back.
+**Tests.** `TestChangesAreCheckedWhileNodesWaitAfterAFullStop`, `TestARotationWaitsForFiveCertifiersRounds` and `TestNothingIsConcludedFromNodesThatDidNotAnswer`. Each failed with the old rule put back.
 
 **Cost.** No `split`, and no `move` of an unborn replica, while fewer than five certifiers run.

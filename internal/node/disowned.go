@@ -14,8 +14,9 @@ import (
 // has the old key, which a thief may hold. No message can give it the new one. But the
 // certifiers can tell it that the old one is gone, and it then keeps the roster that it has.
 //
-// It asks only as it starts. A thief's replica that runs through a rotation must go on
-// taking the old key's rosters, by which the operator's replicas get to copy from it.
+// It asks as it starts, and hears the same in later gossip, as after its link was cut. It still takes
+// a roster that says just what theirs do: that is how a thief's replica gets to know the
+// operator's, which must copy from it.
 
 // enoughToDisown is enough certifiers to include an honest one.
 const enoughToDisown = roster.Seats - proof.Quorum + 1
@@ -54,17 +55,19 @@ func (r *rosters) canvass(ctx context.Context) {
 // disowns reports whether a roster that the folder's operator key did not sign calls that key a former one.
 func disowns(signed []byte, f *config.Folder) bool {
 	_, err := f.OpenRoster(signed)
-	return err != nil && roster.Disowns(signed, f.OperatorKey[:])
+	return err != nil && roster.Unverified(signed).Disowns(f.OperatorKey[:])
 }
 
-// checkKeyStands reports why the operator's key cannot be obeyed now. adopting must be held.
-func (r *rosters) checkKeyStands() error {
+// checkKeyStands reports why the operator's key cannot be obeyed in a roster. adopting must be held.
+func (r *rosters) checkKeyStands(next *roster.Roster) error {
 	select {
 	case <-r.canvassed:
 	default:
 		return errNotCanvassed
 	}
-	if r.disowned == r.folder.OperatorKey {
+	key := r.folder.OperatorKey
+	disowned := r.disowned == key || r.refused.threeHold(func(theirs *roster.Roster) bool { return theirs.Disowns(key[:]) })
+	if disowned && !r.refused.threeHold(next.SaysSameAs) {
 		return errDisowned
 	}
 	return nil

@@ -11,7 +11,7 @@ import (
 
 var errUnstored = errors.New("it cannot be stored")
 
-// refusedRosters tells whether the network has gained nodes that this one cannot learn of, as
+// refusedRosters tells whether the network has nodes or an archive that this one cannot learn of, as
 // when it has missed a rotation or its folder's disk is full. It is then outdated: it is not ready,
 // and gives up the lead. One roster that the operator signed shows that. One that the node
 // cannot verify counts only from three certifiers, of whom one is honest.
@@ -33,7 +33,7 @@ func (r refusal) outdates(mine *roster.Roster) bool {
 }
 
 func (r refusal) String() string {
-	return fmt.Sprintf("it cannot take roster version %d, which has new nodes: %v", r.roster.Version, r.err)
+	return fmt.Sprintf("it cannot take roster version %d, which has new nodes or another archive: %v", r.roster.Version, r.err)
 }
 
 // note takes the result of an offer, after which the node's own roster is mine.
@@ -63,6 +63,19 @@ func (r *refusedRosters) note(from roster.Node, signed []byte, err error, mine *
 		verdict = r.unstored.String()
 	}
 	r.verdict.Store(&verdict)
+}
+
+// threeHold reports whether three certifiers hold refused rosters that pass a test.
+func (r *refusedRosters) threeHold(such func(*roster.Roster) bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	seats := 0
+	for _, refused := range r.bySeat {
+		if refused.err != nil && such(refused.roster) {
+			seats++
+		}
+	}
+	return seats >= enoughToDisown
 }
 
 // any reports whether some certifier's roster was refused.

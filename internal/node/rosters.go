@@ -107,7 +107,7 @@ func (r *rosters) adopt(signed []byte) error {
 			return err
 		}
 	}
-	if err := r.checkKeyStands(); err != nil {
+	if err := r.checkKeyStands(next); err != nil {
 		return err
 	}
 	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {

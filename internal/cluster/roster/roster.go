@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"fmt"
+	"reflect"
 	"slices"
 	"strconv"
 	"strings"
@@ -195,9 +196,16 @@ func (r *Roster) Node(name string) (Node, bool) {
 	return Node{}, false
 }
 
-// Covers reports whether r lists every server of other, with the same key.
+// Covers reports whether a node with r can do its work among nodes with other: r lists
+// every server of that, with the same key, and names the same archive.
 func (r *Roster) Covers(other *Roster) bool {
-	return !slices.ContainsFunc(other.Servers(), func(n Node) bool { return !r.Lists(n.Name, n.Key) })
+	return r.Archive == other.Archive && !slices.ContainsFunc(other.Servers(), func(n Node) bool { return !r.Lists(n.Name, n.Key) })
+}
+
+// SaysSameAs reports whether two rosters differ in nothing but their versions and the operator's key.
+func (r *Roster) SaysSameAs(other *Roster) bool {
+	sameServers := reflect.DeepEqual(r.Servers(), other.Servers())
+	return sameServers && r.Archive == other.Archive && slices.Equal(r.Splits, other.Splits) && slices.Equal(r.Restarts, other.Restarts)
 }
 
 // ByKey finds the node whose present key this is.

@@ -83,9 +83,9 @@ func Unverified(signed []byte) *Roster {
 	return &file.Roster
 }
 
-// Disowns reports whether an unverified roster says that an operator's key has been replaced.
-func Disowns(signed []byte, operator ed25519.PublicKey) bool {
-	n, _ := Unverified(signed).Node(OperatorName)
+// Disowns reports whether the roster says that an operator's key has been replaced.
+func (r *Roster) Disowns(operator ed25519.PublicKey) bool {
+	n, _ := r.Node(OperatorName)
 	return n.Had(operator) && !n.Key.Equal(operator)
 }
 

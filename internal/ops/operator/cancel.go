@@ -147,7 +147,16 @@ func (o *Operator) bringBack(ctx context.Context, n, leaving roster.Node) error 
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	needed, rotated := o.Path(config.RosterFile), len(o.Trust.FormerKeys) > 0
+	if rotated { // perhaps since it was shut out
+		needed += " and " + o.Path(config.TrustFile)
+	}
 	if retired := o.retiredFolderOf(n); config.Exists(retired) {
+		if rotated {
+			if err := config.WriteJSON(config.PathIn(retired, config.TrustFile), o.Trust); err != nil {
+				return err
+			}
+		}
 		if err := config.WriteFile(config.PathIn(retired, config.RosterFile), o.SignedRoster, 0o644); err != nil {
 			return err
 		}
@@ -158,7 +167,7 @@ func (o *Operator) bringBack(ctx context.Context, n, leaving roster.Node) error 
 	}
 	if o.Spread() || !config.Exists(o.FolderOf(n)) {
 		o.Say(fmt.Sprintf("copy %s into the folder that %s ran in on %s, keep the rest of that folder, and start it again",
-			o.Path(config.RosterFile), n.Name, setup.HostOf(n)))
+			needed, n.Name, setup.HostOf(n)))
 	} else {
 		o.Say(fmt.Sprintf("%s is back, and `keelstone up` starts it by itself (or use `keelstone node`)", o.FolderOf(n)))
 	}

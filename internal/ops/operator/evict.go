@@ -20,20 +20,17 @@ import (
 // one at a time, as in a Move, while the operator's own copy from them. They obey only
 // the old key, so each roster is signed with that too, and shown to them alone.
 
-// strangerPatience is how long a stranger's replicas may be unready before nothing more is expected of them.
-const strangerPatience = 15 * time.Second
-
 type eviction struct {
 	*Operator
 	force        bool
 	formerKey    ed25519.PrivateKey
 	asFormer     *transport.Transport
-	usefulUntil  map[uint16]time.Time // by shard
+	lastHeard    map[string]time.Time // or first asked, by stranger
 	reclaimedAny map[uint16]bool
 }
 
 func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
-	e := &eviction{Operator: o, force: force, usefulUntil: map[uint16]time.Time{}, reclaimedAny: map[uint16]bool{}}
+	e := &eviction{Operator: o, force: force, lastHeard: map[string]time.Time{}, reclaimedAny: map[uint16]bool{}}
 	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(rotationDir, formerKeyFile)))
 	if err != nil {
 		return err
@@ -99,15 +96,19 @@ func (s *Survey) caughtUp(group []roster.Node) bool {
 	return !slices.ContainsFunc(group, func(n roster.Node) bool { return !s.Ready[n.Name] && !s.down[n.Name] })
 }
 
-// evict gives a stranger's name back to the operator's replica, or to a new one.
+// evict gives the name of a stranger, or of another in its shard, back to the operator's replica, or to a new one.
 func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
-	strangers := strangersIn(e.Roster.Replicas(stranger.Shard), own)
 	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold (--force shuts those out anyway)", stranger.Shard)
-	if err := e.await(ctx, what, func(s *Survey) bool { return e.force || e.canSpare(ctx, s, strangers, own) }); err != nil {
+	err := e.await(ctx, what, func(s *Survey) (mayGo bool) {
+		stranger, mayGo = e.choose(ctx, s, stranger.Shard, own)
+		return mayGo
+	})
+	if err != nil {
 		return err
 	}
 	d := e.newDraft("evict " + stranger.Name)
-	if mine, listed := own.Node(stranger.Name); listed {
+	mine, listed := own.Node(stranger.Name)
+	if listed {
 		d.roster.Reinstate(mine)
 	} else if err := planSuccessor(d, stranger, own); err != nil {
 		return err
@@ -129,34 +130,30 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 		return err
 	}
 	e.Say(stranger.Name + " is yours again")
-	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool { return s.Current[stranger.Name] })
+	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool {
+		return s.Current[stranger.Name] || listed && e.force // whose machine may be gone
+	})
 }
 
-// canSpare reports whether a shard can lose one of these strangers, and no spend that could have been kept.
-func (e *eviction) canSpare(ctx context.Context, s *Survey, strangers []roster.Node, own *roster.Roster) bool {
-	shard := strangers[0].Shard
-	if s.unborn(shard) {
-		return true
-	}
-	replicas := e.Roster.Replicas(shard)
-	// Whoever takes the name of a shard's only replica has had nobody to copy from.
-	neverServed := len(replicas) == 1
-	if !s.RoundIsKnown() && !neverServed {
-		return false // no replica can be ready yet, so their time has not begun to run
-	}
-	mine := slices.DeleteFunc(slices.Clone(replicas), func(n roster.Node) bool { return !own.Lists(n.Name, n.Key) })
-	if _, begun := e.usefulUntil[shard]; !begun {
-		e.usefulUntil[shard] = time.Now().Add(strangerPatience)
-	}
-	for _, n := range strangers {
-		if e.tell(ctx, n) {
-			e.usefulUntil[shard] = time.Now().Add(strangerPatience)
+// choose returns which of a shard's strangers goes next, and whether it may go now.
+func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
+	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, own: own}
+	state.strangers = strangersIn(state.replicas, own)
+	for _, n := range state.replicas {
+		if s.Current[n.Name] { // a stranger may have been given the new key too
+			state.standing[n.Name] = standingOf(s.Ready[n.Name])
 		}
 	}
-	if !s.caughtUp(mine) && time.Now().Before(e.usefulUntil[shard]) {
-		return false
+	for _, n := range state.strangers {
+		if !s.Current[n.Name] {
+			state.standing[n.Name] = e.tell(ctx, n)
+		}
+		if _, asked := e.lastHeard[n.Name]; !asked || state.standing[n.Name] != silent {
+			e.lastHeard[n.Name] = time.Now()
+		}
 	}
-	return len(strangers) > 1 || s.countReady(replicas, "") > 0 || neverServed
+	next := state.next()
+	return next, e.force || s.unborn(shard) || state.canSpare(next, time.Since(e.lastHeard[next.Name]))
 }
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.
@@ -199,18 +196,18 @@ func planSuccessor(d *draft, stranger roster.Node, own *roster.Roster) error {
 	return err
 }
 
-// tell shows a stranger the roster under the old key, and reports whether it has taken that and is ready.
-func (e *eviction) tell(ctx context.Context, stranger roster.Node) bool {
+// tell shows a stranger the roster under the old key, and returns how it stands. It is ready only if it has taken that.
+func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 	reply, err := gossip.Call(ctx, e.asFormer, stranger, e.SignedRoster)
 	if err != nil {
-		return false
+		return silent
 	}
 	theirs, _, err := e.OpenAnyRoster(reply.Roster)
 	if err != nil {
-		return false
+		return running
 	}
 	if theirs.Covers(e.Roster) {
-		return reply.Ready
+		return standingOf(reply.Ready)
 	}
 	offer, operator := e.Roster.Next(), roster.NewNode(roster.Operator, 0, 0)
 	operator.Key = e.formerKey.Public().(ed25519.PublicKey)
@@ -218,8 +215,8 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) bool {
 	offer.Version = theirs.Version + 1
 	signed, err := offer.Sign(e.Network.ID, e.formerKey)
 	if err != nil {
-		return false
+		return running
 	}
 	reply, err = gossip.Call(ctx, e.asFormer, stranger, signed)
-	return err == nil && bytes.Equal(reply.Roster, signed) && reply.Ready
+	return standingOf(err == nil && bytes.Equal(reply.Roster, signed) && reply.Ready)
 }

@@ -190,7 +190,7 @@ func (f *findings) usurper(name string) (roster.Node, bool) {
 }
 
 // awaited says what the new key's first roster must wait for, if anything. excused
-// picks the nodes that it can do without, though they run and still obey the old key.
+// picks the nodes that it can do without, though they still obey the old key or a stranger has their name.
 func (f *findings) awaited(excused func(roster.Node) bool) string {
 	var deaf, ousted []string
 	for _, n := range f.own.Servers() {
@@ -200,7 +200,7 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case usurped && n.Seat() < 0:
+		case usurped && n.Seat() < 0 && !excused(n):
 			ousted = append(ousted, n.Name)
 		}
 	}
@@ -212,7 +212,7 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 	case f.bearers < proof.Quorum:
 		return "five certifiers to give their newest round"
 	case len(ousted) > 0:
-		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you)",
+		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you, or --force, if that folder is lost)",
 			strings.Join(ousted, ", "), config.TrustFile)
 	}
 	return ""

@@ -3,7 +3,6 @@ package operator
 import (
 	"testing"
 
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -51,17 +50,13 @@ func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
 	}
 }
 
-func TestAStrangerIsKeptUntilItIsKnownWhatItHolds(t *testing.T) {
+func TestNothingIsConcludedFromNodesThatDidNotAnswer(t *testing.T) {
 	cast := simloop.NewCast(1, simloop.Options{})
-	cast.Split(0, 100)
-	own := cast.Roster
-	cast.Rekey("aggregator-1-0")
-	e := &eviction{Operator: &Operator{Folder: &config.Folder{Roster: cast.Roster}}}
-	if e.canSpare(t.Context(), surveyAt(cast, 0, 0), strangersIn(cast.Roster.Aggregators(), own), own) {
-		t.Fatal("a shard was taken for unborn, though no certifier was running")
+	replicas := cast.Split(0, 100)
+	if surveyAt(cast, 0, 4).unborn(1) || !surveyAt(cast, 0, 5).unborn(1) {
+		t.Fatal("it takes five running certifiers to show that a shard is not born")
 	}
-	s := surveyAt(cast, 0, 7)
-	if s.caughtUp(own.Replicas(1)) {
+	if surveyAt(cast, 0, 7).caughtUp(replicas) {
 		t.Fatal("replicas that did not answer were taken to have caught up")
 	}
 }
