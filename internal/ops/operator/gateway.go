@@ -120,6 +120,9 @@ func (o *Operator) RenewGateway(name string, aliases []string) (roster.Node, []s
 	if !o.Spread() {
 		return n, nil, fmt.Errorf("%s binds to loopback, and has no certificate", name)
 	}
+	if err := o.checkKey(); err != nil { // the authority is replaced together with that key
+		return n, nil, err
+	}
 	names, err := o.certify(n, aliases)
 	return n, names, err
 }

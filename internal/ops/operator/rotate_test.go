@@ -72,3 +72,12 @@ func TestAGatewayKeepsItsURLPastAGapInTheNumbers(t *testing.T) {
 		t.Fatalf("clients get %q", urls)
 	}
 }
+
+func TestAFolderFromBeforeARotationRenewsNoCertificate(t *testing.T) {
+	o := newNetworkFolder(t, setup.Options{Gateways: 1, Hosts: []setup.Host{{Name: "a.test"}}})
+	check(t, config.WriteJSON(o.Path(config.TrustFile), o.Trust.Next(proof.PublicKey(unheldKey()))))
+	check(t, o.switchKeys())
+	if _, _, err := o.RenewGateway(roster.GatewayName(0), nil); err == nil {
+		t.Fatal("the replaced authority has signed")
+	}
+}
