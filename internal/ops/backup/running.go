@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/rounds"
@@ -137,6 +139,8 @@ func (t *taker) glimpse() (names []string, contents [][]byte, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	// What it keeps for the archive may be large, and is deleted within seconds.
+	names = slices.DeleteFunc(names, func(name string) bool { return path.Dir(name) == path.Join(config.DataDir, kept.Dir) })
 	copied := disk.NewMem()
 	for _, name := range names {
 		data, err := os.ReadFile(t.folder.Path(name))
