@@ -12,6 +12,8 @@ A shard with a backup is not rehearsed from the archive: its first replica gets 
 
 **Tests.** `TestNothingIsWrittenThatANewReplicaCouldNotLoad`, `TestARecoveryGoesOnFromWhatAnOldReplicaWroteMeanwhile` and `TestStagedWritesAreReadAtOnceAndMadeOnlyByCommit`.
 
+The seats now keep unarchived spends on disk, so there may be more than fit in memory. Rounds that three seats agree on are therefore staged one at a time (`TestSpendsThatThreeSeatsAgreeOnAreNotHeldInMemory`). From the first round that they do not agree on, the rest are still held in memory.
+
 **Cost.** Room on the operator's disk for what the archive lacks. If fewer than three seats agree on some round's spends, the leaves are read twice: once to choose, and once to rehearse. If three agree on wrong spends, which takes three liars, it now refuses where it may have made do with a gap.
 
 **Not covered.** The rehearsal runs on the operator's machine. It cannot show that the new machines can reach the archive.

@@ -96,3 +96,24 @@ func TestTheBackupOfAKilledReplicaGivesWhatOnlyItsLogHas(t *testing.T) {
 		n.spend(exitConflict, i, "carol").is("payload", hash("bob"))
 	}
 }
+
+// The replica has stored a round that the certifiers have only locked, so they must take it from the backup.
+func TestABackupMayBeARoundAheadOfTheCertifiers(t *testing.T) {
+	n := start(t, "--archive", "none", "--replicas", "1", "--round", "500ms")
+	n.Patience *= 4
+	replica := n.Leader(0)
+	n.spend(exitDone, "before", "bob")
+	testnet.Kill(n.Nodes("gateway")...) // which would remember that round
+	replica.MayDie()
+	replica.Set("kill.before-commit", testnet.Fault{})
+	replica.AwaitExit()
+	testnet.Kill(n.Nodes("certifier")...)
+	n.MustRun("backup", replica.Dir, "--out", n.Path("backup"))
+	n.destroy(0)
+	for _, node := range append(n.Nodes("certifier"), n.Nodes("gateway")...) {
+		node.Start()
+	}
+	n.AwaitReady(n.Nodes("certifier")...)
+	n.change("recover", "--shard", "0", "--backup", n.Path("backup"))
+	n.spend(exitConflict, "before", "carol")
+}

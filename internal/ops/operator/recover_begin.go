@@ -8,9 +8,11 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
@@ -23,6 +25,9 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 	resumes := r.resumes(pending)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
 		return nil
+	}
+	if !s.RoundIsKnown() && len(s.held) > 0 {
+		r.Say(fmt.Sprintf("%v do not answer for the committee until they have heard of any later round: `keelstone status` says what they wait for", s.held))
 	}
 	r.shown = s.Latest.Header.Round
 	look, err := r.firstLook(ctx)
@@ -65,10 +70,14 @@ func (r *recovery) firstLook(ctx context.Context) (*restart.Outlook, error) {
 // take minutes, in which the old replicas may come back. So it starts again if they have added leaves.
 func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 	for first := true; ; first = false {
-		if err := r.prepare(ctx, look); err != nil {
+		checked, err := r.addBackups(ctx, look)
+		if err == nil {
+			err = r.prepare(ctx, checked)
+		}
+		if err != nil {
 			return err
 		}
-		d, err := r.plan(look.Restarts)
+		d, err := r.plan(checked.Restarts)
 		if err != nil {
 			return err
 		}
@@ -77,7 +86,6 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 			return err
 		}
 		crashPoint("committed")
-		checked := look
 		look, err = r.look(ctx, r.client.LastLook)
 		if err != nil {
 			return err
@@ -178,13 +186,32 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	)
 }
 
-// prepare is the second step.
-func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) error {
+// addBackups unpacks the backups. After a power cut, one may have the certificate of a
+// round that the certifiers have only locked. It then shows them that, and returns a new look.
+func (r *recovery) addBackups(ctx context.Context, look *restart.Outlook) (*restart.Outlook, error) {
 	for _, file := range r.Backups {
 		if err := r.rescue.AddBackup(ctx, file); err != nil {
-			return err
+			return nil, err
 		}
 	}
+	ahead := slices.DeleteFunc(r.rescue.BackedUp(), func(round chain.Round) bool {
+		return !slices.ContainsFunc(look.Locked, func(b chain.Block) bool { return b.Header == round.Header })
+	})
+	if len(ahead) == 0 {
+		return look, nil
+	}
+	var calls sync.WaitGroup
+	for _, n := range r.Roster.Certifiers() {
+		for _, round := range ahead {
+			calls.Go(func() { _, _ = r.consult(ctx, n, &wire.Certified{Round: round}) }) // the look shows who has taken it
+		}
+	}
+	calls.Wait()
+	return r.look(ctx, r.client.Look)
+}
+
+// prepare is the second step.
+func (r *recovery) prepare(ctx context.Context, look *restart.Outlook) error {
 	if err := r.rescue.Prepare(ctx, look.Latest); err != nil {
 		return err
 	}

@@ -81,6 +81,7 @@ func (r *recovery) openArchive(ctx context.Context) (a *archive.Archive, err err
 	if r.Roster.Archive == "" {
 		return nil, nil
 	}
+	r.Waiting("opening the archive at " + r.Roster.Archive)
 	b, err := bucket.Open(r.Roster.Archive)
 	if err == nil {
 		a, err = archive.Open(ctx, b, r.Network.ID)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,7 +50,6 @@ func (r *Rescue) stageOnce(ctx context.Context, step func() error) (err error) {
 	if err := staged.Commit(ctx); err != nil {
 		return err
 	}
-	clear(r.variants)
 	for _, line := range r.written {
 		r.Say(line)
 	}
@@ -76,17 +76,43 @@ func (r *Rescue) archiveTail(ctx context.Context, t *tail) error {
 		}
 		r.written = append(r.written, fmt.Sprintf("shard %d: the leaves of rounds %d to %d were found, but not their signed spends, so the archive has a gap there", t.shard, end.First, last))
 	}
-	spends := 0
-	for _, s := range t.slices {
+	return r.archiveSlices(ctx, t.shard, end, slices.Values(t.slices))
+}
+
+// archiveSure continues a shard's chain for as long as three seats agree. After a long outage
+// their disks hold more than fits in memory, so it has one round at a time.
+func (r *Rescue) archiveSure(ctx context.Context, shard uint16, latest chain.Round) error {
+	if r.Archive == nil {
+		return nil
+	}
+	end, changes, err := r.unarchived(ctx, shard, latest)
+	if err != nil {
+		return err
+	}
+	return r.archiveSlices(ctx, shard, end, func(yield func(slice) bool) {
+		for _, c := range changes {
+			variants := r.fetchSlice(ctx, c)
+			if len(variants) == 0 || !variants[0].sure || !yield(slice{c, variants}) {
+				return
+			}
+		}
+	})
+}
+
+// archiveSlices writes a run for each slice, after the chain's end.
+func (r *Rescue) archiveSlices(ctx context.Context, shard uint16, end archive.Link, all iter.Seq[slice]) error {
+	first, spends := end.Last+1, 0
+	for s := range all {
 		end = archive.Link{First: end.Last + 1, Last: s.Round, NeedsBase: end.NeedsBase}
 		v := s.variants[0]
-		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: t.shard, Leaves: v.leaves}, v.spends); err != nil {
+		if _, err := r.Archive.PutRun(ctx, archive.Run{Link: end, Shard: shard, Leaves: v.leaves}, v.spends); err != nil {
 			return err
 		}
 		spends += len(v.spends)
+		delete(r.variants, s.Request)
 	}
 	if spends > 0 {
-		r.written = append(r.written, fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which the archive lacked", t.shard, spends, t.slices[0].Round, end.Last))
+		r.written = append(r.written, fmt.Sprintf("shard %d: archived the %d spends of rounds %d to %d, which the archive lacked", shard, spends, first, end.Last))
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/backup"
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/shard/ledger"
@@ -87,6 +88,14 @@ func (r *Rescue) addBackup(ctx context.Context, file string) error {
 		r.Say(fmt.Sprintf("going on without the log in %s: %v", file, err))
 	}
 	return errors.Join(err, vouch.MarkRestored(disk.OS(b.data)))
+}
+
+// BackedUp returns the newest round of each backup. None has been verified.
+func (r *Rescue) BackedUp() (newest []chain.Round) {
+	for _, b := range r.backups {
+		newest = append(newest, b.history.Latest())
+	}
+	return newest
 }
 
 // standIn gives read a want whose leaves start from the backup's, and go on with its log.

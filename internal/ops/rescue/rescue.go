@@ -104,6 +104,9 @@ func (r *Rescue) parentsFirst(cut proof.Cut) []uint16 {
 
 // stageTail finds what the archive lacks of a shard, and adds what is known to be right.
 func (r *Rescue) stageTail(ctx context.Context, shard uint16, latest chain.Round) error {
+	if err := r.archiveSure(ctx, shard, latest); err != nil {
+		return fmt.Errorf("shard %d: %w", shard, err)
+	}
 	t, err := r.findTail(ctx, shard, latest, nil)
 	if err != nil {
 		return fmt.Errorf("shard %d: %w", shard, err)

@@ -3,6 +3,7 @@ package rescue
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -83,6 +84,10 @@ func (r *Rescue) fromSpends(ctx context.Context, t *tail, c change) (v *variant,
 
 // fetchSlice returns the variants of a slice that can be had, the likeliest first.
 func (r *Rescue) fetchSlice(ctx context.Context, c change) []*variant {
+	if c.Before.IsZero() {
+		return nil
+	}
+	r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, c.Shard))
 	name := c.Request
 	variants := r.variants[name]
 	if len(variants) > 0 && variants[0].sure {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"keelstone.example/keelstone/internal/certifier/check/kept"
@@ -115,5 +116,22 @@ func TestACheckGivesNoVerdictOnWhatItCouldNotRead(t *testing.T) {
 		if !errors.Is(err, errSlowDown) || !strings.Contains(fmt.Sprint(err), "cannot tell") {
 			t.Errorf("without %s it gives %v, and the problems %v", name, err, v.Problems)
 		}
+	}
+}
+
+// After a long outage of the archive, the seats' disks hold more than fits in memory.
+func TestSpendsThatThreeSeatsAgreeOnAreNotHeldInMemory(t *testing.T) {
+	w := newWorld(t, 6, allHonest)
+	var most atomic.Int64
+	w.rescue.Consult = func(ctx context.Context, to roster.Node, m any) ([]any, error) {
+		if to.Index == 0 {
+			most.Store(max(most.Load(), int64(len(w.rescue.variants))))
+		}
+		return w.consult(ctx, to, m)
+	}
+	w.must(w.rescue.Prepare(t.Context(), w.Latest()))
+	w.wantArchived()
+	if most.Load() > 0 {
+		t.Errorf("it held %d rounds while it fetched another", most.Load())
 	}
 }

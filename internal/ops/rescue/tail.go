@@ -45,11 +45,7 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	var changes []change
 	if r.Archive != nil {
 		var err error
-		t.end, err = r.chainEnd(ctx, shard, latest)
-		if err != nil {
-			return nil, err
-		}
-		changes, err = r.changesAfter(ctx, shard, t.end.Last, latest)
+		t.end, changes, err = r.unarchived(ctx, shard, latest)
 		if err != nil {
 			return nil, err
 		}
@@ -64,8 +60,7 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	// Whatever stands in for one round has all before it.
 	for _, c := range slices.Backward(changes) {
 		var variants []*variant
-		if len(t.missing) == 0 && !c.Before.IsZero() {
-			r.Waiting(fmt.Sprintf("asking the checkers for round %d of shard %d", c.Round, shard))
+		if len(t.missing) == 0 {
 			variants = r.fetchSlice(ctx, c)
 		}
 		// A stored slice is believed only once all its leaves have been read, which those in a range that was given away are not.
@@ -87,6 +82,16 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 	slices.Reverse(t.missing)
 	slices.Reverse(t.slices)
 	return t, ctx.Err()
+}
+
+// unarchived returns the end of a shard's chain, and the changes after it.
+func (r *Rescue) unarchived(ctx context.Context, shard uint16, latest chain.Round) (archive.Link, []change, error) {
+	end, err := r.chainEnd(ctx, shard, latest)
+	if err != nil {
+		return end, nil, err
+	}
+	changes, err := r.changesAfter(ctx, shard, end.Last, latest)
+	return end, changes, err
 }
 
 // chainEnd returns the shard's last run. Before the first, it stands for the shard's birth.

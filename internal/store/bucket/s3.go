@@ -27,8 +27,6 @@ const (
 	// s3Tries is how often the client sends a request that is throttled or fails
 	// on the server, with growing, random waits. Callers then try again later.
 	s3Tries = 4
-	// s3Patience bounds one call, so that a server that has stopped answering is noticed.
-	s3Patience = 2 * time.Minute
 	// conflictWait follows S3's answer that another write of the name is under way.
 	conflictWait = 200 * time.Millisecond
 )
@@ -111,8 +109,6 @@ func (s *s3) Replace(ctx context.Context, name string, data []byte) error {
 }
 
 func (s *s3) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, s3Patience)
-	defer cancel()
 	sum := md5.Sum(data)
 	options.ContentType, options.DisableContentSha256 = "application/octet-stream", true
 	for try := 1; ; try++ {
@@ -129,8 +125,6 @@ func (s *s3) put(ctx context.Context, name string, data []byte, options minio.Pu
 
 // Read asks again for an answer that was cut short, which the client does not.
 func (s *s3) Read(ctx context.Context, name string, limit int) (data []byte, err error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Patience)
-	defer cancel()
 	for range s3Tries {
 		if data, err = s.read(ctx, name, limit); !errors.Is(err, errCutShort) {
 			break
@@ -170,8 +164,6 @@ func (s *s3) read(ctx context.Context, name string, limit int) (data []byte, err
 
 // List follows S3's continuation tokens, since a page holds at most 1,000 names.
 func (s *s3) List(ctx context.Context, folder string) ([]Entry, error) {
-	ctx, cancel := context.WithTimeout(ctx, s3Patience)
-	defer cancel()
 	var entries []Entry
 	prefix := s.key(folder) + "/"
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, FetchOwner: new(false)}) {
