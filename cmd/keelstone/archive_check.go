@@ -36,7 +36,7 @@ recovered from the archive alone, and it met no damage. It changes nothing.
 
 An archive that has lost its end looks whole, so it also asks the gateways for the
 newest round, and waits up to --timeout for the archive to have that. If none
-answers, it says so, and checks up to the archive's last round.
+answers, it cannot tell, and fails: give --to the newest round that you know of.
 
 It sorts the leaves since the bases in $TMPDIR, at 72 bytes each. It does not check
 owners' signatures: "keelstone mirror" does.`,
@@ -68,13 +68,14 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 	if err != nil {
 		return fmt.Errorf("cannot read the archive at %s: %w", f.archive, err)
 	}
+	var noEnd error
 	if f.to == 0 {
 		ctx, cancel := context.WithTimeout(cmd.Context(), askNetworkFor)
 		defer cancel()
 		if latest, err := c.Latest(ctx); err == nil {
 			drill.Running = &latest.Header
 		} else {
-			warn(cmd, "the network gave no newest round, so this cannot tell whether the archive lacks its last rounds: %v", err)
+			noEnd = err
 		}
 	}
 	scratch, err := os.MkdirTemp("", "keelstone-check-")
@@ -88,6 +89,10 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 	bar.clear()
 	if err != nil {
 		return err
+	}
+	if noEnd != nil && len(verdict.Problems) == 0 {
+		return fmt.Errorf("the archive is sound up to round %d, but the network gave no newest round, so this cannot tell whether it has lost its end: "+
+			"start a gateway, or give --to the newest round that you know of (%s)", verdict.Round.Round, noEnd.Error())
 	}
 	return reportVerdict(cmd, verdict, drill.Running)
 }

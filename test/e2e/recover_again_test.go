@@ -117,3 +117,13 @@ func TestABackupMayBeARoundAheadOfTheCertifiers(t *testing.T) {
 	n.change("recover", "--shard", "0", "--backup", n.Path("backup"))
 	n.spend(exitConflict, "before", "carol")
 }
+
+func TestAnArchiveIsNotCalledIntactUnlessSomethingShowsItsEnd(t *testing.T) {
+	n := startArchived(t)
+	round := n.spend(exitDone, "archived", "bob").text("round")
+	n.awaitArchive("current")
+	testnet.Kill(n.Nodes("")...)
+	check := []string{"archive", "check", "--network", n.File(), "--archive", n.place}
+	n.wantRefusal("--to", check...)
+	n.ask(exitDone, append(check, "--to", round)...).is("intact", true)
+}

@@ -66,7 +66,7 @@ func TestTheThirdReleasesArchiveIsWholeAndRecoversEveryShard(t *testing.T) {
 	n.place = n.Path("archive")
 	n.Patience *= 4
 	stored := n.files(n.place)
-	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place).is("intact", true, "leaves", len(storedSpends())+1)
+	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place, "--to", "89").is("intact", true, "leaves", len(storedSpends())+1)
 	n.client("mirror", "--archive", n.place, "--dir", n.Path("mirror"), "--to", checked.text("round")).is("root", checked.text("root"), "trusted_to", 0)
 
 	n.AwaitReady(n.Adopt()...)
