@@ -80,6 +80,33 @@ func TestAGatewayIgnoresFalseLateVotes(t *testing.T) {
 	}
 }
 
+func TestARefreshNeverWeakensTheProofOfASpend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		id := w.bind(w.Spend("voucher", "bob"))
+		w.certifyWith(everySeat...)
+		old, _, err := w.client.Prove(ctx, []proof.Hash{id}, 0)
+		w.must(err)
+		for _, replaced := range []bool{false, true} {
+			want := len(everySeat)
+			if replaced { // the old votes are then worth nothing
+				w.HandOver()
+				want = 5
+			}
+			w.certifyWith(everySeat[:5]...)
+			bundle, err := w.client.RefreshBundle(ctx, old)
+			w.must(err)
+			file, err := w.client.Refresh(ctx, w.client.Verifier().StateFile(old.Checkpoint, id, old.States[0].Proof, nil))
+			w.must(err)
+			found, err := w.client.Verifier().VerifyFile(file, proof.Freshness{})
+			w.must(err)
+			if len(bundle.Checkpoint.Votes) != want || len(found.Checkpoint.Votes) != want {
+				t.Errorf("they have %d and %d votes, want %d", len(bundle.Checkpoint.Votes), len(found.Checkpoint.Votes), want)
+			}
+		}
+	})
+}
+
 func TestRefreshWaitsForASlowCertifierButNotForADeadOne(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/proof"
 )
@@ -15,6 +16,7 @@ var ErrAnswerDiffers = errors.New("the network does not give this file's answer"
 // Refresh proves a file's answer again under the newest committee, for a file
 // that is proof.ErrNeedsRefresh or soon may be. A state is proved again, with the
 // vote of every certifier that is up, so that the new file outlasts two replacements.
+// A spent state keeps its old proof if that would outlast the new one.
 // A consistency proof keeps its rounds, and gains a history path.
 func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {
 	// A verifier of its own, so that a stranger's file teaches the client nothing.
@@ -28,11 +30,12 @@ func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, er
 	if claim.Kind == proof.KindConsistency {
 		return c.refreshConsistency(ctx, claim)
 	}
-	return c.refreshState(ctx, claim)
+	return c.refreshState(ctx, claim, file.Proof)
 }
 
-func (c *Client) refreshState(ctx context.Context, claim *proof.Finding) (*proof.File, error) {
-	bundle, err := c.proveAgain(ctx, []proof.Answer{claim.Answer})
+func (c *Client) refreshState(ctx context.Context, claim *proof.Finding, stateProof []byte) (*proof.File, error) {
+	old := &proof.Bundle{Checkpoint: claim.Checkpoint, States: []proof.ProvedState{{ID: claim.Answer.ID, Proof: stateProof}}}
+	bundle, err := c.proveAgain(ctx, old, []proof.Answer{claim.Answer})
 	if err != nil {
 		return nil, err
 	}
@@ -57,12 +60,12 @@ func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.B
 	if err != nil {
 		return nil, err
 	}
-	return c.proveAgain(ctx, claims)
+	return c.proveAgain(ctx, old, claims)
 }
 
-// proveAgain gets a new bundle, which must show all that the claims did. It asks
+// proveAgain gets a new bundle, which must show all that old's claims did. It asks
 // for a bundle even of one state, as only a bundle waits for a round's late votes.
-func (c *Client) proveAgain(ctx context.Context, claims []proof.Answer) (*proof.Bundle, error) {
+func (c *Client) proveAgain(ctx context.Context, old *proof.Bundle, claims []proof.Answer) (*proof.Bundle, error) {
 	ids := make([]proof.Hash, len(claims))
 	var minRound uint64 // an earlier round cannot contradict the claims
 	for i, claim := range claims {
@@ -80,7 +83,15 @@ func (c *Client) proveAgain(ctx context.Context, claims []proof.Answer) (*proof.
 			return nil, fmt.Errorf("state %v: %w", claim.ID, err)
 		}
 	}
-	return bundle, nil
+	// A mirror has only five votes of each round, and a gateway none of a certifier that is down.
+	v, anyUnspent := c.Verifier(), slices.ContainsFunc(claims, func(a proof.Answer) bool { return !a.Spent })
+	if anyUnspent || v.CountSitting(old.Checkpoint) <= max(v.CountSitting(bundle.Checkpoint), proof.SittingSigners) {
+		return bundle, nil
+	}
+	if _, err := v.VerifyVotes(old.Checkpoint); err != nil { // it came with a handover that the network did not make
+		return bundle, nil //nolint:nilerr // the new one stands
+	}
+	return v.Bundle(old.Checkpoint, old.States), nil
 }
 
 // sameAnswer returns ErrAnswerDiffers unless now shows all that was did.

@@ -74,16 +74,27 @@ func (v *Verifier) CheckHistoryPath(h Header, path []Hash) error {
 
 // CheckSigners returns ErrNeedsRefresh unless five of a checkpoint's votes are
 // from keys that still sit. It does not verify the votes.
+func (v *Verifier) CheckSigners(c Checkpoint) error {
+	if c.Epoch > v.Epoch() {
+		return fmt.Errorf("round %d is %w (%d)", c.Round, ErrUnknownEpoch, c.Epoch)
+	}
+	if v.CountSitting(c) < SittingSigners {
+		return fmt.Errorf("%w: round %d was signed in epoch %d, and fewer than %d of its signers still sit",
+			ErrNeedsRefresh, c.Round, c.Epoch, SittingSigners)
+	}
+	return nil
+}
+
+// CountSitting returns how many of a checkpoint's votes are from keys that still sit. It does not verify them.
 //
 // A key still sits if it has been in every committee since it signed, in whichever
 // seat. One that left and came back does not count: nobody guarded it meanwhile.
-func (v *Verifier) CheckSigners(c Checkpoint) error {
+func (v *Verifier) CountSitting(c Checkpoint) (sitting int) {
 	handovers := v.Handovers()
 	then, known := v.committee(handovers, c.Epoch)
 	if !known {
-		return fmt.Errorf("round %d is %w (%d)", c.Round, ErrUnknownEpoch, c.Epoch)
+		return 0
 	}
-	sitting := 0
 	for seat, key := range then {
 		signed := slices.ContainsFunc(c.Votes, func(vote Vote) bool { return int(vote.Signer) == seat })
 		left := slices.ContainsFunc(handovers[c.Epoch:], func(h Handover) bool { return !slices.Contains(h.Next[:], key) })
@@ -91,11 +102,7 @@ func (v *Verifier) CheckSigners(c Checkpoint) error {
 			sitting++
 		}
 	}
-	if sitting < SittingSigners {
-		return fmt.Errorf("%w: round %d was signed in epoch %d, and fewer than %d of its signers still sit",
-			ErrNeedsRefresh, c.Round, c.Epoch, SittingSigners)
-	}
-	return nil
+	return sitting
 }
 
 // CheckCurrent is the rule for a gateway's answers. It returns ErrStale unless h

@@ -166,6 +166,23 @@ describe("a network with two shards and two gateways", () => {
     assert(again.outcome === "certified" && again.round > result.acceptance.deadline);
   });
 
+  test("a refresh never weakens the proof of a spend", async () => {
+    const result = await client.spend(local.fresh());
+    assert(result.outcome === "certified");
+    const votes = (file: sdk.ProofFile) =>
+      client.verifier.checkpoint(sdk.fromHex(file.checkpoint ?? "")).signers.length;
+    let kept = sdk.toProofFile(result);
+    await until("a proof with seven votes", async () => {
+      kept = await client.refresh(kept);
+      return votes(kept) === 7;
+    });
+    await local.signal("certifier-6", "SIGKILL");
+    await until("a round without it", async () => (await client.prove([result.stateId])).asOf.signers.length < 7);
+    const refreshed = await client.refresh(kept).finally(() => local.restart("certifier-6"));
+    await allReady();
+    assert.equal(votes(refreshed), 7);
+  });
+
   test("paused rounds refuse spends, and a dead gateway does not blur that", async (t) => {
     const down = ["certifier-4", "certifier-5", "certifier-6", "gateway-1"];
     for (const node of down) await local.signal(node, "SIGKILL");

@@ -150,7 +150,7 @@ export class Client {
 
   /** Proves a file's answer again under the newest committee, or throws AnswerDiffersError if the network's is another. */
   refresh(file: Json, options: CallOptions = {}): Promise<ProofFile> {
-    return this.#pending.run(options, (o) => refresh(this.#rounds, this.network, file, o));
+    return this.#pending.run(options, (o) => refresh(this.#rounds, this.verifier, file, o));
   }
 
   /** As refresh, for a bundle. */

@@ -1,9 +1,9 @@
 import { type Bundle, bundleClaims } from "../verify/bundle.js";
+import { SITTING_SIGNERS } from "../verify/checkpoint.js";
 import { check } from "../verify/errors.js";
 import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
-import type { Network } from "../verify/network.js";
-import { type State, Verifier } from "../verify/verifier.js";
+import { type CertifiedRound, type State, Verifier } from "../verify/verifier.js";
 import type { CallOptions } from "./options.js";
 import { AnswerDiffersError } from "./result.js";
 import type { Rounds } from "./rounds.js";
@@ -12,9 +12,14 @@ import type { Rounds } from "./rounds.js";
  * Proves a file's answer again. A state gets the vote of every certifier that is up: it is asked for as a bundle, as
  * only a bundle waits for a round's late votes. A consistency proof keeps its rounds, and gains a history path.
  */
-export async function refresh(rounds: Rounds, network: Network, file: Json, options: CallOptions): Promise<ProofFile> {
+export async function refresh(
+  rounds: Rounds,
+  verifier: Verifier,
+  file: Json,
+  options: CallOptions,
+): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
-  const { claim } = claimOf(new Verifier(network), file);
+  const { claim } = claimOf(new Verifier(verifier.network), file);
   await rounds.round(undefined, options); // which learns every handover
   if (claim.kind === "consistency") {
     const now = await rounds.consistency(claim.from.round, claim.to.header.round, options);
@@ -22,7 +27,8 @@ export async function refresh(rounds: Rounds, network: Network, file: Json, opti
       throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
     return toProofFile(now);
   }
-  const [now] = (await proveAgain(rounds, [claim], options)).states;
+  const [now] = (await proveAgain(rounds, verifier, { kind: "bundle", asOf: claim.asOf, states: [claim] }, options))
+    .states;
   check(now, "the bundle is empty");
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
 }
@@ -35,16 +41,28 @@ export async function refreshBundle(
   options: CallOptions,
 ): Promise<Bundle> {
   await rounds.round(undefined, options); // which learns every handover, since the bundle may have left some out
-  return proveAgain(rounds, bundleClaims(verifier.copy(), bytes).states, options);
+  return proveAgain(rounds, verifier, bundleClaims(verifier.copy(), bytes), options);
 }
 
-async function proveAgain(rounds: Rounds, claims: readonly State[], options: CallOptions): Promise<Bundle> {
+/** Spent states keep their old proofs if those would outlast the new. */
+async function proveAgain(rounds: Rounds, verifier: Verifier, old: Bundle, options: CallOptions): Promise<Bundle> {
+  const claims = old.states;
   // An earlier round cannot contradict the claims.
   const minRound = Math.max(...claims.map((c) => (c.outcome === "spent" ? c.round : c.asOf.header.round)));
   const ids = claims.map((claim) => claim.stateId);
   const bundle = await rounds.prove(ids, { ...options, minRound });
   for (const [i, now] of bundle.states.entries()) requireSameAnswer(claims[i], now);
-  return bundle;
+  // A mirror has only five votes of each round, and a gateway none of a certifier that is down.
+  const toBeat = Math.max(verifier.countSitting(bundle.asOf), SITTING_SIGNERS);
+  return claims.every((claim) => claim.outcome === "spent") && sitting(verifier, old.asOf) > toBeat ? old : bundle;
+}
+
+function sitting(verifier: Verifier, claimed: CertifiedRound): number {
+  try {
+    return verifier.countSitting(verifier.claimedCheckpoint(claimed.checkpoint));
+  } catch {
+    return 0; // it came with a handover that the network did not make
+  }
 }
 
 function requireSameAnswer(was: State | undefined, now: State): void {

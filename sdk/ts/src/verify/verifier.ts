@@ -188,13 +188,17 @@ export class Verifier {
       return new CertifiedRound(this.network, checkpoint, this.#handovers.slice(0, header.epoch + 1), historyPath);
     }
     if (!this.needsPath(round)) return round;
-    const signers = this.#keysOf(header.epoch).filter((_, seat) => round.signers.includes(seat));
-    const since = this.#handovers.slice(header.epoch);
-    const sitting = signers.filter((key) => since.every(({ next }) => next.includes(key)));
-    if (sitting.length >= SITTING_SIGNERS) return round;
+    if (this.countSitting(round) >= SITTING_SIGNERS) return round;
     throw new NeedsRefreshError(
       `round ${header.round} was signed in epoch ${header.epoch}, and fewer than ${SITTING_SIGNERS} of its signers still sit`,
     );
+  }
+
+  /** How many of a round's signers still sit. */
+  countSitting({ header, signers }: CertifiedRound): number {
+    const keys = this.#keysOf(header.epoch).filter((_, seat) => signers.includes(seat));
+    const since = this.#handovers.slice(header.epoch);
+    return keys.filter((key) => since.every(({ next }) => next.includes(key))).length;
   }
 
   /** Whether a round's certificate is all that speaks for it, and is a finished epoch's. */
