@@ -40,3 +40,9 @@ gateway. One field in the API. Programs on earlier SDKs behave as before, the mi
 - **`not_logged` is as of the leader's look.** A request of the earlier process that is still waiting in another gateway, for at
   most 10 s, can be logged afterwards if the shard starts to take spends again. It is the same case with an honest holder. Not tried.
 - **`not_logged` and *accepted* are unsigned.** Five seats' signatures of a mark could prove an acceptance. That is possible, and not done.
+
+## Why the promise checker missed it
+
+It judged each refusal within its own request, and called a binding unsigned only if every request for it was refused. Its new rule
+`denied` fails a record in which a spend is refused after any client has held the round that certified it, or a state is called
+unspent over 5 s after. `bench` tells its client that all spends are new, so it records a refused repeat as *unknown*.

@@ -155,6 +155,14 @@ var doctorings = []struct {
 	{"a retry is answered with a conflict", Verdict, says("retry", object{"outcome": conflict})},
 	{"a valid spend is called invalid", Verdict, says("refused", object{"refusal": "invalid"})},
 	{"an accepted spend is called refused", Verdict, says("timed out", object{"outcome": refused})},
+	{"a certified spend is refused when it is sent again", Denied, func(s *story) {
+		x := s.requests["retry"]
+		x.outcome, x.asOf, x.says = refused, 0, object{"refusal": "overloaded"}
+	}},
+	{"a gateway that was cut off says unspent", Denied, func(s *story) {
+		x := s.requests["after"]
+		x.sent, x.ended, x.outcome, x.asOf = 8.1, 8.2, unspent, 1
+	}},
 	{"a lookup is called certified", Verdict, says("after", object{"outcome": certified})},
 	{"a leaf that nobody sent", Leaves, func(s *story) { s.leaves = append(s.leaves, leaf{Hash{9}, Hash{9}, 8}) }},
 	{"a leaf is counted twice", Leaves, func(s *story) { s.editHeader = func(h *header) { h.Leaves += min(h.Round/5, 1) } }},

@@ -44,6 +44,7 @@ func (c *Checker) Finish(ctx context.Context, source Source) (*Report, error) {
 	c.checkChain()
 	c.checkPauses()
 	c.checkStates()
+	c.checkDenials()
 	c.checkAccepted()
 	c.checkTooLate()
 	return &c.report, err

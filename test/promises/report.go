@@ -24,6 +24,7 @@ const (
 	Unsigned  Rule = "unsigned"   // a binding is not that of a signed spend which may have been logged
 	LastRound Rule = "last-round" // a spend is bound, or given a deadline, after its last round
 	Verdict   Rule = "verdict"    // an outcome does not fit its request and its binding
+	Denied    Rule = "denied"     // a spend is refused, or its state is unspent, after a client has held the round that binds it
 	Leaves    Rule = "leaves"     // the certified tree holds other leaves than the record explains
 )
 

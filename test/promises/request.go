@@ -50,7 +50,9 @@ func (c *Checker) judge(q *request) {
 		return
 	}
 	switch q.result.Outcome {
-	case spent, unspent, refused, unknown, unfinished:
+	case unspent:
+		c.noteDenial(q)
+	case spent, refused, unknown, unfinished:
 	default:
 		c.broke(Verdict, "%v: a lookup is %s", q, q.result.Outcome)
 	}
@@ -105,6 +107,9 @@ func (c *Checker) judgeSpend(q *request) {
 		c.broke(FalseExpiry, "%v expired before its deadline", q)
 	case r.Outcome == expired && q.evidence.Round < s.lastRound() && q.evidence.Time*1000 < q.sent.At-c.options.ClockSkew.Microseconds():
 		c.broke(FalseExpiry, "%v is called expired by round %d, which closed before it was sent", q, q.evidence.Round)
+	}
+	if valid && turnedAway {
+		c.noteDenial(q)
 	}
 	// A state that was bound later is another signature's doing, if anyone's.
 	itsOwn := r.Outcome == certified && r.Payload == s.payload() && r.Round <= s.lastRound()

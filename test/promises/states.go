@@ -22,7 +22,8 @@ type part struct {
 	mu     sync.Mutex
 	states map[Hash]state
 	// offers are the valid spends that may have been logged, but were not seen certified.
-	offers map[Hash][]offer
+	offers  map[Hash][]offer
+	denials map[Hash][]denial
 }
 
 // offer is what one signature allows.

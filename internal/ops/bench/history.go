@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -131,7 +132,12 @@ func (h *history) received(now time.Duration, e *expectation, r *client.Result, 
 	l := h.line(event)
 	l.number("id", e.serial)
 	l.number("t_us", micros(now))
-	l.word("outcome", r.Outcome.String())
+	outcome := r.Outcome
+	// Its client was told that all spends are new, so that the report can count refusals. A repeat is not.
+	if outcome == client.Refused && slices.Contains([]kind{retry, replayed, resent, abandoned}, e.kind) {
+		outcome = client.Unknown
+	}
+	l.word("outcome", outcome.String())
 	if r.Outcome == client.Certified || r.Outcome == client.Conflict || r.Outcome == client.Spent {
 		l.hex("payload", r.Payload[:])
 		l.number("round", r.Round)
