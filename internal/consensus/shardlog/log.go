@@ -147,7 +147,7 @@ func Open(env loop.Env, config Config, host Host) (*Log, error) {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
 	if err := l.wal.LostState(); err != nil {
-		env.Log.Error("the log's state is damaged, so its entries must come from a peer", "error", err)
+		env.Log.Error("the log's state is damaged, so its entries may have to come from a peer", "error", err)
 	}
 	if l.wal.Hides() {
 		env.Log.Warn("the log may go on past a block that cannot be read; trying that again until a leader sends the rest", "held", l.wal.Last())

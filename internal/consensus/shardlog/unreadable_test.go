@@ -110,3 +110,27 @@ func TestALastEntryThatCannotBeReadAtAStartComesBack(t *testing.T) {
 	a.Restart()
 	s.commit(1)
 }
+
+func TestALogIsHeldFromItsStartIfThereIsAnArchive(t *testing.T) {
+	s, _ := holdingShard(t, 1)
+	a := s.replicas[0]
+	s.Roster = s.Roster.Next()
+	s.Roster.Archive = "somewhere"
+	if a.Restart(); a.log.First() != 1 {
+		t.Fatalf("the log starts at %d before its host has said what the archive has", a.log.First())
+	}
+}
+
+func TestALogThatEndsAtAnUnreadableBlockIsNotRestartedPastItsHold(t *testing.T) {
+	s := newShard(t, 1, 1)
+	a, e := s.replicas[0], s.commit(3)
+	a.Kill()
+	a.failReadsOf(e.Data[:9])
+	a.Restart()
+	if a.log.Hold(0); a.log.MayRestore(e.Position) {
+		t.Fatalf("the log ends at %v, and would start again at %v", a.log.wal.Last(), e.Position)
+	}
+	if a.log.Release(); !a.log.MayRestore(e.Position) {
+		t.Fatal("it waits though nothing is held")
+	}
+}

@@ -64,8 +64,11 @@ func (s *Share) damaged() error {
 func (s *Share) readRecord(offset int64, size int) ([]byte, error) {
 	payload, err := disk.ReadRecordAt(s.file, offset, size)
 	tooShort := err == nil && len(payload) != size
-	if tooShort || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) || disk.IsMediaError(err) {
+	if tooShort || errors.Is(err, io.EOF) || errors.Is(err, disk.ErrCorrupt) {
 		return nil, s.damaged()
+	}
+	if disk.IsMediaError(err) { // a node takes those leaves from a peer either way, but a check cannot tell
+		return nil, fmt.Errorf("%w; if that lasts, %w", err, s.damaged())
 	}
 	return payload, err
 }

@@ -67,3 +67,23 @@ func TestOnlyAFillThatPassesTheCheckReplacesWhatIsSetAside(t *testing.T) {
 	m.checkAt(t, s, m.last())
 	checkNoLeak(t, s)
 }
+
+func TestAnOverwrittenSlotOfTheManifestDoesNotCostEveryLeaf(t *testing.T) {
+	m, original := newModel(9, 600, 60, 5), disk.NewMem()
+	s := m.filled(t, original, Tiny)
+	m.play(t, s, 1, m.last())
+	must(t, errors.Join(s.Flush(), s.Flush())) // so that both slots have every round
+	for slot := range int64(2) {
+		fs := original.Clone()
+		f, err := fs.Open(manifestName)
+		must(t, err)
+		size, err := f.Size()
+		must(t, err)
+		_, err = f.WriteAt(make([]byte, size/2), slot*size/2)
+		must(t, err)
+		s := open(t, fs, Tiny)
+		if m.checkAt(t, s, m.last()); len(s.Damaged()) != 1 {
+			t.Fatalf("without slot %d it reports %v", slot, s.Damaged())
+		}
+	}
+}

@@ -73,7 +73,11 @@ func (s *Store) load() error {
 }
 
 func (s *Store) readManifest() (*manifest, error) {
-	cell, encoded, err := disk.OpenCell(s.fs, manifestName, 0)
+	// An older manifest names pages that are either still right or fail their checksums.
+	cell, encoded, err := disk.OpenCellOrSalvage(s.fs, manifestName, 0, func(err error) {
+		damageFound.Inc()
+		s.damaged = append(s.damaged, err)
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -89,6 +89,19 @@ func OpenCellOrReset(fs FS, name string, capacity int, lost func(error)) (*Cell,
 	return OpenCell(fs, name, capacity)
 }
 
+// OpenCellOrSalvage is OpenCell for a value that does no harm when it is old. If damage may
+// have cost the newest, it passes the error to lost, and goes on with the newest that is left.
+// It fails as OpenCell does if none is.
+func OpenCellOrSalvage(fs FS, name string, capacity int, lost func(error)) (*Cell, []byte, error) {
+	c, value, err := OpenCell(fs, name, capacity)
+	left, ok := errors.AsType[*doubtError](err)
+	if !ok {
+		return c, value, err
+	}
+	lost(err)
+	return makeCell(fs, name, capacity, left.value)
+}
+
 // SetAside frees the name of a damaged file, and keeps its bytes under another.
 func SetAside(fs FS, name string) error { return fs.Rename(name, name+".damaged") }
 

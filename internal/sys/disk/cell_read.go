@@ -47,6 +47,14 @@ func copyAt(contents []byte, size, i int) []byte {
 	return contents[min(i*size, len(contents)):min((i+1)*size, len(contents))]
 }
 
+// doubtError says that one slot is damaged beyond telling whether it came before or after the other, which has value.
+type doubtError struct{ value []byte }
+
+func (*doubtError) Error() string {
+	return "what may be its newest value is lost: " + ErrCorrupt.Error()
+}
+func (*doubtError) Unwrap() error { return ErrCorrupt }
+
 // newestValue returns the newest value in a cell's file, unless a later one may have been stored.
 func newestValue(contents []byte, size int) (sequence uint64, value []byte, err error) {
 	found := false
@@ -75,8 +83,10 @@ func newestValue(contents []byte, size int) (sequence uint64, value []byte, err 
 	case older:
 	case HasUnreadable(slot):
 		return 0, nil, fmt.Errorf("what may be its newest value is out of reach: %w", ErrUnreadable)
+	case !found:
+		return 0, nil, ErrCorrupt
 	case !torn:
-		return 0, nil, fmt.Errorf("what may be its newest value is lost: %w", ErrCorrupt)
+		return 0, nil, &doubtError{value}
 	}
 	return sequence, value, nil
 }

@@ -2,8 +2,6 @@ package wal
 
 import (
 	"errors"
-	"fmt"
-	"io"
 	"math/rand/v2"
 
 	"golang.org/x/sync/errgroup"
@@ -20,9 +18,13 @@ const scanners = 16
 // The log relies on fs to be under disk.Guard, which says what each failure means.
 func Open(fs disk.FS, options Options) (*Log, error) {
 	l := &Log{fs: fs, options: options, rand: rand.New(rand.NewChaCha8(options.Seed))}
-	// Without the state, records fail to link unless the log was never trimmed,
-	// which leaves it like one on a new disk.
-	state, value, err := disk.OpenCellOrReset(fs, stateFile, stateSize, func(err error) { l.lostState = err })
+	// An older state is that of an old disk. Without any, records fail to link
+	// unless the log was never trimmed, which leaves it like one on a new disk.
+	lost := func(err error) { l.lostState = err }
+	state, value, err := disk.OpenCellOrSalvage(fs, stateFile, stateSize, lost)
+	if errors.Is(err, disk.ErrCorrupt) {
+		state, value, err = disk.OpenCellOrReset(fs, stateFile, stateSize, lost)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -108,31 +110,6 @@ func (l *Log) openSegments() error {
 		}
 	}
 	return nil
-}
-
-// scan returns the segment's records, up to the first block that starts none. An
-// unreadable block may have started one, so it gives a headless record and looks on.
-func (s *segment) scan() ([]*record, error) {
-	var records []*record
-	block := disk.AlignedBuffer(disk.Align)
-	for at, lookUpTo := s.used, s.used; at < s.size && at <= lookUpTo; {
-		n, err := s.file.ReadAt(block, at)
-		if err != nil && !errors.Is(err, io.EOF) {
-			return nil, fmt.Errorf("read %s: %w", s.name, err)
-		}
-		if h, ok := parseHeader(block[:n], s.salt); ok {
-			records = append(records, &record{header: h, segment: s, offset: at})
-			s.used, s.highest = at+h.stored(), max(s.highest, h.Index)
-			at, lookUpTo = s.used, s.used
-			continue
-		}
-		if disk.HasUnreadable(block[:n]) {
-			records = append(records, &record{headless: true, segment: s, offset: at})
-			lookUpTo = at + (&header{size: MaxEntry}).stored()
-		}
-		at += disk.Align
-	}
-	return records, nil
 }
 
 // bridge puts a headless record in the log, if it lies between the log's end and a next

@@ -111,11 +111,8 @@ func load(records []record) (int, error) {
 		r := &records[i]
 		start := int(r.offset-first.offset) + dataOffset
 		end := start + int(r.size)
-		if r.headless {
-			return i, errUnreadable
-		}
-		if n < end || disk.Checksum(0, buf[start:end]) != r.sum {
-			if disk.HasUnreadable(buf[start-dataOffset:][:r.stored()]) {
+		if r.headless || n < end || disk.Checksum(0, buf[start:end]) != r.sum {
+			if r.headless && r.unreadable || disk.HasUnreadable(buf[start-dataOffset:][:r.stored()]) {
 				return i, errUnreadable
 			}
 			return i, disk.ErrCorrupt

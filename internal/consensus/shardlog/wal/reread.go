@@ -3,7 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
-	"io"
+	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -18,6 +18,7 @@ var ErrReadable = errors.New("a part of the log that could not be read now can, 
 // keepHidden notes the unreadable blocks that the log may end at. It keeps their
 // segments until the base has passed whatever entries they could hold.
 func (l *Log) keepHidden(unread []*record) {
+	unread = slices.DeleteFunc(unread, func(r *record) bool { return !r.unreadable })
 	highest := l.base.Index
 	for _, s := range l.segments {
 		highest = max(highest, s.highest)
@@ -71,8 +72,8 @@ func (l *Log) Reread() *Job {
 
 // reread reads whatever record is stored in r's place, header and all.
 func reread(r record) (Entry, error) {
-	block := disk.AlignedBuffer(disk.Align)
-	if _, err := r.segment.file.ReadAt(block, r.offset); err != nil && !errors.Is(err, io.EOF) {
+	block, err := r.segment.read(disk.AlignedBuffer(disk.Align), r.offset)
+	if err != nil {
 		return Entry{}, err
 	}
 	h, ok := parseHeader(block, r.segment.salt)
@@ -80,7 +81,7 @@ func reread(r record) (Entry, error) {
 		return Entry{}, fmt.Errorf("no record starts at %d", r.offset)
 	}
 	stored := []record{{header: h, segment: r.segment, offset: r.offset}}
-	_, err := load(stored)
+	_, err = load(stored)
 	return stored[0].entry(), err
 }
 

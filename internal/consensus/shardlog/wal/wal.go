@@ -19,7 +19,7 @@
 //
 // Recovery checks the data of the last batch only, and ends the log at the first bad
 // record there. Other data is checked whenever it is read. So a flipped bit in the last
-// batch looks like a torn write, and costs the good entries after it. An unreadable
+// batch looks like a torn write, and costs the good entries after it. A lost or unreadable
 // header costs only its own entry, which the records on either side identify, unless
 // that is the first of its term: the log then ends before it, until it can be read.
 package wal
@@ -83,7 +83,7 @@ type record struct {
 	data    []byte // nil if empty, or only on disk
 	segment *segment
 	offset  int64 // meaningless while segment is nil, which it is until the record is synced
-	// headless says that the stored header cannot be read. The size and the sum are then unknown.
+	// headless says that the stored header is lost or cannot be read. The size and the sum are then unknown.
 	headless bool
 	// unreadable says that it is among the damaged for a failed read, and may be sound.
 	unreadable bool
@@ -91,7 +91,7 @@ type record struct {
 
 func (r *record) entry() Entry { return Entry{r.Position, r.data, r.sum} }
 
-// LostState returns the damage for which Open had to start the term and the base afresh, or nil.
+// LostState returns the damage for which Open had to take an older term and base, or none, or nil.
 func (l *Log) LostState() error { return l.lostState }
 
 // Base is the position just before the first entry.
