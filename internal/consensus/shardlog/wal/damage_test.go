@@ -69,7 +69,9 @@ func TestAnOverwrittenSlotOfTheStateDoesNotCostTheLog(t *testing.T) {
 
 func TestASegmentThatCannotBeReadIsNotReused(t *testing.T) {
 	mem := disk.NewMem()
-	whole := trimmedLog(t, mem)
+	whole := open(t, mem, 0)
+	appendEntries(whole, 1, 1)
+	must(t, settle(whole))
 	want, first := positions(t, whole), whole.records[0].segment.name
 	mem.FailReads(func(name string, offset int64) bool { return name == first && offset == 0 })
 	l := open(t, guard(mem), 1)

@@ -1,0 +1,58 @@
+# A failed read must cost nothing
+
+Testers (models) showed eight ways in which a read error that changed no byte, or one small piece of damage, ended in lost data or a shard that stayed down. Each has a `bug-` file. This one has what they share.
+
+## The mistake
+
+[The guard](damaged-disks.md) turned an unreadable block into bytes that fail every checksum, so that each store could "mend it as it would a flipped bit". But mending began by deleting: a subtree was dropped, a cell removed, the log's base moved. All that stood between a passing error and that was a probe of three other blocks. No probe can be right: a block that fails now and reads in a minute looks like one that never will. Replicas that share storage all guess wrong together.
+
+## The rule now
+
+The probe only decides whether the node stops or goes on. Neither choice deletes anything.
+
+| What cannot be read | Before | Now |
+|---|---|---|
+| What may be a cell's newest value | The file was removed | The node stops |
+| A page of leaves | Its subtree was dropped | It is set aside, and stays in the manifest until a copy gives the certified root |
+| A page of the leaves' journal | Its rounds were forgotten at the next commit | The same only if the log has just been read through those rounds. Otherwise set aside |
+| A log entry | Dropped, whatever held it | Kept while the archive needs it, and read again each second |
+| The log's last header | The log ended there, and its segment could be reused | The segment is kept, and the node restarts if the block comes back before a leader has sent the rest |
+| The end of the history | The latest round went back, silently | The history says that it is unsure, and tries again |
+| The block that the history ends in | The next append wrote ones over the rounds before it | The append writes those bytes again from memory |
+
+## Tests
+
+`disk.Mem.FailReads` fails chosen blocks for a while and changes no byte. As on ext4, space that was never written still reads. A block that is written whole reads again, so that a store which writes over it is caught.
+
+- `TestFailedReadsOfAnyFileLoseNothing` takes each kind of file in turn, and all at once. It fails every block, the first half, or one in 2, 5 or 30, for up to 25 s, on one node and on all, running or restarted, with one replica or three, and with the archive behind. Afterwards every spend must be proved and archived with its signature. All six seeds failed before the change.
+- Theme 22 of the simulation does the same beside kills, splits and liars.
+
+## Wrong turns
+
+- **Refusing to open a log with any unreadable header** was the simplest strict rule. It breaks the promise that one bad sector does not stop a node.
+- **Copying a set-aside subtree at the newest round,** as every other copy does, cannot end if the peers are mending too. See [the deadlock](bug-damaged-replicas-deadlock.md).
+- **Refilling a set-aside subtree from the genesis** gives a certified root, so it passes as "a verified copy". It is a copy of round 0. A copy of an earlier round now needs the log to lead from there, and the log is read first to be sure.
+- **The first strict rule for cells made things worse for two of them.** With one slot overwritten, nothing says whether it was the newer. A certifier must then count as having lost state. But the manifest and the log's state were thrown away too, where their older value is harmless. They now go on from the slot that is left.
+- **`TestSmallDamageToAnyFileIsMended` failed,** and had been passing for a bad reason. It left one bad sector in the manifest when it added the next, so both copies of a slot were unreadable, and the replica had quietly dropped every leaf and copied them again. A cell with a bad block is now written again when it is opened, and the test restarts the node after each place instead of before. It spoils the same places, running and stopped.
+
+## What cannot be fixed
+
+**A zeroed last write cannot be told from a torn one.** Take two runs. In the first, a node writes a record, syncs it, acts on it and loses power, and a sector of the record then turns to zeros. In the second, power fails during that write, and the same sector never arrives. Whatever was written before the sync is the same in both runs, and whatever was written after it without a second sync may be lost in the first. So the two disks can be equal byte for byte, and any rule gives both one verdict. A second sync before acting only moves the question to that write, though there either answer is safe. It would double the syncs of every vote and log batch, and was not built or measured.
+
+What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch as proof that a gap was synced. A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
+
+Two cases are left. A cell goes back one value if both copies of its last write keep their first sectors and are both damaged further on, beyond their parity. And the log's last batch still ends at wrong bytes. In both the node is on a slightly old disk, for which it asks its peers at every start.
+
+## Not done
+
+- Mending one round in an unreadable block of the history still writes off the block's other rounds, up to six, before their copies are at hand. They come from the same source moments later, unless it has only some of them. Writing a round's subtree roots can likewise cost its neighbour's.
+- If all four copies of the manifest read as wrong bytes, the leaves' file is reused before a peer has been found.
+- Leaves that a lying peer adds to a sound subtree are checked only after they are merged in. The subtree is then copied whole.
+- Nothing was tried on a real failing drive.
+
+## Cost
+
+- Two bad sectors in one slot of a cell now stop the node until its operator [moves the data aside](../docs/runbook.md#keelstonedatadamaged).
+- A subtree is on disk twice while it is replaced, six at a time, and is hashed once more.
+- An entry that the archive lacks and that no replica can ever read holds the log, until the shard refuses spends or the operator runs `archive stop`.
+- Each round adds one unsynced write of 16 bytes, and each start one read of 1 MiB for each segment of the log. Neither was measured.
