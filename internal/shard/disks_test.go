@@ -196,7 +196,14 @@ func TestALoneReplicaMendsItsHistoryFromTheArchive(t *testing.T) {
 	n.certify(30, 20)
 	n.untilArchived()
 	for _, c := range n.Roster.Certifiers() {
-		n.Node(c.Name).Restart() // which forgets the old rounds
+		node := n.Node(c.Name)
+		node.Kill()
+		for _, name := range node.Disk.Files() {
+			if path.Dir(name) != "." { // the old rounds, and not its votes
+				n.must(node.Disk.Remove(name))
+			}
+		}
+		node.Restart()
 	}
 	n.must(n.Node(n.leader(0)).Disk.SpoilSector(rounds.Dir+"/rounds", 4096))
 	r := n.replica(n.leader(0))

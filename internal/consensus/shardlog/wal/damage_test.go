@@ -73,6 +73,7 @@ func TestASegmentThatCannotBeReadIsNotReused(t *testing.T) {
 	appendEntries(whole, 1, 1)
 	must(t, settle(whole))
 	want, first := positions(t, whole), whole.records[0].segment.name
+	must(t, mem.Remove(whole.spare.name)) // which would be reused first
 	mem.FailReads(func(name string, offset int64) bool { return name == first && offset == 0 })
 	l := open(t, guard(mem), 1)
 	must(t, settle(l))
