@@ -24,7 +24,7 @@ var diskBugs = []bug{
 		by("internal/consensus/shardlog/wal", "TestABadSectorAnywhereCostsOneEntryWhichAPeerMends"),
 	plant("new-term-joined-to-a-stale-tail", "internal/consensus/shardlog/wal/open.go", `next.previousTerm != last.Term`, `next.previousTerm < last.Term`).
 		by("internal/consensus/shardlog/wal", "TestAnUnreadableHeaderNeverJoinsANewTermToAStaleTail"),
-	plant("outage-taken-for-damage", guardFile, `return onlyFailure`, `return onlyFailure || true`).
+	plant("outage-taken-for-damage", guardFile, `return failures <= min(blank, 1)`, `return failures+blank >= 0`).
 		by("internal/shard", "TestADiskOnWhichEveryReadFailsStopsTheNodeAndCostsNothing"),
 	plant("unreadable-vote-forgotten", "internal/sys/disk/cell_read.go", `case HasUnreadable(slot):`, `case false:`).
 		by("internal/sys/disk", "TestACellNeverFallsBackFromAValueThatItCannotRead"),

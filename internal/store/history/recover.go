@@ -52,12 +52,13 @@ func openNamed(files disk.FS, rounds string, genesis chain.Block) (*Store, error
 	return s, nil
 }
 
+// openOrCreate returns a file in which a round's copy can take the place of a bad block.
 func openOrCreate(files disk.FS, name string) (disk.File, error) {
 	f, err := files.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
-		return files.Create(name)
+		f, err = files.Create(name)
 	}
-	return f, err
+	return disk.Overwriting(f), err
 }
 
 func otherNetwork(h proof.Header) error {

@@ -110,7 +110,7 @@ func openCell(fs FS, name string) (*Cell, []byte, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	c := &Cell{file: f}
+	c := &Cell{file: Overwriting(f)} // each copy has blocks of its own
 	value, err := c.load()
 	if err == nil {
 		err = fs.SyncDir(path.Dir(name))

@@ -150,24 +150,42 @@ func (f *guardedFile) readsElsewhere(scratch []byte, failed, size int64) bool {
 	for distance := int64(Align); distance < size; distance *= 2 {
 		others = append(others, failed-distance, failed+distance)
 	}
-	onlyFailure := true
-	for _, at := range others {
+	slices.Sort(others)
+	blank, failures := 0, 0
+	for _, at := range slices.Compact(others) {
 		switch {
 		case at == failed || at < 0 || at >= size:
 		case f.tryBlock(scratch, at) != nil:
-			onlyFailure = false
-		case !allZero(scratch):
+			failures++
+		case allZero(scratch):
+			blank++
+		default:
 			return true
 		}
 	}
-	return onlyFailure
+	return failures <= min(blank, 1) // so little was written that bad sectors may cover it all
 }
 
 func allZero(b []byte) bool { return bytes.Count(b, []byte{0}) == len(b) }
 
-// WriteAt also mends a bad block that it touches. The kernel must read a block to change a
-// part of it, and a disk replaces a bad sector only when all of it is written.
 func (f *guardedFile) WriteAt(p []byte, offset int64) (int, error) {
+	n, err := f.File.WriteAt(p, offset)
+	return n, quotaAsFull(err)
+}
+
+// Overwriting returns a file whose writes also mend a bad block that they touch, at the cost
+// of that block's other bytes. The kernel must read a block to change a part of it, and a
+// disk replaces a bad sector only when all of it is written. Without this, such a write fails.
+func Overwriting(f File) File {
+	if guarded, ok := f.(*guardedFile); ok {
+		return overwritingFile{guarded}
+	}
+	return f
+}
+
+type overwritingFile struct{ *guardedFile }
+
+func (f overwritingFile) WriteAt(p []byte, offset int64) (int, error) {
 	n, err := f.File.WriteAt(p, offset)
 	mended := false
 	for _, edge := range []int64{offset, offset + int64(len(p))} {

@@ -25,7 +25,7 @@ func TestABadSectorCostsItsBlockUntilAnyPartIsWritten(t *testing.T) {
 				t.Fatalf("sector at %d: the read gave other bytes: %v", sector, err)
 			}
 		}
-		_, err = f.WriteAt([]byte("new"), sector+1)
+		_, err = Overwriting(f).WriteAt([]byte("new"), sector+1)
 		must(t, err)
 		copy(want[sector:], bytes.Repeat([]byte{0xff}, sectorSize))
 		copy(want[sector+1:], "new")
@@ -114,6 +114,7 @@ func TestAWriteToASoundOrAMendedBlockIsOneCall(t *testing.T) {
 	must(t, fs.SpoilSector("f", Align))
 	f, err := guard(fs).Open("f")
 	must(t, err)
+	f = Overwriting(f)
 	_, err = f.WriteAt([]byte("mend"), Align+1)
 	must(t, err)
 	var calls []Op

@@ -18,6 +18,19 @@ func TestReservedSpaceDoesNotMakeAnOutageLookLikeABadSector(t *testing.T) {
 	}
 }
 
+func TestAnAppendNeverWritesOffABlockThatCannotBeRead(t *testing.T) {
+	fs := NewMem()
+	put(t, fs, "f", []byte("first"))
+	fs.FailReads(func(string, int64) bool { return true })
+	f, err := guard(fs).Open("f")
+	must(t, err)
+	_, failed := f.WriteAt([]byte("second"), 5)
+	fs.FailReads(nil)
+	if got, _ := ReadAll(f); !errors.Is(failed, syscall.EIO) || string(got) != "first" {
+		t.Fatalf("the write gave %v, and left %q", failed, got)
+	}
+}
+
 func TestNoFailedReadsResetACellOrLoseAFile(t *testing.T) {
 	for blocks := range 1 << 4 {
 		fs := NewMem()
