@@ -34,6 +34,9 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 - **Refilling a set-aside subtree from the genesis** gives a certified root, so it passes as "a verified copy". It is a copy of round 0. A copy of an earlier round now needs the log to lead from there, and the log is read first to be sure.
 - **The first strict rule for cells made things worse for two of them.** With one slot overwritten, nothing says whether it was the newer. A certifier must then count as having lost state. But the manifest and the log's state were thrown away too, where their older value is harmless. They now go on from the slot that is left.
 - **`TestSmallDamageToAnyFileIsMended` failed,** and had been passing for a bad reason. It left one bad sector in the manifest when it added the next, so both copies of a slot were unreadable, and the replica had quietly dropped every leaf and copied them again. A cell with a bad block is now written again when it is opened, and the test restarts the node after each place instead of before. It spoils the same places, running and stopped.
+- **Trying set-aside leaves again only when a copy had stalled for 8 s** lost nothing, but theme 22 found a seed in which accepted spends expired after the reads had healed. They are now tried each second while no peer has them. `TestLeavesThatNoReplicaCouldReadAreTakenBackWithinSeconds` fails without that.
+- **"Any other failure, and no block with data" was too quick to mean an outage.** Theme 20 put two bad sectors in a spare segment that had only two written blocks, and the replica could never start. One other failure beside blank space no longer stops the node.
+- **The guard blanked a bad block for any write to a part of it.** The certifiers' new files of kept spends append that way, and would have lost the records before. Only cells, the history and the outline now ask for it. A kept file whose end cannot be read is left, and another begun.
 
 ## What cannot be fixed
 

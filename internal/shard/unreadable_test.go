@@ -125,6 +125,27 @@ func TestFailedReadsOfAnyFileLoseNothing(t *testing.T) {
 	}
 }
 
+func TestLeavesThatNoReplicaCouldReadAreTakenBackWithinSeconds(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	bound := n.certify(120, 40)
+	for _, id := range n.Roster.Replicas(0) {
+		n.Node(id.Name).Disk.FailReads(func(name string, offset int64) bool {
+			return name == "leaves/"+leafstore.DataFile && offset%(7*disk.Align) != 0
+		})
+		n.Node(id.Name).Kill()
+		n.Node(id.Name).Restart()
+	}
+	n.Run(10 * time.Second)
+	for _, id := range n.Roster.Replicas(0) {
+		n.Node(id.Name).Disk.FailReads(nil)
+	}
+	if !n.RunUntil(4*time.Second, n.open) {
+		t.Fatalf("the shard takes no spends: %v", n.Err())
+	}
+	n.proves(n.leader(0), bound[:1000])
+}
+
 // damageSubtree flips a bit in each page of a stopped replica's leaves that starts in a subtree.
 func (n *network) damageSubtree(node *simloop.Node, subtree uint8) {
 	const name, firstID = "leaves/" + leafstore.DataFile, 16

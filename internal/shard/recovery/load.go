@@ -28,6 +28,7 @@ func (r *Loader) then(next func()) func(error) {
 }
 
 func (r *Loader) open(old *ledger.Ledger) {
+	r.retry.running = false // its job has ended, and a retired ledger does not say so
 	suspects := ledger.Suspects{Subtrees: r.distrusted, Reread: r.reread}
 	r.target.Ledger.Open(old, r.cfg.Store, suspects, r.then(func() {
 		r.distrusted, r.reread = r.distrusted[len(suspects.Subtrees):], false
@@ -226,6 +227,7 @@ func (r *Loader) begin(snapshot *tree.Snapshot, round chain.Round, start time.Du
 	if r.skipping {
 		r.skipping, r.skipTook = false, r.env.Elapsed()-r.skipBegan
 	}
+	r.retry.rest = 0
 	l.Begin(snapshot, round)
 	r.cfg.Host.Loaded()
 }

@@ -79,6 +79,7 @@ type Loader struct {
 	skipTo     uint64  // the round to copy, though the disk is whole at an earlier one
 
 	replayAside bool // the log can bring the subtrees that are set aside from the genesis to where they were
+	retry       asideRetry
 
 	skipping  bool // the loading under way is a skip
 	skipBegan time.Duration
@@ -167,6 +168,7 @@ func (r *Loader) Tick() {
 		r.ReloadPast(r.cfg.Rounds.Number(), "the shard was split while leaves were being copied")
 		return
 	}
+	r.retryAside(p)
 	// The round may be one that no peer can reach without this replica, whose
 	// own disk, or an earlier round and its own log, may serve after all.
 	if !l.Loaded() && p.Misses > 0 && r.env.Elapsed()-p.PageAt > stalledAfter {

@@ -2,8 +2,10 @@ package recovery
 
 import (
 	"math"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/shard/fetch"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -29,6 +31,39 @@ func (r *Loader) review() {
 			r.replayAside = leads
 			r.plan()
 		})
+	})
+}
+
+// retryEvery is how often leaves that are set aside are read again while no source has them.
+const retryEvery = time.Second
+
+// asideRetry paces that.
+type asideRetry struct {
+	running bool
+	at      time.Duration // of the next try
+	rest    time.Duration // grows with each reload, since leaves that read well may still give the wrong root
+}
+
+// retryAside loads again as soon as leaves that were set aside can be read.
+func (r *Loader) retryAside(p *fetch.Progress) {
+	l, retry, now := r.target.Ledger, &r.retry, r.env.Elapsed()
+	if l.Loaded() || p.Misses == 0 || retry.running || now < retry.at || now-p.PageAt < retryEvery+retry.rest {
+		return
+	}
+	if aside, _ := subtreesWith(l.Store().Aside); len(aside) == 0 {
+		return
+	}
+	retry.running = true
+	var reads bool
+	l.Run(func() error {
+		reads = l.Store().AsideReads()
+		return nil
+	}, func(error) {
+		retry.running, retry.at = false, r.env.Elapsed()+retryEvery
+		if reads && !l.Loaded() {
+			r.reread, retry.rest = true, min(retry.rest+retryEvery, stalledAfter)
+			r.Reload("leaves that failed to read can be read again")
+		}
 	})
 }
 

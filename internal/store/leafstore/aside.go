@@ -85,6 +85,40 @@ func (s *Store) Verify(subtree uint8) error {
 	return nil
 }
 
+// AsideReads reports whether some subtree that is set aside has no page that fails to read now.
+func (s *Store) AsideReads() bool {
+	s.work.Lock()
+	defer s.work.Unlock()
+	var sc scratch
+	defer sc.release()
+	buf := sc.pages(s.space.blockPages)
+	reads := func(e *extent, page, end int) bool {
+		for page < end {
+			pages, err := s.space.read(e, page, end, buf)
+			if err != nil {
+				return false
+			}
+			page += len(pages) / pageSize
+		}
+		return true
+	}
+	for i := range s.subtrees {
+		all, journalFrom := s.subtrees[i].aside != nil, s.journal.end
+		for _, p := range s.subtrees[i].aside {
+			for _, r := range [...]*run{p.base, p.delta} {
+				all = all && (r == nil || reads(&r.extent, 0, r.totalPages()))
+			}
+			if p.journaled > 0 {
+				journalFrom = min(journalFrom, p.journalFrom)
+			}
+		}
+		if all && reads(&s.journal.extent, journalFrom, s.journal.end) {
+			return true
+		}
+	}
+	return false
+}
+
 func (s *Store) scanRun(subtree uint8, r *run, visit func([]proof.Leaf) error) error {
 	if r == nil {
 		return nil

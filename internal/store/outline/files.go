@@ -107,7 +107,7 @@ func (f *files) add(b batch, fileBytes int64) error {
 	}
 	last := &f.known[len(f.known)-1]
 	f.record, f.unsynced = b.appendTo(f.record[:0]), true
-	if _, err := f.open.WriteAt(f.record, last.size); err != nil {
+	if _, err := disk.Overwriting(f.open).WriteAt(f.record, last.size); err != nil { // the leaves can stand in for any of it
 		return err
 	}
 	last.size += int64(len(f.record))

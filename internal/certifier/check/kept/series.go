@@ -118,6 +118,9 @@ func (s *series) append(round uint64, records func() []byte, done func(synced bo
 			s.fullTill = s.env.Elapsed() + retryFull
 			s.env.Log.Error("the disk is full, so nothing is signed that would have to be kept for the archive", "file", name)
 			done(false)
+		case disk.IsMediaError(err) && offset > 0: // its last block cannot be read, and so not added to
+			f.open = false
+			s.append(round, records, done)
 		case err != nil:
 			s.fail(err)
 		default:
