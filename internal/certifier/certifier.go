@@ -59,6 +59,7 @@ type Certifier struct {
 	recent   *kept.Rounds
 
 	latest    *chain.Round  // nil until a round after the genesis is known
+	learnedAt time.Duration // when that came
 	undecided []chain.Round // later ones, which wait for something to vouch for them
 	settled   chain.Block   // the newest that is certified, or prepared in the promised ballot
 	voter     ballot.Voter

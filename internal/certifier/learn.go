@@ -8,6 +8,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/trust"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -57,27 +58,33 @@ func (c *Certifier) keepAnyway(round chain.Round) {
 }
 
 // sift takes the rounds that are believed, and keeps those that may still be.
-func (c *Certifier) sift(rounds []chain.Round) []error {
-	errs := c.trust.Sift(rounds, nil)
+func (c *Certifier) sift(shown []chain.Round) []error {
+	errs := c.trust.Sift(shown, nil)
 	c.followEpoch()
-	for i, round := range rounds {
+	for i, round := range shown {
 		if errs[i] == nil && round.Header.Round > c.latestRound().Header.Round {
-			c.latest = &round
+			c.latest, c.learnedAt = &round, c.env.Elapsed()
 			c.recent.Add(round)
 			latestRound.Set(float64(round.Header.Round))
 			c.settle(round.Block)
 			c.briefChecker()
 		}
 	}
-	c.undecided = slices.DeleteFunc(trust.Undecided(rounds, errs, maxHeld), func(r chain.Round) bool {
+	c.undecided = slices.DeleteFunc(trust.Undecided(shown, errs, maxHeld), func(r chain.Round) bool {
 		return r.Header.Round <= c.latestRound().Header.Round
 	})
 	return errs
 }
 
 // askSeats puts the judge's question, if it has one, to every seat. That includes this one.
+// It also asks when it has heard of no round for long, as only its link to the sequencer may be
+// down. Its checkers' licences would then run out.
 func (c *Certifier) askSeats() {
-	if question := c.trust.Ask(); question != nil && !c.store.closed {
+	question := c.trust.Ask()
+	if question == nil && c.env.Elapsed()-c.learnedAt >= rounds.PausedAfter(c.env.Network.RoundLength) {
+		question = new(wire.LatestRequest)
+	}
+	if question != nil && !c.store.closed {
 		c.catchUp.questioned = 0
 		for _, seat := range c.env.Roster().Certifiers() {
 			c.catchUp.questioned.Add(seat.Index)
@@ -94,6 +101,7 @@ func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
 	c.catchUp.questioned &^= 1 << from.Index
 	c.trust.Hear(from, m.ID, m.Handovers)
 	c.sift(c.undecided)
+	_ = c.learnRound(&m.Round) // one that is not believed is not needed
 }
 
 // followEpoch moves on to the newest known epoch, if that is a new one. The old

@@ -205,6 +205,9 @@ func (s *Sequencer) timeout() time.Duration {
 	return max(timeout, s.cfg.CertifyDelay+timeout/2)
 }
 
+// Failing reports whether an attempt has failed since the last certificate.
+func (s *Sequencer) Failing() bool { return s.failures > 0 }
+
 // fail ends the attempt and opens another ballot: at once the first time, and
 // after a growing pause when failures follow each other.
 func (s *Sequencer) fail(reason string) {

@@ -16,6 +16,8 @@ import (
 type Guest interface {
 	// Handle takes a message, and reports whether it was one for the guest.
 	Handle(from roster.Node, m any) bool
+	// Failing reports whether its last attempt at a round failed.
+	Failing() bool
 	// Stop says that the term has ended.
 	Stop()
 }

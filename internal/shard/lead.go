@@ -88,6 +88,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		late := r.term.late(verdict.Bottleneck)
 		otherCause := r.term.othersLate || !r.hearsSequencer(now)
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
+		work.Stalled = r.stalled(now)
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {
@@ -102,6 +103,14 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	}
 }
 
+// stalled reports whether the leader gets too few votes or marks. Probes cannot show that: a liar,
+// or a certifier whose disk hangs, answers them. Marks that are only slow are no reason to move,
+// as an election would be slower still.
+func (r *Replica) stalled(now time.Duration) bool {
+	noVotes := r.term.guest != nil && r.term.guest.Failing() && r.rounds.Paused()
+	return noVotes || !r.log.Witnessed() && r.lead.FollowerReachesBeyond(r.reach.Seats(), now)
+}
+
 // late reports whether the work is late in a way that another leader's might not be. Anyone may
 // miss one round, memory runs short because certification is slow, and any leader waits for a split.
 func (t *term) late(behind flow.Bottleneck) bool {
@@ -111,7 +120,9 @@ func (t *term) late(behind flow.Bottleneck) bool {
 
 func (r *Replica) pulseAsFollower(leader string, now time.Duration) {
 	caughtUp := r.caughtUp() && r.ledger.Round()+rounds.MaxLag >= r.calendar.Certified()
-	r.env.Send(leader, r.lead.Health(r.log.Fit(), caughtUp, now))
+	health := r.lead.Health(r.log.Fit(), caughtUp, now)
+	health.Seats = r.reach.Seats()
+	r.env.Send(leader, health)
 	if !caughtUp || !r.hearsSequencer(now) || r.hindrance != "" {
 		return
 	}

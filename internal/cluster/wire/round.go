@@ -143,6 +143,7 @@ type Health struct {
 	Fit     bool          // its log would let it stand for election
 	Resting bool          // it failed as leader not long ago
 	Cost    time.Duration // how badly it would serve, at its recent worst: see package lead
+	Seats   uint8         // a bit for each seat that it reaches
 }
 
 // Flooded says that a leader is offered more than it can take. Its followers hear it so that

@@ -144,6 +144,7 @@ const (
 type Work struct {
 	Unfit   bool // its log says that it must not lead
 	Unready bool // its tree lags, or it is still reading its log
+	Stalled bool // it gets too few votes or marks, though five seats answer its probes
 	Late    bool // work waits for a reason that another leader might not have
 	Surge   bool // it is offered well above what the shard has lately served
 }
@@ -187,7 +188,7 @@ func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Rea
 // leadersCost adds what only a leader can know to its cost, and names the chief part.
 func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 	cost := slices.MinFunc(p.own[:], func(a, b Cost) int { return cmp.Compare(a.total(), b.total()) })
-	if w.Late || w.Unready {
+	if w.Late || w.Unready || w.Stalled {
 		p.late = min(p.late+1, latePulses)
 	} else {
 		p.late = max(p.late-1, 0)
@@ -200,7 +201,7 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 		return cost, Unable
 	case p.late < latePulses:
 		return cost, Slower
-	case w.Unready:
+	case w.Unready || w.Stalled:
 		cost.addDoubtful(unreadyCost)
 	default:
 		cost.addDoubtful(max(lateCost-cost.timed, 0))
@@ -217,6 +218,11 @@ func (p *Policy) TakeOver(roundsUsed int, now time.Duration) bool {
 	}
 	p.sinceRound = p.round // if this fails, the leader has its grace again
 	return true
+}
+
+// FollowerReachesBeyond reports whether a follower that may lead reaches a seat that is not among these.
+func (p *Policy) FollowerReachesBeyond(seats uint8, now time.Duration) bool {
+	return len(p.able(now, func(f follower) bool { return f.Seats&^seats != 0 })) > 0
 }
 
 // Successors lists the followers that a leader which must go could best yield to.

@@ -1,6 +1,7 @@
 package lead
 
 import (
+	"math/bits"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -75,6 +76,18 @@ func (r *Reach) NoteAnswer(from string) {
 // Gaps returns what has been silent for long, and what for a short while.
 func (r *Reach) Gaps() (lost, quiet Gaps) { return r.gaps(lostPulses), r.gaps(quietPulses) }
 
+// Seats has a bit for each seat that is not even quiet.
+func (r *Reach) Seats() uint8 { return r.seats(quietPulses) }
+
+func (r *Reach) seats(limit int) (reached uint8) {
+	for seat, checker := range r.checkers {
+		if max(checker, r.silence[roster.CertifierName(seat)]) <= limit {
+			reached |= 1 << seat
+		}
+	}
+	return reached
+}
+
 func (r *Reach) gaps(limit int) Gaps {
 	silent := func(nodes []roster.Node) (count int) {
 		for _, n := range nodes {
@@ -92,12 +105,7 @@ func (r *Reach) gaps(limit int) Gaps {
 		}
 		return count
 	}
-	seats := 0
-	for seat, checker := range r.checkers {
-		if max(checker, r.silence[roster.CertifierName(seat)]) <= limit {
-			seats++
-		}
-	}
+	seats := bits.OnesCount8(r.seats(limit))
 	n := r.needs
 	g := Gaps{Gateways: silent(n.Gateways), Peers: silent(n.Peers), Shards: mostlySilent(n.Shards), Children: mostlySilent(n.Children)}
 	g.AllGateways, g.Seats = g.Gateways > 0 && g.Gateways == len(n.Gateways), seats < proof.Quorum

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+)
+
+// The liars answer all but the ballots, so the leader seems to reach six seats, and has four votes.
+func TestASequencerThatCertifiesNothingGivesUpTheLead(t *testing.T) {
+	n := newNetwork(t, 1)
+	n.certify(1, 10)
+	cutOff := n.leader(0)
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.CommitVote:
+			p.Drop = p.From.Name >= "certifier-5"
+		}
+		p.Drop = p.Drop || p.From.Name == "certifier-4" && p.To.Name == cutOff || p.From.Name == cutOff && p.To.Name == "certifier-4"
+	}
+	stalled := n.round
+	if !n.RunUntil(10*time.Second, func() bool { return n.round > stalled+1 }) {
+		t.Fatalf("no round is certified, and %s leads", n.leader(0))
+	}
+	n.until("every shard takes spends", n.open)
+	n.certify(30, 10)
+}
+
+// A certifier whose disk hangs answers probes, and notes no mark.
+func TestALeaderWithFourMarksYieldsToOneThatReachesAFifthSeat(t *testing.T) {
+	n := newNetwork(t, 2)
+	cutOff := n.leader(1)
+	n.Node("certifier-0").Kill()
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *fence.Noted, *fence.Granted:
+			p.Drop = p.From.Name == "certifier-1"
+		}
+		p.Drop = p.Drop || p.From.Name == "certifier-2" && p.To.Name == cutOff || p.From.Name == cutOff && p.To.Name == "certifier-2"
+	}
+	n.Run(2 * time.Second)
+	if !n.RunUntil(8*time.Second, n.open) {
+		t.Fatalf("%s leads, and takes no spends", n.leader(1))
+	}
+}
+
+func TestACertifierThatTheSequencerCannotReachKeepsUpWithTheRounds(t *testing.T) {
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	n.Hook = func(p *simloop.Packet) {
+		p.Drop = p.To.Name == "certifier-2" && p.From.Name == roster.AggregatorName(0, 0)
+	}
+	n.Run(30 * time.Second)
+	// Its checkers' licences end a fixed number of rounds after its newest.
+	if has := n.Node("certifier-2").Handler.(*certifier.Certifier).Status().Round; has+10 < n.round {
+		t.Fatalf("it is at round %d of %d", has, n.round)
+	}
+}
