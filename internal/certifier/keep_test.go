@@ -46,6 +46,15 @@ func TestTheRoundsUnderALockOutlastALossOfPower(t *testing.T) {
 	r.wantRounds(1, rounds...)
 }
 
+func TestARoundIsKeptWithItsRootsWithoutAnArchiveToo(t *testing.T) {
+	r := newRig(t, Config{})
+	rounds := r.idleRounds(1)
+	r.send(sequencer, &wire.Certified{Round: rounds[0]})
+	r.Node(subject).Crash()
+	r.Node(subject).Restart()
+	r.wantRounds(1, rounds...)
+}
+
 func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 	r := newRig(t, Config{})
 	r.Roster.Archive = "somewhere"

@@ -135,10 +135,11 @@ func TestARecoveryThatIsKilledAtEachStepIsRunAgain(t *testing.T) {
 	n.mirror()
 }
 
-// restartCertifiers empties their memories. They go one at a time, so that each learns the newest round from the rest.
+// restartCertifiers takes from them all that they keep for the archive. They go one at a time, so that each learns the newest round from the rest.
 func (n *network) restartCertifiers() {
 	for _, certifier := range n.Nodes("certifier") {
 		certifier.Kill()
+		n.must(os.RemoveAll(filepath.Join(certifier.Data(), "kept")))
 		certifier.Start()
 		n.AwaitReady(certifier)
 	}

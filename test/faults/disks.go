@@ -199,7 +199,7 @@ func (e *episode) loseWrites(nodes []*node, control string, f fault) {
 // certifier that has none once the others are gone is simply killed.
 func powerLossEverywhere(e *episode) {
 	e.mayExpire(false)
-	nodes := slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier"))
+	nodes := slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier"), e.Nodes("checker"))
 	set(nodes, "disk.volatile", fault{})
 	time.Sleep(time.Second)
 	e.linger(2 * time.Second)

@@ -59,13 +59,16 @@ type settings struct {
 	patience, dwell           time.Duration
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
-	sick, archive             bool
+	sick, archive, powerCuts  bool
 }
 
 // deck returns the scenarios of the run's theme.
 func (s settings) deck() map[string]scenario {
 	if s.sick {
 		return sickScenarios
+	}
+	if s.powerCuts {
+		return powerCutScenarios
 	}
 	if s.checkers {
 		return withCheckerScenarios(scenarios)
@@ -82,6 +85,7 @@ func main() {
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
+	flag.BoolVar(&s.powerCuts, "power-cuts", false, "play losses of power that destroy a shard instead; it implies --archive")
 	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
 	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")
 	flag.BoolVar(&s.checkers, "checkers", false, "give each seat two checker processes, and add their scenarios")
@@ -100,6 +104,7 @@ func main() {
 	flag.BoolVar(&s.list, "list", false, "list the scenarios")
 	flag.BoolVar(&s.chatty, "v", false, "print every step")
 	flag.Parse()
+	s.archive = s.archive || s.powerCuts
 	if err := run(s); err != nil {
 		fmt.Fprintln(os.Stderr, "faults:", err)
 		os.Exit(1)

@@ -48,7 +48,7 @@ func (e *episode) snapshot() (goBack func(holders ...*node)) {
 
 // allGoBack leaves only the archive with the later rounds. The network must certify none of
 // them again, and lose none when it is recovered. The rounds stop first, since the
-// last one may otherwise fall in the window of loss.
+// seats' copies of the last one go back with their disks.
 func allGoBack(e *episode) {
 	e.startArchive()
 	goBack := e.snapshot()

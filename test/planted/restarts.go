@@ -20,6 +20,13 @@ var restartBugs = []bug{
 	plant("commit-without-certificates", "internal/sequencer/sealed.go", `m.Certified = s.recent`, ``).in(sim.Restarts),
 	plant("tree-loaded-before-its-restart", "internal/shard/recovery/load.go", `restart.Awaits(round.Cut)`, `restart.Awaits(round.Cut) && false`).in(sim.Restarts),
 
+	plant("attested-and-not-kept", "internal/certifier/check/slices.go", `b.keeps = c.env.Roster().Archive != ""`, ``).in(sim.PowerCuts),
+	plant("kept-and-not-synced", "internal/certifier/check/kept/series.go", `err = f.Sync()`, ``).in(sim.PowerCuts),
+	plant("freed-before-it-is-archived", "internal/certifier/check/kept/receipts.go", `said.Round)`, `said.Round+sliceSpan)`).in(sim.PowerCuts),
+	plant("locked-before-rounds-are-kept", "internal/certifier/vote.go", `c.recent.WhenSaved(func() { c.commit(from, m) })`, `c.commit(from, m)`).
+		by("internal/certifier", "TestNoLockPassesARoundThatCannotBeKept"),
+	plant("announced-before-its-parent-is-kept", "internal/sequencer/sealed.go", `kept >= s.latest.Header.Round`, `kept+3 >= s.latest.Header.Round`).in(sim.PowerCuts),
+
 	// In a run these are rare, or hidden by the change of keys, or need a dishonest operator.
 	plant("lost-shards-offer-taken", restartFile, `		return nil
 	}

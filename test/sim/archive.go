@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -27,7 +28,7 @@ type archived struct {
 }
 
 func (r *run) startArchive() {
-	if !r.inTheme(Archives) && !r.inTheme(Restarts) && !r.inTheme(LossyArchives) && !r.inTheme(FailedReads) {
+	if !slices.ContainsFunc([]uint64{Archives, Restarts, LossyArchives, FailedReads, PowerCuts}, r.inTheme) {
 		return
 	}
 	r.archive, r.Roster.Archive = &archived{store: store{now: r.Elapsed, writtenAt: map[string]time.Duration{}}}, "memory"

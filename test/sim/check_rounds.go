@@ -284,6 +284,10 @@ func (c *rounds) shown(from *machine, checkpoint proof.Checkpoint) *proof.Certif
 		c.run.failf("bad-certificate", "%s shows round %d: %v", from, checkpoint.Round, err)
 		return nil
 	}
-	c.checked[key], c.issued = certified, max(c.issued, checkpoint.Round)
+	c.checked[key] = certified
+	if checkpoint.Round > c.issued {
+		c.issued = checkpoint.Round
+		c.run.checkKept()
+	}
 	return certified
 }

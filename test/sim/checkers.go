@@ -16,7 +16,7 @@ import (
 )
 
 // crews is the checker processes of a run, and what each seat's operator has approved.
-// They have no disks, so they are not among the run's machines.
+// Their disks have no faults but a loss of power, so they are not among the run's machines.
 type crews struct {
 	all      []*checker
 	approved [proof.CommitteeSize]map[string]proof.PublicKey
@@ -59,7 +59,7 @@ const (
 func (c *checker) String() string { return c.Name }
 
 func (r *run) staffed() bool {
-	return r.inTheme(Checkers) || r.inTheme(SickCheckers) || r.inTheme(ForgedLicences) || r.inTheme(LastingCuts) && r.result.Seed%2 == 0
+	return r.inTheme(Checkers) || r.inTheme(SickCheckers) || r.inTheme(ForgedLicences) || (r.inTheme(LastingCuts) || r.inTheme(PowerCuts)) && r.result.Seed%2 == 0
 }
 
 // hireCheckers gives the seats their first checkers. Outside one theme, some seats have none.

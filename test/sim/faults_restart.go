@@ -49,6 +49,10 @@ func (r *run) loseShards() {
 	}
 	r.After(lead, r.apart(func() {
 		what := oneOf(r.Rand(), destroyed, destroyed, destroyed, wiped, missing, missing, missing, unharmed)
+		if r.inTheme(PowerCuts) {
+			what = destroyed
+			r.cutAllPower()
+		}
 		r.injected(string(what), shards)
 		r.strike(shards, what)
 		o.begin(what)

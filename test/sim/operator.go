@@ -53,7 +53,7 @@ type operator struct {
 }
 
 func (r *run) startOperator() {
-	if !r.inTheme(Restarts) {
+	if !r.inTheme(Restarts) && !r.inTheme(PowerCuts) {
 		return
 	}
 	r.Network.Generated = proof.Generated{Leaves: r.plan.genesis.Leaves, Seed: r.plan.genesis.Seed} // for subtrees that have no base yet

@@ -109,7 +109,10 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == Forgeries || seed/themeSeeds*themeSeeds == ForgedLicences {
 		p.mode = twoFaced
 	}
-	if seed/themeSeeds*themeSeeds == Restarts { // only shard 0's log makes a third faulty certifier safe, and that is lost
+	if seed/themeSeeds*themeSeeds == PowerCuts {
+		p.mode, p.certifyDelay = pair, oneOf(rng, 0, 1500*ms, 3000*ms)
+	}
+	if theme := seed / themeSeeds * themeSeeds; theme == Restarts || theme == PowerCuts { // only shard 0's log makes a third faulty certifier safe, and that is lost
 		p.mode, p.roundLength = either(p.mode == rolling, rolling, pair), oneOf(rng, 500*ms, 500*ms, time.Second)
 		p.stormTime, p.faultGap = p.stormTime+40*p.roundLength, 2*p.faultGap
 	}

@@ -13,7 +13,7 @@
 //   - With a two-faced sequencer only safety is owed, so such a run is not healed.
 //
 // The checks read messages as they leave a node, whether or not they arrive,
-// and the nodes' logs. They never read a node's memory or disk.
+// and the nodes' logs. They never read a node's memory, and only checkKept reads a disk.
 //
 // Up to two certifiers lie, and go on after the other faults have healed. The network
 // must recover even so.

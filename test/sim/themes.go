@@ -24,6 +24,7 @@ const (
 	BadDisks
 	LastingCuts
 	FailedReads
+	PowerCuts
 
 	themeSeeds = 1_000_000_000
 )
@@ -46,6 +47,10 @@ var themes = map[uint64][]func(*run){
 		(*run).loseShards, (*run).replayRestart, (*run).replayRestart, (*run).stopArchive, (*run).stopOne, (*run).stopMidStep, (*run).isolate,
 		(*run).loseMessages, (*run).reorderMessages, (*run).starveOneKind, (*run).loseCertifierDisk, (*run).replaceCertifier,
 		(*run).splitShard, (*run).loseReplicaDisk, (*run).jumpClock,
+	},
+	PowerCuts: {
+		(*run).loseShards, (*run).cutAllPower, (*run).stopArchive, (*run).stopArchive, (*run).stopOne, (*run).stopMidStep, (*run).loseChecker,
+		(*run).splitShard, (*run).isolate, (*run).loseMessages, (*run).reorderMessages, (*run).starveCertification, (*run).fillDisk,
 	},
 	FailedAttempts: {
 		(*run).failAttempts, (*run).failAttempts, (*run).starveCertification, (*run).starveCertification,

@@ -72,9 +72,9 @@ func (r *Restorer) TakeRecent(from roster.Node, m *wire.Recent) {
 	if r.feed.asked.Has(from.Index) && len(m.Rounds) <= wire.MaxRecent {
 		r.feed.asked &^= 1 << from.Index
 		rounds := m.Rounds
-		// With an archive, an honest certifier keeps the roots. A restarted shard
+		// An honest certifier keeps the roots. A restarted shard
 		// builds on these rounds, so a liar must not get in first without them.
-		if r.env.Roster().Archive != "" && r.needed(r.cfg.Rounds.Latest().Cut) {
+		if r.needed(r.cfg.Rounds.Latest().Cut) {
 			rounds = slices.DeleteFunc(slices.Clone(rounds), chain.Round.Thin)
 		}
 		r.cfg.Rounds.Handle(from, &wire.Rounds{Rounds: rounds, Tie: m.Tie})

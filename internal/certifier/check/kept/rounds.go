@@ -66,12 +66,9 @@ func (k *Rounds) Add(round chain.Round) {
 	k.Keep(round)
 }
 
-// Keep starts to sync a round. With no archive only a backup can
-// bring a shard back, and that needs no earlier round's roots.
+// Keep starts to sync a round, with its roots. After a loss of power it
+// may be the newest that anyone has, and no replica could build on it without them.
 func (k *Rounds) Keep(round chain.Round) {
-	if k.env.Roster().Archive == "" {
-		round.Roots = nil
-	}
 	if len(k.unsaved) >= spareRounds { // nothing has been signed on top of these, so it is as if they had not come
 		k.waiting = nil
 		return
