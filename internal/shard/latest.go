@@ -8,8 +8,7 @@ func (r *Replica) Latest() wire.Latest {
 }
 
 // Learn takes a certified round that the certifiers may not know of. The replica answers
-// nothing until it has applied it. The certifiers' marks may be as old as their rounds, so
-// the replica also keeps itself from leading until its log reaches that round's cut.
+// nothing until it has applied it. Of a thin round it takes only the cut, for holdsCertified.
 func (r *Replica) Learn(latest *wire.Latest) error {
 	self, _ := r.env.Roster().Node(r.env.Name)
 	if span, born := latest.Round.Cut.Of(r.shard); born {
@@ -18,3 +17,14 @@ func (r *Replica) Learn(latest *wire.Latest) error {
 	r.Handle(self, latest)
 	return nil
 }
+
+// holdsCertified reports whether the log reaches the newest certified cut, however the replica came
+// to know of that. The certifiers' marks ensure as much, unless they are back on old disks too.
+func (r *Replica) holdsCertified() bool {
+	cut, known := r.rounds.CertifiedCut()
+	span, _ := cut.Of(r.shard)
+	return known && r.log.Reaches(span.Position) && r.log.Reaches(r.mustReach)
+}
+
+// OutOfRoom reports whether the replica lacks the next round only because its disk is full.
+func (r *Replica) OutOfRoom() bool { return r.rounds.OutOfRoom() }

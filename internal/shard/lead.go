@@ -194,7 +194,7 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 // eligible reports whether a replica whose tree is loaded may stand for election. A shard that is
 // not born holds none: its first entry would be marked, and losing that would stop it for good.
 func (r *Replica) eligible() bool {
-	return r.ledger.Born() && !r.leaving && !r.rounds.OutOfRoom() && r.log.Reaches(r.mustReach)
+	return r.ledger.Born() && !r.leaving && !r.rounds.OutOfRoom() && r.holdsCertified()
 }
 
 // Leader reports whether the replica leads its shard.

@@ -49,10 +49,12 @@ type Keeper struct {
 
 	latest    chain.Round   // the newest stored
 	heardOf   uint64        // the newest verified, stored or not
+	heardCut  proof.Cut     // of that round
 	learnedAt time.Duration // when latest last rose; 0 if it has not
 
-	poll     poll
-	tickedAt time.Duration
+	poll       poll
+	everPolled bool
+	tickedAt   time.Duration
 
 	inbox
 	undecided    []chain.Round // have valid votes, and wait for something to vouch for them
@@ -81,7 +83,7 @@ func Open(env loop.Env, cfg Config) (*Keeper, error) {
 	if err := k.judge.Adopt(stored.Handovers()); err != nil {
 		return nil, errors.Join(err, stored.Close())
 	}
-	k.heardOf = k.Number()
+	k.heardOf, k.heardCut = k.Number(), k.latest.Cut
 	k.startPoll()
 	k.Tick()
 	return k, nil
@@ -95,6 +97,13 @@ func (k *Keeper) Number() uint64 { return k.latest.Header.Round }
 
 // HeardOf returns the number of the newest verified round, stored or not.
 func (k *Keeper) HeardOf() uint64 { return k.heardOf }
+
+// CertifiedCut returns the cut of the newest verified round, stored or not. known is
+// false until five certifiers have said which that is, once since the start.
+func (k *Keeper) CertifiedCut() (cut proof.Cut, known bool) {
+	k.everPolled = k.everPolled || k.Polled()
+	return k.heardCut, k.everPolled
+}
 
 // Age returns the time since a round was last stored.
 func (k *Keeper) Age() time.Duration { return k.env.Elapsed() - k.learnedAt }

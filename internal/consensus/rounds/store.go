@@ -138,7 +138,9 @@ func (k *Keeper) store() {
 	}, func() {
 		k.storing, k.latest, k.undecided = false, k.history.Latest(), undecided
 		for _, c := range candidates {
-			k.heardOf = max(k.heardOf, c.Header.Round)
+			if c.Header.Round > k.heardOf {
+				k.heardOf, k.heardCut = c.Header.Round, c.Cut
+			}
 			k.count(c)
 		}
 		k.reviewDamage()
