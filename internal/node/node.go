@@ -167,6 +167,7 @@ func (n *node) start(life context.Context) error {
 	}
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
+		SignedRoster: func() []byte { return n.rosters.newest.Load().signed },
 	})
 	if err != nil {
 		return err
@@ -181,6 +182,7 @@ func (n *node) start(life context.Context) error {
 		return err
 	}
 	receiver.Exchange = n.answer
+	receiver.Introduce = func(address string, signed []byte) { n.rosters.offer(roster.Node{Name: address}, signed) }
 	n.transport.Listen(n.peers, receiver)
 	return nil
 }

@@ -91,6 +91,10 @@ func (c *conn) readByte() (byte, error) {
 // dial connects to peer. It returns once the peer has accepted our key, which
 // in TLS 1.3 a client learns only from its first read.
 func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) (*conn, error) {
+	return t.dialAs(ctx, peer, lane, "")
+}
+
+func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane, serverName string) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
 	defer cancel()
 	raw, err := (&net.Dialer{Control: sharePort}).DialContext(ctx, "tcp", peer.Address)
@@ -99,12 +103,14 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 	}
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
-	c.tls = tls.Client(c.socket, t.tlsConfig(func(key ed25519.PublicKey) error {
+	config := t.tlsConfig(func(key ed25519.PublicKey) error {
 		if !key.Equal(peer.Key) {
 			return fmt.Errorf("the node at %s does not hold the key of %s", peer.Address, peer.Name)
 		}
 		return nil
-	}))
+	})
+	config.ServerName = serverName
+	c.tls = tls.Client(c.socket, config)
 	err = c.writeByte(byte(lane))
 	if err == nil {
 		_, err = c.readByte()
@@ -132,10 +138,11 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw)}
+	var introducing bool
 	config := t.tlsConfig(func(key ed25519.PublicKey) error {
 		var known bool
 		c.peer, known = t.config.Roster().ByKey(key)
-		if !known {
+		if !known && !introducing {
 			return errors.New("its key is not in the roster")
 		}
 		return nil
@@ -143,7 +150,7 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 	var mismatch error
 	// This runs once the caller's first message is whole, and before any cryptography.
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		mismatch = t.compareVersions(hello.SupportedProtos)
+		mismatch, introducing = t.compareVersions(hello.SupportedProtos), t.introduces(hello.ServerName)
 		return nil, guest.AwaitTurn(ctx)
 	}
 	c.tls = tls.Server(c.socket, config)
@@ -152,7 +159,7 @@ func (t *Transport) greet(raw net.Conn, guest *lobby.Guest) (*conn, error) {
 		return nil, cmp.Or(mismatch, err) // TLS has told the caller that no protocol is shared
 	}
 	c.lane = wire.Lane(lane)
-	if !mayUse(c.peer.Role, c.lane) {
+	if introducing != (c.lane == introduceLane) || !introducing && !mayUse(c.peer.Role, c.lane) {
 		return nil, fmt.Errorf("%s has nothing to send on lane %d", c.peer.Name, lane)
 	}
 	c.socket.trust()

@@ -38,6 +38,7 @@ func (l *link) run() {
 		return
 	}
 	wait, down := minRedial, false
+	introductions := rate.Sometimes{Interval: introduceEvery}
 	for l.t.ctx.Err() == nil {
 		peer, listed := l.t.config.Roster().Node(l.peer)
 		if !listed || peer.Removed() {
@@ -46,6 +47,9 @@ func (l *link) run() {
 		}
 		c, err := l.t.dial(l.t.ctx, peer, l.lane)
 		l.report(&down, err)
+		if l.lane == wire.Control && l.t.config.SignedRoster != nil && refusesKey(err) {
+			introductions.Do(func() { l.t.introduce(peer) })
+		}
 		if err == nil {
 			l.t.broke(peer, l.lane, l.feed(c), func() {})
 			wait = minRedial

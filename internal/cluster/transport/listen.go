@@ -50,6 +50,12 @@ func (t *Transport) attend(raw net.Conn, guest *lobby.Guest) {
 		t.reject("handshake", raw.RemoteAddr().String(), err)
 		return
 	}
+	if c.lane == introduceLane {
+		if err := t.hearIntroduction(c); err != nil {
+			t.reject("handshake", raw.RemoteAddr().String(), err)
+		}
+		return
+	}
 	t.door.recognise(c.peer.Name, raw)
 	switch err := t.serve(c); {
 	case errors.Is(err, errMalformed):

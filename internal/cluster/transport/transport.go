@@ -27,6 +27,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -57,7 +58,9 @@ type Config struct {
 	Network proof.Hash
 	// Roster returns the newest roster. Connections follow its changes.
 	Roster func() *roster.Roster
-	Log    *slog.Logger
+	// SignedRoster, if set, returns that roster as it was signed, for peers that do not know this node.
+	SignedRoster func() []byte
+	Log          *slog.Logger
 }
 
 // Receiver says what becomes of incoming messages.
@@ -70,6 +73,8 @@ type Receiver struct {
 	Post func(func())
 	// Exchange, if set, answers a peer's call of Transport.Exchange.
 	Exchange func(from roster.Node, request []byte) (reply []byte)
+	// Introduce, if set, gets what a stranger at an address says is a newer signed roster.
+	Introduce func(address string, signed []byte)
 }
 
 type linkKey struct {
@@ -85,6 +90,8 @@ type Transport struct {
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	door   *door
+
+	introductions *semaphore.Weighted
 
 	complaints sync.Map // a *rate.Sometimes for each topic
 
@@ -103,7 +110,7 @@ func New(config Config) (*Transport, error) {
 		return nil, err
 	}
 	t := &Transport{
-		config: config, cert: cert, door: newDoor(), listening: make(chan struct{}),
+		config: config, cert: cert, door: newDoor(), listening: make(chan struct{}), introductions: semaphore.NewWeighted(maxIntroductions),
 		links: map[linkKey]*link{}, budgets: map[linkKey]*budget{},
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())

@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+)
+
+// A peer whose roster is too old to list this node refuses its key. It may be on an old disk, and
+// about to certify rounds again that this node has. So the node calls again, only to show its signed
+// roster. It gives that roster's version as the TLS server name, and any key may call if it is higher.
+
+const (
+	introduction = "roster-"
+	// introduceLane marks a connection that carries one signed roster, and no reply.
+	introduceLane wire.Lane = 254
+	// maxIntroductions bounds the rosters that are read from strangers at one time. Each
+	// keeps its place for introduceEvery more, which bounds the work of checking them.
+	maxIntroductions = 8
+	introduceEvery   = 300 * time.Millisecond
+)
+
+// refusesKey reports whether a dial failed because the peer's roster lacks this node.
+func refusesKey(err error) bool {
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" && alert.Err.Error() == "tls: bad certificate" // the alert's type is not exported
+}
+
+// introduce shows a peer this node's roster. If that fails, the next dial is refused too, and it is tried again.
+func (t *Transport) introduce(peer roster.Node) {
+	version := t.config.Roster().Version
+	signed := t.config.SignedRoster()
+	ctx, cancel := context.WithTimeout(t.ctx, timeFor(len(signed)))
+	defer cancel()
+	c, err := t.dialAs(ctx, peer, introduceLane, fmt.Sprint(introduction, version))
+	if err != nil {
+		return
+	}
+	defer c.close()
+	defer context.AfterFunc(ctx, c.close)()
+	_ = (&frameWriter{w: c.tls}).write(frame{head: signed})
+}
+
+// introduces reports whether a caller that gives this server name claims to have a newer roster.
+func (t *Transport) introduces(serverName string) bool {
+	digits, ok := strings.CutPrefix(serverName, introduction)
+	version, err := strconv.ParseUint(digits, 10, 64)
+	return ok && err == nil && t.receiver.Introduce != nil && version > t.config.Roster().Version
+}
+
+// hearIntroduction is the other end of introduce.
+func (t *Transport) hearIntroduction(c *conn) error {
+	if !t.introductions.TryAcquire(1) {
+		return errors.New("too many strangers are showing rosters")
+	}
+	defer time.AfterFunc(introduceEvery, func() { t.introductions.Release(1) })
+	ctx, cancel := context.WithTimeout(t.ctx, timeFor(0))
+	defer cancel()
+	defer context.AfterFunc(ctx, c.close)()
+	frames := frameReader{r: c.tls}
+	size, err := frames.readSize()
+	if err == nil {
+		err = exchangeAllowance.check(size)
+	}
+	if err != nil {
+		return err
+	}
+	shown, err := frames.readBody(size)
+	if err == nil {
+		t.receiver.Introduce(c.socket.RemoteAddr().String(), shown.head)
+	}
+	return err
+}
