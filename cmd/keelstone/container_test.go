@@ -123,6 +123,34 @@ func TestANetworkRunsFromReadOnlyFoldersAndNeverRestartsOnEmptyVolumes(t *testin
 	startWaiting()
 }
 
+func TestReadOnlyFoldersNeedNoOperatorBesideAnEmptyArchive(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "keygen --out owner")
+	folders := u.run(0, "init --dir net --round 200ms --replicas 1 --archive %s", u.path("archive"))["folders"].(object)
+	c, stops := newContainer(u), map[string]func(){}
+	u.check(exec.Command("chmod", "-R", "a+rwX", u.path("archive")).Run())
+	startAll := func() {
+		for name := range folders {
+			stops[name] = c.start(name, "ulimit -d 3145728", "")
+		}
+	}
+	startAll()
+	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
+	u.spend(0, 1, 1, "")
+	u.eventually("the archive to be current", func() bool { return u.run(0, "status NET")["archive"].(object)["state"] == "current" })
+
+	for name, stop := range stops {
+		stop()
+		data := u.path("net/" + name + "/data")
+		u.check(os.RemoveAll(data))
+		u.check(os.Mkdir(data, 0o700))
+	}
+	startAll()
+	u.eventually("the replica to find the rounds in the archive", func() bool {
+		return strings.Contains(u.readiness("aggregator-0-0"), "restored or wiped")
+	})
+}
+
 func TestACapNeedsNoGroupOfItsOwnUnderAContainersLimit(t *testing.T) {
 	u := newUser(t)
 	const limit = 768 << 20

@@ -20,17 +20,20 @@ func newResumeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "resume --last-state FOLDER...",
 		Short: "Let nodes go on that are held back for something only you can know",
-		Long: `A certifier or replica that was restored, wiped or copied waits for its peers, and
-after a full stop a replica waits for the archive. "keelstone status" says for what.
-If that cannot be had, only you can know whether the network ran on without these disks.
+		Long: `A certifier or replica that was restored or wiped waits for its peers to vouch. After
+a full stop each waits for the other nodes to answer, and a replica for the archive.
+"keelstone status" says for what. If that cannot be had, only you can know whether the
+network ran on without these disks.
 
 With --last-state you state that it did not: this data is of a stopped network that
 has not run since. If that is untrue, its later rounds are certified a second time,
 and the vouchers spent in them can be spent again.
 
-The nodes may be running. Five certifiers and most replicas of shard 0 are enough,
-and the rest follow. The statement ends with the next certified round, or the next
-restore. A node that is shown a later round stops all the same.
+A node then goes on without what it was waiting for, which the command prints, and
+without nothing else. So a restored node may ask again, for a node or an archive that is gone.
+Five certifiers and most replicas of shard 0 are enough, and the rest follow. The
+statement ends with the next certified round, or the next restore. A node that is
+shown a later round stops all the same.
 
 --release-lock is for a network that the second release left stuck with no_base. It
 lets each certifier, at its next start only, give up the lock that no round can be built
@@ -82,11 +85,15 @@ func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, 
 }
 
 func declareLastState(f *config.Folder) (bool, string, error) {
-	waiting, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)))
-	if !waiting {
-		return false, "is not waiting for your word", err
+	declared, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)))
+	const taken = "takes its data as the network's last state"
+	switch {
+	case len(declared.Without) > 0:
+		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), err
+	case declared.Restored:
+		return true, taken, err
 	}
-	return true, "takes its data as the network's last state", err
+	return false, "is not waiting for your word", err
 }
 
 func allowRelease(f *config.Folder) (bool, string, error) {

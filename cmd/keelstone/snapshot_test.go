@@ -152,6 +152,11 @@ func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
 	n := newOutrun(t, false, "")
 	n.goBack(false, holder)
 	n.startAllBut(holder)
+	for _, name := range []string{"aggregator-0-0", "aggregator-0-1"} {
+		n.awaitReason(name, "round: "+holder+" did not answer yet. If")
+	}
+	n.wantNotSpentAgain()
+	n.run(0, "resume --last-state net/aggregator-0-0 net/aggregator-0-1") // which is untrue
 	n.eventually("the rounds to pass the holder's", func() bool {
 		if n.start("status NET --timeout 1s").wait() != 0 {
 			return false

@@ -1,7 +1,9 @@
 package certifier
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -18,19 +20,36 @@ func (c *Certifier) Latest() wire.Latest {
 	return wire.Latest{Round: c.latestRound(), Handovers: c.trust.Handovers()}
 }
 
-// StoredLatest returns what Latest would after a start. It passes over damage, which the start reports.
+// ErrLost says that a certifier's stored round or handovers are damaged beyond correction.
+var ErrLost = errors.New("the newest round that this certifier stored is lost")
+
+// StoredLatest returns what Latest would after a start. If a file cannot be read it fails,
+// since that may hold a later round. With ErrLost it still returns what is left.
 func StoredLatest(env loop.Env) (wire.Latest, error) {
-	ignore := func(string, error) {}
+	files := disk.Guard(env.FS, env.Log)
+	var lost, unread error
+	read := func(inspect func(disk.FS, string, disk.Report) []byte, name string) []byte {
+		var problem error
+		data := inspect(files, name, func(_ string, err error) { problem = err })
+		switch {
+		case len(data) > 0 || problem == nil: // damage that can be corrected is the start's to report
+		case errors.Is(problem, disk.ErrCorrupt):
+			lost = ErrLost
+		default:
+			unread = fmt.Errorf("read %s: %w", name, problem)
+		}
+		return data
+	}
 	judge := trust.ForNode(env)
 	latest := wire.Latest{Round: chain.Round{Block: chain.Block{Header: env.Network.Genesis}}}
 	var state saved
-	err := errors.Join(
-		judge.Load(disk.InspectFile(env.FS, handoversFile, ignore)),
-		state.decode(disk.InspectCell(env.FS, ballotFile, ignore)),
-	)
-	if err == nil && state.Latest != nil && judge.Adopt(nil, state.Latest.Header) == nil && judge.Round(*state.Latest) == nil {
+	err := errors.Join(judge.Load(read(disk.InspectFile, handoversFile)), state.decode(read(disk.InspectCell, ballotFile)))
+	if err := cmp.Or(unread, err); err != nil {
+		return latest, err
+	}
+	if state.Latest != nil && judge.Adopt(nil, state.Latest.Header) == nil && judge.Round(*state.Latest) == nil {
 		latest.Round = *state.Latest
 	}
 	latest.Handovers = judge.Handovers()
-	return latest, err
+	return latest, lost
 }

@@ -50,7 +50,8 @@ func makeSpareDir(f *config.Folder) error {
 //
 // Whatever wipes data/ also wipes the record that the node has run. So a
 // read-only folder always counts as having run, or a network that lost all its
-// volumes would certify its rounds a second time.
+// volumes would certify its rounds a second time. An empty archive
+// shows that it has not: see vouch.Config.MayBeNew.
 func fillSpareDir(f *config.Folder) error {
 	if config.Exists(f.Path(config.RosterFile)) {
 		return nil

@@ -96,11 +96,12 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 		return nil, err
 	}
 	cfg := vouch.Config{
-		Copied: isCopy(n.folder.Path(config.DataDir)),
-		Proven: func() { env.Go(n.stampData, func() {}) },
-		Folder: disk.OS(config.WritableDir(n.folder.Dir)),
-		Stored: func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
-		Start:  func() (vouch.Logic, error) { return n.startReplica(env) },
+		Copied:   isCopy(n.folder.Path(config.DataDir)),
+		MayBeNew: spared(n.folder),
+		Proven:   func() { env.Go(n.stampData, func() {}) },
+		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),
+		Stored:   func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
+		Start:    func() (vouch.Logic, error) { return n.startReplica(env) },
 	}
 	if role == roster.Certifier {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/client"
@@ -84,6 +86,7 @@ func killAll(e *episode) {
 }
 
 // killAllAndReturnAQuorum brings back only five certifiers and a majority of each shard.
+// They must wait for the rest, and go on once their operators have said so.
 func killAllAndReturnAQuorum(e *episode) {
 	killAll(e)
 	five := e.pick(5, e.Nodes("certifier"))
@@ -91,8 +94,31 @@ func killAllAndReturnAQuorum(e *episode) {
 	for shard := range e.Shards() {
 		quorum = append(quorum, e.pick(e.minority(shard)+1, e.Replicas(shard))...)
 	}
-	e.restart(quorum...)
+	for _, n := range quorum {
+		n.Start()
+	}
+	// The absent nodes may have later rounds, for all that these can tell.
+	waiting := slices.DeleteFunc(slices.Clone(quorum), func(n *node) bool { return !slices.Contains(five, n) && !slices.Contains(e.Replicas(0), n) })
+	e.Await("the quorum to ask for its operators' word", func() bool { return e.allSay(waiting, "resume --last-state") })
+	e.throughout(snapshotWatch, "none goes on without it", func() bool { return !slices.ContainsFunc(waiting, (*node).Ready) })
+	for _, n := range waiting {
+		e.MustRun("resume", "--last-state", n.Dir)
+	}
+	e.AwaitReady(quorum...)
 	e.progress()
+}
+
+// allSay reports whether status gives each of the nodes a reason with these words.
+func (e *episode) allSay(nodes []*node, words string) bool {
+	var s struct {
+		Nodes []struct{ Name, Detail string }
+	}
+	_ = json.Unmarshal([]byte(e.Run("status", "--json", "--network", e.File()).Stdout), &s) // if not, none does
+	said := map[string]string{}
+	for _, n := range s.Nodes {
+		said[n.Name] = n.Detail
+	}
+	return !slices.ContainsFunc(nodes, func(n *node) bool { return !strings.Contains(said[n.Name], words) })
 }
 
 // killAllThatMayFail kills two certifiers, a gateway and a minority of each shard, with its leader.

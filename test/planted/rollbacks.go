@@ -5,10 +5,10 @@ const vouch = "internal/ops/backup/vouch"
 // rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
 var rollbackBugs = []bug{
 	plant("cold-start-waits-for-nobody",
-		vouch+"/start.go", `case silent != "" && !p.waitedEnough():`, `case false:`).
+		vouch+"/start.go", `unheard := g.poll.unheard(g.standing)`, `var unheard []unheardNode`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("cold-start-skips-the-archive",
-		vouch+"/start.go", `&& !p.archiveRead &&`, `&& false &&`).
+		vouch+"/start.go", `if wait != "" && (`, `if false && (`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("gateway-forgets-its-round",
 		vouch+"/memory.go", `m.latest = stored`, `_ = stored`).

@@ -17,9 +17,30 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-const retryArchive = time.Second
+const (
+	retryArchive = time.Second
+	// slowArchive is when a read that has not ended is reported as failing. It is still waited for.
+	slowArchive = 3 * time.Second
+)
 
-var errNoHandover = errors.New("the archive has rounds of a later committee, and the handover to it cannot be read")
+var (
+	errNoHandover = errors.New("the archive has rounds of a later committee, and the handover to it cannot be read")
+	errSlow       = errors.New("it does not answer")
+)
+
+// archived is what a replica has found in the archive at one place.
+type archived struct {
+	place  string
+	newest wire.Latest // the latest round that it could verify, if any
+	// early is a round soon after the replica's own, if the archive has one. A network that went
+	// back and started without its archive may since have added its own rounds to the end.
+	early chain.Round
+	// reach is the last round of which the archive has a trace. A shard
+	// may have archived the leaves of a round that is not there itself.
+	reach uint64
+	whole bool  // the end of every chain was read, so nothing later is there
+	err   error // why not, once a read has failed or is slow
+}
 
 // archiveReader finds the archive's newest round, once, for a replica that had to wait at its
 // start. It goes on trying if the replica starts without it.
@@ -27,97 +48,119 @@ type archiveReader struct {
 	env   loop.Env
 	open  func(place string) (bucket.Bucket, error)
 	known wire.Latest // the replica's own newest
-	// found also gets a round soon after known, if the archive has one. A network that went
-	// back and started without its archive may since have added its own rounds to the end.
+	// found is called whenever there is news, be it only of a failure.
 	found func(newest wire.Latest, early chain.Round)
 
-	wanted, running, done bool
-	nextTry               time.Duration
-	err                   error       // of the last try
-	newest                wire.Latest // the genesis if the archive has no round
+	wanted, running bool
+	began, nextTry  time.Duration
+	last            archived
+}
+
+// current returns what is known of the archive that the roster names now.
+func (r *archiveReader) current() archived {
+	if place := r.env.Roster().Archive; r.last.place != place {
+		r.last, r.running, r.nextTry = archived{place: place}, false, 0
+	}
+	return r.last
 }
 
 func (r *archiveReader) tick(waiting bool) {
 	r.wanted = r.wanted || waiting
-	place := r.env.Roster().Archive
-	if !r.wanted || r.running || r.done || place == "" || r.env.Elapsed() < r.nextTry {
+	last, now := r.current(), r.env.Elapsed()
+	if r.running && last.err == nil && now-r.began > slowArchive {
+		r.last.err = errSlow
+		r.found(last.newest, last.early)
+	}
+	if !r.wanted || r.running || last.whole || last.place == "" || now < r.nextTry {
 		return
 	}
-	r.running = true
-	var newest wire.Latest
-	var early chain.Round
-	var err error
-	r.env.Go(func() { newest, early, err = r.read(place) }, func() {
-		r.running, r.err, r.nextTry = false, err, r.env.Elapsed()+retryArchive
-		if err == nil {
-			r.done, r.newest = true, newest
-			r.found(newest, early)
+	r.running, r.began = true, now
+	shards := r.env.Roster().Shards()
+	result := last // a failure takes back nothing that an earlier try has seen
+	r.env.Go(func() {
+		result.err = r.read(&result, shards)
+		result.whole = result.err == nil
+	}, func() {
+		if r.current().place == result.place {
+			r.last, r.running, r.nextTry = result, false, r.env.Elapsed()+retryArchive
+			r.found(result.newest, result.early)
 		}
 	})
 }
 
-// trouble ends a sentence with why the archive has not been read.
-func (r *archiveReader) trouble() string {
-	if r.err == nil {
-		return ""
-	}
-	return fmt.Sprintf(" (%v)", r.err)
-}
-
-// read runs in a job.
-func (r *archiveReader) read(place string) (newest wire.Latest, early chain.Round, err error) {
-	ctx := context.Background() // the bucket bounds each call
+// read runs in a job, which a share that hangs may never let end.
+func (r *archiveReader) read(found *archived, shards []uint16) error {
+	ctx := context.Background()
 	open := r.open
 	if open == nil {
 		open = bucket.Open
 	}
-	b, err := open(place)
+	b, err := open(found.place)
 	if err != nil {
-		return newest, early, err
+		return err
 	}
 	a, err := archive.Open(ctx, b, r.env.Network.ID)
 	if err != nil {
-		return newest, early, err
+		return err
 	}
-	verifier := proof.NewShapedVerifier(r.env.Network, r.env.Shape)
-	if err := verifier.Learn(r.known.Handovers...); err != nil {
-		return newest, early, err
-	}
-	round, err := newestRound(ctx, a, verifier, r.known.Round.Header.Round)
-	if err == nil && round.Thin() && round.Header.Round > r.known.Round.Header.Round {
-		err = fmt.Errorf("the archive has round %d, but not its subtree roots", round.Header.Round)
-	}
-	// The rounds that were locked when the replica stopped are the same on any chain.
-	if first := r.known.Round.Header.Round + ballot.MaxAncestors + 2; err == nil && first < round.Header.Round {
-		if found, err := a.Round(ctx, first, verifier); err == nil {
-			early = found
+	failed := r.readRounds(ctx, a, found)
+	for _, shard := range shards {
+		if archive.Unreachable(failed) {
+			break
+		}
+		end, err := a.LeavesChain(shard).Find(ctx, archive.Newest)
+		if err == nil {
+			found.reach = max(found.reach, end.Last)
+		} else {
+			failed = err
 		}
 	}
-	return wire.Latest{Round: round, Handovers: verifier.Handovers()}, early, err
+	return failed
 }
 
-// newestRound returns the archive's last round. If that is damaged, any that is later than
-// known still shows that the replica has gone back, so it tries a few, the furthest first.
-func newestRound(ctx context.Context, a *archive.Archive, verifier *proof.Verifier, known uint64) (chain.Round, error) {
-	end, err := a.RoundsChain().Find(ctx, archive.Newest)
-	if archive.Unreachable(err) || err == nil && end.Last == 0 {
-		return chain.Round{}, err
+func (r *archiveReader) readRounds(ctx context.Context, a *archive.Archive, found *archived) error {
+	verifier := proof.NewShapedVerifier(r.env.Network, r.env.Shape)
+	if err := verifier.Learn(r.known.Handovers...); err != nil {
+		return err
+	}
+	round, reach, err := newestRound(ctx, a, verifier, r.known.Round.Header.Round)
+	found.reach = max(found.reach, reach)
+	found.newest = later(found.newest, wire.Latest{Round: round, Handovers: verifier.Handovers()})
+	// The rounds that were locked when the replica stopped are the same on any chain.
+	if first := r.known.Round.Header.Round + ballot.MaxAncestors + 2; first < round.Header.Round {
+		if early, err := a.Round(ctx, first, verifier); err == nil {
+			found.early = early
+		}
+	}
+	return err
+}
+
+// newestRound returns the archive's last round, and its number, which is known even if the round is
+// damaged. Any that is later than known then still shows that the replica has gone back, so it tries
+// a few, the furthest first. If not even the number can be read, it also returns an error.
+func newestRound(ctx context.Context, a *archive.Archive, verifier *proof.Verifier, known uint64) (round chain.Round, last uint64, err error) {
+	end, endErr := a.RoundsChain().Find(ctx, archive.Newest)
+	if archive.Unreachable(endErr) || endErr == nil && end.Last == 0 {
+		return chain.Round{}, 0, endErr
 	}
 	var numbers []uint64
 	span := uint64(1) << 32 // over a century, if the end cannot be read
-	if err == nil {
-		numbers, span = []uint64{end.Last, end.First - 1}, end.Last-min(known, end.Last)
+	if endErr == nil {
+		numbers, last, span = []uint64{end.Last, end.First - 1}, end.Last, end.Last-min(known, end.Last)
 	}
 	for bit := bits.Len64(span) - 1; bit >= 0; bit-- {
 		numbers = append(numbers, known+1<<bit)
 	}
 	for _, number := range numbers {
 		round, err := roundOfAnyEpoch(ctx, a, verifier, number)
-		if err == nil || archive.Unreachable(err) || errors.Is(err, errNoHandover) {
-			return round, err
+		if err == nil {
+			return round, last, endErr
+		}
+		if archive.Unreachable(err) || errors.Is(err, errNoHandover) {
+			return chain.Round{}, last, err
 		}
 	}
-	return chain.Round{}, nil
+	return chain.Round{}, last, endErr
 }
 
 // roundOfAnyEpoch reads a round, and teaches the verifier the handovers that it lacks for it.

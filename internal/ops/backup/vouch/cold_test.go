@@ -51,7 +51,7 @@ func TestAColdStartWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
 	w := newWorld(t)
 	w.add(proven, w.latest(8), everyOther[:len(everyOther)-1]...)
 	w.add(proven, w.latest(8), "certifier-0")
-	if w.startedWithin(minPatience-time.Second, "certifier-0") {
+	if w.startedWithin(4*time.Second, "certifier-0") {
 		t.Fatal("it did not wait for the gateway")
 	}
 	w.add(unproven, w.latest(9), "gateway-0")
@@ -59,30 +59,6 @@ func TestAColdStartWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
 		t.Fatal(w.gate("certifier-0").Held())
 	}
 	w.wantRunning("certifier-0", 9)
-}
-
-func TestAQuorumStartsWithoutTheRestUnlessItIsCopied(t *testing.T) {
-	w := newWorld(t)
-	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
-	w.wantRunning("certifier-0", 8)
-
-	w = newWorld(t)
-	w.add(copied, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
-	w.wantWaiting("certifier-0", "from a copy, with nodes unheard")
-	if waiting, err := DeclareLast(w.Node("certifier-0").Disk); !waiting {
-		t.Fatalf("its operator's word was not taken: %v", err)
-	}
-	w.wantRunning("certifier-0", 8)
-	w.wantWaiting("certifier-1", "on another operator's word")
-}
-
-func TestAfterALongStopTheSilentGetLonger(t *testing.T) {
-	w := newWorld(t)
-	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4)...)
-	w.Node("certifier-0").ClockOffset += time.Minute
-	if w.startedWithin(15*time.Second, "certifier-0") || !w.startedWithin(6*time.Second, "certifier-0") {
-		t.Fatal("it did not wait for a quarter of the time since the last round")
-	}
 }
 
 // Such peers know of no handover, and so have nothing against the liars'.
@@ -143,17 +119,20 @@ func TestTheOperatorsWordWaivesOnlyAnArchiveThatCannotBeRead(t *testing.T) {
 		roots := *w.chain.Latest().Roots
 		roots[0] = proof.Hash{1}
 		w.chain.Add(&roots, 1) // so that the archive stores them
-		w.archive, w.Roster.Archive = w.archived(), "memory"
-		w.archive.SetDown(down)
-		w.add(proven, w.latest(2), append(certifiers(0, 1, 2, 3, 4, 5, 6), "gateway-0")...)
-		w.add(restored, w.latest(2), "aggregator-0-0")
+		w.useArchive()
+		w.archive.SetDown(true)
+		w.add(proven, w.latest(2), append(certifiers(0, 1, 2), "gateway-0")...)
+		w.add(unproven, w.latest(2), certifiers(3, 4, 5, 6)...)
+		w.add(restored, w.latest(2), replica)
 		w.addLiars(w.latest(2), "aggregator-0-1", "aggregator-0-2")
-		n := w.Node("aggregator-0-0")
-		n.Kill()
-		_, err := DeclareLast(n.Disk)
-		w.check(err)
-		n.Restart()
-		w.wantRunning("aggregator-0-0", map[bool]uint64{false: 10, true: 2}[down])
+		w.wantHeld(replica, "restored or wiped")
+		w.resume(replica)
+		w.wantHeld(replica, "waits to read the newest round in the archive (")
+		w.Node(replica).Kill()
+		w.resume(replica, theArchive)
+		w.archive.SetDown(down)
+		w.Node(replica).Restart()
+		w.wantRunning(replica, map[bool]uint64{false: 10, true: 2}[down])
 	}
 }
 
@@ -295,8 +274,7 @@ func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
 	a, err := archive.Open(t.Context(), store, w.Network.ID)
 	w.check(err)
 	newest := func() uint64 {
-		round, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2)
-		w.check(err)
+		round, _, _ := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2)
 		return round.Header.Round
 	}
 	if got := newest(); got != 9 {
@@ -310,7 +288,7 @@ func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
 		}
 	}
 	store.SetDown(true)
-	if _, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2); err == nil {
+	if _, _, err := newestRound(t.Context(), a, proof.NewVerifier(w.Network), 2); err == nil {
 		t.Fatal("an archive that is down was taken for an empty one")
 	}
 }

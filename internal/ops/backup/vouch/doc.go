@@ -10,10 +10,11 @@
 //
 // It asks every certifier, replica and gateway for their newest round (poll.go). Peers
 // that have seen rounds go on since their own start let it in at once. Otherwise the whole
-// network may be starting cold, and the node waits until all have answered, or a while
-// has passed. A replica also waits until the archive has been read (archive.go).
-// The logic is then given the newest round before it hears anything else, but never on
-// the word of fewer than five certifiers.
+// network may be starting cold, and a silent node may be the only one that has not gone back.
+// So the node waits until all have answered (unheard.go), and a replica until it has read
+// the archive (archive.go). No timer ends that: only its operator's word does, for what the
+// node has named (word.go). The logic is then given the newest round before it hears
+// anything else, but never on the word of fewer than five certifiers.
 //
 // Data that is known to be old asks for more (standing.go): peers with proven data must
 // vouch, or its operator must declare it the last state. One voucher is not enough, as

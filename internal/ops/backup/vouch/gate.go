@@ -1,9 +1,11 @@
 package vouch
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -25,7 +27,7 @@ type Logic interface {
 	Status() wire.Status
 	// Latest returns its newest certified round.
 	Latest() wire.Latest
-	// Learn gives it a later round, whose handovers have been judged.
+	// Learn gives it a later round, whose handovers have been judged. Only a replica is given a thin one.
 	Learn(*wire.Latest) error
 }
 
@@ -35,9 +37,12 @@ type Config struct {
 	Folder disk.FS
 	// Copied says that the data is not in the files that the node wrote it to.
 	Copied bool
+	// MayBeNew says that Folder is lost with the data, so that empty data may be a new node's or a wiped one's.
+	MayBeNew bool
 	// Proven, if set, is called once the node has seen the network certify a round. Its data is then no mere copy.
 	Proven func()
-	// Stored reads the newest round in the node's data, before the logic has opened that.
+	// Stored reads the newest round in the node's data, before the logic has opened that. With an
+	// error that matches certifier.ErrLost, it returns what is left.
 	Stored func() (wire.Latest, error)
 	Start  func() (Logic, error)
 	// OpenBucket, if set, stands in for bucket.Open.
@@ -55,6 +60,7 @@ type Gate struct {
 	poll  *poll
 	logic Logic
 
+	word    word
 	watch   *watch
 	archive *archiveReader // nil unless this is a replica
 	fork    *Fork          // the evidence that has stopped this certifier
@@ -62,7 +68,8 @@ type Gate struct {
 	// live is set once the node has seen the network certify a round since its start.
 	live bool
 	// readyAt is the round at which the logic was first seen ready.
-	readyAt *uint64
+	readyAt     *uint64
+	askedToVote bool
 
 	// An honest peer repeats itself each tick at most. A liar must not fill the link, or the loop with signatures.
 	answers, checks *loop.Spacer
@@ -87,6 +94,9 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 		return nil, err
 	}
 	stored, err := cfg.Stored()
+	if errors.Is(err, certifier.ErrLost) {
+		g.standing, err = restored, MarkRestored(env.FS)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -94,13 +104,14 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	if g.role == roster.Aggregator {
 		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, known: stored, found: g.takeArchived}
 	}
-	g.poll.ask()
+	g.word.look()
+	g.poll.ask(g.standing)
 	return g, nil
 }
 
 func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
 	g := &Gate{
-		env: env, cfg: cfg, role: role, nextReminder: env.Elapsed() + 2*time.Second,
+		env: env, cfg: cfg, role: role, word: word{env: env}, nextReminder: env.Elapsed() + 2*time.Second,
 		answers: loop.NewSpacer(tickEvery), checks: loop.NewSpacer(tickEvery),
 	}
 	loop.Every(env, tickEvery, g.tick)
@@ -119,7 +130,11 @@ func (g *Gate) Held() string {
 		reason, _ := g.obstacle()
 		return reason
 	}
-	return g.watch.behind()
+	behind := g.watch.behind()
+	if replica, ok := g.logic.(interface{ OutOfRoom() bool }); behind != "" && ok && replica.OutOfRoom() {
+		return "this replica's disk is full, so it cannot store the next round: free some room, and it goes on by itself"
+	}
+	return behind
 }
 
 // Handle implements loop.Handler.
@@ -158,10 +173,15 @@ func (g *Gate) pass(from roster.Node, m any) {
 	if latest, ok := m.(*wire.Latest); ok {
 		g.watch.noteCommittee(from, latest.Round.Header.Round)
 	}
-	if g.watch.compare(from, rounds) {
-		g.logic.Handle(from, m)
-		g.follow()
+	if !g.watch.compare(from, rounds) {
+		return
 	}
+	g.logic.Handle(from, m)
+	g.askedToVote = g.askedToVote || asksForVote
+	if g.role == roster.Certifier && !g.askedToVote {
+		g.readyAt = nil // a round from before the stop, which a peer had stored
+	}
+	g.follow()
 }
 
 func (g *Gate) answer(to roster.Node, m *Request) {
@@ -170,8 +190,12 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	}
 	g.follow()
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven, Live: g.live}
-	if g.archive != nil && g.archive.done {
-		answer.Latest, answer.ArchiveRead = later(answer.Latest, g.archive.newest), true
+	if g.archive != nil {
+		found := g.archive.current()
+		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && found.reach <= found.newest.Round.Header.Round
+	}
+	if memory, ok := g.logic.(*Memory); ok {
+		answer.Unreadable = memory.unread != nil
 	}
 	if answer.Latest.Round.Header.Round <= m.Round {
 		answer.Latest.Round.Roots = nil // most of its size
@@ -186,8 +210,8 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 		return
 	}
 	g.follow()
-	isLater := m.Latest.Round.Header.Round > g.watch.newest.Round.Header.Round
-	if g.role != roster.Certifier || !g.watch.compare(from, wire.RoundsIn(m)) || !isLater || m.Latest.Round.Thin() {
+	isLater := g.watch.isNews(m.Latest.Round)
+	if g.role != roster.Certifier || !g.watch.compare(from, wire.RoundsIn(m)) || !isLater {
 		return
 	}
 	judge := g.judgeFor(from)
@@ -216,6 +240,12 @@ func (g *Gate) judgeFor(from roster.Node) *trust.Judge {
 func (g *Gate) learn(holder string, shown wire.Latest) {
 	g.env.Log.Info("shown a later round than this node had",
 		"by", holder, "round", shown.Round.Header.Round, "had", g.watch.newest.Round.Header.Round)
+	if shown.Round.Thin() {
+		g.watch.floor = shown.Round.Header
+		if g.role == roster.Certifier {
+			return
+		}
+	}
 	if err := g.logic.Learn(&shown); err != nil {
 		g.env.Fail(fmt.Errorf("take round %d from %s: %w", shown.Round.Header.Round, holder, err))
 	}
@@ -223,7 +253,7 @@ func (g *Gate) learn(holder string, shown wire.Latest) {
 	g.follow()
 }
 
-// takeArchived takes the archive's newest round, which the certifiers may not know.
+// takeArchived takes the outcome of a read of the archive, whose newest round the certifiers may not know.
 func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
 	g.watch.doubt(wire.Latest{Round: early})
 	g.watch.doubt(newest)

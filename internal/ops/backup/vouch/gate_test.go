@@ -3,9 +3,11 @@ package vouch
 import (
 	"crypto/ed25519"
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
+	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/simloop"
@@ -22,6 +24,8 @@ import (
 type stub struct {
 	latest wire.Latest
 	asked  []uint64 // the rounds on which it was asked to vote
+
+	takesKnowledge bool
 }
 
 func (s *stub) Status() wire.Status {
@@ -39,6 +43,9 @@ func (s *stub) Handle(_ roster.Node, m any) {
 	if header, ok := votedOn(m); ok {
 		s.asked = append(s.asked, header.Round)
 	}
+	if known, ok := m.(*certifier.Knowledge); ok && s.takesKnowledge {
+		s.latest.Round = *known.Latest
+	}
 }
 
 type world struct {
@@ -46,6 +53,20 @@ type world struct {
 	t       *testing.T
 	chain   *chaintest.Chain
 	archive *buckettest.Memory
+
+	unattended bool // see attend
+	mayBeNew   bool // of the nodes that are added
+}
+
+// attend lets a test start only the nodes that it is about. Every five seconds, it tells each
+// that waits for the others to go on without them. It does not declare restored data the last.
+func (w *world) attend() {
+	for _, n := range w.Nodes() {
+		if held, _ := readNames(n.Disk, heldFile); !w.unattended && len(held) > 0 && !slices.Contains(held, theArchive) {
+			w.check(n.Disk.Rename(heldFile, waivedFile))
+		}
+	}
+	w.After(5*time.Second, w.attend)
 }
 
 // newWorld has rounds up to 9, and a change of committee in round 5.
@@ -64,6 +85,7 @@ func newWorld(t *testing.T) *world {
 		w.Keys[name] = key
 		w.Roster.Rekey(name, key.Public().(ed25519.PublicKey))
 	}
+	w.attend()
 	return w
 }
 
@@ -86,13 +108,13 @@ func (w *world) add(s standing, latest wire.Latest, names ...string) {
 			}
 			return Open(env, Config{
 				Folder:     folder,
+				MayBeNew:   w.mayBeNew,
 				Copied:     s == copied,
 				OpenBucket: func(string) (bucket.Bucket, error) { return w.archive, nil },
 				Stored:     func() (wire.Latest, error) { return latest, nil },
 				Start:      func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
-		n.ClockOffset = time.UnixMilli(w.chain.Latest().Header.Time).Sub(simloop.Start) // the rounds have only just stopped
 		switch s {
 		case restored:
 			w.check(MarkRestored(n.Disk))
@@ -133,7 +155,7 @@ func (w *world) check(err error) {
 // logic runs the world for a while, and returns the node's logic, or nil if it waits.
 func (w *world) logic(name string) *stub {
 	w.t.Helper()
-	w.Run(minPatience + 2*time.Second)
+	w.Run(7 * time.Second)
 	w.check(w.Err())
 	logic, _ := w.gate(name).Logic().(*stub)
 	return logic
@@ -148,7 +170,7 @@ func (w *world) wantWaiting(name, why string) {
 
 func (w *world) wantRunning(name string, round uint64) *stub {
 	w.t.Helper()
-	w.RunUntil(maxPatience, func() bool { return w.gate(name).Logic() != nil })
+	w.RunUntil(2*time.Minute, func() bool { return w.gate(name).Logic() != nil })
 	logic := w.logic(name)
 	if logic == nil {
 		w.t.Fatalf("%s waits: %s", name, w.gate(name).Held())

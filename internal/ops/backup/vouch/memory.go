@@ -2,6 +2,9 @@ package vouch
 
 import (
 	"errors"
+	"fmt"
+	"syscall"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -16,17 +19,21 @@ const (
 	memoryVersion = 1
 	// memoryCapacity fits a round of 256 shards and a few dozen handovers. The cell grows if there are more.
 	memoryCapacity = 64 << 10
+
+	rereadEvery = time.Second
 )
 
 // Confirm returns a round with the handovers that lead to it, if a gateway has verified its header.
 type Confirm func(chain.Round) (wire.Latest, bool)
 
 // Memory keeps a gateway's newest round on its disk, so that the gateway is a holder also after
-// a restart. Nothing waits for it: a gateway that cannot write serves its clients all the same.
+// a restart. No client waits for it: a gateway that cannot read or write serves them all the same.
 type Memory struct {
 	env     loop.Env
 	confirm Confirm
 	latest  wire.Latest
+	// unread is why the stored round is unknown, if it is. The file is then kept, unless it is damaged.
+	unread error
 
 	cell           *disk.Cell // which only the job touches; nil after a failure
 	dirty, storing bool
@@ -37,18 +44,55 @@ type Memory struct {
 // OpenMemory returns a gateway's Memory, behind a Gate that never waits.
 func OpenMemory(env loop.Env, confirm Confirm) (*Gate, *Memory) {
 	m := &Memory{env: env, confirm: confirm, latest: genesisOf(env)}
-	var stored wire.Latest
-	data, err := m.openCell(0)
-	if err == nil && len(data) > 0 {
-		err = wire.Unpack(memoryVersion, data, &stored)
-	}
-	m.note(err)
-	if stored, ok := verified(env, stored); ok {
-		m.latest = stored
-	}
+	m.takeStored(m.read())
+	loop.Every(env, rereadEvery, m.reread)
 	g := newGate(env, Config{}, roster.Gateway)
 	g.logic, g.watch, g.standing = m, newWatch(env, roster.Gateway, m.latest), unproven
 	return g, m
+}
+
+// read returns no round if none was ever stored.
+func (m *Memory) read() (wire.Latest, error) {
+	var problem error
+	data := disk.InspectCell(m.env.FS, memoryFile, func(_ string, err error) { problem = err })
+	if len(data) == 0 && errors.Is(problem, syscall.ENOTDIR) {
+		return wire.Latest{}, nil // it has no data folder
+	}
+	if len(data) == 0 {
+		return wire.Latest{}, problem
+	}
+	var stored wire.Latest
+	if err := wire.Unpack(memoryVersion, data, &stored); err != nil {
+		return wire.Latest{}, err
+	}
+	if stored, ok := verified(m.env, stored); ok {
+		return stored, nil
+	}
+	return wire.Latest{}, fmt.Errorf("%s holds no round of this network: %w", memoryFile, disk.ErrCorrupt)
+}
+
+func (m *Memory) takeStored(stored wire.Latest, err error) {
+	if err != nil && m.unread == nil {
+		m.env.Log.Error("cannot read the newest round that this gateway has stored, so a network that starts cold waits for it; trying again", "error", err)
+	}
+	m.unread = err
+	if stored.Round.Header.Round > m.latest.Round.Header.Round {
+		m.latest = stored
+	}
+}
+
+func (m *Memory) reread() {
+	if m.unread == nil || m.storing {
+		return
+	}
+	m.storing = true
+	var stored wire.Latest
+	var err error
+	m.env.Go(func() { stored, err = m.read() }, func() {
+		m.storing = false
+		m.takeStored(stored, err)
+		m.store()
+	})
 }
 
 // Concerns reports whether a gateway's message is one for its Memory's Gate too.
@@ -95,12 +139,15 @@ func (m *Memory) WhenStored(f func()) {
 func (m *Memory) store() {
 	switch {
 	case m.storing:
-	case m.dirty:
-		latest := m.latest
+	case m.dirty && (m.unread == nil || errors.Is(m.unread, disk.ErrCorrupt)):
+		latest, damaged := m.latest, m.unread != nil
 		m.dirty, m.storing = false, true
 		var err error
-		m.env.Go(func() { err = m.write(wire.Pack(memoryVersion, latest)) }, func() {
+		m.env.Go(func() { err = m.write(wire.Pack(memoryVersion, latest), damaged) }, func() {
 			m.storing = false
+			if err == nil {
+				m.unread = nil
+			}
 			m.note(err)
 			m.store()
 		})
@@ -112,26 +159,24 @@ func (m *Memory) store() {
 	}
 }
 
-func (m *Memory) write(data []byte) error {
+func (m *Memory) write(data []byte, damaged bool) (err error) {
 	if m.cell != nil && m.cell.Capacity() < len(data) {
 		_, m.cell = m.cell.Close(), nil // all that it holds is synced
 	}
-	if m.cell == nil {
-		if _, err := m.openCell(2 * len(data)); err != nil {
-			return err
-		}
+	if damaged {
+		err = remove(m.env.FS, memoryFile)
 	}
-	err := m.cell.Store(data)
+	if err == nil && m.cell == nil {
+		m.cell, _, err = disk.OpenCell(m.env.FS, memoryFile, max(2*len(data), memoryCapacity))
+	}
+	if err != nil {
+		return err
+	}
+	err = m.cell.Store(data)
 	if err != nil {
 		err, m.cell = errors.Join(err, m.cell.Close()), nil
 	}
 	return err
-}
-
-func (m *Memory) openCell(capacity int) (data []byte, err error) {
-	damaged := func(err error) { m.env.Log.Warn("the stored newest round is damaged", "error", err) }
-	m.cell, data, err = disk.OpenCellOrReset(m.env.FS, memoryFile, max(capacity, memoryCapacity), damaged)
-	return data, err
 }
 
 // note logs the first failure in a row.

@@ -1,6 +1,7 @@
 package vouch
 
 import (
+	"crypto/ed25519"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -34,6 +36,8 @@ type Answer struct {
 	Live bool
 	// ArchiveRead says that Latest is at least the archive's newest round.
 	ArchiveRead bool
+	// Unreadable says that its disk may hold a later round than Latest.
+	Unreadable bool `cbor:",omitempty"`
 }
 
 const (
@@ -41,10 +45,6 @@ const (
 	certifiersNeeded = proof.Quorum - 1
 	// someHonest is enough certifiers to include an honest one.
 	someHonest = proof.CommitteeSize - proof.Quorum + 1
-
-	// At a cold start, silent nodes get a quarter of the time since the newest round, within these
-	// bounds. A brief loss of power then costs little more, and old disks always look like a long stop.
-	minPatience, maxPatience = 5 * time.Second, 2 * time.Minute
 
 	theArchive = "the archive"
 )
@@ -59,13 +59,19 @@ type poll struct {
 	// owing holds the peers that were asked since they last answered. Only their
 	// answers are checked, so a liar cannot keep the loop busy with signatures.
 	owing   map[string]bool
-	answers map[string]*Answer
+	answers map[string]answered
 	// shown holds the verified rounds of the answers, and the archive's.
 	shown map[string]wire.Latest
 
-	quorumAt    *time.Duration // when five certifiers had answered, this one included
-	archiveRead bool
-	waived      bool // the operator has said not to wait for silent nodes, or for an archive that fails
+	began     time.Duration
+	listened  bool // for listenFor
+	heardFive bool // certifiers, this one included
+}
+
+// answered is an answer, and the key that gave it.
+type answered struct {
+	*Answer
+	key ed25519.PublicKey
 }
 
 // group is a set of peers that is sure to know of the newest round.
@@ -77,8 +83,8 @@ type group struct {
 
 func newPoll(env loop.Env, role roster.Role, own wire.Latest) *poll {
 	return &poll{
-		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1,
-		owing: map[string]bool{}, answers: map[string]*Answer{}, shown: map[string]wire.Latest{},
+		env: env, role: role, own: own, nonce: env.Rand().Uint64() | 1, began: env.Elapsed(),
+		owing: map[string]bool{}, answers: map[string]answered{}, shown: map[string]wire.Latest{},
 	}
 }
 
@@ -95,15 +101,27 @@ func (p *poll) groups() []group {
 // holders lists the other nodes that remember rounds.
 func (p *poll) holders() []roster.Node {
 	nodes := p.env.Roster()
-	return roster.Except(slices.Concat(nodes.Certifiers(), nodes.Aggregators(), nodes.Gateways()), p.env.Name)
+	return roster.Except(slices.Concat(nodes.Certifiers(), nodes.Aggregators(), nodes.ServingGateways()), p.env.Name)
 }
 
-// ask asks those that have not answered. It keeps asking the groups, whose state may change.
-func (p *poll) ask() {
+// answerOf returns nil unless the peer has answered under the key that it has now.
+func (p *poll) answerOf(peer roster.Node) *Answer {
+	if a := p.answers[peer.Name]; a.key.Equal(peer.Key) {
+		return a.Answer
+	}
+	return nil
+}
+
+// ask asks those whose answer it lacks. It keeps asking the groups, whose state may change.
+func (p *poll) ask(own standing) {
 	request := &Request{Nonce: p.nonce, Round: p.own.Round.Header.Round}
+	unheard := map[string]bool{}
+	for _, u := range p.unheard(own) {
+		unheard[u.name] = true
+	}
 	for _, peer := range p.holders() {
 		inGroup := peer.Role == roster.Certifier || peer.Role == roster.Aggregator && peer.Shard == 0
-		if inGroup || p.answers[peer.Name] == nil {
+		if inGroup || unheard[peer.Name] || p.answerOf(peer) == nil {
 			p.owing[peer.Name] = true
 			p.env.Send(peer.Name, request)
 		}
@@ -115,25 +133,18 @@ func (p *poll) take(from roster.Node, m *Answer) {
 		return
 	}
 	delete(p.owing, from.Name)
-	p.answers[from.Name] = m
-	if p.quorumAt == nil && p.certifiersHeard() >= proof.Quorum {
-		p.quorumAt = new(p.env.Elapsed())
-	}
+	p.answers[from.Name] = answered{m, from.Key}
+	p.heardFive = p.heardFive || p.certifiersHeard() >= proof.Quorum
 	round := m.Latest.Round
-	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header {
+	if before, ok := p.shown[from.Name]; !ok || before.Round.Header != round.Header || before.Round.Thin() && !round.Thin() {
 		delete(p.shown, from.Name)
-		usable := !round.Thin() || round.Header.Round <= p.own.Round.Header.Round
-		if shown, ok := verified(p.env, m.Latest); ok && usable {
+		if shown, ok := verified(p.env, m.Latest); ok {
 			p.shown[from.Name] = shown
 		}
-	}
-	if _, ok := p.shown[from.Name]; ok && m.ArchiveRead && from.Role == roster.Aggregator {
-		p.archiveRead = true
 	}
 }
 
 func (p *poll) takeArchived(newest wire.Latest) {
-	p.archiveRead = true
 	if newest.Round.Header.Round > p.own.Round.Header.Round {
 		p.shown[theArchive] = newest
 	}
@@ -142,7 +153,7 @@ func (p *poll) takeArchived(newest wire.Latest) {
 // count counts the peers whose answers say so.
 func (p *poll) count(peers []roster.Node, says func(name string, answer *Answer) bool) (count int) {
 	for _, peer := range peers {
-		if answer := p.answers[peer.Name]; answer != nil && says(peer.Name, answer) {
+		if answer := p.answerOf(peer); answer != nil && says(peer.Name, answer) {
 			count++
 		}
 	}
@@ -165,27 +176,15 @@ func (p *poll) warm() bool {
 	})
 }
 
-// silent names the first few nodes that have not answered. It is empty once all have.
-func (p *poll) silent() string {
-	const most = 4
-	var names []string
-	for _, peer := range p.holders() {
-		if p.answers[peer.Name] == nil {
-			names = append(names, peer.Name)
-		}
-	}
-	if len(names) > most {
-		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
-	}
-	return strings.Join(names, ", ")
+// knowsNoRound reports whether neither the node, nor the archive, nor any answer so far has a certified round.
+func (p *poll) knowsNoRound() bool {
+	return p.own.Round.Header.Round == 0 && len(p.shown) == 0
 }
 
-// waitedEnough reports whether the silent nodes have had their time. That runs from quorumAt,
-// which must be set: a round could then first have been certified without them.
-func (p *poll) waitedEnough() bool {
-	_, newest := p.newest()
-	stoppedFor := p.env.Now().Sub(time.UnixMilli(newest.Round.Header.Time))
-	return p.env.Elapsed()-*p.quorumAt >= min(max(stoppedFor/4, minPatience), maxPatience)
+// archiveReadByMost reports whether a majority of shard 0 says that it has read the archive.
+func (p *poll) archiveReadByMost() bool {
+	replicas := p.env.Roster().Replicas(0)
+	return 2*p.count(replicas, func(_ string, answer *Answer) bool { return answer.ArchiveRead }) > len(replicas)
 }
 
 // credible reports whether a round may be taken on one holder's word.
@@ -230,21 +229,30 @@ func (p *poll) vouched() bool {
 	return slices.ContainsFunc(p.groups(), func(g group) bool { return g.vouch > 0 && p.vouchers(g) >= g.vouch })
 }
 
-// newest returns the newest credible round and who has it, or no holder if none is later than the
+// newest is highest among the rounds that came with their subtree roots.
+func (p *poll) newest() (holder string, newest wire.Latest) {
+	return p.highestOf(func(round chain.Round) bool { return !round.Thin() })
+}
+
+// highest returns the newest credible round and who has it, or no holder if none is later than the
 // node's own. It gives none until five certifiers have answered, so that an honest one knows every
 // handover. Vouchers are too few for that: all that are honest may have been cut off with this node.
-func (p *poll) newest() (holder string, newest wire.Latest) {
-	newest = p.own
-	if p.quorumAt == nil {
-		return "", newest
+func (p *poll) highest() (holder string, highest wire.Latest) {
+	return p.highestOf(func(chain.Round) bool { return true })
+}
+
+func (p *poll) highestOf(counts func(chain.Round) bool) (holder string, highest wire.Latest) {
+	highest = p.own
+	if !p.heardFive {
+		return "", highest
 	}
 	for _, name := range slices.Sorted(maps.Keys(p.shown)) {
 		shown := p.shown[name]
-		if shown.Round.Header.Round > newest.Round.Header.Round && inOffice(shown) && p.credible(shown) {
-			holder, newest = name, shown
+		if shown.Round.Header.Round > highest.Round.Header.Round && counts(shown.Round) && inOffice(shown) && p.credible(shown) {
+			holder, highest = name, shown
 		}
 	}
-	return holder, newest
+	return holder, highest
 }
 
 func (p *poll) progress() string {

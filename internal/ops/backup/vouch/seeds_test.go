@@ -153,12 +153,20 @@ func (n *network) goBack(holder string, late time.Duration) {
 	}
 }
 
+// giveWord is `keelstone resume --last-state` on every node that runs.
+func (n *network) giveWord() {
+	for _, node := range n.nodes {
+		if node.Up() {
+			if _, err := DeclareLast(node.Disk); err != nil {
+				n.t.Fatal(err)
+			}
+		}
+	}
+}
+
 func TestSnapshotsCertifyNothingThatOneHolderRemembers(t *testing.T) {
 	eachSeed(t, func(n *network, holder string) {
-		late := n.upTo(minPatience - time.Second)
-		if holder == theArchive {
-			late = n.upTo(30 * time.Second)
-		}
+		late := n.upTo(30 * time.Second)
 		n.goBack(holder, late)
 		remembered := n.newest
 		n.Run(late + 20*time.Second)
@@ -182,12 +190,8 @@ func TestALateHolderStopsSnapshotsThatHaveGoneOn(t *testing.T) {
 	eachSeed(t, func(n *network, holder string) {
 		late := 15*time.Second + n.upTo(25*time.Second)
 		n.goBack(holder, late)
-		if holder == theArchive {
-			n.Run(5 * time.Second)
-			for _, node := range n.nodes {
-				_, _ = DeclareLast(node.Disk) // if that fails, nothing forks
-			}
-		}
+		n.Run(5 * time.Second)
+		n.giveWord() // which is untrue
 		n.Run(late + 8*time.Second)
 		before := n.announced
 		n.Run(15 * time.Second)
@@ -205,7 +209,7 @@ func TestALateHolderStopsSnapshotsThatHaveGoneOn(t *testing.T) {
 	})
 }
 
-func TestAnyQuorumOfIntactDisksResumes(t *testing.T) {
+func TestAQuorumOfIntactDisksResumesOnItsOperatorsWord(t *testing.T) {
 	eachSeed(t, func(n *network, _ string) {
 		for range 3 {
 			n.Run(n.upTo(time.Second))
@@ -217,10 +221,41 @@ func TestAnyQuorumOfIntactDisksResumes(t *testing.T) {
 					n.After(n.upTo(2*time.Second), node.Restart)
 				}
 			}
+			n.Run(time.Second) // for the messages in flight
+			before := n.announced
+			if n.Run(20 * time.Second); n.announced > before {
+				n.t.Fatal("rounds went on, though a silent node may have had later ones")
+			}
+			n.giveWord()
 			n.wantRounds(3)
 		}
 		if n.forked {
 			n.t.Fatal("a round was certified twice")
 		}
+	})
+}
+
+// Any nodes may restart, so long as three certifiers or most of shard 0 run on.
+func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
+	eachSeed(t, func(n *network, _ string) {
+		seats := n.Rand().Perm(roster.Seats)
+		for _, name := range append(certifiers(seats[:2]...), "gateway-0", "aggregator-1-0", "aggregator-1-1", "aggregator-1-2") {
+			n.Node(name).Crash()
+		}
+		if n.archive != nil {
+			n.archive.SetDown(true)
+		}
+		shardZero := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
+		for _, names := range [][]string{
+			certifiers(seats[2:]...), append(certifiers(seats[2:4]...), shardZero...), append(certifiers(seats[2:]...), shardZero[0]), shardZero[1:2],
+		} {
+			n.wantRounds(4)
+			for _, name := range names {
+				n.Node(name).Crash()
+				n.After(n.upTo(2*time.Second), n.Node(name).Restart)
+			}
+			n.Run(2 * time.Second)
+		}
+		n.wantRounds(3)
 	})
 }

@@ -26,7 +26,7 @@ const (
 	// last state. The node runs, but knows only what it was told, so it cannot vouch.
 	unproven standing = "unproven"
 	// copied data is not in the files that the node wrote it to. It is usually the newest, as when a
-	// whole network has moved. So it waits for vouchers, or for every node to have nothing later.
+	// whole network has moved, but it cannot vouch.
 	copied standing = "copied"
 	// proven data has followed the network while it certified rounds.
 	proven standing = ""
@@ -35,31 +35,13 @@ const (
 // hasRunFile is an empty file beside the data folder, which tells a wiped node from a new one.
 const hasRunFile = "has-run"
 
-// More empty files in the data folder. A node that waits for something out of its reach
-// writes heldFile, and its operator's word turns that into waivedFile.
-const heldFile, waivedFile = "held", "waived"
-
 // MarkRestored records that the data came from a backup, whatever the backup says of itself.
-func MarkRestored(data disk.FS) error { return touch(data, string(restored)) }
+func MarkRestored(data disk.FS) error {
+	return errors.Join(remove(data, heldFile, waivedFile), touch(data, string(restored)))
+}
 
 // MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
 func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
-
-// DeclareLast records an operator's word that the data is the network's last state, and
-// reports whether the node was waiting for that. A running node sees it at once. A
-// later round that it is shown still stops it.
-func DeclareLast(data disk.FS) (bool, error) {
-	if !exists(data, string(restored)) && !exists(data, heldFile) {
-		return false, nil
-	}
-	if err := touch(data, waivedFile); err != nil {
-		return false, err
-	}
-	if err := data.Rename(string(restored), string(unproven)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return false, err
-	}
-	return true, data.SyncDir(".")
-}
 
 // loadStanding marks data that is gone, before the node stores what it learns from others.
 // It looks for the role's own file, since a wipe may leave anything else behind.
@@ -86,7 +68,7 @@ func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) 
 		return "", err
 	}
 	if slices.Contains(beside, hasRunFile) {
-		return restored, touch(data, string(restored))
+		return restored, MarkRestored(data)
 	}
 	return unproven, touch(data, string(unproven))
 }
@@ -106,11 +88,6 @@ func holdsRounds(data disk.FS, role roster.Role) (bool, error) {
 	}
 	size, err := file.Size()
 	return size > 0, errors.Join(err, file.Close())
-}
-
-func exists(data disk.FS, name string) bool {
-	names, _ := data.List(".")
-	return slices.Contains(names, name)
 }
 
 func touch(files disk.FS, name string) error {
@@ -135,10 +112,8 @@ func markProven(data, folder disk.FS) error {
 	if err := MarkHasRun(folder); err != nil {
 		return err
 	}
-	for _, name := range marks {
-		if err := data.Remove(name); err != nil {
-			return err
-		}
+	if err := remove(data, marks...); err != nil {
+		return err
 	}
 	return data.SyncDir(".")
 }

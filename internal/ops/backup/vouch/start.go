@@ -2,40 +2,111 @@ package vouch
 
 import (
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
-const lastResort = "`keelstone resume --last-state`"
+const (
+	lastResort = "`keelstone resume --last-state`"
 
-// obstacle says why the logic may not start yet, if it may not, and whether time alone will not change that.
-func (g *Gate) obstacle() (reason string, lasting bool) {
+	// listenFor is the least that a cold start takes. A node that joined after this one's data
+	// was written cannot be asked, but if it runs it calls within that time, and shows its roster.
+	listenFor = time.Second
+)
+
+// obstacle says why the logic may not start yet, if it may not. waivable names the nodes,
+// and perhaps the archive, that the operator's word would now let it go on without.
+func (g *Gate) obstacle() (reason string, waivable []string) {
 	p := g.poll
-	vouched, silent := p.vouched(), p.silent()
-	warm, heardFive := p.warm(), p.quorumAt != nil
-	switch {
-	case g.standing == restored && !vouched:
+	switch warm := p.warm(); {
+	case g.standing == restored && !p.vouched() && !g.mayBeFirstStart():
 		return "this node's data was restored or wiped, so it waits for intact peers to vouch for the newest round: " + p.progress() +
-			". If none is left, and the network has not run since the backup, use " + lastResort, false
-	case warm && heardFive:
-		return "", false
+			". If none is left, and the network has not run since the backup, use " + lastResort, nil
+	case warm && p.heardFive:
+		return "", nil
 	case warm && g.role == roster.Aggregator && g.standing != restored:
-		return "", false // it can serve reads with few certifiers, and is told of no round
-	case g.standing == copied && !warm && !vouched && !p.waived && silent != "":
-		return "this node's data is a copy, and may be an old one, so it waits for every node to say which round is the newest: start " + silent +
-			". If that cannot be done, and the network has not run since the copy, use " + lastResort, true
-	case !heardFive:
-		return "this node waits for five certifiers to say which round is the newest: " + silent + " did not answer yet", false
-	case silent != "" && !p.waitedEnough():
-		return "no peer has seen a round since it started, so this node gives the others a while to say which round is the newest: " +
-			silent + " did not answer yet", false
-	case g.archive != nil && g.env.Roster().Archive != "" && !p.archiveRead && (!p.waived || g.archive.err == nil):
-		return "no peer has seen a round since it started, so this replica waits to read the newest round in the archive" + g.archive.trouble() +
-			". If the archive is gone, and no node has gone back to an old disk, use " + lastResort, g.archive.err != nil
+		return "", nil // it can serve reads with few certifiers, and is told of no round
+	case !p.heardFive:
+		return "this node waits for five certifiers to say which round is the newest: " + describe(p.unheard(g.standing)), nil
+	case !p.listened:
+		return "no peer has seen a round since it started, so this node asks all the others which round is the newest", nil
 	}
-	return "", false
+	return g.coldObstacle()
+}
+
+// coldObstacle is the obstacle when the whole network may be starting, on disks of any age.
+func (g *Gate) coldObstacle() (reason string, waivable []string) {
+	var waits []string
+	unheard := g.poll.unheard(g.standing)
+	for _, u := range unheard {
+		waivable = append(waivable, u.name)
+	}
+	if unheard = slices.DeleteFunc(unheard, func(u unheardNode) bool { return g.waived(u.name) }); len(unheard) > 0 {
+		waits = append(waits, "waits for nodes that may have a later round: "+describe(unheard))
+	}
+	wait, mayWaive := g.archiveObstacle()
+	if mayWaive {
+		waivable = append(waivable, theArchive)
+	}
+	if wait != "" && (!mayWaive || !g.waived(theArchive)) {
+		waits = append(waits, wait)
+	}
+	if len(waits) == 0 {
+		return "", nil
+	}
+	reason = "no peer has seen a round since it started, so this node "
+	if g.standing == copied {
+		reason = "this node's data is a copy, and may be an old one, so it "
+	}
+	reason += strings.Join(waits, ". It also ")
+	if slices.ContainsFunc(waivable, func(name string) bool { return !g.waived(name) }) {
+		reason += ". If that cannot be mended, and the network has not run since this node's data was written, use " + lastResort
+	}
+	return reason, waivable
+}
+
+// archiveObstacle says what the node waits for of the archive, and whether the operator may waive that.
+func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
+	if g.env.Roster().Archive == "" {
+		return "", false
+	}
+	if g.archive == nil {
+		if g.standing == restored && !g.poll.vouched() && !g.poll.archiveReadByMost() {
+			return "waits for the replicas of shard 0 to find no round in the archive, as its own data is empty", false
+		}
+		return "", false
+	}
+	_, highest := g.poll.highest()
+	known, found := highest.Round.Header.Round, g.archive.current()
+	switch {
+	case found.reach > known:
+		// A round that only the lost nodes had stored is locked, and will be certified again unchanged.
+		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
+			"start the nodes on their newest disks", found.reach, known), found.reach <= known+ballot.MaxAncestors+1
+	case found.whole:
+		return "", false
+	case found.err == nil:
+		return "waits to read the newest round in the archive", false
+	}
+	// With no round on any node, only the archive can tell a new network from one that has lost every disk.
+	return fmt.Sprintf("waits to read the newest round in the archive (%v)", found.err), known > 0
+}
+
+// mayBeFirstStart reports whether a node whose empty data may be new has heard nothing against that. It
+// then needs no voucher, since it waits until every node has answered and the archive is seen to be empty.
+func (g *Gate) mayBeFirstStart() bool {
+	return g.cfg.MayBeNew && g.env.Roster().Archive != "" && g.poll.knowsNoRound() && !g.poll.warm()
+}
+
+// waived reports whether the operator has said to go on without a node, or the archive.
+func (g *Gate) waived(name string) bool {
+	return slices.Contains(g.word.waived, name)
 }
 
 // keepWaiting asks again, and looks for the operator's word.
@@ -45,33 +116,25 @@ func (g *Gate) keepWaiting() {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return
 	}
-	g.standing = standing
-	if waived := standing != restored && exists(g.env.FS, waivedFile); waived && !g.poll.waived {
-		g.poll.waived = true
-		g.env.Log.Warn("this node's operator has declared its data the network's last state")
-	}
+	g.standing, g.poll.listened = standing, g.env.Elapsed()-g.poll.began >= listenFor
+	g.word.look()
 	g.startIfFree()
 	if g.poll == nil {
 		return
 	}
-	g.poll.ask()
-	if _, lasting := g.obstacle(); lasting && !exists(g.env.FS, heldFile) {
-		if err := touch(g.env.FS, heldFile); err != nil {
-			g.env.Log.Debug("cannot record that this node is held back; trying again", "error", err)
-		}
-	}
+	g.poll.ask(g.standing)
 	loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Round: g.watch.newest.Round.Header.Round, Held: g.Held()})
 }
 
 // startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
 func (g *Gate) startIfFree() {
-	if reason, _ := g.obstacle(); reason != "" {
+	reason, waivable := g.obstacle()
+	g.word.ask(waivable)
+	if reason != "" {
 		return
 	}
 	holder, newest := g.poll.newest()
-	if silent := g.poll.silent(); silent != "" && !g.poll.warm() {
-		g.env.Log.Warn("starting without having heard from every node", "silent", silent)
-	}
+	thinHolder, highest := g.poll.highest()
 	logic, err := g.cfg.Start()
 	if err != nil {
 		g.env.Fail(err)
@@ -80,5 +143,8 @@ func (g *Gate) startIfFree() {
 	g.poll, g.logic = nil, logic
 	if holder != "" {
 		g.learn(holder, newest)
+	}
+	if highest.Round.Header.Round > newest.Round.Header.Round {
+		g.learn(thinHolder, highest)
 	}
 }

@@ -34,6 +34,7 @@ type watch struct {
 	role roster.Role
 
 	newest   wire.Latest
+	floor    proof.Header   // of a later round that was shown without its subtree roots
 	roseAt   *time.Duration // when newest last did; nil if it is the one that was stored
 	doubted  []*doubted
 	nextShow time.Duration
@@ -68,7 +69,8 @@ func (w *watch) advance(latest wire.Latest) {
 }
 
 func (w *watch) doubt(round wire.Latest) {
-	if round.Round.Header.Round > 0 && len(w.doubted) < maxDoubted {
+	same := func(d *doubted) bool { return d.Round.Header == round.Round.Header }
+	if round.Round.Header.Round > 0 && len(w.doubted) < maxDoubted && !slices.ContainsFunc(w.doubted, same) {
 		w.doubted = append(w.doubted, &doubted{round, map[string]bool{}})
 	}
 }
@@ -80,8 +82,14 @@ func (w *watch) outOfOffice(header proof.Header) bool {
 // mayVoteFor reports whether a header can lie on the chain of the newest round. Once a round
 // is certified no ballot needs a vote below it, unless the sequencer has gone back in time.
 func (w *watch) mayVoteFor(header proof.Header) bool {
-	newest := w.newest.Round.Header
-	return header.Round >= newest.Round && !contradict(header, newest)
+	follows := func(known proof.Header) bool { return header.Round >= known.Round && !contradict(header, known) }
+	return follows(w.newest.Round.Header) && (w.floor.Round == 0 || w.outOfOffice(w.floor) || follows(w.floor))
+}
+
+// isNews reports whether a round would add to what the node knows, if it is true.
+func (w *watch) isNews(round chain.Round) bool {
+	number := round.Header.Round
+	return number > w.newest.Round.Header.Round && (!round.Thin() || number > w.floor.Round)
 }
 
 // compare reports whether some rounds agree with those that the node knows. One that does not
@@ -151,7 +159,7 @@ func (w *watch) noteCommittee(from roster.Node, round uint64) {
 
 // behind explains why a replica cannot work, if rounds have stopped at one that it has not reached.
 func (w *watch) behind() string {
-	certified := fence.Vouched(w.committee, cmp.Compare)
+	certified := max(fence.Vouched(w.committee, cmp.Compare), w.floor.Round)
 	stopped := w.env.Elapsed()-w.committeeAt > rounds.PausedAfter(w.env.Network.RoundLength)
 	if w.role != roster.Aggregator || !stopped || certified <= w.applied {
 		return ""
