@@ -14,7 +14,7 @@ That opened a hole, found by reading. A certifier that had started could hear of
 
 **Tests.** `TestNoTimerEndsTheWaitForASilentNode`, `TestTheWaitOutlastsAnyStop` and `TestTheOperatorsWordCoversOnlyWhatTheNodeHadNamed`. In the seeded `TestSnapshotsCertifyNothingThatOneHolderRemembers` the holder now comes up to 30 s late, not 4 s. `TestARunningNetworkWaitsForNoDeadNode` holds the other side.
 
-**Cost.** "Any quorum resumes with no operator" now holds only while three certifiers, or most of shard 0, have kept running. After a stop of everything, one dead machine holds the network until it returns or `resume` is run: on most of shard 0 for a dead replica, and also on five certifiers for a dead certifier or gateway. A new network needs all its nodes for its first start. One lying node can hold a cold start in the same way.
+**Cost.** "Any quorum resumes with no operator" now holds only while three certifiers, or most of shard 0, have kept running. After a stop of everything, one dead machine holds the network until it returns or `resume` is run: on most of shard 0 for a dead replica, and also on five certifiers for a dead certifier or gateway. A new network needs all its nodes for its first start. One lying node can hold a cold start in the same way. So can the replicas that a thief of the operator's keys listed and never ran: if the thief has also stopped every node, `operator rotate` needs `resume` beside it.
 
 ## What I tried, to keep the promise
 

@@ -6,8 +6,8 @@
 
 **Cause.** Any error left the genesis as its newest round, and the file was next opened only to be overwritten. A certifier passed over every error in reading its ballot in the same way, and vouched as intact with round 0.
 
-**Fix.** The gateway answers that it cannot read, which a cold start waits on, and tries again each second. It overwrites the file only if that was read and is damaged, and then with a verified round. A certifier that cannot read its ballot stops. If the bytes were read and are beyond correction, it starts as a wiped one.
+**Fix.** The gateway answers that it cannot read, which a cold start waits on, and tries again each second. It overwrites the file only if that was read and is damaged, and then with a verified round. A certifier that cannot read its ballot stops. If the bytes were read and are beyond correction, it starts as a wiped one. A replica whose last rounds are unreadable, or were cut off, says so too, and holds itself as well as the others. One that only lost rounds which another node has holds nobody.
 
-**Tests.** `TestAGatewayThatCannotReadItsRoundVouchesForNothing`, `TestAGatewayReplacesADamagedRoundOnlyWithAnother` and `TestACertifierThatHasLostItsRoundVouchesForNothing`.
+**Tests.** `TestAGatewayThatCannotReadItsRoundVouchesForNothing`, `TestAGatewayReplacesADamagedRoundOnlyWithAnother`, `TestAReplicaThatCannotReadItsLastRoundsVouchesForNothing` and `TestACertifierThatHasLostItsRoundVouchesForNothing`.
 
-**Cost.** A gateway with a bad disk holds a cold start. It serves its clients all the same.
+**Cost.** A gateway or replica with a bad disk holds a cold start. A gateway serves its clients all the same.

@@ -43,6 +43,12 @@ func (s *Store) Unsure() error {
 	return nil
 }
 
+// Reached returns the last round that is known to have been stored here, even if it no longer is.
+func (s *Store) Reached() uint64 {
+	v := s.view.Load()
+	return max(v.count(), v.synced)
+}
+
 func errCutShort(latest, synced uint64) error {
 	return fmt.Errorf("the stored rounds end at %d, but once reached %d: %w", latest, synced, disk.ErrCorrupt)
 }

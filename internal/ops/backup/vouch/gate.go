@@ -1,11 +1,9 @@
 package vouch
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
-	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -42,7 +40,7 @@ type Config struct {
 	// Proven, if set, is called once the node has seen the network certify a round. Its data is then no mere copy.
 	Proven func()
 	// Stored reads the newest round in the node's data, before the logic has opened that. With an
-	// error that matches certifier.ErrLost, it returns what is left.
+	// error that is certifier.ErrLost or a shortfall, it returns what is left.
 	Stored func() (wire.Latest, error)
 	Start  func() (Logic, error)
 	// OpenBucket, if set, stands in for bucket.Open.
@@ -55,7 +53,9 @@ type Gate struct {
 	cfg  Config
 	role roster.Role
 
-	standing standing
+	standing  standing
+	shortfall shortfall // of its stored rounds, until it is live
+	nextRead  time.Duration
 	// Exactly one of these is set: the node is waiting, or running.
 	poll  *poll
 	logic Logic
@@ -93,10 +93,7 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	if g.fork, err = loadFork(env.FS); err != nil {
 		return nil, err
 	}
-	stored, err := cfg.Stored()
-	if errors.Is(err, certifier.ErrLost) {
-		g.standing, err = restored, MarkRestored(env.FS)
-	}
+	stored, err := g.readStored()
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +186,8 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 		return
 	}
 	g.follow()
-	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven, Live: g.live}
+	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven && g.shortfall.error == nil, Live: g.live}
+	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
 	if g.archive != nil {
 		found := g.archive.current()
 		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && found.reach <= found.newest.Round.Header.Round
@@ -308,7 +306,7 @@ func (g *Gate) follow() {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
 		return
 	}
-	g.standing, g.live = proven, true
+	g.standing, g.live, g.shortfall = proven, true, shortfall{}
 	if g.cfg.Proven != nil {
 		g.cfg.Proven()
 	}

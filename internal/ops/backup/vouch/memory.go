@@ -3,6 +3,7 @@ package vouch
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 	"time"
 
@@ -44,6 +45,7 @@ type Memory struct {
 // OpenMemory returns a gateway's Memory, behind a Gate that never waits.
 func OpenMemory(env loop.Env, confirm Confirm) (*Gate, *Memory) {
 	m := &Memory{env: env, confirm: confirm, latest: genesisOf(env)}
+	m.env.FS = disk.Guard(env.FS, env.Log)
 	m.takeStored(m.read())
 	loop.Every(env, rereadEvery, m.reread)
 	g := newGate(env, Config{}, roster.Gateway)
@@ -164,9 +166,9 @@ func (m *Memory) write(data []byte, damaged bool) (err error) {
 		_, m.cell = m.cell.Close(), nil // all that it holds is synced
 	}
 	if damaged {
-		err = remove(m.env.FS, memoryFile)
+		err = disk.SetAside(m.env.FS, memoryFile)
 	}
-	if err == nil && m.cell == nil {
+	if m.cell == nil && (err == nil || errors.Is(err, fs.ErrNotExist)) {
 		m.cell, _, err = disk.OpenCell(m.env.FS, memoryFile, max(2*len(data), memoryCapacity))
 	}
 	if err != nil {

@@ -38,6 +38,8 @@ type Answer struct {
 	ArchiveRead bool
 	// Unreadable says that its disk may hold a later round than Latest.
 	Unreadable bool `cbor:",omitempty"`
+	// Reached is a later round that it once stored, and has lost.
+	Reached uint64 `cbor:",omitempty"`
 }
 
 const (

@@ -44,6 +44,9 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	var waits []string
 	unheard := g.poll.unheard(g.standing)
+	if _, highest := g.poll.highest(); g.shortfall.unreadable || g.shortfall.reached > highest.Round.Header.Round {
+		unheard = append(unheard, unheardNode{g.env.Name, cannotRead})
+	}
 	for _, u := range unheard {
 		waivable = append(waivable, u.name)
 	}
@@ -112,6 +115,9 @@ func (g *Gate) waived(name string) bool {
 // keepWaiting asks again, and looks for the operator's word.
 func (g *Gate) keepWaiting() {
 	standing, err := loadStanding(g.env.FS, g.cfg, g.role)
+	if err == nil {
+		err = g.rereadStored()
+	}
 	if err != nil {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return

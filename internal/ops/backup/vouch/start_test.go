@@ -1,6 +1,7 @@
 package vouch
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"syscall"
@@ -11,9 +12,11 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/bucket/buckettest"
+	"keelstone.example/keelstone/internal/store/history"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
@@ -106,6 +109,8 @@ func TestAnOldRoundIsNoSignThatRoundsGoOn(t *testing.T) {
 	w := coldWorld(t, proven, 7, "aggregator-0-2")
 	for _, name := range certifiers(0, 1, 2) {
 		w.wantRunning(name, 7).takesKnowledge = true
+	}
+	for _, name := range certifiers(0, 1, 2) {
 		w.gate(name).Handle(w.Roster.Certifiers()[6], &certifier.Knowledge{Latest: &w.chain.Rounds[8]})
 	}
 	w.wantHeld(replica, "aggregator-0-2 did not answer yet")
@@ -208,6 +213,40 @@ func TestACertifierThatHasLostItsRoundVouchesForNothing(t *testing.T) {
 	}))
 	if n.Restart(); !n.Up() || w.gate("certifier-0").standing != restored {
 		t.Fatalf("with a ballot that is damaged throughout, it does not start as a wiped node: %v", n.Err)
+	}
+}
+
+func TestAReplicaThatCannotReadItsLastRoundsVouchesForNothing(t *testing.T) {
+	const holder = "aggregator-0-2"
+	for _, cutShort := range []bool{false, true} {
+		w := coldWorld(t, proven, 3, holder)
+		n := w.AddStopped(holder, func(env loop.Env) (loop.Handler, error) {
+			return Open(env, Config{
+				Folder: disk.NewMem(),
+				Stored: func() (wire.Latest, error) { return StoredByReplica(env, w.chain.Rounds[0].Block) },
+				Start:  func() (Logic, error) { return new(stub), nil },
+			})
+		})
+		files, err := disk.Sub(n.Disk, rounds.Dir)
+		w.check(err)
+		stored, err := history.Open(files, w.chain.Rounds[0].Block)
+		w.check(err)
+		w.check(errors.Join(stored.Append(w.chain.Rounds[1:5]...), stored.Close()))
+		sound := n.Disk.Clone()
+		file, err := files.Open(history.RoundsFile)
+		w.check(err)
+		if cutShort {
+			w.check(file.Truncate(100))
+		} else {
+			w.check(n.Disk.SpoilSector(rounds.Dir+"/"+history.RoundsFile, 0))
+		}
+		n.Restart()
+		w.wantHeld(replica, holder+" "+cannotRead)
+		w.wantHeld(holder, holder+" "+cannotRead)
+		n.Kill()
+		n.Disk = sound
+		n.Restart()
+		w.wantRunning(replica, 4)
 	}
 }
 
@@ -315,10 +354,10 @@ func TestTheOperatorsWordWaivesAnArchiveThatHangs(t *testing.T) {
 }
 
 func TestEmptyVolumesStartOnlyBesideAnEmptyArchive(t *testing.T) {
-	for _, rounds := range []int{0, 9} {
+	for _, archived := range []int{0, 9} {
 		w := newWorld(t)
 		w.unattended, w.mayBeNew = true, true
-		if rounds == 0 {
+		if archived == 0 {
 			w.chain = &chaintest.Chain{Rounds: w.chain.Rounds[:1]}
 		}
 		w.useArchive()
@@ -333,7 +372,7 @@ func TestEmptyVolumesStartOnlyBesideAnEmptyArchive(t *testing.T) {
 		w.wantHeld("aggregator-0-2", "waits to read the newest round in the archive (")
 		w.archive.SetDown(false)
 		for _, name := range []string{"certifier-0", replica} {
-			if rounds > 0 {
+			if archived > 0 {
 				w.wantHeld(name, "restored or wiped")
 			} else if !w.startedWithin(3*time.Second, name) {
 				t.Errorf("%s of a new network says: %s", name, w.gate(name).Held())

@@ -8,6 +8,8 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
+const cannotRead = "cannot read the round on its disk"
+
 // unheardNode is a node that may have a later round, for all that its answer shows.
 type unheardNode struct{ name, why string }
 
@@ -34,8 +36,8 @@ func (p *poll) unheard(own standing) (nodes []unheardNode) {
 		theirs := answer.Latest.Round.Header
 		claimsLater := theirs.Round > newest.Round && theirs.Epoch >= newest.Epoch
 		switch {
-		case answer.Unreadable:
-			nodes = append(nodes, unheardNode{peer.Name, "cannot read the round on its disk"})
+		case answer.Unreadable || answer.Reached > newest.Round:
+			nodes = append(nodes, unheardNode{peer.Name, cannotRead})
 		case claimsLater && (!isVerified || !p.refuted(shown)):
 			nodes = append(nodes, unheardNode{peer.Name, "showed a later round that cannot be verified"})
 		case doubtsEmpty && theirs.Round == 0 && newest.Round > 0:
