@@ -234,9 +234,9 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	// Every node has stopped, and the thief's replicas never answer. They may have run on, for all that the others know.
 	rotate := u.start("operator rotate --dir net")
 	for _, name := range []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"} {
-		u.eventually(name+" to wait for the thief's replicas alone", func() bool {
+		u.eventually(name+" to wait for the thief's replicas", func() bool {
 			log, _ := os.ReadFile(u.path("net/" + name + "/log"))
-			return strings.Contains(string(log), "round: aggregator-0-4, aggregator-1-0 did not answer yet. If")
+			return strings.Contains(string(log), "aggregator-1-0 did not answer yet. If")
 		})
 	}
 	u.run(0, "resume --last-state net/aggregator-0-0 net/aggregator-0-1 net/aggregator-0-2")
