@@ -66,6 +66,9 @@ type Policy struct {
 	restUntil time.Duration
 	round     uint64 // the newest certified
 	pulses    int
+	// laggedUntil is the pulse until which it counts as a follower that is so slow that it falls
+	// behind now and then. As leader it would be unready as often.
+	laggedUntil int
 
 	tenure
 }
@@ -112,6 +115,11 @@ func (p *Policy) Health(fit, caughtUp bool, now time.Duration) *wire.Health {
 	h := &wire.Health{Fit: fit, Resting: p.Resting(now), Cost: slices.Max(p.reported[:])}
 	if !caughtUp || p.pulses <= quietPulses { // one that has just started does not know yet whom it reaches
 		h.Cost += behindCost
+	} else if p.pulses < p.laggedUntil {
+		h.Cost += unreadyCost
+	}
+	if !caughtUp && p.reported[0] >= lateCost {
+		p.laggedUntil = p.pulses + worstOf
 	}
 	return h
 }

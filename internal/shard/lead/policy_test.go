@@ -231,3 +231,24 @@ func TestALeaderThatSickensAfterAFloodYieldsThoughAllRest(t *testing.T) {
 		t.Fatalf("%q", why)
 	}
 }
+
+// With disks that are all slow, each replica lags by turns. An election would only add to the wait.
+func TestAFollowerThatIsSlowEnoughToLagIsJudgedAtItsRecentWorst(t *testing.T) {
+	for delay, want := range map[time.Duration]time.Duration{1500 * ms: 1500*ms + unreadyCost, ms: ms} {
+		var p Policy
+		costAfter := func(pulses int, caughtUp bool) (cost time.Duration) {
+			for range pulses {
+				p.NotePulse("leader", 1, Condition{Delay: delay}, start)
+				cost = p.Health(true, caughtUp, start).Cost
+			}
+			return cost
+		}
+		costAfter(worstOf, false)
+		if cost := costAfter(1, true); cost != want {
+			t.Errorf("with a delay of %v it costs %v just after it has lagged, want %v", delay, cost, want)
+		}
+		if cost := costAfter(worstOf, true); cost != delay {
+			t.Errorf("with a delay of %v it still costs %v", delay, cost)
+		}
+	}
+}
