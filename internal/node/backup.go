@@ -4,14 +4,17 @@ import (
 	"context"
 	"errors"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/ops/backup/feed"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/shard"
 	"keelstone.example/keelstone/proof"
 )
 
 // replicaFeed gives a backup what it asks of a replica, through the replica's loop.
 type replicaFeed struct {
-	loop *looped
+	loop   *looped
+	folder *config.Folder
 }
 
 // try runs start on the loop. If that declines, or has no replica yet, the node is busy.
@@ -28,12 +31,18 @@ func (f replicaFeed) try(ctx context.Context, start func(*shard.Replica) bool) e
 
 func (f replicaFeed) Head(ctx context.Context) (feed.Head, error) {
 	var head feed.Head
+	var held string
+	proven := !vouch.Unproven(f.folder) // if not, it may have no more than the genesis
 	if err := f.try(ctx, func(replica *shard.Replica) bool {
 		header, span, loaded := replica.Applied()
 		head = feed.Head{Round: header.Round, First: span.First, Last: span.Last}
-		return loaded
+		held = f.loop.gate.Held()
+		return loaded && (proven || held != "" || replica.Ready())
 	}); err != nil {
 		return feed.Head{}, err
+	}
+	if held != "" { // what it has may be far behind the backup that this one would replace
+		return feed.Head{}, errors.New("it is no good copy of its shard: " + held)
 	}
 	return head, nil
 }

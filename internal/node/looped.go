@@ -77,7 +77,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		return nil, transport.Receiver{}, err
 	}
 	if n.folder.Self().Role == roster.Aggregator {
-		l.feed = feed.Handler(key, replicaFeed{l})
+		l.feed = feed.Handler(key, replicaFeed{l, n.folder})
 	}
 	go func() { n.fail(l.runner.Run(life)) }()
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil

@@ -77,12 +77,20 @@ func Run(ctx context.Context, dir string, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := checkData(n.folder); err != nil {
+		return err
+	}
 	pid, err := occupy(n.folder)
 	if err != nil {
 		return fmt.Errorf("%s: %w", n.folder.Name, err)
 	}
 	defer func() { err = errors.Join(err, pid.Release()) }()
 	n.log = openLog(n.folder, n.settings.LogLevel, o.Console)
+	data, err := n.holdData()
+	if err != nil {
+		return fmt.Errorf("%s: %w", n.folder.Name, err)
+	}
+	defer data.Close()
 	n.log.Info("starting", "version", release.Version(), "pid", os.Getpid(), "network", n.folder.Network.ID, "settings", n.settings)
 	err = n.runCapped(ctx)
 	if err != nil {

@@ -124,6 +124,9 @@ func Load(dir string) (*Folder, error) {
 		err = errors.Join(f.loadGenesis(), f.loadRoster())
 	}
 	if err != nil {
+		if _, foreign := f.Owner().Owns(f.Path(DataDir)); errors.Is(foreign, ErrForeign) {
+			return nil, foreign // the roster may have come from there
+		}
 		return nil, fmt.Errorf("%w\nAny other node of this network has a copy of that file", err)
 	}
 	return f, nil

@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/store/outline"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 // A backup takes only names that it knows, so no stray secret gets in.
@@ -61,6 +62,15 @@ func dataFiles(f *config.Folder) (names []string, err error) {
 		return err
 	})
 	return names, err
+}
+
+// lockData keeps out a node that comes to a data folder from another folder, and so by another pid file.
+func lockData(data string) (unlock func(), err error) {
+	lock, err := pidfile.LockDir(data)
+	if errors.Is(err, fs.ErrNotExist) {
+		return func() {}, nil
+	}
+	return func() { lock.Close() }, err
 }
 
 // lostAndFound is at the top of a new file system, and readable only by root.

@@ -20,8 +20,9 @@ import (
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
-// stagingDir holds a restore until it is whole and checked.
-const stagingDir = "restoring.tmp"
+// stagingSuffix, after the name of the data folder, is where a restore is held until it is whole and
+// checked. So whoever has that folder's lock has this one to itself, though other nodes share the disk.
+const stagingSuffix = ".restoring.tmp"
 
 // Restored describes a finished restore.
 type Restored struct {
@@ -57,7 +58,12 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	}
 	defer func() { err = errors.Join(err, lock.Release()) }()
 
-	p := &place{dir: dir}
+	unlock, err := lockData(filepath.Join(dir, config.DataDir))
+	if err != nil {
+		return result, err
+	}
+	defer unlock()
+	p := &place{dir: dir, owner: config.Owner{Node: r.Node, Network: r.Network, Key: r.PublicKey}}
 	if err := p.survey(r.Manifest, replace); err != nil {
 		return result, err
 	}
@@ -92,6 +98,7 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 // place is where a restore goes.
 type place struct {
 	dir     string
+	owner   config.Owner
 	data    string // dir's data folder, or where that links to
 	staging string // on data's file system
 	own     bool   // the folder is new, or has the same name and key as the backup
@@ -107,13 +114,16 @@ func (p *place) survey(m Manifest, replace bool) (err error) {
 			return err
 		}
 	}
-	p.staging = filepath.Join(filepath.Dir(p.data), stagingDir)
+	p.staging = p.data + stagingSuffix
 	if config.Exists(filepath.Join(p.dir, config.ConfigFile)) {
 		err = p.surveyNode(m)
 	} else {
 		p.own, err = true, p.surveyNew()
 	}
 	if err != nil {
+		return err
+	}
+	if _, err := p.owner.Owns(p.data); err != nil {
 		return err
 	}
 	stored, err := os.ReadDir(p.data)
@@ -132,6 +142,7 @@ func (p *place) surveyNode(m Manifest) error {
 	if err != nil {
 		return fmt.Errorf("%w\nMend that, or restore into a new folder", err)
 	}
+	p.owner = f.Owner()
 	p.own = f.Name == m.Node && f.PublicKey == m.PublicKey
 	of, _ := roster.ParseName(m.Node)
 	self := f.Self()
@@ -154,7 +165,7 @@ func (p *place) surveyNode(m Manifest) error {
 func (p *place) surveyNew() error {
 	entries, err := os.ReadDir(p.dir)
 	for _, e := range entries {
-		if !slices.Contains([]string{config.PIDFile, config.DataDir, stagingDir, lostAndFound}, e.Name()) && !slices.Contains(keyFiles, e.Name()) {
+		if !slices.Contains([]string{config.PIDFile, config.DataDir, config.DataDir + stagingSuffix, lostAndFound}, e.Name()) && !slices.Contains(keyFiles, e.Name()) {
 			return fmt.Errorf("%s has %s in it, but is not a node's folder: restore into a new or empty folder", p.dir, e.Name())
 		}
 	}

@@ -13,6 +13,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/ops/inspect"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
@@ -33,6 +34,8 @@ type Taken struct {
 	Bytes  int64  `json:"bytes"`
 }
 
+var errNoGoodCopy = errors.New("so no backup was made; keep the ones that you have")
+
 // taker is a backup in progress.
 type taker struct {
 	Options
@@ -51,8 +54,9 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 		Node: f.Name, Network: f.Network.ID, PublicKey: f.PublicKey, Keys: o.Keys,
 		Taken: time.Now().UTC().Truncate(time.Second), Running: pidfile.Held(f.Path(config.PIDFile)),
 	}
-	var err error
+	_, err := f.Owner().Owns(f.Path(config.DataDir))
 	switch role := f.Self().Role; {
+	case errors.Is(err, config.ErrForeign):
 	case !t.Running:
 		err = t.stopped()
 	case role == roster.Aggregator:
@@ -74,6 +78,9 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 // begin writes the manifest, and the files outside data/. Imported leaves are
 // left out for a running replica, whose tree has them.
 func (t *taker) begin() error {
+	if t.folder.Self().Role.KeepsRounds() && t.Round == 0 && vouch.HasRun(t.folder) {
+		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
+	}
 	out := paced{t.ctx, t.out, nil}
 	if t.Running && t.Rate > 0 {
 		out.limit = rate.NewLimiter(rate.Limit(t.Rate), 2*maxData)
@@ -129,6 +136,11 @@ func (t *taker) stopped() (err error) {
 		return fmt.Errorf("lock %s: %w", t.folder.Dir, err)
 	}
 	defer func() { err = errors.Join(err, lock.Release()) }()
+	unlock, err := lockData(t.folder.Path(config.DataDir))
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	found, err := inspect.Folder(t.ctx, t.folder, t.Progress)
 	if err != nil {
 		return err
@@ -137,6 +149,10 @@ func (t *taker) stopped() (err error) {
 		return fmt.Errorf("the folder is damaged, so no backup was made; see what `keelstone check` advises:\n%w", err)
 	}
 	t.Round, t.Leaves = found.Latest.Round, found.Leaves
+	if found.NeedsPeer && vouch.Unproven(t.folder) {
+		return fmt.Errorf("%s has not caught up since it got this data/: its leaves are of round %d, and it knows of round %d, %w",
+			t.Node, found.TreeRound, t.Round, errNoGoodCopy)
+	}
 	names, err := dataFiles(t.folder)
 	if err == nil {
 		err = t.begin()

@@ -94,6 +94,9 @@ func (r *Result) in(dir ...string) disk.Report {
 // Folder checks everything in f. An error means that it could not finish, as when something is Unreadable.
 func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
 	r := &Result{Latest: f.Network.Genesis}
+	if err := Fits(f); errors.Is(err, config.ErrForeign) { // what it cannot read is met again below
+		return r, err
+	}
 	r.checkSettings(f)
 	var err error
 	switch f.Self().Role {
