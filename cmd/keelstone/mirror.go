@@ -121,11 +121,12 @@ func newExportCommand() *cobra.Command {
 	var dir string
 	var from, to uint64
 	cmd := &cobra.Command{
-		Use:   "export --dir D --from A --to B",
+		Use:   "export --dir D [--from A] --to B",
 		Short: "List the leaves that some rounds certified, from a mirror",
-		Long: `Prints the leaves with A < round <= B as JSON Lines, in order of state ID. The mirror
-may be running.`,
-		Example: `  keelstone export --dir copy --from 0 --to 1000 > leaves.jsonl`,
+		Long: `Prints the leaves with A < round <= B as JSON Lines, in order of state ID. With no
+--from, or --from 0, it prints every leaf up to round B, also those that the network
+began with. The mirror may be running.`,
+		Example: `  keelstone export --dir copy --to 1000 > leaves.jsonl`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if from > to {
 				return usagef("--from (%d) must not be after --to (%d)", from, to)

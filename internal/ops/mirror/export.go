@@ -26,7 +26,8 @@ const (
 )
 
 // Export writes the leaves with from < round <= to as JSON Lines, in order of
-// state ID. It changes nothing, and the mirror may be running.
+// state ID. From 0 it also writes those of the genesis, or no export would have them.
+// It changes nothing, and the mirror may be running.
 func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) error {
 	err := config.ReadJSON(filepath.Join(dir, recordFile), new(record))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -35,7 +36,10 @@ func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) err
 	if err != nil {
 		return err
 	}
-	r := &frozenReader{dir: dir, from: from, to: to}
+	r := &frozenReader{dir: dir, to: to}
+	if from > 0 {
+		r.first = from + 1
+	}
 	defer r.close()
 	w := bufio.NewWriterSize(out, 1<<20)
 	for start := (proof.Hash{}); ; {
@@ -62,9 +66,9 @@ func Export(ctx context.Context, dir string, from, to uint64, out io.Writer) err
 // reuses the blocks of that store, which reads as damage and never as other
 // leaves. The reader then opens the store again, and reads the same page.
 type frozenReader struct {
-	dir      string
-	from, to uint64
-	store    *leafstore.Store
+	dir       string
+	first, to uint64
+	store     *leafstore.Store
 }
 
 func (r *frozenReader) page(ctx context.Context, start proof.Hash) (leaves []proof.Leaf, next proof.Hash, err error) {
@@ -73,7 +77,7 @@ func (r *frozenReader) page(ctx context.Context, start proof.Hash) (leaves []pro
 		fresh := r.store == nil
 		err = r.open()
 		if err == nil {
-			leaves, next, err = r.store.ScanFrom(start, r.from+1, r.to, exportPage)
+			leaves, next, err = r.store.ScanFrom(start, r.first, r.to, exportPage)
 		}
 		hopeless := fresh && !running // no flush can have got in its way
 		if err == nil || hopeless || time.Since(since) > exportPatience {

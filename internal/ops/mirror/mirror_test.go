@@ -147,7 +147,7 @@ func (w *world) exports(from, to uint64) {
 		w.must(json.Unmarshal([]byte(line), &row))
 		got = append(got, proof.Leaf{ID: row.StateID, Payload: row.Payload, Round: row.Round})
 	}
-	want := slices.DeleteFunc(w.all(), func(leaf proof.Leaf) bool { return leaf.Round <= from || leaf.Round > to })
+	want := slices.DeleteFunc(w.all(), func(leaf proof.Leaf) bool { return from > 0 && leaf.Round <= from || leaf.Round > to })
 	if !slices.Equal(got, want) {
 		w.Fatalf("rounds %d to %d export %d leaves, want %d", from, to, len(got), len(want))
 	}

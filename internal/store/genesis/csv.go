@@ -35,6 +35,7 @@ func readCSV(text *bufio.Reader, rows *rowParser) error {
 	m := &meter{from: text, line: titles + 1}
 	c := newCSVReader(m, separator)
 	t := table{rows: rows}
+	var last uint64 // the line on which the last row starts
 	for {
 		next := m.advance(c.InputOffset())
 		cells, err := c.Read()
@@ -42,6 +43,8 @@ func readCSV(text *bufio.Reader, rows *rowParser) error {
 			return lineError(titles+uint64(bad.StartLine), `%v; put quotes around the whole cell, and write each quote inside it as ""`, bad.Err)
 		}
 		switch {
+		case errors.Is(err, io.EOF) && m.last != '\n' && t.openEnded:
+			return lineError(last, "the file ends in the middle of this line, so it may be cut short; if it is whole, end it with a line break")
 		case errors.Is(err, io.EOF):
 			return nil
 		case errors.Is(err, errLongRow):
@@ -53,7 +56,8 @@ func readCSV(text *bufio.Reader, rows *rowParser) error {
 			cells = slices.DeleteFunc(cells, isBlank) // left by spaces at the end of a line
 		}
 		line, _ := c.FieldPos(0)
-		if err := t.read(titles+uint64(line), cells); err != nil {
+		last = titles + uint64(line)
+		if err := t.read(last, cells); err != nil {
 			return err
 		}
 	}
@@ -130,9 +134,13 @@ type table struct {
 	rows    *rowParser
 	header  []string
 	columns columns
+	shifts  shifts
+	// openEnded says that the last row would read just as well if it had been cut short.
+	openEnded bool
 }
 
 func (t *table) read(line uint64, cells []string) error {
+	t.openEnded = len(cells) > 1 || slices.ContainsFunc(cells, isFilled)
 	// Two stray quotes make valid CSV, with all the rows between in one cell.
 	for _, cell := range cells {
 		if strings.Contains(cell, "\n") && hashLike.MatchString(cell) {
@@ -153,21 +161,42 @@ func (t *table) read(line uint64, cells []string) error {
 	case len(cells) != len(t.header):
 		return lineError(line, "the header has %d cells, but this row has %d; add what is missing, or put quotes around a cell that holds the separator", len(t.header), len(cells))
 	}
-	return t.rows.parse(line, &t.columns, cells)
+	if err := t.rows.parse(line, &t.columns, cells); err != nil {
+		return err
+	}
+	t.openEnded = !slices.Contains(t.shifts.read, len(cells)-1)
+	return t.shifts.check(line, cells)
 }
 
 func (t *table) readHeader(line uint64, cells []string) error {
+	if slices.Equal(cells, t.header) {
+		return nil
+	}
 	t.header = slices.Clone(cells)
 	t.columns = findColumns(cells)
+	t.shifts = newShifts(t.header, &t.columns)
 	return t.columns.check(line, cells)
 }
 
-// readComment skips a comment, unless it may be the header of another list,
-// whose rows would then be read by the wrong columns.
+var (
+	// valueLike is a ticket's number, or a spreadsheet's error in any language, such as #N/A.
+	valueLike = regexp.MustCompile(`^#([0-9]+|\p{Lu}[^\p{Ll}\s]*)$`)
+	// proseLike is what a comment must start with if a spreadsheet has padded it to the width of a row.
+	proseLike = regexp.MustCompile(`^#$|^#+\s+[^0-9\s]`)
+)
+
+// readComment skips a comment, unless it may be a row that has lost its hashes, or
+// the header of another list, whose rows would then be read by the wrong columns.
 func (t *table) readComment(line uint64, cells []string) error {
-	c := findColumns(cells)
-	if c.has(payloadField) && !slices.Equal(cells, t.header) {
+	c, first := findColumns(cells), trim(cells[0])
+	padded := proseLike.MatchString(first) && !slices.ContainsFunc(cells[1:], isFilled)
+	switch {
+	case slices.Equal(cells, t.header):
+	case c.has(payloadField):
 		return lineError(line, "the row may be a comment or a new header; remove the row, or its #")
+	case valueLike.MatchString(first), len(cells) >= len(t.header) && !padded:
+		return lineError(line, "the row starts with %.40q and has no hashes, so it may be a state that a spreadsheet has lost; "+
+			"complete it, or remove it if it is a comment", first)
 	}
 	return nil
 }

@@ -2,7 +2,9 @@ package genesis
 
 import (
 	"cmp"
+	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -66,7 +68,16 @@ func Import(listPath, sharePath string, options ImportOptions) (leaves uint64, e
 	rows := sorter{dir: filepath.Dir(sharePath), limit: cmp.Or(options.SortLeaves, 1<<21)}
 	defer rows.close()
 	ctx := cmp.Or(options.Context, context.Background())
-	err = readList(&progressReader{ctx, list, 0, info.Size(), options.Progress}, options.TrustStateIDs, rows.add)
+	var text io.Reader = &progressReader{ctx, list, 0, info.Size(), options.Progress}
+	if filepath.Ext(listPath) == ".gz" { // through a pipe, a cut at the end of a row would go unseen
+		text, err = gzip.NewReader(text)
+	}
+	if err == nil {
+		err = readList(text, options.TrustStateIDs, rows.add)
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.New("the file is cut short")
+	}
 	if err == nil {
 		leaves, err = writeShare(sharePath, 0, 255, func(add func(*proof.Leaf) error) error { return rows.distinct(ctx, add) })
 	}

@@ -78,6 +78,7 @@ type meter struct {
 	mark  int64        // an offset that the parser has reached
 	line  uint64       // the line of the mark
 	ahead bytes.Buffer // what has been read past the mark
+	last  byte         // the last that was read
 }
 
 func (m *meter) Read(buf []byte) (int, error) {
@@ -86,6 +87,9 @@ func (m *meter) Read(buf []byte) (int, error) {
 	}
 	n, err := m.from.Read(buf[:min(len(buf), sampleBytes)])
 	m.ahead.Write(buf[:n])
+	if n > 0 {
+		m.last = buf[n-1]
+	}
 	return n, err
 }
 

@@ -198,7 +198,7 @@ func carelessList(rng *rand.Rand, notes []string) (list string, want []row) {
 		lines = append(lines, strings.Join(cells, separator))
 		want = append(want, row{leaf.ID, leaf.Payload, uint64(len(lines))})
 	}
-	return strings.Join(lines, []string{"\n", "\r\n", "\r"}[rng.IntN(3)]), want
+	return strings.Join(append(lines, ""), []string{"\n", "\r\n", "\r"}[rng.IntN(3)]), want
 }
 
 // checkEveryRow checks that rows are imported exactly as they were meant, up to

@@ -92,11 +92,6 @@ type rowParser struct {
 	trustStateIDs bool
 }
 
-// checkedOwners is how many rows have their owner checked to be a key. Half of
-// all hashes are not keys, so a column of addresses or of sources is soon found
-// out. Checking costs several times as much as the rest of a row's import.
-const checkedOwners = 1000
-
 // parse reads one row, whose columns have passed check.
 func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 	var hashes [fieldCount]proof.Hash
@@ -120,7 +115,7 @@ func (p *rowParser) parse(line uint64, c *columns, values []string) error {
 		if err != nil {
 			return lineError(line, "owner %v", err)
 		}
-		if p.count < checkedOwners && !isKey(owner) {
+		if !isKey(owner) { // as half of all hashes are not, so a run of addresses is soon found out
 			return lineError(line, "owner %v is not an Ed25519 or P-256 public key; give the key itself, not an address or a hash", owner)
 		}
 		id = owner.StateID(hashes[sourceField])
