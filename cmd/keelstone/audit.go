@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -135,10 +134,8 @@ func (f *auditFlags) runFollow(cmd *cobra.Command, network *proof.Network, c *cl
 func (f *auditFlags) reportFork(cmd *cobra.Command, fork *monitor.ForkError) error {
 	warn(cmd, "%v. Keep this evidence; anyone can check it with `keelstone verify`.", fork)
 	file := fork.Evidence.Encode()
-	if f.out != "" {
-		if err := os.WriteFile(string(f.out), file, 0o644); err != nil {
-			warn(cmd, "%v", err)
-		}
+	if err := f.out.writeBytes(file); err != nil {
+		warn(cmd, "%v", err)
 	}
 	if err := emit(cmd, fork.Evidence, string(file)); err != nil {
 		return fmt.Errorf("cannot print the evidence: %w", err)

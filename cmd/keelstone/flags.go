@@ -150,39 +150,3 @@ func checkSettings(cmd *cobra.Command, s config.Settings) error {
 	}
 	return nil
 }
-
-// proofOut is the --out flag of the commands that can save their proof.
-type proofOut string
-
-func (o *proofOut) add(cmd *cobra.Command) {
-	cmd.Flags().StringVar((*string)(o), "out", "", "write the proof to this `file`, for keelstone verify")
-}
-
-// check refuses, before anything is sent, a file that cannot or must not be written.
-func (o proofOut) check() error {
-	if o == "" {
-		return nil
-	}
-	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
-		return fmt.Errorf("cannot write %s: its folder does not exist", o)
-	}
-	if info, err := os.Stat(string(o)); err != nil || !info.Mode().IsRegular() {
-		return nil
-	}
-	if _, err := config.ReadOwnerKey(string(o)); err == nil {
-		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
-	}
-	if _, err := proof.LoadNetwork(string(o)); err == nil {
-		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
-	}
-	return nil
-}
-
-func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }
-
-func (o proofOut) writeBytes(data []byte) error {
-	if o == "" {
-		return nil
-	}
-	return os.WriteFile(string(o), data, 0o644)
-}

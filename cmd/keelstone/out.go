@@ -1,0 +1,83 @@
+package main
+
+import (
+	"bytes"
+	"encoding/asn1"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/proof"
+)
+
+// proofOut is the --out flag of the commands that can save their proof.
+type proofOut string
+
+func (o *proofOut) add(cmd *cobra.Command) {
+	cmd.Flags().StringVar((*string)(o), "out", "", "write the proof to this `file`, for keelstone verify")
+}
+
+// check refuses, before anything is sent, a file that cannot or must not be written.
+func (o proofOut) check() error {
+	if o == "" {
+		return nil
+	}
+	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
+		return fmt.Errorf("cannot write %s: its folder does not exist", o)
+	}
+	if info, err := os.Stat(string(o)); err != nil || !info.Mode().IsRegular() {
+		return nil
+	}
+	file, err := os.OpenFile(string(o), os.O_RDWR, 0) // replacing it would pass over its permissions
+	if err != nil {
+		return err
+	}
+	file.Close()
+	old, err := config.ReadText(string(o))
+	if err != nil {
+		return err
+	}
+	if holdsKey(old) {
+		return fmt.Errorf("%s holds a private key, which --out would destroy: choose another file", o)
+	}
+	if _, err := proof.LoadNetwork(string(o)); err == nil {
+		return fmt.Errorf("%s is a network file, which --out would destroy: choose another file", o)
+	}
+	return nil
+}
+
+// holdsKey goes by the file's form, since a key that this program cannot use is still someone's key.
+// Every such text says so, and DER and PKCS #12 are one ASN.1 sequence.
+func holdsKey(file []byte) bool {
+	var der asn1.RawValue
+	rest, err := asn1.Unmarshal(file, &der)
+	return bytes.Contains(file, []byte("PRIVATE KEY")) || err == nil && len(rest) == 0 && der.Tag == asn1.TagSequence
+}
+
+func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }
+
+// writeBytes replaces the file whole, as it may be the only proof of a spend.
+func (o proofOut) writeBytes(data []byte) error {
+	if o == "" {
+		return nil
+	}
+	info, err := os.Stat(string(o))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return config.WriteFile(string(o), data, 0o644)
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular(): // a pipe or a terminal
+		return os.WriteFile(string(o), data, 0o644)
+	}
+	target, err := filepath.EvalSymlinks(string(o))
+	if err != nil {
+		return err
+	}
+	return config.WriteFile(target, data, info.Mode().Perm())
+}

@@ -1,0 +1,51 @@
+package main
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestOutSparesAKeyInAnyForm(t *testing.T) {
+	u := newUser(t)
+	key, err := rsa.GenerateKey(rand.Reader, 1024)
+	u.check(err)
+	der := x509.MarshalPKCS1PrivateKey(key)
+	armored := func(kind string) string { return string(pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: der})) }
+	for name, contents := range map[string]string{
+		"rsa": armored("RSA PRIVATE KEY"), "ecparam": armored("EC PARAMETERS") + armored("EC PRIVATE KEY"),
+		"passphrase": armored("ENCRYPTED PRIVATE KEY"), "ssh": armored("OPENSSH PRIVATE KEY"), "der": string(der),
+	} {
+		u.check(os.WriteFile(u.path(name), []byte(contents), 0o600))
+		if err := proofOut(u.path(name)).check(); err == nil || !strings.Contains(err.Error(), "holds a private key") {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestOutNeverWritesIntoTheOldProof(t *testing.T) {
+	u := newUser(t)
+	u.check(os.WriteFile(u.path("proof"), []byte("old"), 0o600))
+	u.check(os.Symlink("proof", u.path("link")))
+	old, err := os.Open(u.path("proof"))
+	u.check(err)
+	defer old.Close()
+	out := proofOut(u.path("link"))
+	u.check(out.check())
+	u.check(out.writeBytes([]byte("new")))
+	kept, err := io.ReadAll(old)
+	u.check(err)
+	now, err := os.ReadFile(u.path("proof"))
+	u.check(err)
+	info, err := os.Stat(u.path("proof"))
+	u.check(err)
+	if string(kept) != "old" || string(now) != "new" || info.Mode() != 0o600 {
+		t.Fatalf("the old file has %q, and the name %q with mode %v", kept, now, info.Mode())
+	}
+	u.check(proofOut(os.DevNull).writeBytes([]byte("a device is written to, not replaced")))
+}
