@@ -54,6 +54,12 @@ func (u *user) mirrorsAndExports(place string) {
 	if export.wait() != 0 || export.Stdout.String() != want {
 		u.Fatalf("a running mirror exports %q, want %q", &export.Stdout, want)
 	}
+	for _, from := range []string{"", "--from 0"} {
+		all := u.start("export --dir copy %s --to %v", from, last["round"])
+		if code := all.wait(); code != 0 || strings.Count(all.Stdout.String(), "\n") != 5007 {
+			u.Fatalf("%s gives %d of 5007 leaves", all.line, strings.Count(all.Stdout.String(), "\n"))
+		}
+	}
 	if served.interrupt() != 0 {
 		u.Fatal("the mirror did not stop cleanly")
 	}

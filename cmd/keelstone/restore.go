@@ -60,6 +60,9 @@ func describeRestore(r backup.Restored, dir string) string {
 	if len(r.MissingKeys) > 0 {
 		lines = append(lines, "copy in "+strings.Join(r.MissingKeys, " and ")+", which the folder still lacks")
 	}
+	for _, d := range r.ToMend {
+		lines = append(lines, "mend "+d.File+", which this release cannot read: "+d.Problem)
+	}
 	switch of, _ := roster.ParseName(r.Node); of.Role {
 	case roster.Operator:
 		return strings.Join(lines, "\n")

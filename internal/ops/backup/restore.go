@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -32,6 +33,8 @@ type Restored struct {
 	SetAside string `json:"set_aside,omitempty"`
 	// MissingKeys must be copied into the folder before the node can start.
 	MissingKeys []string `json:"missing_keys"`
+	// ToMend are edited files that this release cannot read as the backup has them.
+	ToMend []inspect.Damage `json:"to_mend,omitempty"`
 }
 
 // Restore brings a backup back into dir, which is new or is the folder of the
@@ -75,6 +78,12 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 	result.Leaves = found.Leaves
 	if err := dropTokens(p.staging); err != nil {
 		return result, err
+	}
+	for _, d := range found.Damage {
+		if p.own && config.Exists(filepath.Join(p.staging, d.File)) && !config.Exists(filepath.Join(dir, d.File)) {
+			d.Problem = strings.ReplaceAll(d.Problem, p.staging, dir)
+			result.ToMend = append(result.ToMend, d)
+		}
 	}
 	readOnly := config.WritableDir(dir) != dir // so nothing in it can outlive the data
 	result.SetAside, err = p.install()

@@ -30,3 +30,14 @@ func TestRestoresOntoOneDiskKeepApart(t *testing.T) {
 		t.Fatalf("the first gave %d leaves and %v, and the second %v", first.Leaves, err, second)
 	}
 }
+
+func TestASettingThatIsNowRefusedDoesNotCostTheBackup(t *testing.T) {
+	r := start(t)
+	check(t, os.WriteFile(r.Path(config.TokensFile), []byte(`{"version": 1, "anonymous": {}}`), 0o600))
+	dir := filepath.Join(t.TempDir(), "new")
+	got, err := restore(t, take(t, r.Folder, true), dir, false)
+	check(t, err)
+	if len(got.ToMend) != 1 || got.ToMend[0].File != config.TokensFile || !config.Exists(filepath.Join(dir, config.KeyFile)) {
+		t.Fatalf("%+v", got)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -23,6 +24,7 @@ import (
 )
 
 // stage unpacks a backup as a node's folder, and checks that as it would any other.
+// The Damage that it returns is in files that people edit, which an earlier release may have read less strictly.
 func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress) (*inspect.Result, error) {
 	if err := unpack(ctx, r, disk.OS(dir)); err != nil {
 		return nil, err
@@ -38,8 +40,8 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 	if err != nil {
 		return nil, err
 	}
-	if err := found.Err(); err != nil {
-		return nil, fmt.Errorf("%w:\n%w", ErrDamaged, err)
+	if slices.ContainsFunc(found.Damage, func(d inspect.Damage) bool { return d.File != config.TokensFile && d.File != config.UpFile }) {
+		return nil, fmt.Errorf("%w:\n%w", ErrDamaged, found.Err())
 	}
 	role := f.Self().Role
 	if role == roster.Aggregator || role == roster.Certifier {
