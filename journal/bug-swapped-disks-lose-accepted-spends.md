@@ -16,4 +16,6 @@ Data that names nobody is new, or from an earlier release. It is adopted if it h
 
 **Passed over.** Comparing the leaves with the newest stored cut would read the whole history, and a parent rightly holds ceded subtrees for a while. A shard's first subtree never changes, so the first that is held is compared with the roster.
 
+**A wrong guess.** At first a `history` folder meant a replica's data. The test of a wipe that leaves stray files showed that only its file of rounds does.
+
 **What remains.** Earlier releases stored nothing that tells two seats apart, or two replicas of a shard. Such disks that are swapped before this release first starts are adopted. The tester found the swap within a shard harmless; two swapped certifiers each count as one of the two faults.

@@ -26,7 +26,7 @@ func Fits(f *config.Folder) error {
 	if owns, err := f.Owner().Owns(data); owns || err != nil {
 		return err
 	}
-	votes, leaves := config.Exists(filepath.Join(data, certifier.BallotFile)), config.Exists(filepath.Join(data, rounds.Dir))
+	votes, leaves := config.Exists(filepath.Join(data, certifier.BallotFile)), config.Exists(filepath.Join(data, rounds.Dir, history.RoundsFile))
 	var whose string
 	var err error
 	switch role := f.Self().Role; {
