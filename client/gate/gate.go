@@ -10,6 +10,10 @@
 // ever, and the gate opens for whoever removes that payload's record. That can happen
 // only once. It need not be the scan that made the record, so after a timeout or a
 // crash the holder just scans again.
+//
+// A copy of the records could be removed a second time. So before it removes one, the gate
+// spends a second state, the scan's receipt, to a payload that it keeps only in memory. A record
+// whose receipt another process spent never opens the gate.
 package gate
 
 import (
@@ -41,9 +45,12 @@ const (
 	Undecided Verdict = iota // stay shut, and scan again
 	Admit                    // open
 	Used                     // stay shut: the ticket was admitted before, or was spent elsewhere
+	// Doubtful is for a ticket that a gate was about to admit, when no record says whether it did:
+	// it died just then, or its Scans were restored. Stay shut, and call an attendant.
+	Doubtful
 )
 
-func (v Verdict) String() string { return [...]string{"undecided", "admit", "used"}[v] }
+func (v Verdict) String() string { return [...]string{"undecided", "admit", "used", "doubtful"}[v] }
 
 // Decision is the answer to one scan.
 type Decision struct {
@@ -72,22 +79,27 @@ func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (
 		return Decision{}, err
 	}
 	result, err := g.Client.SpendSigned(ctx, spend)
-	decision := Decision{Result: result}
 	if result.Outcome != client.Certified && result.Outcome != client.Conflict {
-		return decision, err // the record stays, as even a refused spend can be certified later
+		return Decision{Result: result}, err // the record stays, as even a refused spend can be certified later
 	}
 	if result.Outcome == client.Conflict {
 		_, _ = g.Scans.Take(scanName(id, spend.Payload)) // only tidying: this payload can never be bound
 	}
-	first, err := g.Scans.Take(scanName(id, result.Payload))
-	if err != nil {
-		return decision, err
+	bound := scanName(id, result.Payload)
+	if scans, ok := g.Scans.(Secrets); ok {
+		return g.finish(ctx, scans, bound, result)
 	}
-	decision.Verdict, decision.Gate = Used, nameIn(result.Payload)
-	if first {
-		decision.Verdict = Admit
+	switch first, err := g.Scans.Take(bound); {
+	case err != nil:
+		return Decision{Result: result}, err
+	case first:
+		return decided(Admit, result), nil
 	}
-	return decision, nil
+	return decided(Used, result), nil
+}
+
+func decided(verdict Verdict, ticket client.Result) Decision {
+	return Decision{Verdict: verdict, Gate: nameIn(ticket.Payload), Result: ticket}
 }
 
 func (g Gate) sign(key crypto.Signer, source proof.Hash) (proof.SignedSpend, error) {

@@ -88,12 +88,17 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name, test := range map[string]func(venue){
-		"when it is scanned again":         rescans,
-		"when copies are scanned together": copies,
-		"after a timeout":                  timeouts,
-		"after a crash":                    crashes,
-		"at a gate that shares its scans":  sharedScans,
-		"after a gate could not record it": unrecorded,
+		"when it is scanned again":                    rescans,
+		"when copies are scanned together":            copies,
+		"after a timeout":                             timeouts,
+		"after a crash":                               crashes,
+		"at a gate that shares its scans":             sharedScans,
+		"after a gate could not record it":            unrecorded,
+		"after its scans are restored":                restores,
+		"after a crash at the last step":              lateCrashes,
+		"after its record could not be read or taken": failingDisk,
+		"when its receipt times out":                  receiptTimeouts,
+		"with scans that keep no secrets":             noSecrets,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
 	}
@@ -114,7 +119,7 @@ func copies(v venue) {
 	north := v.start("north", "north")
 	gates := []gate.Gate{north, north, v.start("north-2", "north"), v.start("south", "south")}
 	v.each(func(source proof.Hash) {
-		var verdicts [3]atomic.Int32
+		var verdicts [4]atomic.Int32
 		var scans sync.WaitGroup
 		for _, g := range gates {
 			scans.Go(func() {
@@ -178,4 +183,95 @@ func unrecorded(v venue) {
 		}
 	})
 	v.scanAll(v.start("south", "south"), gate.Admit, "south")
+}
+
+func restores(v venue) {
+	folder, backup := filepath.Join(v.dir, "north"), v.TempDir()
+	v.crashAll(v.start("north", "north"))
+	if err := os.CopyFS(backup, os.DirFS(folder)); err != nil {
+		v.Fatal(err)
+	}
+	north := v.start("north", "north")
+	v.scanAll(north, gate.Admit, "north")
+	if err := os.CopyFS(folder, os.DirFS(backup)); err != nil {
+		v.Fatal(err)
+	}
+	v.scanAll(north, gate.Doubtful, "north")
+}
+
+// hooked is a folder that calls a function before each Take, and fails if that does.
+type hooked struct {
+	gate.Folder
+	beforeTake func(path string) error
+}
+
+func (h hooked) Take(name string) (bool, error) {
+	if err := h.beforeTake(filepath.Join(string(h.Folder), name)); err != nil {
+		return false, err
+	}
+	return h.Folder.Take(name)
+}
+
+// lateCrashes leaves each record as a gate does that dies in Take's sync.
+func lateCrashes(v venue) {
+	dying := v.start("north", "north")
+	dying.Scans = hooked{dying.Scans.(gate.Folder), func(path string) error {
+		return errors.Join(os.Rename(path, path+".taken"), errors.New("the power failed"))
+	}}
+	v.failAll(dying)
+	v.scanAll(v.start("north", "north"), gate.Doubtful, "north")
+}
+
+// failAll expects every scan to be undecided, with an error.
+func (v venue) failAll(g gate.Gate) {
+	v.each(func(source proof.Hash) {
+		if d, err := g.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || err == nil {
+			v.Errorf("a failing gate says %v (%v)", d.Verdict, err)
+		}
+	})
+}
+
+// reading is a folder that calls a function before each Secret, and fails if that does.
+type reading struct {
+	gate.Folder
+	before func() error
+}
+
+func (r reading) Secret(name string) ([]byte, bool, error) {
+	if err := r.before(); err != nil {
+		return nil, false, err
+	}
+	return r.Folder.Secret(name)
+}
+
+func failingDisk(v venue) {
+	north := v.start("north", "north")
+	failing, folder := north, north.Scans.(gate.Folder)
+	failing.Scans = reading{folder, func() error { return io.ErrUnexpectedEOF }}
+	v.failAll(failing)
+	failing.Scans = hooked{folder, func(string) error { return io.ErrShortWrite }}
+	v.failAll(failing)
+	v.scanAll(north, gate.Admit, "north")
+	v.scanAll(north, gate.Used, "north")
+}
+
+func receiptTimeouts(v venue) {
+	north := v.start("north", "north")
+	v.each(func(source proof.Hash) {
+		ctx, cancel := context.WithCancel(v.Context())
+		defer cancel()
+		late := north
+		late.Scans = reading{north.Scans.(gate.Folder), func() error { cancel(); return nil }}
+		if d, _ := late.Admit(ctx, holder, source); d.Verdict != gate.Undecided {
+			v.Errorf("a gate with no receipt says %v", d.Verdict)
+		}
+	})
+	v.scanAll(north, gate.Admit, "north")
+}
+
+func noSecrets(v venue) {
+	north := v.start("north", "north")
+	north.Scans = struct{ gate.Scans }{north.Scans}
+	v.scanAll(north, gate.Admit, "north")
+	v.scanAll(north, gate.Used, "north")
 }

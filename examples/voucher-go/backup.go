@@ -3,9 +3,9 @@ package main
 import (
 	"crypto/ed25519"
 	"encoding/json"
-	"errors"
 	"os"
 
+	"keelstone.example/keelstone/client/files"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -40,13 +40,9 @@ func (w *Wallet) save() error { return w.BackUp(w.path) }
 // BackUp writes the whole wallet, its key included, so a real one encrypts it. Do it after
 // each payment: an older backup lacks the change, and holds vouchers that will conflict.
 func (w *Wallet) BackUp(path string) error {
-	draft, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	text, err := json.Marshal(w.record)
 	if err != nil {
 		return err
 	}
-	err = errors.Join(json.NewEncoder(draft).Encode(w.record), draft.Sync(), draft.Close())
-	if err != nil {
-		return err
-	}
-	return os.Rename(draft.Name(), path)
+	return files.Replace(path, text)
 }

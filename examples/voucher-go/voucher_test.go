@@ -42,12 +42,13 @@ func TestOnARealNetwork(t *testing.T) {
 		}
 	})
 	for name, test := range map[string]func(*testing.T, *town){
-		"true proofs do not make a false history":   falseHistories,
-		"a certified spend does not make money":     inflatedOutputs,
-		"a payment counts once":                     repeatedPayments,
-		"a payment of several can fail in part":     partPayment,
-		"a wallet that stops in a payment finishes": interruptedPayment,
-		"a voucher is renewed once":                 repeatedRenewals,
+		"true proofs do not make a false history":     falseHistories,
+		"a certified spend does not make money":       inflatedOutputs,
+		"a payment counts once":                       repeatedPayments,
+		"a payment of several can fail in part":       partPayment,
+		"a wallet that stops in a payment finishes":   interruptedPayment,
+		"a voucher is renewed once":                   repeatedRenewals,
+		"a wallet that cannot be saved loses nothing": failedSaves,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -173,6 +174,27 @@ func repeatedRenewals(t *testing.T, town *town) {
 	if _, err := cafe.Renew(ctx, old[:1]); err == nil {
 		t.Error("a voucher is renewed twice")
 	}
+}
+
+func failedSaves(t *testing.T, town *town) {
+	carol, path := town.carol, town.carol.path
+	paid, err := town.alice.Pay(t.Context(), carol.Owner(), 2)
+	must(t, err)
+	carol.path = path + "-unmounted/carol"
+	if _, err := carol.Receive(paid); err == nil {
+		t.Fatal("a payment counts that is not saved")
+	}
+	carol.path = path
+	wantWorth(t, carol, paid, 2)
+
+	carol.path = path + "-unmounted/carol"
+	if _, err := carol.Pay(t.Context(), town.bob.Owner(), 1); !errors.Is(err, ErrUnsettled) {
+		t.Fatalf("an order that is still open gives %v", err)
+	}
+	carol.path = path
+	paid, err = carol.Settle(t.Context())
+	must(t, err)
+	wantWorth(t, town.bob, paid, 1)
 }
 
 // The TypeScript example has the same test, which keeps the two to one scheme.

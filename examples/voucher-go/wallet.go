@@ -70,11 +70,18 @@ func (w *Wallet) Receive(vouchers []Voucher) (uint64, error) {
 		}
 		checked = append(checked, held{v, holding})
 	}
-	before := w.Balance()
+	before, had := w.Balance(), len(w.Held)
 	for _, h := range checked {
 		w.keep(h)
 	}
-	return w.Balance() - before, w.save()
+	if err := w.save(); err != nil { // they must count when they are shown again
+		for _, h := range w.Held[had:] {
+			delete(w.Seen, h.Holding.ID())
+		}
+		w.Held = w.Held[:had]
+		return 0, err
+	}
+	return w.Balance() - before, nil
 }
 
 func (w *Wallet) keep(h held) {
@@ -115,7 +122,7 @@ func (w *Wallet) Surrender(ctx context.Context) ([]Voucher, error) {
 // after ErrUnsettled, and after opening a wallet: a spend that is sent again binds the same payload.
 func (w *Wallet) Settle(ctx context.Context) (handOver []Voucher, err error) {
 	if err := w.save(); err != nil { // before any spend leaves, or a crash would lose its change
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrUnsettled, err)
 	}
 	var open []order
 	for _, o := range w.Orders {
@@ -126,7 +133,10 @@ func (w *Wallet) Settle(ctx context.Context) (handOver []Voucher, err error) {
 		handOver, err = append(handOver, vouchers...), errors.Join(err, failure)
 	}
 	w.Orders, w.Sent = open, append(w.Sent, handOver...)
-	return handOver, errors.Join(err, w.save())
+	if failure := w.save(); failure != nil {
+		err = errors.Join(err, fmt.Errorf("%w: %w", ErrUnsettled, failure))
+	}
+	return handOver, err
 }
 
 // send makes an order's spend, keeps this wallet's outputs, and returns the others.

@@ -1,5 +1,5 @@
-import { readFile, rename, writeFile } from "node:fs/promises";
-import type { Hash, OwnerKey } from "@keelstone/sdk";
+import { readFile } from "node:fs/promises";
+import { type Hash, type OwnerKey, replaceFile } from "@keelstone/sdk";
 import type { Holding, Output, Voucher } from "./voucher.js";
 
 /** A voucher that has been checked. */
@@ -39,8 +39,7 @@ export function newRecords(key: OwnerKey): Records {
  * lacks the change, and holds vouchers that will conflict.
  */
 export async function backUp(records: Records, path: string): Promise<void> {
-  await writeFile(`${path}.new`, JSON.stringify(records), { mode: 0o600, flush: true });
-  await rename(`${path}.new`, path);
+  await replaceFile(path, JSON.stringify(records));
 }
 
 export async function restore(path: string): Promise<Records> {

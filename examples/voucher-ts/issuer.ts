@@ -1,10 +1,10 @@
 import { hashOf } from "@keelstone/sdk";
-import { check, idOf, isAmount, type Output, origin, sum, transferPayload, type Voucher } from "./voucher.js";
+import { check, idOf, isAmount, type Output, origin, ownerOf, sum, transferPayload, type Voucher } from "./voucher.js";
 import type { Wallet } from "./wallet.js";
 
 /** Makes a voucher. The same arguments always give the same voucher. */
 export async function issue(issuer: Wallet, serial: string, to: Output): Promise<Voucher> {
-  if (issuer.owner !== issuer.mint.issuer || !isAmount(to.amount)) {
+  if (issuer.owner !== ownerOf(issuer.mint.issuer) || !isAmount(to.amount)) {
     throw new Error("only the issuer can issue, and only a positive amount");
   }
   const voucher: Voucher = { serial, amount: to.amount, transfers: [] };
@@ -16,7 +16,7 @@ export async function issue(issuer: Wallet, serial: string, to: Output): Promise
 /** Issues one voucher for several that were surrendered. Asking again for the same ones is safe. */
 export async function renew(issuer: Wallet, surrendered: Voucher[]): Promise<Voucher> {
   const owner = surrendered[0]?.surrender?.to;
-  if (!owner || surrendered.some(({ surrender }) => surrender?.to !== owner)) {
+  if (!owner || surrendered.some(({ surrender }) => !surrender || ownerOf(surrender.to) !== ownerOf(owner))) {
     throw new Error("the vouchers were not all surrendered for one owner");
   }
   const checked = surrendered.map((voucher) => check(issuer.mint.client.verifier, issuer.owner, voucher));

@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
-import { readFile } from "node:fs/promises";
+import { type FileHandle, mkdir, open, readFile, rename } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { Client, OwnerKey, Verifier } from "@keelstone/sdk";
 import { LocalNetwork, run } from "../../sdk/ts/test/network.js";
-import { newRecords } from "./backup.js";
+import { backUp, newRecords, restore } from "./backup.js";
 import { issue, renew } from "./issuer.js";
 import { check, next, origin, surrenderPayload, type Transfer, transferPayload, type Voucher } from "./voucher.js";
 import { Wallet } from "./wallet.js";
@@ -112,6 +112,44 @@ test("a voucher is renewed once", async () => {
   const restarted = await reopen(cafe);
   assert.equal(await alice.receive([first, await renew(restarted, old.toReversed())]), 8);
   await assert.rejects(renew(restarted, old.slice(1)), /renewed already/);
+});
+
+test("a key is the same however it is written", async () => {
+  const { alice, bob } = await town();
+  for (const text of [bob.owner.toUpperCase(), `0x${bob.owner}`, `01${bob.owner}`]) {
+    const { vouchers } = await alice.pay(text, 1);
+    for (const output of vouchers[0]?.transfers.at(-1)?.outputs.slice(0, 1) ?? []) output.owner = text;
+    assert.equal(await bob.receive(vouchers), 1);
+  }
+  assert.deepEqual((await alice.pay(alice.owner.toUpperCase(), 1)).vouchers, []);
+  assert.deepEqual([alice.balance, bob.balance], [5, 3]);
+});
+
+test("a wallet's folder is synced once the new file is in place", async (t) => {
+  const [records, path] = [newRecords(OwnerKey.generate()), join(local.scratch, "synced")];
+  const handle = await open(local.scratch);
+  await handle.close();
+  let inPlace: unknown;
+  t.mock.method(Object.getPrototypeOf(handle), "sync", async function (this: FileHandle) {
+    if ((await this.stat()).isDirectory()) inPlace = await restore(path);
+  });
+  await backUp(records, path);
+  assert.deepEqual(inPlace, records);
+});
+
+test("a wallet that cannot be saved loses no payment, and makes none twice", async () => {
+  const { alice, bob } = await town();
+  const folder = join(local.scratch, "card");
+  const carol = new Wallet(alice.mint, newRecords(OwnerKey.generate()), join(folder, "carol"));
+  const { vouchers } = await alice.pay(carol.owner, 2);
+  await assert.rejects(carol.receive(vouchers), /ENOENT/);
+  await mkdir(folder);
+  assert.equal(await carol.receive(vouchers), 2);
+
+  await rename(folder, `${folder}-out`);
+  assert.match(String((await carol.pay(bob.owner, 1)).unsettled), /ENOENT/);
+  await rename(`${folder}-out`, folder);
+  assert.deepEqual([await bob.receive((await carol.settle()).vouchers), carol.balance], [1, 1]);
 });
 
 // The Go example has the same test, which keeps the two to one scheme.

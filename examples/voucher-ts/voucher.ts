@@ -3,7 +3,16 @@
 // Keelstone certifies only that a state is bound to one payload. Here each payload names the next owners and their
 // amounts, so the proofs form a chain from the issuer.
 
-import { fromHex, type Hash, hashOf, type ProofFile, stateId, type Verifier, verifyProofFile } from "@keelstone/sdk";
+import {
+  fromHex,
+  type Hash,
+  hashOf,
+  type ProofFile,
+  stateId,
+  toHex,
+  type Verifier,
+  verifyProofFile,
+} from "@keelstone/sdk";
 
 export interface Voucher {
   serial: string;
@@ -36,7 +45,14 @@ export interface Holding extends Output {
 export const idOf = ({ owner, source }: Holding): Hash => stateId(owner, source);
 
 /** An Ed25519 key gets a first byte of 1, so that it is as long as a P-256 key. */
-export const ownerBytes = (owner: string) => fromHex(owner.length === 64 ? `01${owner}` : owner, "an owner", 33);
+export function ownerBytes(owner: string): Uint8Array {
+  const digits = toHex(fromHex(owner, "an owner"));
+  return fromHex(digits.length === 64 ? `01${digits}` : digits, "an owner", 33);
+}
+
+/** Several texts name one key, and a payload binds only its bytes. This is the text that compares with ===. */
+export const ownerOf = (text: string): string => toHex(ownerBytes(text)).replace(/^01/, "");
+
 const bigEndian = (amount: number) => fromHex(amount.toString(16).padStart(16, "0"), "an amount", 8);
 
 /** The issuer's holding, which the first transfer spends. */
@@ -58,7 +74,7 @@ export function next(from: Holding, outputs: Output[], taken: number): Holding {
   const output = Number.isInteger(taken) && taken < 256 ? outputs[taken] : undefined;
   if (!output) throw new Error("a transfer has no such output");
   const source = hashOf("voucher/output1", fromHex(transferPayload(from, outputs)), Uint8Array.of(taken));
-  return { owner: output.owner, amount: output.amount, source };
+  return { owner: ownerOf(output.owner), amount: output.amount, source };
 }
 
 export const isAmount = (amount: number): boolean => Number.isSafeInteger(amount) && amount > 0;

@@ -14,7 +14,7 @@ import {
   idOf,
   isAmount,
   next,
-  ownerBytes,
+  ownerOf,
   sum,
   surrenderPayload,
   transferPayload,
@@ -33,7 +33,7 @@ export interface Settlement {
   readonly vouchers: Voucher[];
   /** How many vouchers had been spent already, and are gone. */
   conflicts: number;
-  /** Why each order that is still open is. Call `settle` again. */
+  /** Why each order that is still open is, or why the wallet could not be saved. Call `settle` again. */
   readonly unsettled: unknown[];
 }
 
@@ -80,20 +80,26 @@ export class Wallet {
     if (checked.some(({ voucher, holding }) => holding.owner !== this.owner || voucher.surrender)) {
       throw new Error("a voucher is not this wallet's to spend");
     }
-    const before = this.balance;
+    const [before, had] = [this.balance, this.records.held.length];
     for (const held of checked) this.#keep(held);
-    await this.save();
+    try {
+      await this.save();
+    } catch (error) {
+      // They must count when they are shown again.
+      for (const { holding } of this.records.held.splice(had)) delete this.records.seen[idOf(holding)];
+      throw error;
+    }
     return this.balance - before;
   }
 
   /** Spends as many vouchers as it takes, and keeps the change from the last. */
   async pay(to: string, amount: number): Promise<Settlement> {
     if (!isAmount(amount) || amount > this.balance) throw new RangeError(`cannot pay ${amount} out of ${this.balance}`);
-    ownerBytes(to); // throws if it is not a key, before any voucher is set aside
+    const owner = ownerOf(to); // throws if it is not a key, before any voucher is set aside
     for (let owed = amount; owed > 0; ) {
       const held = this.records.held.shift() as Held;
       const paid = Math.min(owed, held.holding.amount);
-      const outputs = [{ owner: to, amount: paid }];
+      const outputs = [{ owner, amount: paid }];
       if (paid < held.holding.amount) outputs.push({ owner: this.owner, amount: held.holding.amount - paid });
       this.records.orders.push({ ...held, outputs });
       owed -= paid;
@@ -109,8 +115,10 @@ export class Wallet {
 
   /** Sends the open orders. A spend that is sent again binds the same payload. */
   async settle(): Promise<Settlement> {
-    await this.save(); // before any spend leaves, or a crash would lose its change
     const settlement: Settlement = { vouchers: [], conflicts: 0, unsettled: [] };
+    const save = () => this.save().catch((error) => settlement.unsettled.push(error));
+    await save(); // before any spend leaves, or a crash would lose its change
+    if (settlement.unsettled.length > 0) return settlement;
     for (const order of this.records.orders.splice(0)) {
       try {
         settlement.vouchers.push(...(await this.#send(order)));
@@ -124,7 +132,7 @@ export class Wallet {
       }
     }
     this.records.sent.push(...settlement.vouchers);
-    await this.save();
+    await save();
     return settlement;
   }
 
@@ -148,7 +156,7 @@ export class Wallet {
     const others = [];
     for (const [taken, { owner }] of outputs.entries()) {
       const share = { ...voucher, transfers: [...voucher.transfers, { outputs, taken, proof }] };
-      if (owner === this.owner) this.#keep({ voucher: share, holding: next(holding, outputs, taken) });
+      if (ownerOf(owner) === this.owner) this.#keep({ voucher: share, holding: next(holding, outputs, taken) });
       else others.push(share);
     }
     return others;

@@ -1,44 +1,48 @@
-import { mkdir, open, unlink, writeFile } from "node:fs/promises";
+import { randomBytes } from "node:crypto";
+import { unlinkSync } from "node:fs";
+import { mkdir, readFile, rename } from "node:fs/promises";
 import { join } from "node:path";
+import { syncFolder, writeSynced } from "./files.js";
 import type { Scans } from "./gate.js";
 
+/** Ends the name of a record whose `take` has not returned. Nobody can take it again, but `secret` finds it. */
+const TAKEN = ".taken";
+
 /**
- * Keeps a gate's scans as empty files in a folder, which it makes if its parent exists. The processes of one machine may
- * share it. Never restore it from a copy: the scans that were unfinished then would be admitted again.
+ * Keeps a gate's scans as files in a folder, which it makes if its parent exists. The processes of one machine may
+ * share it.
  */
-export function scansInFolder(folder: string): Scans {
-  const write = (name: string) => writeFile(join(folder, name), "", { mode: 0o600 });
+export function scansInFolder(folder: string): Required<Scans> {
+  const read = (name: string) => readFile(join(folder, name)).catch(unless("ENOENT"));
   return {
     async add(name) {
-      await succeeds(mkdir(folder, { mode: 0o700 }), "EEXIST");
-      await write(name);
-      await Promise.all([sync(folder), sync(join(folder, ".."))]);
+      await mkdir(folder, { mode: 0o700 }).catch(unless("EEXIST"));
+      await writeSynced(join(folder, name), randomBytes(16));
+      await Promise.all([syncFolder(folder), syncFolder(join(folder, ".."))]);
     },
+    secret: async (name) => (await read(name)) ?? read(name + TAKEN),
+    // The record's last trace goes only when nothing is left that can fail or wait.
     async take(name) {
-      if (!(await succeeds(unlink(join(folder, name)), "ENOENT"))) return false;
+      const path = join(folder, name);
+      if (!(await rename(path, path + TAKEN).then(() => true, unless("ENOENT")))) return false;
       try {
-        await sync(folder);
+        await syncFolder(folder);
       } catch (error) {
-        await write(name); // the gate stays shut, so the scan is not finished
+        await rename(path + TAKEN, path); // the gate stays shut, so the scan is not finished
         throw error;
+      }
+      try {
+        unlinkSync(path + TAKEN); // so that no other work comes between this and the verdict
+      } catch {
+        // If it stays, or a power cut brings it back, a rescan is doubtful.
       }
       return true;
     },
   };
 }
 
-/** Is false if the step fails with the given code, and throws any other failure. */
-async function succeeds(step: Promise<unknown>, code: string): Promise<boolean> {
-  try {
-    await step;
-    return true;
-  } catch (error) {
-    if ((error as NodeJS.ErrnoException).code === code) return false;
-    throw error;
-  }
-}
-
-async function sync(folder: string): Promise<void> {
-  const handle = await open(folder);
-  await handle.sync().finally(() => handle.close());
-}
+/** Throws any failure but the one with this code. */
+const unless = (code: string) => (error: NodeJS.ErrnoException) => {
+  if (error.code !== code) throw error;
+  return undefined;
+};

@@ -9,6 +9,7 @@ import { type ClientOptions, Client as WebClient } from "./client/client.js";
 import { datagrams } from "./datagram/phone.js";
 import type { Network } from "./verify/network.js";
 
+export { replaceFile } from "./files.js";
 export { scansInFolder } from "./folder.js";
 export * from "./index.js";
 

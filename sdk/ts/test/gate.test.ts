@@ -1,9 +1,20 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
-import { readdir } from "node:fs/promises";
+import { cp, readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { Client, Gate, type Hash, hashOf, InvalidError, OwnerKey, type Scans, scansInFolder } from "../src/node.js";
+import { receiptState } from "../src/gate.js";
+import {
+  Client,
+  Gate,
+  type Hash,
+  hashOf,
+  InvalidError,
+  OwnerKey,
+  type Scans,
+  scansInFolder,
+  stateId,
+} from "../src/node.js";
 import { LocalNetwork } from "./network.js";
 
 const local = await LocalNetwork.start("--round", "250ms", "--replicas", "1");
@@ -33,7 +44,8 @@ function venue() {
     });
   /** Gets every ticket certified at a gate that dies before it acts on the proof. */
   function crashAll(name: string, folder = name) {
-    const gate = start(name, folder, { take: () => Promise.reject(new Error("the power failed")) });
+    const fail = () => Promise.reject(new Error("the power failed"));
+    const gate = start(name, folder, { secret: fail, take: fail });
     return each((source) => assert.rejects(gate.admit(holder, source), /the power failed/));
   }
   return { path, each, start, scanAll, crashAll };
@@ -88,4 +100,35 @@ test("a gate finishes the scans of another that shares them", async () => {
   await crashAll("north", "shared");
   await scanAll(start("south", "shared"), "admit", "north");
   await scanAll(start("north", "shared"), "used", "north");
+});
+
+test("a record that is restored from a copy is doubtful", async () => {
+  const { path, start, scanAll, crashAll } = venue();
+  await crashAll("north");
+  await cp(path("north"), path("backup"), { recursive: true });
+  const north = start("north");
+  await scanAll(north, "admit", "north");
+  await cp(path("backup"), path("north"), { recursive: true });
+  await scanAll(north, "doubtful", "north");
+});
+
+test("a scan whose record could not be taken is admitted at the next", async () => {
+  const { each, start, scanAll } = venue();
+  const failing = start("north", "north", { take: () => Promise.reject(new Error("the disk failed")) });
+  await each((source) => assert.rejects(failing.admit(holder, source), /the disk failed/));
+  await scanAll(start("north"), "admit", "north");
+  await scanAll(start("north"), "used", "north");
+});
+
+test("scans that keep no secrets still admit a ticket once", async () => {
+  const { start, scanAll } = venue();
+  const north = start("north", "north", { secret: undefined });
+  await scanAll(north, "admit", "north");
+  await scanAll(north, "used", "north");
+});
+
+// The Go SDK has the same test, as gates in the two languages may share their scans.
+test("the state of a receipt", () => {
+  const { key, source } = receiptState("name", Buffer.from("secret"), "00".repeat(32));
+  assert.equal(stateId(key.publicKey, source), "0034ec41fac66fbcacdeab648577e5a35228ffeaf19313565f1e96babf5ff099");
 });

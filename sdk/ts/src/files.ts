@@ -1,0 +1,34 @@
+import { randomUUID } from "node:crypto";
+import { open, rename, rm } from "node:fs/promises";
+import { dirname } from "node:path";
+
+/**
+ * Gives a file new contents, which only its owner can read. It resolves once they would survive a power cut, and never
+ * leaves a part of them at the path.
+ */
+export async function replaceFile(path: string, contents: string | Uint8Array): Promise<void> {
+  const draft = `${path}.${randomUUID()}.tmp`;
+  try {
+    await writeSynced(draft, contents);
+    await rename(draft, path);
+  } catch (error) {
+    await rm(draft, { force: true });
+    throw error;
+  }
+  await syncFolder(dirname(path));
+}
+
+export async function writeSynced(path: string, contents: string | Uint8Array): Promise<void> {
+  const handle = await open(path, "w", 0o600);
+  try {
+    await handle.writeFile(contents);
+    await handle.sync();
+  } finally {
+    await handle.close();
+  }
+}
+
+export async function syncFolder(folder: string): Promise<void> {
+  const handle = await open(folder, process.platform === "win32" ? "r+" : "r"); // Windows syncs only what it may write
+  await handle.sync().finally(() => handle.close());
+}
