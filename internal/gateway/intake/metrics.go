@@ -23,7 +23,7 @@ var (
 
 	waitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name:    meters.Prefix + "wait_seconds",
-		Help:    "Time from a spend's arrival until the gateway has the proof that it is certified.",
+		Help:    "Time from a spend's arrival until the gateway has the proof that it is certified. Repeats of certified spends are left out.",
 		Buckets: []float64{.1, .25, .5, .75, 1, 1.1, 1.2, 1.3, 1.5, 2, 2.5, 3, 5, 10},
 	})
 )
@@ -58,6 +58,8 @@ func countFinal(r dispatch.Reply, lookup bool, waited time.Duration) {
 	case pb.Outcome_OUTCOME_REFUSED:
 		refusalsTotal[r.Failure.Refusal].Inc()
 	case pb.Outcome_OUTCOME_CERTIFIED:
-		waitSeconds.Observe(waited.Seconds())
+		if r.Accepted.Deadline != 0 { // a repeat of a certified spend waits for no round, even while none comes
+			waitSeconds.Observe(waited.Seconds())
+		}
 	}
 }

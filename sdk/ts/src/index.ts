@@ -39,5 +39,6 @@ export {
   verifySpend,
 } from "./verify/spend.js";
 export type { Bucket, Leaf, PathStep } from "./verify/state.js";
+export { statesNamedIn } from "./verify/subjects.js";
 export type { Binding, CertifiedRound, Consistency, Freshness, State, StateProof } from "./verify/verifier.js";
 export { Verifier } from "./verify/verifier.js";

@@ -12,14 +12,14 @@ const RECENT_MS = 5000;
 export function App({ client }: { client: Client }) {
   const live = useLive(client);
   const condition = conditionOf(live);
-  const outdated = condition === "unreachable" || condition === "lying" ? "outdated" : "";
+  const outdated = ["unreachable", "uninformed", "lying"].includes(condition) ? "outdated" : "";
   return (
     <>
       <Masthead condition={condition} />
       <main>
         <Trouble condition={condition} status={live.status} />
         <dl class={`figures ${outdated}`}>
-          <Figures live={live} />
+          <Figures live={live} condition={condition} />
         </dl>
         <Checker client={client} />
         <div class={`pair ${outdated}`}>
@@ -59,14 +59,16 @@ export function Masthead({ condition }: { condition: Condition }) {
   );
 }
 
-function Figures({ live }: { live: Live }) {
+function Figures({ live, condition }: { live: Live; condition: Condition }) {
   const [watched, reported] = [live.rounds.at(-1)?.header, live.status?.latest.header];
-  const newest = watched && watched.round > (reported?.round ?? 0) ? watched : reported;
+  const highest = watched && watched.round > (reported?.round ?? 0) ? watched : reported;
+  const newest = highest?.round ? highest : undefined; // round 0 is what a gateway gives that has seen none
   const recent = rates(live.rounds).filter((span) => span.to > (newest?.time ?? 0) - RECENT_MS);
   const [first, last] = [recent[0], recent.at(-1)];
   const added = recent.reduce((sum, span) => sum + span.added, 0);
-  const rate = live.status?.paused ? 0 : first && last && (1000 * added) / (last.to - first.from);
-  const wait = live.waits.slice(-3).findLast((sample) => sample.spends > 0);
+  const measured = first && last && (1000 * added) / (last.to - first.from);
+  const rate = condition === "paused" ? 0 : condition === "uninformed" ? undefined : measured;
+  const wait = live.status?.paused ? undefined : live.waits.slice(-3).findLast((sample) => sample.spends > 0);
   const figures = [
     ["round", "Newest round", newest && count(newest.round)],
     ["leaves", "States spent", newest && count(newest.leaves)],

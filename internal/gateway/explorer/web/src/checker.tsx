@@ -46,6 +46,9 @@ export function Checker({ client }: { client: Client }) {
 
   const dragging = useDrop(open);
   useEffect(follow, []);
+  useEffect(() => {
+    card.current?.querySelector("#verdict .banner")?.scrollIntoView({ block: "nearest" });
+  }, [verdicts]);
   useWindowEvent("hashchange", () => {
     follow();
     card.current?.scrollIntoView({ block: "nearest" });

@@ -1,6 +1,6 @@
 // What the badge says of the network, and the banner that explains it.
 
-import type { Status } from "@keelstone/sdk";
+import { COMMITTEE_SIZE, QUORUM, type Status } from "@keelstone/sdk";
 import { Banner } from "./banner.js";
 import { moment } from "./format.js";
 import type { Live } from "./live.js";
@@ -11,6 +11,7 @@ export const LABELS = {
   degraded: "Degraded",
   paused: "Paused",
   stalled: "Not following",
+  uninformed: "No news",
   unreachable: "Unreachable",
   lying: "Not verified",
 };
@@ -21,12 +22,20 @@ export type Condition = keyof typeof LABELS;
 export function conditionOf({ polling, feed, status }: Live): Condition {
   if (polling === "lying" || feed === "lying") return "lying";
   if (polling === "failing") return "unreachable";
+  if (polling === "declined") return "uninformed";
   if (polling === "starting" || !status) return "connecting";
-  if (status.paused) return "paused";
+  if (status.paused) return knowsOfPause(status) ? "paused" : "uninformed";
   if (feed === "failing") return "stalled";
   if (closedShards(status).length > 0) return "degraded";
   return feed === "starting" ? "connecting" : "live";
 }
+
+/** A gateway that has seen no round, or hears few certifiers, cannot tell a pause from being cut off. */
+function knowsOfPause(status: Status): boolean {
+  return status.latest.header.round > 0 && certifiersUp(status) > COMMITTEE_SIZE - QUORUM;
+}
+
+const certifiersUp = ({ nodes }: Status) => nodes.filter((node) => node.role === "certifier" && node.up).length;
 
 /** A sentence for each shard that takes no spends. */
 function closedShards({ shards, nodes }: Status): string[] {
@@ -42,6 +51,14 @@ export function Trouble({ condition, status }: { condition: Condition; status: S
     return (
       <Banner tone="bad" title="The gateway cannot be reached">
         This is what it last said. The page keeps trying, and proof files can still be checked.
+      </Banner>
+    );
+  }
+  if (condition === "uninformed") {
+    return (
+      <Banner tone="warn" title="The gateway has no news of the network">
+        It answers, but does not give the newest round. It may have just started, be cut off from the other nodes, or be
+        limiting this address. The page keeps trying, and proof files can still be checked.
       </Banner>
     );
   }
@@ -63,16 +80,15 @@ export function Trouble({ condition, status }: { condition: Condition; status: S
   if (condition === "degraded" && status) {
     return (
       <Banner tone="warn" title="Some spends cannot be certified now">
-        {closedShards(status).join(" ")} Rounds go on.
+        {closedShards(status).join(" ")}
       </Banner>
     );
   }
   if (condition !== "paused" || !status) return null;
-  const up = status.nodes.filter((node) => node.role === "certifier" && node.up).length;
   return (
     <Banner tone="warn" title="Rounds are paused">
-      Nothing has been certified since {moment(status.latest.header.time)}, and new spends are refused. The gateway
-      hears from {up} of 7 certifiers. Rounds need 5, and a leader of shard 0.
+      The gateway has seen no round since {moment(status.latest.header.time)}, and new spends are refused. It hears from{" "}
+      {certifiersUp(status)} of 7 certifiers. Rounds need 5, and a leader of shard 0.
     </Banner>
   );
 }

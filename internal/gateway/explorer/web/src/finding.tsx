@@ -12,14 +12,15 @@ import type { ComponentChildren } from "preact";
 import { Banner } from "./banner.js";
 import { count, moment } from "./format.js";
 import { BucketView, HistoryPath, StatePath } from "./path.js";
-import { linkTo } from "./question.js";
+import { isAbout, linkTo } from "./question.js";
 import { RoundLink, Signers } from "./tables.js";
 
 /** An "unspent" older than this gets a warning. */
 const OLD_MS = 30_000;
 
-export function FindingView({ finding, fileName }: { finding: Finding | Bundle; fileName: string | undefined }) {
-  if (finding.kind === "bundle") return <BundleView bundle={finding} fileName={fileName} />;
+export function FindingView(props: { finding: Finding | Bundle; fileName: string | undefined; typed: string }) {
+  const { finding, fileName, typed } = props;
+  if (finding.kind === "bundle") return <BundleView bundle={finding} fileName={fileName} typed={typed} />;
   const origin = fileName ? <Fact name="File">{fileName}</Fact> : <Save finding={finding} />;
   return finding.kind === "state" ? (
     <StateView state={finding} spend={finding.spend} origin={origin} />
@@ -28,21 +29,33 @@ export function FindingView({ finding, fileName }: { finding: Finding | Bundle; 
   );
 }
 
-function BundleView({ bundle, fileName }: { bundle: Bundle; fileName: string | undefined }) {
+/** The state whose ID was typed comes first, and the others are set apart. */
+function BundleView({ bundle, fileName, typed }: { bundle: Bundle; fileName: string | undefined; typed: string }) {
+  const views = (wanted: boolean) =>
+    bundle.states.flatMap((state, i) => {
+      const origin = (
+        <Fact name="File">
+          {fileName}, state {i + 1} of {bundle.states.length}
+        </Fact>
+      );
+      return isAbout(state, typed) === wanted ? (
+        <StateView key={i} state={state} spend={undefined} origin={origin} />
+      ) : (
+        []
+      );
+    });
+  const others = views(false);
   return (
     <>
-      {bundle.states.map((state, i) => (
-        <StateView
-          key={i}
-          state={state}
-          spend={undefined}
-          origin={
-            <Fact name="File">
-              {fileName}, state {i + 1} of {bundle.states.length}
-            </Fact>
-          }
-        />
-      ))}
+      {views(true)}
+      {others.length > 0 && (
+        <>
+          <Banner tone="plain" title="The file's other states">
+            What follows says nothing of the ID that you entered.
+          </Banner>
+          <div class="unrelated">{others}</div>
+        </>
+      )}
     </>
   );
 }

@@ -8,8 +8,8 @@ export const short = (hash: string) => `${hash.slice(0, 8)}…${hash.slice(-4)}`
 export const clock = (ms: number) => new Date(ms).toLocaleTimeString("en-GB");
 export const moment = (ms: number) => new Date(ms).toLocaleString("en-GB", { dateStyle: "medium", timeStyle: "long" });
 
-/** An error's message as a sentence. */
+/** An error's message as a sentence. One that begins with a URL keeps its case. */
 export function sentence(error: unknown): string {
   const text = error instanceof Error ? error.message : String(error);
-  return `${text.charAt(0).toUpperCase()}${text.slice(1)}.`;
+  return `${text.replace(/^(?!https?:)./, (first) => first.toUpperCase())}.`;
 }

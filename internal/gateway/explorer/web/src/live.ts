@@ -25,8 +25,8 @@ export interface WaitSample {
 type Health = "starting" | "working" | "failing" | "lying";
 
 export interface Live {
-  /** The calls for the gateway's status. */
-  readonly polling: Health;
+  /** The calls for the gateway's status. "declined" is a gateway that is there, and gives no status that can be used. */
+  readonly polling: Health | "declined";
   /** The stream of rounds. Only a round that arrives makes it "working". */
   readonly feed: Health;
   /** The last status that the gateway gave. */
@@ -68,13 +68,15 @@ async function follow(client: Client, signal: AbortSignal, update: Update): Prom
   signal.addEventListener("abort", () => feed.stop());
   update(() => ({ polling: "starting", feed: "starting" }));
   for (; !signal.aborted; await sleep(POLL_MS)) {
+    const sampled = fetchWaits(signal);
     try {
-      const [status, waits] = await Promise.all([client.status({ signal }), fetchWaits(signal)]);
+      const [status, waits] = await Promise.all([client.status({ signal }), sampled]);
       signal.throwIfAborted();
       update(() => ({ status, waits, polling: "working" }));
       feed.keepUpWith(status);
     } catch (error) {
-      if (!signal.aborted) update(() => ({ polling: healthAfter(error) }));
+      const declined = healthAfter(error) === "failing" && (await sampled).length > 0;
+      if (!signal.aborted) update(() => ({ polling: declined ? "declined" : healthAfter(error) }));
     }
   }
 }

@@ -11,6 +11,7 @@ import {
   MAX_FILE_BYTES,
   NeedsRefreshError,
   parseHash,
+  statesNamedIn,
   verifyBundle,
   verifyProofFile,
 } from "@keelstone/sdk";
@@ -31,7 +32,8 @@ export interface Question {
 export const NOTHING: Question = { state: "", round: "", other: "" };
 
 export type Verdict =
-  | { kind: "failed" | "outdated"; title: string; detail: string }
+  | { kind: "failed"; title: string; detail: string }
+  | { kind: "outdated"; title: string; detail: string; stateIds: readonly string[] }
   | { kind: "found"; finding: Finding | Bundle; fileName?: string }
   | { kind: "round"; round: CertifiedRound };
 
@@ -111,9 +113,10 @@ export async function readProofs(client: Client, files: readonly File[]): Promis
 }
 
 async function readProof(client: Client, file: File): Promise<Verdict> {
+  let bytes = new Uint8Array();
   try {
     // One byte over the limit is enough to be refused, without reading all of a huge file.
-    const bytes = new Uint8Array(await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
+    bytes = new Uint8Array(await file.slice(0, MAX_FILE_BYTES + 1).arrayBuffer());
     // A verifier of its own, so that a stranger's file teaches the page's client nothing. It starts from all that the
     // client has learned, since keys may have retired after the network file was written.
     const verify = isBundle(bytes) ? verifyBundle : verifyProofFile;
@@ -121,8 +124,8 @@ async function readProof(client: Client, file: File): Promise<Verdict> {
     return { kind: "found", finding, fileName: file.name };
   } catch (error) {
     if (error instanceof NeedsRefreshError) {
-      const advice = "It is shown neither true nor false. Run keelstone refresh on it, or look its state up here.";
-      return { kind: "outdated", title: `${file.name} needs a refresh`, detail: `${sentence(error)} ${advice}` };
+      const detail = `${sentence(error)} It is shown neither true nor false. Run keelstone refresh on it.`;
+      return { kind: "outdated", title: `${file.name} needs a refresh`, detail, stateIds: statesNamedIn(bytes) };
     }
     return { kind: "failed", title: `${file.name} does not verify`, detail: sentence(error) };
   }

@@ -1,6 +1,6 @@
 import { Banner } from "./banner.js";
 import { FindingView, RoundView } from "./finding.js";
-import { isAbout, type Verdict } from "./question.js";
+import { isAbout, linkTo, type Verdict } from "./question.js";
 
 /** `typed` is the state ID in the field above, which a file may not be about. */
 export function Verdicts({ verdicts, typed }: { verdicts: readonly Verdict[]; typed: string }) {
@@ -33,13 +33,24 @@ function VerdictView({ verdict, typed }: { verdict: Verdict; typed: string }) {
   if (verdict.kind === "round") return <RoundView round={verdict.round} />;
   if (verdict.kind !== "found") {
     return (
-      <Banner tone={verdict.kind === "failed" ? "bad" : "warn"} title={verdict.title}>
-        {verdict.detail}
-      </Banner>
+      <>
+        <Banner tone={verdict.kind === "failed" ? "bad" : "warn"} title={verdict.title}>
+          {verdict.detail}
+        </Banner>
+        {verdict.kind === "outdated" &&
+          verdict.stateIds.map((state, i) => (
+            <p key={i}>
+              Look up{" "}
+              <a href={linkTo({ state })}>
+                <code>{state}</code>
+              </a>
+            </p>
+          ))}
+      </>
     );
   }
   const { finding, fileName } = verdict;
-  if (isAbout(finding, typed)) return <FindingView finding={finding} fileName={fileName} />;
+  if (isAbout(finding, typed)) return <FindingView finding={finding} fileName={fileName} typed={typed} />;
   return (
     <>
       <Banner
@@ -49,7 +60,7 @@ function VerdictView({ verdict, typed }: { verdict: Verdict; typed: string }) {
         It says nothing of the ID that you entered. Press Verify to look that up. The file's own answer follows.
       </Banner>
       <div class="unrelated">
-        <FindingView finding={finding} fileName={fileName} />
+        <FindingView finding={finding} fileName={fileName} typed="" />
       </div>
     </>
   );

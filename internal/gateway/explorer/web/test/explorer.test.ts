@@ -253,9 +253,11 @@ test("with a shard down it is not live", async () => {
   for (const node of replicas) await local.signal(node, "SIGKILL");
   await shows("#condition", "Degraded");
   await shows(".banner", "Shard 1 has no leader");
+  const said = await page.locator("main > .banner").innerText();
   await look("degraded");
   for (const node of replicas) local.restart(node);
   await shows("#condition", "Live");
+  assert.doesNotMatch(said, /Rounds go on/); // without shard 0 they stop, 5 s before a gateway calls them paused
 });
 
 test("it shows each state of a bundle", async () => {
@@ -265,6 +267,34 @@ test("it shows each state of a bundle", async () => {
   await shows("#verdict", `Spent in round ${result.round}`);
   await shows("#verdict", "Unspent as of round");
   await look("bundle");
+});
+
+test("the verdict under an ID is that ID's, wherever it stands in a bundle", async () => {
+  const mine = hashOf("nobody's");
+  const buffer = Buffer.from(encodeBundle(await client.prove([result.stateId, mine])));
+  await page.getByLabel("State ID").fill(mine);
+  await page.locator("input[type=file]").setInputFiles({ name: "voucher.ksb", mimeType: "", buffer });
+  await shows("#verdict", "voucher.ksb, state 2 of 2");
+  assert.match(await page.locator("#verdict .banner").first().innerText(), /^Unspent/);
+  assert.equal(await page.locator("#verdict .spent").count(), 1);
+  assert.equal(await page.locator("#verdict .unrelated .spent").count(), 1);
+  await look("bundle-with-id");
+});
+
+test("on a small phone the verdict comes into view", async () => {
+  await page.setViewportSize({ width: 320, height: 480 });
+  for (const ask of [() => page.goto(`${origin}#${result.stateId}`), () => drop("a.json", file)]) {
+    await page.goto("about:blank");
+    await page.goto(origin);
+    await shows("#condition", "Live");
+    await ask();
+    await shows("#verdict", "Spent in round");
+    await until("the verdict is on the screen", async () => {
+      const box = await page.locator("#verdict .banner").boundingBox();
+      return box !== null && box.y >= -1 && box.y + box.height <= 481 && box.x + box.width <= 320;
+    });
+  }
+  await look("phone");
 });
 
 test("it shows a P-256 spend dead only from its last round on", async () => {
@@ -291,6 +321,7 @@ test("a file whose signers have retired needs a refresh, and shows no answer", a
   await other.locator("input[type=file]").setInputFiles({ name: "old.json", mimeType: "", buffer });
   await other.locator("#verdict .warn", { hasText: "old.json needs a refresh" }).waitFor();
   assert.doesNotMatch((await other.locator("#verdict").textContent()) ?? "", /Spent in round/);
+  assert.equal(await other.getByRole("link", { name: `${file.state_id}` }).getAttribute("href"), `#${file.state_id}`);
   await other.close();
 });
 
@@ -346,8 +377,24 @@ test("it shows paused rounds, and their return", async () => {
   await paste(result.stateId);
   await shows("#verdict", `Spent in round ${result.round}`);
   await look("paused");
+
+  // A repeat of a certified spend is answered at once, and says nothing of the wait for a round.
+  const repeatedAt = Date.now();
+  assert.equal((await client.spend(spend)).outcome, "certified");
+  let samples: { time_ms: number; spends: number }[] = [];
+  await until("the repeat is sampled", async () => {
+    samples = await (await page.waitForResponse("**/waits.json")).json();
+    samples = samples.filter((sample) => sample.time_ms >= repeatedAt);
+    return samples.length > 1;
+  });
+  const wait = await page.locator("#wait").innerText();
   local.restart("certifier-1");
   await shows("#condition", "Live");
+  assert.equal(wait, "–");
+  assert.deepEqual(
+    samples.filter((sample) => sample.spends > 0),
+    [],
+  );
 });
 
 test("without its gateway it says so, checks files still, and comes back", async () => {
@@ -358,8 +405,28 @@ test("without its gateway it says so, checks files still, and comes back", async
   await shows("#verdict", `Spent in round ${result.round}`);
   await paste(result.stateId);
   await shows("#verdict", "The gateway gave no proof");
+  const said = await verdict();
   await look("unreachable");
   local.restart("gateway-0");
   await shows("#condition", "Live");
   await shows("#rounds tbody th", new RegExp(`^${(await client.latest()).header.round + 1}$`));
+  assert.doesNotMatch(said, /Http/);
+});
+
+test("a gateway that starts alone is neither at round 0 nor unreachable", async () => {
+  const { nodes } = await client.status();
+  for (const { name } of nodes) await local.signal(name, "SIGKILL").catch(() => {}); // two are down already
+  await shows("#condition", "Unreachable");
+  local.restart("gateway-0");
+  await shows("#condition", "No news");
+  await page.reload();
+  await shows("#condition", "No news");
+  assert.deepEqual(await page.locator(".figures dd").allTextContents(), ["–", "–", "–", "–"]);
+  await look("alone");
+
+  // The SDK refuses such a gateway's status if a certifier has been replaced, as round 0 is then of a finished epoch.
+  await page.route("**/Status", (route) => route.fulfill({ status: 503, json: { code: "unavailable" } }));
+  await page.reload();
+  await shows("#condition", "No news");
+  await page.unrouteAll({ behavior: "wait" });
 });
