@@ -405,12 +405,15 @@ test("without its gateway it says so, checks files still, and comes back", async
   await shows("#verdict", `Spent in round ${result.round}`);
   await paste(result.stateId);
   await shows("#verdict", "The gateway gave no proof");
+  await page.getByLabel("Round number").fill("1");
+  await page.keyboard.press("Enter");
+  await shows("#verdict", "did not give round 1");
   const said = await verdict();
   await look("unreachable");
   local.restart("gateway-0");
   await shows("#condition", "Live");
   await shows("#rounds tbody th", new RegExp(`^${(await client.latest()).header.round + 1}$`));
-  assert.doesNotMatch(said, /Http/);
+  assert.match(said, /http:\/\//);
 });
 
 test("a gateway that starts alone is neither at round 0 nor unreachable", async () => {
