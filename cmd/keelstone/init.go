@@ -22,6 +22,9 @@ type initFlags struct {
 	hostsFile, keysFile string
 }
 
+// defaultArchive is the folder, beside the nodes', to which a network on one machine archives.
+const defaultArchive = "archive"
+
 // initOnlyFlags shape a network once and for all.
 var initOnlyFlags = []string{"base-port", "shards", "replicas", "sequencer-replicas", "gateways", "checkers", "round", "leaves", "seed", "import", "trust-state-ids", "hosts", "certifier-keys", "admin-on"}
 
@@ -42,7 +45,7 @@ func (f *initFlags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.hostsFile, "hosts", "", "spread the nodes over the machines in this `file`, one a line")
 	flags.StringVar(&f.keysFile, "certifier-keys", "", "take the seven certifiers' public keys from this `file`, one a line, and make none")
 	flags.TextVar(&f.AdminOn, "admin-on", config.AdminOn(""), "`where` nodes serve metrics and health checks: loopback (the default), host (their address in --hosts) or all")
-	textFlag(cmd, (*placeOrNone)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp+", or none; --hosts needs this flag")
+	textFlag(cmd, (*placeOrNone)(&f.Archive), "archive", "archive every round to this `place`: "+placeHelp+", or none (default: D/"+defaultArchive+"; --hosts needs this flag)")
 	require(cmd, "dir")
 	cmd.MarkFlagsMutuallyExclusive("leaves", "import")
 	cmd.MarkFlagsMutuallyExclusive("seed", "import")
@@ -82,8 +85,15 @@ func (f *initFlags) run(cmd *cobra.Command) (operator *config.Folder, err error)
 			return nil, err
 		}
 	}
-	if f.Hosts != nil && !cmd.Flags().Changed("archive") {
+	chosen := cmd.Flags().Changed("archive")
+	if f.Hosts != nil && !chosen {
 		return nil, usagef("a network on many machines needs --archive PLACE, or a shard that loses all its disks is gone for good; to go without, give --archive none")
+	}
+	if !chosen {
+		f.Archive, err = filepath.Abs(filepath.Join(f.Dir, defaultArchive))
+		if err != nil {
+			return nil, err
+		}
 	}
 	bar := newProgress(cmd)
 	defer bar.clear()
@@ -109,7 +119,9 @@ func newInitCommand() *cobra.Command {
 		Use:   "init --dir D",
 		Short: "Write a new network's files",
 		Long: `Writes the public D/network.json, one self-contained folder for each node, and
-D/operator, whose key can change the network. It never overwrites.
+D/operator, whose key can change the network. It never overwrites. The network
+archives to D/archive, so that it outlasts the loss of its replicas' data. To
+outlast the loss of D's disk, give --archive a place on another.
 
 With --hosts, the node folders lie under one folder for each machine. A line of
 that file is a host name, optionally followed by what the machine may run
@@ -152,6 +164,9 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 	var text strings.Builder
 	fmt.Fprintf(&text, "wrote %s and %d node folders\nroot    %s\nleaves  %s\n",
 		result.Network, len(result.Folders), genesis.Root, count(genesis.Leaves))
+	if f.Archive != "" {
+		fmt.Fprintf(&text, "archive %s\n", f.Archive)
+	}
 	if f.Committee != nil {
 		fmt.Fprintf(&text, "Each certifier's operator copies their own key to %s in that certifier's folder.\n", config.KeyFile)
 		if f.Checkers > 0 {
@@ -163,11 +178,11 @@ func (f *initFlags) report(cmd *cobra.Command, operator *config.Folder) error {
 		for _, risk := range setup.Risks(operator.Roster) {
 			warn(cmd, "%s", risk)
 		}
-		if f.Archive == "" {
-			warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
-		}
 	} else {
 		fmt.Fprintf(&text, "Start it with: keelstone up --dir %s\n", f.Dir)
+	}
+	if f.Archive == "" {
+		warn(cmd, "with no archive, a shard that loses all its disks leaves no copy of its leaves; `keelstone archive set` adds one")
 	}
 	return emit(cmd, result, text.String())
 }

@@ -117,6 +117,8 @@ func (e *episode) start(dir string) {
 	}
 	if e.archive {
 		config.Init = append(config.Init, "--archive", filepath.Join(dir, "archive"))
+	} else if e.oldBinary == "" {
+		config.Init = append(config.Init, "--archive", "none")
 	}
 	if e.rate <= smallRate {
 		config.Env = []string{"GOMAXPROCS=2"}

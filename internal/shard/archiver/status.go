@@ -68,9 +68,9 @@ func (a *Archiver) measure() {
 	var missing, lag, damaged float64
 	status := a.Status()
 	switch {
-	case a.session == nil && a.env.Network.CA != "": // only a network on many machines has its own authority
+	case a.session == nil:
 		missing = 1
-	case a.session != nil && a.ledger.Loaded() && a.ledger.Born():
+	case a.ledger.Loaded() && a.ledger.Born():
 		behind := a.ledger.Round() - min(status.Round, a.ledger.Round())
 		lag = float64(behind) * a.env.Network.RoundLength.Seconds()
 	}
