@@ -20,7 +20,7 @@ type lapsed struct {
 
 func newLapsed(t *testing.T) lapsed {
 	n := lapsed{user: newUser(t)}
-	up := n.up("")
+	up := n.up("--archive none")
 	n.spend(0, 1, 1, "")
 	up.interrupt()
 	for _, name := range n.names("*") {

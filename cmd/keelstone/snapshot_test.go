@@ -20,6 +20,8 @@ func newOutrun(t *testing.T, archived bool, flags string) outrun {
 	n := outrun{lapsed{user: newUser(t)}}
 	if archived {
 		flags += " --archive " + n.path("archive")
+	} else {
+		flags += " --archive none"
 	}
 	up := n.up(flags)
 	n.spend(0, 1, 1, "")
@@ -210,7 +212,7 @@ func TestAWipeThatLeavesStrayFilesCertifiesNoRoundTwice(t *testing.T) {
 
 func TestFreshCopiesOfInitsFoldersDoNotStartAgainFromTheGenesis(t *testing.T) {
 	n := outrun{lapsed{user: newUser(t)}}
-	n.run(0, "init --dir net --round 200ms")
+	n.run(0, "init --dir net --round 200ms --archive none")
 	n.check(exec.Command("cp", "-a", n.path("net"), n.path("snapshot")).Run())
 	up := n.up("")
 	time.Sleep(2 * time.Second)

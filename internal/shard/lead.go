@@ -69,7 +69,7 @@ func (r *Replica) condition(now time.Duration) lead.Condition {
 		c.Delay, c.Doubt = c.Delay+unseen, c.Doubt+unseen
 	}
 	c.Lost, c.Quiet = r.reach.Gaps()
-	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.term != nil && r.term.admitter.ReviewHealth() == wire.Full
+	c.Full = r.ledger.Loaded() && r.ledger.Room() == 0 || r.term != nil && r.term.admitter.ReviewHealth() == wire.Full && !r.routes.Full() // a new leader would give the seats no room
 	switch trouble := r.log.Trouble(); {
 	case errors.Is(trouble, shardlog.ErrDiskShort):
 		c.Full = true

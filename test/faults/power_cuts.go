@@ -49,5 +49,12 @@ func (e *episode) losePowerAndShard(spoilArchive func(away, back func())) {
 			n.Start()
 		}
 		e.AwaitReady(e.Nodes("certifier")...)
+		if shards[0] != 0 { // shard 0 waits for the lost replicas, which might have later rounds
+			e.Await("shard 0 to ask for its operators' word", func() bool { return e.allSay(e.Replicas(0), "resume --last-state") })
+			for _, n := range e.Replicas(0) {
+				e.MustRun("resume", "--last-state", n.Dir)
+			}
+			e.AwaitReady(e.Replicas(0)...)
+		}
 	})
 }

@@ -3,9 +3,11 @@ package operator
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
 )
 
 // AddChecker lists one more checker for a seat, on host, which is empty on a local
@@ -27,14 +29,32 @@ func (o *Operator) AddChecker(ctx context.Context, seat int, host string) (roste
 }
 
 // RemoveChecker shuts a checker out, which stops it. It need not be running. Its name is never used again.
+// No recovery would ask it for what it keeps, so the archive must first have the rounds so far.
 func (o *Operator) RemoveChecker(ctx context.Context, name string) error {
-	return o.remove(ctx, name, func(old roster.Node, _ *Survey) error {
+	var goal proof.Cut
+	return o.remove(ctx, name, func(old roster.Node, s *Survey) error {
 		switch {
 		case old.Role != roster.Checker:
 			return fmt.Errorf("%q is not a checker of this network; `keelstone roster show` lists them", name)
 		case old.Removed():
 			return errDone
+		case o.Roster.Archive == "":
+			return nil
+		case goal == nil && !s.RoundIsKnown():
+			return errNoRound
+		case goal == nil:
+			goal = s.Latest.Cut
+		}
+		for _, span := range goal {
+			if !s.archivedUpTo(o.Roster.Replicas(span.Shard), span.Index) {
+				return fmt.Errorf("%s may keep spends of shard %d that the archive lacks: %w", name, span.Shard, errUnarchived)
+			}
 		}
 		return nil
 	})
+}
+
+// archivedUpTo reports whether one of a shard's replicas has read its log back from the archive, up to an index.
+func (s *Survey) archivedUpTo(replicas []roster.Node, index uint64) bool {
+	return slices.ContainsFunc(replicas, func(n roster.Node) bool { return s.logs[n.Name].Archived >= index })
 }

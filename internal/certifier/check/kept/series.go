@@ -34,6 +34,7 @@ type series struct {
 	bytes int64
 	made  uint64 // the highest number of a file
 
+	rooted   bool // Dir is known to be durable
 	writing  *file
 	fullTill time.Duration
 	removing bool
@@ -104,13 +105,19 @@ func (s *series) idle() bool { return s.writing == nil && s.env.Elapsed() >= s.f
 // hears false if the disk was full. Any other failure stops the node.
 func (s *series) append(round uint64, records func() []byte, done func(synced bool)) {
 	f := s.openFile(s.lastOf(round))
-	name, offset := f.name, f.size
+	name, offset, rooted := f.name, f.size, s.rooted
 	var size int64
 	var err error
 	s.writing = f
 	s.env.Go(func() {
 		data := records()
-		size, err = int64(len(data)), write(s.env.FS, name, offset, data)
+		size = int64(len(data))
+		if !rooted { // another job, or a process that was killed, may have made the folder and not synced it
+			err = makeDir(s.env.FS)
+		}
+		if err == nil {
+			err = write(s.env.FS, name, offset, data)
+		}
 	}, func() {
 		s.writing = nil
 		switch {
@@ -124,7 +131,7 @@ func (s *series) append(round uint64, records func() []byte, done func(synced bo
 		case err != nil:
 			s.fail(err)
 		default:
-			f.size, s.bytes = f.size+size, s.bytes+size
+			f.size, s.bytes, s.rooted = f.size+size, s.bytes+size, true
 			done(true)
 		}
 	})
@@ -145,12 +152,16 @@ func (s *series) openFile(last uint64) *file {
 	return f
 }
 
+func makeDir(files disk.FS) error {
+	if err := files.MkdirAll(Dir); err != nil {
+		return err
+	}
+	return files.SyncDir(".")
+}
+
 func write(files disk.FS, name string, offset int64, data []byte) error {
 	open := files.Open
 	if offset == 0 {
-		if err := files.MkdirAll(Dir); err != nil {
-			return err
-		}
 		open = files.Create
 	}
 	f, err := open(name)
