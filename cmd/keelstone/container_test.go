@@ -83,7 +83,7 @@ func (u *user) readiness(name string) string {
 func TestANetworkRunsFromReadOnlyFoldersAndNeverRestartsOnEmptyVolumes(t *testing.T) {
 	u := newUser(t)
 	u.run(0, "keygen --out owner")
-	folders := u.run(0, "init --dir net --round 200ms --replicas 1")["folders"].(object)
+	folders := u.run(0, "init --dir net --round 200ms --replicas 1 --archive none")["folders"].(object)
 	c, stops := newContainer(u), map[string]func(){}
 	startWaiting := func() {
 		for name := range folders {

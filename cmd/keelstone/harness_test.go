@@ -140,11 +140,11 @@ func (u *user) run(code int, format string, a ...any) (result object) {
 	return result
 }
 
-// up starts the network, and makes the key "owner".
+// up starts the network, with no archive unless the flags name one, and makes the key "owner".
 func (u *user) up(flags string) *process {
 	u.Helper()
 	u.run(0, "keygen --out owner")
-	return u.start("up --dir net --round 200ms %s", flags).await("ready")
+	return u.start("up --dir net --round 200ms --archive none %s", flags).await("ready")
 }
 
 func hash(n int) string { return fmt.Sprintf("%x", sha256.Sum256(fmt.Append(nil, n))) }

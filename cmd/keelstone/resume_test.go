@@ -20,7 +20,7 @@ type lapsed struct {
 
 func newLapsed(t *testing.T) lapsed {
 	n := lapsed{user: newUser(t)}
-	up := n.up("--archive none")
+	up := n.up("")
 	n.spend(0, 1, 1, "")
 	up.interrupt()
 	for _, name := range n.names("*") {

@@ -212,7 +212,7 @@ func TestAShardThatAThiefWithholdsComesBackFromTheArchive(t *testing.T) {
 
 func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	u := newUser(t)
-	up := u.up("--archive none")
+	up := u.up("")
 	bound := u.spend(0, 1, 1, "")
 	u.steal()
 	thief := u.newForger("thief/operator")

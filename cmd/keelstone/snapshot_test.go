@@ -20,8 +20,6 @@ func newOutrun(t *testing.T, archived bool, flags string) outrun {
 	n := outrun{lapsed{user: newUser(t)}}
 	if archived {
 		flags += " --archive " + n.path("archive")
-	} else {
-		flags += " --archive none"
 	}
 	up := n.up(flags)
 	n.spend(0, 1, 1, "")

@@ -7,7 +7,8 @@ import (
 )
 
 func TestANetworkMadeWithNoFlagsOutlastsItsReplicas(t *testing.T) {
-	n := startPatient(t)
+	n := startWith(t, "--round", "250ms")
+	n.Patience *= 4
 	n.spend(exitDone, "voucher", "bob")
 	n.destroy(0)
 	n.change("recover", "--shard", "0")

@@ -44,7 +44,13 @@ type network struct {
 	t *testing.T
 }
 
+// start makes a network with no archive, unless the flags name one.
 func start(t *testing.T, initFlags ...string) *network {
+	return startWith(t, append([]string{"--archive", "none"}, initFlags...)...)
+}
+
+// startWith gives init no flag of its own.
+func startWith(t *testing.T, initFlags ...string) *network {
 	t.Parallel()
 	n := &network{testnet.Start(t, testnet.Config{Binary: binary, Dir: t.TempDir(), Init: initFlags}), t}
 	n.ask(exitDone, "keygen", "--out", n.Path("owner.key")).has("public_key")
