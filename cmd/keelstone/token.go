@@ -60,6 +60,9 @@ token ends the openness of a local network.`,
 		if !(token.Rate > 0) {
 			return nil, "", usagef("--rate must be above 0")
 		}
+		if err := refuseZeros(cmd, "burst", "quota", "streams"); err != nil {
+			return nil, "", err
+		}
 		var secret string
 		token.Name = args[0]
 		err := t.Edit(func(path string) (err error) {

@@ -78,3 +78,11 @@ func TestARestoredGatewayBringsBackNoRevokedToken(t *testing.T) {
 		t.Error("the restored folder must have its keys, and not its old tokens")
 	}
 }
+
+func TestALimitOfZeroIsNotTakenForTheDefault(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "init --dir net")
+	for _, flag := range []string{"quota", "streams", "burst"} {
+		u.run(exitUsage, "token add --dir net reader --%s 0", flag)
+	}
+}

@@ -52,6 +52,7 @@ type catchUp struct {
 	owing      [proof.CommitteeSize]bool // asked since it last answered
 	questioned ballot.Seats              // the same, for the judge's question
 	answered   ballot.Seats
+	heardAt    [proof.CommitteeSize]time.Duration // when each last answered anything
 	done       bool
 	nextAsk    time.Duration
 	answers    *loop.Spacer // to peers' inquiries
@@ -106,7 +107,7 @@ func (c *Certifier) onKnowledge(from roster.Node, m *Knowledge) {
 	if m.Nonce != c.catchUp.nonce || from.Role != roster.Certifier || !c.catchUp.owing[from.Index] {
 		return
 	}
-	c.catchUp.owing[from.Index] = false
+	c.catchUp.owing[from.Index], c.catchUp.heardAt[from.Index] = false, c.env.Elapsed()
 	err := c.merge(from, m)
 	c.store.sync()
 	if err != nil {

@@ -153,8 +153,11 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	}
 }
 
-// Ready reports whether the certifier votes: it has caught up, and has a seat.
-func (c *Certifier) Ready() bool { return c.catchUp.done && c.seated }
+// mayVote reports whether the certifier has caught up, and has a seat.
+func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated }
+
+// Ready reports whether the certifier votes: it may, and is not cut off.
+func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() }
 
 // Status is what the certifier tells the gateways.
 func (c *Certifier) Status() wire.Status {
@@ -190,7 +193,7 @@ func (c *Certifier) enterEpoch() {
 
 // briefChecker follows every change of the epoch, of readiness, or of the settled or the newest round.
 func (c *Certifier) briefChecker() {
-	brief := check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.Ready(), Settled: c.settled.Header.Round, Cut: c.settled.Cut}
+	brief := check.Brief{Epoch: c.voter.Epoch.Number, Attesting: c.mayVote(), Settled: c.settled.Header.Round, Cut: c.settled.Cut}
 	brief.Certified = c.latestRound().Header.Round
 	c.checker.Brief(brief)
 	c.crew.Follow(brief, c.latestRound().Block)

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -93,12 +94,31 @@ func (c *Certifier) askSeats() {
 	}
 }
 
+// answerGrace is how long peers may take over askSeats' question.
+const answerGrace = 2 * time.Second
+
+// inTouch reports whether the certifier has lately heard of a round, or else from two peers.
+// With no round and no answer it cannot tell a pause from being cut off.
+func (c *Certifier) inTouch() bool {
+	lately := func(at time.Duration) bool {
+		return at > 0 && c.env.Elapsed()-at < rounds.PausedAfter(c.env.Network.RoundLength)+answerGrace
+	}
+	peers := 0
+	for _, seat := range roster.Except(c.env.Roster().Certifiers(), c.env.Name) {
+		if lately(c.catchUp.heardAt[seat.Index]) {
+			peers++
+		}
+	}
+	return lately(c.learnedAt) || peers >= roster.Seats-proof.Quorum
+}
+
 // onLatest takes one answer for each question, as onKnowledge does.
 func (c *Certifier) onLatest(from roster.Node, m *wire.Latest) {
 	if from.Role != roster.Certifier || !c.catchUp.questioned.Has(from.Index) {
 		return
 	}
 	c.catchUp.questioned &^= 1 << from.Index
+	c.catchUp.heardAt[from.Index] = c.env.Elapsed()
 	c.trust.Hear(from, m.ID, m.Handovers)
 	c.sift(c.undecided)
 	_ = c.learnRound(&m.Round) // one that is not believed is not needed

@@ -15,7 +15,7 @@ func (c *Certifier) heed(from roster.Node, open *ballot.Open) bool {
 	if open.Epoch > c.voter.Epoch.Number {
 		c.askPeers()
 	}
-	if !c.Ready() || open.Epoch != c.voter.Epoch.Number || open.Owner() != from.Name || !c.mayOpen(open) {
+	if !c.mayVote() || open.Epoch != c.voter.Epoch.Number || open.Owner() != from.Name || !c.mayOpen(open) {
 		return false
 	}
 	c.promise(open)

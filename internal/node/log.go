@@ -1,10 +1,13 @@
 package node
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
+	"time"
 
 	"gopkg.in/natefinch/lumberjack.v2"
 
@@ -29,9 +32,36 @@ func openLog(f *config.Folder, level slog.Level, console io.Writer) *slog.Logger
 	file := &lumberjack.Logger{Filename: path, MaxSize: maxLogMegabytes, MaxBackups: maxOldLogs}
 	handlers := []slog.Handler{slog.NewJSONHandler(file, options)}
 	if console != nil {
-		handlers = append(handlers, slog.NewTextHandler(console, options))
+		handlers = append(handlers, slog.NewTextHandler(&impatientWriter{to: console}, options))
 	}
 	log := slog.New(slog.NewMultiHandler(handlers...)).With("node", f.Name)
 	slog.SetDefault(log)
 	return log
+}
+
+// consolePatience is how long a line waits for the console's reader.
+const consolePatience = 250 * time.Millisecond
+
+// impatientWriter drops lines while its reader is stuck on an earlier one. Every part of a
+// node logs, so a full pipe would otherwise stop them all. The log file still has each line.
+type impatientWriter struct {
+	to   io.Writer
+	busy atomic.Bool
+}
+
+func (w *impatientWriter) Write(line []byte) (int, error) {
+	if !w.busy.CompareAndSwap(false, true) {
+		return len(line), nil
+	}
+	own, written := bytes.Clone(line), make(chan struct{})
+	go func() {
+		_, _ = w.to.Write(own) // there is nowhere to report a failure
+		w.busy.Store(false)
+		close(written)
+	}()
+	select {
+	case <-written:
+	case <-time.After(consolePatience):
+	}
+	return len(line), nil
 }

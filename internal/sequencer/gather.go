@@ -57,7 +57,7 @@ func (s *Sequencer) closeIfDue() {
 	g := &gather{closed: s.env.Elapsed()}
 	s.due, a.gather = false, g
 	s.sendAgendas()
-	s.after(s.timeout(), func() {
+	s.after(max(s.timeout(), 2*maxPatience), func() { // waiting for a missing shard is no failure
 		if a.gather == g {
 			s.fail("no_slices")
 		}

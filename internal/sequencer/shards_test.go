@@ -311,3 +311,11 @@ func TestAnOfferThatItsShardDidNotSignSpoilsNoHeader(t *testing.T) {
 		t.Fatalf("cut %v in attempt %d", n.latest().Cut, n.sequencer.ballot.Attempt)
 	}
 }
+
+// A ballot's first round waits longest for a missing shard, and that wait is no failure.
+func TestAShortTimeoutLeavesRoomToWaitForADeadShard(t *testing.T) {
+	n := newCommittee(t, 32, 2, Config{Timeout: 100 * ms})
+	n.shards[1].node.Crash()
+	n.elect()
+	n.wantRounds(3, 6*time.Second)
+}

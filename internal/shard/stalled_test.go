@@ -60,3 +60,17 @@ func TestACertifierThatTheSequencerCannotReachKeepsUpWithTheRounds(t *testing.T)
 		t.Fatalf("it is at round %d of %d", has, n.round)
 	}
 }
+
+func TestACertifierThatHearsNobodyIsNotReady(t *testing.T) {
+	n := newNetwork(t, 1)
+	ready := func(name string) bool { return n.Node(name).Handler.(*certifier.Certifier).Status().Ready }
+	n.Hook = func(p *simloop.Packet) { p.Drop = p.To.Name >= "certifier-4" && p.To.Name <= "certifier-6" }
+	n.Run(10 * time.Second)
+	if ready("certifier-6") || !ready("certifier-0") {
+		t.Fatalf("in a pause, one that is cut off is ready: %t, and one that is not: %t", ready("certifier-6"), ready("certifier-0"))
+	}
+	n.Hook = nil
+	if !n.RunUntil(time.Second, func() bool { return ready("certifier-6") }) {
+		t.Fatal("it stays unready once it is in touch")
+	}
+}

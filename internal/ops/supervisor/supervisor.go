@@ -95,7 +95,7 @@ func Start(ctx context.Context, o Options) (*Supervisor, error) {
 }
 
 // scan starts each folder that is new, has a new key under an old name, has
-// just been given the private key that it lacked, or is reprieved.
+// just been given the private key that it lacked, or is reprieved or vacated.
 func (s *Supervisor) scan() {
 	dirs, _ := config.NodeDirs(s.Dir) // what cannot be listed now is found next time
 	children := s.current()
@@ -106,7 +106,7 @@ func (s *Supervisor) scan() {
 		was, seen := s.seen[dir]
 		keyArrived := now.hasKey && !was.hasKey
 		changed := err == nil && (was.key != now.key || keyArrived)
-		if seen && !changed && !children[filepath.Base(dir)].reprieved() {
+		if last := children[filepath.Base(dir)]; seen && !changed && !last.reprieved() && !last.vacated() {
 			continue
 		}
 		s.seen[dir] = now
