@@ -1,10 +1,12 @@
 package main
 
 import (
+	"net/http"
 	"os"
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 )
@@ -52,7 +54,7 @@ func TestANodeThatRanThroughARotationTakesNoRosterFromTheOldKey(t *testing.T) {
 	}
 }
 
-func TestAForcedRotationDoesWithoutALostFolder(t *testing.T) {
+func TestARotationDoesWithoutALostFolder(t *testing.T) {
 	const lost = "aggregator-0-2"
 	u := newUser(t)
 	u.up("")
@@ -61,7 +63,7 @@ func TestAForcedRotationDoesWithoutALostFolder(t *testing.T) {
 	u.check(os.RemoveAll(u.path("net/" + lost)))
 	u.asThief("move --node "+lost, lost)
 
-	u.want(u.run(0, "operator rotate --dir net --force --timeout 60s"), "missing", []string{lost})
+	u.want(u.run(0, "operator rotate --dir net --timeout 90s"), "missing", []string{lost})
 	u.run(0, "move --dir net --node %s", lost)
 	u.wantReclaimed("net")
 }
@@ -73,4 +75,50 @@ func TestAReplacementIsCalledOffAfterARotation(t *testing.T) {
 	u.run(0, "operator rotate --dir net")
 	u.run(0, cancelSeat3)
 	u.awaitReady("certifier-3")
+}
+
+func TestARotationKeepsSilentStrangersThatHaveServed(t *testing.T) {
+	u := newUser(t)
+	u.up("")
+	u.steal()
+	var strangers []*process
+	for _, name := range []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"} {
+		strangers = append(strangers, u.asThief("move --node "+name, name))
+	}
+	wantKept := u.spendSome(0)
+	for _, stranger := range strangers {
+		stranger.Signal(syscall.SIGKILL)
+	}
+	rotate := u.start("operator rotate --dir net")
+	u.eventually("it to wait for them", func() bool { return strings.Contains(rotate.Stderr.String(), "what a stranger's hold") })
+	time.Sleep(16 * time.Second) // a timer once ended this wait
+	if said := rotate.Stdout.String() + rotate.Stderr.String(); strings.Contains(said, "is yours again") {
+		t.Fatal("a stranger that may hold the only copy was shut out")
+	}
+	for _, name := range []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"} {
+		u.start("node thief/%s", name)
+	}
+	if code := rotate.wait(); code != 0 {
+		t.Fatalf("rotate exited with %d", code)
+	}
+	wantKept()
+}
+
+func TestAGatewayThatCannotTakeTheRosterFailsItsHealthCheck(t *testing.T) {
+	u := newUser(t)
+	u.up("--gateways 2")
+	u.halt("gateway-1", syscall.SIGTERM)
+	u.run(0, "backup net/gateway-1 --with-keys --out early")
+	u.run(0, "operator rotate --dir net")
+	u.run(0, "restore late/gateway-1 --from early")
+	u.copyFile("net/gateway-0/"+config.TokensFile, "late/gateway-1/"+config.TokensFile)
+	u.start("node late/gateway-1")
+	u.awaitReady("gateway-1")
+	u.run(0, "move --dir net --node aggregator-0-2")
+	u.eventually("it to be unready and unhealthy", func() bool {
+		response, err := http.Get(u.publicFile().Gateways[1] + "/health")
+		u.check(err)
+		u.check(response.Body.Close())
+		return response.StatusCode == http.StatusServiceUnavailable && u.node("gateway-1")["ready"] == false
+	})
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -62,4 +63,24 @@ func TestAMoveThatPublishHasFinishedDoesNotStandForTheNext(t *testing.T) {
 	if version := u.load("net/operator").Roster.Version; version != 3 {
 		t.Fatalf("two moves made roster version %d", version)
 	}
+}
+
+func TestASplitThatWasFinishedInOtherWordsDoesNotStandForTheNext(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "init --dir net --round 200ms")
+	u.startNodes()
+	u.interruptChange("split --shard 0")
+	u.startNodes()
+	u.run(0, "split --dir net --shard 0 --at 128")
+	u.interruptChange("split --shard 0")
+	if splits := u.load("net/operator").Roster.Splits; len(splits) != 2 {
+		t.Fatalf("the splits are %v", splits)
+	}
+}
+
+func TestTheArchiveCanBeSetWhileAShardIsLost(t *testing.T) {
+	u := newUser(t)
+	u.up("--shards 2 --replicas 1")
+	u.halt("aggregator-1-0", syscall.SIGKILL)
+	u.run(0, "archive set --dir net --archive %s --timeout 30s", u.path("moved"))
 }

@@ -61,7 +61,8 @@ func (s *Sequencer) resume(base *ballot.Prepared) {
 func (s *Sequencer) launch(r *sealedRound) {
 	a := s.attempt
 	a.sealed = append(a.sealed, r)
-	s.after(r.closed+s.timeout()-s.env.Elapsed(), func() {
+	left := r.closed + s.timeout() - s.env.Elapsed()
+	s.after(max(left, min(s.timeout(), maxPatience)), func() { // the wait for a shard may have used up a short timeout
 		if s.findSealed(r.round()) == r {
 			s.fail("timeout")
 		}

@@ -25,12 +25,11 @@ type eviction struct {
 	force        bool
 	formerKey    ed25519.PrivateKey
 	asFormer     *transport.Transport
-	lastHeard    map[string]time.Time // or first asked, by stranger
 	reclaimedAny map[uint16]bool
 }
 
 func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
-	e := &eviction{Operator: o, force: force, lastHeard: map[string]time.Time{}, reclaimedAny: map[uint16]bool{}}
+	e := &eviction{Operator: o, force: force, reclaimedAny: map[uint16]bool{}}
 	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(rotationDir, formerKeyFile)))
 	if err != nil {
 		return err
@@ -131,13 +130,13 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 	}
 	e.Say(stranger.Name + " is yours again")
 	return e.await(ctx, stranger.Name+" to start", func(s *Survey) bool {
-		return s.Current[stranger.Name] || listed && e.force // whose machine may be gone
+		return s.Current[stranger.Name] || listed && s.down[stranger.Name] // an old folder may be lost
 	})
 }
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.
 func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
-	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, own: own}
+	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, neverLed: e.neverLed(ctx, s, shard, own)}
 	state.strangers = strangersIn(state.replicas, own)
 	for _, n := range state.replicas {
 		if s.Current[n.Name] { // a stranger may have been given the new key too
@@ -148,12 +147,26 @@ func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *ros
 		if !s.Current[n.Name] {
 			state.standing[n.Name] = e.tell(ctx, n)
 		}
-		if _, asked := e.lastHeard[n.Name]; !asked || state.standing[n.Name] != silent {
-			e.lastHeard[n.Name] = time.Now()
-		}
 	}
 	next := state.next()
-	return next, e.force || s.unborn(shard) || state.canSpare(next, time.Since(e.lastHeard[next.Name]))
+	return next, e.force || s.unborn(shard) || state.canSpare(next)
+}
+
+// neverLed reports whether a shard's newest cut is still of a term that each of the
+// operator's replicas had seen when a stranger took its name.
+func (e *eviction) neverLed(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) bool {
+	displaced := slices.DeleteFunc(own.Replicas(shard), func(n roster.Node) bool { return e.Roster.Lists(n.Name, n.Key) })
+	newest, _ := s.Latest.Cut.Of(shard)
+	replies, _ := e.show(ctx, displaced)
+	for _, reply := range replies {
+		if reply == nil || reply.Latest == nil {
+			return false
+		}
+		if theirs, _ := reply.Latest.Round.Cut.Of(shard); theirs.Term < newest.Term {
+			return false
+		}
+	}
+	return len(displaced) > 0 && s.RoundIsKnown()
 }
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.

@@ -48,7 +48,7 @@ type findings struct {
 }
 
 // gather waits until the operator's nodes obey the new key, so that their rosters can
-// change no more. It does without one that is down, unless a stranger has taken its name.
+// change no more. It does without one that is down.
 func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) {
 	own, err := o.own()
 	if err != nil {
@@ -59,7 +59,7 @@ func (o *Operator) gather(ctx context.Context, how Rotation) (*findings, error) 
 		if o.keepKnown(f, how.Keep) {
 			continue // those must be asked too
 		}
-		awaited := f.awaited(func(deaf roster.Node) bool {
+		awaited := f.awaited(time.Since(began) <= startPatience, func(deaf roster.Node) bool {
 			return time.Since(began) > laggardPatience && (how.Force || deaf.Seat() >= 0)
 		})
 		switch {
@@ -190,8 +190,9 @@ func (f *findings) usurper(name string) (roster.Node, bool) {
 }
 
 // awaited says what the new key's first roster must wait for, if anything. excused
-// picks the nodes that it can do without, though they still obey the old key or a stranger has their name.
-func (f *findings) awaited(excused func(roster.Node) bool) string {
+// picks the nodes that it can do without, though they run and still obey the old key. Those that a stranger
+// has stopped are awaited while it is patient. Their folders may be lost, and no stranger goes that is needed.
+func (f *findings) awaited(patient bool, excused func(roster.Node) bool) string {
 	var deaf, ousted []string
 	for _, n := range f.own.Servers() {
 		_, usurped := f.usurper(n.Name)
@@ -200,7 +201,7 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 		case !f.down[n.Name] && excused(n):
 		case !f.down[n.Name]:
 			deaf = append(deaf, n.Name)
-		case usurped && n.Seat() < 0 && !excused(n):
+		case usurped && n.Seat() < 0 && patient:
 			ousted = append(ousted, n.Name)
 		}
 	}
@@ -212,7 +213,7 @@ func (f *findings) awaited(excused func(roster.Node) bool) string {
 	case f.bearers < proof.Quorum:
 		return "five certifiers to give their newest round"
 	case len(ousted) > 0:
-		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you, or --force, if that folder is lost)",
+		return fmt.Sprintf("%s, which another copy of the keys moved or removed, to start in the old folder with %s (or --keep, if that was you)",
 			strings.Join(ousted, ", "), config.TrustFile)
 	}
 	return ""

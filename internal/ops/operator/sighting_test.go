@@ -45,7 +45,7 @@ func TestARotationWaitsForFiveCertifiersRounds(t *testing.T) {
 	for range roster.Seats {
 		f.certifiers = append(f.certifiers, cast.Roster)
 	}
-	if f.awaited(nil) == "" {
+	if f.awaited(true, nil) == "" {
 		t.Fatal("it would judge which restarts have happened by four certifiers' rounds")
 	}
 }

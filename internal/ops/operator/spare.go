@@ -2,13 +2,9 @@ package operator
 
 import (
 	"slices"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
-
-// strangerPatience is how long a stranger's replica may be silent before nothing more is expected of it.
-const strangerPatience = 15 * time.Second
 
 // standing is how a replica answers, under either of the operator's keys.
 type standing int
@@ -31,34 +27,27 @@ func standingOf(isReady bool) standing {
 type shardState struct {
 	replicas, strangers []roster.Node
 	standing            map[string]standing
-	own                 *roster.Roster
+	// neverLed says that no stranger has had anything certified, so the operator's folders hold it all.
+	neverLed bool
 }
 
-// next returns the stranger that the shard would miss least.
+// next returns the stranger that the shard would miss least. Of silent ones that is the last,
+// since those that took a name of the operator's come first, and their old folders show neverLed.
 func (s shardState) next() roster.Node {
+	for _, n := range slices.Backward(s.strangers) {
+		if s.standing[n.Name] == silent {
+			return n
+		}
+	}
 	return slices.MinFunc(s.strangers, func(a, b roster.Node) int { return int(s.standing[a.Name] - s.standing[b.Name]) })
 }
 
 // canSpare reports whether the shard can lose a stranger, and no spend that could have been kept.
-//
-// As in a Move, a majority must be ready without it. But a thief can list replicas that nobody runs, until
-// too few are left for an election. So for a majority's sake one that has long been silent goes too, as long
-// as somebody is left to copy from, and never the last stranger.
-func (s shardState) canSpare(stranger roster.Node, silentFor time.Duration) bool {
-	count := func(least standing) (n int) {
-		for _, other := range roster.Except(s.replicas, stranger.Name) {
-			if s.standing[other.Name] >= least {
-				n++
-			}
-		}
-		return n
-	}
+// As in a Move, a majority must be ready without it. But a thief can list replicas that nobody
+// runs, until too few are left for an election. Those go if they are shown never to have served.
+func (s shardState) canSpare(stranger roster.Node) bool {
+	others := slices.DeleteFunc(roster.Except(s.replicas, stranger.Name), func(n roster.Node) bool { return s.standing[n.Name] != ready })
 	// Whoever takes the name of a shard's only replica has had nobody to copy from, so none is needed.
-	majority := len(s.replicas)/2 + 1
-	if count(ready) >= min(majority, len(s.replicas)-1) {
-		return true
-	}
-	_, hadFolder := s.own.Node(stranger.Name)
-	gone := s.standing[stranger.Name] == silent && silentFor >= strangerPatience
-	return gone && len(s.strangers) > 1 && count(running) < majority && (count(running) > 0 || hadFolder)
+	needed := min(len(s.replicas)/2+1, len(s.replicas)-1)
+	return len(others) >= needed || s.neverLed && s.standing[stranger.Name] == silent
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"testing"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
@@ -11,32 +10,29 @@ func TestAStrangerGoesOnlyIfItsShardCanDoWithoutIt(t *testing.T) {
 	const nobody = -1
 	for what, c := range map[string]struct {
 		standing [3]standing
-		mine     int  // the first so many are the operator's
-		usurped  bool // the strangers have the names of the operator's replicas
+		mine     int // the first so many are the operator's
+		neverLed bool
 		goes     int
 	}{
 		"all serve":                          {[3]standing{ready, ready, ready}, 0, false, 0},
-		"the last is dead":                   {[3]standing{ready, ready, silent}, 0, false, 2},
+		"the first is dead":                  {[3]standing{silent, ready, ready}, 0, false, 0},
 		"the first successor is copying":     {[3]standing{running, ready, ready}, 1, false, nobody},
 		"the first successor is not started": {[3]standing{silent, ready, ready}, 1, false, nobody},
 		"the second successor is copying":    {[3]standing{ready, running, ready}, 2, false, nobody},
 		"both successors have caught up":     {[3]standing{ready, ready, ready}, 2, false, 2},
 		"all run, and rounds are paused":     {[3]standing{running, running, running}, 0, true, nobody},
-		"one runs alone":                     {[3]standing{running, silent, silent}, 0, false, 1},
-		"nobody runs the usurpers":           {[3]standing{silent, silent, silent}, 0, true, 0},
-		"nobody runs a stranger's shard":     {[3]standing{silent, silent, silent}, 0, false, nobody},
-		"the operator's two lack something":  {[3]standing{running, running, silent}, 2, true, nobody},
+		"one runs alone":                     {[3]standing{running, silent, silent}, 0, false, nobody},
+		"nobody has ever run them":           {[3]standing{silent, silent, silent}, 0, true, 2},
+		"they have served, and are silent":   {[3]standing{silent, silent, silent}, 0, false, nobody},
+		"the operator's two lack something":  {[3]standing{running, running, silent}, 2, false, nobody},
 	} {
-		s := shardState{replicas: roster.NewReplicas(1, 0, 3), standing: map[string]standing{}, own: new(roster.Roster)}
+		s := shardState{replicas: roster.NewReplicas(1, 0, 3), standing: map[string]standing{}, neverLed: c.neverLed}
 		s.strangers = s.replicas[c.mine:]
 		for i, n := range s.replicas {
 			s.standing[n.Name] = c.standing[i]
-			if i < c.mine || c.usurped {
-				s.own.Put(n)
-			}
 		}
 		goes := nobody
-		if next := s.next(); s.canSpare(next, time.Hour) {
+		if next := s.next(); s.canSpare(next) {
 			goes = next.Index
 		}
 		if goes != c.goes {
