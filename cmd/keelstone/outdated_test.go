@@ -114,7 +114,7 @@ func TestAGatewayThatCannotTakeTheRosterFailsItsHealthCheck(t *testing.T) {
 	u.copyFile("net/gateway-0/"+config.TokensFile, "late/gateway-1/"+config.TokensFile)
 	u.start("node late/gateway-1")
 	u.awaitReady("gateway-1")
-	u.run(0, "move --dir net --node aggregator-0-2")
+	u.run(0, "split --dir net --shard 0")
 	u.eventually("it to be unready and unhealthy", func() bool {
 		response, err := http.Get(u.publicFile().Gateways[1] + "/health")
 		u.check(err)

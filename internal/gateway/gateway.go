@@ -53,7 +53,9 @@ type Config struct {
 	Network *proof.Network
 	// Roster returns the newest roster. It is called from many goroutines.
 	Roster func() *roster.Roster
-	Log    *slog.Logger
+	// Outdated, if set, says why it cannot take the roster that the network uses, if that is so.
+	Outdated func() string
+	Log      *slog.Logger
 	// CertFile and KeyFile hold the PEM certificate chain and key for clients'
 	// TLS, which is required off loopback. They are reloaded when they change.
 	CertFile, KeyFile string
@@ -150,7 +152,7 @@ func (g *Gateway) assemble(timing dispatch.Timing) {
 	g.streams = streams.New(g.intake, timing)
 	g.reads = reads.New(reads.Config{
 		Name: config.Name, Network: config.Network, Roster: config.Roster, View: g.view,
-		Send: g.sender.Send, Ready: g.Ready, Problem: g.keyPair.OutOfDate, Closing: g.closing,
+		Send: g.sender.Send, Ready: g.Ready, Problem: g.problem, Closing: g.closing,
 	})
 	g.server = conns.NewServer(conns.Config{
 		KeyPair: g.keyPair, TrustedProxies: config.TrustedProxies, LongestCall: timing.AcceptedLife,
@@ -189,11 +191,19 @@ func (g *Gateway) Handle(from roster.Node, m any) {
 // Confirm returns a round with the handovers that lead to it, if the gateway has lately verified its header.
 func (g *Gateway) Confirm(round chain.Round) (wire.Latest, bool) { return g.view.Chain.Confirm(round) }
 
+// problem says what its operator must put right, if anything.
+func (g *Gateway) problem() string {
+	if why := g.keyPair.OutOfDate(); why != "" || g.config.Outdated == nil {
+		return why
+	}
+	return g.config.Outdated()
+}
+
 // Ready reports whether rounds are being certified, some shard takes spends, and
 // the TLS certificate is in date.
 func (g *Gateway) Ready() bool {
 	tip := g.view.Chain.Tip()
-	if g.closing.Err() != nil || g.view.Chain.Paused() || g.keyPair.OutOfDate() != "" {
+	if g.closing.Err() != nil || g.view.Chain.Paused() || g.problem() != "" {
 		return false
 	}
 	for _, shard := range tip.Cut {

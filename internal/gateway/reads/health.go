@@ -3,6 +3,7 @@ package reads
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -34,6 +35,11 @@ func (s *Service) unfit() string {
 		return "no replica or certifier is heard from"
 	case s.config.View.Chain.Paused() && !s.config.View.InTouch():
 		return errOutOfTouch.Error()
+	}
+	for _, span := range s.config.View.Chain.Tip().Cut {
+		if len(s.config.Roster().Replicas(span.Shard)) == 0 {
+			return fmt.Sprintf("its roster lacks shard %d", span.Shard)
+		}
 	}
 	return ""
 }

@@ -26,7 +26,7 @@ func (s *Survey) aloneHasUnarchived(replicas []roster.Node, name string) bool {
 }
 
 // SetArchive has the replicas archive to a place, or to none if it is empty, and
-// waits until most of each shard's have been told.
+// waits until most of each shard's have been told. A shard that is down hears of it from any peer as it returns.
 func (o *Operator) SetArchive(ctx context.Context, place string) error {
 	if place != "" {
 		if _, err := setup.ClaimArchive(ctx, place, o.Network.ID); err != nil {
@@ -51,7 +51,8 @@ func (o *Operator) SetArchive(ctx context.Context, place string) error {
 					told++
 				}
 			}
-			if told <= len(replicas)/2 {
+			lost := !slices.ContainsFunc(replicas, func(n roster.Node) bool { return !s.down[n.Name] })
+			if told <= len(replicas)/2 && !lost {
 				return false
 			}
 		}

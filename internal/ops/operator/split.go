@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
+	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
@@ -40,6 +42,7 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 		for _, earlier := range o.Roster.Splits {
 			if earlier.Parent == parent && (earlier.First == first || earlier.Shard == unreported[request]) {
 				shard = earlier.Shard
+				o.Say(fmt.Sprintf("this is the split that made shard %d, and no new one", shard))
 				return errDone
 			}
 		}
@@ -61,6 +64,13 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 	if err != nil {
 		return result, err
 	}
+	// The pending change may be this split under other words.
+	var pending Change
+	if config.ReadJSON(o.Path(filepath.Join(pendingDir, recordFile)), &pending) == nil && pending.splitsOff() == shard {
+		if err := o.forget(); err != nil {
+			return result, err
+		}
+	}
 	return result, o.editUnreported(func(shards map[string]uint16) {
 		maps.DeleteFunc(shards, func(_ string, made uint16) bool { return made == shard })
 	})
@@ -69,12 +79,20 @@ func (o *Operator) Split(ctx context.Context, parent uint16, first uint8, replic
 // splitRequest begins the Request of a split.
 const splitRequest = "split "
 
+// splitsOff returns the shard that a split makes, and zero for any other change.
+func (c *Change) splitsOff() uint16 {
+	if !strings.HasPrefix(c.Request, splitRequest) {
+		return 0
+	}
+	return c.Joining[0].Shard
+}
+
 // noteSplit remembers the pending change, if it is a split.
 func (o *Operator) noteSplit(c *Change) error {
-	if !strings.HasPrefix(c.Request, splitRequest) {
+	if c.splitsOff() == 0 {
 		return nil
 	}
-	return o.editUnreported(func(shards map[string]uint16) { shards[c.Request] = c.Joining[0].Shard })
+	return o.editUnreported(func(shards map[string]uint16) { shards[c.Request] = c.splitsOff() })
 }
 
 func planSplit(d *draft, s *Survey, parent uint16, first uint8, replicas int, hosts []setup.Host) error {
