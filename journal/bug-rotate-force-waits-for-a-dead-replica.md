@@ -6,6 +6,6 @@
 
 **Cause.** `--force` excused nodes that run and refuse the key, but not those whose names were taken.
 
-**Fix.** It excuses those too, and does not wait for them to start. The name goes back to the lost key, and an ordinary `move` gives it a new folder.
+**Fix.** At first `--force` excused those too, which [was a mistake](bug-force-for-a-lost-folder.md). Now the rotation goes on without them by itself. The name goes back to the lost key, and an ordinary `move` gives it a new folder.
 
-**Test.** `TestAForcedRotationDoesWithoutALostFolder` timed out before. **Cost.** None.
+**Test.** `TestARotationDoesWithoutALostFolder` timed out before. **Cost.** None.

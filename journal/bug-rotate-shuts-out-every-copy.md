@@ -8,7 +8,7 @@
 
 **Fix.** A stranger goes as a moved replica does: when a majority is ready without it. Its answer counts under either key, and the one that would be missed least goes first (`spare.go`).
 
-One timer is left. A thief can list replicas that nobody runs, until no election is possible, and only evicting those ends that. So a stranger that has been *silent* for 15 s goes too, but only while too few replicas run for a majority, only if there is a running replica or an old folder to copy from, and never as the last. If all of a shard's strangers are silent and later return, the one that was kept may not be the furthest on.
+The first form of this fix kept one timer, which [the next tester broke](bug-rotate-evicts-briefly-silent-holders.md). A thief can list replicas that nobody runs, until no election is possible, and only evicting those ends that. So a stranger that has been *silent* for 15 s went too, but only while too few replicas run for a majority, only if there is a running replica or an old folder to copy from, and never as the last. If all of a shard's strangers are silent and later return, the one that was kept may not be the furthest on.
 
 **A wrong guess of mine.** An hour earlier I had mended two lines of the same function for [another bug](bug-move-unchecked-after-a-full-stop.md), reasoned about the timer, and kept it, on the ground that a thief's copy is lost anyway. I had not seen that the "stranger" can be the operator's own shard.
 

@@ -91,7 +91,7 @@ func TestARotationKeepsSilentStrangersThatHaveServed(t *testing.T) {
 	}
 	rotate := u.start("operator rotate --dir net")
 	u.eventually("it to wait for them", func() bool { return strings.Contains(rotate.Stderr.String(), "what a stranger's hold") })
-	time.Sleep(16 * time.Second) // a timer once ended this wait
+	time.Sleep(20 * time.Second) // no timer may end this wait
 	if said := rotate.Stdout.String() + rotate.Stderr.String(); strings.Contains(said, "is yours again") {
 		t.Fatal("a stranger that may hold the only copy was shut out")
 	}

@@ -29,7 +29,12 @@ type refusal struct {
 }
 
 func (r refusal) outdates(mine *roster.Roster) bool {
-	return r.err != nil && r.roster.Version > mine.Version && !mine.Covers(r.roster)
+	if r.err == nil {
+		return false
+	}
+	// Versions under two keys do not compare, as a thief can sign any.
+	operator, _ := mine.Node(roster.OperatorName)
+	return (r.roster.Version > mine.Version || r.roster.Disowns(operator.Key)) && !mine.Covers(r.roster)
 }
 
 func (r refusal) String() string {

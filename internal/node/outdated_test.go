@@ -43,6 +43,20 @@ func TestANodeIsOutdatedOnlyByTheOperatorOrThreeCertifiers(t *testing.T) {
 	}
 }
 
+func TestAThiefsVersionNumberHidesNoRotation(t *testing.T) {
+	cast := simloop.NewCast(1, simloop.Options{})
+	thiefs := cast.Roster.Next()
+	thiefs.Version, thiefs.Archive = 99, "loot"
+	cast.Rekey(roster.OperatorName)
+	var r refusedRosters
+	for _, from := range thiefs.Certifiers() {
+		r.note(from, signedByAnyKey(t, cast.Roster), errors.New("not signed by this network's operator"), thiefs)
+	}
+	if r.outdated() == "" {
+		t.Fatal("a node with the thief's roster is ready")
+	}
+}
+
 func signedByAnyKey(t *testing.T, r *roster.Roster) []byte {
 	t.Helper()
 	signed, err := r.Sign([32]byte{}, config.NewKey())
