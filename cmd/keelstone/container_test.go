@@ -137,7 +137,7 @@ func TestReadOnlyFoldersNeedNoOperatorBesideAnEmptyArchive(t *testing.T) {
 	startAll()
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 	u.spend(0, 1, 1, "")
-	u.eventually("the archive to be current", func() bool { return u.run(0, "status NET")["archive"].(object)["state"] == "current" })
+	u.eventually("the archive to have a round", func() bool { return config.Exists(u.path("archive/rounds/000000/000/001")) })
 
 	for name, stop := range stops {
 		stop()
