@@ -16,13 +16,17 @@ import (
 // releases are the networks that testdata/store.sh made with each released program.
 // Each has an imported state and a token. It was split, and had a certifier replaced
 // and a replica moved, with spends before and after.
-var releases = []struct {
-	archive  string
-	basePort int
-}{
-	{"release-1.tar.bz2", 9600},
-	{"release-2.tar.bz2", 9700},
-	{"release-3.tar.bz2", 9800},
+var releases = []storedRelease{
+	{"release-1.tar.bz2", 9600, ""},
+	{"release-2.tar.bz2", 9700, ""},
+	{"release-3.tar.bz2", 9800, "89"},
+	{"release-4.tar.bz2", 9900, "198"},
+}
+
+type storedRelease struct {
+	archive    string
+	basePort   int
+	archivedTo string // the last round in the network's own archive, if it had one
 }
 
 // storedSpends names the source and the payload of each spend that store.sh made.
@@ -59,14 +63,20 @@ func TestEveryReleasesNetworkBackupsAndProofsSurviveAnUpgrade(t *testing.T) {
 	}
 }
 
-// The third release was the first with an archive. Its stored roster has that stopped.
-func TestTheThirdReleasesArchiveIsWholeAndRecoversEveryShard(t *testing.T) {
-	release := releases[2]
+// The third release was the first with an archive. Each stored roster has that stopped.
+func TestEveryReleasesArchiveIsWholeAndRecoversEveryShard(t *testing.T) {
+	t.Parallel()
+	for _, release := range releases[2:] {
+		t.Run(release.archive, release.checkArchive)
+	}
+}
+
+func (release storedRelease) checkArchive(t *testing.T) {
 	n := &archived{network: unpack(t, release.archive, release.basePort)}
 	n.place = n.Path("archive")
 	n.Patience *= 4
 	stored := n.files(n.place)
-	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place, "--to", "89").is("intact", true, "leaves", len(storedSpends())+1)
+	checked := n.ask(exitDone, "archive", "check", "--network", n.File(), "--archive", n.place, "--to", release.archivedTo).is("intact", true, "leaves", len(storedSpends())+1)
 	n.client("mirror", "--archive", n.place, "--dir", n.Path("mirror"), "--to", checked.text("round")).is("root", checked.text("root"), "trusted_to", 0)
 
 	n.AwaitReady(n.Adopt()...)
@@ -129,7 +139,7 @@ func (n *network) checkStoredFiles() {
 
 // verifyStored returns what a state's proof shows to a network file from before
 // store.sh replaced seat 3. With a file that lists that handover, it must need a
-// refresh if that seat's former key is one of its five signers, and verify otherwise.
+// refresh if it has fewer than five signers besides that seat's former key, and verify otherwise.
 func (n *network) verifyStored(path string, flags ...string) answer {
 	n.t.Helper()
 	file, err := proof.LoadFile(path)
@@ -142,7 +152,7 @@ func (n *network) verifyStored(path string, flags ...string) answer {
 	}
 	const exitNeedsRefresh = 7
 	want := exitDone
-	if c.Epoch == 0 && slices.ContainsFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 }) {
+	if c.Epoch == 0 && len(slices.DeleteFunc(c.Votes, func(v proof.Vote) bool { return v.Signer == 3 })) < 5 {
 		want = exitNeedsRefresh
 	}
 	n.ask(want, append([]string{"verify", "--network", n.Path("after.json"), path}, flags...)...)
