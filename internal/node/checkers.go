@@ -2,14 +2,12 @@ package node
 
 import (
 	"context"
-	"os"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/certifier/check"
-	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/loop"
 )
 
@@ -42,17 +40,7 @@ type ungated struct{ *check.Remote }
 func (u ungated) Logic() loop.Handler { return u.Remote }
 func (u ungated) Held() string        { return "" }
 
-func (n *node) startChecker(life context.Context, env loop.Env) gate {
-	key := keepReading(life, n, n.folder.AttestKey)
-	var remote *check.Remote
-	err := os.MkdirAll(n.folder.Path(config.DataDir), 0o700)
-	if err == nil {
-		remote, err = check.StartRemote(env, n.checkConfig(), key)
-	}
-	if err != nil {
-		n.fail(err)
-	}
-	return ungated{remote}
+func (n *node) startChecker(life context.Context, env loop.Env) (gate, error) {
+	remote, err := check.StartRemote(env, check.Config{}, keepReading(life, n, n.folder.AttestKey))
+	return ungated{remote}, err
 }
-
-func (n *node) checkConfig() check.Config { return check.Config{} }

@@ -85,15 +85,15 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 
 func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 	role := n.folder.Self().Role
-	if role == roster.Checker {
-		return n.startChecker(life, env), nil
-	}
 	err := os.MkdirAll(n.folder.Path(config.DataDir), 0o700)
 	if err == nil && !spared(n.folder) {
 		err = config.SyncDir(n.folder.Dir)
 	}
 	if err != nil {
 		return nil, err
+	}
+	if role == roster.Checker {
+		return n.startChecker(life, env)
 	}
 	cfg := vouch.Config{
 		Copied:   isCopy(n.folder.Path(config.DataDir)),
@@ -130,7 +130,6 @@ func (n *node) startCertifier(life context.Context, env loop.Env) (vouch.Logic, 
 	return certifier.Start(env, certifier.Config{
 		Approved: startConsent(life, n).approves,
 		Checkers: keepReading(life, n, n.folder.ApprovedCheckers),
-		Check:    n.checkConfig(),
 	})
 }
 

@@ -4,6 +4,9 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/test/testnet"
 )
 
 func TestANetworkMadeWithNoFlagsOutlastsItsReplicas(t *testing.T) {
@@ -32,4 +35,24 @@ func TestACheckerIsNotRemovedWithWhatTheArchiveLacks(t *testing.T) {
 	n.awaitArchive("copying", "current")
 	checker.MayDie()
 	n.change("checker", "remove", "--node", checker.Name).is("removed", checker.Name)
+}
+
+func TestSpendsAreRefusedAsFullOnlyOnceThreeSeatsHaveNoRoom(t *testing.T) {
+	n := startArchived(t)
+	seats := n.Nodes("certifier")[:3]
+	for _, seat := range seats[:2] {
+		seat.Set("disk.short", testnet.Fault{})
+	}
+	n.spend(exitDone, "with five seats", "bob")
+
+	seats[2].Set("disk.short", testnet.Fault{})
+	n.Await("the leader to refuse", func() bool { return n.Leader(0).Metric("keelstone_aggregator_refusing") == float64(wire.Full) })
+	if reason := n.spend(exitRefused, "with four", "bob", "--new", "--timeout", "3s").text("reason"); !strings.HasPrefix(reason, "full:") {
+		t.Errorf("it is refused as %q", reason)
+	}
+
+	seats[2].Clear("disk.short")
+	n.AwaitReady(n.Nodes("")...)
+	n.Await("the leader to take spends", func() bool { return n.Leader(0).Metric("keelstone_aggregator_refusing") == 0 })
+	n.spend(exitDone, "with five again", "bob")
 }
