@@ -12,7 +12,7 @@ Data that names nobody is new, or from an earlier release. It is adopted if it h
 
 **Test.** `TestANodeRefusesAnothersDataAndChangesNothing`, with named and unnamed data. The upgrade tests adopt every release's.
 
-**Cost.** A moved or recovered node needs an empty `data/`: its predecessor's is refused. The first start on an earlier release's data opens the leaf store once more.
+**Cost.** After a full stop the network [waits for every node](bug-disk-snapshot-certifies-a-state-twice.md), so a refused disk holds it up until it is put right. A moved or recovered node needs an empty `data/`: its predecessor's is refused. The first start on an earlier release's data opens the leaf store once more.
 
 **Passed over.** Comparing the leaves with the newest stored cut would read the whole history, and a parent rightly holds ceded subtrees for a while. A shard's first subtree never changes, so the first that is held is compared with the roster.
 
