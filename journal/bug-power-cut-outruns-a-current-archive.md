@@ -19,6 +19,8 @@
 
 **Tests.** `TestEveryAttestedStepIsKeptUntilItIsArchived` and its neighbours in `check/keep_test.go`, `TestACheckerIsNotRemovedWithWhatTheArchiveLacks`, the simulation's theme of power cuts, and `test/faults --power-cuts`.
 
+**Runs.** 120 seeds of the theme passed, and it caught each of four planted bugs at its first seed. On real processes, 51 power cuts that each destroyed a shard passed the promise checker and a mirror, four of them with checkers. Forty of those were on a file system in memory, where only the fault controls lose writes. Seven more episodes timed out before their power cut, at a load average near 900: six while the bases were being written, and one in a split.
+
 **Cost.** Only with an archive.
 
 - Each seat writes 162 to 170 bytes a spend, and each step waits for one sync, or two in every eighth round. Checkers need a disk.
