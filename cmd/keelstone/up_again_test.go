@@ -15,5 +15,5 @@ func TestUpStartsANodeThatWasStillRunningOnceThatHasGone(t *testing.T) {
 	u.eventually("it to be left alone", func() bool { return strings.Contains(up.Stdout.String()+up.Stderr.String(), "left alone") })
 	leaving.interrupt()
 	u.eventually("it to be started", func() bool { return u.running() == 11 })
-	u.awaitReady("gateway-0")
+	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
 }
