@@ -26,5 +26,12 @@ func (r *Replica) holdsCertified() bool {
 	return known && r.log.Reaches(span.Position) && r.log.Reaches(r.mustReach)
 }
 
+// seekCertified lets a replica that may not stand find out whether any other may.
+func (r *Replica) seekCertified() {
+	cut, _ := r.rounds.CertifiedCut()
+	span, _ := cut.Of(r.shard)
+	r.log.Seek(span.Position)
+}
+
 // OutOfRoom reports whether the replica lacks the next round only because its disk is full.
 func (r *Replica) OutOfRoom() bool { return r.rounds.OutOfRoom() }

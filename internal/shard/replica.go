@@ -189,6 +189,7 @@ func (r *Replica) tick() {
 	r.restorer.Advance()
 	if r.ledger.Loaded() {
 		r.log.SetEligible(r.eligible())
+		r.seekCertified()
 	}
 	r.ledger.MeasureRoom()
 	r.loader.Tick()
