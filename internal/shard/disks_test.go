@@ -110,7 +110,7 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 						node = victim()
 						names := slices.DeleteFunc(node.Disk.Files(), func(name string) bool { return kindOfFile(name) != kind })
 						name := names[int(i)%len(names)]
-						at := sizeOfFile(node.Disk, name)*(i/2)/offsets + 9
+						at := sizeOfFile(node.Disk, name)*(i/2)/offsets + 9 + i%2 // or the second flip would undo the first
 						if spoil(node.Disk, name, at) != nil {
 							continue
 						}

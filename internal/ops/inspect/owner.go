@@ -3,6 +3,7 @@ package inspect
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"path/filepath"
 	"slices"
 
@@ -22,6 +23,12 @@ import (
 // is judged by what it holds, which shows the role, the network and the shard, but not which
 // replica or seat. Any other error means that it cannot tell.
 func Fits(f *config.Folder) error {
+	return fits(f, func(dir string) disk.FS { return Frozen(f, dir) })
+}
+
+func fits(f *config.Folder, open func(dir string) disk.FS) error {
+	// It reads as the node would, so that a bad sector stops no node that could run on it.
+	guarded := func(dir string) disk.FS { return disk.Guard(open(dir), slog.New(slog.DiscardHandler)) }
 	data := f.Path(config.DataDir)
 	if owns, err := f.Owner().Owns(data); owns || err != nil {
 		return err
@@ -31,9 +38,9 @@ func Fits(f *config.Folder) error {
 	var err error
 	switch role := f.Self().Role; {
 	case votes && role == roster.Certifier:
-		whose, err = otherCertifier(f)
+		whose, err = otherCertifier(f, guarded("."))
 	case leaves && role == roster.Aggregator:
-		whose, err = otherReplica(f)
+		whose, err = otherReplica(f, guarded)
 	case votes:
 		whose = "a certifier"
 	case leaves:
@@ -45,8 +52,8 @@ func Fits(f *config.Folder) error {
 	return err
 }
 
-func otherCertifier(f *config.Folder) (whose string, err error) {
-	latest := certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, func(_ string, problem error) {
+func otherCertifier(f *config.Folder, files disk.FS) (whose string, err error) {
+	latest := certifier.Inspect(files, f.Network, f.Roster, func(_ string, problem error) {
 		if disk.CannotTell(problem) {
 			err = errors.Join(err, problem)
 		}
@@ -54,11 +61,14 @@ func otherCertifier(f *config.Folder) (whose string, err error) {
 	if latest.Network != f.Network.ID {
 		return fmt.Sprint("a certifier of network ", latest.Network), nil
 	}
+	if latest.Round > 0 { // it has been shown, whatever else cannot be read
+		return "", nil
+	}
 	return "", err
 }
 
-func otherReplica(f *config.Folder) (whose string, err error) {
-	_, err = history.Inspect(Frozen(f, rounds.Dir), f.Genesis, 1, func(round chain.Round) error {
+func otherReplica(f *config.Folder, open func(dir string) disk.FS) (whose string, err error) {
+	_, err = history.Inspect(open(rounds.Dir), f.Genesis, 1, func(round chain.Round) error {
 		if round.Header.Network != f.Network.ID {
 			whose = fmt.Sprint("a replica of network ", round.Header.Network)
 		}
@@ -67,7 +77,7 @@ func otherReplica(f *config.Folder) (whose string, err error) {
 	if whose != "" || disk.CannotTell(err) {
 		return whose, err
 	}
-	store, err := leafstore.Open(Frozen(f, ledger.Dir), leafstore.Options{})
+	store, err := leafstore.Open(open(ledger.Dir), leafstore.Options{})
 	if err != nil {
 		return "", err
 	}
