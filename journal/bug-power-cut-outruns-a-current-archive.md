@@ -36,3 +36,5 @@
 - A replaced certifier takes its copy with it, unless its `data/kept` is copied. `certifier replace` does not wait for the archive, as it may be the answer to a stolen key. It takes three such losses within one outage, beside two liars.
 - `keelstone check` does not read `data/kept`. Damage there costs that seat's copy of up to eight rounds, unnoticed.
 - Replicas do not fill a gap in the archive's signed spends from the seats' copies. Only `recover` reads those.
+
+**Measured afterwards,** with the other fixes of the same day in the build: at a steady 100,000 spends a second with an archive, three alternating runs gave a median p99 of 1,101 ms against the release's 1,103, and the same processor time within 1%. [Performance](../docs/performance.md#what-keeping-spends-costs) has the runs. Neither the peak nor uneven traffic was measured.
