@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/ops/setup"
+	"keelstone.example/keelstone/proof"
 )
 
 // A stranger's replicas may hold spends that no others do. So they give up their names
@@ -136,7 +137,7 @@ func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.
 
 // choose returns which of a shard's strangers goes next, and whether it may go now.
 func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) (roster.Node, bool) {
-	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, neverLed: e.neverLed(ctx, s, shard, own)}
+	state := shardState{replicas: e.Roster.Replicas(shard), standing: map[string]standing{}, neverServed: e.neverServed(ctx, s, shard, own)}
 	state.strangers = strangersIn(state.replicas, own)
 	for _, n := range state.replicas {
 		if s.Current[n.Name] { // a stranger may have been given the new key too
@@ -152,21 +153,20 @@ func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *ros
 	return next, e.force || s.unborn(shard) || state.canSpare(next)
 }
 
-// neverLed reports whether a shard's newest cut is still of a term that each of the
-// operator's replicas had seen when a stranger took its name.
-func (e *eviction) neverLed(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) bool {
+// neverServed asks the operator's replicas whose names strangers have how far the shard had come by then.
+func (e *eviction) neverServed(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) bool {
 	displaced := slices.DeleteFunc(own.Replicas(shard), func(n roster.Node) bool { return e.Roster.Lists(n.Name, n.Key) })
-	newest, _ := s.Latest.Cut.Of(shard)
 	replies, _ := e.show(ctx, displaced)
+	var seen []proof.Position
 	for _, reply := range replies {
 		if reply == nil || reply.Latest == nil {
 			return false
 		}
-		if theirs, _ := reply.Latest.Round.Cut.Of(shard); theirs.Term < newest.Term {
-			return false
-		}
+		span, _ := reply.Latest.Round.Cut.Of(shard)
+		seen = append(seen, span.Position)
 	}
-	return len(displaced) > 0 && s.RoundIsKnown()
+	newest, _ := s.Latest.Cut.Of(shard)
+	return s.RoundIsKnown() && nothingSince(seen, len(own.Replicas(shard)), newest.Position)
 }
 
 // accompany adds two replicas to a shard that a stranger holds alone, so that it can be copied.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
 )
 
 // standing is how a replica answers, under either of the operator's keys.
@@ -27,12 +28,12 @@ func standingOf(isReady bool) standing {
 type shardState struct {
 	replicas, strangers []roster.Node
 	standing            map[string]standing
-	// neverLed says that no stranger has had anything certified, so the operator's folders hold it all.
-	neverLed bool
+	// neverServed says that the strangers hold nothing certified that the operator's folders lack.
+	neverServed bool
 }
 
 // next returns the stranger that the shard would miss least. Of silent ones that is the last,
-// since those that took a name of the operator's come first, and their old folders show neverLed.
+// since those that took a name of the operator's come first, and their old folders show neverServed.
 func (s shardState) next() roster.Node {
 	for _, n := range slices.Backward(s.strangers) {
 		if s.standing[n.Name] == silent {
@@ -49,5 +50,16 @@ func (s shardState) canSpare(stranger roster.Node) bool {
 	others := slices.DeleteFunc(roster.Except(s.replicas, stranger.Name), func(n roster.Node) bool { return s.standing[n.Name] != ready })
 	// Whoever takes the name of a shard's only replica has had nobody to copy from, so none is needed.
 	needed := min(len(s.replicas)/2+1, len(s.replicas)-1)
-	return len(others) >= needed || s.neverLed && s.standing[stranger.Name] == silent
+	return len(others) >= needed || s.neverServed && s.standing[stranger.Name] == silent
+}
+
+// nothingSince reports whether strangers had no part in a shard's newest cut, given the cuts that the
+// displaced ones of the operator's replicas last saw. If all were displaced, the cut may be further on
+// in the same term, since its leader is then among them. Otherwise that leader may have lost its disk.
+func nothingSince(seen []proof.Position, replicas int, newest proof.Position) bool {
+	if len(seen) == 0 {
+		return false
+	}
+	earliest := slices.MinFunc(seen, proof.Position.Compare)
+	return earliest.Compare(newest) >= 0 || len(seen) == replicas && earliest.Term == newest.Term
 }

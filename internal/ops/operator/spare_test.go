@@ -4,15 +4,16 @@ import (
 	"testing"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/proof"
 )
 
 func TestAStrangerGoesOnlyIfItsShardCanDoWithoutIt(t *testing.T) {
 	const nobody = -1
 	for what, c := range map[string]struct {
-		standing [3]standing
-		mine     int // the first so many are the operator's
-		neverLed bool
-		goes     int
+		standing    [3]standing
+		mine        int // the first so many are the operator's
+		neverServed bool
+		goes        int
 	}{
 		"all serve":                          {[3]standing{ready, ready, ready}, 0, false, 0},
 		"the first is dead":                  {[3]standing{silent, ready, ready}, 0, false, 0},
@@ -26,7 +27,7 @@ func TestAStrangerGoesOnlyIfItsShardCanDoWithoutIt(t *testing.T) {
 		"they have served, and are silent":   {[3]standing{silent, silent, silent}, 0, false, nobody},
 		"the operator's two lack something":  {[3]standing{running, running, silent}, 2, false, nobody},
 	} {
-		s := shardState{replicas: roster.NewReplicas(1, 0, 3), standing: map[string]standing{}, neverLed: c.neverLed}
+		s := shardState{replicas: roster.NewReplicas(1, 0, 3), standing: map[string]standing{}, neverServed: c.neverServed}
 		s.strangers = s.replicas[c.mine:]
 		for i, n := range s.replicas {
 			s.standing[n.Name] = c.standing[i]
@@ -37,6 +38,25 @@ func TestAStrangerGoesOnlyIfItsShardCanDoWithoutIt(t *testing.T) {
 		}
 		if goes != c.goes {
 			t.Errorf("when %s, replica %d goes, want %d", what, goes, c.goes)
+		}
+	}
+}
+
+func TestStrangersThatOnlyFollowedHaveServedToo(t *testing.T) {
+	newest, earlier, lastTerm := proof.Position{Term: 2, Index: 9}, proof.Position{Term: 2, Index: 5}, proof.Position{Term: 1, Index: 3}
+	for what, c := range map[string]struct {
+		seen    []proof.Position
+		nothing bool
+	}{
+		"they followed the operator's leader":  {[]proof.Position{earlier, earlier}, false},
+		"one of them did":                      {[]proof.Position{earlier, newest}, false},
+		"the shard stopped as they came":       {[]proof.Position{newest, newest}, true},
+		"the leader's folder is among the old": {[]proof.Position{earlier, earlier, earlier}, true},
+		"one of them may have led":             {[]proof.Position{lastTerm, newest, newest}, false},
+		"they were only added":                 {nil, false},
+	} {
+		if got := nothingSince(c.seen, 3, newest); got != c.nothing {
+			t.Errorf("when %s, it is %t", what, got)
 		}
 	}
 }
