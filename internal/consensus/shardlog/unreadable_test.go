@@ -134,3 +134,22 @@ func TestALogThatEndsAtAnUnreadableBlockIsNotRestartedPastItsHold(t *testing.T) 
 		t.Fatal("it waits though nothing is held")
 	}
 }
+
+func TestALogThatWasRestartedPastAnUnreadableHeaderComesBack(t *testing.T) {
+	s := newShard(t, 1, 1)
+	a := s.replicas[0]
+	cut, last := s.commit(3), s.commit(3)
+	a.Kill()
+	a.Disk.FailReads(func(name string, offset int64) bool { return strings.Contains(name, "0001-") && offset == 0 })
+	a.Restart()
+	if a.log.Restore(cut.Position); a.log.wal.Last() != cut.Position {
+		t.Fatalf("the log ends at %v, so nothing was hidden", a.log.wal.Last())
+	}
+	s.Run(5 * time.Second)
+	a.Disk.FailReads(nil)
+	s.await("a stop", 3*time.Second, func() bool { return errors.Is(a.Err, wal.ErrReadable) })
+	a.Err = nil
+	if a.Restart(); !a.log.wal.Contains(last.Position) {
+		t.Fatalf("the log ends at %v, before %v", a.log.wal.Last(), last.Position)
+	}
+}

@@ -72,6 +72,8 @@ func (l *Log) recover() error {
 			}
 			if len(unread) > 0 {
 				l.bridge(unread[0], r)
+			} else {
+				l.bridgeSegments(r)
 			}
 			l.replay(r)
 			hidden = append(hidden, unread...)
@@ -125,6 +127,18 @@ func (l *Log) bridge(headless, next *record) {
 	headless.header = header{Position: proof.Position{Term: next.previousTerm, Index: next.Index - 1}, previousTerm: last.Term, marked: l.marked}
 	headless.segment.highest = max(headless.segment.highest, headless.Index)
 	l.link(headless)
+}
+
+// bridgeSegments is bridge for a header that was lost at the end of the segment before next's,
+// where scan cannot tell it from unused space.
+func (l *Log) bridgeSegments(next *record) {
+	last := l.record(l.Last().Index)
+	if last == nil || last.headless || last.segment == next.segment || next.offset != 0 {
+		return
+	}
+	if s := last.segment; last.offset+last.stored() == s.used && s.used < s.size {
+		l.bridge(&record{headless: true, segment: s, offset: s.used}, next)
+	}
 }
 
 func (l *Log) replay(r *record) {

@@ -61,7 +61,9 @@ func (l *Log) Reread() *Job {
 		},
 		Done: func() error {
 			for _, e := range found {
-				if !l.Mend(e.Position, e.Data) && l.Hides() && e.Compare(l.Last()) > 0 {
+				// A log that was started again after e left out whatever follows its new base, too.
+				restartedAfter := len(l.records) == 0 && e.Index <= l.base.Index
+				if !l.Mend(e.Position, e.Data) && l.Hides() && (e.Compare(l.Last()) > 0 || restartedAfter) {
 					return ErrReadable
 				}
 			}

@@ -104,3 +104,24 @@ func TestAnEntryThatIsUnreadableThroughoutCostsNoOther(t *testing.T) {
 		t.Fatalf("got %v, want %v", got, want)
 	}
 }
+
+func TestAZeroedHeaderAtTheEndOfASegmentCostsOneEntry(t *testing.T) {
+	mem := disk.NewMem()
+	l := open(t, mem, 0)
+	appendEntries(l, 1, 4)
+	must(t, settle(l))
+	l = open(t, mem, 1) // which starts a segment
+	appendEntries(l, 1, 3)
+	must(t, settle(l))
+	want, r := positions(t, l), l.record(4)
+	must(t, r.segment.store(disk.AlignedBuffer(disk.Align), r.offset))
+	l = open(t, guard(mem), 2)
+	if _, err := l.Read(3, 4, 0); !errors.Is(err, disk.ErrCorrupt) || !l.Mend(r.Position, entryAt(1, 4).Data) {
+		t.Fatalf("the log ends at %v, and the entry gave %v", l.Last(), err)
+	}
+	must(t, settle(l))
+	mem.Crash(nil)
+	if got := positions(t, open(t, mem, 3)); !slices.Equal(got, want) {
+		t.Fatalf("got %v, want %v", got, want)
+	}
+}
