@@ -91,7 +91,7 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 	}
 	err = emit(cmd, map[string]any{
 		"verdict": verdict, "intact": exit == nil, "node": f.Name, "round": r.Latest.Round, "root": r.Latest.Root, "tree_round": r.TreeRound,
-		"subtrees": r.Subtrees, "leaves": r.Leaves, "log_entries": r.LogEntries, "needs_peer": r.NeedsPeer, "fingerprint": f.Fingerprint(),
+		"subtrees": r.Subtrees, "uncompared": r.Uncompared, "leaves": r.Leaves, "log_entries": r.LogEntries, "needs_peer": r.NeedsPeer, "fingerprint": f.Fingerprint(),
 		"damage": append([]inspect.Damage{}, r.Damage...), "unlisted": r.Unlisted, "unreadable": append([]inspect.Damage{}, r.Unreadable...),
 	}, text)
 	return cmp.Or(err, exit)
@@ -109,11 +109,17 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 	if role == roster.Aggregator || role == roster.Certifier {
 		fmt.Fprintf(&text, "newest certified round %d, root %s\n", r.Latest.Round, r.Latest.Root)
 	}
-	if role == roster.Aggregator {
+	if r.Uncompared > 0 {
+		fmt.Fprintf(&text, "%d subtrees with %d leaves were read, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
+		fmt.Fprintf(&text, "%d of them could not be compared with a certified root, as the history lacks their round's subtree roots\n", r.Uncompared)
+	} else if role == roster.Aggregator {
 		fmt.Fprintf(&text, "%d subtrees with %d leaves match their certified roots, from round %d on; the log has %d entries\n", r.Subtrees, r.Leaves, r.TreeRound, r.LogEntries)
 	}
 	if r.NeedsPeer {
 		fmt.Fprintf(&text, "its leaves and log do not reach round %d, so it is no whole copy of its shard\n", r.Latest.Round)
+	}
+	if r.Err() == nil && r.Uncompared > 0 {
+		return text.String() + "no damage was found in " + f.Name + ", but its newest leaves were checked only by their checksums"
 	}
 	if r.Err() == nil {
 		return text.String() + f.Name + " is intact"

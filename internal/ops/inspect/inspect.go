@@ -38,8 +38,10 @@ type Result struct {
 	Latest proof.Header
 	// TreeRound is the round up to which every subtree is on disk. The log has the rest.
 	TreeRound uint64
-	// Subtrees matched their certified roots, and have Leaves.
+	// Subtrees were read, and have Leaves. All matched their certified roots, except that
+	// Uncompared of them are at a round whose subtree roots the history lacks.
 	Subtrees   int
+	Uncompared int
 	Leaves     uint64
 	LogEntries int
 	// NeedsPeer says that the leaves and the log together do not reach Latest, as when a replica lags.

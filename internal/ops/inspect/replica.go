@@ -93,7 +93,12 @@ func (c *replica) checkRounds(ctx context.Context, store *leafstore.Store) (map[
 	if err != nil {
 		return nil, nil, err
 	}
-	return at, newest.cut, errors.Join(history.InspectEnd(files, c.Latest.Round, report), history.InspectIndex(files, report))
+	for _, round := range slices.Sorted(maps.Keys(at)) {
+		if at[round] != nil && at[round].withRoots.Header.Round < round {
+			err = errors.Join(err, history.InspectRoots(files, round, report))
+		}
+	}
+	return at, newest.cut, errors.Join(err, history.InspectEnd(files, c.Latest.Round, report), history.InspectIndex(files, report))
 }
 
 // checkLog also requires the log to lead from the stored leaves to the newest cut, unless a peer can.
@@ -208,6 +213,9 @@ func (c *replica) checkLeaves(ctx context.Context, store *leafstore.Store, at ma
 			c.TreeRound = round
 		}
 		c.Subtrees, c.Leaves = c.Subtrees+1, c.Leaves+leaves
+		if known.Header.Round < round {
+			c.Uncompared++
+		}
 	})
 }
 

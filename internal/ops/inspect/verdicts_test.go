@@ -26,7 +26,9 @@ func dataFolder(t *testing.T, r *inspecttest.Replica, name string) disk.FS {
 }
 
 // addRound certifies one more leaf, and stores that round without its subtree roots. It returns the leaf.
-func addRound(t *testing.T, r *inspecttest.Replica) proof.Leaf {
+func addRound(t *testing.T, r *inspecttest.Replica) proof.Leaf { return addRoundWith(t, r, false) }
+
+func addRoundWith(t *testing.T, r *inspecttest.Replica, roots bool) proof.Leaf {
 	leaf := proof.Leaf{ID: proof.Hash{255, 255, 255, 255}, Round: inspecttest.Rounds + 1}
 	var all []proof.Leaf
 	for subtree := range proof.Subtrees {
@@ -37,7 +39,9 @@ func addRound(t *testing.T, r *inspecttest.Replica) proof.Leaf {
 	cut[0].Position = proof.Position{Term: 1, Index: 2}
 	block := parent.Child(parent.Header.Time+1000, cut, chaintest.NewTree(proof.Standard, append(all, leaf)).Roots(), inspecttest.Leaves+1, nil)
 	round := chain.Round{Block: block, Certificate: r.Chain.Keys.Sign(block.Header).Certificate}
-	round.Roots = nil
+	if !roots {
+		round.Roots = nil
+	}
 	stored, err := history.Open(dataFolder(t, r, "history"), r.Genesis)
 	check(t, err)
 	defer stored.Close()
@@ -45,18 +49,22 @@ func addRound(t *testing.T, r *inspecttest.Replica) proof.Leaf {
 	return leaf
 }
 
-func TestLeavesAtARoundWithoutRootsAreNotDamage(t *testing.T) {
-	r := inspecttest.New(t)
-	r.Store(r.Source.Scan)
-	leaf := addRound(t, r)
+func storeLeaf(t *testing.T, r *inspecttest.Replica, leaf proof.Leaf) {
 	store, err := leafstore.Open(dataFolder(t, r, "leaves"), leafstore.Options{})
 	check(t, err)
 	check(t, store.Append(0, 255, leaf.Round, []proof.Leaf{leaf}))
 	check(t, store.Flush())
 	check(t, store.Close())
+}
+
+func TestLeavesAtARoundWithoutRootsAreNotDamage(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	leaf := addRound(t, r)
+	storeLeaf(t, r, leaf)
 	got := run(t, r)
 	check(t, got.Err())
-	if got.Subtrees != 256 || got.Leaves != inspecttest.Leaves+1 || got.TreeRound != leaf.Round {
+	if got.Subtrees != 256 || got.Uncompared != 256 || got.Leaves != inspecttest.Leaves+1 || got.TreeRound != leaf.Round {
 		t.Fatalf("found %+v", got)
 	}
 }
@@ -107,5 +115,18 @@ func TestAFileThatCannotBeOpenedIsNotDamage(t *testing.T) {
 		if err == nil || len(got.Damage) > 0 || len(got.Unreadable) == 0 || got.Unreadable[0].File != name {
 			t.Errorf("%s: got %v, with %v damaged and %v unreadable", f.Name, err, got.Damage, got.Unreadable)
 		}
+	}
+}
+
+func TestDamagedRootsOfTheLeavesRoundAreNamed(t *testing.T) {
+	for _, offset := range []int{0, 100} { // in the slot's number, and in a root
+		r := inspecttest.New(t)
+		r.Store(r.Source.Scan)
+		storeLeaf(t, r, addRoundWith(t, r, true))
+		if got := run(t, r); got.Err() != nil || got.Uncompared != 0 {
+			t.Fatalf("before any damage: %+v", got)
+		}
+		inspecttest.Flip(t, r.Path("data/history/roots"), offset)
+		wantDamage(t, run(t, r), "data/history/roots", "round 301")
 	}
 }

@@ -132,6 +132,33 @@ func InspectEnd(files disk.FS, latest uint64, report disk.Report) error {
 	return errors.Join(err, file.Close())
 }
 
+// InspectRoots reports a round that Inspect found thin, if that is because its subtree roots are damaged.
+func InspectRoots(files disk.FS, round uint64, report disk.Report) error {
+	roots, err := files.Open(RootsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer roots.Close()
+	file, err := files.Open(roundsFile)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	var rec record
+	for rec.Header.Round < round {
+		if rec, _, err = nextRecord(file, rec.end, rec.Header.Round); err != nil {
+			return err
+		}
+	}
+	damaged, err := ring{file: roots}.damaged(rec)
+	if damaged {
+		report(RootsFile, fmt.Errorf("the subtree roots of round %d: %w", round, disk.ErrCorrupt))
+	}
+	return err
+}
+
 // InspectIndex checks the checksum of each whole page of the index.
 func InspectIndex(files disk.FS, report disk.Report) error {
 	index, err := files.Open(indexFile)

@@ -63,6 +63,24 @@ func (r ring) read(rec record) (*proof.Roots, error) {
 	return roots, nil
 }
 
+// damaged reports whether a record's slot is neither blank, nor another round's, nor right.
+func (r ring) damaged(rec record) (bool, error) {
+	if rec.changes == 0 {
+		return false, nil
+	}
+	var number [8]byte
+	if _, err := r.file.ReadAt(number[:], slotAt(rec.changes)); err != nil {
+		return false, unlessEOF(err)
+	}
+	if changes := binary.BigEndian.Uint64(number[:]); changes != rec.changes {
+		// No history is long enough for a higher number, which one flipped bit would often give.
+		const longest = 1 << 40
+		return changes != 0 && (changes > longest || slotAt(changes) != slotAt(rec.changes)), nil
+	}
+	roots, err := r.read(rec)
+	return roots == nil && err == nil, err
+}
+
 func unlessEOF(err error) error {
 	if errors.Is(err, io.EOF) {
 		return nil
