@@ -74,7 +74,7 @@ func checkFolder(cmd *cobra.Command, dir string) error {
 		return running
 	}
 	bar := newProgress(cmd)
-	r, err := inspect.Folder(cmd.Context(), f, bar.step)
+	r, err := inspect.Everything(cmd.Context(), f, bar.step)
 	bar.clear()
 	if pidfile.Held(f.Path(config.PIDFile)) {
 		return running

@@ -3,7 +3,9 @@ package certifier
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
@@ -47,4 +49,19 @@ func Inspect(files disk.FS, network *proof.Network, nodes *roster.Roster, report
 		report(ballotFile, fmt.Errorf("round %d: %w", state.Latest.Header.Round, err))
 	}
 	return state.Latest.Header
+}
+
+// InspectMissing reports the files that every certifier makes at its first start, if it has run and lacks them.
+func InspectMissing(files disk.FS, report disk.Report) {
+	names, err := files.List(".")
+	if err != nil {
+		report(".", err)
+	}
+	has := func(name string) bool { return slices.Contains(names, name) }
+	hasRun := has(ballotFile) || has(fence.File) || has(kept.Dir)
+	for _, name := range []string{ballotFile, fence.File} {
+		if hasRun && !has(name) {
+			report(name, fmt.Errorf("it is missing: %w", disk.ErrCorrupt))
+		}
+	}
 }

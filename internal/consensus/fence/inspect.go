@@ -9,6 +9,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+// File holds a certifier's claims and marks.
+const File = recordsFile
+
 // Inspect checks the checksums and signatures of a certifier's stored claims and marks.
 func Inspect(files disk.FS, network proof.Hash, nodes *roster.Roster, report disk.Report) {
 	disk.InspectFile(files, suspensionFile, report)

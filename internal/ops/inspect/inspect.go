@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"keelstone.example/keelstone/internal/certifier"
+	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/gateway/access"
@@ -93,8 +94,17 @@ func (r *Result) in(dir ...string) disk.Report {
 	}
 }
 
-// Folder checks everything in f. An error means that it could not finish, as when something is Unreadable.
+// Folder checks what a backup of f needs. An error means that it could not finish, as when something is Unreadable.
 func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
+	return folder(ctx, f, progress, false)
+}
+
+// Everything is Folder, and also checks what the node keeps for the archive, and that a certifier has all its files.
+func Everything(ctx context.Context, f *config.Folder, progress Progress) (*Result, error) {
+	return folder(ctx, f, progress, true)
+}
+
+func folder(ctx context.Context, f *config.Folder, progress Progress, everything bool) (*Result, error) {
 	r := &Result{Latest: f.Network.Genesis}
 	if err := Fits(f); errors.Is(err, config.ErrForeign) { // what it cannot read is met again below
 		return r, err
@@ -104,8 +114,14 @@ func Folder(ctx context.Context, f *config.Folder, progress Progress) (*Result, 
 	switch f.Self().Role {
 	case roster.Certifier:
 		r.Latest = certifier.Inspect(disk.Frozen(f.Path(config.DataDir)), f.Network, f.Roster, r.in(config.DataDir))
+		if everything {
+			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))
+		}
 	case roster.Aggregator:
 		err = (&replica{r, f, progress}).check(ctx)
+	}
+	if everything {
+		kept.Inspect(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))
 	}
 	if disk.CannotTell(err) {
 		r.in()(config.DataDir, err)

@@ -130,3 +130,30 @@ func TestDamagedRootsOfTheLeavesRoundAreNamed(t *testing.T) {
 		wantDamage(t, run(t, r), "data/history/roots", "round 301")
 	}
 }
+
+func TestACertifiersMissingVotesAndDamagedKeptFilesAreNamed(t *testing.T) {
+	f, err := config.Load(filepath.Join(inspecttest.New(t).Dir, "..", "certifier-0"))
+	check(t, err)
+	result := func() *inspect.Result {
+		got, err := inspect.Everything(t.Context(), f, func(string, float64) {})
+		check(t, err)
+		return got
+	}
+	check(t, result().Err()) // it has never run
+	check(t, os.MkdirAll(f.Path("data/kept"), 0o700))
+	const kept = "data/kept/00000000000000000063.rounds.1"
+	record := disk.AppendRecord(nil, []byte("a round"))
+	check(t, os.WriteFile(f.Path(kept), slices.Concat(record, record[:len(record)-1]), 0o600))
+	for _, name := range []string{"ballot", "fence"} {
+		cell, _, err := disk.OpenCell(disk.OS(f.Path(config.DataDir)), name, 100)
+		check(t, err)
+		check(t, cell.Close())
+	}
+	check(t, result().Err())
+	inspecttest.Flip(t, f.Path(kept), len(record)-1)
+	wantDamage(t, result(), kept, "at byte 0")
+	for _, name := range []string{"data/ballot", "data/fence"} {
+		check(t, os.Remove(f.Path(name)))
+		wantDamage(t, result(), name, "missing")
+	}
+}

@@ -58,9 +58,8 @@ func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 		return nil
 	}
 	for _, name := range names {
-		f := &file{name: path.Join(Dir, name)}
-		var of string
-		if _, err := fmt.Sscanf(strings.ReplaceAll(name, ".", " "), "%d %s %d", &f.last, &of, &f.number); err != nil {
+		f, of, ok := parseName(name)
+		if !ok {
 			continue
 		}
 		s := seriesOf(of)
@@ -73,6 +72,13 @@ func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 		s.add(f)
 	}
 	return err
+}
+
+// parseName returns the file that a name in Dir stands for, and the name of its series.
+func parseName(name string) (f *file, of string, ok bool) {
+	f = &file{name: path.Join(Dir, name)}
+	_, err := fmt.Sscanf(strings.ReplaceAll(name, ".", " "), "%d %s %d", &f.last, &of, &f.number)
+	return f, of, err == nil
 }
 
 func (f *file) measure(files disk.FS) error {
