@@ -38,19 +38,20 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 - **"Any other failure, and no block with data" was too quick to mean an outage.** Theme 20 put two bad sectors in a spare segment that had only two written blocks, and the replica could never start. One other failure beside blank space no longer stops the node.
 - **The guard blanked a bad block for any write to a part of it.** The certifiers' new files of kept spends append that way, and would have lost the records before. Only cells, the history and the outline now ask for it. A kept file whose end cannot be read is left, and another begun.
 
-## What cannot be fixed
+## A cost that was not paid
 
-**A zeroed last write cannot be told from a torn one.** Take two runs. In the first, a node writes a record, syncs it, acts on it and loses power, and a sector of the record then turns to zeros. In the second, power fails during that write, and the same sector never arrives. Whatever was written before the sync is the same in both runs, and whatever was written after it without a second sync may be lost in the first. So the two disks can be equal byte for byte, and any rule gives both one verdict. A second sync before acting only moves the question to that write, though there either answer is safe. It would double the syncs of every vote and log batch, and was not built or measured.
+**With one sync for each write, a zeroed last write cannot be told from a torn one.** Take two runs. In the first, a node writes a record, syncs it, acts on it and loses power, and a sector of the record then turns to zeros. In the second, power fails during that write, and the same sector never arrives. Whatever was written before the sync is the same in both runs, and whatever was written after it without a second sync may be lost in the first. So the two disks can be equal byte for byte, and any rule gives both one verdict. That is no impossibility. A second sync before acting would move the question to a write for which either answer is safe, and so close the case. It would double the syncs of every vote and log batch. That cost was not paid, nor measured.
 
-What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch as proof that a gap was synced. A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
+What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch in the same segment as proof that a gap was synced, and the next segment as proof of [one missing entry](bug-zeroed-header-at-segment-end-cuts-the-log.md). A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
 
-Two cases are left. A cell goes back one value if both copies of its last write keep their first sectors and are both damaged further on, beyond their parity. And the log's last batch still ends at wrong bytes. In both the node is on a slightly old disk, for which it asks its peers at every start.
+This page once said that two cases were left, and a tester showed a third: a zeroed header at the end of any segment. These are the ones now known. A cell goes back one value if both copies of its last write keep their first sectors and are both damaged further on, beyond their parity. The log's last batch still ends at wrong bytes. The log also ends at a zeroed header in any segment's last batch, unless it is that batch's last, and at the lost header of a term's first entry. In each the node is on a slightly old disk, for which it asks its peers at every start.
 
 ## Not done
 
 - Mending one round in an unreadable block of the history still writes off the block's other rounds, up to six, before their copies are at hand. They come from the same source moments later, unless it has only some of them. Writing a round's subtree roots can likewise cost its neighbour's.
 - If all four copies of the manifest read as wrong bytes, the leaves' file is reused before a peer has been found.
 - Leaves that a lying peer adds to a sound subtree are checked only after they are merged in. The subtree is then copied whole.
+- A lone replica with an archive never serves again if the header of a term's first entry, at or before its tree's cut, stays unreadable. It waits to learn what the archive has, and asks only once its tree is loaded. This work caused that: the fourth release serves at its second start.
 - Nothing was tried on a real failing drive.
 
 ## Cost
