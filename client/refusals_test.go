@@ -177,3 +177,17 @@ func TestADeadlineCountsFromTheFirstCall(t *testing.T) {
 		w.want(w.spend(spend), client.Expired, 0)
 	})
 }
+
+// Somebody else may have had the spend certified in the meantime.
+func TestAShardsWordThatASpendIsNotLoggedDoesNotLast(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.refuse(wire.NoQuorum)
+		told := make(chan client.Result)
+		go func() { told <- w.spendAfterRestart(w.Spend("voucher", "bob"), "") }()
+		time.Sleep(50 * time.Millisecond)
+		w.Stop(0)
+		w.Stop(1)
+		w.want(<-told, client.Unknown, client.NoQuorum)
+	})
+}

@@ -30,6 +30,8 @@ type request struct {
 	sent bool // some try has got as far as sending
 	// onlyOwn is set once it is known that no other client has had the spend logged.
 	onlyOwn bool
+	// notLoggedUntil is how long the shard's word for that holds, if the latest refusal had it.
+	notLoggedUntil time.Time
 	// suspected is set from CheckRounds until the next try is sent.
 	suspected bool
 	// The first acceptance. deadline is zero until then.
@@ -237,9 +239,16 @@ func busy(text string) *pb.Failure {
 	return &pb.Failure{Refusal: pb.Refusal_REFUSAL_OVERLOADED, RetryAfterMs: 1000, GatewayBusy: true, Message: text}
 }
 
+// notLoggedFor is short, since anyone else who holds the spend can have it logged as soon as the shard takes spends.
+const notLoggedFor = time.Second
+
 func (r *request) refused(f *pb.Failure) machine.Event {
 	r.refusal, r.refusalText = f.Refusal, printable(f.Message)
-	r.onlyOwn = r.onlyOwn || f.NotLogged || Refusal(f.Refusal) == Invalid // judge has checked that it is forged
+	r.onlyOwn = r.onlyOwn || Refusal(f.Refusal) == Invalid // judge has checked that it is forged
+	r.notLoggedUntil = time.Time{}
+	if f.NotLogged {
+		r.notLoggedUntil = time.Now().Add(notLoggedFor)
+	}
 	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
 }
 
@@ -274,7 +283,7 @@ func (r *request) conclude(result *Result) {
 		result.Reason = busyText
 	}
 	switch {
-	case end.Outcome == machine.AsRefused && (r.lookup || r.onlyOwn):
+	case end.Outcome == machine.AsRefused && (r.lookup || r.onlyOwn || time.Now().Before(r.notLoggedUntil)):
 		result.Outcome = Refused
 	case end.Outcome == machine.AsRefused:
 		result.Reason += " (this request logged nothing, but an earlier one for the same spend may have)"

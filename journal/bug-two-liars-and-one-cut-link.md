@@ -12,4 +12,4 @@
 
 **Test.** `TestASequencerThatCertifiesNothingGivesUpTheLead` failed before. The tester's script now sees 36 rounds in 40 s, from none.
 
-**Cost.** A pause that no change of leader can end, with five seats answering, now costs up to one election for each follower, until all rest.
+**Cost.** A pause that no change of leader can end, with five seats answering, now costs up to one election for each follower, until all rest. That broke a promise, and [the rule is now narrower](bug-committee-outage-moves-the-lead.md).

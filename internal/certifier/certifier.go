@@ -156,8 +156,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 // mayVote reports whether the certifier has caught up, and has a seat.
 func (c *Certifier) mayVote() bool { return c.catchUp.done && c.seated }
 
-// Ready reports whether the certifier votes: it may, and is not cut off.
-func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() }
+// Ready reports whether the certifier votes: it may, is not cut off, and has room for the rounds.
+func (c *Certifier) Ready() bool { return c.mayVote() && c.inTouch() && !c.recent.Stuck() }
 
 // Status is what the certifier tells the gateways.
 func (c *Certifier) Status() wire.Status {

@@ -73,6 +73,9 @@ func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 	if !want[wire.Echo](r).Full {
 		t.Error("the shards are not told to refuse spends")
 	}
+	if r.subject().Ready() {
+		t.Error("it is ready, though it casts no vote")
+	}
 
 	r.Node(subject).Disk.SetFull(false)
 	r.Run(time.Second)

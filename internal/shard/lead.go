@@ -104,11 +104,11 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 }
 
 // stalled reports whether the leader gets too few votes or marks. Probes cannot show that: a liar,
-// or a certifier whose disk hangs, answers them. Marks that are only slow are no reason to move,
-// as an election would be slower still.
+// or a certifier whose disk hangs, answers them. It is a reason to move only if a follower
+// reaches a seat that this one does not: a committee that is slow or away is so for all.
 func (r *Replica) stalled(now time.Duration) bool {
 	noVotes := r.term.guest != nil && r.term.guest.Failing() && r.rounds.Paused()
-	return noVotes || !r.log.Witnessed() && r.lead.FollowerReachesBeyond(r.reach.Seats(), now)
+	return (noVotes || !r.log.Witnessed()) && r.lead.FollowerReachesBeyond(r.reach.Seats(), now)
 }
 
 // late reports whether the work is late in a way that another leader's might not be. Anyone may

@@ -74,3 +74,20 @@ func TestACertifierThatHearsNobodyIsNotReady(t *testing.T) {
 		t.Fatal("it stays unready once it is in touch")
 	}
 }
+
+// Every replica reaches the same seats, so no other would get more votes.
+func TestASequencerKeepsTheLeadWhileThreeSeatsGiveNobodyAVote(t *testing.T) {
+	n := newNetwork(t, 1)
+	leader := n.replica(n.leader(0))
+	term := leader.elected
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.CommitVote:
+			p.Drop = p.From.Name >= "certifier-4"
+		}
+	}
+	n.Run(40 * time.Second)
+	if leader.elected != term {
+		t.Fatal("the lead has moved")
+	}
+}

@@ -36,8 +36,8 @@ type child struct {
 	stdin  io.Closer
 	stderr lastWords
 	capped bool
-	// leftAlone says that another process had the folder. That one may have been about to end.
-	leftAlone bool
+	// mayVacateBy is set if another process had the folder, which may have been stopping just then.
+	mayVacateBy time.Time
 	// exited is closed once there is no process. Before that, failed is set if the node
 	// could not start or gave up by itself, and retired if its roster had no place for it.
 	exited  chan struct{}
@@ -58,7 +58,7 @@ func (s *Supervisor) start(dir string) *child {
 	err := s.prepare(c, dir)
 	if err == nil && pidfile.Held(c.folder.Path(config.PIDFile)) {
 		s.Report(c.name + " is already running, and is left alone")
-		c.leftAlone = true
+		c.mayVacateBy = time.Now().Add(stopPatience)
 		close(c.exited)
 		return c
 	}
@@ -153,8 +153,11 @@ func (s *Supervisor) end(c *child) {
 	}
 }
 
-// vacated reports whether the process that had the folder before has gone.
-func (c *child) vacated() bool { return c.leftAlone && !pidfile.Held(c.folder.Path(config.PIDFile)) }
+// vacated reports whether the process that had the folder has gone as one that was already
+// stopping would. One that goes later was stopped on purpose, or died, and stays down.
+func (c *child) vacated() bool {
+	return time.Now().Before(c.mayVacateBy) && !pidfile.Held(c.folder.Path(config.PIDFile))
+}
 
 // reprieved reports whether a retired node has been given its name back, or was
 // retired under an operator's key that has since been replaced.

@@ -359,6 +359,15 @@ for (const carrier of ["single calls", "a stream"]) {
     scenario("a spend that its shard has not logged is refused", [looked], restarted, async (via) => {
       assert.equal((await via.spend(spend)).outcome, "refused");
     });
+    const thenLimited = [looked, refused(pb.Refusal.RATE_LIMITED)];
+    scenario(
+      "only the latest refusal speaks for the shard",
+      thenLimited,
+      { newSpends: false, timeoutMs: 4000 },
+      async (via) => {
+        assert.equal((await via.spend(spend)).outcome, "unknown");
+      },
+    );
     const overtakenProof = [...expiries.slice(1), certified.answer];
     scenario("an absence proof from before the request is no expiry", overtakenProof, {}, async (via, tried) => {
       const result = await at(network.genesis.time + 1, () => via.spend(spend));

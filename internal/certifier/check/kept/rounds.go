@@ -34,6 +34,7 @@ type Rounds struct {
 	lately  []uint64      // the numbers of the last that were kept
 	unsaved []chain.Round // as they came
 	waiting []waiter
+	full    bool // the last write found no room
 }
 
 // waiter waits for the first few of the unsaved rounds.
@@ -91,6 +92,9 @@ func (k *Rounds) WhenSaved(f func()) {
 	}
 }
 
+// Stuck reports whether WhenSaved is waiting for room on the disk.
+func (k *Rounds) Stuck() bool { return k.full && k.env.Roster().Archive != "" }
+
 // save writes the oldest unsaved rounds that share a file.
 func (k *Rounds) save() {
 	if len(k.unsaved) == 0 || !k.series.idle() {
@@ -107,6 +111,7 @@ func (k *Rounds) save() {
 		}
 		return records
 	}, func(synced bool) {
+		k.full = !synced
 		if synced {
 			k.saved(len(batch))
 		} else {

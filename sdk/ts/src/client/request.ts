@@ -20,6 +20,9 @@ import {
   UnavailableError,
 } from "./result.js";
 
+/** This is short, since anyone else who holds a spend can have it logged as soon as the shard takes spends. */
+const NOT_LOGGED_FOR_MS = 1000;
+
 /** Whether a reply's checkpoint is its evidence. */
 export function restsOnRound({ proof, outcome }: Reply): boolean {
   return proof.length > 0 || outcome === pb.Outcome.EXPIRED;
@@ -157,6 +160,8 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
   readonly #beganAt = performance.now();
   /** It is known that no other client has had the spend logged. */
   #onlyOwn = this.rules.newSpends;
+  /** How long the shard's word for that holds, if the latest refusal had it. */
+  #notLoggedUntil = 0;
 
   constructor(
     spend: Spend,
@@ -188,7 +193,10 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
       (refusal === "invalid" && verifySpend(this.rules.network, this.spend)) ||
       (refusal === "too late" && this.spend.lastRound === undefined);
     check(!disproved, `the spend is refused as ${refusal}, which it is not`);
-    if (refusal) this.#onlyOwn ||= refusal === "invalid" || reply.failure?.notLogged === true;
+    if (refusal) {
+      this.#onlyOwn ||= refusal === "invalid";
+      this.#notLoggedUntil = reply.failure?.notLogged ? performance.now() + NOT_LOGGED_FOR_MS : 0;
+    }
     return super.judge(reply, evidence, httpsRoom);
   }
 
@@ -198,7 +206,7 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     if (outcome === "accepted") return this.#accepted();
     const setback = { ...this.#about(), reason: this.reasonFor(ending), retryAfterMs };
     if (outcome === "refused" && refusal) {
-      if (this.#onlyOwn) return { ...setback, outcome, refusal };
+      if (this.#onlyOwn || performance.now() < this.#notLoggedUntil) return { ...setback, outcome, refusal };
       const reason = `${setback.reason} (this request logged nothing, but an earlier one for the same spend may have)`;
       return { ...setback, outcome: "unknown", reason, refusal };
     }
