@@ -146,8 +146,14 @@ func TestRevokingATokenEndsItsWatch(t *testing.T) {
 		for rounds < 10 && stream.Receive() {
 			rounds++
 		}
-		if rounds > 2 || connect.CodeOf(stream.Err()) != connect.CodeUnauthenticated {
+		// Clients give up for good at any other code, though they may have a newer token by now.
+		if rounds > 2 || connect.CodeOf(stream.Err()) != connect.CodeUnavailable {
 			t.Errorf("got %d more rounds, and %v", rounds, stream.Err())
 		}
+		again, err := rpcClient(overHTTP2(n.Dial), shop).WatchRounds(t.Context(), &pb.WatchRoundsRequest{})
+		if err != nil || again.Receive() || connect.CodeOf(again.Err()) != connect.CodeUnauthenticated {
+			t.Fatal("a new watch with that token is not refused: ", err)
+		}
+		defer again.Close()
 	})
 }

@@ -99,7 +99,8 @@ func (s *Service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, str
 			return connect.NewError(connect.CodeUnavailable, guard.ErrCutOff)
 		}
 		if err := guard.CallOf(ctx).CheckStream(); err != nil {
-			return err
+			// The client may have a newer token, or need none. Its next call settles that.
+			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("watch again, as this watch's access has ended: %w", err))
 		}
 		rounds, err := s.rounds(ctx, next, int(min(newest-next+1, wire.MaxRounds)))
 		if err != nil {
