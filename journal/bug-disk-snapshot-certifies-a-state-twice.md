@@ -40,3 +40,5 @@ The same holds for an untrue `resume --last-state`, where the second history has
 - A holder whose volume is not mounted answers from an empty disk. [A copy waits for it](bug-copy-written-over-same-files.md), and a snapshot does not: that would make every wiped or restored committee wait for its operators beside an intact shard 0.
 - A lying replica of shard 0 can lead old certifiers on while the only holder is another, silent replica.
 - A certifier stores a certificate only with its next vote. As the only holder, it may show one round less than it had seen.
+
+**Checked by a new tester (a model).** The argument holds when every holder has gone back, and for an untrue word about a silent node. The claim that nothing is certified twice while any node remembers does not hold: checkers now keep spends and are not asked, a node that joined since is not heard after a rotation, and the answer of a node whose volume is not mounted counts. The last is a trade, not an impossibility. A read-only gateway now holds up a cold start. The two tests of a quorum that resumes were not wrong: they held a promise that this fix withdraws. The unit tests' world now gives the operator's word every 5 s, so its older tests cannot catch a node that is held without need. All these are open.

@@ -15,3 +15,5 @@
 **What remains, and why no fix is possible.** The gate can still die between that unlink and the opening, and then says *used*. Recording and opening are two acts, so a crash just before the opening and one just after leave the same disk and the same network. Whatever a rescan then says, it says in both: *admit* lets one holder in twice, and anything else shuts the other out. Only the turnstile knows. Moving the unlink after the opening would turn this *used* into *doubtful*, but needs a call from the program, and released programs, which make none, would find every rescan doubtful. In a database the gap also holds the DELETE's commit.
 
 **Windows** was not tried. The Go client does not build there. TypeScript now opens a folder for writing there, as Windows syncs nothing else; if that fails, no spend is sent.
+
+**Checked by a new tester (a model).** A crash just before the opening does look like one just after. But the silent *used* is not forced: a call by which a program confirms the opening would end it for programs that make it.
