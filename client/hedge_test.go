@@ -130,7 +130,11 @@ func TestARefusalDoesNotSpeakForATryThatASilentGatewayHolds(t *testing.T) {
 		w.wires[w.home(w.watchSubmits())].frozen.Store(true)
 		w.refuse(wire.Overloaded)
 		r := w.spend(w.Spend("voucher", "bob"))
-		w.want(r, client.Unknown, r.Refusal) // which is set only if the silent gateway has been dropped by then
+		if r.Refusal == 0 {
+			w.want(r, client.Unknown, 0)
+		} else { // the silent gateway has been dropped by then
+			w.want(r, client.Unknown, client.Overloaded)
+		}
 	})
 }
 
