@@ -20,7 +20,6 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 LIMIT_S = 600
-RELEASE = "87f357c"  # the one that scripts upgrade from
 SHOWS, PASSES, NO_RUN = "fails as expected", "PASSES", "COULD NOT RUN"
 
 # These take seconds, and depend on no race.
@@ -53,16 +52,11 @@ def namespace() -> list[str] | None:
     return command
 
 
-def build(work: Path, released: bool) -> dict[str, str]:
+def build(work: Path) -> dict[str, str]:
     """Builds the programs and the TypeScript SDK, and returns the scripts' environment."""
     programs = {"KEELSTONE": work / "keelstone", "KEELSTONE_FAULTS": work / "keelstone-faults"}
     for program, tags in zip(programs.values(), ("", "faults"), strict=True):
         subprocess.run(["go", "build", "-tags", tags, "-o", program, "./cmd/keelstone"], cwd=ROOT, check=True)
-    if released:
-        source, programs["KEELSTONE_RELEASED"] = work / "source", work / "keelstone-released"
-        subprocess.run(["git", "clone", "-q", "--no-checkout", ROOT, source], check=True)
-        subprocess.run(["git", "checkout", "-q", RELEASE], cwd=source, check=True)
-        subprocess.run(["go", "build", "-o", programs["KEELSTONE_RELEASED"], "./cmd/keelstone"], cwd=source, check=True)
     if not (ROOT / "node_modules").exists():
         subprocess.run(["npm", "ci", "--no-audit", "--no-fund"], cwd=ROOT, check=True)
     subprocess.run(["npm", "run", "--silent", "build", "-w", "sdk/ts"], cwd=ROOT, check=True)
@@ -128,8 +122,7 @@ def main() -> None:
     logs, verdicts = Path(tempfile.mkdtemp(prefix="keelstone-known-logs-")), {}
     with tempfile.TemporaryDirectory(prefix="keelstone-known-") as work:
         os.chmod(work, 0o755)
-        released = any("KEELSTONE_RELEASED" in script.read_text() for script in scripts)
-        env = build(Path(work), released) | {"CONTROL": str(int(args.control))}
+        env = build(Path(work)) | {"CONTROL": str(int(args.control))}
         for alone, workers in (False, args.j), (True, 1):
             share = [script for script in scripts if (script.stem in ALONE) == alone]
             with ThreadPoolExecutor(workers) as pool:

@@ -39,7 +39,7 @@ def test(net):
         )
         return s
 
-    [watch(b"{}"), watch(b"{}")] if CONTROL else [watch(b'{"from":"600"}'), watch(b"{}", lost=2)]
+    _held = [watch(b"{}"), watch(b"{}")] if CONTROL else [watch(b'{"from":"600"}'), watch(b"{}", lost=2)]
     time.sleep(2)
 
     def streams():

@@ -567,3 +567,57 @@ def main(test):
         net.close()
     print(verdict, flush=True)
     os._exit(code)
+
+
+class Disk:
+    """An ext4 image for some nodes' data/, which can be snapshotted, rolled back, or left unmounted."""
+
+    def __init__(self, net, name, nodes):
+        self.net, self.image, self.at, self.nodes = net, f"{net.top}/{name}.img", f"{net.top}/{name}", nodes
+        os.mkdir(self.at)
+        must("truncate", "-s", "3G", self.image)
+        must("mkfs.ext4", "-q", "-m0", self.image)
+        self.mount()
+        for n in nodes:
+            net.move_data(n, self.at)
+
+    def mount(self):
+        self.net.mount("-o", "loop,noinit_itable", self.image, self.at)
+
+    def snapshot(self):
+        must("fsfreeze", "-f", self.at)
+        try:
+            must("cp", "--sparse=always", self.image, self.image + ".snapshot")
+        finally:
+            must("fsfreeze", "-u", self.at)
+        say("took a snapshot of the disk")
+
+    def roll_back(self):
+        self.net.unmount(self.at)
+        os.rename(self.image + ".snapshot", self.image)
+        self.mount()
+        say("the disk is rolled back")
+
+
+def certify(net, source):
+    outcome, proof = net.pay(source, 1, "40s")
+    if outcome != "certified":
+        raise CannotRun("a first spend was not certified")
+    return proof
+
+
+def details(net, *names):
+    nodes = net.nodes()
+    for n in names:
+        say(n + ":", nodes.get(n, {}).get("detail") or ("ready" if nodes.get(n, {}).get("ready") else "not ready"))
+
+
+def rival(net, first, verdict, timeout="25s"):
+    """Spends state 2 to another payload."""
+    outcome, second = net.pay(2, 2, timeout)
+    if outcome != "certified":
+        details(net, "certifier-0", "aggregator-0-0")
+        return False, "the rival's outcome is " + str(outcome)
+    if not net.both_verify(first, second):
+        raise CannotRun("the two proofs do not both verify")
+    return True, verdict
