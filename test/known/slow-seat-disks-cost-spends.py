@@ -1,6 +1,6 @@
-"""Three seats whose syncs take 0.8 s now cost accepted spends. No replica has any fault, and the load is 20 spends a second.
+"""Three seats whose syncs take 1.1 s cost accepted spends. No replica has any fault, and the load is 20 spends a second.
 
-By default the certifiers check for themselves, and theirs are the slow disks. CHECKERS=1 slows three checkers' disks instead.
+Three checkers have the slow disks. With CHECKERS=0 the certifiers check for themselves, and theirs are slow.
 Right: every spend is certified or refused. CONTROL=1 slows no disk. SYNC sets the delay.
 """
 
@@ -9,7 +9,7 @@ import re
 
 from harness.core import CONTROL, main, say, tally
 
-CHECKERS = os.environ.get("CHECKERS") == "1"
+CHECKERS = os.environ.get("CHECKERS", "1") == "1"
 
 
 def test(net):
@@ -17,7 +17,7 @@ def test(net):
     net.spends(12)
     net.need(net.current, 90, "a current archive")
     for n in [] if CONTROL else net.names("checker" if CHECKERS else "certifier")[:3]:
-        net.slow(net.procs[n].pid, float(os.environ.get("SYNC", 0.8)))
+        net.slow(net.procs[n].pid, float(os.environ.get("SYNC", "1.1")))
     answers = net.steadily(500, 0.05)
     say(tally(" ".join([a["o"], *re.findall(r"REFUSAL_\w+", str(a))]) for a in answers))
     bad = [a for a in answers if a["o"] not in ("CERTIFIED", "REFUSED")]
