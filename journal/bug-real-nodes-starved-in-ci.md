@@ -1,0 +1,11 @@
+# Tests on real nodes failed now and then in CI
+
+**Found by** CI, run three times on a machine that other work also used.
+
+**How it showed.** `TestArchiveMirrorAndExport`, `TestBadSpendsDoNotFailTheirBatchMates` and `TestRotationTakesBackAShardThatAThiefRestarted` each failed once. A spend ended *unknown* at its deadline, or was refused as *no quorum*.
+
+**Cause.** `go test ./...` starts 32 packages at once, each with up to 32 tests, and the load average passed 500. In the first failure, nodes logged that they had been held up for 1.1 to 1.6 s at a time. With rounds of 200 ms, a spend's ten rounds are two seconds. The other two left no such line, and I infer the same cause from their spends taking seconds. That accepted spends end so on a starved machine is a known issue of the product, and is not fixed here.
+
+**Fix.** CI runs the packages that start real nodes first, with the machine to themselves. No test, limit or seed has changed, and the README's command still runs.
+
+**Cost.** A plain `go test ./...` on a machine with many cores can still fail in this way.
