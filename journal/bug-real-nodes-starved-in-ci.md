@@ -9,3 +9,5 @@
 **Fix.** CI runs the packages that start real nodes first, with the machine to themselves. No test, limit or seed has changed, and the README's command still runs.
 
 **Cost.** A plain `go test ./...` on a machine with many cores can still fail in this way.
+
+**A fourth failure had another cause.** `TestRotationUndoesARosterThatNothingCanFollow` had been changed to wait for a log line and then run `resume`. The later rule for evicting strangers that never served lets the rotation end by itself, sometimes before that line is written. The test is back in its released form, which gives no operator's word, and passed ten runs of ten.

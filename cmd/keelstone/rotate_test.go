@@ -231,18 +231,7 @@ func TestRotationUndoesARosterThatNothingCanFollow(t *testing.T) {
 	u.eventually("every node to be retired", func() bool { return thief.publish(last) == 0 && u.running() == 0 })
 	up.await("gateway-0 was moved")
 
-	// Every node has stopped, and the thief's replicas never answer. They may have run on, for all that the others know.
-	rotate := u.start("operator rotate --dir net")
-	for _, name := range []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"} {
-		u.eventually(name+" to wait for the thief's replicas", func() bool {
-			log, _ := os.ReadFile(u.path("net/" + name + "/log"))
-			return strings.Contains(string(log), "aggregator-1-0 did not answer yet. If")
-		})
-	}
-	u.run(0, "resume --last-state net/aggregator-0-0 net/aggregator-0-1 net/aggregator-0-2")
-	if code := rotate.wait(); code != 0 {
-		t.Fatalf("the rotation ended with %d", code)
-	}
+	u.run(0, "operator rotate --dir net")
 	u.wantReclaimed("net")
 	u.want(u.spend(3, 1, 2, ""), "round", bound["round"])
 	u.spend(0, 2, 1, "")
