@@ -235,7 +235,8 @@ func TestAShardComesBackPastTheDamageThatACheckNames(t *testing.T) {
 	n.ask(exitDone, check...).is("intact", true, "recoverable", true, "leaves", 5003)
 	n.unarchived(func() { n.spend(exitDone, "last", "bob") }, 0)
 
-	damaged := []string{n.objects("bases")[7], n.objects("leaves")[1], n.objects("rounds")[1]}
+	bases := n.objects("bases") // a subtree may have several, and a recovery reads only the newest
+	damaged := []string{bases[len(bases)-1], n.objects("leaves")[1], n.objects("rounds")[1]}
 	for _, name := range damaged {
 		n.must(os.Truncate(filepath.Join(n.place, name), 90))
 	}
