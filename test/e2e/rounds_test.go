@@ -84,8 +84,16 @@ func TestTwoCertifiersDownChangeNothingAndThreePauseRounds(t *testing.T) {
 	if !strings.HasPrefix(refused.text("reason"), "no quorum") {
 		t.Errorf("the reason is %q", refused.text("reason"))
 	}
-	n.parse(exitDone, n.Run("bench", "--json", "--network", n.File(), "--rate", "10", "--duration", "1s", "--timeout", "4s")).
-		is("certified", 0, "unknown", 0, "wrong", 0, "p50_ms", nil, "p99_ms", nil, "max_ms", nil)
+	bench := func(flags ...string) answer {
+		return n.parse(exitDone, n.Run(append([]string{"bench", "--json", "--network", n.File(), "--rate", "10", "--duration", "1s", "--timeout", "4s"}, flags...)...)).
+			is("certified", 0, "wrong", 0, "p50_ms", nil, "p99_ms", nil, "max_ms", nil)
+	}
+	bench("--seed", "3997728506").is("offered", 14, "unknown", 0) // four rivals, and no retry
+	// A spend is unknown if the client is still sending it a second time.
+	drawn := bench()
+	if retries, _ := drawn.keys["retries"].(map[string]any); drawn.number("unknown") > (answer{t, retries}).number("offered") {
+		t.Errorf("spends that were sent once are unknown: %v", drawn.keys)
+	}
 	n.spend(exitDone, "first", "bob").is("round", spent.number("round"))
 	n.Await("status to show the three", func() bool {
 		down := 0

@@ -12,7 +12,7 @@ import (
 // may have been logged. A gateway's refusal speaks only for one request, so without
 // this a spend could be Accepted, and then Refused when it is sent again.
 //
-// Its size is bounded, apart from one entry for each state with a request under way.
+// Its size is bounded, apart from entries for each request under way.
 // Past the bound it errs towards Unknown. It is safe for concurrent use.
 type Sent [sentParts]sentPart
 
@@ -26,10 +26,11 @@ const (
 )
 
 type sentPart struct {
-	mu       sync.Mutex
-	underWay map[uint64]int32 // counts the requests for each state, by shortID
+	mu sync.Mutex
+	// underWay counts the requests for each state, by shortID, and for each spend, by fingerprint.
+	underWay map[uint64]int32
 	// unsettled has the states that were left Accepted or Unknown.
-	unsettled map[proof.Hash]promise
+	unsettled map[proof.Hash]unsettledState
 	// spilled has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared.
 	spilled *[spilledBits / 8]byte
 	// certified is a ring of fingerprints, whose oldest is at next.
@@ -43,6 +44,12 @@ type promise struct {
 	since    Time
 }
 
+type unsettledState struct {
+	promise
+	spend   uint64 // the fingerprint of the first spend that was left so
+	several bool   // a rival of it was too
+}
+
 func (s *Sent) lock(id proof.Hash) *sentPart {
 	part := &s[id[len(id)-1]%sentParts]
 	part.mu.Lock()
@@ -54,8 +61,8 @@ func (s *Sent) lock(id proof.Hash) *sentPart {
 func (s *Sent) begin(now Time, ask *Ask) (earlier promise, unsettled bool) {
 	part := s.lock(ask.ID)
 	defer part.mu.Unlock()
-	earlier, unsettled = part.unsettled[ask.ID]
-	if !unsettled || ask.Lookup {
+	state, unsettled := part.unsettled[ask.ID]
+	if earlier = state.promise; !unsettled || ask.Lookup {
 		earlier = promise{since: now}
 	}
 	unsettled = unsettled || part.underWay[shortID(ask.ID)] > 0
@@ -63,9 +70,9 @@ func (s *Sent) begin(now Time, ask *Ask) (earlier promise, unsettled bool) {
 		return earlier, unsettled
 	}
 	if part.underWay == nil {
-		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]promise{}
+		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]unsettledState{}
 	}
-	part.underWay[shortID(ask.ID)]++
+	part.count(ask, 1)
 	if ask.LastRound != 0 {
 		earlier.deadline = min(earlier.deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
 	}
@@ -94,29 +101,38 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 		}
 		return false
 	}
-	if part.underWay[shortID(ask.ID)] > 1 {
-		part.underWay[shortID(ask.ID)]--
-	} else {
-		delete(part.underWay, shortID(ask.ID))
-	}
+	part.count(ask, -1)
 	switch {
 	case left.boundTo != nil:
 		part.settle(ask.ID, *left.boundTo)
 	case left.maybeLogged:
-		part.keepUnsettled(ask.ID, left.promise)
+		part.keepUnsettled(ask, left.promise)
 	}
 	return left.refused && part.mayBeLogged(ask)
 }
 
-func (p *sentPart) mayBeLogged(ask *Ask) bool {
-	_, unsettled := p.unsettled[ask.ID]
-	index, bit := spilledBit(ask.ID)
-	spilled := p.spilled != nil && p.spilled[index]&bit != 0
-	return unsettled || spilled || p.underWay[shortID(ask.ID)] > 0 || slices.Contains(p.certified, fingerprint(ask.ID, ask.Payload))
+func (p *sentPart) count(ask *Ask, change int32) {
+	for _, key := range [...]uint64{shortID(ask.ID), fingerprint(ask.ID, ask.Payload)} {
+		if n := p.underWay[key] + change; n > 0 {
+			p.underWay[key] = n
+		} else {
+			delete(p.underWay, key)
+		}
+	}
 }
 
-func (p *sentPart) keepUnsettled(id proof.Hash, latest promise) {
-	earlier, known := p.unsettled[id]
+func (p *sentPart) mayBeLogged(ask *Ask) bool {
+	spend := fingerprint(ask.ID, ask.Payload)
+	state, unsettled := p.unsettled[ask.ID]
+	unsettled = unsettled && (state.several || state.spend == spend)
+	index, bit := spilledBit(ask.ID)
+	spilled := p.spilled != nil && p.spilled[index]&bit != 0
+	return unsettled || spilled || p.underWay[spend] > 0 || slices.Contains(p.certified, spend)
+}
+
+func (p *sentPart) keepUnsettled(ask *Ask, latest promise) {
+	spend := fingerprint(ask.ID, ask.Payload)
+	state, known := p.unsettled[ask.ID]
 	if !known && len(p.unsettled) == keptInPart {
 		if p.spilled == nil {
 			p.spilled = new([spilledBits / 8]byte)
@@ -127,10 +143,12 @@ func (p *sentPart) keepUnsettled(id proof.Hash, latest promise) {
 		}
 		clear(p.unsettled)
 	}
-	if known {
-		latest = promise{max(earlier.deadline, latest.deadline), min(earlier.since, latest.since)}
+	if !known {
+		state = unsettledState{promise: latest, spend: spend}
 	}
-	p.unsettled[id] = latest
+	state.promise = promise{max(state.deadline, latest.deadline), min(state.since, latest.since)}
+	state.several = state.several || state.spend != spend
+	p.unsettled[ask.ID] = state
 }
 
 // settle notes the payload that a state is bound to. After a Conflict, that may be an earlier request's.

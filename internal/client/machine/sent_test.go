@@ -66,3 +66,31 @@ func TestAnotherRequestsResultDoesNotLetAnAcceptedSpendBeRefused(t *testing.T) {
 		}
 	}
 }
+
+// While rounds are paused, a new spend is refused, whatever this client has sent of its rivals.
+func TestARivalDoesNotMakeARefusedSpendUnknown(t *testing.T) {
+	spend, rival := &Ask{ID: proof.Hash{1}, Payload: proof.Hash{2}}, &Ask{ID: proof.Hash{1}, Payload: proof.Hash{3}}
+	for name, c := range map[string]struct {
+		underWay, unsettled []*Ask
+		refused             bool
+	}{
+		"a rival is under way":     {underWay: []*Ask{rival}, refused: true},
+		"a rival was left unknown": {unsettled: []*Ask{rival, rival}, refused: true},
+		"it is under way too":      {underWay: []*Ask{rival, spend}},
+		"it was left unknown":      {unsettled: []*Ask{spend, rival}},
+		"it was left unknown last": {unsettled: []*Ask{rival, spend, rival}},
+	} {
+		var sent Sent
+		for _, ask := range c.unsettled {
+			sent.begin(0, ask)
+			sent.end(ask, legacy{maybeLogged: true})
+		}
+		for _, ask := range c.underWay {
+			sent.begin(0, ask)
+		}
+		sent.begin(0, spend)
+		if refused := !sent.end(spend, legacy{refused: true}); refused != c.refused {
+			t.Errorf("%s: refused is %v", name, refused)
+		}
+	}
+}

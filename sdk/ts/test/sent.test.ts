@@ -46,3 +46,18 @@ test("a made-up deadline does not outlast a spend's last round", () => {
   const sent = accepted(2 ** 50);
   assert.deepEqual([sent.begin(about(0), 0)?.deadline, sent.begin(about(0, 30), 0)?.deadline], [2 ** 50, 30]);
 });
+
+test("a rival does not make a refused spend unknown", () => {
+  const [spend, rival] = [about(0), { id: about(0).id, spend: { payload: hashOf("rival"), lastRound: undefined } }];
+  const sentBefore = (underWay: (typeof spend)[], unsettled: (typeof spend)[]) => {
+    const sent = new SentSpends();
+    for (const ask of [...unsettled, ...underWay]) sent.begin(ask, 0);
+    for (const ask of unsettled) sent.end(ask, { maybeLogged: true }, { deadline: 0, since: 0 });
+    return run(sent, 0, { refused: true });
+  };
+  assert.deepEqual([sentBefore([rival], []), sentBefore([], [rival, rival])], [false, false]);
+  assert.deepEqual(
+    [sentBefore([rival, spend], []), sentBefore([], [spend, rival]), sentBefore([], [rival, spend, rival])],
+    [true, true, true],
+  );
+});

@@ -25,14 +25,13 @@ interface Promised {
  * What a client knows across requests: which states have a spend that may have been logged. A gateway's refusal speaks
  * only for one request, so without this a spend could be "accepted", and then "refused" when it is sent again.
  *
- * Its size is bounded, apart from one entry for each state with a request under way. Past the bound it errs towards
- * "unknown".
+ * Its size is bounded, apart from entries for each request under way. Past the bound it errs towards "unknown".
  */
 export class SentSpends {
-  /** Counts the requests for each state. */
-  readonly #underWay = new Map<Hash, number>();
-  /** The states that were left "accepted" or "unknown". */
-  readonly #unsettled = new Map<Hash, Promised>();
+  /** Counts the requests for each state, by its ID, and for each spend, by its state ID and payload. */
+  readonly #underWay = new Map<string, number>();
+  /** The states that were left "accepted" or "unknown", each with its payload unless there were several. */
+  readonly #unsettled = new Map<Hash, Promised & { readonly only: Hash | undefined }>();
   /** Has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared. */
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
@@ -41,24 +40,26 @@ export class SentSpends {
   /** Notes a new request. If a spend of the state is under way or unsettled, returns what that was promised. */
   begin({ id, spend }: About, now: number): Promised | undefined {
     const earlier = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? { deadline: 0, since: now } : undefined);
-    if (spend) this.#count(id, 1);
+    if (spend) this.#count(id, spend.payload, 1);
     // One after the last round is a lie, or was promised to another signature.
-    return earlier && { ...earlier, deadline: Math.min(earlier.deadline, spend?.lastRound ?? Infinity) };
+    return earlier && { since: earlier.since, deadline: Math.min(earlier.deadline, spend?.lastRound ?? Infinity) };
   }
 
   /** Notes that a request has ended. For one that was refused, it reports whether another may have been logged. */
   end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, promised: Promised): boolean {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
-    this.#count(id, -1);
-    if (maybeLogged) this.#keepUnsettled(id, promised);
+    this.#count(id, spend.payload, -1);
+    if (maybeLogged) this.#keepUnsettled(id, spend.payload, promised);
     return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
-  #count(id: Hash, change: number): void {
-    const count = (this.#underWay.get(id) ?? 0) + change;
-    if (count > 0) this.#underWay.set(id, count);
-    else this.#underWay.delete(id);
+  #count(id: Hash, payload: Hash, change: number): void {
+    for (const key of [id, id + payload]) {
+      const count = (this.#underWay.get(key) ?? 0) + change;
+      if (count > 0) this.#underWay.set(key, count);
+      else this.#underWay.delete(key);
+    }
   }
 
   /** Notes the payload that a state is bound to. After a "conflict", that may be an earlier request's. */
@@ -69,7 +70,7 @@ export class SentSpends {
     if (this.#certified.size > KEPT) this.#certified.delete(oldest);
   }
 
-  #keepUnsettled(id: Hash, latest: Promised): void {
+  #keepUnsettled(id: Hash, payload: Hash, latest: Promised): void {
     if (this.#unsettled.size === KEPT && !this.#unsettled.has(id)) {
       this.#spilled ??= new Uint8Array(SPILLED_BITS / 8);
       for (const old of this.#unsettled.keys()) {
@@ -78,14 +79,20 @@ export class SentSpends {
       }
       this.#unsettled.clear();
     }
-    const { deadline, since } = this.#unsettled.get(id) ?? latest;
-    this.#unsettled.set(id, { deadline: Math.max(deadline, latest.deadline), since: Math.min(since, latest.since) });
+    const { deadline, since, only } = this.#unsettled.get(id) ?? { ...latest, only: payload };
+    this.#unsettled.set(id, {
+      deadline: Math.max(deadline, latest.deadline),
+      since: Math.min(since, latest.since),
+      only: only === payload ? only : undefined,
+    });
   }
 
   #mayBeLogged(id: Hash, payload: Hash): boolean {
     const [index, bit] = spilledBit(id);
     const spilled = ((this.#spilled?.[index] ?? 0) & bit) !== 0;
-    return spilled || this.#unsettled.has(id) || this.#underWay.has(id) || this.#certified.has(id + payload);
+    const state = this.#unsettled.get(id);
+    const unsettled = state !== undefined && (state.only ?? payload) === payload;
+    return spilled || unsettled || this.#underWay.has(id + payload) || this.#certified.has(id + payload);
   }
 }
 
