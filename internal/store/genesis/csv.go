@@ -140,7 +140,7 @@ type table struct {
 }
 
 func (t *table) read(line uint64, cells []string) error {
-	t.openEnded = len(cells) > 1 || slices.ContainsFunc(cells, isFilled)
+	t.openEnded = true
 	// Two stray quotes make valid CSV, with all the rows between in one cell.
 	for _, cell := range cells {
 		if strings.Contains(cell, "\n") && hashLike.MatchString(cell) {
@@ -164,7 +164,9 @@ func (t *table) read(line uint64, cells []string) error {
 	if err := t.rows.parse(line, &t.columns, cells); err != nil {
 		return err
 	}
-	t.openEnded = !slices.Contains(t.shifts.read, len(cells)-1)
+	last := len(cells) - 1
+	// A P-256 key that is cut two digits short may read as an Ed25519 key.
+	t.openEnded = !slices.Contains(t.shifts.read, last) || slices.Contains(t.columns[ownerField], last)
 	return t.shifts.check(line, cells)
 }
 
@@ -179,8 +181,8 @@ func (t *table) readHeader(line uint64, cells []string) error {
 }
 
 var (
-	// valueLike is a ticket's number, or a spreadsheet's error in any language, such as #N/A.
-	valueLike = regexp.MustCompile(`^#([0-9]+|\p{Lu}[^\p{Ll}\s]*)$`)
+	// commentLike has a space after its #, or is a ruled line. A ticket's number or a spreadsheet's error has neither.
+	commentLike = regexp.MustCompile(`^#+\s|^[-#=*_~]+$`)
 	// proseLike is what a comment must start with if a spreadsheet has padded it to the width of a row.
 	proseLike = regexp.MustCompile(`^#$|^#+\s+[^0-9\s]`)
 )
@@ -194,9 +196,9 @@ func (t *table) readComment(line uint64, cells []string) error {
 	case slices.Equal(cells, t.header):
 	case c.has(payloadField):
 		return lineError(line, "the row may be a comment or a new header; remove the row, or its #")
-	case valueLike.MatchString(first), len(cells) >= len(t.header) && !padded:
+	case !commentLike.MatchString(first), len(cells) >= len(t.header) && !padded:
 		return lineError(line, "the row starts with %.40q and has no hashes, so it may be a state that a spreadsheet has lost; "+
-			"complete it, or remove it if it is a comment", first)
+			"complete it, or if it is a comment, remove it or put a space after the #", first)
 	}
 	return nil
 }

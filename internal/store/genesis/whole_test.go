@@ -23,12 +23,13 @@ func refusal(t *testing.T, list string) (line uint64, problem string) {
 
 func TestOnlyACommentIsPassedOver(t *testing.T) {
 	const list = "ticket,owner,source,payload\n#1,<o>,<s>,<p>\n"
-	for _, row := range []string{"#N/A,#N/A,#N/A,#N/A", "#REF!,,,", "#N/A", "#WERT!,#WERT!", "########,########,########,########", "#1003,,,", "#1003", "# 1003,,,", "#a17,,,", "# x,AAEC,AwQF,BgcI", "#a17,AAEC,AwQF,BgcI,"} {
+	for _, row := range []string{"#N/A,#N/A,#N/A,#N/A", "#REF!,,,", "#N/A", "#WERT!,#WERT!", "########,########,########,########", "#1003,,,", "#1003", "# 1003,,,", "#a17,,,", "# x,AAEC,AwQF,BgcI", "#a17,AAEC,AwQF,BgcI,",
+		"#¡REF!", "#Error", "#値!", "#N/A N/A", "#n/a", "#march"} {
 		if line, _ := refusal(t, list+row+"\n"); line != 3 {
 			t.Errorf("%q was refused at line %d", row, line)
 		}
 	}
-	for _, comment := range []string{"#", "# March", "#march", "# 2026, week 2", "# March,,,", "#,,,", "########", "#-----"} {
+	for _, comment := range []string{"#", "# March", "## March", "# 2026, week 2", "# March,,,", "#,,,", "########", "#-----"} {
 		if _, problem := refusal(t, list+comment+"\n"); problem != "" {
 			t.Errorf("%q: %s", comment, problem)
 		}
@@ -41,6 +42,19 @@ func TestAListThatIsCutInARowIsRefused(t *testing.T) {
 	for cut := 1; cut <= len(last); cut++ {
 		if line, _ := refusal(t, first+last[:cut]); line != 3 {
 			t.Errorf("a cut after %q was refused at line %d", last[:cut], line)
+		}
+	}
+}
+
+func TestAListThatIsCutWhereItStillReadsIsRefused(t *testing.T) {
+	for _, list := range []string{
+		"owner,source,payload\n'<o>,'<s>,'<p>\n'",
+		"owner,source,payload\n=<o>,=<s>,=<p>\n=",
+		"owner,source,payload\n <o>, <s>, <p>\n ",
+		"source,payload,owner\n<s>,<p>,<o>\n<t>,<q>,<o>", // it may be the start of a longer P-256 key
+	} {
+		if line, problem := refusal(t, list); line != 3 || !strings.Contains(problem, "cut short") {
+			t.Errorf("%q was refused at line %d: %s", list, line, problem)
 		}
 	}
 }
@@ -69,6 +83,9 @@ func TestAShiftedRowIsRefusedWhereverItStands(t *testing.T) {
 		{header, "<o>,500,<a>,<s>,<p>,\n", "<o>,2,,<a>,<t>,<q>\n"},
 		{header, "<o>,500,<a>,<s>,<p>,<b>\n", "<o>,2,500,<a>,<t>,<q>\n"},
 		{"owner,amount,source,payload,issuer,note\n", "<o>,500,<s>,<p>,<a>,paid\n", "<o>,<t>,<q>,<a>,paid,twice\n"},
+		{"owner,parents,source,payload,memo\n", "<o>,<a>,<s>,<p>,\n", "<o>,<a>,<b>,<t>,<q>\n"},
+		{"owner,source,payload,note\n", "<o>,<s>,<p>,paid\n", "<o>,<a>,<t>,<q>\n"},
+		{"note,owner,source,payload\n", ",<o>,<s>,<p>\n", "<a>,<o>,<t>,<q>\n"},
 	} {
 		for _, rows := range []string{c.sound + c.shifted, c.shifted + c.sound, c.sound + c.header + c.shifted} {
 			if _, problem := refusal(t, c.header+rows); !strings.Contains(problem, "sideways") {
@@ -76,7 +93,10 @@ func TestAShiftedRowIsRefusedWhereverItStands(t *testing.T) {
 			}
 		}
 	}
-	if _, problem := refusal(t, header+"<o>,500,<a>,<s>,<p>,<b>\n<o>,\"2,500\",<a>,<t>,<q>,\n"); problem != "" {
+	if _, problem := refusal(t, header+"<o>,500,<a>,<s>,<p>,<b>\n<o>,\"2,500\",<a>,<t>,<q>,<b>\n"); problem != "" {
+		t.Errorf("extra hashes in every row: %s", problem)
+	}
+	if _, problem := refusal(t, "owner,source,payload,Parent hash\n<o>,<s>,<p>,\n<o>,<t>,<q>,<a>\n"); problem != "" {
 		t.Errorf("a hash that only some rows have: %s", problem)
 	}
 }
