@@ -109,3 +109,10 @@ func TestAReplicaThatLostItsDiskGivesNoBackup(t *testing.T) {
 	up.interrupt()
 	u.refused("no backup was made", backup)
 }
+
+func TestAReplicaThatWasDeployedAfreshGivesNoBackup(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "init --dir net --replicas 1")
+	u.refused("holds no round", "backup net/aggregator-0-0 --out empty.backup")
+	u.run(0, "backup net/aggregator-0-0 --with-keys --out keys.backup")
+}

@@ -1,17 +1,18 @@
 package main
 
 import (
-	"bytes"
 	"encoding/asn1"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/spf13/cobra"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -30,8 +31,19 @@ func (o proofOut) check() error {
 	if info, err := os.Stat(filepath.Dir(string(o))); err != nil || !info.IsDir() {
 		return fmt.Errorf("cannot write %s: its folder does not exist", o)
 	}
-	if info, err := os.Stat(string(o)); err != nil || !info.Mode().IsRegular() {
+	info, err := os.Stat(string(o))
+	if err != nil {
+		return mayCreate(string(o))
+	}
+	if !info.Mode().IsRegular() {
 		return nil
+	}
+	target, err := filepath.EvalSymlinks(string(o))
+	if err == nil {
+		err = mayCreate(target)
+	}
+	if err != nil {
+		return err
 	}
 	file, err := os.OpenFile(string(o), os.O_RDWR, 0) // replacing it would pass over its permissions
 	if err != nil {
@@ -51,12 +63,24 @@ func (o proofOut) check() error {
 	return nil
 }
 
+// mayCreate tries whether path's folder takes a new file.
+func mayCreate(path string) error {
+	probe, err := os.CreateTemp(filepath.Dir(path), ".*"+disk.TempSuffix)
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	return errors.Join(probe.Close(), os.Remove(probe.Name()))
+}
+
+// keyText finds an armored key, a JSON Web Key's secret, or a key as bare hex.
+var keyText = regexp.MustCompile(`PRIVATE KEY|"d"\s*:|^\s*(0x)?([0-9a-fA-F]{64}){1,2}\s*$`)
+
 // holdsKey goes by the file's form, since a key that this program cannot use is still someone's key.
-// Every such text says so, and DER and PKCS #12 are one ASN.1 sequence.
+// DER and PKCS #12 are one ASN.1 sequence.
 func holdsKey(file []byte) bool {
 	var der asn1.RawValue
 	rest, err := asn1.Unmarshal(file, &der)
-	return bytes.Contains(file, []byte("PRIVATE KEY")) || err == nil && len(rest) == 0 && der.Tag == asn1.TagSequence
+	return keyText.Match(file) || err == nil && len(rest) == 0 && der.Tag == asn1.TagSequence
 }
 
 func (o proofOut) write(file *proof.File) error { return o.writeBytes(file.Encode()) }

@@ -20,6 +20,7 @@ func TestOutSparesAKeyInAnyForm(t *testing.T) {
 	for name, contents := range map[string]string{
 		"rsa": armored("RSA PRIVATE KEY"), "ecparam": armored("EC PARAMETERS") + armored("EC PRIVATE KEY"),
 		"passphrase": armored("ENCRYPTED PRIVATE KEY"), "ssh": armored("OPENSSH PRIVATE KEY"), "der": string(der),
+		"hex": strings.Repeat("3f", 32) + "\r\n", "jwk": `{"kty": "OKP", "crv": "Ed25519", "d": "AA", "x": "AA"}`,
 	} {
 		u.check(os.WriteFile(u.path(name), []byte(contents), 0o600))
 		if err := proofOut(u.path(name)).check(); err == nil || !strings.Contains(err.Error(), "holds a private key") {
@@ -48,4 +49,13 @@ func TestOutNeverWritesIntoTheOldProof(t *testing.T) {
 		t.Fatalf("the old file has %q, and the name %q with mode %v", kept, now, info.Mode())
 	}
 	u.check(proofOut(os.DevNull).writeBytes([]byte("a device is written to, not replaced")))
+}
+
+func TestOutRefusesAFolderThatItCannotWriteBeforeAnythingIsSent(t *testing.T) {
+	if _, err := os.Stat("/proc/self"); err != nil {
+		t.Skip("it needs a folder that not even root can write")
+	}
+	if err := proofOut("/proc/self/proof").check(); err == nil || !strings.Contains(err.Error(), "cannot write") {
+		t.Errorf("got %v", err)
+	}
 }

@@ -32,9 +32,7 @@ QUICK = {
     "mirror-ignores-a-new-tokens-file",
     "one-liar-stops-an-audit",
     "openssl-keys-are-refused-for-the-wrong-reason",
-    "revoked-token-works-after-sudo-revoke",
     "sdks-read-proxy-settings-differently",
-    "stopped-node-on-full-or-read-only-disk-cannot-be-backed-up",
     "stored-proof-fails-after-one-replacement",
 }
 # These need the whole machine, so they are played last, one at a time.

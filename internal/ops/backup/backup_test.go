@@ -152,7 +152,9 @@ func TestARefusedRestoreChangesNothing(t *testing.T) {
 	refuse(live, "certifier-0", true, "is the folder of certifier-0")
 	refuse(live, ".", true, "is not a node's folder")
 	refuse(take(t, r.Folder, false), "aggregator-0-1", true, "is the folder of aggregator-0-1")
-	refuse(take(t, inspecttest.New(t).Folder, false), r.Name, true, "the backup is of network")
+	foreign := inspecttest.New(t)
+	foreign.Store(foreign.Source.Scan)
+	refuse(take(t, foreign.Folder, false), r.Name, true, "the backup is of network")
 	for _, dir := range []string{r.Name, "new"} {
 		refuse(live[:len(live)-1], dir, true, "cut short")
 		flipped := slices.Clone(live)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -78,8 +79,8 @@ func Take(ctx context.Context, f *config.Folder, out io.Writer, o Options) (Take
 // begin writes the manifest, and the files outside data/. Imported leaves are
 // left out for a running replica, whose tree has them.
 func (t *taker) begin() error {
-	if t.folder.Self().Role.KeepsRounds() && t.Round == 0 && vouch.HasRun(t.folder) {
-		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
+	if err := t.checkNotBehind(); err != nil {
+		return err
 	}
 	out := paced{t.ctx, t.out, nil}
 	if t.Running && t.Rate > 0 {
@@ -97,6 +98,22 @@ func (t *taker) begin() error {
 		if err := t.copyFile(name, -1); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// checkNotBehind refuses data that is worse than an earlier backup, whose place it would take.
+func (t *taker) checkNotBehind() error {
+	role, stamp := t.folder.Self().Role, t.folder.Path(config.StampFile)
+	switch last := stampedRound(stamp); {
+	case !role.KeepsRounds():
+	case t.Round == 0 && vouch.HasRun(t.folder):
+		return fmt.Errorf("%s has run, but its data/ holds no round, as when a disk is lost or not mounted, %w", t.Node, errNoGoodCopy)
+	case t.Round == 0 && role == roster.Aggregator && !t.Manifest.Keys:
+		return fmt.Errorf("%s holds no round, as when its folder is deployed afresh, %w (--with-keys saves a new replica's keys)", t.Node, errNoGoodCopy)
+	case t.Round < last:
+		return fmt.Errorf("%s has gone back: it is at round %d, and its last backup was of round %d, %w (if the whole network has gone back, remove %s)",
+			t.Node, t.Round, last, errNoGoodCopy, stamp)
 	}
 	return nil
 }
@@ -132,10 +149,14 @@ func (t *taker) copyFile(name string, size int64) error {
 // stopped holds the folder's lock, so that the node cannot start meanwhile.
 func (t *taker) stopped() (err error) {
 	lock, err := pidfile.Acquire(t.folder.Path(config.PIDFile))
-	if err != nil {
+	switch {
+	case err == nil:
+		defer func() { err = errors.Join(err, lock.Release()) }()
+	case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EDQUOT), errors.Is(err, syscall.EROFS):
+		// The lock on data/ needs no write, and keeps the node out too.
+	default:
 		return fmt.Errorf("lock %s: %w", t.folder.Dir, err)
 	}
-	defer func() { err = errors.Join(err, lock.Release()) }()
 	unlock, err := lockData(t.folder.Path(config.DataDir))
 	if err != nil {
 		return err
@@ -181,7 +202,16 @@ func (p paced) Write(b []byte) (int, error) {
 	return p.out.Write(b)
 }
 
+const stampFormat = "%s round %d\n"
+
 // Stamp records in the folder that a backup of it is safely stored.
 func Stamp(f *config.Folder, t Taken) error {
-	return config.WriteFile(f.Path(config.StampFile), fmt.Appendf(nil, "%s round %d\n", t.Taken.Format(time.RFC3339), t.Round), 0o644)
+	return config.WriteFile(f.Path(config.StampFile), fmt.Appendf(nil, stampFormat, t.Taken.Format(time.RFC3339), t.Round), 0o644)
+}
+
+// stampedRound is that of the folder's last backup. Without a stamp to show one, no round counts as behind.
+func stampedRound(path string) (round uint64) {
+	stamp, _ := os.ReadFile(path)
+	_, _ = fmt.Sscanf(string(stamp), stampFormat, new(string), &round)
+	return round
 }

@@ -5,8 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-
-	"golang.org/x/sys/unix"
+	"syscall"
 )
 
 // OS returns the real file system under the directory root.
@@ -56,14 +55,6 @@ func (o osFS) List(dir string) ([]string, error) {
 	return names, nil
 }
 
-func (o osFS) Free() (int64, error) {
-	var st unix.Statfs_t
-	if err := unix.Statfs(o.in("."), &st); err != nil {
-		return 0, &fs.PathError{Op: "statfs", Path: string(o), Err: err}
-	}
-	return freeBytes(&st), nil
-}
-
 func mkdirDurable(dir string) error {
 	if st, err := os.Stat(dir); err == nil && st.IsDir() {
 		return nil
@@ -78,14 +69,6 @@ func mkdirDurable(dir string) error {
 		return err
 	}
 	return syncDir(parent)
-}
-
-func syncDir(dir string) error {
-	d, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(d.Sync(), d.Close())
 }
 
 type osFile struct{ *os.File }
@@ -131,7 +114,7 @@ func control(f *os.File, op string, call func(fd int) error) error {
 	}
 	var callErr error
 	if err := conn.Control(func(fd uintptr) {
-		for callErr = unix.EINTR; errors.Is(callErr, unix.EINTR); {
+		for callErr = syscall.EINTR; errors.Is(callErr, syscall.EINTR); {
 			callErr = call(int(fd))
 		}
 	}); err != nil {

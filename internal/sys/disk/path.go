@@ -36,13 +36,14 @@ func EditPath(path string, mode fs.FileMode, write func(io.Writer) error) error 
 
 func writePath(path, tempSuffix string, mode fs.FileMode, rename func(from, to string) error, write func(io.Writer) error) error {
 	dir, name := filepath.Split(path)
-	folder := plainFolder{osFS: osFS(dir), mode: mode, rename: rename}
+	folder := plainFolder{osFS: osFS(dir), target: path, mode: mode, rename: rename}
 	return writeWhole(folder, name, name+tempSuffix, func(f File) error { return write(io.NewOffsetWriter(f, 0)) })
 }
 
 // plainFolder is shared with other processes, so it never takes over a file that exists.
 type plainFolder struct {
 	osFS
+	target string
 	mode   fs.FileMode
 	rename func(from, to string) error
 }
@@ -52,6 +53,7 @@ func (p plainFolder) Create(name string) (File, error) {
 	if err != nil {
 		return nil, err
 	}
+	keepOwner(f, p.target)
 	return osFile{f}, nil
 }
 
