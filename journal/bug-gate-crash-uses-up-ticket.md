@@ -17,3 +17,5 @@
 **Windows** was not tried. The Go client does not build there. TypeScript now opens a folder for writing there, as Windows syncs nothing else; if that fails, no spend is sent.
 
 **Checked by a new tester (a model).** A crash just before the opening does look like one just after. But the silent *used* is not forced: a call by which a program confirms the opening would end it for programs that make it.
+
+**Later** [a simpler design](gate-receipts.md) replaced this one.

@@ -25,3 +25,5 @@
 - A store of one's own with no `Secret` call gets no receipts, as the released interface cannot read a record without taking it. Records that a released gate wrote have no secret, and what it admitted has no receipt.
 
 **Checked by a new tester (a model), who found the argument only partly right.** An expired receipt could be sent again in the background, at no delay. An empty restored record admits twice, as nothing checks the secret, and a restore uses up a ticket whose scan is newer than the backup. *Doubtful* after a mere timeout or a clean stop is not a price that had to be paid, since that gate knows that it did not open. A full disk now shuts the gate. The tests are weaker than before in one way: their crashes now come before the receipt, and their "restart" keeps the process's receipts. All these are open, with scripts among the known issues.
+
+**Later** [a simpler design](gate-receipts.md) replaced this one.

@@ -58,7 +58,7 @@ func (v venue) scanAll(g gate.Gate, want gate.Verdict, boundAt string) {
 
 // crashAll gets every ticket certified at a gate that dies before it acts on the proof.
 func (v venue) crashAll(g gate.Gate) {
-	g.Scans = crashing{g.Scans}
+	g.Scans = crashing{g.Scans.(gate.Folder)}
 	v.each(func(source proof.Hash) {
 		if d, err := g.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || d.Result.Outcome != client.Certified {
 			v.Errorf("the crashing gate says %v after %v: %v", d.Verdict, d.Result.Outcome, err)
@@ -66,9 +66,9 @@ func (v venue) crashAll(g gate.Gate) {
 	})
 }
 
-type crashing struct{ gate.Scans }
+type crashing struct{ gate.Folder }
 
-func (crashing) Take(string) (bool, error) { return false, errors.New("the power failed") }
+func (crashing) Has(string) (bool, error) { return false, errors.New("the power failed") }
 
 // impostor shows the holder's public key, and signs with another.
 type impostor struct{ crypto.Signer }
@@ -95,10 +95,13 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"at a gate that shares its scans":             sharedScans,
 		"after a gate could not record it":            unrecorded,
 		"after its scans are restored":                restores,
-		"after a crash at the last step":              lateCrashes,
+		"after a crash at any step":                   crashesAtEveryStep,
+		"after a restore from any step":               restoresFromEveryStep,
+		"when a slow scan is doubted":                 slowScans,
+		"after an earlier release's scan":             earlierRelease,
 		"after its record could not be read or taken": failingDisk,
 		"when its receipt times out":                  receiptTimeouts,
-		"with scans that keep no secrets":             noSecrets,
+		"with scans that cannot be read":              noFinder,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
 	}
@@ -193,33 +196,23 @@ func restores(v venue) {
 	}
 	north := v.start("north", "north")
 	v.scanAll(north, gate.Admit, "north")
-	if err := os.CopyFS(folder, os.DirFS(backup)); err != nil {
+	if err := errors.Join(os.RemoveAll(folder), os.CopyFS(folder, os.DirFS(backup))); err != nil {
 		v.Fatal(err)
 	}
-	v.scanAll(north, gate.Doubtful, "north")
+	v.scanAll(north, gate.Used, "north")
 }
 
 // hooked is a folder that calls a function before each Take, and fails if that does.
 type hooked struct {
 	gate.Folder
-	beforeTake func(path string) error
+	beforeTake func() error
 }
 
 func (h hooked) Take(name string) (bool, error) {
-	if err := h.beforeTake(filepath.Join(string(h.Folder), name)); err != nil {
+	if err := h.beforeTake(); err != nil {
 		return false, err
 	}
 	return h.Folder.Take(name)
-}
-
-// lateCrashes leaves each record as a gate does that dies in Take's sync.
-func lateCrashes(v venue) {
-	dying := v.start("north", "north")
-	dying.Scans = hooked{dying.Scans.(gate.Folder), func(path string) error {
-		return errors.Join(os.Rename(path, path+".taken"), errors.New("the power failed"))
-	}}
-	v.failAll(dying)
-	v.scanAll(v.start("north", "north"), gate.Doubtful, "north")
 }
 
 // failAll expects every scan to be undecided, with an error.
@@ -231,17 +224,17 @@ func (v venue) failAll(g gate.Gate) {
 	})
 }
 
-// reading is a folder that calls a function before each Secret, and fails if that does.
+// reading is a folder that calls a function before each Has, and fails if that does.
 type reading struct {
 	gate.Folder
 	before func() error
 }
 
-func (r reading) Secret(name string) ([]byte, bool, error) {
+func (r reading) Has(name string) (bool, error) {
 	if err := r.before(); err != nil {
-		return nil, false, err
+		return false, err
 	}
-	return r.Folder.Secret(name)
+	return r.Folder.Has(name)
 }
 
 func failingDisk(v venue) {
@@ -249,7 +242,7 @@ func failingDisk(v venue) {
 	failing, folder := north, north.Scans.(gate.Folder)
 	failing.Scans = reading{folder, func() error { return io.ErrUnexpectedEOF }}
 	v.failAll(failing)
-	failing.Scans = hooked{folder, func(string) error { return io.ErrShortWrite }}
+	failing.Scans = hooked{folder, func() error { return io.ErrShortWrite }}
 	v.failAll(failing)
 	v.scanAll(north, gate.Admit, "north")
 	v.scanAll(north, gate.Used, "north")
@@ -269,9 +262,16 @@ func receiptTimeouts(v venue) {
 	v.scanAll(north, gate.Admit, "north")
 }
 
-func noSecrets(v venue) {
+func noFinder(v venue) {
+	backup := v.TempDir()
+	v.crashAll(v.start("north", "north"))
+	if err := os.CopyFS(backup, os.DirFS(filepath.Join(v.dir, "north"))); err != nil {
+		v.Fatal(err)
+	}
 	north := v.start("north", "north")
 	north.Scans = struct{ gate.Scans }{north.Scans}
 	v.scanAll(north, gate.Admit, "north")
+	v.scanAll(north, gate.Used, "north")
+	north.Scans = struct{ gate.Scans }{gate.Folder(backup)}
 	v.scanAll(north, gate.Used, "north")
 }

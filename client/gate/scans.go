@@ -1,16 +1,14 @@
 package gate
 
 import (
-	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 )
 
-// Scans is a durable set of the scans that were begun and not finished. In a database
-// it is a table: Add is an INSERT, and Take a DELETE that counts its rows.
-// Implement [Secrets] too.
+// Scans is a durable set of names, which are a gate's records of its scans. In a database it is a
+// table with one column: Add is an INSERT, and Take a DELETE that counts its rows. Implement [Finder] too.
 type Scans interface {
 	// Add returns once the name would survive a power cut.
 	Add(name string) error
@@ -19,19 +17,29 @@ type Scans interface {
 	Take(name string) (bool, error)
 }
 
-// Secrets are Scans that keep random bytes with each name: a second column, which Add fills.
-// A gate needs them for receipts. Without, it admits a ticket again if its Scans are restored from a copy.
-type Secrets interface {
-	Scans
-	// Secret returns the bytes that Add stored with a name, and whether the name is there.
-	Secret(name string) (secret []byte, found bool, err error)
+// Finder is Scans that can be read: a SELECT. Other Scans are read by taking a name and adding it
+// again. That admits nobody twice, but a crash between the two can use up a ticket.
+type Finder interface {
+	// Has reports whether a name is there.
+	Has(name string) (bool, error)
 }
 
-// Folder keeps scans as files in a folder, which it makes if its parent exists.
+func has(scans Scans, name string) (bool, error) {
+	if finder, ok := scans.(Finder); ok {
+		return finder.Has(name)
+	}
+	found, err := scans.Take(name)
+	if !found {
+		return false, err
+	}
+	return true, scans.Add(name)
+}
+
+// Folder keeps scans as empty files in a folder, which it makes if its parent exists.
 // The processes of one machine may share it.
 type Folder string
 
-// takenSuffix ends the name of a record whose Take has not returned. Nobody can take it again, but Secret finds it.
+// takenSuffix ends the name of a record whose Take has not returned. Nobody can take it again, but Has finds it.
 const takenSuffix = ".taken"
 
 // Add implements Scans.
@@ -40,23 +48,20 @@ func (f Folder) Add(name string) error {
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	file, err := os.OpenFile(filepath.Join(string(f), name), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
+	if err := os.WriteFile(filepath.Join(string(f), name), nil, 0o600); err != nil {
 		return err
 	}
-	_, err = file.WriteString(rand.Text())
-	return errors.Join(err, file.Sync(), file.Close(), syncFolder(string(f)), syncFolder(filepath.Join(string(f), "..")))
+	return errors.Join(syncFolder(string(f)), syncFolder(filepath.Join(string(f), "..")))
 }
 
-// Secret implements Secrets.
-func (f Folder) Secret(name string) ([]byte, bool, error) {
-	for _, suffix := range []string{"", takenSuffix} {
-		secret, err := os.ReadFile(filepath.Join(string(f), name+suffix))
-		if !errors.Is(err, fs.ErrNotExist) {
-			return secret, err == nil, err
+// Has implements Finder.
+func (f Folder) Has(name string) (bool, error) {
+	for _, suffix := range []string{"", takenSuffix, ""} { // a Take that fails puts the name back
+		if _, err := os.Stat(filepath.Join(string(f), name+suffix)); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
 		}
 	}
-	return nil, false, nil
+	return false, nil
 }
 
 // Take implements Scans. The record's last trace goes only when nothing is left that can fail or wait.
@@ -70,7 +75,9 @@ func (f Folder) Take(name string) (bool, error) {
 	if err := syncFolder(string(f)); err != nil {
 		return false, errors.Join(err, os.Rename(path+takenSuffix, path)) // the gate stays shut, so the scan is not finished
 	}
-	_ = os.Remove(path + takenSuffix) // if it stays, or a power cut brings it back, a rescan is Doubtful
+	// If the trace stays, or a power cut comes before this sync, a rescan is Doubtful.
+	_ = os.Remove(path + takenSuffix)
+	go func() { _ = syncFolder(string(f)) }()
 	return true, nil
 }
 

@@ -2,6 +2,8 @@ package gate
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
@@ -17,13 +19,12 @@ func TestAFolderWithNoDescriptorsKeepsItsRecord(t *testing.T) {
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Max: limit.Max}); err != nil {
 		t.Fatal(err)
 	}
-	_, _, readErr := folder.Secret("scan")
 	taken, takeErr := folder.Take("scan")
 	if err := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		t.Fatal(err)
 	}
-	if readErr == nil || taken || takeErr == nil {
-		t.Fatalf("with no descriptors, Secret gives %v, and Take %v, %v", readErr, taken, takeErr)
+	if taken || takeErr == nil {
+		t.Fatalf("with no descriptors, Take gives %v, %v", taken, takeErr)
 	}
 	if taken, err := folder.Take("scan"); !taken || err != nil {
 		t.Fatalf("the record is lost: %v", err)
@@ -32,8 +33,18 @@ func TestAFolderWithNoDescriptorsKeepsItsRecord(t *testing.T) {
 
 // The TypeScript SDK has the same test, as gates in the two languages may share their scans.
 func TestTheStateOfAReceipt(t *testing.T) {
-	key, source := receiptState("name", []byte("secret"), proof.Hash{})
-	if got := new(proof.SignSpend(proof.Hash{}, key, source, source)).StateID().String(); got != "0034ec41fac66fbcacdeab648577e5a35228ffeaf19313565f1e96babf5ff099" {
+	owner := proof.PublicKey{}.Owner()
+	if got := owner.StateID(nextReceipt(owner, proof.Hash{})).String(); got != "3bdc4a0c1cbdb8c211aa2fe0aadccc42b973fc656f90b3b431f5e5572e583315" {
 		t.Fatal(got)
+	}
+}
+
+func TestARecordNeedsNoDataBlock(t *testing.T) {
+	folder := t.TempDir()
+	if err := Folder(folder).Add("scan"); err != nil {
+		t.Fatal(err)
+	}
+	if text, err := os.ReadFile(filepath.Join(folder, "scan")); len(text) != 0 || err != nil {
+		t.Fatalf("a record has %d bytes: %v", len(text), err)
 	}
 }

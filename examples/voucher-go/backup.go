@@ -15,14 +15,15 @@ type record struct {
 	Key     ed25519.PrivateKey
 	Held    []held
 	Orders  []order
-	Sent    []Voucher           // to be shown again, if a payee missed them
-	Seen    map[proof.Hash]bool // every state that it has held
-	Renewed map[string]string   // the issuer's: the new serial for each surrendered state ID
+	Sent    []Voucher             // to be shown again, if a payee missed them
+	Seen    map[proof.Hash]bool   // every state that it has held
+	Payment map[proof.Hash]string // for each state that it was paid, the payment that brought it
+	Renewed map[string]string     // the issuer's: the new serial for each surrendered state ID
 }
 
 // NewWallet makes a wallet, which saves itself at path before and after each spend.
 func NewWallet(m Mint, key ed25519.PrivateKey, path string) *Wallet {
-	return &Wallet{m, path, record{Key: key, Seen: map[proof.Hash]bool{}, Renewed: map[string]string{}}}
+	return &Wallet{m, path, record{Key: key, Seen: map[proof.Hash]bool{}, Payment: map[proof.Hash]string{}, Renewed: map[string]string{}}}
 }
 
 // OpenWallet reads a wallet's file, or a backup of it. Call Settle next.

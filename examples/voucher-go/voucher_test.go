@@ -9,6 +9,7 @@ import (
 	"log"
 	"math"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -42,13 +43,14 @@ func TestOnARealNetwork(t *testing.T) {
 		}
 	})
 	for name, test := range map[string]func(*testing.T, *town){
-		"true proofs do not make a false history":     falseHistories,
-		"a certified spend does not make money":       inflatedOutputs,
-		"a payment counts once":                       repeatedPayments,
-		"a payment of several can fail in part":       partPayment,
-		"a wallet that stops in a payment finishes":   interruptedPayment,
-		"a voucher is renewed once":                   repeatedRenewals,
-		"a wallet that cannot be saved loses nothing": failedSaves,
+		"true proofs do not make a false history":         falseHistories,
+		"a certified spend does not make money":           inflatedOutputs,
+		"a payment counts once":                           repeatedPayments,
+		"a payment of several can fail in part":           partPayment,
+		"a wallet that stops in a payment finishes":       interruptedPayment,
+		"a voucher is renewed once":                       repeatedRenewals,
+		"a wallet that cannot be saved loses nothing":     failedSaves,
+		"a payment that is saved and not reported counts": unreportedPayment,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -195,6 +197,30 @@ func failedSaves(t *testing.T, town *town) {
 	paid, err = carol.Settle(t.Context())
 	must(t, err)
 	wantWorth(t, town.bob, paid, 1)
+}
+
+func unreportedPayment(t *testing.T, town *town) {
+	paid, err := town.alice.Pay(t.Context(), town.carol.Owner(), 7)
+	must(t, err)
+	first, err := paid[0].Check(town.carol.Client.Verifier(), town.carol.Issuer)
+	must(t, err)
+	obstacle := filepath.Join(town.carol.path+".unreported", first.ID().String()+".taken")
+	must(t, os.MkdirAll(obstacle, 0o700))
+	if _, err := town.carol.Receive(paid); err == nil {
+		t.Fatal("the last step did not fail")
+	}
+	must(t, os.Remove(obstacle))
+	carol, err := OpenWallet(town.carol.Mint, town.carol.path)
+	must(t, err)
+	if carol.Balance() != 7 {
+		t.Fatalf("the saved wallet has %d", carol.Balance())
+	}
+	wantWorth(t, carol, paid, 7)
+	wantWorth(t, carol, paid, 0)
+	must(t, os.WriteFile(obstacle, nil, 0o600)) // as a crash in the last step leaves it
+	if _, err := carol.Receive(paid); !errors.Is(err, ErrDoubtful) {
+		t.Fatalf("a payment that may not have been reported gives %v", err)
+	}
 }
 
 // The TypeScript example has the same test, which keeps the two to one scheme.

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/client/gate"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,6 +16,7 @@ import (
 var (
 	ErrConflict  = errors.New("conflict: a voucher was spent already")
 	ErrUnsettled = errors.New("a spend is not settled yet; call Settle again")
+	ErrDoubtful  = errors.New("the wallet stopped just as it reported this payment; check whether the goods were released")
 )
 
 // Mint is what all wallets of one issuer share.
@@ -57,7 +59,8 @@ func (w *Wallet) Balance() (total uint64) {
 }
 
 // Receive checks vouchers offline, and takes all or none. It returns what the new ones are
-// worth: one that is shown again counts for nothing. Release goods only for the whole price.
+// worth: one that is shown again counts for nothing, unless the wallet failed before it reported
+// that one. Release goods only for the whole price.
 func (w *Wallet) Receive(vouchers []Voucher) (uint64, error) {
 	var checked []held
 	for _, v := range vouchers {
@@ -70,18 +73,65 @@ func (w *Wallet) Receive(vouchers []Voucher) (uint64, error) {
 		}
 		checked = append(checked, held{v, holding})
 	}
-	before, had := w.Balance(), len(w.Held)
+	if err := w.store(checked); err != nil {
+		return 0, err
+	}
+	return w.report(checked)
+}
+
+// unreported has a record of each payment from before it is saved until it is reported. The wallet's
+// file cannot say that: a save is visible before it is synced, and may fail or be cut short in between.
+func (w *Wallet) unreported() gate.Folder { return gate.Folder(w.path + ".unreported") }
+
+// store saves the new vouchers as one payment, which is named after the first.
+func (w *Wallet) store(checked []held) error {
+	had := len(w.Held)
 	for _, h := range checked {
 		w.keep(h)
 	}
-	if err := w.save(); err != nil { // they must count when they are shown again
+	if len(w.Held) == had {
+		return nil
+	}
+	payment := w.Held[had].Holding.ID().String()
+	for _, h := range w.Held[had:] {
+		w.Payment[h.Holding.ID()] = payment
+	}
+	err := w.unreported().Add(payment)
+	if err == nil {
+		err = w.save()
+	}
+	if err != nil {
 		for _, h := range w.Held[had:] {
 			delete(w.Seen, h.Holding.ID())
+			delete(w.Payment, h.Holding.ID())
 		}
 		w.Held = w.Held[:had]
-		return 0, err
 	}
-	return w.Balance() - before, nil
+	return err
+}
+
+// report counts the vouchers of the payments whose records it can take.
+func (w *Wallet) report(checked []held) (total uint64, _ error) {
+	worth, counted := map[string]uint64{}, map[proof.Hash]bool{}
+	for _, h := range checked {
+		if id := h.Holding.ID(); w.Payment[id] != "" && !counted[id] {
+			counted[id] = true
+			worth[w.Payment[id]] += h.Holding.Amount
+		}
+	}
+	for payment, amount := range worth {
+		first, err := w.unreported().Take(payment)
+		if first {
+			total += amount
+		} else if err != nil {
+			return total, err
+		} else if cutShort, err := w.unreported().Has(payment); err != nil {
+			return total, err
+		} else if cutShort {
+			return total, ErrDoubtful
+		}
+	}
+	return total, nil
 }
 
 func (w *Wallet) keep(h held) {

@@ -26,12 +26,14 @@ export interface Records {
   sent: Voucher[];
   /** Every state that it has held. */
   seen: Record<Hash, true>;
+  /** For each state that it was paid, the payment that brought it. */
+  payment: Record<Hash, Hash>;
   /** The issuer's: the new serial for each surrendered state ID. */
   renewed: Record<Hash, string>;
 }
 
 export function newRecords(key: OwnerKey): Records {
-  return { key: key.toPem(), held: [], orders: [], sent: [], seen: {}, renewed: {} };
+  return { key: key.toPem(), held: [], orders: [], sent: [], seen: {}, payment: {}, renewed: {} };
 }
 
 /**
@@ -43,5 +45,5 @@ export async function backUp(records: Records, path: string): Promise<void> {
 }
 
 export async function restore(path: string): Promise<Records> {
-  return JSON.parse(await readFile(path, "utf8"));
+  return { payment: {}, ...JSON.parse(await readFile(path, "utf8")) };
 }

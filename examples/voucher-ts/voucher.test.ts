@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { cpSync } from "node:fs";
 import { type FileHandle, mkdir, open, readFile, rename } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -150,6 +151,33 @@ test("a wallet that cannot be saved loses no payment, and makes none twice", asy
   assert.match(String((await carol.pay(bob.owner, 1)).unsettled), /ENOENT/);
   await rename(`${folder}-out`, folder);
   assert.deepEqual([await bob.receive((await carol.settle()).vouchers), carol.balance], [1, 1]);
+});
+
+test("a payment counts, or is doubtful, whichever sync the wallet dies in", async (t) => {
+  const { alice } = await town();
+  const folder = join(local.scratch, "till");
+  await mkdir(folder);
+  const till = new Wallet(alice.mint, newRecords(OwnerKey.generate()), join(folder, "wallet"));
+  await till.save();
+  const { vouchers } = await alice.pay(till.owner, 7);
+  const handle = await open(folder);
+  await handle.close();
+  const disks: string[] = [];
+  const sync = t.mock.method(Object.getPrototypeOf(handle), "sync", async () => {
+    const disk = `${folder}-${disks.length}`;
+    disks.push(disk);
+    cpSync(folder, disk, { recursive: true });
+  });
+  assert.equal(await till.receive(vouchers), 7);
+  const beforeTheReport = disks.slice();
+  sync.mock.restore();
+  const counts = [];
+  for (const disk of beforeTheReport) {
+    const restarted = await Wallet.open(alice.mint, join(disk, "wallet"));
+    counts.push(await restarted.receive(vouchers).catch((error) => error.constructor.name));
+  }
+  assert.match(counts.join(), /^(7,)+DoubtfulError$/);
+  assert.equal(await (await reopen(till)).receive(vouchers), 0);
 });
 
 // The Go example has the same test, which keeps the two to one scheme.

@@ -4,6 +4,7 @@ import {
   NeedsRefreshError,
   OwnerKey,
   type ProofFile,
+  scansInFolder,
   toProofFile,
   verifyProofFile,
 } from "@keelstone/sdk";
@@ -39,6 +40,9 @@ export interface Settlement {
 
 class ConflictError extends Error {}
 
+/** The wallet stopped just as it reported a payment. Check whether the goods were released. */
+export class DoubtfulError extends Error {}
+
 /** One key's vouchers. It saves itself at `path` before and after each spend. Make one call at a time. */
 export class Wallet {
   readonly mint: Mint;
@@ -72,7 +76,7 @@ export class Wallet {
 
   /**
    * Checks vouchers offline, and takes all or none. It returns what the new ones are worth: one that is shown again
-   * counts for nothing. Release goods only for the whole price.
+   * counts for nothing, unless the wallet failed before it reported that one. Release goods only for the whole price.
    */
   async receive(vouchers: Voucher[]): Promise<number> {
     const { client, issuer } = this.mint;
@@ -80,16 +84,53 @@ export class Wallet {
     if (checked.some(({ voucher, holding }) => holding.owner !== this.owner || voucher.surrender)) {
       throw new Error("a voucher is not this wallet's to spend");
     }
-    const [before, had] = [this.balance, this.records.held.length];
-    for (const held of checked) this.#keep(held);
+    await this.#store(checked);
+    return this.#report(checked);
+  }
+
+  /**
+   * Has a record of each payment from before it is saved until it is reported. The wallet's file cannot say that: a
+   * save is visible before it is synced, and may fail or be cut short in between.
+   */
+  get #unreported() {
+    return scansInFolder(`${this.path}.unreported`);
+  }
+
+  /** Saves the new vouchers as one payment, which is named after the first. */
+  async #store(checked: Held[]): Promise<void> {
+    const { held, seen, payment } = this.records;
+    const had = held.length;
+    for (const one of checked) this.#keep(one);
+    const ids = held.slice(had).map(({ holding }) => idOf(holding));
+    const [name] = ids;
+    if (!name) return;
+    for (const id of ids) payment[id] = name;
     try {
+      await this.#unreported.add(name);
       await this.save();
     } catch (error) {
-      // They must count when they are shown again.
-      for (const { holding } of this.records.held.splice(had)) delete this.records.seen[idOf(holding)];
+      held.length = had;
+      for (const id of ids) {
+        delete seen[id];
+        delete payment[id];
+      }
       throw error;
     }
-    return this.balance - before;
+  }
+
+  /** Counts the vouchers of the payments whose records it can take. */
+  async #report(checked: Held[]): Promise<number> {
+    const worth = new Map<Hash, number>();
+    for (const [id, amount] of new Map(checked.map(({ holding }) => [idOf(holding), holding.amount]))) {
+      const name = this.records.payment[id];
+      if (name) worth.set(name, (worth.get(name) ?? 0) + amount);
+    }
+    let total = 0;
+    for (const [name, amount] of worth) {
+      if (await this.#unreported.take(name)) total += amount;
+      else if (await this.#unreported.has(name)) throw new DoubtfulError("this payment may have been reported");
+    }
+    return total;
   }
 
   /** Spends as many vouchers as it takes, and keeps the change from the last. */

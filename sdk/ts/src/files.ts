@@ -18,7 +18,7 @@ export async function replaceFile(path: string, contents: string | Uint8Array): 
   await syncFolder(dirname(path));
 }
 
-export async function writeSynced(path: string, contents: string | Uint8Array): Promise<void> {
+async function writeSynced(path: string, contents: string | Uint8Array): Promise<void> {
   const handle = await open(path, "w", 0o600);
   try {
     await handle.writeFile(contents);

@@ -1,26 +1,26 @@
-import { randomBytes } from "node:crypto";
 import { unlinkSync } from "node:fs";
-import { mkdir, readFile, rename } from "node:fs/promises";
+import { mkdir, rename, stat, writeFile } from "node:fs/promises";
 import { join } from "node:path";
-import { syncFolder, writeSynced } from "./files.js";
+import { syncFolder } from "./files.js";
 import type { Scans } from "./gate.js";
 
-/** Ends the name of a record whose `take` has not returned. Nobody can take it again, but `secret` finds it. */
+/** Ends the name of a record whose `take` has not returned. Nobody can take it again, but `has` finds it. */
 const TAKEN = ".taken";
 
 /**
- * Keeps a gate's scans as files in a folder, which it makes if its parent exists. The processes of one machine may
+ * Keeps a gate's scans as empty files in a folder, which it makes if its parent exists. The processes of one machine may
  * share it.
  */
 export function scansInFolder(folder: string): Required<Scans> {
-  const read = (name: string) => readFile(join(folder, name)).catch(unless("ENOENT"));
+  const find = (name: string) => stat(join(folder, name)).catch(unless("ENOENT"));
   return {
     async add(name) {
       await mkdir(folder, { mode: 0o700 }).catch(unless("EEXIST"));
-      await writeSynced(join(folder, name), randomBytes(16));
+      await writeFile(join(folder, name), "", { mode: 0o600 });
       await Promise.all([syncFolder(folder), syncFolder(join(folder, ".."))]);
     },
-    secret: async (name) => (await read(name)) ?? read(name + TAKEN),
+    // A take that fails puts the name back.
+    has: async (name) => Boolean((await find(name)) ?? (await find(name + TAKEN)) ?? (await find(name))),
     // The record's last trace goes only when nothing is left that can fail or wait.
     async take(name) {
       const path = join(folder, name);
@@ -34,8 +34,9 @@ export function scansInFolder(folder: string): Required<Scans> {
       try {
         unlinkSync(path + TAKEN); // so that no other work comes between this and the verdict
       } catch {
-        // If it stays, or a power cut brings it back, a rescan is doubtful.
+        // If it stays, or a power cut comes before the next sync, a rescan is doubtful.
       }
+      syncFolder(folder).catch(() => {});
       return true;
     },
   };

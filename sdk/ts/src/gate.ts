@@ -2,14 +2,14 @@ import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Client } from "./client/client.js";
 import type { CallOptions } from "./client/options.js";
 import type { Certified, Conflict, Expired, Refused, Unknown } from "./client/result.js";
+import { pause } from "./time.js";
 import { fromHex, HASH_BYTES, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 import { check } from "./verify/errors.js";
-import { OwnerKey } from "./verify/keys.js";
 import { type Spend, stateId, verifySpend } from "./verify/spend.js";
 
 /**
- * A durable set of the scans that were begun and not finished. In a database it is a table: `add` is an INSERT, `take` a
- * DELETE that counts its rows, and `secret` a SELECT of a second column, which `add` fills with random bytes.
+ * A durable set of names, which are a gate's records of its scans. In a database it is a table with one column: `add`
+ * is an INSERT, `take` a DELETE that counts its rows, and `has` a SELECT.
  */
 export interface Scans {
   /** Resolves once the name would survive a power cut. */
@@ -17,10 +17,10 @@ export interface Scans {
   /** Durably removes a name, and says whether it was there. Of several calls at once, only one may say true. */
   take(name: string): Promise<boolean>;
   /**
-   * The random bytes that `add` stored with a name, if the name is there. A gate needs them for receipts. Without, it
-   * admits a ticket again if its scans are restored from a copy.
+   * Says whether a name is there. Without this, a gate takes the name and adds it again. That admits nobody twice, but
+   * a crash between the two can use up a ticket.
    */
-  secret?(name: string): Promise<Uint8Array | undefined>;
+  has?(name: string): Promise<boolean>;
 }
 
 /** An OwnerKey, a P256OwnerKey, or your own object that asks the holder's phone to sign. */
@@ -31,7 +31,8 @@ export interface TicketKey {
 
 /**
  * Open only for "admit". After "undecided", scan again. For "doubtful", call an attendant: a gate was about to admit
- * the ticket, and no record says whether it did. It died just then, or its scans were restored.
+ * the ticket, and no record says whether it did. It died just then, or its scans were restored. No later scan
+ * admits it.
  */
 export type Decision =
   | { readonly verdict: "undecided"; readonly result: Expired | Refused | Unknown }
@@ -45,114 +46,219 @@ export type Decision =
       readonly result: Certified | Conflict;
     };
 
-/** The part of a payload that holds the name, padded with zeros. The rest is random. */
+/** A payload is the gate's name, padded with zeros to this size, then the tag, and then random bytes. */
 const NAME_BYTES = 16;
+const TAG = utf8ToBytes("receipts");
 const VALID_NAME = /^[ -~]{1,16}$/;
-/** A scan that finds another finishing the same record looks this often, and this many times, for it to be done. */
+/** A scan that finds another ahead of it looks this often, and this many times, for that one to end. */
 const LOOK_EVERY_MS = 50;
 const LOOKS = 100;
-
-/**
- * The payload of each receipt that this process has sent and not acted on, by its scan's name. It is never stored: no
- * copy of a disk may claim a receipt.
- */
-const receipts = new Map<string, Hash>();
+const RECORD_AGAIN_MS = 500;
 
 /**
  * Admits each ticket once.
  *
- * "certified" alone must not open a gate: the same spend is certified every time that it is sent. So each scan spends
- * the ticket to a new random payload, and records that payload before sending it. The network binds the ticket to one
- * payload for ever, and the gate opens for whoever removes that payload's record. That can happen only once. It need
- * not be the scan that made the record, so after a timeout or a crash the holder just scans again.
+ * "certified" alone must not open a gate: the same spend is certified every time that it is sent. So each scan has a
+ * new random payload, which it records before sending it. It spends the ticket to that payload, and then the ticket's
+ * receipt, a second state of the same key. The gate opens only for the scan that sees a receipt certified to its own
+ * payload. No disk can grant that, so no copy of one can grant it again.
  *
- * A copy of the records could be removed a second time. So before it removes one, the gate spends a second state, the
- * scan's receipt, to a payload that it keeps only in memory. A record whose receipt another process spent never opens
- * the gate.
+ * A scan that gives up records that it did, which stays true in every copy. Only then may another scan pass its
+ * receipt, and try the next one. So after a timeout the holder just scans again.
  */
 export class Gate {
-  readonly #client: Client;
-  readonly #name: string;
-  readonly #scans: Scans;
+  readonly #entrance: Entrance;
 
   /** Gates that share their scans can finish each other's. Others can only say where a ticket was used, by its name. */
   constructor(client: Client, name: string, scans: Scans) {
     if (!VALID_NAME.test(name)) throw new TypeError("a gate's name must be 1 to 16 printable ASCII characters");
-    this.#client = client;
-    this.#name = name;
-    this.#scans = scans;
+    this.#entrance = { client, name, scans };
   }
 
   /**
    * Spends the ticket that key and source make up. The caller has checked that this state is a ticket for this
-   * entrance. If it throws, treat the ticket as undecided.
+   * entrance. It takes two rounds, and the key also signs for the ticket's receipts. If it throws, treat the ticket as
+   * undecided.
    */
   async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
-    const began = performance.now();
-    const spend = await this.#sign(key, parseHash(source, "the source"));
-    // With the state ID, or a holder could bind a second ticket to the payload of an unfinished scan.
-    const scanName = (payload: Hash) => `${stateId(spend.owner, spend.source)}-${payload}`;
-    await this.#scans.add(scanName(spend.payload));
-    const result = await this.#client.spend(spend, options);
-    // The record stays, as even a refused spend can be certified later.
-    if (result.outcome !== "certified" && result.outcome !== "conflict") return { verdict: "undecided", result };
-    // Only tidying: this payload can never be bound.
-    if (result.outcome === "conflict") await this.#scans.take(scanName(spend.payload)).catch(() => {});
-    const bound = scanName(result.payload);
-    if (!this.#scans.secret) return decided((await this.#scans.take(bound)) ? "admit" : "used", result);
-    return this.#finish(bound, result, options, began);
+    return new Scan(this.#entrance, key, parseHash(source, "the source"), options).decide();
   }
+}
 
-  /** Decides a scan whose ticket is bound to the record of this name. */
-  async #finish(name: string, ticket: Certified | Conflict, options: CallOptions, began: number): Promise<Decision> {
-    const secret = await this.#scans.secret?.(name);
-    if (!secret) return decided("used", ticket);
-    const payload = receipts.get(name) ?? toHex(randomBytes(HASH_BYTES));
-    receipts.set(name, payload);
-    const { key, source } = receiptState(name, secret, ticket.stateId);
-    const spend = key.sign(this.#client.network.id, source, payload);
-    const msLeft = () => Math.max(0, Math.ceil((options.timeoutMs ?? Infinity) - (performance.now() - began)));
-    const rest = options.timeoutMs === undefined ? options : { ...options, timeoutMs: msLeft() };
-    // If this very scan bound the ticket, its record is no old copy.
-    const receipt = await this.#client[ticket.outcome === "certified" ? "submit" : "spend"](spend, rest);
-    if (receipt.outcome === "expired" || receipt.outcome === "refused" || receipt.outcome === "unknown") {
-      return { verdict: "undecided", result: receipt };
-    }
-    const first = receipt.outcome !== "conflict" && (await this.#scans.take(name));
-    receipts.delete(name);
-    if (first) return decided("admit", ticket);
-    // Another scan was ahead. If the record stays, that one died, or the record is a copy.
-    for (let look = 1; await this.#scans.secret?.(name); look++) {
-      if (look === LOOKS || msLeft() === 0 || options.signal?.aborted) return decided("doubtful", ticket);
-      await new Promise((resolve) => setTimeout(resolve, LOOK_EVERY_MS));
-    }
-    return decided("used", ticket);
-  }
+interface Entrance {
+  readonly client: Client;
+  readonly name: string;
+  readonly scans: Scans;
+}
 
-  async #sign(key: TicketKey, source: Hash): Promise<Spend> {
+/** One call of `admit`. The Go SDK makes the same records and spends, so gates in the two may share their scans. */
+class Scan {
+  readonly #gate: Entrance;
+  readonly #key: TicketKey;
+  readonly #source: Hash;
+  readonly #options: CallOptions;
+  readonly #id: Hash;
+  readonly #payload: Hash;
+  /** When its first spend was sent. */
+  #began = 0;
+  /** Whether a receipt may be bound to this scan's payload. */
+  #claimed = false;
+
+  constructor(gate: Entrance, key: TicketKey, source: Hash, options: CallOptions) {
+    this.#gate = gate;
+    this.#key = key;
+    this.#source = source;
+    this.#options = options;
+    this.#id = stateId(key.publicKey, source);
     const bytes = randomBytes(HASH_BYTES).fill(0, 0, NAME_BYTES);
-    bytes.set(utf8ToBytes(this.#name));
-    const [network, payload] = [this.#client.network.id, toHex(bytes)];
+    bytes.set(utf8ToBytes(gate.name));
+    bytes.set(TAG, NAME_BYTES);
+    this.#payload = toHex(bytes);
+  }
+
+  async decide(): Promise<Decision> {
+    let decision: Decision | undefined;
+    try {
+      decision = await this.#run();
+      return decision;
+    } finally {
+      if (!decision || decision.verdict === "undecided") await this.#giveUp();
+      // Only tidying.
+      else if (decision.verdict !== "admit") await this.#gate.scans.take(this.#begun(this.#payload)).catch(() => {});
+    }
+  }
+
+  async #run(): Promise<Decision> {
+    // Both at once, while the holder's phone is still at the reader.
+    const spend = await this.#sign(this.#source);
+    let receipt = await this.#sign(nextReceipt(this.#key.publicKey, this.#source));
+    await this.#gate.scans.add(this.#begun(this.#payload));
+    this.#began = performance.now();
+    const ticket = await this.#send(spend);
+    if (ticket.outcome !== "certified" && ticket.outcome !== "conflict")
+      return { verdict: "undecided", result: ticket };
+    const gate = nameIn(ticket.payload);
+    const decided = (verdict: "admit" | "used" | "doubtful") => ({ verdict, gate, result: ticket });
+    // A gate of an earlier release spent no receipt, so its record may be a copy of one that it took.
+    if (!ticket.payload.startsWith(toHex(TAG), 2 * NAME_BYTES)) {
+      return decided((await this.#has(`${this.#id}-${ticket.payload}`)) ? "doubtful" : "used");
+    }
+    if (await this.#has(this.#doubted)) return decided("doubtful");
+    if (gate !== this.#gate.name && !(await this.#has(this.#begun(ticket.payload)))) return decided("used");
+    for (;;) {
+      this.#claimed = true;
+      const result = await this.#send(receipt);
+      if (result.outcome === "certified") return decided(await this.#finish());
+      if (result.outcome !== "conflict") return { verdict: "undecided", result };
+      this.#claimed = false;
+      const end = await this.#awaitOther(result);
+      if (end === "used" || end === "doubtful") return decided(end);
+      if (end === "timeout") {
+        const about = { stateId: result.stateId, spend: receipt, acceptance: undefined, retryAfterMs: 0 };
+        return { verdict: "undecided", result: { ...about, outcome: "unknown", reason: "another scan is under way" } };
+      }
+      receipt = await this.#sign(nextReceipt(this.#key.publicKey, receipt.source));
+    }
+  }
+
+  /**
+   * Ends the scan that holds the receipt. It removes its record and then looks for a doubt, and a scan that doubts does
+   * the reverse, so a ticket is never admitted once it has been called doubtful.
+   */
+  async #finish(): Promise<"admit" | "doubtful"> {
+    // Another scan may have the record out, to read it.
+    for (let look = 0; !(await this.#gate.scans.take(this.#begun(this.#payload))) && look < LOOKS; look++) {
+      await pause(LOOK_EVERY_MS);
+    }
+    return (await this.#has(this.#doubted)) ? "doubtful" : "admit";
+  }
+
+  /** Finds how the scan that holds a receipt ended. If it never does, it died, or its record is a copy. */
+  async #awaitOther({ payload, round, asOf }: Conflict): Promise<"gave up" | "used" | "doubtful" | "timeout"> {
+    const ageMs = (asOf.header.round - round) * this.#gate.client.network.roundMs;
+    for (let look = 1; ; look++) {
+      const unfinished = await this.#has(this.#begun(payload));
+      if (await this.#has(this.#doubted)) return "doubtful";
+      if (await this.#has(this.#gaveUp(payload))) return "gave up";
+      if (!unfinished) return "used";
+      const late = this.#msLeft() === 0 || this.#options.signal?.aborted;
+      if (look === LOOKS || (late && ageMs >= LOOKS * LOOK_EVERY_MS)) {
+        await this.#ensure(this.#doubted);
+        return (await this.#has(this.#begun(payload))) ? "doubtful" : "used";
+      }
+      if (late) return "timeout";
+      await pause(LOOK_EVERY_MS);
+    }
+  }
+
+  /** Lets later scans pass this one's receipt. It goes on trying, as the ticket is doubtful without the record. */
+  async #giveUp(): Promise<void> {
+    if (!this.#claimed) return;
+    try {
+      await this.#ensure(this.#gaveUp(this.#payload));
+    } catch {
+      const timer: number | { unref?(): void } = setTimeout(() => this.#giveUp(), RECORD_AGAIN_MS);
+      if (typeof timer === "object") timer.unref?.();
+    }
+  }
+
+  /** Adds a name, which may be there already. */
+  async #ensure(name: string): Promise<void> {
+    if (!(await this.#has(name).catch(() => false))) await this.#gate.scans.add(name);
+  }
+
+  #send(spend: Spend) {
+    const options = this.#options;
+    return this.#gate.client.spend(
+      spend,
+      options.timeoutMs === undefined ? options : { ...options, timeoutMs: this.#msLeft() },
+    );
+  }
+
+  #msLeft(): number {
+    return Math.max(0, Math.ceil((this.#options.timeoutMs ?? Infinity) - (performance.now() - this.#began)));
+  }
+
+  async #sign(source: Hash): Promise<Spend> {
+    const [network, payload] = [this.#gate.client.network.id, this.#payload];
     // The signer may be a stranger's phone, so the state and the payload are never taken from its answer.
-    const spend = { ...(await key.sign(network, source, payload)), owner: key.publicKey, source, payload };
+    const spend = { ...(await this.#key.sign(network, source, payload)), owner: this.#key.publicKey, source, payload };
     check(verifySpend(network, spend), "the ticket's key did not sign this scan");
     return spend;
+  }
+
+  async #has(name: string): Promise<boolean> {
+    const { scans } = this.#gate;
+    if (scans.has) return scans.has(name);
+    const found = await scans.take(name);
+    if (found) await scans.add(name);
+    return found;
+  }
+
+  // Each record has the state ID, or a holder could bind a second ticket to the payload of another's scan.
+  #begun(payload: Hash): string {
+    return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.begun`;
+  }
+
+  #gaveUp(payload: Hash): string {
+    return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.gave-up`;
+  }
+
+  get #doubted(): string {
+    return `${this.#id}.doubted`;
   }
 }
 
 /**
- * The key and source of a scan's receipt. The secret keeps a gateway, which sees all else, from spending it first. Its
- * ID begins as the ticket's does, so a scan needs only one shard to be up.
+ * The source of the receipt that follows a ticket, or another receipt. Its state ID begins as that one's does, so a
+ * scan needs only one shard to be up.
  */
-export function receiptState(name: string, secret: Uint8Array, ticket: Hash): { key: OwnerKey; source: Hash } {
-  const key = new OwnerKey(fromHex(hashOf("keelstone/receipt1", name, secret)));
-  let source = ticket;
-  while (!stateId(key.publicKey, source).startsWith(ticket.slice(0, 2))) source = hashOf(fromHex(source));
-  return { key, source };
-}
-
-function decided(verdict: "admit" | "used" | "doubtful", result: Certified | Conflict): Decision {
-  return { verdict, gate: nameIn(result.payload), result };
+export function nextReceipt(owner: string, after: Hash): Hash {
+  const start = stateId(owner, after).slice(0, 2);
+  let source = after;
+  do source = hashOf("keelstone/receipt1", fromHex(source));
+  while (!stateId(owner, source).startsWith(start));
+  return source;
 }
 
 function nameIn(payload: Hash): string | undefined {

@@ -1,4 +1,5 @@
 import assert from "node:assert/strict";
+import { readdirSync } from "node:fs";
 import fs from "node:fs/promises";
 import { syncBuiltinESMExports } from "node:module";
 import { tmpdir } from "node:os";
@@ -30,9 +31,20 @@ test("a gate that dies while it syncs leaves a record that is found, and cannot 
   await scansInFolder(folder).add("scan");
   const handle = await fs.open(folder);
   await handle.close();
-  t.mock.method(Object.getPrototypeOf(handle), "sync", () => fs.cp(folder, left, { recursive: true }));
+  t.mock.method(Object.getPrototypeOf(handle), "sync", () => fs.cp(folder, left, { recursive: true }), { times: 1 });
   assert.equal(await scansInFolder(folder).take("scan"), true);
   assert.equal((await fs.readdir(left)).length, 1);
-  assert.equal((await scansInFolder(left).secret("scan"))?.length, 16);
+  assert.equal(await scansInFolder(left).has("scan"), true);
   assert.equal(await scansInFolder(left).take("scan"), false);
+});
+
+test("the removal of a record's last trace is synced too", { timeout: 30_000 }, async (t) => {
+  const folder = join(scratch, "synced");
+  await scansInFolder(folder).add("scan");
+  const handle = await fs.open(folder);
+  await handle.close();
+  await new Promise<void>((resolve) => {
+    t.mock.method(Object.getPrototypeOf(handle), "sync", async () => readdirSync(folder).length === 0 && resolve());
+    scansInFolder(folder).take("scan");
+  });
 });

@@ -3,7 +3,7 @@ import { randomUUID } from "node:crypto";
 import { cp, readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
-import { receiptState } from "../src/gate.js";
+import { nextReceipt } from "../src/gate.js";
 import {
   Client,
   Gate,
@@ -45,7 +45,7 @@ function venue() {
   /** Gets every ticket certified at a gate that dies before it acts on the proof. */
   function crashAll(name: string, folder = name) {
     const fail = () => Promise.reject(new Error("the power failed"));
-    const gate = start(name, folder, { secret: fail, take: fail });
+    const gate = start(name, folder, { has: fail });
     return each((source) => assert.rejects(gate.admit(holder, source), /the power failed/));
   }
   return { path, each, start, scanAll, crashAll };
@@ -102,14 +102,14 @@ test("a gate finishes the scans of another that shares them", async () => {
   await scanAll(start("north", "shared"), "used", "north");
 });
 
-test("a record that is restored from a copy is doubtful", async () => {
+test("a record that is restored from a copy does not admit again", async () => {
   const { path, start, scanAll, crashAll } = venue();
   await crashAll("north");
   await cp(path("north"), path("backup"), { recursive: true });
   const north = start("north");
   await scanAll(north, "admit", "north");
   await cp(path("backup"), path("north"), { recursive: true });
-  await scanAll(north, "doubtful", "north");
+  await scanAll(north, "used", "north");
 });
 
 test("a scan whose record could not be taken is admitted at the next", async () => {
@@ -120,15 +120,99 @@ test("a scan whose record could not be taken is admitted at the next", async () 
   await scanAll(start("north"), "used", "north");
 });
 
-test("scans that keep no secrets still admit a ticket once", async () => {
-  const { start, scanAll } = venue();
-  const north = start("north", "north", { secret: undefined });
+test("scans that cannot be read admit a ticket once, also from a copy", async () => {
+  const { path, start, scanAll, crashAll } = venue();
+  await crashAll("north");
+  await cp(path("north"), path("backup"), { recursive: true });
+  const north = start("north", "north", { has: undefined });
   await scanAll(north, "admit", "north");
   await scanAll(north, "used", "north");
+  await scanAll(start("north", "backup", { has: undefined }), "used", "north");
+});
+
+/** Scans in memory, which call `step` before and after each call. */
+function scansIn(names: Set<string>, step: () => unknown = () => {}): Scans {
+  const stepped =
+    <T>(work: (name: string) => T) =>
+    async (name: string) => {
+      await step();
+      const result = work(name);
+      await step();
+      return result;
+    };
+  return {
+    add: stepped((name) => void names.add(name)),
+    take: stepped((name) => names.delete(name)),
+    has: stepped((name) => names.has(name)),
+  };
+}
+
+function scanner() {
+  const client = new Client(local.network);
+  clients.push(client);
+  return async (source: Hash, scans: Scans, signal?: AbortSignal) =>
+    (await new Gate(client, "north", scans).admit(holder, source, { signal })).verdict;
+}
+
+/** A scan that admits adds its record, looks for a doubt, takes the record, and looks again. */
+const STEPS = 8;
+
+test("a crash at any step leaves a ticket admitted, until its receipt is sent", async () => {
+  const scan = scanner();
+  const verdicts = Array.from({ length: STEPS }, async (_, fatal) => {
+    const [source, names] = [hashOf(randomUUID()), new Set<string>()];
+    let steps = 0;
+    await new Promise((died) =>
+      scan(
+        source,
+        scansIn(names, () => steps++ === fatal && new Promise(died)),
+      ),
+    );
+    return `${await scan(source, scansIn(names))} ${await scan(source, scansIn(names))}`;
+  });
+  const [early, late] = [Array(4).fill("admit used"), Array(3).fill("used used")];
+  assert.deepEqual(await Promise.all(verdicts), [...early, "doubtful doubtful", ...late]);
+});
+
+test("no copy from any step admits again, and one from before the scan loses no ticket", async () => {
+  const scan = scanner();
+  const [source, names, copies] = [hashOf(randomUUID()), new Set<string>(), [] as Set<string>[]];
+  const copying = scansIn(names, () => copies.push(new Set(names)));
+  const [stop, lost] = [new AbortController(), hashOf(randomUUID())];
+  let steps = 0;
+  const givingUp = scansIn(names, () => copies.push(new Set(names)) && ++steps === 4 && stop.abort());
+  assert.equal(await scan(source, givingUp, stop.signal), "undecided");
+  assert.equal(await scan(source, copying), "admit");
+  assert.ok(!(await Promise.all(copies.map((copy) => scan(source, scansIn(copy))))).includes("admit"));
+
+  await assert.rejects(scan(lost, { ...scansIn(new Set()), has: () => Promise.reject(new Error("the disk is lost")) }));
+  assert.equal(await scan(lost, scansIn(new Set())), "admit");
+});
+
+test("a ticket that was called doubtful is not admitted by the slow scan that held its receipt", async () => {
+  const scan = scanner();
+  const [source, names] = [hashOf(randomUUID()), new Set<string>()];
+  let steps = 0;
+  let other = "";
+  const slow = scansIn(names, async () => {
+    if (steps++ === 4) other = await scan(source, scansIn(names));
+  });
+  assert.deepEqual([await scan(source, slow), other, await scan(source, scansIn(names))], Array(3).fill("doubtful"));
+});
+
+test("an earlier release's record may be a copy, so it is doubtful", async () => {
+  const scan = scanner();
+  const [source, payload] = [hashOf(randomUUID()), Buffer.from("north").toString("hex").padEnd(64, "0")];
+  await clients.at(-1)?.spend(holder.sign(local.network.id, source, payload));
+  assert.equal(await scan(source, scansIn(new Set([`${stateId(holder.publicKey, source)}-${payload}`]))), "doubtful");
+  assert.equal(await scan(source, scansIn(new Set())), "used");
 });
 
 // The Go SDK has the same test, as gates in the two languages may share their scans.
 test("the state of a receipt", () => {
-  const { key, source } = receiptState("name", Buffer.from("secret"), "00".repeat(32));
-  assert.equal(stateId(key.publicKey, source), "0034ec41fac66fbcacdeab648577e5a35228ffeaf19313565f1e96babf5ff099");
+  const zeros = "00".repeat(32);
+  assert.equal(
+    stateId(zeros, nextReceipt(zeros, zeros)),
+    "3bdc4a0c1cbdb8c211aa2fe0aadccc42b973fc656f90b3b431f5e5572e583315",
+  );
 });

@@ -1,0 +1,193 @@
+package gate
+
+import (
+	"context"
+	"crypto"
+	"crypto/sha256"
+	"encoding/hex"
+	"strings"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/proof"
+)
+
+// A scan that finds another ahead of it looks this often, and this many times, for that one to end.
+const (
+	lookEvery = 50 * time.Millisecond
+	looks     = 100
+)
+
+const recordAgain = 500 * time.Millisecond
+
+// The ends of the records' names.
+const (
+	begun   = ".begun"   // the scan with this payload has not ended in a verdict
+	gaveUp  = ".gave-up" // and it never will
+	doubted = ".doubted" // the ticket has been called doubtful
+)
+
+// scan is one call of Admit. The TypeScript SDK makes the same records and spends, so gates in the two may share their Scans.
+type scan struct {
+	Gate
+	key          crypto.Signer
+	id, payload  proof.Hash
+	ticket, last client.Result
+	claimed      bool // a receipt may be bound to this scan's payload
+}
+
+func (s *scan) run(ctx context.Context, source proof.Hash) (Verdict, error) {
+	spend, err := s.sign(source)
+	if err != nil {
+		return Undecided, err
+	}
+	receipt, err := s.sign(nextReceipt(spend.Owner, source)) // now, while the holder's phone is still at the reader
+	if err != nil {
+		return Undecided, err
+	}
+	s.id = spend.StateID()
+	if err := s.Scans.Add(s.record(s.payload, begun)); err != nil {
+		return Undecided, err
+	}
+	if proved, err := s.send(ctx, spend); !proved {
+		return Undecided, err // the record stays, as even a refused spend can be certified later
+	}
+	s.ticket = s.last
+	bound := s.ticket.Payload
+	if !strings.HasPrefix(string(bound[nameSize:]), tag) {
+		// A gate of an earlier release spent no receipt, so its record may be a copy of one that it took.
+		return s.either(s.id.String()+"-"+bound.String(), Doubtful, Used)
+	}
+	if verdict, err := s.either(s.id.String()+doubted, Doubtful, Undecided); verdict != Undecided || err != nil {
+		return verdict, err
+	}
+	if nameIn(bound) != s.Name {
+		if verdict, err := s.either(s.record(bound, begun), Undecided, Used); verdict != Undecided || err != nil {
+			return verdict, err
+		}
+	}
+	return s.claim(ctx, receipt)
+}
+
+// claim spends the ticket's receipts in turn, until one is this scan's, or is that of a scan that did not give up.
+func (s *scan) claim(ctx context.Context, receipt proof.SignedSpend) (Verdict, error) {
+	for {
+		s.claimed = true
+		if proved, err := s.send(ctx, receipt); !proved {
+			return Undecided, err
+		}
+		if s.last.Outcome == client.Certified {
+			return s.finish()
+		}
+		s.claimed = false
+		verdict, err := s.awaitOther(ctx, s.last)
+		if verdict != Undecided || err != nil {
+			return verdict, err
+		}
+		if receipt, err = s.sign(nextReceipt(receipt.Owner, receipt.Source)); err != nil {
+			return Undecided, err
+		}
+	}
+}
+
+// finish ends the scan that holds the receipt. It removes its record and then looks for a doubt, and a
+// scan that doubts does the reverse, so a ticket is never admitted once it has been called doubtful.
+func (s *scan) finish() (Verdict, error) {
+	for range looks {
+		if taken, err := s.Scans.Take(s.record(s.payload, begun)); err != nil {
+			return Undecided, err
+		} else if taken {
+			break
+		}
+		time.Sleep(lookEvery) // another scan may have the record out, to read it
+	}
+	return s.either(s.id.String()+doubted, Doubtful, Admit)
+}
+
+// awaitOther finds how the scan that holds a receipt ended. It is Undecided, with no error,
+// if that one gave up. If it never ends, it died, or its record is a copy.
+func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, error) {
+	age := time.Duration(receipt.AsOfRound-receipt.Round) * s.Client.Network().RoundLength
+	for look := 1; ; look++ {
+		unfinished, err := has(s.Scans, s.record(receipt.Payload, begun))
+		if err != nil {
+			return Undecided, err
+		}
+		if verdict, err := s.either(s.id.String()+doubted, Doubtful, Undecided); verdict != Undecided || err != nil {
+			return verdict, err
+		}
+		if gone, err := has(s.Scans, s.record(receipt.Payload, gaveUp)); gone || err != nil {
+			return Undecided, err
+		}
+		switch {
+		case !unfinished:
+			return Used, nil
+		case look == looks, ctx.Err() != nil && age >= looks*lookEvery:
+			if err := s.ensure(s.id.String() + doubted); err != nil {
+				return Undecided, err
+			}
+			return s.either(s.record(receipt.Payload, begun), Doubtful, Used)
+		case ctx.Err() != nil:
+			return Undecided, ctx.Err()
+		}
+		time.Sleep(lookEvery)
+	}
+}
+
+// giveUp lets later scans pass this one's receipt. It goes on trying, as the ticket is doubtful without the record.
+func (s *scan) giveUp() {
+	if s.claimed && s.ensure(s.record(s.payload, gaveUp)) != nil {
+		time.AfterFunc(recordAgain, s.giveUp)
+	}
+}
+
+// ensure adds a name, which may be there already.
+func (s *scan) ensure(name string) error {
+	if found, err := has(s.Scans, name); found && err == nil {
+		return nil
+	}
+	return s.Scans.Add(name)
+}
+
+// either chooses a verdict by whether a name is there.
+func (s *scan) either(name string, there, absent Verdict) (Verdict, error) {
+	switch found, err := has(s.Scans, name); {
+	case err != nil:
+		return Undecided, err
+	case found:
+		return there, nil
+	}
+	return absent, nil
+}
+
+// send reports whether the spend's state is proved to be bound, to whatever payload.
+func (s *scan) send(ctx context.Context, spend proof.SignedSpend) (proved bool, err error) {
+	s.last, err = s.Client.SpendSigned(ctx, spend)
+	return s.last.Outcome == client.Certified || s.last.Outcome == client.Conflict, err
+}
+
+func (s *scan) sign(source proof.Hash) (proof.SignedSpend, error) {
+	network := s.Client.Network().ID
+	spend, err := proof.Sign(network, s.key, source, s.payload, 0)
+	if err != nil {
+		return spend, err
+	}
+	// The signer may be a stranger's phone. Without this, one that lacks the key could finish the holder's scan.
+	return spend, spend.Verify(network)
+}
+
+// record has the state ID too, or a holder could bind a second ticket to the payload of another's scan.
+func (s *scan) record(payload proof.Hash, kind string) string {
+	return s.id.String() + "-" + hex.EncodeToString(payload[nameSize:]) + kind
+}
+
+// nextReceipt returns the source of the receipt that follows a ticket, or another receipt.
+// Its state ID begins as that one's does, so a scan needs only one shard to be up.
+func nextReceipt(owner proof.Owner, source proof.Hash) proof.Hash {
+	for start := owner.StateID(source)[0]; ; {
+		source = sha256.Sum256(append([]byte("keelstone/receipt1"), source[:]...))
+		if owner.StateID(source)[0] == start {
+			return source
+		}
+	}
+}
