@@ -111,14 +111,16 @@ func (s *shared) learn(ctx context.Context, g *gateway, epoch uint32) error {
 	if err != nil {
 		return fmt.Errorf("fetch the new committee: %w", err)
 	}
+	var handovers []proof.Handover
 	for _, encoded := range response.Handovers {
 		handover, err := proof.ParseHandover(encoded)
-		if err == nil {
-			err = s.rounds.verifier.Learn(handover)
-		}
 		if err != nil {
 			return s.badAnswer(g, err)
 		}
+		handovers = append(handovers, handover)
+	}
+	if err := s.rounds.verifier.Learn(handovers...); err != nil { // as one list, so that repeats cost nothing
+		return s.badAnswer(g, err)
 	}
 	return nil
 }

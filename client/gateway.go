@@ -74,8 +74,7 @@ func (g *gateway) authorize(h http.Header) {
 func (s *shared) dialStream(ctx context.Context, g *gateway, hear func()) (carrier.Stream, error) {
 	if s.options.Carrier == GRPC {
 		own := s.newGateway(g.url) // a connection of its own, as a WebSocket has
-		rpc := connect.NewClient[pb.Batch, pb.Batch](own, g.url+keelstonev1connect.GatewayExchangeProcedure, rpcOptions, connect.WithGRPC())
-		return carrier.DialGRPC(ctx, rpc, own.transport.CloseIdle)
+		return carrier.DialGRPC(ctx, own, g.url+keelstonev1connect.GatewayExchangeProcedure, own.transport.CloseIdle, rpcOptions)
 	}
 	header := http.Header{}
 	g.authorize(header)

@@ -23,7 +23,14 @@ func (s *shared) tryTimeout() time.Duration { return 4*time.Second + 2*s.network
 // on a gateway after patience without progress, and altogether after
 // Options.Timeout without progress. No one gateway can end it, by what it says
 // or by using up the time.
-func (c *Client) persist(ctx context.Context, patience time.Duration, try func(ctx context.Context, g *gateway, progress func()) error) error {
+func (c *Client) persist(ctx context.Context, patience time.Duration, try attempt) error {
+	return c.persistAt(ctx, min(2, len(c.gateways)), patience, try)
+}
+
+type attempt = func(ctx context.Context, g *gateway, progress func()) error
+
+// persistAt is persist, and runs out of time only once so many gateways have each failed to make any progress.
+func (c *Client) persistAt(ctx context.Context, gateways int, patience time.Duration, try attempt) error {
 	run := newFailures(time.Now())
 	c.route.askAfterHome()
 	for turn := c.route.Current(); ; turn = (turn + 1) % len(c.gateways) {
@@ -40,7 +47,9 @@ func (c *Client) persist(ctx context.Context, patience time.Duration, try func(c
 		if err == nil {
 			return nil
 		}
-		if !progressed.IsZero() {
+		if progressed.IsZero() {
+			run.fruitless[g] = true
+		} else {
 			run = newFailures(progressed)
 		}
 		run.add(g, err)
@@ -48,28 +57,48 @@ func (c *Client) persist(ctx context.Context, patience time.Duration, try func(c
 		if len(run.refused) == len(c.gateways) {
 			return fmt.Errorf("%w by %w", ErrRefused, run.worst)
 		}
-		outOfTime := time.Since(run.since) > c.options.Timeout && run.tries >= min(2, len(c.gateways))
-		if len(run.lacking) == len(c.gateways) || outOfTime || !pause(ctx, minRetryWait) {
+		outOfTime := time.Since(run.since) > c.options.Timeout && len(run.fruitless) >= gateways
+		if len(run.lacking) == len(c.gateways) || outOfTime || !pause(ctx, waitAfter(err)) {
 			return run.worst
+		}
+	}
+}
+
+// overLimitWait leaves some of a caller's rate for its payments.
+const overLimitWait = 500 * time.Millisecond
+
+func waitAfter(err error) time.Duration {
+	if connect.CodeOf(err) == connect.CodeResourceExhausted {
+		return overLimitWait
+	}
+	return minRetryWait
+}
+
+// followUp makes a call that completes an earlier answer, and repeats it while the caller is over its rate.
+// If both were made again, the first would take each request as it accrued.
+func followUp[T any](ctx context.Context, call func() (T, error)) (T, error) {
+	for {
+		response, err := call()
+		if connect.CodeOf(err) != connect.CodeResourceExhausted || !pause(ctx, overLimitWait) {
+			return response, err
 		}
 	}
 }
 
 // failures are the tries that have failed since the last progress.
 type failures struct {
-	since   time.Time
-	tries   int
-	worst   error
-	refused map[*gateway]bool
-	lacking map[*gateway]bool // they do not have the round
+	since     time.Time
+	fruitless map[*gateway]bool
+	worst     error
+	refused   map[*gateway]bool
+	lacking   map[*gateway]bool // they do not have the round
 }
 
 func newFailures(since time.Time) *failures {
-	return &failures{since: since, refused: map[*gateway]bool{}, lacking: map[*gateway]bool{}}
+	return &failures{since: since, fruitless: map[*gateway]bool{}, refused: map[*gateway]bool{}, lacking: map[*gateway]bool{}}
 }
 
 func (f *failures) add(g *gateway, err error) {
-	f.tries++
 	if hopeless(err) {
 		f.refused[g] = true
 	}

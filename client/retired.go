@@ -28,7 +28,9 @@ func (s *shared) historyPath(ctx context.Context, g *gateway, c proof.Checkpoint
 	if !needed {
 		return nil, nil
 	}
-	response, err := g.rpc.Consistency(ctx, &pb.ConsistencyRequest{From: c.Round, To: handover})
+	response, err := followUp(ctx, func() (*pb.ConsistencyResponse, error) {
+		return g.rpc.Consistency(ctx, &pb.ConsistencyRequest{From: c.Round, To: handover})
+	})
 	if err != nil {
 		return nil, fmt.Errorf("fetch the history path of round %d: %w", c.Round, err)
 	}

@@ -161,14 +161,14 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 // naming the one before. It rides out pauses and lost gateways, and returns
 // when ctx ends, visit fails, or the gateways give only bad answers.
 func (c *Client) WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error {
-	w := &roundWatch{client: c, visit: visit, next: from}
+	w := &roundWatch{client: c, visit: visit, next: from, failing: map[*gateway]bool{}}
 	for {
-		switch err := c.persist(ctx, c.tryTimeout(), w.follow); {
+		switch err := c.persist(ctx, c.tryTimeout(), w.try); {
 		case err == nil:
 			return w.stopped
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case errors.Is(err, ErrRefused) || errors.Is(err, ErrBadAnswer):
+		case errors.Is(err, ErrRefused) || errors.Is(err, ErrBadAnswer) && len(w.failing) == len(c.gateways):
 			return err
 		}
 		pause(ctx, minRetryWait)
@@ -182,6 +182,17 @@ type roundWatch struct {
 	next     uint64     // the first round not yet visited
 	previous proof.Hash // of the round before it; zero at the start
 	stopped  error      // from visit
+	// failing has the gateways whose latest word was false, or a refusal. Silence is neither: rounds may be paused.
+	failing map[*gateway]bool
+}
+
+func (w *roundWatch) try(ctx context.Context, g *gateway, progress func()) error {
+	err := w.follow(ctx, g, progress)
+	delete(w.failing, g)
+	if gravity(err) > 0 {
+		w.failing[g] = true
+	}
+	return err
 }
 
 // follow takes rounds from one gateway. It returns nil once visit has failed.

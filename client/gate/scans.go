@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // Scans is a durable set of names, which are a gate's records of its scans. In a database it is a
@@ -81,10 +83,4 @@ func (f Folder) Take(name string) (bool, error) {
 	return true, nil
 }
 
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(folder.Sync(), folder.Close())
-}
+func syncFolder(path string) error { return disk.OS(path).SyncDir(".") }

@@ -54,6 +54,7 @@ func (g *Gateway) routes() http.Handler {
 	for path, handler := range plain {
 		mux.Handle(path, handler.Or(guard.Limit(g.access, library, guard.SelfMetered)))
 	}
+	mux.Handle(keelstonev1connect.GatewayGetHandoversProcedure, guard.Limit(g.access, library, guard.FollowUp))
 	mux.Handle(keelstonev1connect.GatewayProveProcedure, guard.Limit(g.access, library, guard.SelfMetered))
 	mux.Handle(keelstonev1connect.GatewayWatchRoundsProcedure, guard.Limit(g.access, library, guard.Streaming))
 	mux.Handle(keelstonev1connect.GatewayAuditProcedure, guard.Limit(g.access, library, guard.Auditing))

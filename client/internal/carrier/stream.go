@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,10 +48,12 @@ func (c *Config) DialWebSocket(ctx context.Context, gateway string, header http.
 	dialer := websocket.Dialer{
 		NetDialContext:   heardDial(dial, hear),
 		TLSClientConfig:  c.TLS,
-		Proxy:            c.Proxy,
 		HandshakeTimeout: 2 * DialTimeout,
 		Subprotocols:     []string{pb.Subprotocol},
 		ReadBufferSize:   socketBuffer,
+	}
+	if err := c.useProxy(&dialer, gateway); err != nil {
+		return nil, err
 	}
 	url := "ws" + strings.TrimPrefix(gateway, "http") + keelstonev1connect.GatewayExchangeProcedure
 	conn, response, err := dialer.DialContext(ctx, url, header)
@@ -95,24 +98,45 @@ type grpcStream struct {
 	conn    connect.StreamingClientConn
 	stop    func()
 	message pb.Batch
+	// Connect lets neither half be closed while it is in use.
+	sending, receiving sync.Mutex
+}
+
+// cancellable closes a call's bodies when its context ends. That ends a Send or a
+// Receive that is blocked, which the HTTP library does not do while a request is open.
+type cancellable struct{ connect.HTTPClient }
+
+func (c cancellable) Do(r *http.Request) (*http.Response, error) {
+	body := r.Body
+	context.AfterFunc(r.Context(), func() { body.Close() })
+	response, err := c.HTTPClient.Do(r)
+	if err == nil {
+		body := response.Body
+		context.AfterFunc(r.Context(), func() { body.Close() })
+	}
+	return response, err
 }
 
 // DialGRPC opens a stream on a client that has a connection of its own, which hangUp drops.
 // Its bytes are no sign of life: a proxy answers pings even when its gateway is dead.
-func DialGRPC(ctx context.Context, rpc *connect.Client[pb.Batch, pb.Batch], hangUp func()) (Stream, error) {
+func DialGRPC(ctx context.Context, client connect.HTTPClient, url string, hangUp func(), options ...connect.ClientOption) (Stream, error) {
 	ctx, cancel := context.WithCancel(ctx)
+	rpc := connect.NewClient[pb.Batch, pb.Batch](cancellable{client}, url, append(options, connect.WithGRPC())...)
 	conn, err := rpc.CallBidiStream(ctx).Conn()
 	if err != nil {
 		cancel()
 		return nil, err
 	}
-	c := &grpcStream{conn: conn, stop: func() {
+	c := &grpcStream{conn: conn}
+	c.stop = func() {
 		cancel()
-		// Connect does not promise that these may run beside Send and Receive. They
-		// only close a pipe and a body, which is what ends a blocked one.
+		c.sending.Lock()
+		defer c.sending.Unlock()
+		c.receiving.Lock()
+		defer c.receiving.Unlock()
 		_, _ = conn.CloseRequest(), conn.CloseResponse() // they can only report the cancellation
 		hangUp()
-	}}
+	}
 	// A gateway starts with a heartbeat, so that a refusal shows before anything is sent.
 	timeout := time.AfterFunc(2*DialTimeout, cancel)
 	defer timeout.Stop()
@@ -127,9 +151,15 @@ func DialGRPC(ctx context.Context, rpc *connect.Client[pb.Batch, pb.Batch], hang
 	return c, nil
 }
 
-func (c *grpcStream) Send(b pb.Batch) error { return c.conn.Send(&b) }
+func (c *grpcStream) Send(b pb.Batch) error {
+	c.sending.Lock()
+	defer c.sending.Unlock()
+	return c.conn.Send(&b)
+}
 
 func (c *grpcStream) Receive() (pb.Batch, error) {
+	c.receiving.Lock()
+	defer c.receiving.Unlock()
 	c.message = c.message[:0] // an empty message does not reach the codec
 	err := c.conn.Receive(&c.message)
 	return c.message, err

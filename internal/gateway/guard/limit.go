@@ -22,6 +22,7 @@ const (
 	SelfMetered             // its handler meters it, as a refusal is one of its outcomes
 	Streaming               // counts as one request and one open stream, and lasts as long as its connection
 	Auditing                // is Streaming, for those who have the right
+	FollowUp                // is Metered, but refused only in a flood: an answer that took the caller's last request is of no use without it
 )
 
 // Limit applies the caller's rights and rates, before the call's body is read.
@@ -71,7 +72,7 @@ func (v *Call) check(r *http.Request, kind Kind) error {
 	if why == access.Flooding {
 		v.Conn.HangUpOn(v.Caller)
 	}
-	if why != nil {
+	if why != nil && (kind != FollowUp || why != access.OverRate) {
 		return Exhausted(access.OverRate.Message)
 	}
 	if kind == Auditing {

@@ -1,8 +1,7 @@
 // The entry point under Node, whose global fetch cannot take a CA and whose version 20 has no WebSocket.
 
-import { setMaxListeners } from "node:events";
 import type { Duplex } from "node:stream";
-import { Agent, buildConnector, type Dispatcher, EnvHttpProxyAgent, fetch, WebSocket } from "undici";
+import { Agent, buildConnector, type Dispatcher, EnvHttpProxyAgent, fetch, Pool, WebSocket } from "undici";
 import { Addresses } from "./carriers/addresses.js";
 import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
@@ -37,14 +36,25 @@ function proxyIsSet(): boolean {
 }
 
 function nodePlatform(ca: string | undefined): Platform {
-  // Destroying the dispatcher leaves the sockets that are still connecting. Each listens to this instead.
+  // Destroying the dispatcher leaves the sockets that are still connecting, so they are kept here until they close.
+  // Node 20 would never let go of one that was given a signal.
+  const sockets = new Set<Duplex>();
   const closing = new AbortController();
-  setMaxListeners(0, closing.signal);
-  const tls = { ca, timeout: CONNECT_TIMEOUT_MS, signal: closing.signal };
+  const noting =
+    (connect: buildConnector.connector): buildConnector.connector =>
+    (options, done) => {
+      const socket = connect(options, done) as unknown as Duplex; // the connector returns it, untyped
+      sockets.add(socket.once("close", () => sockets.delete(socket)));
+      return socket;
+    };
+  const tls = { ca, timeout: CONNECT_TIMEOUT_MS };
+  const connect = new Addresses().racing(noting(buildConnector(tls)), closing.signal);
+  const clientFactory = (proxy: URL, options: object) =>
+    new Pool(proxy, { connect: noting((options as { connect: buildConnector.connector }).connect) });
   // Plain HTTP is for loopback, which no proxy can reach.
   const dispatcher = proxyIsSet()
-    ? new EnvHttpProxyAgent({ connect: tls, requestTls: tls, httpProxy: "" })
-    : new Agent({ connect: new Addresses().racing(buildConnector(tls), closing.signal) });
+    ? new EnvHttpProxyAgent({ connect, clientFactory, requestTls: tls, httpProxy: "" })
+    : new Agent({ connect });
   // Failures to connect, TLS handshakes among them. No request was written to such a connection.
   const unconnected = new WeakSet<object>();
   dispatcher.on("connectionError", (_origin, _targets, error) => unconnected.add(error));
@@ -57,6 +67,7 @@ function nodePlatform(ca: string | undefined): Platform {
     close() {
       void dispatcher.destroy();
       closing.abort();
+      for (const socket of sockets) socket.destroy(new Error("the client was closed"));
     },
   };
 }

@@ -46,10 +46,15 @@ export async function within<T>(
 /** Settles as `work` does, or rejects as soon as `signal` aborts. */
 export function unlessAborted<T>(work: Promise<T>, signal: AbortSignal): Promise<T> {
   return new Promise((resolve, reject) => {
-    const abort = () => reject(signal.reason);
-    if (signal.aborted) abort();
+    // Node keeps a signal from AbortSignal.any for as long as it has a listener, and `work` may never settle.
+    const forget = () => signal.removeEventListener("abort", abort);
+    const abort = () => {
+      forget();
+      reject(signal.reason);
+    };
     signal.addEventListener("abort", abort);
-    work.then(resolve, reject).finally(() => signal.removeEventListener("abort", abort));
+    if (signal.aborted) abort();
+    work.then(resolve, reject).finally(forget);
   });
 }
 

@@ -7,6 +7,7 @@ import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { fromHex } from "../src/index.js";
 import { claimOf } from "../src/verify/file.js";
+import { simulated } from "./clock.js";
 import { network, vector } from "./vectors.js";
 
 const fileOf = (name: string) => vector("retired", name).file as unknown as Required<sdk.ProofFile>;
@@ -34,7 +35,7 @@ function streamOf(checkpoint: Uint8Array): Response {
 }
 
 /** Its gateway has `latest` as the newest round, and `second` as round 2. */
-function clientOf(latest: typeof old, second: typeof old): sdk.Client {
+function clientOf(latest: typeof old, second: typeof old, allows = () => true): sdk.Client {
   const checkpoint = fromHex(latest.checkpoint);
   const serve: Record<string, (request: Uint8Array) => Response> = {
     Lookup: () => reply(pb.AnswerSchema, { outcome: pb.Outcome.SPENT, checkpoint, proof: fromHex(latest.proof) }),
@@ -59,6 +60,7 @@ function clientOf(latest: typeof old, second: typeof old): sdk.Client {
   const platform: sdk.Platform = {
     async fetch(url, init) {
       const method = serve[String(url).split("/").at(-1) ?? ""];
+      if (!allows()) return Response.json({ code: "resource_exhausted" }, { status: 429 });
       return method?.(init?.body as Uint8Array) ?? new Response(null, { status: 204 });
     },
     openSocket: () => assert.fail("no stream is opened"),
@@ -86,6 +88,17 @@ for (const [name, read] of Object.entries(readsOfRound2)) {
     assert.deepEqual((await read(clientOf(newest, old)))?.checkpoint, fromHex(old.checkpoint));
     await assert.rejects(read(clientOf(newest, forged)), sdk.BadAnswerError);
   });
+
+  test(`${name} reads an old round at the rate limit`, () =>
+    simulated(async () => {
+      let allowedAt = 0;
+      function allows() {
+        if (performance.now() < allowedAt) return false;
+        allowedAt = performance.now() + 500;
+        return true;
+      }
+      assert.deepEqual((await read(clientOf(newest, old, allows)))?.checkpoint, fromHex(old.checkpoint));
+    }));
 }
 
 test("refresh proves a true file again", async () => {

@@ -1,17 +1,40 @@
 import { Code, ConnectError } from "@connectrpc/connect";
+import { Outcome } from "../generated/keelstone/v1/keelstone_pb.js";
+import { pause } from "../time.js";
+import { stateId } from "../verify/spend.js";
 import { type Carrier, type Errand, type News, unauthorized } from "./carrier.js";
 import type { Gateway } from "./gateway.js";
 
 /** Carries each try as an HTTP request of its own. */
-export const calls: Carrier<Gateway> = (gateway, errand) => {
-  void gateway.greet().then(errand.report);
-  return {
-    send() {
-      gateway.pulse.watch(errand);
-      void call(gateway, errand).then(errand.report);
-    },
+export function calls(roundMs: number): Carrier<Gateway> {
+  return (gateway, errand) => {
+    void gateway.greet().then(errand.report);
+    return {
+      send() {
+        gateway.pulse.watch(errand);
+        void call(gateway, errand).then(errand.report);
+        void checkOn(gateway, errand, 3 * roundMs + 1500);
+      },
+    };
   };
-};
+}
+
+/**
+ * A probe goes by another connection than a call, so it cannot show that a NAT has forgotten the call's. So a call that
+ * is long overdue has its state looked up. That gives the answer, or shows that no spend is waiting.
+ */
+async function checkOn(gateway: Gateway, errand: Errand, everyMs: number): Promise<void> {
+  const { question, signal, report } = errand;
+  for (await pause(everyMs, signal); !signal.aborted; await pause(everyMs, signal)) {
+    const lookup =
+      "spend" in question ? { stateId: stateId(question.spend.owner, question.spend.source), minRound: 0n } : question;
+    const news = await call(gateway, { ...errand, question: lookup });
+    if (news.kind !== "reply" || news.reply.failure) continue;
+    if (lookup === question || news.reply.outcome === Outcome.SPENT) return report(news);
+    if (news.reply.pending) continue;
+    return report({ kind: "lost", unsent: false, error: new Error(`no answer from ${gateway.url}`) });
+  }
+}
 
 async function call(gateway: Gateway, { question, signal }: Errand): Promise<News> {
   try {

@@ -95,7 +95,7 @@ export class Client {
     if (calls === "datagram" && !platform.datagrams) throw new TypeError("this platform cannot send datagrams");
     const carriers = {
       datagram: calls === "https" ? undefined : platform.datagrams,
-      https: calls === "datagram" ? undefined : https,
+      https: calls === "datagram" ? undefined : https(roundMs),
     };
     this.#courier = new Courier(this.#settings, this.#trust, this.#sent, rotation, carriers);
     this.#rounds = new Rounds(this.#settings, this.#trust, rotation);

@@ -117,7 +117,7 @@ export class Rounds {
       }
       const unpacked = unpackBundle(bundle);
       check(unpacked.states.map((s) => s.stateId).join() === stateIds.join(), "the bundle is about other states");
-      for (const handover of unpacked.handovers) verifier.learn(handover);
+      verifier.learnAll(unpacked.handovers);
       const round = await this.#trust.round(gateway, unpacked.checkpoint, signal);
       verifier.requireCurrent(round);
       return openBundle(round, unpacked, freshness);
@@ -140,8 +140,8 @@ export class Rounds {
       } catch (error) {
         if (signal?.aborted) return;
         failures.add(gateway, error);
-        const allRefuse = failures.refusing.size === this.#rotation.gateways.length;
-        if (allRefuse || (failures.worst instanceof BadAnswerError && failures.ms > timeoutMs)) {
+        const all = this.#rotation.gateways.length;
+        if (failures.refusing.size === all || (failures.failing.size === all && failures.ms > timeoutMs)) {
           throw failures.worst;
         }
       } finally {
@@ -231,6 +231,8 @@ class Failures {
   /** The gateways that blame the request or its token, and those that lack the round. One alone may be lying. */
   readonly refusing = new Set<Gateway>();
   readonly lacking = new Set<Gateway>();
+  /** Those whose latest word was false, or a refusal. Silence is neither: rounds may be paused. */
+  readonly failing = new Set<Gateway>();
   readonly #trust: Trust;
   readonly #began = performance.now();
 
@@ -246,7 +248,10 @@ class Failures {
     const error = this.#trust.blame(gateway, failure);
     const { code, rawMessage } = ConnectError.from(error);
     const denied = code === Code.Unauthenticated || code === Code.PermissionDenied;
-    if (denied || code === Code.InvalidArgument) this.refusing.add(gateway);
+    const refuses = denied || code === Code.InvalidArgument;
+    if (refuses) this.refusing.add(gateway);
+    if (refuses || error instanceof BadAnswerError) this.failing.add(gateway);
+    else this.failing.delete(gateway);
     if (code === Code.NotFound) this.lacking.add(gateway);
     if (error instanceof BadAnswerError) {
       this.worst = error;

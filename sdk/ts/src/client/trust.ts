@@ -1,5 +1,6 @@
+import { Code, ConnectError } from "@connectrpc/connect";
 import type { Gateway } from "../carriers/gateway.js";
-import { unlessAborted, within } from "../time.js";
+import { pause, unlessAborted, within } from "../time.js";
 import { toHex } from "../verify/bytes.js";
 import type { Header } from "../verify/checkpoint.js";
 import { check, InvalidError, UnknownEpochError } from "../verify/errors.js";
@@ -8,6 +9,25 @@ import { BadAnswerError } from "./result.js";
 
 const MAX_CHECKPOINTS = 64;
 const HANDOVERS_TIMEOUT_MS = 5000;
+
+/** Leaves some of a caller's rate for its payments. */
+const OVER_LIMIT_MS = 500;
+
+/**
+ * Makes a call that completes an earlier answer, and repeats it while the caller is over its rate. If both were made
+ * again, the first would take each request as it accrued.
+ */
+async function followUp<T>(signal: AbortSignal, call: () => Promise<T>): Promise<T> {
+  for (;;) {
+    try {
+      return await call();
+    } catch (error) {
+      if (ConnectError.from(error).code !== Code.ResourceExhausted) throw error;
+      await pause(OVER_LIMIT_MS, signal);
+      if (signal.aborted) throw error;
+    }
+  }
+}
 
 /** What a client has verified. Each checkpoint's signatures are checked once, however many proofs lean on it. */
 export class Trust {
@@ -41,7 +61,7 @@ export class Trust {
     const last = this.verifier.lastRoundOf(round.header.epoch);
     if (!last || !this.verifier.needsPath(round)) return round;
     const request = { from: BigInt(round.header.round), to: BigInt(last.round) };
-    const { proof } = await gateway.rpc.consistency(request, { signal });
+    const { proof } = await followUp(signal, () => gateway.rpc.consistency(request, { signal }));
     const path = this.verifier.claimedConsistency(proof).path.map((step) => step.sibling);
     check(path.length > 0, `round ${round.header.round} comes with an empty history path`);
     return this.verifier.trusted(round, path);
@@ -81,7 +101,7 @@ export class Trust {
       this.#learning.get(gateway) ??
       within(HANDOVERS_TIMEOUT_MS, undefined, async (signal) => {
         const { handovers } = await gateway.rpc.getHandovers({ fromEpoch: this.verifier.epoch }, { signal });
-        for (const handover of handovers) this.verifier.learn(handover);
+        this.verifier.learnAll(handovers);
       }).finally(() => this.#learning.delete(gateway));
     this.#learning.set(gateway, learning);
     return learning;

@@ -136,7 +136,7 @@ export function openBundle(asOf: CertifiedRound, { states }: Unpacked, freshness
 /** What a bundle would show if retired keys could be trusted. That is no proof: it is the question for a refresh to ask. */
 export function bundleClaims(verifier: Verifier, bytes: Uint8Array): Bundle {
   const unpacked = unpackBundle(bytes);
-  for (const handover of unpacked.handovers) verifier.learn(handover);
+  verifier.learnAll(unpacked.handovers);
   return openBundle(verifier.claimedCheckpoint(unpacked.checkpoint), unpacked, ANY_AGE);
 }
 

@@ -69,7 +69,7 @@ export function claimOf(verifier: Verifier, file: Json): { claim: Finding; histo
 
 function readClaim(verifier: Verifier, f: Fields): Finding {
   check(f.kind === "state" || f.kind === "consistency", 'the proof file\'s kind must be "state" or "consistency"');
-  for (const handover of list(f.handovers, "handovers")) verifier.learn(fromHex(handover, "a handover"));
+  verifier.learnAll(list(f.handovers, "handovers").map((handover) => fromHex(handover, "a handover")));
   const proof = fromHex(f.proof, "the proof");
   if (f.kind === "consistency") {
     check(

@@ -148,6 +148,20 @@ export class Verifier {
     this.#learn(Reader.whole(handover, "handover", readHandover));
   }
 
+  /** As learn, for a stranger's list. It checks the votes of each handover once, however often that is repeated. */
+  learnAll(handovers: readonly Uint8Array[]): void {
+    let checked = -1;
+    for (const packed of handovers) {
+      const handover = Reader.whole(packed, "handover", readHandover);
+      const { header } = handover.checkpoint;
+      const known = header.epoch <= checked && this.lastRoundOf(header.epoch);
+      const names = hashIn(Domain.committee, ...handover.next) === header.nextCommittee;
+      if (known && names && headerHash(known) === headerHash(header)) continue;
+      this.#learn(handover);
+      checked = header.epoch;
+    }
+  }
+
   /** A verifier that knows what this one does now, and learns apart from it. */
   copy(): Verifier {
     const copy = new Verifier({ ...this.network, handovers: [] });

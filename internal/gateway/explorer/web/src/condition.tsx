@@ -37,11 +37,11 @@ function knowsOfPause(status: Status): boolean {
 
 const certifiersUp = ({ nodes }: Status) => nodes.filter((node) => node.role === "certifier" && node.up).length;
 
-/** A sentence for each shard that takes no spends. */
+/** A sentence for each shard that takes no spends from this gateway, which alone may be cut off from it. */
 function closedShards({ shards, nodes }: Status): string[] {
   return shards.flatMap((shard) => {
     const leader = nodes.find((node) => node.up && node.leader && node.name.startsWith(`aggregator-${shard}-`));
-    if (!leader) return [`Shard ${shard} has no leader.`];
+    if (!leader) return [`This gateway hears from no leader of shard ${shard}.`];
     return leader.detail ? [`Shard ${shard}: ${leader.detail}.`] : [];
   });
 }
@@ -79,7 +79,7 @@ export function Trouble({ condition, status }: { condition: Condition; status: S
   }
   if (condition === "degraded" && status) {
     return (
-      <Banner tone="warn" title="Some spends cannot be certified now">
+      <Banner tone="warn" title="Some spends cannot be certified through this gateway now">
         {closedShards(status).join(" ")}
       </Banner>
     );

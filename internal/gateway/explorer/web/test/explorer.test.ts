@@ -252,7 +252,7 @@ test("with a shard down it is not live", async () => {
   const replicas = ["aggregator-1-0", "aggregator-1-1", "aggregator-1-2"];
   for (const node of replicas) await local.signal(node, "SIGKILL");
   await shows("#condition", "Degraded");
-  await shows(".banner", "Shard 1 has no leader");
+  await shows(".banner", "This gateway hears from no leader of shard 1");
   const said = await page.locator("main > .banner").innerText();
   await look("degraded");
   for (const node of replicas) local.restart(node);

@@ -1,0 +1,88 @@
+// Gateways that lie or limit, and connections that die, on a simulated clock.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufbuild/protobuf";
+import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
+import * as sdk from "../src/index.js";
+import { pause } from "../src/time.js";
+import { simulated } from "./clock.js";
+import { network, vector } from "./vectors.js";
+
+const certified = sdk.verifyProofFile(new sdk.Verifier(network), vector("files", "certified").file);
+assert(certified.kind === "state" && certified.spend);
+const { spend, proof, asOf } = certified;
+
+const never = (init?: RequestInit) =>
+  new Promise<Response>((_, reject) => init?.signal?.addEventListener("abort", () => reject(init.signal?.reason)));
+
+function reply<D extends DescMessage>(schema: D, message: MessageInitShape<D>): Response {
+  return new Response(toBinary(schema, create(schema, message)), { headers: { "Content-Type": "application/proto" } });
+}
+
+function streamOf(checkpoint: Uint8Array): Response {
+  const round = toBinary(pb.RoundSchema, create(pb.RoundSchema, { checkpoint }));
+  const body = Uint8Array.from([0, 0, 0, round.length >> 8, round.length & 0xff, ...round]);
+  return new Response(body, { headers: { "Content-Type": "application/connect+proto" } });
+}
+
+type Serve = (method: string, port: string, init?: RequestInit) => Response | Promise<Response>;
+
+function clientOf(gateways: number, serve: Serve, more: Partial<sdk.Platform> = {}): sdk.Client {
+  const platform: sdk.Platform = {
+    async fetch(url, init) {
+      const { pathname, port } = new URL(String(url));
+      if (pathname === "/ping") return new Response(null, { status: 204 });
+      return serve(pathname.split("/").at(-1) ?? "", port, init);
+    },
+    openSocket: () => assert.fail("no stream is opened"),
+    neverSent: () => false,
+    close() {},
+    ...more,
+  };
+  const urls = Array.from({ length: gateways }, (_, i) => `http://127.0.0.1:${i + 1}`);
+  return new sdk.Client(network, { platform, gateways: urls, maxAgeMs: Infinity });
+}
+
+test("one liar does not end a watch while rounds are paused", () =>
+  simulated(async () => {
+    const client = clientOf(2, (_, port, init) => {
+      if (port === "1") return streamOf(Uint8Array.of(1));
+      return performance.now() < 60_000 ? never(init) : streamOf(asOf.checkpoint);
+    });
+    assert.equal((await client.watchRounds(asOf.header.round).next()).value?.hash, asOf.hash);
+    client.close();
+  }));
+
+test("a handover that is repeated is verified once", () => {
+  const file = vector("retired", "the newest epoch").file as unknown as Required<sdk.ProofFile>;
+  const timeOf = (handovers: readonly string[]) => {
+    const before = process.cpuUsage();
+    sdk.verifyProofFile(new sdk.Verifier(network), { ...file, handovers }, { maxAgeMs: Infinity });
+    return process.cpuUsage(before).user;
+  };
+  const once = timeOf(file.handovers);
+  assert(timeOf(Array(300).fill(file.handovers).flat()) < 50 * once);
+});
+
+for (const arrives of [true, false]) {
+  test(`a call whose connection dies ${arrives ? "after" : "before"} the spend has left gets its proof`, () =>
+    simulated(async () => {
+      const answer = (outcome: pb.Outcome) => reply(pb.AnswerSchema, { outcome, proof, checkpoint: asOf.checkpoint });
+      let spends = 0;
+      const client = clientOf(1, (method, _, init) => {
+        if (method === "Spend") return spends++ === 0 ? never(init) : answer(pb.Outcome.CERTIFIED);
+        return arrives ? answer(pb.Outcome.SPENT) : reply(pb.AnswerSchema, { outcome: pb.Outcome.UNSPENT });
+      });
+      assert.equal((await client.spend(spend, { timeoutMs: 8000 })).outcome, "certified");
+      assert.equal(spends, arrives ? 1 : 2);
+    }));
+}
+
+test("a pause leaves no listener", async (t) => {
+  const [added, removed] = (["addEventListener", "removeEventListener"] as const).map((call) =>
+    t.mock.method(AbortSignal.prototype, call),
+  );
+  await pause(1, new AbortController().signal);
+  assert.equal(removed?.mock.callCount(), added?.mock.callCount());
+});
