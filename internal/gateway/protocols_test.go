@@ -1,7 +1,9 @@
 package gateway_test
 
 import (
+	"bufio"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -231,6 +233,22 @@ func TestStatusWhilePaused(t *testing.T) {
 		}
 		if g.Ready() || n.Start(2, gateway.Config{}).Ready() {
 			t.Fatal("ready while rounds are paused")
+		}
+	})
+}
+
+// A proxy takes a request that gets no reply for the gateway's failure.
+func TestAnUpgradeWithABodyIsAnswered(t *testing.T) {
+	scenario(t, func(t *testing.T, n *gatewaytest.Network, _ *terminal) {
+		conn, err := n.Dial(t.Context(), "tcp", "127.0.0.1:7400")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer conn.Close()
+		fmt.Fprint(conn, "GET /keelstone.v1.Gateway/Exchange HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
+			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nContent-Length: 5\r\n\r\nhello")
+		if reply, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(reply, " 400 ") {
+			t.Fatalf("got %q, %v", reply, err)
 		}
 	})
 }

@@ -204,6 +204,7 @@ func TestShippedProxies(t *testing.T) {
 			f.spendOnStream(c)
 			f.spendOnStream(f.connect(url, client.Options{Timeout: f.Patience, Carrier: client.GRPC}))
 			f.watchRounds(c)
+			f.wantNoBlackout(url)
 			f.wantAddressesApart(url)
 
 			f.Nodes("gateway")[0].Kill()
@@ -215,6 +216,21 @@ func TestShippedProxies(t *testing.T) {
 				t.Fatalf("during a pause: %v, %s", r.Outcome, r.Reason)
 			}
 		})
+	}
+}
+
+// wantNoBlackout sends requests that a gateway hangs up on, which a proxy may take for its failure.
+func (f *fronted) wantNoBlackout(url string) {
+	for range 3 {
+		conn, err := tls.Dial("tcp", strings.TrimPrefix(url, "https://"), &tls.Config{RootCAs: f.roots})
+		f.must(err)
+		fmt.Fprint(conn, "GET /keelstone.v1.Gateway/Exchange HTTP/1.1\r\nHost: x\r\nConnection: upgrade\r\nUpgrade: websocket\r\n"+
+			"Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nContent-Length: 5\r\n\r\nhello")
+		_, _ = conn.Read(make([]byte, 1)) // any reply will do, or none
+		conn.Close()
+		if status := f.get("127.0.0.4", url+"/health", ""); status != http.StatusOK {
+			f.t.Fatalf("after a stranger's bad request, another caller got %d", status)
+		}
 	}
 }
 

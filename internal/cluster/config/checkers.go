@@ -1,13 +1,16 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
@@ -24,35 +27,70 @@ type CheckerKeys = map[string]proof.PublicKey
 
 // checkersFile is checkers.json.
 type checkersFile struct {
-	Version   int             `json:"version"`
+	Version int `json:"version"`
+	// Serial orders a certifier's lists. Those of earlier releases have none.
+	Serial    int64           `json:"serial,omitzero"`
 	Checkers  CheckerKeys     `json:"checkers"`
 	Signature proof.Signature `json:"signature"`
 }
 
-func (f *Folder) checkersMessage(keys CheckerKeys) []byte {
+func (f *Folder) checkersMessage(file checkersFile) []byte {
+	keys := file.Checkers
 	fingerprint := f.Fingerprint()
 	message := append([]byte(checkersDomain), fingerprint[:]...)
 	for _, name := range slices.Sorted(maps.Keys(keys)) {
 		key := keys[name]
 		message = append(fmt.Appendf(message, "%d:%s", len(name), name), key[:]...)
 	}
+	if file.Serial != 0 {
+		message = fmt.Appendf(message, "#%d", file.Serial)
+	}
 	return message
 }
 
-// ApprovedCheckers returns the list that this certifier's key has signed. With no file it is empty.
+// newestCheckersFile is a copy of the newest list that the folder has held, so that
+// an old checkers.json cannot bring back a key that was withdrawn.
+const newestCheckersFile = "checkers-newest.json"
+
+func (f *Folder) newestCheckersPath() string {
+	return filepath.Join(WritableDir(f.Dir), newestCheckersFile)
+}
+
+var errNotSigned = errors.New("this certifier's key did not sign it for this network")
+
+func (f *Folder) readCheckers(path string) (file checkersFile, err error) {
+	if err = ReadJSON(path, &file); err == nil && !f.PublicKey.Verify(f.checkersMessage(file), file.Signature) {
+		return checkersFile{}, fmt.Errorf("%s: %w", path, errNotSigned)
+	}
+	return file, err
+}
+
+// newestCheckers passes over a copy that another certifier has left in the folder.
+func (f *Folder) newestCheckers() (checkersFile, error) {
+	file, err := f.readCheckers(f.newestCheckersPath())
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, errNotSigned) {
+		return checkersFile{}, nil
+	}
+	return file, err
+}
+
+// ApprovedCheckers returns the newest list that this certifier's key has signed. With no checkers.json it is empty.
+// If it cannot keep a copy of a newer list, it returns the list with the error.
 func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
-	var file checkersFile
-	err := ReadJSON(f.Path(CheckersFile), &file)
+	file, err := f.readCheckers(f.Path(CheckersFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return CheckerKeys{}, nil
 	}
-	if err == nil && !f.PublicKey.Verify(f.checkersMessage(file.Checkers), file.Signature) {
-		err = fmt.Errorf("%s: this certifier's key did not sign it for this network", f.Path(CheckersFile))
-	}
-	if err != nil {
+	newest, newestErr := f.newestCheckers()
+	switch err = cmp.Or(err, newestErr); {
+	case err != nil:
 		return nil, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
+	case file.Serial < newest.Serial:
+		return newest.Checkers, nil
+	case file.Serial > newest.Serial:
+		err = WriteJSON(f.newestCheckersPath(), file)
 	}
-	return file.Checkers, nil
+	return file.Checkers, err
 }
 
 // CheckOwnChecker reports a name that none of this certifier's checkers can have.
@@ -78,8 +116,14 @@ func (f *Folder) ApproveCheckers(keys CheckerKeys) error {
 	if err != nil {
 		return err
 	}
-	signature := proof.Signature(ed25519.Sign(own, f.checkersMessage(keys)))
-	return WriteJSON(f.Path(CheckersFile), checkersFile{Version, keys, signature})
+	newest, err := f.newestCheckers()
+	if err != nil {
+		return err
+	}
+	// The time keeps the order when lists are signed in several copies of the folder.
+	file := checkersFile{Version: Version, Serial: max(newest.Serial+1, time.Now().UnixMilli()), Checkers: keys}
+	file.Signature = proof.Signature(ed25519.Sign(own, f.checkersMessage(file)))
+	return errors.Join(WriteJSON(f.Path(CheckersFile), file), WriteJSON(f.newestCheckersPath(), file))
 }
 
 // NewAttestKey gives a checker a new key to attest with. One that is there already

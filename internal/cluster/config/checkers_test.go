@@ -32,7 +32,13 @@ func TestTheApprovalThatCameWithAReadOnlyFolderCounts(t *testing.T) {
 	must(f.ApproveCheckers(config.CheckerKeys{"checker-0-0": config.PublicKey(config.NewKey())}))
 	must(os.MkdirAll(filepath.Join(f.Dir, config.DataDir, config.SpareDir), 0o700))
 	wantApproved(1)
+	old, err := os.ReadFile(f.Path(config.CheckersFile))
+	must(err)
 	must(f.ApproveCheckers(config.CheckerKeys{}))
+	wantApproved(0)
+
+	// An old copy does not bring the withdrawn key back.
+	must(os.WriteFile(f.Path(config.CheckersFile), old, 0o600))
 	wantApproved(0)
 }
 

@@ -26,6 +26,7 @@ type maker struct {
 	terms       atomic.Pointer[terms]
 	memory      Budget
 	connections atomic.Int32
+	streams     int // guarded by the gate's sizing
 	log         *slog.Logger
 	logging     rate.Sometimes
 }
@@ -60,7 +61,7 @@ func (g *Gate) applyMakers() {
 			t.revoked[id] = true
 		}
 		m.terms.Store(t)
-		m.memory.limit.Store(g.budgetFor(g.callsFor(listed.Rate, listed.Burst), 0))
+		g.sizeMaker(m, 0)
 		makers[listed.Name] = m
 		for _, key := range listed.Keys {
 			keys[KeyID(key)] = makerKey{key, m}
@@ -72,6 +73,15 @@ func (g *Gate) applyMakers() {
 		}
 	}
 	g.makers, g.makerKeys = makers, keys
+}
+
+// sizeMaker counts a change in its devices' open streams, and gives it the budget that those and its rate need.
+func (g *Gate) sizeMaker(m *maker, streams int) {
+	g.sizing.Lock()
+	defer g.sizing.Unlock()
+	m.streams += streams
+	t := m.terms.Load()
+	m.memory.limit.Store(g.budgetFor(g.callsFor(t.Rate, t.Burst), m.streams))
 }
 
 // logLimited names a device that is over its limit now and then, so that it can be revoked.

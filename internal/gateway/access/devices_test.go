@@ -324,3 +324,43 @@ func TestANewTokenRevivesNoStreamAndRefillsNoLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestIdleStreamsLeaveRoomForCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		token          func(i int) string
+		memory         int64
+		atLeastStreams int
+	}{
+		"devices":            {func(i int) string { return mint(i) }, 0, 2000},
+		"on a small machine": {func(i int) string { return mint(i) }, 256 << 20, 200},
+		"with no token":      {func(int) string { return "" }, 0, 1000},
+	} {
+		g, err := New(gateWith(t, Maker{Rate: 100}).file.path, network, 10*time.Second, c.memory, slog.Default())
+		if err != nil {
+			t.Fatal(err)
+		}
+		caller := func(i int) *Caller {
+			v := []Visitor{{Token: c.token(i), Address: netip.AddrFrom4([4]byte{10, 0, byte(i >> 8), byte(i)})}}
+			g.IdentifyAll(v)
+			return v[0].Caller
+		}
+		streams := 0
+		for i := range 2000 {
+			if from := caller(i); !from.Memory.Take(CallCost + MessageCost) {
+				break
+			} else if !g.OpenStream(from) {
+				from.Memory.Refund(CallCost + MessageCost)
+				continue
+			}
+			streams++
+		}
+		for i := range 200 {
+			if !caller(2000 + i).Memory.Take(CallCost) {
+				t.Fatalf("%s: beside %d streams there is room for only %d calls", name, streams, i)
+			}
+		}
+		if streams < c.atLeastStreams {
+			t.Errorf("%s: only %d streams opened", name, streams)
+		}
+	}
+}

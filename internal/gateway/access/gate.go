@@ -52,6 +52,8 @@ type Gate struct {
 	checker                                  checker
 	version                                  atomic.Uint64 // counts the policies that have been applied
 
+	sizing sync.Mutex // of makers' budgets
+
 	mu     sync.RWMutex
 	public bool // it listens off loopback
 	policy *policy
@@ -218,11 +220,15 @@ func (g *Gate) addressee(address netip.Addr) *Caller {
 }
 
 // OpenStream counts a stream, if there is room. Devices and callers without a token
-// get at most a quarter of it each, so that there is always room for terminals.
+// get at most a quarter of it each, so that there is always room for terminals. Their streams
+// also leave a quarter of the memory that they share, so that there is always room for calls.
 func (g *Gate) OpenStream(c *Caller) bool {
 	all := g.streams.Add(1)
 	room := int(c.streams.Add(1)) <= c.limits.Load().streams && all <= maxStreams
-	if group := g.groupStreams(c); group != nil && group.Add(1) > maxStreams/4 {
+	if c.device != nil {
+		g.sizeMaker(c.device.maker, 1)
+	}
+	if group := g.groupStreams(c); group != nil && (group.Add(1) > maxStreams/4 || c.Memory.parent.Used() > 0.75) {
 		room = false
 	}
 	openStreams.Inc()
@@ -236,6 +242,9 @@ func (g *Gate) OpenStream(c *Caller) bool {
 func (g *Gate) CloseStream(c *Caller) {
 	g.streams.Add(-1)
 	c.streams.Add(-1)
+	if c.device != nil {
+		g.sizeMaker(c.device.maker, -1)
+	}
 	if group := g.groupStreams(c); group != nil {
 		group.Add(-1)
 	}

@@ -44,6 +44,7 @@ type Host interface {
 // Meter counts what a Dispatcher does.
 type Meter interface {
 	Resent()
+	// Finished is told how long the request waited, less any wait for a round that its caller asked for.
 	Finished(final Reply, lookup bool, waited time.Duration)
 }
 
@@ -159,7 +160,7 @@ func (d *Dispatcher) finish(r *request, final Reply, hold time.Duration) {
 	}
 	final.ID, final.Accepted = r.ID, r.place
 	d.table.sinks[r.slot].Deliver(r.ClientTag, final, d.now, hold)
-	d.meter.Finished(final, r.Lookup, d.now-r.Born)
+	d.meter.Finished(final, r.Lookup, d.now-r.Born-r.early)
 	d.finishJoined(r, final)
 	d.remove(r)
 }

@@ -69,8 +69,9 @@ type request struct {
 	table  uint32 // the dispatcher's number
 	serial uint32 // tells it from the slot's earlier requests
 
-	place     Acceptance // if its state is logged
-	decidedAt Instant    // when it became decided, or a lateRetry
+	place     Acceptance    // if its state is logged
+	decidedAt Instant       // when it became decided, or a lateRetry
+	early     time.Duration // how long a lookup has waited for its MinRound
 
 	// toLeader is a spend's present try, and toReader a lookup's or a probe. An accepted
 	// spend may have both open: the leader that accepted it still owes the proof.

@@ -115,7 +115,7 @@ func (d *Dispatcher) attendLookup(r *request, rt *route) {
 		d.finish(r, Refused(notYet), 0)
 	case early:
 		// Its batch-mates must not wait with it. The round is usually a moment away.
-		d.table.due[r.slot] = d.now
+		d.table.due[r.slot], r.early = d.now, d.now-r.Born
 	case late && p.open && r.waitingOn == p.path:
 		d.finish(r, Refused(Overloaded), d.timing.BriefHold)
 	case late || (!p.open && d.leaderless(rt)):

@@ -31,9 +31,13 @@ var upgrader = websocket.Upgrader{
 
 // ServeSocket serves Exchange over a WebSocket.
 func (all *Service) ServeSocket(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength != 0 { // Upgrade would hang up with no reply
+		http.Error(w, "a WebSocket upgrade has no body", http.StatusBadRequest)
+		return
+	}
 	conn, err := upgrader.Upgrade(w, r, nil)
 	if err != nil {
-		return // Upgrade has replied
+		return // Upgrade has replied or hung up
 	}
 	c := &socketCarrier{conn: conn}
 	defer conn.Close()
