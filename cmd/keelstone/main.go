@@ -79,6 +79,7 @@ func run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	if errors.Is(err, context.Canceled) && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
+	stdout, stderr = root.OutOrStdout(), root.ErrOrStderr()
 	fmt.Fprintln(stderr, "keelstone:", err)
 	if wantsJSON(cmd) || slices.Contains(args, "--json") { // parsing stops at a bad flag
 		_ = emitJSON(stdout, map[string]string{"error": err.Error()}) // standard error already has it

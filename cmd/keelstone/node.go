@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,6 +14,8 @@ import (
 	"keelstone.example/keelstone/internal/node"
 	"keelstone.example/keelstone/internal/ops/supervisor"
 )
+
+const lastWordsPatience = 3 * time.Second
 
 func init() { register(groupRun, newNodeCommand) }
 
@@ -49,6 +52,9 @@ Given a machine's folder from "init --hosts", it runs every node in it, as up do
 			} else {
 				o.Console = cmd.ErrOrStderr()
 			}
+			// Its last words must not keep it from exiting, or no supervisor would start it again.
+			cmd.Root().SetOut(node.Impatient(cmd.OutOrStdout(), lastWordsPatience))
+			cmd.Root().SetErr(node.Impatient(cmd.ErrOrStderr(), lastWordsPatience))
 			if err := node.Run(ctx, args[0], o); err != nil {
 				return err
 			}

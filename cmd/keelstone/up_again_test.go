@@ -3,6 +3,7 @@ package main
 import (
 	"strings"
 	"testing"
+	"time"
 )
 
 // As when the nodes of a killed `up` are still stopping.
@@ -16,4 +17,25 @@ func TestUpStartsANodeThatWasStillRunningOnceThatHasGone(t *testing.T) {
 	leaving.interrupt()
 	u.eventually("it to be started", func() bool { return u.running() == 11 })
 	u.eventually("every node to be ready", func() bool { return u.start("status NET --require all").wait() == 0 })
+}
+
+type stuckWriter struct{ until <-chan struct{} }
+
+func (w stuckWriter) Write(p []byte) (int, error) {
+	<-w.until
+	return len(p), nil
+}
+
+func TestANodeThatFailsExitsThoughNobodyReadsItsOutput(t *testing.T) {
+	t.Parallel()
+	unread, exited := stuckWriter{t.Context().Done()}, make(chan int, 1)
+	go func() { exited <- run(t.Context(), []string{"node", t.TempDir(), "--json"}, unread, unread) }()
+	select {
+	case code := <-exited:
+		if code != exitError {
+			t.Errorf("it exited with %d", code)
+		}
+	case <-time.After(time.Minute):
+		t.Error("it does not exit")
+	}
 }

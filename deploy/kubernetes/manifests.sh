@@ -35,7 +35,7 @@ secret() {
 }
 
 fill() {
-	sed -e '/^#/d' -e "s|\$NODE|$node|g; s|\$GROUP|$group|g; s|\$ROLE|${node%%-*}|g; s|\$IMAGE|$image|g" \
+	sed -e '/^#/d' -e "s|\$NODE|$node|g; s|\$GROUP|$group|g; s|\$BUDGET|$budget|g; s|\$ROLE|${node%%-*}|g; s|\$IMAGE|$image|g" \
 		-e "s|\$MEMORY|${MEMORY:-8Gi}|g; s|\$CPU|${CPU:-2}|g; s|\$DISK|${DISK:-$disk}|g" \
 		-e "s|\$PEER_PORT|$(port listen)|g; s|\$ADMIN_PORT|$(port admin_listen)|g; s|\$CLIENT_PORT|$(port client_listen)|g" "$here/$1"
 	echo ---
@@ -48,6 +48,7 @@ for folder; do check; done
 for folder; do
 	node=$(setting name)
 	group=${node%-*} disk=2Gi
+	budget=${group/#checker-*/certifier} # a seat stops without its checkers
 	[[ $node != aggregator-* ]] || disk=200Gi
 	[[ $node != certifier-* && $node != checker-* ]] || disk=100Gi
 	secret

@@ -20,7 +20,7 @@ spec:
     matchLabels: {keelstone/node: $NODE}
   template:
     metadata:
-      labels: {app.kubernetes.io/name: keelstone, keelstone/node: $NODE, keelstone/group: $GROUP}
+      labels: {app.kubernetes.io/name: keelstone, keelstone/node: $NODE, keelstone/group: $GROUP, keelstone/budget: $BUDGET}
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
@@ -37,6 +37,12 @@ spec:
             - topologyKey: kubernetes.io/hostname
               labelSelector:
                 matchLabels: {keelstone/group: $GROUP}
+          preferredDuringSchedulingIgnoredDuringExecution: # keeps different seats' checkers apart
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: kubernetes.io/hostname
+                labelSelector:
+                  matchLabels: {keelstone/budget: $BUDGET}
       containers:
         - name: node
           image: "$IMAGE"
@@ -79,13 +85,14 @@ spec:
         resources:
           requests: {storage: $DISK}
 ---
-# Lets a drain take one certifier, one gateway and one replica of each shard at a time.
+# Lets a drain take one certifier or checker, one gateway and one replica of each shard at a time.
+# Unready pods are not exempt: while rounds are paused, every replica and gateway is unready.
 apiVersion: policy/v1
 kind: PodDisruptionBudget
 metadata:
-  name: $GROUP
+  name: $BUDGET
 spec:
   maxUnavailable: 1
-  unhealthyPodEvictionPolicy: AlwaysAllow
+  unhealthyPodEvictionPolicy: IfHealthyBudget
   selector:
-    matchLabels: {keelstone/group: $GROUP}
+    matchLabels: {keelstone/budget: $BUDGET}

@@ -9,8 +9,8 @@ work=$(mktemp -d)
 cd "$work"
 trap 'kill -9 $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$work"' EXIT
 
-for node in certifier-{0..6} aggregator-{0,1}-{0..2} gateway-0; do echo "$node.keelstone.svc $node"; done >hosts.txt
-"$keelstone" init --dir net --hosts hosts.txt --archive none --shards 2 --admin-on all >/dev/null
+for node in certifier-{0..6} checker-{0..6}-0 aggregator-{0,1}-{0..2} gateway-0; do echo "$node.keelstone.svc $node"; done >hosts.txt
+"$keelstone" init --dir net --hosts hosts.txt --archive none --shards 2 --checkers 1 --admin-on all >/dev/null
 "$keelstone" token add --dir net wallet >/dev/null
 "$manifests" example.org/keelstone:v1 net/*.svc/*/ >all.yaml
 
@@ -33,7 +33,12 @@ done
 kube create namespace keelstone
 kube label namespace keelstone pod-security.kubernetes.io/warn=restricted
 kube apply --server-side --validate=strict --warnings-as-errors -f all.yaml >/dev/null
-[[ $(kube get statefulsets -o name | wc -l) == 14 ]]
+[[ $(kube get statefulsets -o name | wc -l) == 21 ]]
+
+# A drain takes one of all the seats' nodes at a time, and a pause that makes pods unready exempts none.
+seats=$(kube get pdb certifier -o json | jq -r '.spec.selector.matchLabels | to_entries[] | "\(.key)=\(.value)"')
+[[ $(kube get statefulsets -o json | jq --arg seats "$seats" '[.items[].spec.template.metadata.labels | to_entries[] | select("\(.key)=\(.value)" == $seats)] | length') == 14 ]]
+[[ $(kube get pdb -o json | jq -c '[.items[].spec.unhealthyPodEvictionPolicy] | unique') == '["IfHealthyBudget"]' ]]
 
 # A secret, as the server holds it, must be a whole folder.
 mkdir folder

@@ -25,6 +25,7 @@ func (n *node) serveAdmin(listener net.Listener) {
 	mux.Handle("GET /metrics", n.metrics())
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, r *http.Request) {
 		_, err := n.ready(r.Context())
+		w.Header().Set(config.KeyHeader, n.folder.PublicKey.String())
 		verdict(w, err == nil, "live")
 	})
 	mux.HandleFunc("GET /readyz", n.serveReadiness)

@@ -32,7 +32,7 @@ func openLog(f *config.Folder, level slog.Level, console io.Writer) *slog.Logger
 	file := &lumberjack.Logger{Filename: path, MaxSize: maxLogMegabytes, MaxBackups: maxOldLogs}
 	handlers := []slog.Handler{slog.NewJSONHandler(file, options)}
 	if console != nil {
-		handlers = append(handlers, slog.NewTextHandler(&impatientWriter{to: console}, options))
+		handlers = append(handlers, slog.NewTextHandler(Impatient(console, consolePatience), options))
 	}
 	log := slog.New(slog.NewMultiHandler(handlers...)).With("node", f.Name)
 	slog.SetDefault(log)
@@ -45,8 +45,14 @@ const consolePatience = 250 * time.Millisecond
 // impatientWriter drops lines while its reader is stuck on an earlier one. Every part of a
 // node logs, so a full pipe would otherwise stop them all. The log file still has each line.
 type impatientWriter struct {
-	to   io.Writer
-	busy atomic.Bool
+	to       io.Writer
+	patience time.Duration
+	busy     atomic.Bool
+}
+
+// Impatient returns a writer that waits only so long for each line to be read.
+func Impatient(w io.Writer, patience time.Duration) io.Writer {
+	return &impatientWriter{to: w, patience: patience}
 }
 
 func (w *impatientWriter) Write(line []byte) (int, error) {
@@ -61,7 +67,7 @@ func (w *impatientWriter) Write(line []byte) (int, error) {
 	}()
 	select {
 	case <-written:
-	case <-time.After(consolePatience):
+	case <-time.After(w.patience):
 	}
 	return len(line), nil
 }

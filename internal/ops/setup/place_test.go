@@ -107,3 +107,16 @@ func TestNewReplicasAvoidTheirShardsMachines(t *testing.T) {
 		t.Errorf("the new replicas are on %v", got)
 	}
 }
+
+func TestRisksCountASeatsCheckers(t *testing.T) {
+	for count, want := range map[int]string{3: "losing k0 alone would stop the committee", 6: "together would stop the committee", 7: ""} {
+		o := options(t)
+		o.Checkers, o.Gateways = 1, 3
+		o.Hosts = mustParseHosts(t, machines("c", 7, "certifier")+machines("k", count, "checker")+machines("a", 3, "aggregator gateway"))
+		operator, _ := made(t, o)
+		got := slices.DeleteFunc(Risks(operator.Roster), func(risk string) bool { return !strings.Contains(risk, "committee") })
+		if len(got) != min(len(want), 1) || !strings.Contains(strings.Join(got, ""), want) {
+			t.Errorf("with %d machines for checkers, the risks are %q", count, got)
+		}
+	}
+}

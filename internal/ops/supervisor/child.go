@@ -2,11 +2,14 @@ package supervisor
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,8 +39,8 @@ type child struct {
 	stdin  io.Closer
 	stderr lastWords
 	capped bool
-	// mayVacateBy is set if another process had the folder, which may have been stopping just then.
-	mayVacateBy time.Time
+	// vacated is set if another process had the folder, and has gone as one that was already stopping would.
+	vacated atomic.Bool
 	// exited is closed once there is no process. Before that, failed is set if the node
 	// could not start or gave up by itself, and retired if its roster had no place for it.
 	exited  chan struct{}
@@ -58,7 +61,8 @@ func (s *Supervisor) start(dir string) *child {
 	err := s.prepare(c, dir)
 	if err == nil && pidfile.Held(c.folder.Path(config.PIDFile)) {
 		s.Report(c.name + " is already running, and is left alone")
-		c.mayVacateBy = time.Now().Add(stopPatience)
+		probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{DisableKeepAlives: true}}
+		go c.awaitVacancy(s.stopping, func() bool { return passes(s.stopping, probes, c.folder, "/livez") })
 		close(c.exited)
 		return c
 	}
@@ -153,10 +157,18 @@ func (s *Supervisor) end(c *child) {
 	}
 }
 
-// vacated reports whether the process that had the folder has gone as one that was already
-// stopping would. One that goes later was stopped on purpose, or died, and stays down.
-func (c *child) vacated() bool {
-	return time.Now().Before(c.mayVacateBy) && !pidfile.Held(c.folder.Path(config.PIDFile))
+// awaitVacancy watches the process that has the folder, until that goes or has shown that it is not
+// stopping, by staying alive for stopPatience. One that goes later was stopped on purpose, or died, and stays down.
+func (c *child) awaitVacancy(ctx context.Context, alive func() bool) {
+	for since := time.Now(); time.Since(since) < stopPatience && sleep(ctx, scanEvery); {
+		if !alive() {
+			since = time.Now()
+		}
+		if !pidfile.Held(c.folder.Path(config.PIDFile)) {
+			c.vacated.Store(true)
+			return
+		}
+	}
 }
 
 // reprieved reports whether a retired node has been given its name back, or was

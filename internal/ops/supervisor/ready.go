@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	probeEvery = 50 * time.Millisecond
+	probeEvery    = 50 * time.Millisecond
+	probePatience = 3 * time.Second
 	// stragglerPatience is how long readiness waits for nodes that the network can do without.
 	stragglerPatience = 30 * time.Second
 )
@@ -23,7 +24,7 @@ const (
 // with the nodes that are running but not ready. It fails if so many nodes have
 // given up that the rest can never take spends.
 func (s *Supervisor) WaitReady(ctx context.Context, waiting func(names []string)) error {
-	probes := &http.Client{Timeout: 3 * time.Second, Transport: &http.Transport{}}
+	probes := &http.Client{Timeout: probePatience, Transport: &http.Transport{}}
 	defer probes.CloseIdleConnections()
 	lastUnable := time.Now()
 	for sleep(ctx, probeEvery) {
@@ -34,7 +35,7 @@ func (s *Supervisor) WaitReady(ctx context.Context, waiting func(names []string)
 			if c.folder != nil {
 				members = c.folder.Roster
 			}
-			if c.folder != nil && ready(ctx, probes, c.folder) {
+			if c.folder != nil && passes(ctx, probes, c.folder, "/readyz") {
 				continue
 			}
 			unready[name] = true
@@ -70,8 +71,8 @@ func takesSpends(r *roster.Roster, absent map[string]bool) bool {
 	return present(r.Certifiers()) >= proof.Quorum && present(r.ServingGateways()) > 0
 }
 
-func ready(ctx context.Context, probes *http.Client, f *config.Folder) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+f.AdminAddress()+"/readyz", nil)
+func passes(ctx context.Context, probes *http.Client, f *config.Folder, path string) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodHead, "http://"+f.AdminAddress()+path, nil)
 	if err != nil {
 		return false
 	}

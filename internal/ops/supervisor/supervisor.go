@@ -106,7 +106,7 @@ func (s *Supervisor) scan() {
 		was, seen := s.seen[dir]
 		keyArrived := now.hasKey && !was.hasKey
 		changed := err == nil && (was.key != now.key || keyArrived)
-		if last := children[filepath.Base(dir)]; seen && !changed && !last.reprieved() && !last.vacated() {
+		if last := children[filepath.Base(dir)]; seen && !changed && !last.reprieved() && !last.vacated.Load() {
 			continue
 		}
 		s.seen[dir] = now
