@@ -49,6 +49,7 @@ network.json need the new file.` + rerunHelp,
 	}
 	f.add(cmd)
 	cmd.Flags().StringSliceVar(&how.Keep, "keep", nil, "keep another copy's change to these `names` of nodes, or to \"archive\", because it was yours")
-	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas even if they hold a shard's only copy, and do without nodes that keep the old key")
+	cmd.Flags().BoolVar(&how.Force, "force", false, "shut out a stranger's replicas that stay silent or refuse to be copied, and do without nodes that keep the old key")
+	cmd.Flags().UintSliceVar(&how.Abandon, "abandon", nil, "shut out all of a stranger's replicas of these `shards` at once, even if they hold the only copy")
 	return cmd
 }

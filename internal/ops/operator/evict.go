@@ -21,16 +21,21 @@ import (
 // one at a time, as in a Move, while the operator's own copy from them. They obey only
 // the old key, so each roster is signed with that too, and shown to them alone.
 
+// withheldFor is how long a stranger must give nothing before --force shuts it out.
+const withheldFor = 10 * time.Second
+
 type eviction struct {
 	*Operator
-	force        bool
-	formerKey    ed25519.PrivateKey
-	asFormer     *transport.Transport
-	reclaimedAny map[uint16]bool
+	how Rotation
+	// withheldSince is when each stranger was first seen silent or unwilling, if it has been so since.
+	withheldSince map[string]time.Time
+	formerKey     ed25519.PrivateKey
+	asFormer      *transport.Transport
+	reclaimedAny  map[uint16]bool
 }
 
-func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
-	e := &eviction{Operator: o, force: force, reclaimedAny: map[uint16]bool{}}
+func (o *Operator) evictStrangers(ctx context.Context, how Rotation) (err error) {
+	e := &eviction{Operator: o, how: how, withheldSince: map[string]time.Time{}, reclaimedAny: map[uint16]bool{}}
 	e.formerKey, err = config.ReadKey(o.Path(filepath.Join(rotationDir, formerKeyFile)))
 	if err != nil {
 		return err
@@ -59,7 +64,7 @@ func (o *Operator) evictStrangers(ctx context.Context, force bool) (err error) {
 	}
 	return o.await(ctx, "the replicas that got their names back to catch up", func(s *Survey) bool {
 		for shard := range e.reclaimedAny {
-			if !s.unborn(shard) && !force && !s.caughtUp(o.Roster.Replicas(shard)) {
+			if !s.unborn(shard) && !how.Force && !e.abandons(shard) && !s.caughtUp(o.Roster.Replicas(shard)) {
 				return false
 			}
 		}
@@ -98,7 +103,8 @@ func (s *Survey) caughtUp(group []roster.Node) bool {
 
 // evict gives the name of a stranger, or of another in its shard, back to the operator's replica, or to a new one.
 func (e *eviction) evict(ctx context.Context, stranger roster.Node, own *roster.Roster) error {
-	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold (--force shuts those out anyway)", stranger.Shard)
+	what := fmt.Sprintf("your replicas of shard %d to copy what a stranger's hold "+
+		"(--force shuts out those that are silent or refuse, and --abandon %[1]d all)", stranger.Shard)
 	err := e.await(ctx, what, func(s *Survey) (mayGo bool) {
 		stranger, mayGo = e.choose(ctx, s, stranger.Shard, own)
 		return mayGo
@@ -150,8 +156,24 @@ func (e *eviction) choose(ctx context.Context, s *Survey, shard uint16, own *ros
 		}
 	}
 	next := state.next()
-	return next, e.force || s.unborn(shard) || state.canSpare(next)
+	return next, e.givesUp(state, next, time.Now()) || s.unborn(shard) || state.canSpare(next)
 }
+
+// givesUp reports whether the operator has said to do without what a stranger holds. Force may have been
+// given for another shard, or for a node that keeps the old key, so it spares one that is being copied.
+func (e *eviction) givesUp(state shardState, stranger roster.Node, now time.Time) bool {
+	for _, n := range state.strangers {
+		if !state.withheld(n) {
+			delete(e.withheldSince, n.Name)
+		} else if e.withheldSince[n.Name].IsZero() {
+			e.withheldSince[n.Name] = now
+		}
+	}
+	since, withheld := e.withheldSince[stranger.Name]
+	return e.abandons(stranger.Shard) || e.how.Force && withheld && now.Sub(since) >= withheldFor
+}
+
+func (e *eviction) abandons(shard uint16) bool { return slices.Contains(e.how.Abandon, uint(shard)) }
 
 // neverServed asks the operator's replicas whose names strangers have how far the shard had come by then.
 func (e *eviction) neverServed(ctx context.Context, s *Survey, shard uint16, own *roster.Roster) bool {
@@ -217,7 +239,7 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 	}
 	theirs, _, err := e.OpenAnyRoster(reply.Roster)
 	if err != nil {
-		return running
+		return unwilling
 	}
 	if theirs.Covers(e.Roster) {
 		return standingOf(reply.Ready)
@@ -228,8 +250,10 @@ func (e *eviction) tell(ctx context.Context, stranger roster.Node) standing {
 	offer.Version = theirs.Version + 1
 	signed, err := offer.Sign(e.Network.ID, e.formerKey)
 	if err != nil {
-		return running
+		return unwilling
 	}
-	reply, err = gossip.Call(ctx, e.asFormer, stranger, signed)
-	return standingOf(err == nil && bytes.Equal(reply.Roster, signed) && reply.Ready)
+	if reply, err = gossip.Call(ctx, e.asFormer, stranger, signed); err != nil || !bytes.Equal(reply.Roster, signed) {
+		return unwilling
+	}
+	return standingOf(reply.Ready)
 }

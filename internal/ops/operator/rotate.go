@@ -31,9 +31,11 @@ const KeepArchive = "archive"
 type Rotation struct {
 	// Keep names the nodes whose changes were the operator's own.
 	Keep []string
-	// Force shuts out a stranger's replicas even if they may hold a shard's only copy,
-	// and does without nodes that will not take the new key.
+	// Force shuts out a stranger's replicas that stay silent or unwilling, even if they may hold
+	// a shard's only copy, and does without nodes that will not take the new key.
 	Force bool
+	// Abandon lists the shards whose strangers go at once, whatever they hold.
+	Abandon []uint
 }
 
 // Rotate replaces the roster key and the TLS authority, and undoes what anyone else
@@ -73,7 +75,7 @@ func (o *Operator) Rotate(ctx context.Context, how Rotation) (missing []string, 
 	if _, err := o.Resume(ctx); err != nil {
 		return nil, err
 	}
-	if err := o.evictStrangers(ctx, how.Force); err != nil {
+	if err := o.evictStrangers(ctx, how); err != nil {
 		return nil, err
 	}
 	missing, err = o.awaitNewKey(ctx, how.Force)

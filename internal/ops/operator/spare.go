@@ -11,7 +11,8 @@ import (
 type standing int
 
 const (
-	silent standing = iota
+	silent    standing = iota
+	unwilling          // a stranger that does not take the roster, and so lets nobody copy
 	running
 	ready
 )
@@ -51,6 +52,11 @@ func (s shardState) canSpare(stranger roster.Node) bool {
 	// Whoever takes the name of a shard's only replica has had nobody to copy from, so none is needed.
 	needed := min(len(s.replicas)/2+1, len(s.replicas)-1)
 	return len(others) >= needed || s.neverServed && s.standing[stranger.Name] == silent
+}
+
+// withheld reports whether a stranger gives the operator's replicas nothing to copy.
+func (s shardState) withheld(stranger roster.Node) bool {
+	return s.standing[stranger.Name] <= unwilling
 }
 
 // nothingSince reports whether strangers had no part in a shard's newest cut, given the cuts that the

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/proof"
@@ -57,6 +58,32 @@ func TestStrangersThatOnlyFollowedHaveServedToo(t *testing.T) {
 	} {
 		if got := nothingSince(c.seen, 3, newest); got != c.nothing {
 			t.Errorf("when %s, it is %t", what, got)
+		}
+	}
+}
+
+func TestForceSparesAStrangerThatIsBeingCopied(t *testing.T) {
+	for what, c := range map[string]struct {
+		how   Rotation
+		polls [3]standing // withheldFor/2 apart
+		goes  bool
+	}{
+		"it serves":                  {Rotation{Force: true}, [3]standing{ready, ready, ready}, false},
+		"it waits for an election":   {Rotation{Force: true}, [3]standing{running, running, running}, false},
+		"it has only just gone":      {Rotation{Force: true}, [3]standing{silent, ready, silent}, false},
+		"it gives nothing":           {Rotation{Force: true}, [3]standing{silent, unwilling, silent}, true},
+		"there is no --force":        {Rotation{}, [3]standing{silent, silent, silent}, false},
+		"another shard is abandoned": {Rotation{Abandon: []uint{0}}, [3]standing{silent, silent, silent}, false},
+		"its shard is abandoned":     {Rotation{Abandon: []uint{1}}, [3]standing{ready, ready, ready}, true},
+	} {
+		e := &eviction{how: c.how, withheldSince: map[string]time.Time{}}
+		strangers, now, goes := roster.NewReplicas(1, 0, 1), time.Now(), false
+		for _, s := range c.polls {
+			goes = e.givesUp(shardState{strangers: strangers, standing: map[string]standing{strangers[0].Name: s}}, strangers[0], now)
+			now = now.Add(withheldFor / 2)
+		}
+		if goes != c.goes {
+			t.Errorf("when %s, the stranger goes: %t", what, goes)
 		}
 	}
 }
