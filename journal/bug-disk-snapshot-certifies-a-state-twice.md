@@ -42,3 +42,5 @@ The same holds for an untrue `resume --last-state`, where the second history has
 - A certifier stores a certificate only with its next vote. As the only holder, it may show one round less than it had seen.
 
 **Checked by a new tester (a model).** The argument holds when every holder has gone back, and for an untrue word about a silent node. The claim that nothing is certified twice while any node remembers does not hold: checkers now keep spends and are not asked, a node that joined since is not heard after a rotation, and the answer of a node whose volume is not mounted counts. The last is a trade, not an impossibility. A read-only gateway now holds up a cold start. The two tests of a quorum that resumes were not wrong: they held a promise that this fix withdraws. The unit tests' world now gives the operator's word every 5 s, so its older tests cannot catch a node that is held without need. All these are open.
+
+**Since then** these were fixed: [checkers](bug-running-checkers-are-not-asked.md), [a rotation](bug-rotation-silences-a-holder.md), [an unmounted volume](bug-unmounted-holder-frees-snapshots.md), [a read-only gateway](bug-read-only-gateway-stops-a-cold-start.md), [a lying replica](bug-lying-replica-leads-old-certifiers.md) and most [snapshots of memory](bug-snapshots-of-memory.md). The unit tests' world gives no word by itself any more. A test that starts only some nodes waives just those that are down. That showed one test whose node had been let past a running liar.

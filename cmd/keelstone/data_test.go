@@ -100,6 +100,7 @@ func TestAReplicaThatLostItsDiskGivesNoBackup(t *testing.T) {
 	u.refused("holds no round", backup)
 
 	up = u.start("up --dir net")
+	u.declareEmptied("aggregator-0-0")
 	u.eventually("the replica to say that it is behind", func() bool {
 		p := u.start("status NET --json --timeout 1s")
 		p.wait()

@@ -56,6 +56,16 @@ func (n lapsed) wipe(pattern string) {
 	}
 }
 
+// declareEmptied requires a node that was wiped in a full stop to wait, and gives it the operator's word.
+func (u *user) declareEmptied(name string) {
+	u.Helper()
+	u.eventually(name+" to wait for its own disk", func() bool {
+		held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))
+		return strings.Contains(string(held), name)
+	})
+	u.run(0, "resume --last-state net/%s", name)
+}
+
 // wantNoRounds starts the network, and requires that it does not take the later
 // spend's state a second time. It returns the running network.
 func (n lapsed) wantNoRounds() *process {
@@ -161,7 +171,9 @@ func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {
 
 	n.restore("certifier-[0-5]")
 	n.wipe("certifier-6")
-	n.start("up --dir net").await("ready")
+	up = n.start("up --dir net")
+	n.declareEmptied("certifier-6")
+	up.await("ready")
 	n.spend(3, 3, 2, "")
 	n.spend(0, 4, 1, "")
 	n.want(n.run(0, "status NET"), "epoch", 1)

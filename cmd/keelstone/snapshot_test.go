@@ -173,7 +173,9 @@ func TestAHolderThatComesAfterTheForkStopsTheNetwork(t *testing.T) {
 	for _, name := range n.names("certifier-*") {
 		n.check(os.RemoveAll(n.path("net/" + name + "/data/forked")))
 	}
-	n.start("up --dir net").await("ready")
+	up := n.start("up --dir net")
+	n.declareEmptied(holder)
+	up.await("ready")
 	n.spend(0, 3, 1, "")
 }
 

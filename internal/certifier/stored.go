@@ -53,3 +53,13 @@ func StoredLatest(env loop.Env) (wire.Latest, error) {
 	latest.Handovers = judge.Handovers()
 	return latest, lost
 }
+
+// StoredLock returns the round that the certifier had locked when it stopped, or 0 if it cannot show one.
+func StoredLock(env loop.Env) uint64 {
+	var state saved
+	data := disk.InspectCell(disk.Guard(env.FS, env.Log), ballotFile, func(string, error) {}) // StoredLatest reports those
+	if state.decode(data) != nil || state.State.Lock == nil {
+		return 0
+	}
+	return state.State.Lock.Block.Header.Round
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -34,6 +35,9 @@ func (n *node) answer(from roster.Node, request []byte) []byte {
 func (n *node) compareRosters(from roster.Node, signed []byte) []byte {
 	n.rosters.offer(from, signed)
 	reply := gossip.Reply{Roster: n.rosters.newest.Load().signed}
+	if n.folder.Self().Role == roster.Certifier && !bytes.Equal(signed, reply.Roster) {
+		reply.Handovers = n.handovers()
+	}
 	if from.Role == roster.Operator {
 		ctx, cancel := context.WithTimeout(context.Background(), answerPatience)
 		defer cancel()

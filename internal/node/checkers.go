@@ -9,6 +9,8 @@ import (
 
 	"keelstone.example/keelstone/internal/certifier/check"
 	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
 )
 
 // rereadEvery is how soon a node sees that its operator has approved a checker, or withdrawn one.
@@ -34,13 +36,28 @@ func keepReading[T any](life context.Context, n *node, read func() (T, error)) f
 	return func() T { return *newest.Load() }
 }
 
-// ungated is a checker in the place of a gate. It has no votes or rounds, so there is nothing to vouch for.
-type ungated struct{ *check.Remote }
+// checker is one in the place of a gate. It has no votes, so it never waits, but it remembers its voter's newest round.
+type checker struct {
+	*check.Remote
+	memory *vouch.Gate
+}
 
-func (u ungated) Logic() loop.Handler { return u.Remote }
-func (u ungated) Held() string        { return "" }
+func (c checker) Logic() loop.Handler { return c.Remote }
+func (c checker) Held() string        { return "" }
 
-func (n *node) startChecker(life context.Context, env loop.Env) (gate, error) {
+func (c checker) Handle(from roster.Node, m any) {
+	c.Remote.Handle(from, m)
+	if vouch.Concerns(m) {
+		c.memory.Handle(from, m)
+	}
+}
+
+func (n *node) startChecker(life context.Context, env loop.Env, runner *loop.Runner) (gate, error) {
 	remote, err := check.StartRemote(env, check.Config{}, keepReading(life, n, n.folder.AttestKey))
-	return ungated{remote}, err
+	if err != nil {
+		return nil, err
+	}
+	memory, _ := vouch.OpenMemory(env, n.memoryDisks(), nil)
+	n.holder.Store(&holder{memory, runner})
+	return checker{remote, memory}, nil
 }

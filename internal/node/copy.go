@@ -29,6 +29,23 @@ func isCopy(dir string) bool {
 	return err != nil || string(stored) != own
 }
 
+// inNetworkFolder reports whether a place is within the folder that `keelstone init` made, as the node's folder is.
+func inNetworkFolder(dir, place string) bool {
+	root := filepath.Dir(dir)
+	for above := filepath.Dir(place); filepath.IsAbs(above) && above != filepath.Dir(above); above = filepath.Dir(above) {
+		if sameFolder(above, root) {
+			return config.Exists(filepath.Join(root, config.NetworkFile))
+		}
+	}
+	return false
+}
+
+func sameFolder(a, b string) bool {
+	first, errA := os.Stat(a)
+	second, errB := os.Stat(b)
+	return errA == nil && errB == nil && os.SameFile(first, second)
+}
+
 func (n *node) stampData() {
 	if err := stamp(n.folder.Path(config.DataDir)); err != nil {
 		n.log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)

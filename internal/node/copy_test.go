@@ -8,6 +8,19 @@ import (
 	"time"
 )
 
+func TestAnArchiveInTheNetworksFolderIsKnownByAnyPath(t *testing.T) {
+	top := t.TempDir()
+	root, link := filepath.Join(top, "net"), filepath.Join(top, "link")
+	if os.Mkdir(root, 0o700) != nil || os.Symlink(root, link) != nil || os.WriteFile(filepath.Join(root, "network.json"), nil, 0o600) != nil {
+		t.Fatal("cannot make the folder")
+	}
+	for place, want := range map[string]bool{root + "/archive": true, link + "/a/b": true, top + "/archive": false, "s3://net/archive": false} {
+		if got := inNetworkFolder(filepath.Join(root, "aggregator-0-0"), place); got != want {
+			t.Errorf("%s lies within it: %t", place, got)
+		}
+	}
+}
+
 func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
 	for script, want := range map[string]bool{
 		"true":                                       false,

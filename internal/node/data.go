@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/inspect"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
@@ -20,7 +21,9 @@ func (n *node) holdData() (io.Closer, error) {
 		return nil, err
 	}
 	lock, err := pidfile.LockDir(data)
-	if err != nil {
+	if disk.CannotTell(err) && f.Self().Role == roster.Gateway {
+		return io.NopCloser(nil), nil
+	} else if err != nil {
 		return nil, err
 	}
 	owns, err := f.Owner().Owns(data) // another node may have come and gone since checkData

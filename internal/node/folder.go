@@ -35,6 +35,15 @@ func occupy(f *config.Folder) (*pidfile.File, error) {
 // spared reports whether the node writes to config.SpareDir.
 func spared(f *config.Folder) bool { return config.WritableDir(f.Dir) != f.Dir }
 
+// memoryDisks returns where a gateway or checker remembers its newest round.
+func (n *node) memoryDisks() vouch.Disks {
+	d := vouch.Disks{Reader: disk.ReadOnlyOS(n.folder.Path(config.DataDir))}
+	if !spared(n.folder) {
+		d.Folder = disk.OS(n.folder.Dir)
+	}
+	return d
+}
+
 func makeSpareDir(f *config.Folder) error {
 	if pidfile.Held(f.Path(config.PIDFile)) {
 		return pidfile.ErrHeld // by a process that can write to the folder

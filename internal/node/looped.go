@@ -38,7 +38,7 @@ type leader interface {
 }
 
 // gate passes messages to the logic, once that may run. It is a vouch.Gate, which holds
-// back a node that may have gone back in time, or a checker that is ungated.
+// back a node that may have gone back in time, or a checker with its memory.
 type gate interface {
 	loop.Handler
 	Logic() loop.Handler
@@ -72,7 +72,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
 	}
 	var err error
-	l.gate, err = n.openGate(life, env)
+	l.gate, err = n.openGate(life, env, l.runner)
 	if err != nil {
 		return nil, transport.Receiver{}, err
 	}
@@ -83,7 +83,7 @@ func (n *node) startLoop(life context.Context, key ed25519.PrivateKey) (service,
 	return l, transport.Receiver{Deliver: l.gate.Handle, Post: l.runner.Post}, nil
 }
 
-func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
+func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner) (gate, error) {
 	role := n.folder.Self().Role
 	err := os.MkdirAll(n.folder.Path(config.DataDir), 0o700)
 	if err == nil && !spared(n.folder) {
@@ -93,7 +93,7 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 		return nil, err
 	}
 	if role == roster.Checker {
-		return n.startChecker(life, env)
+		return n.startChecker(life, env, runner)
 	}
 	cfg := vouch.Config{
 		Copied:   isCopy(n.folder.Path(config.DataDir)),
@@ -102,12 +102,21 @@ func (n *node) openGate(life context.Context, env loop.Env) (gate, error) {
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),
 		Stored:   func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
 		Start:    func() (vouch.Logic, error) { return n.startReplica(env) },
+		Wakings:  watchSleep(life).count,
+
+		SharesFolder: func(place string) bool { return inNetworkFolder(n.folder.Dir, place) },
 	}
 	if role == roster.Certifier {
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Start = func() (vouch.Logic, error) { return n.startCertifier(life, env) }
+		cfg.Locked = certifier.StoredLock(env)
 	}
-	return vouch.Open(env, cfg)
+	g, err := vouch.Open(env, cfg)
+	if err != nil {
+		return nil, err
+	}
+	n.holder.Store(&holder{g, runner})
+	return g, nil
 }
 
 // completeStatus adds to a status what the logic does not know: the build's name, and

@@ -27,7 +27,8 @@ func (n *node) startMemory(life context.Context, g *gateway.Gateway, data disk.F
 	m.gate, m.memory = vouch.OpenMemory(loop.Env{
 		Loop: m.runner, Name: n.folder.Name, FS: data,
 		Network: n.folder.Network, Roster: n.rosters.current, Shape: proof.Standard, Log: n.log,
-	}, g.Confirm)
+	}, n.memoryDisks(), g.Confirm)
+	n.holder.Store(&holder{m.gate, m.runner})
 	go func() { n.fail(m.runner.Run(life)) }()
 	return m
 }

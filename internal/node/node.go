@@ -58,6 +58,8 @@ type node struct {
 	peers     net.Listener
 	service   service
 	stopping  atomic.Bool
+	// holder is set once the node knows its newest round.
+	holder atomic.Pointer[holder]
 	// fail ends Run with an error.
 	fail context.CancelCauseFunc
 }
@@ -175,7 +177,7 @@ func (n *node) start(life context.Context) error {
 	}
 	n.transport, err = transport.New(transport.Config{
 		Name: n.folder.Name, Key: key, Network: n.folder.Network.ID, Roster: n.rosters.current, Log: n.log,
-		SignedRoster: func() []byte { return n.rosters.newest.Load().signed },
+		Introduction: n.introduction,
 	})
 	if err != nil {
 		return err
@@ -190,7 +192,7 @@ func (n *node) start(life context.Context) error {
 		return err
 	}
 	receiver.Exchange = n.answer
-	receiver.Introduce = func(address string, signed []byte) { n.rosters.offer(roster.Node{Name: address}, signed) }
+	receiver.Introduce = n.hearIntroduction
 	n.transport.Listen(n.peers, receiver)
 	return nil
 }

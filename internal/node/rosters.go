@@ -3,13 +3,13 @@ package node
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -39,16 +39,15 @@ type rosters struct {
 	// folder says whom the node obeys, and whether it has had a roster from them. adopting guards it.
 	folder   *config.Folder
 	complain rate.Sometimes
-	// canvassed is closed once the certifiers have been asked whether the operator's key stands.
-	canvassed chan struct{}
-	// disowned is the key that they said was replaced, if any. It is set before canvassed is closed.
-	disowned proof.PublicKey
+	checks   singleflight.Group // of the operator's key, by roster
+	// disowned is the key that the certifiers said was replaced, if any.
+	disowned atomic.Pointer[proof.PublicKey]
 	refused  refusedRosters
 }
 
 func newRosters(n *node) (*rosters, error) {
 	folder := *n.folder
-	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}, canvassed: make(chan struct{})}
+	r := &rosters{node: n, folder: &folder, complain: rate.Sometimes{Interval: time.Minute}}
 	used := r.use(n.folder.Roster, n.folder.SignedRoster)
 	if !used {
 		return nil, config.ErrRetired
@@ -57,6 +56,13 @@ func newRosters(n *node) (*rosters, error) {
 }
 
 func (r *rosters) current() *roster.Roster { return r.newest.Load().roster }
+
+// obeyed returns a copy of the folder, which says whom the node obeys now.
+func (r *rosters) obeyed() *config.Folder {
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	return new(*r.folder)
+}
 
 // use reports whether the roster still has a place for this node's key.
 func (r *rosters) use(next *roster.Roster, signed []byte) bool {
@@ -76,11 +82,7 @@ func (r *rosters) hasPlaceIn(next *roster.Roster) bool {
 func (r *rosters) offer(from roster.Node, signed []byte) {
 	var err error
 	if !bytes.Equal(signed, r.newest.Load().signed) {
-		err = r.adopt(signed)
-	}
-	if errors.Is(err, errNotCanvassed) {
-		<-r.canvassed
-		err = r.adopt(signed)
+		err = r.adopt(context.Background(), signed) // each of its calls has a deadline
 	}
 	if err != nil {
 		r.complain.Do(func() { r.node.log.Warn("cannot adopt a roster", "from", from.Name, "error", err) })
@@ -88,26 +90,36 @@ func (r *rosters) offer(from roster.Node, signed []byte) {
 	r.refused.note(from, signed, err, r.current())
 }
 
-func (r *rosters) adopt(signed []byte) error {
-	n := r.node
-	r.adopting.Lock()
-	defer r.adopting.Unlock()
-	next, err := r.folder.OpenRoster(signed)
+// successor opens a roster. It returns nil if that is not to take the place of the node's own.
+func (r *rosters) successor(folder *config.Folder, signed []byte) (*roster.Roster, error) {
+	next, err := folder.OpenRoster(signed)
 	switch {
 	case err != nil:
-		return err
-	case r.folder.Superseded && !r.hasPlaceIn(next):
-		return nil // the operator gives names back one at a time, so this one's turn may yet come
-	case r.folder.Superseded:
-		// The present roster may be a thief's, so it sets no conditions.
+		return nil, err
+	case folder.Superseded && !r.hasPlaceIn(next):
+		return nil, nil // the operator gives names back one at a time, so this one's turn may yet come
+	case folder.Superseded:
+		return next, nil // the present roster may be a thief's, so it sets no conditions
 	case next.Version <= r.current().Version:
-		return nil
-	default:
-		if err := r.current().CheckSuccessor(next); err != nil {
-			return err
-		}
+		return nil, nil
 	}
-	if err := r.checkKeyStands(next); err != nil {
+	return next, r.current().CheckSuccessor(next)
+}
+
+// adopt holds no lock while it asks the certifiers, as they may be asking this node.
+func (r *rosters) adopt(ctx context.Context, signed []byte) error {
+	n := r.node
+	asked := r.obeyed()
+	next, err := r.successor(asked, signed)
+	if next == nil || err != nil {
+		return err
+	}
+	if _, err, _ := r.checks.Do(string(signed), func() (any, error) { return nil, r.checkKeyStands(ctx, asked, next) }); err != nil {
+		return err
+	}
+	r.adopting.Lock()
+	defer r.adopting.Unlock()
+	if next, err = r.successor(r.folder, signed); next == nil || err != nil {
 		return err
 	}
 	if err := config.WriteFile(n.folder.Path(config.RosterFile), signed, 0o644); err != nil {
@@ -164,7 +176,7 @@ func (n *node) retire() {
 // a node that was down when one was published still gets it. While it cannot take
 // some certifier's, it asks them all, to learn at once of a change that it misses.
 func (r *rosters) gossip(ctx context.Context) {
-	r.canvass(ctx)
+	r.canvass(ctx, r.obeyed(), r.current()) // so that the log says at once if the key is gone
 	for tick := time.Tick(gossipEvery); ctx.Err() == nil; <-tick {
 		mine := r.newest.Load()
 		servers := mine.roster.Servers()

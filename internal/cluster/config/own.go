@@ -1,8 +1,13 @@
 package config
 
 import (
+	"errors"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // SpareDir is the folder inside data/ that takes the files a node would write
@@ -16,10 +21,12 @@ var writtenFiles = []string{PIDFile, LogFile, RosterFile, ApprovedFile, StampFil
 
 // WritableDir returns where the node in dir keeps the files that it writes.
 func WritableDir(dir string) string {
-	if spare := filepath.Join(dir, DataDir, SpareDir); Exists(spare) {
-		return spare
+	spare := filepath.Join(dir, DataDir, SpareDir)
+	// A data folder that may not be opened is of no use to a node whose own folder can be written.
+	if _, err := os.Lstat(spare); errors.Is(err, fs.ErrPermission) && unix.Access(dir, unix.W_OK) == nil || !Exists(spare) {
+		return dir
 	}
-	return dir
+	return spare
 }
 
 // PathIn returns the path of a name in the node's folder dir.

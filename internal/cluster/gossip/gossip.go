@@ -13,11 +13,14 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/transport"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/proof"
 )
 
 // Reply is a node's answer. Nothing in it has been verified.
 type Reply struct {
 	Roster []byte
+	// Handovers show a caller with another roster that a certifier has its seat.
+	Handovers []proof.Handover `cbor:",omitempty"`
 	// The rest is told only to the operator.
 	Ready  bool
 	Latest *wire.Latest // nil from a gateway

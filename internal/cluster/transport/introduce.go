@@ -15,11 +15,11 @@ import (
 
 // A peer whose roster is too old to list this node refuses its key. It may be on an old disk, and
 // about to certify rounds again that this node has. So the node calls again, only to show its signed
-// roster. It gives that roster's version as the TLS server name, and any key may call if it is higher.
+// roster and its newest round. It gives that roster's version as the TLS server name, and any key may call if it is higher.
 
 const (
 	introduction = "roster-"
-	// introduceLane marks a connection that carries one signed roster, and no reply.
+	// introduceLane marks a connection that carries one introduction, and no reply.
 	introduceLane wire.Lane = 254
 	// maxIntroductions bounds the rosters that are read from strangers at one time. Each
 	// keeps its place for introduceEvery more, which bounds the work of checking them.
@@ -36,8 +36,8 @@ func refusesKey(err error) bool {
 // introduce shows a peer this node's roster. If that fails, the next dial is refused too, and it is tried again.
 func (t *Transport) introduce(peer roster.Node) {
 	version := t.config.Roster().Version
-	signed := t.config.SignedRoster()
-	ctx, cancel := context.WithTimeout(t.ctx, timeFor(len(signed)))
+	shown := t.config.Introduction()
+	ctx, cancel := context.WithTimeout(t.ctx, timeFor(len(shown)))
 	defer cancel()
 	c, err := t.dialAs(ctx, peer, introduceLane, fmt.Sprint(introduction, version))
 	if err != nil {
@@ -45,7 +45,7 @@ func (t *Transport) introduce(peer roster.Node) {
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
-	_ = (&frameWriter{w: c.tls}).write(frame{head: signed})
+	_ = (&frameWriter{w: c.tls}).write(frame{head: shown})
 }
 
 // introduces reports whether a caller that gives this server name claims to have a newer roster.

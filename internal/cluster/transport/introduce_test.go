@@ -13,7 +13,7 @@ import (
 func (c *cluster) newcomer(version uint64) *Transport {
 	config, nodes := c.config(leader), c.Roster.Next()
 	config.Key, nodes.Version = simloop.NewCast(2, simloop.Options{}).Keys[leader], version
-	config.Roster, config.SignedRoster = func() *roster.Roster { return nodes }, func() []byte { return []byte("signed") }
+	config.Roster, config.Introduction = func() *roster.Roster { return nodes }, func() []byte { return []byte("signed") }
 	return c.open(config)
 }
 

@@ -47,7 +47,7 @@ func (l *link) run() {
 		}
 		c, err := l.t.dial(l.t.ctx, peer, l.lane)
 		l.report(&down, err)
-		if l.lane == wire.Control && l.t.config.SignedRoster != nil && refusesKey(err) {
+		if l.lane == wire.Control && l.t.config.Introduction != nil && refusesKey(err) {
 			introductions.Do(func() { l.t.introduce(peer) })
 		}
 		if err == nil {

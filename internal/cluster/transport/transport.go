@@ -58,8 +58,8 @@ type Config struct {
 	Network proof.Hash
 	// Roster returns the newest roster. Connections follow its changes.
 	Roster func() *roster.Roster
-	// SignedRoster, if set, returns that roster as it was signed, for peers that do not know this node.
-	SignedRoster func() []byte
+	// Introduction, if set, returns what to show peers that do not know this node, such as that roster as it was signed.
+	Introduction func() []byte
 	Log          *slog.Logger
 }
 
@@ -73,8 +73,8 @@ type Receiver struct {
 	Post func(func())
 	// Exchange, if set, answers a peer's call of Transport.Exchange.
 	Exchange func(from roster.Node, request []byte) (reply []byte)
-	// Introduce, if set, gets what a stranger at an address says is a newer signed roster.
-	Introduce func(address string, signed []byte)
+	// Introduce, if set, gets the Introduction of a stranger at an address, who claims to have a newer roster.
+	Introduce func(address string, shown []byte)
 }
 
 type linkKey struct {

@@ -114,9 +114,9 @@ var messages = []listing{
 
 	// Keeping nodes that have gone back in time from certifying old rounds again.
 	{120, "vouch.Request", Control, from{certifier, aggregator}},
-	{121, "vouch.Answer", Control, from{certifier, aggregator, gateway}},
-	{122, "vouch.Fork", Control, from{certifier, aggregator, gateway}},
-	{123, "vouch.Recall", Control, from{certifier, aggregator, gateway}},
+	{121, "vouch.Answer", Control, from{certifier, checker, aggregator, gateway}},
+	{122, "vouch.Fork", Control, from{certifier, checker, aggregator, gateway}},
+	{123, "vouch.Recall", Control, from{certifier, checker, aggregator, gateway}},
 
 	// Checkers keep what they attest until it is archived, for a shard that loses every disk.
 	{150, "wire.Archived", Control, from{aggregator}},

@@ -21,6 +21,8 @@ const (
 	retryArchive = time.Second
 	// slowArchive is when a read that has not ended is reported as failing. It is still waited for.
 	slowArchive = 3 * time.Second
+	// lookEvery is how often a running replica of shard 0 compares the archive's last round with the network's.
+	lookEvery = 10 * time.Second
 )
 
 var (
@@ -40,10 +42,11 @@ type archived struct {
 	reach uint64
 	whole bool  // the end of every chain was read, so nothing later is there
 	err   error // why not, once a read has failed or is slow
+	begun bool  // see begunElsewhere
 }
 
-// archiveReader finds the archive's newest round, once, for a replica that had to wait at its
-// start. It goes on trying if the replica starts without it.
+// archiveReader finds the archive's newest round for a replica that has to wait.
+// It goes on trying if the replica starts without it.
 type archiveReader struct {
 	env   loop.Env
 	open  func(place string) (bucket.Bucket, error)
@@ -54,6 +57,16 @@ type archiveReader struct {
 	wanted, running bool
 	began, nextTry  time.Duration
 	last            archived
+	forgotten       int // how often, so that a read from before does not count
+
+	looking  bool
+	nextLook time.Duration
+}
+
+// forget starts afresh, for a replica whose newest round is known.
+func (r *archiveReader) forget(known wire.Latest) {
+	r.known, r.last, r.wanted, r.running, r.nextTry = known, archived{}, false, false, 0
+	r.forgotten++
 }
 
 // current returns what is known of the archive that the roster names now.
@@ -64,7 +77,7 @@ func (r *archiveReader) current() archived {
 	return r.last
 }
 
-func (r *archiveReader) tick(waiting bool) {
+func (r *archiveReader) tick(waiting, mayBeFirstStart bool) {
 	r.wanted = r.wanted || waiting
 	last, now := r.current(), r.env.Elapsed()
 	if r.running && last.err == nil && now-r.began > slowArchive {
@@ -75,35 +88,62 @@ func (r *archiveReader) tick(waiting bool) {
 		return
 	}
 	r.running, r.began = true, now
-	shards := r.env.Roster().Shards()
+	shards, known, forgotten := r.env.Roster().Shards(), r.known, r.forgotten
+	var volume []byte
+	if mayBeFirstStart {
+		volume = fmt.Appendf(nil, "%016x", r.env.Rand().Uint64())
+	}
 	result := last // a failure takes back nothing that an earlier try has seen
 	r.env.Go(func() {
-		result.err = r.read(&result, shards)
+		result.err = r.read(&result, known, shards, volume)
 		result.whole = result.err == nil
 	}, func() {
-		if r.current().place == result.place {
+		if r.current().place == result.place && r.forgotten == forgotten {
 			r.last, r.running, r.nextTry = result, false, r.env.Elapsed()+retryArchive
 			r.found(result.newest, result.early)
 		}
 	})
 }
 
-// read runs in a job, which a share that hangs may never let end.
-func (r *archiveReader) read(found *archived, shards []uint16) error {
-	ctx := context.Background()
+// lookAgain finds a network that has gone back with no node noticing. Nothing waits for it.
+func (r *archiveReader) lookAgain(known wire.Latest) {
+	found := archived{place: r.env.Roster().Archive}
+	if r.looking || found.place == "" || r.env.Elapsed() < r.nextLook {
+		return
+	}
+	r.looking = true
+	r.env.Go(func() {
+		ctx := context.Background()
+		if _, a, err := r.openAt(ctx, found.place); err == nil {
+			_ = r.readRounds(ctx, a, known, &found) // the archiver reports what ails the archive
+		}
+	}, func() {
+		r.looking, r.nextLook = false, r.env.Elapsed()+lookEvery
+		r.found(found.newest, found.early)
+	})
+}
+
+func (r *archiveReader) openAt(ctx context.Context, place string) (bucket.Bucket, *archive.Archive, error) {
 	open := r.open
 	if open == nil {
 		open = bucket.Open
 	}
-	b, err := open(found.place)
+	b, err := open(place)
 	if err != nil {
-		return err
+		return nil, nil, err
 	}
 	a, err := archive.Open(ctx, b, r.env.Network.ID)
+	return b, a, err
+}
+
+// read runs in a job, which a share that hangs may never let end. A volume is for begunElsewhere.
+func (r *archiveReader) read(found *archived, known wire.Latest, shards []uint16, volume []byte) error {
+	ctx := context.Background()
+	b, a, err := r.openAt(ctx, found.place)
 	if err != nil {
 		return err
 	}
-	failed := r.readRounds(ctx, a, found)
+	failed := r.readRounds(ctx, a, known, found)
 	for _, shard := range shards {
 		if archive.Unreachable(failed) {
 			break
@@ -115,19 +155,27 @@ func (r *archiveReader) read(found *archived, shards []uint16) error {
 			failed = err
 		}
 	}
-	return failed
+	if failed != nil {
+		return failed
+	}
+	traced, err := a.NewestRound(ctx, shards) // signed spends and bases too, but all or nothing
+	found.reach = max(found.reach, traced)
+	if err == nil && volume != nil && found.reach == 0 {
+		found.begun, err = begunElsewhere(ctx, r.env, b, volume)
+	}
+	return err
 }
 
-func (r *archiveReader) readRounds(ctx context.Context, a *archive.Archive, found *archived) error {
+func (r *archiveReader) readRounds(ctx context.Context, a *archive.Archive, known wire.Latest, found *archived) error {
 	verifier := proof.NewShapedVerifier(r.env.Network, r.env.Shape)
-	if err := verifier.Learn(r.known.Handovers...); err != nil {
+	if err := verifier.Learn(known.Handovers...); err != nil {
 		return err
 	}
-	round, reach, err := newestRound(ctx, a, verifier, r.known.Round.Header.Round)
+	round, reach, err := newestRound(ctx, a, verifier, known.Round.Header.Round)
 	found.reach = max(found.reach, reach)
 	found.newest = later(found.newest, wire.Latest{Round: round, Handovers: verifier.Handovers()})
 	// The rounds that were locked when the replica stopped are the same on any chain.
-	if first := r.known.Round.Header.Round + ballot.MaxAncestors + 2; first < round.Header.Round {
+	if first := known.Round.Header.Round + ballot.MaxAncestors + 2; first < round.Header.Round {
 		if early, err := a.Round(ctx, first, verifier); err == nil {
 			found.early = early
 		}

@@ -17,6 +17,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
+var shardZero = []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
+
 var everyOther = append(certifiers(1, 2, 3, 4, 5, 6), "aggregator-0-0", "aggregator-0-1", "aggregator-0-2", "gateway-0")
 
 // startedWithin reports whether a node's logic runs after so long.
@@ -63,7 +65,7 @@ func TestAColdStartWaitsOnlyUntilAllHaveAnswered(t *testing.T) {
 
 // Such peers know of no handover, and so have nothing against the liars'.
 func TestLaggingPeersDoNotBackAForgedHandover(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	forged := chaintest.New("vouch", proof.EmptyRoots(), 0)
 	for range 20 {
 		forged.Idle()
@@ -91,7 +93,7 @@ func TestANodeHearsFiveCertifiersBeforeItTakesAHandover(t *testing.T) {
 		"aggregator-0-0": {certifiers(1, 2), certifiers(3, 4)},
 	} {
 		for _, s := range []standing{proven, restored} {
-			w := newWorld(t)
+			w := partWorld(t)
 			w.add(s, w.latest(2), name)
 			gate := w.gate(name)
 			answer := func(peers []string, latest wire.Latest) {
@@ -139,7 +141,7 @@ func TestTheOperatorsWordWaivesOnlyAnArchiveThatCannotBeRead(t *testing.T) {
 func TestThreeLiveCertifiersLetANodeInAtOnce(t *testing.T) {
 	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
 		for live, want := range map[int]bool{2: false, 3: true} {
-			w := newWorld(t)
+			w := partWorld(t)
 			w.add(proven, w.latest(8), certifiers(1, 2, 3, 4, 5)...)
 			w.wantRunning("certifier-1", 8)
 			for _, peer := range certifiers(1, 2, 3)[:live] {
@@ -155,7 +157,7 @@ func TestThreeLiveCertifiersLetANodeInAtOnce(t *testing.T) {
 }
 
 func TestOneHolderCanShowAHandoverThatTheCommitteeForgot(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	w.add(proven, w.latest(2), certifiers(0, 1, 2, 3, 4, 5, 6)...)
 	w.add(proven, w.latest(9), "aggregator-0-1")
 	if got := w.wantRunning("certifier-0", 9).latest.Handovers; len(got) != 1 {
@@ -167,7 +169,7 @@ func TestRetiredKeysShowNoLaterRound(t *testing.T) {
 	forged := retiredChain().Latest()
 	for _, handovers := range [][]proof.Handover{nil, newWorld(t).latest(9).Handovers} {
 		for own, want := range map[int]uint64{2: 9, 9: 9} { // it may have missed the handover itself
-			w := newWorld(t)
+			w := partWorld(t)
 			w.addLiars(wire.Latest{Round: forged, Handovers: handovers}, "certifier-5", "certifier-6", "gateway-0")
 			w.add(proven, w.latest(9), certifiers(1, 2, 3, 4)...)
 			w.add(proven, w.latest(own), "certifier-0")
@@ -187,8 +189,8 @@ func (w *world) askVote(name string, block chain.Block) (passed bool) {
 }
 
 func TestACertifierVotesForNothingUnderALateHoldersRound(t *testing.T) {
-	w := newWorld(t)
-	w.add(proven, w.latest(6), certifiers(0, 1, 2, 3, 4)...)
+	w := partWorld(t)
+	w.add(proven, w.latest(6), append(certifiers(0, 1, 2, 3, 4), shardZero...)...)
 	rival := rivalChain().Latest().Block
 	if !w.askVote("certifier-0", rival) {
 		t.Fatal("it was not asked to vote for the next round")
@@ -207,8 +209,8 @@ func TestACertifierVotesForNothingUnderALateHoldersRound(t *testing.T) {
 }
 
 func TestOnlyAForkByTheCommitteeInOfficeStopsACertifier(t *testing.T) {
-	w := newWorld(t)
-	w.add(proven, w.latest(8), certifiers(0, 1, 2, 3, 4, 5)...)
+	w := partWorld(t)
+	w.add(proven, w.latest(8), append(certifiers(0, 1, 2, 3, 4, 5), shardZero...)...)
 	w.wantRunning("certifier-0", 8)
 	truth, retired := w.chain.Rounds, retiredChain().Rounds
 	unsigned := truth[7].Checkpoint()
@@ -240,7 +242,7 @@ func TestOnlyAForkByTheCommitteeInOfficeStopsACertifier(t *testing.T) {
 
 func TestAWipeIsSeenWhateverItLeavesBehind(t *testing.T) {
 	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
-		w := newWorld(t)
+		w := partWorld(t)
 		w.add(proven, w.latest(2), name)
 		n := w.Node(name)
 		n.Kill()
@@ -269,7 +271,7 @@ func (w *world) archived() *buckettest.Memory {
 }
 
 func TestTheArchivesNewestRoundIsFoundPastHandoversAndDamage(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	store := w.archived()
 	a, err := archive.Open(t.Context(), store, w.Network.ID)
 	w.check(err)
@@ -302,8 +304,8 @@ func TestARivalRoundIsReportedWhateverMessageBringsIt(t *testing.T) {
 		&certifier.Knowledge{Latest: &rival},
 		&ballot.Commit{Prepared: ballot.Prepared{Block: newWorld(t).chain.Rounds[8].Block}, Certified: []chain.Round{rival}},
 	} {
-		w := newWorld(t)
-		w.add(proven, w.latest(7), certifiers(0, 1, 2, 3, 4)...)
+		w := partWorld(t)
+		w.add(proven, w.latest(7), append(certifiers(0, 1, 2, 3, 4), shardZero...)...)
 		w.wantRunning("certifier-0", 7)
 		w.gate("certifier-0").Handle(w.Roster.Certifiers()[6], m)
 		w.Run(time.Second)

@@ -4,17 +4,18 @@
 //
 // A certified round proves that it exists, so one holder of a later round is enough to
 // stop them. No round proves that it is the newest, so the holders must be asked.
-// A [Gate] stands before each certifier, replica and gateway, and does both.
+// A [Gate] stands before each node, and does both.
 //
 // # Before a node starts
 //
-// It asks every certifier, replica and gateway for their newest round (poll.go). Peers
+// It asks every other node for its newest round (poll.go). Peers
 // that have seen rounds go on since their own start let it in at once. Otherwise the whole
 // network may be starting cold, and a silent node may be the only one that has not gone back.
 // So the node waits until all have answered (unheard.go), and a replica until it has read
 // the archive (archive.go). No timer ends that: only its operator's word does, for what the
 // node has named (word.go). The logic is then given the newest round before it hears
-// anything else, but never on the word of fewer than five certifiers.
+// anything else, but never on the word of fewer than five certifiers. A node that wakes
+// from a long sleep does the same (wake.go).
 //
 // Data that is known to be old asks for more (standing.go): peers with proven data must
 // vouch, or its operator must declare it the last state. One voucher is not enough, as

@@ -2,6 +2,7 @@ package vouch
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
@@ -19,7 +20,7 @@ const (
 	remindEvery = 10 * time.Second
 )
 
-// Logic is a certifier, a replica, or a gateway's Memory.
+// Logic is a certifier, a replica, or the Memory of a gateway or checker.
 type Logic interface {
 	loop.Handler
 	Status() wire.Status
@@ -42,7 +43,13 @@ type Config struct {
 	// Stored reads the newest round in the node's data, before the logic has opened that. With an
 	// error that is certifier.ErrLost or a shortfall, it returns what is left.
 	Stored func() (wire.Latest, error)
+	// Locked is the round that a certifier's data has locked.
+	Locked uint64
 	Start  func() (Logic, error)
+	// SharesFolder, if set, reports whether a copy of the node's folder may have brought the archive at a place with it.
+	SharesFolder func(place string) bool
+	// Wakings, if set, counts the times that the process has been suspended for long.
+	Wakings func() uint64
 	// OpenBucket, if set, stands in for bucket.Open.
 	OpenBucket func(place string) (bucket.Bucket, error)
 }
@@ -54,11 +61,14 @@ type Gate struct {
 	role roster.Role
 
 	standing  standing
+	emptied   bool      // see Answer
 	shortfall shortfall // of its stored rounds, until it is live
 	nextRead  time.Duration
-	// Exactly one of these is set: the node is waiting, or running.
-	poll  *poll
-	logic Logic
+	poll      *poll // set while the node waits
+	logic     Logic // set once it has started
+	leaders   *poll // set while a certifier that has started waits for shard 0
+	wakings   uint64
+	lately    atomic.Pointer[wire.Latest]
 
 	word    word
 	watch   *watch
@@ -80,8 +90,8 @@ type Gate struct {
 func Open(env loop.Env, cfg Config) (*Gate, error) {
 	self, _ := env.Roster().Node(env.Name)
 	g := newGate(env, cfg, self.Role)
-	var err error
-	if g.standing, err = loadStanding(env.FS, cfg, g.role); err != nil {
+	err := g.loadStanding()
+	if err != nil {
 		return nil, err
 	}
 	if g.standing == proven {
@@ -97,13 +107,22 @@ func Open(env loop.Env, cfg Config) (*Gate, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.watch, g.poll = newWatch(env, g.role, stored), newPoll(env, g.role, stored)
+	g.watch = newWatch(env, g.role, stored)
 	if g.role == roster.Aggregator {
-		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, known: stored, found: g.takeArchived}
+		g.archive = &archiveReader{env: env, open: cfg.OpenBucket, found: g.takeArchived}
+	}
+	g.beginPoll()
+	return g, nil
+}
+
+// beginPoll forgets what the node has heard, and makes it wait.
+func (g *Gate) beginPoll() {
+	g.poll = newPoll(g.env, g.role, g.watch.newest)
+	if g.archive != nil {
+		g.archive.forget(g.watch.newest)
 	}
 	g.word.look()
 	g.poll.ask(g.standing)
-	return g, nil
 }
 
 func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
@@ -115,7 +134,7 @@ func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
 	return g
 }
 
-// Logic returns the node's logic, or nil while the node waits.
+// Logic returns the node's logic, or nil until that has started.
 func (g *Gate) Logic() loop.Handler { return g.logic }
 
 // Held says what keeps the node from doing its work, and what to do about it. It is empty if nothing here does.
@@ -136,6 +155,7 @@ func (g *Gate) Held() string {
 
 // Handle implements loop.Handler.
 func (g *Gate) Handle(from roster.Node, m any) {
+	g.noticeWaking()
 	switch m := m.(type) {
 	case *Request:
 		g.answer(from, m)
@@ -148,7 +168,8 @@ func (g *Gate) Handle(from roster.Node, m any) {
 	case *Fork:
 		g.takeFork(from, m)
 	default:
-		if g.logic != nil {
+		_, hungUp := m.(*wire.Disconnected)
+		if g.logic != nil && (g.poll == nil || hungUp || from.Role == roster.Operator) {
 			g.pass(from, m)
 		}
 	}
@@ -164,7 +185,7 @@ func (g *Gate) pass(from roster.Node, m any) {
 	}
 	// The next tick would see a new round too, but the node may be stopped first.
 	g.follow()
-	if asksForVote && (g.fork != nil || !g.watch.mayVoteFor(header)) {
+	if asksForVote && (g.fork != nil || g.poll != nil || !g.mayLead(from) || !g.watch.mayVoteFor(header)) {
 		return
 	}
 	if latest, ok := m.(*wire.Latest); ok {
@@ -188,12 +209,14 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	g.follow()
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven && g.shortfall.error == nil, Live: g.live}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
+	answer.Emptied, answer.MayBeNew = g.emptied, g.emptied && g.cfg.MayBeNew
+	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
 	if g.archive != nil {
 		found := g.archive.current()
-		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && found.reach <= found.newest.Round.Header.Round
+		answer.Latest, answer.ArchiveRead = later(answer.Latest, found.newest), found.whole && !found.begun && found.reach <= found.newest.Round.Header.Round
 	}
 	if memory, ok := g.logic.(*Memory); ok {
-		answer.Unreadable = memory.unread != nil
+		memory.describe(answer)
 	}
 	if answer.Latest.Round.Header.Round <= m.Round {
 		answer.Latest.Round.Roots = nil // most of its size
@@ -205,6 +228,14 @@ func (g *Gate) takeAnswer(from roster.Node, m *Answer) {
 	if g.poll != nil {
 		g.poll.take(from, m)
 		g.startIfFree()
+		return
+	}
+	if g.leaders != nil {
+		g.leaders.take(from, m)
+		g.trustLeadersIfFree()
+	}
+	if g.role == roster.Checker {
+		g.pass(from, &m.Latest)
 		return
 	}
 	g.follow()
@@ -255,6 +286,9 @@ func (g *Gate) learn(holder string, shown wire.Latest) {
 func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
 	g.watch.doubt(wire.Latest{Round: early})
 	g.watch.doubt(newest)
+	if newest.Round.Header.Round > 0 {
+		g.watch.compare(roster.Node{Name: theArchive}, wire.RoundsIn(&newest))
+	}
 	if g.poll != nil {
 		g.poll.takeArchived(newest)
 		g.startIfFree()
@@ -262,13 +296,21 @@ func (g *Gate) takeArchived(newest wire.Latest, early chain.Round) {
 }
 
 func (g *Gate) tick() {
+	g.noticeWaking()
 	if g.poll != nil {
 		g.keepWaiting()
 	}
+	if g.leaders != nil {
+		g.leaders.ask(g.standing)
+	}
 	if g.archive != nil {
-		g.archive.tick(g.poll != nil)
+		g.archive.tick(g.poll != nil, g.mayBeFirstStart())
+		if self, _ := g.env.Roster().Node(g.env.Name); self.Shard == 0 && g.live {
+			g.archive.lookAgain(g.watch.newest)
+		}
 	}
 	g.follow()
+	g.lately.Store(new(g.watch.newest))
 	g.watch.tick()
 	g.spreadFork()
 	if g.env.Elapsed() < g.nextReminder {
@@ -293,7 +335,7 @@ func (g *Gate) follow() {
 	}
 	status := g.logic.Status()
 	g.watch.applied = status.Round
-	if !status.Ready {
+	if !status.Ready || g.poll != nil {
 		return
 	}
 	if g.readyAt == nil {
@@ -306,7 +348,7 @@ func (g *Gate) follow() {
 		g.env.Log.Error("cannot record that this node has caught up; trying again", "error", err)
 		return
 	}
-	g.standing, g.live, g.shortfall = proven, true, shortfall{}
+	g.standing, g.emptied, g.live, g.shortfall, g.leaders = proven, false, true, shortfall{}, nil
 	if g.cfg.Proven != nil {
 		g.cfg.Proven()
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -54,19 +55,34 @@ type world struct {
 	chain   *chaintest.Chain
 	archive *buckettest.Memory
 
-	unattended bool // see attend
-	mayBeNew   bool // of the nodes that are added
+	partial bool // see partWorld
+	// Of the nodes that are added:
+	mayBeNew, sharesFolder bool
+	locked                 uint64
+	wakings                map[string]uint64
 }
 
-// attend lets a test start only the nodes that it is about. Every five seconds, it tells each
-// that waits for the others to go on without them. It does not declare restored data the last.
-func (w *world) attend() {
-	for _, n := range w.Nodes() {
-		if held, _ := readNames(n.Disk, heldFile); !w.unattended && len(held) > 0 && !slices.Contains(held, theArchive) {
-			w.check(n.Disk.Rename(heldFile, waivedFile))
+// partWorld lets a test start only the nodes that it is about. Whenever it asks whether
+// one runs, all have the operator's word for the nodes that are down, and for nothing else.
+func partWorld(t *testing.T) *world {
+	w := newWorld(t)
+	w.partial = true
+	return w
+}
+
+func (w *world) waiveAbsent() {
+	if !w.partial {
+		return
+	}
+	var absent []string
+	for _, peer := range w.Roster.Servers() {
+		if !slices.ContainsFunc(w.Nodes(), func(n *simloop.Node) bool { return n.Name == peer.Name && n.Up() }) {
+			absent = append(absent, peer.Name)
 		}
 	}
-	w.After(5*time.Second, w.attend)
+	for _, n := range w.Nodes() {
+		w.check(disk.WriteFile(n.Disk, waivedFile, []byte(strings.Join(absent, "\n"))))
+	}
 }
 
 // newWorld has rounds up to 9, and a change of committee in round 5.
@@ -85,7 +101,7 @@ func newWorld(t *testing.T) *world {
 		w.Keys[name] = key
 		w.Roster.Rekey(name, key.Public().(ed25519.PublicKey))
 	}
-	w.attend()
+	w.wakings = map[string]uint64{}
 	return w
 }
 
@@ -100,19 +116,22 @@ func (w *world) latest(round int) wire.Latest {
 // add starts nodes whose data has that standing, and whose logic knows latest.
 func (w *world) add(s standing, latest wire.Latest, names ...string) {
 	for _, name := range names {
-		folder := disk.NewMem()
+		folder, locked := disk.NewMem(), w.locked
 		n := w.AddStopped(name, func(env loop.Env) (loop.Handler, error) {
-			if name == "gateway-0" {
-				gate, memory := OpenMemory(env, nil)
+			if self, _ := env.Roster().Node(name); !self.Role.KeepsRounds() {
+				gate, memory := OpenMemory(env, Disks{}, nil)
 				return gate, memory.Learn(&latest)
 			}
 			return Open(env, Config{
-				Folder:     folder,
-				MayBeNew:   w.mayBeNew,
-				Copied:     s == copied,
-				OpenBucket: func(string) (bucket.Bucket, error) { return w.archive, nil },
-				Stored:     func() (wire.Latest, error) { return latest, nil },
-				Start:      func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
+				Folder:       folder,
+				MayBeNew:     w.mayBeNew,
+				Copied:       s == copied,
+				Locked:       locked,
+				Wakings:      func() uint64 { return w.wakings[name] },
+				SharesFolder: func(string) bool { return w.sharesFolder },
+				OpenBucket:   func(string) (bucket.Bucket, error) { return w.archive, nil },
+				Stored:       func() (wire.Latest, error) { return latest, nil },
+				Start:        func() (Logic, error) { return &stub{latest: latest}, writeState(env.FS) },
 			})
 		})
 		switch s {
@@ -155,6 +174,7 @@ func (w *world) check(err error) {
 // logic runs the world for a while, and returns the node's logic, or nil if it waits.
 func (w *world) logic(name string) *stub {
 	w.t.Helper()
+	w.waiveAbsent()
 	w.Run(7 * time.Second)
 	w.check(w.Err())
 	logic, _ := w.gate(name).Logic().(*stub)
@@ -170,7 +190,8 @@ func (w *world) wantWaiting(name, why string) {
 
 func (w *world) wantRunning(name string, round uint64) *stub {
 	w.t.Helper()
-	w.RunUntil(2*time.Minute, func() bool { return w.gate(name).Logic() != nil })
+	w.waiveAbsent()
+	w.RunUntil(10*time.Second, func() bool { return w.gate(name).Logic() != nil })
 	logic := w.logic(name)
 	if logic == nil {
 		w.t.Fatalf("%s waits: %s", name, w.gate(name).Held())
@@ -190,7 +211,7 @@ func certifiers(seats ...int) (names []string) {
 
 func TestTwoLiarsAndAStalePeerAreTooFewToVouch(t *testing.T) {
 	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
-		w := newWorld(t)
+		w := partWorld(t)
 		w.add(restored, w.latest(2), name, "certifier-1")
 		w.add(proven, w.latest(2), certifiers(2, 3, 4)...)
 		w.add(proven, w.latest(2), "aggregator-0-1")
@@ -203,7 +224,7 @@ func TestTwoLiarsAndAStalePeerAreTooFewToVouch(t *testing.T) {
 }
 
 func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	forged := w.latest(9)
 	forged.Round.Header.Round++
 	w.add(restored, w.latest(2), "certifier-0")
@@ -212,11 +233,13 @@ func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
 	w.addLiars(wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
 	w.wantWaiting("certifier-0", "on a forged round, or the genesis")
 	w.add(proven, w.latest(8), "certifier-6")
+	w.wantHeld("certifier-0", "round: certifier-4 showed a later round that cannot be verified")
+	w.Node("certifier-4").Kill()
 	w.wantRunning("certifier-0", 8)
 }
 
 func TestMostOfShardZeroVouchesForCertifiersOnly(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), "aggregator-0-0")...)
 	w.add(proven, w.latest(9), "aggregator-0-1")
 	w.add(proven, w.latest(4), "aggregator-0-2")
@@ -225,7 +248,7 @@ func TestMostOfShardZeroVouchesForCertifiersOnly(t *testing.T) {
 }
 
 func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	fresh := certifiers(1, 2, 3, 4)
 	w.add(restored, w.latest(2), "aggregator-0-0", "certifier-0")
 	w.add(unproven, w.latest(3), fresh...) // as if a stale peer had told them
@@ -242,19 +265,25 @@ func TestANewPeerVouchesOnlyOnceItHasSeenRoundsGoOn(t *testing.T) {
 }
 
 func TestAWipedNodeWaitsLikeARestoredOne(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	w.add(proven, w.latest(2), "certifier-0")
 	n := w.Node("certifier-0")
 	n.Kill()
 	n.Disk = disk.NewMem()
 	n.Restart()
 	w.wantWaiting("certifier-0", "from the genesis")
-	w.add(proven, w.latest(9), certifiers(1, 2, 3, 4)...)
+	w.add(proven, w.latest(8), certifiers(1, 2, 3, 4)...)
+	w.wantHeld("certifier-0", "certifier-0 "+emptyDisk)
+	for _, peer := range certifiers(1, 2, 3, 4) {
+		w.resume(peer, "certifier-0", "certifier-5", "certifier-6", "gateway-0")
+	}
+	w.Run(time.Second)
+	w.certify(9, certifiers(1, 2, 3, 4)...)
 	w.wantRunning("certifier-0", 9)
 }
 
 func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	peers := certifiers(1, 2, 3, 4)
 	w.add(restored, w.latest(2), "certifier-0", "certifier-5")
 	w.add(proven, w.latest(8), peers...)
@@ -271,11 +300,11 @@ func TestDataStaysRestoredUntilItHasSeenRoundsGoOn(t *testing.T) {
 	w.wantRunning("certifier-0", 8).latest = w.latest(9)
 	w.Run(time.Second)
 	restartAlone()
-	w.wantRunning("certifier-0", 8) // with three vouchers
+	w.wantRunning("certifier-0", 9) // with three vouchers, which have learned that round from it
 }
 
 func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	replicas := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
 	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), replicas...)...)
 	for _, name := range replicas {
@@ -290,7 +319,7 @@ func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
 // The node's network file is from before the first committee retired, and a liar has those keys.
 func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 	for _, name := range []string{"certifier-0", "aggregator-0-0"} {
-		w := newWorld(t)
+		w := partWorld(t)
 		forged := chaintest.New("vouch", proof.EmptyRoots(), 0)
 		handover, _ := forged.HandOver(chaintest.NewKeys("strangers")).Handover()
 		for range 20 {
@@ -310,7 +339,7 @@ func TestRetiredKeysCannotVouchForAnotherCommittee(t *testing.T) {
 
 func TestTheNewestRoundOfOneCommitteeIsTaken(t *testing.T) {
 	for newest := 1; newest <= 4; newest++ {
-		w := newWorld(t)
+		w := partWorld(t)
 		w.add(restored, w.latest(2), "certifier-0")
 		for seat := 1; seat <= 4; seat++ {
 			round := 6
@@ -325,7 +354,7 @@ func TestTheNewestRoundOfOneCommitteeIsTaken(t *testing.T) {
 
 // Such an answer may have waited in its sender's queue since before the backup.
 func TestAnAnswerToAnotherRequestDoesNotVouch(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	w.add(restored, w.latest(2), "certifier-0")
 	gate := w.Node("certifier-0").Handler.(*Gate)
 	answerAll := func(id uint64) {
@@ -340,7 +369,7 @@ func TestAnAnswerToAnotherRequestDoesNotVouch(t *testing.T) {
 }
 
 func TestAFloodOfRequestsGetsFewAnswers(t *testing.T) {
-	w := newWorld(t)
+	w := partWorld(t)
 	w.add(proven, w.latest(8), "aggregator-0-0", "certifier-0", "certifier-6")
 	answers := map[string]int{}
 	w.Hook = func(p *simloop.Packet) {

@@ -1,9 +1,11 @@
 package vouch
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,11 +17,14 @@ import (
 )
 
 const (
-	// memoryFile, in a gateway's data folder, holds a wire.Latest.
+	// memoryFile, in the data folder of a gateway or checker, holds a wire.Latest.
 	memoryFile    = "newest"
 	memoryVersion = 1
 	// memoryCapacity fits a round of 256 shards and a few dozen handovers. The cell grows if there are more.
 	memoryCapacity = 64 << 10
+
+	// hasRoundFile is an empty file beside the data folder, which says that a round has been stored in that.
+	hasRoundFile = "has-round"
 
 	rereadEvery = time.Second
 )
@@ -27,36 +32,60 @@ const (
 // Confirm returns a round with the handovers that lead to it, if a gateway has verified its header.
 type Confirm func(chain.Round) (wire.Latest, bool)
 
-// Memory keeps a gateway's newest round on its disk, so that the gateway is a holder also after
-// a restart. No client waits for it: a gateway that cannot read or write serves them all the same.
+// Disks is what a Memory uses beside the data folder. Either may be nil.
+type Disks struct {
+	// Folder is the node's own, if that outlives its data.
+	Folder disk.FS
+	// Reader reads the data folder even when that has become read-only.
+	Reader disk.FS
+}
+
+// Memory keeps the newest round of a gateway or checker on its disk, so that the node is a holder also
+// after a restart. Nothing waits for it: a node that cannot read or write works all the same.
 type Memory struct {
 	env     loop.Env
+	disks   Disks
 	confirm Confirm
 	latest  wire.Latest
 	// unread is why the stored round is unknown, if it is. The file is then kept, unless it is damaged.
 	unread error
+	// hadRound says that an earlier run has stored a round, and emptied that the data folder has none all the same.
+	hadRound, emptied bool
 
+	marked         bool       // hasRoundFile is there; only the job touches it
 	cell           *disk.Cell // which only the job touches; nil after a failure
 	dirty, storing bool
 	complained     bool
 	whenStored     []func()
 }
 
-// OpenMemory returns a gateway's Memory, behind a Gate that never waits.
-func OpenMemory(env loop.Env, confirm Confirm) (*Gate, *Memory) {
-	m := &Memory{env: env, confirm: confirm, latest: genesisOf(env)}
-	m.env.FS = disk.Guard(env.FS, env.Log)
+// OpenMemory returns a node's Memory, behind a Gate that never waits. A checker needs no confirm.
+func OpenMemory(env loop.Env, disks Disks, confirm Confirm) (*Gate, *Memory) {
+	m := &Memory{env: env, disks: disks, confirm: confirm, latest: genesisOf(env)}
+	m.env.FS, m.disks.Reader = disk.Guard(env.FS, env.Log), disk.Guard(cmp.Or(disks.Reader, env.FS), env.Log)
+	if disks.Folder != nil {
+		beside, _ := disks.Folder.List(".") // the node has just read its key from there
+		m.hadRound = slices.Contains(beside, hasRoundFile)
+	}
+	m.marked = m.hadRound
 	m.takeStored(m.read())
 	loop.Every(env, rereadEvery, m.reread)
-	g := newGate(env, Config{}, roster.Gateway)
-	g.logic, g.watch, g.standing = m, newWatch(env, roster.Gateway, m.latest), unproven
+	self, _ := env.Roster().Node(env.Name)
+	g := newGate(env, Config{}, self.Role)
+	g.logic, g.watch, g.standing = m, newWatch(env, self.Role, m.latest), unproven
 	return g, m
+}
+
+// describe says in an answer why the node's disk may hold a later round.
+func (m *Memory) describe(a *Answer) {
+	a.Unreadable, a.Emptied = m.unread != nil, m.emptied
+	a.MayBeNew = errors.Is(m.unread, fs.ErrPermission) && !m.hadRound // a new volume may belong to another user
 }
 
 // read returns no round if none was ever stored.
 func (m *Memory) read() (wire.Latest, error) {
 	var problem error
-	data := disk.InspectCell(m.env.FS, memoryFile, func(_ string, err error) { problem = err })
+	data := disk.InspectCell(m.disks.Reader, memoryFile, func(_ string, err error) { problem = err })
 	if len(data) == 0 && errors.Is(problem, syscall.ENOTDIR) {
 		return wire.Latest{}, nil // it has no data folder
 	}
@@ -75,9 +104,10 @@ func (m *Memory) read() (wire.Latest, error) {
 
 func (m *Memory) takeStored(stored wire.Latest, err error) {
 	if err != nil && m.unread == nil {
-		m.env.Log.Error("cannot read the newest round that this gateway has stored, so a network that starts cold waits for it; trying again", "error", err)
+		m.env.Log.Error("cannot read the newest round that this node has stored, so a network that starts cold waits for it; trying again", "error", err)
 	}
 	m.unread = err
+	m.emptied = m.hadRound && err == nil && max(stored.Round.Header.Round, m.latest.Round.Header.Round) == 0
 	if stored.Round.Header.Round > m.latest.Round.Header.Round {
 		m.latest = stored
 	}
@@ -97,20 +127,20 @@ func (m *Memory) reread() {
 	})
 }
 
-// Concerns reports whether a gateway's message is one for its Memory's Gate too.
+// Concerns reports whether a message is one for its Memory's Gate too.
 func Concerns(m any) bool {
 	_, request := m.(*Request)
 	return request || wire.RoundsIn(m) != nil
 }
 
-// Status implements Logic. A gateway vouches for nobody, so it is never ready to.
+// Status implements Logic. A Memory vouches for nobody, so it is never ready to.
 func (m *Memory) Status() wire.Status { return wire.Status{} }
 
 // Latest implements Logic.
 func (m *Memory) Latest() wire.Latest { return m.latest }
 
-// Handle implements Logic. The gateway has been given the message already.
-func (m *Memory) Handle(_ roster.Node, message any) {
+// Handle implements Logic. A gateway has been given the message already. A checker takes rounds from its voter.
+func (m *Memory) Handle(from roster.Node, message any) {
 	rounds := wire.RoundsIn(message)
 	if len(rounds) != 1 {
 		return
@@ -120,14 +150,25 @@ func (m *Memory) Handle(_ roster.Node, message any) {
 	if header.Round <= known.Round && header.Epoch <= known.Epoch {
 		return
 	}
-	if latest, ok := m.confirm(rounds[0]); ok {
+	if latest, ok := m.believed(from, message, rounds[0]); ok {
 		_ = m.Learn(&latest) // never fails
 	}
 }
 
+func (m *Memory) believed(from roster.Node, message any, round chain.Round) (wire.Latest, bool) {
+	self, _ := m.env.Roster().Node(m.env.Name)
+	if self.Role != roster.Checker {
+		return m.confirm(round)
+	}
+	if latest, ok := message.(*wire.Latest); ok && from.Name == roster.CertifierName(self.Seat()) {
+		return verified(m.env, *latest)
+	}
+	return wire.Latest{}, false
+}
+
 // Learn implements Logic.
 func (m *Memory) Learn(latest *wire.Latest) error {
-	m.latest, m.dirty = *latest, true
+	m.latest, m.dirty, m.emptied = *latest, true, false
 	m.store()
 	return nil
 }
@@ -177,6 +218,8 @@ func (m *Memory) write(data []byte, damaged bool) (err error) {
 	err = m.cell.Store(data)
 	if err != nil {
 		err, m.cell = errors.Join(err, m.cell.Close()), nil
+	} else if m.disks.Folder != nil && !m.marked {
+		m.marked = touch(m.disks.Folder, hasRoundFile) == nil // or with the next round
 	}
 	return err
 }
@@ -184,7 +227,7 @@ func (m *Memory) write(data []byte, damaged bool) (err error) {
 // note logs the first failure in a row.
 func (m *Memory) note(err error) {
 	if err != nil && !m.complained {
-		m.env.Log.Warn("cannot keep the newest round on disk, so a restart forgets it: give this gateway a writable data folder", "error", err)
+		m.env.Log.Warn("cannot keep the newest round on disk, so a restart forgets it: give this node a writable data folder", "error", err)
 	}
 	m.complained = err != nil
 }

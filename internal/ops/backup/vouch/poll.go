@@ -40,6 +40,14 @@ type Answer struct {
 	Unreadable bool `cbor:",omitempty"`
 	// Reached is a later round that it once stored, and has lost.
 	Reached uint64 `cbor:",omitempty"`
+	// Emptied says that it has run before, and then found no data. Its disk may only be not mounted.
+	Emptied bool `cbor:",omitempty"`
+	// MayBeNew says that it may never have run. If no node has a round, its disk is then taken to have none.
+	MayBeNew bool `cbor:",omitempty"`
+	// Locked is the round that a certifier had locked when its process started.
+	Locked uint64 `cbor:",omitempty"`
+	// Running says that it has come through its own wait.
+	Running bool `cbor:",omitempty"`
 }
 
 const (
@@ -49,6 +57,7 @@ const (
 	someHonest = proof.CommitteeSize - proof.Quorum + 1
 
 	theArchive = "the archive"
+	aStranger  = "a node that the roster lacks"
 )
 
 // poll collects the answers for one start of a node.
@@ -62,7 +71,7 @@ type poll struct {
 	// answers are checked, so a liar cannot keep the loop busy with signatures.
 	owing   map[string]bool
 	answers map[string]answered
-	// shown holds the verified rounds of the answers, and the archive's.
+	// shown holds the verified rounds of the answers, the archive's and a stranger's.
 	shown map[string]wire.Latest
 
 	began     time.Duration
@@ -100,10 +109,9 @@ func (p *poll) groups() []group {
 	return []group{{"certifiers", nodes.Certifiers(), certifiersNeeded, someHonest}, shardZero}
 }
 
-// holders lists the other nodes that remember rounds.
+// holders lists the other nodes, each of which remembers a round.
 func (p *poll) holders() []roster.Node {
-	nodes := p.env.Roster()
-	return roster.Except(slices.Concat(nodes.Certifiers(), nodes.Aggregators(), nodes.ServingGateways()), p.env.Name)
+	return roster.Except(p.env.Roster().Servers(), p.env.Name)
 }
 
 // answerOf returns nil unless the peer has answered under the key that it has now.
@@ -152,6 +160,13 @@ func (p *poll) takeArchived(newest wire.Latest) {
 	}
 }
 
+// takeFromStranger keeps the latest round that strangers have shown, unless that has been refuted since.
+func (p *poll) takeFromStranger(shown wire.Latest) {
+	if before, ok := p.shown[aStranger]; !ok || p.refuted(before) || before.Round.Header.Round < shown.Round.Header.Round {
+		p.shown[aStranger] = shown
+	}
+}
+
 // count counts the peers whose answers say so.
 func (p *poll) count(peers []roster.Node, says func(name string, answer *Answer) bool) (count int) {
 	for _, peer := range peers {
@@ -183,10 +198,15 @@ func (p *poll) knowsNoRound() bool {
 	return p.own.Round.Header.Round == 0 && len(p.shown) == 0
 }
 
-// archiveReadByMost reports whether a majority of shard 0 says that it has read the archive.
-func (p *poll) archiveReadByMost() bool {
+// mostOfShardZero reports whether the answers of a majority of its replicas say so.
+func (p *poll) mostOfShardZero(says func(*Answer) bool) bool {
 	replicas := p.env.Roster().Replicas(0)
-	return 2*p.count(replicas, func(_ string, answer *Answer) bool { return answer.ArchiveRead }) > len(replicas)
+	return 2*p.count(replicas, func(_ string, answer *Answer) bool { return says(answer) }) > len(replicas)
+}
+
+// locked reports whether three certifiers had locked a round, or a later one. No rival of it can then be prepared.
+func (p *poll) locked(round uint64) bool {
+	return p.count(p.env.Roster().Certifiers(), func(_ string, answer *Answer) bool { return answer.Locked >= round }) >= someHonest
 }
 
 // credible reports whether a round may be taken on one holder's word.

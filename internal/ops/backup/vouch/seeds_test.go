@@ -68,9 +68,10 @@ func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Han
 	cfg := Config{Folder: folder, OpenBucket: func(string) (bucket.Bucket, error) { return n.archive, nil }}
 	switch role {
 	case roster.Gateway:
-		gate, _ := OpenMemory(env, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
+		gate, _ := OpenMemory(env, Disks{}, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
 		return gate, nil
 	case roster.Certifier:
+		cfg.Locked = certifier.StoredLock(env)
 		cfg.Stored = func() (wire.Latest, error) { return certifier.StoredLatest(env) }
 		cfg.Start = func() (Logic, error) { return certifier.Start(env, certifier.Config{Check: check.Config{Workers: 2}}) }
 	default:
@@ -245,7 +246,6 @@ func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
 		if n.archive != nil {
 			n.archive.SetDown(true)
 		}
-		shardZero := []string{"aggregator-0-0", "aggregator-0-1", "aggregator-0-2"}
 		for _, names := range [][]string{
 			certifiers(seats[2:]...), append(certifiers(seats[2:4]...), shardZero...), append(certifiers(seats[2:]...), shardZero[0]), shardZero[1:2],
 		} {

@@ -35,13 +35,25 @@ const (
 // hasRunFile is an empty file beside the data folder, which tells a wiped node from a new one.
 const hasRunFile = "has-run"
 
+// emptiedFile, beside the mark of restored data, says that the node found none at all.
+const emptiedFile = "emptied"
+
 // MarkRestored records that the data came from a backup, whatever the backup says of itself.
 func MarkRestored(data disk.FS) error {
-	return errors.Join(remove(data, heldFile, waivedFile), touch(data, string(restored)))
+	return errors.Join(remove(data, heldFile, waivedFile, emptiedFile), touch(data, string(restored)))
 }
 
 // MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
 func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
+
+func (g *Gate) loadStanding() (err error) {
+	if g.standing, err = loadStanding(g.env.FS, g.cfg, g.role); err != nil {
+		return err
+	}
+	names, err := g.env.FS.List(".")
+	g.emptied = g.standing == restored && slices.Contains(names, emptiedFile)
+	return err
+}
 
 // loadStanding marks data that is gone, before the node stores what it learns from others.
 // It looks for the role's own file, since a wipe may leave anything else behind.
@@ -68,7 +80,7 @@ func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) 
 		return "", err
 	}
 	if slices.Contains(beside, hasRunFile) {
-		return restored, MarkRestored(data)
+		return restored, errors.Join(remove(data, heldFile, waivedFile), touch(data, emptiedFile), touch(data, string(restored)))
 	}
 	return unproven, touch(data, string(unproven))
 }
@@ -104,7 +116,7 @@ func markProven(data, folder disk.FS) error {
 	if err != nil {
 		return err
 	}
-	marks := []string{string(restored), string(unproven), heldFile, waivedFile}
+	marks := []string{string(restored), string(unproven), heldFile, waivedFile, emptiedFile, volumeFile}
 	marks = slices.DeleteFunc(marks, func(name string) bool { return !slices.Contains(names, name) })
 	if len(marks) == 0 {
 		return nil

@@ -9,7 +9,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
-	"keelstone.example/keelstone/internal/consensus/ballot"
 )
 
 const (
@@ -33,7 +32,7 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 	case warm && g.role == roster.Aggregator && g.standing != restored:
 		return "", nil // it can serve reads with few certifiers, and is told of no round
 	case !p.heardFive:
-		return "this node waits for five certifiers to say which round is the newest: " + describe(p.unheard(g.standing)), nil
+		return "this node waits for five certifiers to say which round is the newest: " + describe(p.awaited(g.standing)), nil
 	case !p.listened:
 		return "no peer has seen a round since it started, so this node asks all the others which round is the newest", nil
 	}
@@ -43,9 +42,13 @@ func (g *Gate) obstacle() (reason string, waivable []string) {
 // coldObstacle is the obstacle when the whole network may be starting, on disks of any age.
 func (g *Gate) coldObstacle() (reason string, waivable []string) {
 	var waits []string
-	unheard := g.poll.unheard(g.standing)
-	if _, highest := g.poll.highest(); g.shortfall.unreadable || g.shortfall.reached > highest.Round.Header.Round {
+	unheard := g.poll.awaited(g.standing)
+	_, highest := g.poll.highest()
+	switch known := highest.Round.Header.Round; {
+	case g.shortfall.unreadable || g.shortfall.reached > known:
 		unheard = append(unheard, unheardNode{g.env.Name, cannotRead})
+	case g.emptied && (!g.cfg.MayBeNew || known > 0):
+		unheard = append(unheard, unheardNode{g.env.Name, emptyDisk})
 	}
 	for _, u := range unheard {
 		waivable = append(waivable, u.name)
@@ -80,7 +83,7 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 		return "", false
 	}
 	if g.archive == nil {
-		if g.standing == restored && !g.poll.vouched() && !g.poll.archiveReadByMost() {
+		if g.standing == restored && !g.poll.vouched() && !g.poll.mostOfShardZero(func(a *Answer) bool { return a.ArchiveRead }) {
 			return "waits for the replicas of shard 0 to find no round in the archive, as its own data is empty", false
 		}
 		return "", false
@@ -89,9 +92,11 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 	known, found := highest.Round.Header.Round, g.archive.current()
 	switch {
 	case found.reach > known:
-		// A round that only the lost nodes had stored is locked, and will be certified again unchanged.
+		// Only lost nodes may have stored that round. If it is locked, it will be certified again unchanged.
 		return fmt.Sprintf("waits for round %d, which the archive has leaves or other traces of, while no node has a round after %d: "+
-			"start the nodes on their newest disks", found.reach, known), found.reach <= known+ballot.MaxAncestors+1
+			"start the nodes on their newest disks", found.reach, known), g.poll.locked(found.reach)
+	case found.whole && g.mayBeCopiedWith(found.place):
+		return "cannot go by the archive, which lies in the network's folder and may be part of the same copy", true
 	case found.whole:
 		return "", false
 	case found.err == nil:
@@ -101,9 +106,18 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 	return fmt.Sprintf("waits to read the newest round in the archive (%v)", found.err), known > 0
 }
 
+// mayBeCopiedWith reports whether the network's whole folder may have been put back, with the archive at a place.
+func (g *Gate) mayBeCopiedWith(place string) bool {
+	originals := g.poll.count(g.poll.holders(), func(_ string, answer *Answer) bool { return answer.Proven })
+	return g.standing == copied && originals == 0 && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place)
+}
+
 // mayBeFirstStart reports whether a node whose empty data may be new has heard nothing against that. It
 // then needs no voucher, since it waits until every node has answered and the archive is seen to be empty.
 func (g *Gate) mayBeFirstStart() bool {
+	if g.poll == nil || g.standing != restored || g.archive != nil && g.archive.current().begun {
+		return false
+	}
 	return g.cfg.MayBeNew && g.env.Roster().Archive != "" && g.poll.knowsNoRound() && !g.poll.warm()
 }
 
@@ -114,22 +128,31 @@ func (g *Gate) waived(name string) bool {
 
 // keepWaiting asks again, and looks for the operator's word.
 func (g *Gate) keepWaiting() {
-	standing, err := loadStanding(g.env.FS, g.cfg, g.role)
-	if err == nil {
-		err = g.rereadStored()
-	}
-	if err != nil {
+	if err := g.rereadData(); err != nil {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return
 	}
-	g.standing, g.poll.listened = standing, g.env.Elapsed()-g.poll.began >= listenFor
+	g.poll.listened = g.env.Elapsed()-g.poll.began >= listenFor
 	g.word.look()
 	g.startIfFree()
 	if g.poll == nil {
 		return
 	}
 	g.poll.ask(g.standing)
-	loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Round: g.watch.newest.Round.Header.Round, Held: g.Held()})
+	if g.logic == nil {
+		loop.Broadcast(g.env, g.env.Roster().Gateways(), &wire.Status{Round: g.watch.newest.Round.Header.Round, Held: g.Held()})
+	}
+}
+
+// rereadData sees the operator's word for restored data, and a disk that reads again. Once the logic runs, the rounds are its own.
+func (g *Gate) rereadData() error {
+	if g.logic != nil && g.standing != restored {
+		return nil
+	}
+	if err := g.loadStanding(); err != nil || g.logic != nil {
+		return err
+	}
+	return g.rereadStored()
 }
 
 // startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
@@ -139,18 +162,28 @@ func (g *Gate) startIfFree() {
 	if reason != "" {
 		return
 	}
-	holder, newest := g.poll.newest()
-	thinHolder, highest := g.poll.highest()
-	logic, err := g.cfg.Start()
-	if err != nil {
-		g.env.Fail(err)
-		return
+	if g.logic == nil {
+		logic, err := g.cfg.Start()
+		if err != nil {
+			g.env.Fail(err)
+			return
+		}
+		g.logic = logic
 	}
-	g.poll, g.logic = nil, logic
-	if holder != "" {
+	p := g.poll
+	g.poll = nil
+	g.learnNewest(p)
+	g.awaitLeaders(p)
+}
+
+// learnNewest tells the logic the newest round that a poll has found.
+func (g *Gate) learnNewest(p *poll) {
+	holder, newest := p.newest()
+	thinHolder, highest := p.highest()
+	if holder != "" && g.watch.isNews(newest.Round) {
 		g.learn(holder, newest)
 	}
-	if highest.Round.Header.Round > newest.Round.Header.Round {
+	if highest.Round.Header.Round > newest.Round.Header.Round && g.watch.isNews(highest.Round) {
 		g.learn(thinHolder, highest)
 	}
 }

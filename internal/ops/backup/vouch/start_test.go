@@ -2,6 +2,7 @@ package vouch
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -22,10 +23,9 @@ import (
 
 const replica = "aggregator-0-0"
 
-// coldWorld has no operator, and starts every node but some on data of one round.
+// coldWorld starts every node but some on data of one round.
 func coldWorld(t *testing.T, s standing, round int, but ...string) *world {
 	w := newWorld(t)
-	w.unattended = true
 	w.addAll(s, round, but...)
 	return w
 }
@@ -118,7 +118,6 @@ func TestAnOldRoundIsNoSignThatRoundsGoOn(t *testing.T) {
 
 func TestARemovedGatewayIsNotWaitedFor(t *testing.T) {
 	w := newWorld(t)
-	w.unattended = true
 	w.Roster.Remove("gateway-0")
 	w.addAll(copied, 8)
 	w.wantRunning(replica, 8)
@@ -144,7 +143,7 @@ func TestAnAnswerDoesNotOutliveItsKey(t *testing.T) {
 func TestAGatewayThatCannotReadItsRoundVouchesForNothing(t *testing.T) {
 	w := coldWorld(t, proven, 6, "gateway-0")
 	n := w.Add("gateway-0", func(env loop.Env) (loop.Handler, error) {
-		gate, _ := OpenMemory(env, nil)
+		gate, _ := OpenMemory(env, Disks{}, nil)
 		return gate, nil
 	})
 	w.check(w.gate("gateway-0").logic.Learn(new(w.latest(9))))
@@ -171,7 +170,7 @@ func TestAGatewayThatCannotReadItsRoundVouchesForNothing(t *testing.T) {
 func TestAGatewayReplacesADamagedRoundOnlyWithAnother(t *testing.T) {
 	w := coldWorld(t, proven, 6, "gateway-0")
 	n := w.AddStopped("gateway-0", func(env loop.Env) (loop.Handler, error) {
-		gate, _ := OpenMemory(env, nil)
+		gate, _ := OpenMemory(env, Disks{}, nil)
 		return gate, nil
 	})
 	w.check(disk.Replace(n.Disk, memoryFile, func(f disk.File) error {
@@ -252,7 +251,7 @@ func TestAReplicaThatCannotReadItsLastRoundsVouchesForNothing(t *testing.T) {
 
 func TestALaterRoundCountsWithoutItsSubtreeRoots(t *testing.T) {
 	for _, late := range []bool{false, true} {
-		w := newWorld(t)
+		w := partWorld(t)
 		w.addAll(proven, 6, "aggregator-0-2")
 		if late {
 			w.wantRunning("certifier-0", 6)
@@ -299,8 +298,16 @@ func TestEachReplicaReadsTheArchiveItself(t *testing.T) {
 }
 
 func TestLeavesInTheArchiveShowLaterRounds(t *testing.T) {
-	for last, waivable := range map[uint64]bool{10: true, 30: false} {
-		w := coldWorld(t, proven, 9)
+	for _, c := range []struct {
+		last     uint64
+		lockedBy int // so many certifiers have locked round 10
+		waivable bool
+	}{{10, 3, true}, {10, 2, false}, {11, 7, false}, {30, 7, false}} {
+		w, last, waivable := newWorld(t), c.last, c.waivable
+		holders := certifiers(0, 1, 2, 3, 4, 5, 6)[:c.lockedBy]
+		w.addAll(proven, 9, holders...)
+		w.locked = 10
+		w.add(proven, w.latest(9), holders...)
 		_, err := w.useArchive().PutRun(t.Context(), archive.Run{Link: archive.Link{First: 1, Last: last}}, nil)
 		w.check(err)
 		w.wantHeld(replica, "start the nodes on their newest disks")
@@ -309,7 +316,7 @@ func TestLeavesInTheArchiveShowLaterRounds(t *testing.T) {
 			w.wantRunning(replica, 9)
 		} else {
 			w.resume(replica)
-			w.wantHeld(replica, "waits for round 30")
+			w.wantHeld(replica, fmt.Sprint("waits for round ", last))
 		}
 	}
 }
@@ -356,7 +363,7 @@ func TestTheOperatorsWordWaivesAnArchiveThatHangs(t *testing.T) {
 func TestEmptyVolumesStartOnlyBesideAnEmptyArchive(t *testing.T) {
 	for _, archived := range []int{0, 9} {
 		w := newWorld(t)
-		w.unattended, w.mayBeNew = true, true
+		w.mayBeNew = true
 		if archived == 0 {
 			w.chain = &chaintest.Chain{Rounds: w.chain.Rounds[:1]}
 		}

@@ -8,24 +8,21 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 )
 
-const cannotRead = "cannot read the round on its disk"
+const (
+	cannotRead = "cannot read the round on its disk"
+	emptyDisk  = "answered from an empty disk"
+)
 
 // unheardNode is a node that may have a later round, for all that its answer shows.
 type unheardNode struct{ name, why string }
 
-// unheard lists the nodes that a cold start waits for.
-//
-// A certifier on its own proven data leaves the replicas out. No round is certified without
-// those of shard 0, which wait for everyone, and a lost shard is recovered by the certifiers.
+// unheard lists the nodes that may have a later round.
 func (p *poll) unheard(own standing) (nodes []unheardNode) {
 	_, highest := p.highest()
 	newest := highest.Round.Header
-	// An empty data folder may be a disk that was not mounted. A copy has reason to ask.
+	// A copy also doubts a node that takes itself for new, as its folder may have been deployed afresh.
 	doubtsEmpty := own == copied && !p.vouched()
 	for _, peer := range p.holders() {
-		if p.role == roster.Certifier && own == proven && peer.Role == roster.Aggregator {
-			continue
-		}
 		answer := p.answerOf(peer)
 		if answer == nil {
 			nodes = append(nodes, unheardNode{peer.Name, "did not answer yet"})
@@ -36,15 +33,27 @@ func (p *poll) unheard(own standing) (nodes []unheardNode) {
 		theirs := answer.Latest.Round.Header
 		claimsLater := theirs.Round > newest.Round && theirs.Epoch >= newest.Epoch
 		switch {
-		case answer.Unreadable || answer.Reached > newest.Round:
+		case answer.Unreadable && answer.hasRun(newest.Round) || answer.Reached > newest.Round:
 			nodes = append(nodes, unheardNode{peer.Name, cannotRead})
 		case claimsLater && (!isVerified || !p.refuted(shown)):
 			nodes = append(nodes, unheardNode{peer.Name, "showed a later round that cannot be verified"})
-		case doubtsEmpty && theirs.Round == 0 && newest.Round > 0:
-			nodes = append(nodes, unheardNode{peer.Name, "answered from an empty disk"})
+		case answer.Emptied && answer.hasRun(newest.Round), doubtsEmpty && theirs.Round == 0 && newest.Round > 0:
+			nodes = append(nodes, unheardNode{peer.Name, emptyDisk})
 		}
 	}
 	return nodes
+}
+
+// hasRun reports whether the node may have stored rounds, in a network whose newest known round is this.
+func (a *Answer) hasRun(newest uint64) bool { return !a.MayBeNew || newest > 0 }
+
+// awaited lists the nodes that a cold start waits for. A certifier on its own proven data
+// starts without the replicas, so that a lost shard can be recovered: see leaders.go.
+func (p *poll) awaited(own standing) []unheardNode {
+	return slices.DeleteFunc(p.unheard(own), func(u unheardNode) bool {
+		peer, _ := p.env.Roster().Node(u.name)
+		return p.role == roster.Certifier && own == proven && peer.Role == roster.Aggregator
+	})
 }
 
 // describe names the first few nodes for each reason.

@@ -64,6 +64,10 @@ func (w *watch) advance(latest wire.Latest) {
 			w.doubt(w.newest)
 		}
 		w.roseAt, w.committeeAt = new(w.env.Elapsed()), w.env.Elapsed()
+		if w.role == roster.Certifier {
+			self, _ := w.env.Roster().Node(w.env.Name)
+			loop.Broadcast(w.env, w.env.Roster().ServingCheckers(self.Seat()), &Answer{Latest: latest}) // for them to remember
+		}
 	}
 	w.newest = latest
 }

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"keelstone.example/keelstone/internal/cluster/loop"
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/backup/vouch"
+	"keelstone.example/keelstone/proof"
+)
+
+// holder is the gate that knows a node's newest round, and the loop that it runs on.
+type holder struct {
+	gate   *vouch.Gate
+	runner *loop.Runner
+}
+
+// handovers returns those that lead to the node's newest round.
+func (n *node) handovers() []proof.Handover {
+	if latest := n.lately(); latest != nil {
+		return latest.Handovers
+	}
+	return nil
+}
+
+// lately returns the node's newest round, or nil while it starts.
+func (n *node) lately() *wire.Latest {
+	if h := n.holder.Load(); h != nil {
+		return h.gate.Lately()
+	}
+	return nil
+}
+
+// introduction is what a node shows a peer that does not list it. After a rotation
+// that peer cannot verify the roster, but a round needs no operator's key.
+type introduction struct {
+	Roster []byte
+	Latest *wire.Latest
+}
+
+func (n *node) introduction() []byte {
+	data, _ := cbor.Marshal(introduction{n.rosters.newest.Load().signed, n.lately()}) // it is plain data
+	return data
+}
+
+func (n *node) hearIntroduction(address string, data []byte) {
+	var shown introduction
+	if wire.Unmarshal(roster.Certifier, data, &shown) != nil { // a stranger gets the bounds of a node that may lie
+		return
+	}
+	if h := n.holder.Load(); shown.Latest != nil && n.folder.Self().Role.KeepsRounds() {
+		h.runner.Post(func() { h.gate.TakeFromStranger(*shown.Latest) })
+	}
+	n.rosters.offer(roster.Node{Name: address}, shown.Roster)
+}

@@ -1,0 +1,41 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// longSleep is the least suspension that may have been a return to a snapshot of memory. To take
+// shorter ones for that would make a network with one dead node stop whenever its machines stall together.
+const longSleep = 10 * time.Second
+
+// sleepWatch counts the times that the whole process has stood still, or its clock has jumped, for
+// longSleep. It looks from a goroutine of its own too, so a loop that waits for its disk does not count.
+type sleepWatch struct {
+	mu      sync.Mutex
+	looked  time.Time
+	wakings uint64
+}
+
+func watchSleep(life context.Context) *sleepWatch {
+	w := &sleepWatch{looked: time.Now()}
+	go func() {
+		for tick := time.Tick(longSleep / 20); life.Err() == nil; <-tick {
+			w.count()
+		}
+	}()
+	return w
+}
+
+// count is vouch.Config.Wakings. A machine that was suspended may show that on either clock.
+func (w *sleepWatch) count() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := time.Now()
+	if max(now.Sub(w.looked), now.Round(0).Sub(w.looked.Round(0))) >= longSleep {
+		w.wakings++
+	}
+	w.looked = now
+	return w.wakings
+}
