@@ -5,7 +5,7 @@ const vouch = "internal/ops/backup/vouch"
 // rollbackBugs are caught by that package's own simulation, in which every node goes back to a snapshot.
 var rollbackBugs = []bug{
 	plant("cold-start-waits-for-nobody",
-		vouch+"/start.go", `unheard := g.poll.unheard(g.standing)`, `var unheard []unheardNode`).
+		vouch+"/start.go", `unheard := g.poll.awaited(g.standing)`, `var unheard []unheardNode`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("cold-start-skips-the-archive",
 		vouch+"/start.go", `if wait != "" && (`, `if false && (`).
@@ -14,6 +14,6 @@ var rollbackBugs = []bug{
 		vouch+"/memory.go", `m.latest = stored`, `_ = stored`).
 		by(vouch, "TestSnapshotsCertifyNothingThatOneHolderRemembers"),
 	plant("fork-stops-nobody",
-		vouch+"/gate.go", `(g.fork != nil || !g.watch.mayVoteFor(header))`, `!g.watch.mayVoteFor(header)`).
+		vouch+"/gate.go", `(g.fork != nil || g.poll != nil ||`, `(g.poll != nil ||`).
 		by(vouch, "TestALateHolderStopsSnapshotsThatHaveGoneOn"),
 }
