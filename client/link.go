@@ -112,11 +112,8 @@ func (l *link) end(err error) {
 			l.redialAt = 0
 		}
 	}, func(p *slot, t *streamTry) machine.Event {
-		switch {
-		case t.wireTag != 0:
+		if t.wireTag != 0 {
 			return p.failed(machine.Lost, err)
-		case p.preparing && errors.Is(err, carrier.ErrUnauthorized):
-			return p.failed(machine.Cancel, err)
 		}
 		return p.notOpened(err)
 	})

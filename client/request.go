@@ -249,7 +249,7 @@ func (r *request) refused(f *pb.Failure) machine.Event {
 	if f.NotLogged {
 		r.notLoggedUntil = time.Now().Add(notLoggedFor)
 	}
-	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
+	return machine.Event{Kind: machine.Refused, Refusal: f.Refusal, RetryAfter: retryAfter(f), NotLogged: f.NotLogged, Busy: f.GatewayBusy && Refusal(f.Refusal) == Overloaded}
 }
 
 // failed notes a try that may have been sent, and got no usable answer.

@@ -101,6 +101,7 @@ type Event struct {
 	Refusal    pb.Refusal    // Refused
 	RetryAfter time.Duration // Refused, Inconclusive
 	Busy       bool          // Refused: by the gateway itself, and not by a shard
+	NotLogged  bool          // Refused: with the shard's word that the spend is neither logged nor certified
 	HTTPSRoom  bool          // Refused, with Busy: only its datagram socket is flooded
 
 	Finding Finding    // Answered

@@ -38,6 +38,8 @@ func (r *Request) openNext(now Time) {
 	}
 	switch {
 	case extra:
+	case r.busy && r.refusal == pb.Refusal_REFUSAL_UNAUTHORIZED && r.isOpening() && !r.waited:
+		r.waited, r.nextAt = true, now+lastOpenWait
 	case r.busy:
 		r.afterRefusal(now, r.seenAt)
 	case heldAt >= 0:
@@ -113,13 +115,13 @@ func (r *Request) mayFallBack() bool { return r.carrier == Datagram && r.ask.May
 
 func (r *Request) seemsBlocked() bool { return r.mayFallBack() && !r.heard }
 
-// dropsRequests reports whether the path seems to pass Hellos and nothing else.
+// dropsRequests reports whether the path seems to pass Hellos, and to drop requests or their final answers.
 func (r *Request) dropsRequests() bool {
 	enough := maxSilences
 	if r.lossy {
 		enough = maxSilencesIfLossy
 	}
-	return r.mayFallBack() && !r.served && r.silences >= enough
+	return r.mayFallBack() && r.silences >= enough
 }
 
 // fallBack opens HTTPS because datagrams do not get through. Their tries are still listened to.
@@ -139,7 +141,7 @@ func (r *Request) afterFailure(now Time) {
 	case r.has(active):
 	case r.left > 0 || r.busy:
 		r.openNext(now)
-	case r.has(opening) && r.nextAt != Never: // it gets the rest of its time
+	case r.isOpening() && r.nextAt != Never: // it gets the rest of its time
 	case r.mayFallBack() && !r.served && r.refusal == 0: // ports are closed, or keys do not verify
 		r.fallBack(now)
 	default:
@@ -189,14 +191,21 @@ func (r *Request) askSilentAgain(now Time) {
 func (r *Request) pause(now Time) {
 	c := r.client
 	wait := max(min(retryWait<<min(r.pauses, 8), maxBackOff), min(r.retryAfter, maxRetryAfter))
-	r.nextAt = now + wait + c.jitter(wait)
+	if r.hadWord && r.refusal == pb.Refusal_REFUSAL_NO_QUORUM {
+		wait = min(wait, maxPauseAfterWord)
+	}
+	r.nextAt, r.passedOver = now+wait+c.jitter(wait), 0
 	r.pauses, r.opens, r.left, r.busy = r.pauses+1, 0, c.Gateways, false
 	if r.fellBack { // HTTPS has failed too, so datagrams were not the trouble
 		r.fellBack, r.carrier, r.quietFrom = false, Datagram, r.nextAt
 		r.closeOpening(HTTPS)
 	}
 	gatewayIsUp := r.refusal != 0 || r.retryAfter != 0
-	if r.carrier == Stream && gatewayIsUp && now-max(r.began, Time(c.answeredAt.Load())) < stayFor {
+	since := r.began
+	if r.refusal != pb.Refusal_REFUSAL_NO_QUORUM { // another shard's proofs do not show that it can reach this one
+		since = max(since, Time(c.answeredAt.Load()))
+	}
+	if r.carrier == Stream && gatewayIsUp && now-since < stayFor {
 		r.seenAt = c.Current()
 		r.cursor = r.seenAt
 	}

@@ -59,6 +59,7 @@ func (m *model) tell(number int, kinds ...EventKind) {
 			e.Refusal = pb.Refusal_REFUSAL_OVERLOADED
 		}
 		e.Busy = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && (!t.sent || rng.IntN(2) == 0)
+		e.NotLogged = !e.Busy && e.Refusal != pb.Refusal_REFUSAL_UNAUTHORIZED && e.RoundTrip%ms(2) == 0
 		e.HTTPSRoom, t.cleared = e.Busy && rng.IntN(2) == 0, true
 	case Notice:
 		if rng.IntN(4) == 0 {

@@ -97,8 +97,11 @@ type Request struct {
 	// The latest refusal, unless a try has been lost since.
 	refusal    pb.Refusal
 	retryAfter time.Duration
-	busy       bool // it came from a busy gateway, and no pause has followed
+	busy       bool // it came from a busy gateway, or was passed over, and no pause has followed
 	busyCount  int
+	passedOver int  // refusals since the last pause that another gateway might not give
+	waited     bool // lastOpenWait has been given
+	hadWord    bool // some refusal came with NotLogged
 }
 
 // Start begins a request.
@@ -199,7 +202,11 @@ func (r *Request) stepTry(now Time, e *Event) {
 	}
 	switch e.Kind {
 	case Ready, Key:
-		r.ready(now, i, e.RoundTrip, e.Expect)
+		roundTrip := e.RoundTrip
+		if e.Kind == Ready && t.carrier == Datagram {
+			roundTrip = min(roundTrip, maxKeptRoundTrip)
+		}
+		r.ready(now, i, roundTrip, e.Expect)
 	case Heard:
 		if t.stage == silent && t.carrier != Datagram && !t.outstayed { // a datagram that is not sealed could be anyone's
 			r.relyOn(i)
@@ -395,11 +402,18 @@ func (r *Request) refused(now Time, i int, e *Event) {
 	if e.Busy {
 		r.busyCount, r.cursor, r.left = r.busyCount+1, t.gateway+1, r.client.Gateways-1
 	}
+	r.hadWord = r.hadWord || e.NotLogged
+	// This gateway alone may lack the token, or be cut off from a shard that another hears.
+	own := e.Refusal == pb.Refusal_REFUSAL_UNAUTHORIZED || e.Refusal == pb.Refusal_REFUSAL_NO_QUORUM && r.hadWord && !e.NotLogged
 	switch {
 	case e.Refusal == pb.Refusal_REFUSAL_INVALID: // the caller has checked that it is forged, so no shard logs it
 		r.finish(AsRefused, legacy{})
 	case r.has(active): // a refusal speaks only for its own try, so the other decides
 	case e.Busy && r.busyCount < maxBusy:
+		r.leaveBusy(now, &t)
+	case own && r.passedOver+1 < r.client.Gateways:
+		r.passedOver++
+		r.busy, r.cursor, r.left = true, t.gateway+1, r.client.Gateways-r.passedOver
 		r.leaveBusy(now, &t)
 	default:
 		r.afterRefusal(now, t.gateway)
@@ -440,6 +454,11 @@ func (r *Request) has(s stage) bool {
 		}
 	}
 	return false
+}
+
+// isOpening reports whether a try is being opened by the carrier that is now in use.
+func (r *Request) isOpening() bool {
+	return slices.ContainsFunc(r.tries, func(t try) bool { return t.stage == opening && t.carrier == r.carrier })
 }
 
 func (r *Request) close(i int) {

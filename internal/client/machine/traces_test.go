@@ -57,6 +57,7 @@ type step struct {
 	Refusal      string `json:"refusal,omitempty"`
 	RetryAfterMs int64  `json:"retry_after_ms,omitempty"`
 	Busy         bool   `json:"busy,omitempty"`
+	NotLogged    bool   `json:"not_logged,omitempty"`
 	HTTPSRoom    bool   `json:"https_room,omitempty"`
 	Finding      string `json:"finding,omitempty"`
 
@@ -97,7 +98,7 @@ func (tr trace) play() []step {
 		if s.Event != "start" {
 			r.Step(ms(s.AtMs), &Event{
 				EventKind(slices.Index(eventNames, s.Event)), s.Try, s.Deadline, ms(s.RoundTripMs), ms(s.ExpectMs), s.Unsent,
-				pb.Refusal(pb.Refusal_value["REFUSAL_"+strings.ToUpper(s.Refusal)]), ms(s.RetryAfterMs), s.Busy, s.HTTPSRoom,
+				pb.Refusal(pb.Refusal_value["REFUSAL_"+strings.ToUpper(s.Refusal)]), ms(s.RetryAfterMs), s.Busy, s.NotLogged, s.HTTPSRoom,
 				Finding(slices.Index(findingNames, s.Finding)), proof.Hash{s.Payload},
 			})
 		}

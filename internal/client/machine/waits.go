@@ -23,7 +23,13 @@ const (
 	retryWait = 100 * time.Millisecond
 	// No wait doubles beyond maxBackOff, and no gateway can ask for more than maxRetryAfter.
 	maxBackOff, maxRetryAfter = time.Second, 2 * time.Second
-	// A stream retries at its own gateway for as long as it has had some proof within stayFor.
+	// A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels.
+	maxPauseAfterWord = 700 * time.Millisecond
+	// lastOpenWait is how much longer another gateway may take to open before a bad token is reported.
+	lastOpenWait = time.Second
+	// maxKeptRoundTrip bounds the round trip that is kept with a key. The app may have been held up during that one Hello.
+	maxKeptRoundTrip = 500 * time.Millisecond
+	// A stream retries at its own gateway for stayFor. Unless that has no quorum, any proof begins the time again.
 	stayFor = 3 * time.Second
 )
 

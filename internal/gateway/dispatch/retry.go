@@ -196,7 +196,7 @@ func (d *Dispatcher) attendAccepted(r *request, rt *route) {
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_EXPIRED, Evidence: d.tip.CutOf, Failure: why}, d.timing.BriefHold)
 	case passed && r.state.notified() && !waitsForProof:
 		d.finish(r, Reply{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Evidence: d.tip.CutOf, Failure: overdue}, d.timing.BriefHold)
-	case d.outlived(r):
+	case d.outlived(r), r.state.notified() && !d.inTouch && !rt.owed.open: // another gateway may hear of its outcome
 		d.giveUp(r, nil)
 	case !settled && rt.withLeader(r):
 		d.awaitRound(r, r.place.Deadline)

@@ -1,6 +1,9 @@
 /** The longest delay that setTimeout takes. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;
 
+/** A timer this late shows that the program itself was held up. */
+export const STALL_MS = 50;
+
 /** A signal that aborts when its time is up, when its parent aborts, or when it is ended. */
 export class Watchdog {
   readonly signal: AbortSignal;

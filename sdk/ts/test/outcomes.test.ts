@@ -267,7 +267,7 @@ for (const carrier of ["single calls", "a stream"]) {
     const unauthorized = ["hang up" as const, refused(pb.Refusal.UNAUTHORIZED)];
     scenario("a bad token after a lost try is told at once, as unknown", unauthorized, {}, async (via, tried) => {
       const result = await via.spend(spend);
-      assert(result.outcome === "unknown" && result.refusal === "unauthorized" && tried.length === 2);
+      assert(result.outcome === "unknown" && result.refusal === "unauthorized" && tried.length === 3); // both refuse
     });
 
     scenario("a call that is cancelled beforehand sends nothing", [certified.answer], {}, async (via, tried) => {

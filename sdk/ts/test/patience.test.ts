@@ -6,7 +6,7 @@ import { create, type DescMessage, type MessageInitShape, toBinary } from "@bufb
 import * as pb from "../src/generated/keelstone/v1/keelstone_pb.js";
 import * as sdk from "../src/index.js";
 import { pause } from "../src/time.js";
-import { simulated } from "./clock.js";
+import { simulated, sleep } from "./clock.js";
 import { network, vector } from "./vectors.js";
 
 const certified = sdk.verifyProofFile(new sdk.Verifier(network), vector("files", "certified").file);
@@ -78,6 +78,21 @@ for (const arrives of [true, false]) {
       assert.equal(spends, arrives ? 1 : 2);
     }));
 }
+
+test("most of a burst of calls goes by HTTPS", () =>
+  simulated(async () => {
+    let byDatagram = 0;
+    const answer = { outcome: pb.Outcome.CERTIFIED, proof, checkpoint: asOf.checkpoint };
+    const datagrams: sdk.Platform["datagrams"] = (_, { report }) => {
+      byDatagram++;
+      report({ kind: "ready", roundTripMs: 10 });
+      return { send: () => report({ kind: "reply", reply: { ...answer, acceptance: undefined } }) };
+    };
+    const client = clientOf(1, () => sleep(100).then(() => reply(pb.AnswerSchema, answer)), { datagrams });
+    await Promise.all(Array.from({ length: 50 }, () => client.spend(spend)));
+    await client.spend(spend);
+    assert.equal(byDatagram, 32 + 1);
+  }));
 
 test("a pause leaves no listener", async (t) => {
   const [added, removed] = (["addEventListener", "removeEventListener"] as const).map((call) =>

@@ -12,7 +12,7 @@ type Step = { at_ms: number; event: string; actions: string[] } & Partial<
   { carrier: CarrierName; refusal: string; finding: string } & Record<Count, number> & Record<Flag, boolean>
 >;
 type Count = "request" | "state" | "payload" | "last_round" | "try" | "deadline" | "min_round" | `${string}_ms`;
-type Flag = "lookup" | "until_accepted" | "may_use_https" | "unsent" | "busy" | "https_room";
+type Flag = "lookup" | "until_accepted" | "may_use_https" | "unsent" | "busy" | "https_room" | "not_logged";
 
 const hash = (firstByte = 0) => firstByte.toString(16).padStart(2, "0").padEnd(64, "0");
 
@@ -31,7 +31,12 @@ function eventOf(step: Step): Event {
   if (step.event === "tick" || step.event === "cancel" || step.event === "missed") return { kind: step.event };
   const { event: kind, deadline, finding, unsent = false, busy = false, https_room: httpsRoom = false } = step;
   const { round_trip_ms: roundTripMs = 0, expect_ms: expectMs = 0, retry_after_ms: retryAfterMs = 0 } = step;
-  const named = { try: step.try ?? 0, refusal: step.refusal?.replace("_", " "), payload: hash(step.payload) };
+  const named = {
+    notLogged: step.not_logged ?? false,
+    try: step.try ?? 0,
+    refusal: step.refusal?.replace("_", " "),
+    payload: hash(step.payload),
+  };
   return { kind, deadline, finding, unsent, busy, httpsRoom, roundTripMs, expectMs, retryAfterMs, ...named } as Event;
 }
 

@@ -1,10 +1,9 @@
+import { STALL_MS } from "../time.js";
 import type { Errand } from "./carrier.js";
 
 /** A probe is overdue after this and two round trips, or after FIRST_GRACE_MS while the round trip is not known. */
 const MIN_GRACE_MS = 200;
 const FIRST_GRACE_MS = 1000;
-/** A timer this late shows that the program itself was held up. */
-const STALL_MS = 50;
 /** A gateway that was found silent and spoke again is likely to have a full link. For a while, it gets a longer grace. */
 const CAUTION_MS = 10_000;
 const CAUTIOUS_GRACE_MS = 2000;

@@ -4,7 +4,7 @@ import type { Action, Ask, CarrierName, Ending, Event, Sign, Verdict } from "../
 import { Memory } from "../machine/memory.js";
 import { Machine } from "../machine/request.js";
 import type { SentSpends } from "../machine/sent.js";
-import { MAX_TIMER_MS, timedOut } from "../time.js";
+import { MAX_TIMER_MS, STALL_MS, timedOut } from "../time.js";
 import { type Hash, parseHash } from "../verify/bytes.js";
 import type { Spend } from "../verify/spend.js";
 import type { CertifiedRound } from "../verify/verifier.js";
@@ -17,6 +17,9 @@ import type { Trust } from "./trust.js";
 
 /** A request starts by datagram if there is such a carrier, and may then change to HTTPS if there is that too. */
 export type Carriers = Partial<Record<CarrierName, Carrier<Gateway>>>;
+
+/** A datagram costs a socket and a key exchange for each request. With this many under way, more go by HTTPS. */
+const MAX_BY_DATAGRAM = 32;
 
 /** What the trips of one courier share. */
 interface Depot {
@@ -31,6 +34,7 @@ interface Depot {
 export class Courier {
   readonly #settings: Settings;
   readonly #depot: Depot;
+  #underWay = 0;
 
   constructor(settings: Settings, trust: Trust, sent: SentSpends, rotation: Rotation, carriers: Carriers) {
     const memory = new Memory({ ...settings, random: Math.random }, rotation, sent);
@@ -64,15 +68,22 @@ export class Courier {
 
   #pursue(request: Request<unknown>, options: CallOptions, openOnly = false): Promise<Ending> {
     const { carriers, rotation } = this.#depot;
+    const byDatagram = carriers.datagram && (this.#underWay < MAX_BY_DATAGRAM || !carriers.https);
     const ask: Ask = {
       ...request.question,
       id: request.stateId,
-      carrier: carriers.datagram ? "datagram" : carriers.stream ? "stream" : "https",
+      carrier: byDatagram ? "datagram" : carriers.stream ? "stream" : "https",
       mayUseHttps: carriers.https !== undefined,
       timeoutMs: (options.timeoutMs ?? this.#settings.timeoutMs) || 0, // NaN would never be up
     };
     rotation.start();
-    return new Promise((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done));
+    const counts = openOnly ? 0 : 1;
+    this.#underWay += counts;
+    return new Promise<Ending>((done) => new Trip(this.#depot, request, ask, options.signal, openOnly, done)).finally(
+      () => {
+        this.#underWay -= counts;
+      },
+    );
   }
 }
 
@@ -127,7 +138,16 @@ class Trip {
     clearTimeout(this.#timer);
     if (machine.finished) return;
     const waitMs = Math.min(Math.ceil(machine.wakeAt - performance.now()), MAX_TIMER_MS);
-    this.#timer = setTimeout(() => this.#step({ kind: "tick" }), Math.max(waitMs, 0));
+    const dueAt = performance.now() + Math.max(waitMs, 0);
+    const tick = () => this.#step({ kind: "tick" });
+    this.#timer = setTimeout(
+      () => {
+        // A program that was itself held up must not blame the gateway, whose reply may be waiting to be read.
+        if (performance.now() - dueAt > STALL_MS) this.#timer = setTimeout(tick, 1);
+        else tick();
+      },
+      Math.max(waitMs, 0),
+    );
   }
 
   #do(action: Action): void {

@@ -98,7 +98,7 @@ export abstract class Request<T> {
     const refusal = refusalOf(failure);
     this.#refusals.set(refusal, reason);
     const busy = refusal === "overloaded" && failure?.gatewayBusy === true;
-    return { kind: "refused", refusal, retryAfterMs, busy, httpsRoom };
+    return { kind: "refused", refusal, retryAfterMs, busy, notLogged: failure?.notLogged === true, httpsRoom };
   }
 
   /** Notes a try that got no usable answer. */

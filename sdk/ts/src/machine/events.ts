@@ -39,6 +39,8 @@ export interface Refused {
   readonly retryAfterMs: number;
   /** By the gateway itself, and not by a shard. */
   readonly busy: boolean;
+  /** With the shard's word that the spend is neither logged nor certified. */
+  readonly notLogged: boolean;
   /** With `busy`: only its datagram socket is flooded. */
   readonly httpsRoom: boolean;
 }

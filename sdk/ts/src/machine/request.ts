@@ -93,9 +93,15 @@ export class Machine {
   /** The latest refusal, unless a try has been lost since. */
   #refusal: Refusal | undefined;
   #retryAfterMs = 0;
-  /** It came from a busy gateway, and no pause has followed. */
+  /** It came from a busy gateway, or was passed over, and no pause has followed. */
   #busy = false;
   #busyCount = 0;
+  /** Refusals since the last pause that another gateway might not give. */
+  #passedOver = 0;
+  /** LAST_OPEN_MS has been given. */
+  #waited = false;
+  /** Some refusal came with `notLogged`. */
+  #hadWord = false;
 
   constructor(memory: Memory, now: number, ask: Ask) {
     this.#memory = memory;
@@ -165,9 +171,11 @@ export class Machine {
     if (t.carrier === "datagram" && event.kind !== "ready" && event.kind !== "lost") this.#hearDatagram(t, event);
     switch (event.kind) {
       case "ready":
-      case "key":
-        if (t.stage === "opening") this.#ready(t, event.roundTripMs, event.expectMs);
+      case "key": {
+        const mostMs = event.kind === "ready" && t.carrier === "datagram" ? waits.MAX_KEPT_ROUND_TRIP_MS : Infinity;
+        if (t.stage === "opening") this.#ready(t, Math.min(event.roundTripMs, mostMs), event.expectMs);
         break;
+      }
       case "heard":
         // A datagram that is not sealed could be anyone's.
         if (t.stage === "silent" && t.carrier !== "datagram" && !t.outstayed) this.#relyOn(t);
@@ -233,7 +241,7 @@ export class Machine {
     const maxSilences = this.#lossy ? MAX_SILENCES_IF_LOSSY : MAX_SILENCES;
     if (t.carrier !== this.#carrier || (!t.extra && this.#has("active"))) {
       this.#close(t);
-    } else if (this.#mayFallBack && !this.#served && this.#silences >= maxSilences) {
+    } else if (this.#mayFallBack && this.#silences >= maxSilences) {
       this.#closeOpening("datagram");
       this.#fallBack();
     } else {
@@ -326,7 +334,7 @@ export class Machine {
     this.#afterFailure();
   }
 
-  #refused(t: Try, { refusal, retryAfterMs, busy, httpsRoom }: Refused): void {
+  #refused(t: Try, { refusal, retryAfterMs, busy, notLogged, httpsRoom }: Refused): void {
     const tookMs = t.stage === "opening" ? 0 : this.#now - t.sentAt;
     this.#close(t);
     [this.#refusal, this.#retryAfterMs, this.#busy] = [refusal, retryAfterMs, busy];
@@ -335,17 +343,27 @@ export class Machine {
       else this.#memory.throttle(t.gateway).noteBusy(this.#now, t.carrier, tookMs, retryAfterMs);
       [this.#busyCount, this.#cursor, this.#left] = [this.#busyCount + 1, t.gateway + 1, this.#gateways - 1];
     }
+    this.#hadWord ||= notLogged;
+    // This gateway alone may lack the token, or be cut off from a shard that another hears.
+    const own = refusal === "unauthorized" || (refusal === "no quorum" && this.#hadWord && !notLogged);
     if (refusal === "invalid") {
       this.#finish("refused", {}); // the caller has checked that it is forged, so no shard logs it
     } else if (this.#has("active")) {
       // A refusal speaks only for its own try, so the other decides.
     } else if (busy && this.#busyCount < MAX_BUSY) {
-      this.#closeOpening(t.carrier, t.gateway);
-      // If another gateway is being asked on a full link, its reply is only late.
-      if (!this.#has("opening") || this.#nextAt === Infinity) this.#openNext();
+      this.#leaveBusy(t);
+    } else if (own && this.#passedOver + 1 < this.#gateways) {
+      [this.#busy, this.#cursor, this.#left] = [true, t.gateway + 1, this.#gateways - ++this.#passedOver];
+      this.#leaveBusy(t);
     } else {
       this.#afterRefusal(t.gateway);
     }
+  }
+
+  /** Asks another gateway, unless one is being asked: on a full link, its reply is only late. */
+  #leaveBusy(t: Try): void {
+    this.#closeOpening(t.carrier, t.gateway);
+    if (!this.#has("opening") || this.#nextAt === Infinity) this.#openNext();
   }
 
   #answered(t: Try, answer: Answered): void {
@@ -388,7 +406,9 @@ export class Machine {
       [heldAt, this.#retryAfterMs] = [gateway, throttle.retryAfterMs];
     }
     if (extra) return;
-    if (this.#busy) {
+    if (this.#busy && this.#refusal === "unauthorized" && this.#isOpening && !this.#waited) {
+      [this.#waited, this.#nextAt] = [true, this.#now + waits.LAST_OPEN_MS];
+    } else if (this.#busy) {
       this.#afterRefusal(this.#seenAt);
     } else if (heldAt !== undefined) {
       this.#refusal = "overloaded"; // in the gateway's name
@@ -436,7 +456,7 @@ export class Machine {
   #afterFailure(): void {
     if (this.#has("active")) return;
     if (this.#left > 0 || this.#busy) this.#openNext();
-    else if (this.#has("opening") && this.#nextAt !== Infinity)
+    else if (this.#isOpening && this.#nextAt !== Infinity)
       return; // it gets the rest of its time
     else if (this.#mayFallBack && !this.#served && !this.#refusal)
       this.#fallBack(); // closed ports, or false keys
@@ -479,15 +499,19 @@ export class Machine {
   /** Waits before the next try. It makes none that the timeout would cut off, which would turn a refusal into unknown. */
   #pause(): void {
     const { policy, place, answeredAt } = this.#memory;
-    this.#nextAt = this.#now + waits.pauseMs(policy, this.#pauses++, this.#retryAfterMs);
-    [this.#opens, this.#left, this.#busy] = [0, this.#gateways, false];
+    const noQuorum = this.#refusal === "no quorum";
+    const mostMs = noQuorum && this.#hadWord ? waits.MAX_PAUSE_AFTER_WORD_MS : waits.MAX_RETRY_MS;
+    this.#nextAt = this.#now + waits.pauseMs(policy, this.#pauses++, this.#retryAfterMs, mostMs);
+    [this.#opens, this.#left, this.#busy, this.#passedOver] = [0, this.#gateways, false, 0];
     if (this.#fellBack) {
       // HTTPS has failed too, so datagrams were not the trouble.
       [this.#fellBack, this.#carrier, this.#quietFrom] = [false, "datagram", this.#nextAt];
       this.#closeOpening("https");
     }
     const gatewayIsUp = this.#refusal || this.#retryAfterMs > 0;
-    if (this.#carrier === "stream" && gatewayIsUp && this.#now - Math.max(this.#began, answeredAt) < waits.STAY_MS) {
+    // Another shard's proofs do not show that the gateway can reach this one.
+    const since = noQuorum ? this.#began : Math.max(this.#began, answeredAt);
+    if (this.#carrier === "stream" && gatewayIsUp && this.#now - since < waits.STAY_MS) {
       this.#cursor = this.#seenAt = place.current;
     }
     if (this.#nextAt + Math.min(1000, this.#ask.timeoutMs / 8) < this.#giveUpAt) return;
@@ -539,6 +563,11 @@ export class Machine {
 
   get #open(): Try[] {
     return this.#tries.filter((t) => t.stage !== "closed");
+  }
+
+  /** Whether a try is being opened by the carrier that is now in use. */
+  get #isOpening(): boolean {
+    return this.#tries.some((t) => t.stage === "opening" && t.carrier === this.#carrier);
   }
 
   get #gateways(): number {

@@ -13,7 +13,13 @@ export const PART_MS = 20;
 export const MAX_EXPECT_MS = 5000;
 /** How much longer than it must an answer may take before it is overdue. */
 export const LATE_BY_MS = 250;
-/** A stream retries at its own gateway for as long as it has had some proof this lately. */
+/** A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels. */
+export const MAX_PAUSE_AFTER_WORD_MS = 700;
+/** How much longer another gateway may take to open before a bad token is reported. */
+export const LAST_OPEN_MS = 1000;
+/** Bounds the round trip that is kept with a key. The app may have been held up during that one Hello. */
+export const MAX_KEPT_ROUND_TRIP_MS = 500;
+/** A stream retries at its own gateway for this long. Unless that has no quorum, any proof begins the time again. */
 export const STAY_MS = 3000;
 /** How long a spend is still tried once its deadline is seen to have passed. */
 export const OVERDUE_MS = 1000;
@@ -32,8 +38,8 @@ export function backOff(policy: Policy, firstMs: number, doublings: number): num
 }
 
 /** The wait before another try, after so many earlier pauses. */
-export function pauseMs(policy: Policy, pauses: number, retryAfterMs: number): number {
-  const ms = Math.max(Math.min(MIN_RETRY_MS * 2 ** pauses, MAX_BACK_OFF_MS), Math.min(retryAfterMs, MAX_RETRY_MS));
+export function pauseMs(policy: Policy, pauses: number, retryAfterMs: number, mostMs: number): number {
+  const ms = Math.min(Math.max(Math.min(MIN_RETRY_MS * 2 ** pauses, MAX_BACK_OFF_MS), retryAfterMs), mostMs);
   return ms + jitter(policy, ms);
 }
 
