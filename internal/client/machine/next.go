@@ -38,7 +38,7 @@ func (r *Request) openNext(now Time) {
 	}
 	switch {
 	case extra:
-	case r.busy && r.refusal == pb.Refusal_REFUSAL_UNAUTHORIZED && r.isOpening() && !r.waited:
+	case r.busy && (r.refusal == pb.Refusal_REFUSAL_UNAUTHORIZED || r.fellBack) && r.isOpening() && !r.waited:
 		r.waited, r.nextAt = true, now+lastOpenWait
 	case r.busy:
 		r.afterRefusal(now, r.seenAt)
@@ -158,6 +158,10 @@ func (r *Request) afterRefusal(now Time, gateway int) {
 	switch {
 	case r.busy && r.roomAt >= 0 && r.mayFallBack():
 		r.useHTTPS(now, r.roomAt)
+	case r.isOwnRefusal() && r.mayFallBack() && r.deafAt >= 0 && r.deafAt != gateway:
+		// That one may take only HTTPS, as behind a proxy.
+		r.fellBack, r.carrier, r.cursor, r.left, r.opens, r.busy, r.deafAt = true, HTTPS, r.deafAt, 1, 0, true, -1
+		r.openNext(now)
 	case r.refusal == pb.Refusal_REFUSAL_NO_QUORUM:
 		// Only the gateway that took a spend tells of its expiry. While the shard is down, any other just refuses it.
 		if r.deadline != 0 {
@@ -174,6 +178,9 @@ func (r *Request) afterRefusal(now Time, gateway int) {
 		r.stop()
 	}
 }
+
+// isOwnRefusal reports whether the latest refusal may be its gateway's alone, as no shard has been heard from.
+func (r *Request) isOwnRefusal() bool { return r.refusal == pb.Refusal_REFUSAL_NO_QUORUM && !r.hadWord }
 
 // askSilentAgain waits for each gateway that has the request and has not answered.
 // One that was only slow then refuses too, and the spend need not be unknown.

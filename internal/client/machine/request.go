@@ -89,6 +89,7 @@ type Request struct {
 	served    bool // a reply to a sealed request has come
 	lossy     bool // a Hello has drawn a key before an earlier one did
 	fellBack  bool // HTTPS is being opened since none has, and the request has not left by it
+	deafAt    int  // a gateway whose Hello drew nothing, or -1
 	roomAt    int  // a gateway that has offered HTTPS, or -1
 
 	// maybeLogged is set once a try has ended without the gateway's word that it logged nothing.
@@ -112,7 +113,7 @@ func (r *Request) Start(c *Client, now Time, ask *Ask) {
 	at := c.Current()
 	*r = Request{
 		client: c, ask: *ask, began: now, giveUp: now + ask.Timeout, tries: r.tries[:0], actions: r.actions[:0],
-		carrier: ask.Carrier, cursor: at, seenAt: at, left: c.Gateways, quietFrom: now, roomAt: -1,
+		carrier: ask.Carrier, cursor: at, seenAt: at, left: c.Gateways, quietFrom: now, roomAt: -1, deafAt: -1,
 	}
 	var earlier promise
 	earlier, r.unsettled = c.Sent.begin(now, ask)
@@ -267,7 +268,9 @@ func (r *Request) ready(now Time, i int, roundTrip, expect time.Duration) {
 		return
 	}
 	overtaken := func(other try) bool { return other.stage == opening && other.openedAt < t.openedAt }
-	r.lossy = r.lossy || t.carrier == Datagram && slices.ContainsFunc(r.tries, overtaken)
+	if earlier := slices.IndexFunc(r.tries, overtaken); t.carrier == Datagram && earlier >= 0 {
+		r.lossy, r.deafAt = true, r.tries[earlier].gateway
+	}
 	switch {
 	case t.carrier != r.carrier, !t.extra && r.has(active):
 		r.close(i)
@@ -361,6 +364,9 @@ func (r *Request) fallSilent(now Time, i int) {
 
 // lose ends a try that got no answer. If it never left, an earlier refusal still stands.
 func (r *Request) lose(now Time, i int, unsent bool) {
+	if t := &r.tries[i]; t.carrier == Datagram && t.stage == opening {
+		r.deafAt = t.gateway
+	}
 	r.close(i)
 	if !unsent {
 		r.doubt(0)

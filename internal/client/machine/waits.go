@@ -25,7 +25,7 @@ const (
 	maxBackOff, maxRetryAfter = time.Second, 2 * time.Second
 	// A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels.
 	maxPauseAfterWord = 700 * time.Millisecond
-	// lastOpenWait is how much longer another gateway may take to open before a bad token is reported.
+	// lastOpenWait is how much longer another gateway may take to open before a refusal stands.
 	lastOpenWait = time.Second
 	// maxKeptRoundTrip bounds the round trip that is kept with a key. The app may have been held up during that one Hello.
 	maxKeptRoundTrip = 500 * time.Millisecond

@@ -1,6 +1,6 @@
 import { Code, ConnectError } from "@connectrpc/connect";
 import { Outcome } from "../generated/keelstone/v1/keelstone_pb.js";
-import { pause } from "../time.js";
+import { pause, within } from "../time.js";
 import { stateId } from "../verify/spend.js";
 import { type Carrier, type Errand, type News, unauthorized } from "./carrier.js";
 import type { Gateway } from "./gateway.js";
@@ -28,7 +28,7 @@ async function checkOn(gateway: Gateway, errand: Errand, everyMs: number): Promi
   for (await pause(everyMs, signal); !signal.aborted; await pause(everyMs, signal)) {
     const lookup =
       "spend" in question ? { stateId: stateId(question.spend.owner, question.spend.source), minRound: 0n } : question;
-    const news = await call(gateway, { ...errand, question: lookup });
+    const news = await within(everyMs, signal, (signal) => call(gateway, { ...errand, question: lookup, signal }));
     if (news.kind !== "reply" || news.reply.failure) continue;
     if (lookup === question || news.reply.outcome === Outcome.SPENT) return report(news);
     if (news.reply.pending) continue;

@@ -83,6 +83,8 @@ export class Machine {
   #lossy = false;
   /** HTTPS is being opened since none has, and the request has not left by it. */
   #fellBack = false;
+  /** A gateway whose Hello drew nothing. */
+  #deafAt: number | undefined;
   /** A gateway that has offered HTTPS. */
   #roomAt: number | undefined;
 
@@ -237,7 +239,8 @@ export class Machine {
 
   #ready(t: Try, roundTripMs: number, expectMs = 0): void {
     const overtaken = (other: Try) => other.stage === "opening" && other.openedAt < t.openedAt;
-    this.#lossy ||= t.carrier === "datagram" && this.#tries.some(overtaken);
+    const earlier = t.carrier === "datagram" && this.#tries.find(overtaken);
+    if (earlier) [this.#lossy, this.#deafAt] = [true, earlier.gateway];
     const maxSilences = this.#lossy ? MAX_SILENCES_IF_LOSSY : MAX_SILENCES;
     if (t.carrier !== this.#carrier || (!t.extra && this.#has("active"))) {
       this.#close(t);
@@ -316,6 +319,7 @@ export class Machine {
 
   /** Ends a try that got no answer. If it never left, an earlier refusal still stands. */
   #lose(t: Try, unsent = false): void {
+    if (t.carrier === "datagram" && t.stage === "opening") this.#deafAt = t.gateway;
     if (!unsent && t.stage !== "opening") this.#doubt(0);
     this.#close(t);
     this.#afterFailure();
@@ -406,7 +410,7 @@ export class Machine {
       [heldAt, this.#retryAfterMs] = [gateway, throttle.retryAfterMs];
     }
     if (extra) return;
-    if (this.#busy && this.#refusal === "unauthorized" && this.#isOpening && !this.#waited) {
+    if (this.#busy && (this.#refusal === "unauthorized" || this.#fellBack) && this.#isOpening && !this.#waited) {
       [this.#waited, this.#nextAt] = [true, this.#now + waits.LAST_OPEN_MS];
     } else if (this.#busy) {
       this.#afterRefusal(this.#seenAt);
@@ -468,9 +472,16 @@ export class Machine {
     this.#closeOpening(this.#carrier);
     this.#nextAt = Infinity;
     const overloaded = this.#refusal === "overloaded" || this.#refusal === "rate limited";
+    // It may be this gateway's alone, as no shard has been heard from.
+    const own = this.#refusal === "no quorum" && !this.#hadWord;
     const inDoubt = this.#maybeLogged && this.#ask.spend;
     if (this.#busy && this.#roomAt !== undefined && this.#mayFallBack) {
       this.#useHttps(this.#roomAt);
+    } else if (own && this.#mayFallBack && this.#deafAt !== undefined && this.#deafAt !== gateway) {
+      // That one may take only HTTPS, as behind a proxy.
+      [this.#fellBack, this.#carrier, this.#cursor, this.#deafAt] = [true, "https", this.#deafAt, undefined];
+      [this.#left, this.#opens, this.#busy] = [1, 0, true];
+      this.#openNext();
     } else if (this.#refusal === "no quorum") {
       // Only the gateway that took a spend tells of its expiry. While the shard is down, any other just refuses it.
       if (this.#deadline) this.actions.push({ kind: "check rounds", gateway });

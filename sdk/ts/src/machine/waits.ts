@@ -15,7 +15,7 @@ export const MAX_EXPECT_MS = 5000;
 export const LATE_BY_MS = 250;
 /** A pause is shorter once the shard has said "not logged", so that its word is still fresh if the caller cancels. */
 export const MAX_PAUSE_AFTER_WORD_MS = 700;
-/** How much longer another gateway may take to open before a bad token is reported. */
+/** How much longer another gateway may take to open before a refusal stands. */
 export const LAST_OPEN_MS = 1000;
 /** Bounds the round trip that is kept with a key. The app may have been held up during that one Hello. */
 export const MAX_KEPT_ROUND_TRIP_MS = 500;
