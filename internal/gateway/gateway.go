@@ -102,6 +102,8 @@ type Gateway struct {
 	beginClose context.CancelFunc
 	stop       context.CancelFunc
 	background sync.WaitGroup
+	// wasUnfit is whether it failed /health at the last tick, which is cheaper to ask for each call.
+	wasUnfit atomic.Bool
 }
 
 // New starts a gateway. Pass it the messages from other nodes with Handle, and
@@ -246,6 +248,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 	for tick := 0; ctx.Err() == nil; tick++ {
 		g.view.CatchUp(g.config.Roster(), tick)
 		newestRound.Set(float64(g.view.Chain.Tip().Newest.Round()))
+		g.wasUnfit.Store(g.reads.Unfit() != "")
 		pendingRequests.Set(float64(g.intake.Pending()))
 		status := &wire.Status{Ready: g.Ready(), Release: release.Version(), Round: g.view.Chain.Tip().Newest.Round()}
 		for _, peer := range g.config.Roster().Gateways() {
@@ -255,7 +258,7 @@ func (g *Gateway) runPeriodic(ctx context.Context) {
 		}
 		if tick%int(time.Second/reads.StatusEvery) == 0 {
 			g.reloadFiles()
-			g.streams.Sweep()
+			g.streams.Sweep(g.wasUnfit.Load())
 			g.saveHandovers()
 		}
 		select {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"net/http"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/gorilla/websocket"
@@ -9,6 +10,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/internal/gateway/calls"
+	"keelstone.example/keelstone/internal/gateway/conns"
 	"keelstone.example/keelstone/internal/gateway/guard"
 	"keelstone.example/keelstone/internal/gateway/reads"
 )
@@ -65,7 +67,25 @@ func (g *Gateway) routes() http.Handler {
 	if g.config.Explorer != nil {
 		mux.Handle("/", g.config.Explorer)
 	}
-	return guard.New(g.access, mux, plain)
+	return g.sendProxiesAway(guard.New(g.access, mux, plain))
+}
+
+// needShards are the calls that a gateway which is cut off can only refuse.
+var needShards = []string{
+	keelstonev1connect.GatewaySpendProcedure, keelstonev1connect.GatewayLookupProcedure,
+	keelstonev1connect.GatewayProveProcedure, keelstonev1connect.GatewayExchangeProcedure,
+}
+
+// sendProxiesAway hangs up on those calls while /health fails. A proxy that makes no health checks takes
+// any reply to a POST for an answer, and favours the gateway that gives it soonest.
+func (g *Gateway) sendProxiesAway(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if g.wasUnfit.Load() && conns.FromContext(r.Context()).Proxied() && slices.Contains(needShards, r.URL.Path) && g.reads.Unfit() != "" {
+			conns.FromContext(r.Context()).Drop()
+			panic(http.ErrAbortHandler)
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // ping is the sign of life for clients that cannot send HTTP/2's own, such as browsers.

@@ -96,8 +96,7 @@ func (l clientListener) Accept() (net.Conn, error) {
 	tcpopt.GiveUpAfter(socket, VanishedAfter)
 	beneath := paced.New(socket)
 	c := &Conn{Conn: cork.New(fault.Link(beneath)), Pace: beneath.Pace, socket: socket, all: l.all, address: lobby.Host(socket.RemoteAddr()), born: clock.Now()}
-	remote, _ := netip.ParseAddrPort(socket.RemoteAddr().String()) // no proxy, if it is not an IP address
-	c.turnBegan, c.proxy = c.born, l.all.proxies.trust(remote.Addr())
+	c.turnBegan, c.proxy = c.born, l.all.proxies.made(socket)
 	l.all.mu.Lock()
 	c.deadline = time.AfterFunc(firstCallTimeout, c.Drop)
 	l.all.total++
@@ -178,6 +177,14 @@ func (c *Conn) ExpectAnswer(bytes int) {
 // LimitUnsent keeps a stream's answers out of the kernel until they can be sent, so that
 // admission sees them wait, and their caller pays for them. Call it before Pace.
 func (c *Conn) LimitUnsent() { tcpopt.LimitUnsent(c.socket, maxFrameBytes) }
+
+// Probe has the kernel notice a client that has vanished while a stream has nothing to write.
+func (c *Conn) Probe() {
+	if tcp, ok := c.socket.(*net.TCPConn); ok {
+		probes := net.KeepAliveConfig{Enable: true, Idle: QuietAfter, Interval: QuietAfter, Count: int(VanishedAfter/QuietAfter) - 1}
+		_ = tcp.SetKeepAliveConfig(probes) // it fails only if the client has gone
+	}
+}
 
 // BeginCall notes that a request's headers have arrived, and from whom. It
 // returns the bytes that came with them, which the connection stops paying for.

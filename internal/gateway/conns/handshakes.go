@@ -11,13 +11,13 @@ import (
 // to hold back, so a flood of them is survived only if refusing is next to free.
 type handshakeLimiter struct {
 	net.Listener
-	admits func() bool
+	admits func(net.Conn) bool
 }
 
 func (l handshakeLimiter) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || l.admits() {
+		if err != nil || l.admits(conn) {
 			return conn, err
 		}
 		refuseHandshake(conn)
@@ -25,8 +25,9 @@ func (l handshakeLimiter) Accept() (net.Conn, error) {
 }
 
 // admitsHandshake asks whether the gateway has room for another client, and then whether the cores have.
-func (s *Server) admitsHandshake() bool {
-	return s.config.AdmitsHandshake() && s.table.scheduler.admitHandshake(clock.Now())
+// A trusted proxy is always let in: it would take a refusal for the gateway's failure.
+func (s *Server) admitsHandshake(conn net.Conn) bool {
+	return s.table.proxies.made(conn) || s.config.AdmitsHandshake() && s.table.scheduler.admitHandshake(clock.Now())
 }
 
 // internalErrorAlert is a whole TLS record.

@@ -28,7 +28,7 @@ var madeUpCertificate = sync.OnceValue(func() *tls.Certificate {
 type eitherListener struct {
 	net.Listener
 	config *tls.Config
-	admits func() bool
+	admits func(net.Conn) bool
 	sorted chan accepted
 	closed chan struct{}
 	close  func()
@@ -39,7 +39,7 @@ type accepted struct {
 	err  error
 }
 
-func withOptionalTLS(l net.Listener, config *tls.Config, admits func() bool) net.Listener {
+func withOptionalTLS(l net.Listener, config *tls.Config, admits func(net.Conn) bool) net.Listener {
 	e := &eitherListener{Listener: l, config: config, admits: admits, sorted: make(chan accepted), closed: make(chan struct{})}
 	e.close = sync.OnceFunc(func() { close(e.closed) })
 	go e.run()
@@ -63,7 +63,7 @@ func (e *eitherListener) run() {
 
 func (e *eitherListener) sort(conn net.Conn) {
 	if startsHandshake(conn.(*Conn).Conn.Conn) {
-		if !e.admits() {
+		if !e.admits(conn) {
 			refuseHandshake(conn)
 			return
 		}

@@ -17,6 +17,17 @@ func (p proxies) trust(address netip.Addr) bool {
 	return slices.ContainsFunc(p, func(trusted netip.Prefix) bool { return trusted.Contains(address.Unmap().WithZone("")) })
 }
 
+func (p proxies) made(conn net.Conn) bool {
+	if len(p) == 0 {
+		return false
+	}
+	remote, _ := netip.ParseAddrPort(conn.RemoteAddr().String()) // no proxy, if it is not an IP address
+	return p.trust(remote.Addr())
+}
+
+// Proxied reports whether the connection is a trusted proxy's.
+func (c *Conn) Proxied() bool { return c.proxy }
+
 // ClientOf returns the address that answers for a request. Each proxy appends its own
 // caller to X-Forwarded-For, so all before the last untrusted one may be made up.
 func (c *Conn) ClientOf(r *http.Request) netip.Addr {

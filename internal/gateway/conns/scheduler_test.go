@@ -54,13 +54,13 @@ func TestOnlyAFewHandshakesAreLetInAheadOfTheQueue(t *testing.T) {
 	s.running = true // the cores are taken
 	let := 0
 	for range 100 * s.group {
-		if server.admitsHandshake() {
+		if server.admitsHandshake(nil) {
 			let++
 		}
 	}
 	readers, _ := s.next()
 	readers.wake()
-	if let != handshakeGroups*s.group || !server.admitsHandshake() {
+	if let != handshakeGroups*s.group || !server.admitsHandshake(nil) {
 		t.Fatalf("%d were let in at once, or none when the queue moved", let)
 	}
 }

@@ -34,6 +34,7 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 			opened := gate.OpenStream(v.Caller)
 			if opened {
 				defer gate.CloseStream(v.Caller)
+				v.Conn.Probe()
 				v.Stream = gate.Keep(tokenOf(r), v.Conn.ClientOf(r), v.Caller)
 				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
 				err = errors.Join(v.Control.SetReadDeadline(time.Time{}), v.Control.SetWriteDeadline(time.Time{}))

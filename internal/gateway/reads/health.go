@@ -18,15 +18,15 @@ import (
 // Ready, it passes while rounds are paused: a gateway then still proves states, and
 // says that a spend was refused, where a balancer's error would leave it unknown.
 func (s *Service) ServeHealth(w http.ResponseWriter, _ *http.Request) {
-	if why := s.unfit(); why != "" {
+	if why := s.Unfit(); why != "" {
 		http.Error(w, why, http.StatusServiceUnavailable)
 		return
 	}
 	_, _ = w.Write([]byte("ok\n")) // the caller may have gone
 }
 
-// unfit says why callers should be sent to another gateway. It is empty if they should not.
-func (s *Service) unfit() string {
+// Unfit says why callers should be sent to another gateway. It is empty if they should not.
+func (s *Service) Unfit() string {
 	heard := s.config.View.Nodes.Live(func(r *dispatch.Report) bool { return r.Node.Role.KeepsRounds() })
 	switch {
 	case s.config.Closing.Err() != nil:
@@ -53,7 +53,7 @@ func (h healthService) Check(_ context.Context, r *grpchealth.CheckRequest) (*gr
 	if r.Service != "" && r.Service != keelstonev1connect.GatewayName {
 		return nil, connect.NewError(connect.CodeNotFound, errors.New("the only service is "+keelstonev1connect.GatewayName))
 	}
-	if h.unfit() != "" {
+	if h.Unfit() != "" {
 		return &grpchealth.CheckResponse{Status: grpchealth.StatusNotServing}, nil
 	}
 	return &grpchealth.CheckResponse{Status: grpchealth.StatusServing}, nil

@@ -47,7 +47,7 @@ func (all *Service) ServeSocket(w http.ResponseWriter, r *http.Request) {
 	stopWatching := c.watch(conns.FromContext(r.Context()).Drop)
 	defer stopWatching()
 	var malformed *malformedError
-	if err := all.exchange(c, guard.CallOf(r.Context()).Stream); errors.As(err, &malformed) {
+	if err := all.exchange(c, guard.CallOf(r.Context())); errors.As(err, &malformed) {
 		goodbye := websocket.FormatCloseMessage(websocket.CloseUnsupportedData, "each message must be a binary ExchangeRequest")
 		_ = conn.WriteControl(websocket.CloseMessage, goodbye, time.Now().Add(time.Second)) // the connection ends either way
 	}
@@ -129,7 +129,7 @@ func (c *socketCarrier) abort() {
 func (all *Service) ServeGRPC(ctx context.Context, stream *connect.BidiStream[pb.Batch, pb.Batch]) error {
 	v := guard.CallOf(ctx)
 	v.Conn.LimitUnsent()
-	err := all.exchange(&grpcCarrier{conn: stream.Conn(), control: v.Control}, v.Stream)
+	err := all.exchange(&grpcCarrier{conn: stream.Conn(), control: v.Control}, v)
 	var malformed *malformedError
 	switch {
 	case errors.As(err, &malformed) && connect.CodeOf(malformed.error) != connect.CodeUnknown:

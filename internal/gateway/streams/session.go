@@ -33,6 +33,7 @@ type session struct {
 	*outbox
 	token        *access.StreamToken
 	carrier      carrier
+	proxied      bool
 	intake       *intake.Intake
 	briefHold    time.Duration // how long a refusal waits for company
 	probes       *rate.Limiter // messages that hold no request
@@ -54,8 +55,9 @@ func newProbeLimiter() *rate.Limiter { return rate.NewLimiter(100, 1000) }
 
 // exchange serves a stream until it ends. If that is the client's fault, it
 // returns a *malformedError while the carrier can still report it.
-func (all *Service) exchange(c carrier, token *access.StreamToken) error {
-	s := all.newSession(c, token)
+func (all *Service) exchange(c carrier, v *guard.Call) error {
+	s := all.newSession(c, v.Stream)
+	s.proxied = v.Conn.Proxied()
 	defer s.retire()
 	added := all.add(s)
 	if !added {

@@ -81,7 +81,8 @@ func (all *Service) remove(s *session) {
 
 // Sweep cuts off clients that have stopped reading, and ends outdated streams before they
 // are next used. One sweep a second is cheaper than a deadline on every write.
-func (all *Service) Sweep() {
+// An unfit gateway also ends the streams that came by a proxy, whose clients have no other way to leave.
+func (all *Service) Sweep(unfit bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	now := clock.Now()
@@ -89,7 +90,7 @@ func (all *Service) Sweep() {
 		if since := clock.Instant(s.writingSince.Load()); since != 0 && now-since > conns.WriteTimeout {
 			cutOffTotal.Inc()
 			s.close()
-		} else if _, outdated := s.token.Check(); outdated {
+		} else if _, outdated := s.token.Check(); outdated || unfit && s.proxied {
 			s.close()
 		}
 	}
