@@ -28,7 +28,6 @@ QUICK = {
     "default-valued-flag-overrides-nothing",
     "device-token-refusal-names-the-wrong-cause",
     "go-streams-behind-proxy",
-    "mirror-ignores-a-new-tokens-file",
     "one-liar-stops-an-audit",
     "openssl-keys-are-refused-for-the-wrong-reason",
     "sdks-read-proxy-settings-differently",

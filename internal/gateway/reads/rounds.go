@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"connectrpc.com/connect"
@@ -103,6 +104,10 @@ func (s *Service) WatchRounds(ctx context.Context, r *pb.WatchRoundsRequest, str
 			return connect.NewError(connect.CodeUnavailable, fmt.Errorf("watch again, as this watch's access has ended: %w", err))
 		}
 		rounds, err := s.rounds(ctx, next, int(min(newest-next+1, wire.MaxRounds)))
+		if connect.CodeOf(err) == connect.CodeResourceExhausted { // every watcher misses the same rounds at once
+			time.Sleep(askAgainAfter + rand.N(StatusEvery))
+			continue
+		}
 		if err != nil {
 			return err
 		}

@@ -24,8 +24,8 @@ import (
 const (
 	announceEvery = 250 * time.Millisecond
 	maxQuestions  = 4096 // that wait for a worker
-	// openTokensFile admits everyone to a mirror on loopback that has no tokens of its own.
-	openTokensFile = "loopback-tokens.json"
+	// servedFile shows that the folder has served before, so that missing tokens have been lost.
+	servedFile = "has-served"
 )
 
 // Front serves a mirror to clients. It is an ordinary gateway, with its API, its
@@ -87,14 +87,16 @@ func (f *Front) gatewayConfig(l net.Listener) (gateway.Config, error) {
 	case !loopback:
 		return c, errors.New("off loopback, clients need TLS: put " + config.TLSCertFile + " and " + config.TLSKeyFile + " in " + m.Dir)
 	}
-	if !loopback || config.Exists(c.TokensFile) {
+	if config.Exists(path(servedFile)) {
 		return c, nil
 	}
-	c.TokensFile = path(openTokensFile)
-	if config.Exists(c.TokensFile) {
-		return c, nil
+	// As at a gateway, being open is a setting in the tokens file, and goes when that is replaced or lost.
+	if loopback && !config.Exists(c.TokensFile) {
+		if err := access.OpenToAll(c.TokensFile); err != nil {
+			return c, err
+		}
 	}
-	return c, access.OpenToAll(c.TokensFile)
+	return c, config.WriteFile(path(servedFile), nil, 0o644)
 }
 
 // Close hangs up on the clients.
