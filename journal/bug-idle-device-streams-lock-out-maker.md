@@ -12,3 +12,6 @@ are in use. That mends the same mistake for callers without a token, whose 1,424
 **Test.** `TestIdleStreamsLeaveRoomForCalls`.
 
 **Cost.** Callers without a token get about 1,000 streams between them, not 1,400.
+
+**What failed.** The new refusal left its connection open, where the old one had closed it. `TestManyAddressesShareOneBudget` showed that,
+after I had merged it on a test run whose output I had cut short.

@@ -171,10 +171,15 @@ func refuseHeaders(w http.ResponseWriter) {
 	w.WriteHeader(http.StatusRequestHeaderFieldsTooLarge)
 }
 
-func refuseOverBudget(w http.ResponseWriter, r *http.Request) {
+// closeHTTP1 keeps the server from waiting for a refused request's body, and frees its connection.
+func closeHTTP1(w http.ResponseWriter, r *http.Request) {
 	if r.ProtoMajor == 1 {
-		w.Header().Set("Connection", "close") // or the server would first wait for the body
+		w.Header().Set("Connection", "close")
 	}
+}
+
+func refuseOverBudget(w http.ResponseWriter, r *http.Request) {
+	closeHTTP1(w, r)
 	WriteError(w, r, ErrOverBudget)
 }
 

@@ -39,6 +39,7 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 				w.Header().Set("X-Accel-Buffering", "no") // or nginx holds messages until its buffer is full
 				err = errors.Join(v.Control.SetReadDeadline(time.Time{}), v.Control.SetWriteDeadline(time.Time{}))
 			} else {
+				closeHTTP1(w, r)
 				err = Exhausted("too many open streams; close some, or try again later")
 			}
 		}
