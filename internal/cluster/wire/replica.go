@@ -23,6 +23,10 @@ type LeavesRequest struct {
 	ID       uint64
 	Start    proof.Hash
 	From, To uint64
+	// Through lets the page go on into later subtrees, up to this one.
+	Through uint8
+	// Halvings make the page smaller than a full one.
+	Halvings uint8
 }
 
 // Leaves answers a LeavesRequest. Data is read with ParseLeaves. The subtree

@@ -23,12 +23,19 @@ const (
 	PageTimeout = 2 * time.Second
 
 	pageRetry = 20 * time.Millisecond // after a source says that it cannot
+
+	// Pages start small, and double while that would leave them in time. On a slow link
+	// every full page would come too late, and be asked for again.
+	firstHalvings, mostHalvings = 4, 10
+	growsUnder, shrinksOver     = PageTimeout * 2 / 5, PageTimeout * 4 / 5
 )
 
 // Want is one subtree's leaves of the rounds From to To.
 type Want struct {
 	Subtree  uint8
 	From, To uint64
+	// Through, if it is higher, adds the subtrees up to it. Take then gets several at once.
+	Through uint8
 	// Take runs in a job, for each page in order.
 	Take func(leaves []proof.Leaf, last bool) error
 
@@ -38,10 +45,11 @@ type Want struct {
 	Needless func() bool
 	Undo     func()
 
-	next    proof.Hash // where the next page starts
-	turn    int        // which source to ask
-	id      uint64     // of the request that is out; 0 if none is
-	askedAt time.Duration
+	next     proof.Hash // where the next page starts
+	turn     int        // which source to ask
+	id       uint64     // of the request that is out; 0 if none is
+	askedAt  time.Duration
+	halvings uint8 // of that request
 }
 
 // IntoStore wants what a store lacks of a subtree up to a round. It returns nil if that is nothing.
@@ -95,11 +103,12 @@ type Fetcher struct {
 	ledger   *ledger.Ledger
 	transfer *transfer
 	source   int // the turn of the source that last sent a page
+	halvings uint8
 }
 
 // New returns the fetcher of a ledger.
 func New(env loop.Env, shard uint16, l *ledger.Ledger) *Fetcher {
-	return &Fetcher{env: env, shard: shard, ledger: l}
+	return &Fetcher{env: env, shard: shard, ledger: l, halvings: firstHalvings}
 }
 
 // Fetch gets wants, for the shard's span in some round, and then calls done. It
@@ -166,10 +175,10 @@ func (f *Fetcher) ask(w *Want) {
 		f.abandon(w)
 		return
 	}
-	w.id, w.askedAt = f.env.Rand().Uint64()|1, f.env.Elapsed()
+	w.id, w.askedAt, w.halvings = f.env.Rand().Uint64()|1, f.env.Elapsed(), f.halvings
 	sources := slices.Concat(f.sources(), w.Others)
 	if len(sources) > 0 {
-		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.next, From: w.From, To: w.To})
+		f.env.Send(sources[w.turn%len(sources)].Name, &wire.LeavesRequest{ID: w.id, Start: w.next, From: w.From, To: w.To, Through: w.Through, Halvings: w.halvings})
 	}
 }
 
@@ -203,8 +212,19 @@ func (f *Fetcher) Tick() {
 	}
 	for _, w := range f.transfer.active {
 		if w.id != 0 && f.env.Elapsed()-w.askedAt > PageTimeout {
+			f.resize(w)
 			f.askAnother(w)
 		}
+	}
+}
+
+// resize sets the size of later pages by how long one has taken.
+func (f *Fetcher) resize(w *Want) {
+	switch took := f.env.Elapsed() - w.askedAt; {
+	case took > shrinksOver:
+		f.halvings = min(w.halvings+1, mostHalvings)
+	case took < growsUnder && w.halvings > 0:
+		f.halvings = w.halvings - 1
 	}
 }
 
@@ -221,7 +241,7 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 	w := t.active[i]
 	w.id = 0
 	t.Gone, t.PeerLacks = t.Gone || m.Gone, max(t.PeerLacks, m.Lacks)
-	last := m.Next[0] != w.Subtree
+	last := m.Next[0] < w.Subtree || m.Next[0] > max(w.Subtree, w.Through)
 	advances := last || insert.Less(&w.next, &m.Next)
 	if m.Cannot || !advances {
 		f.env.After(pageRetry*time.Duration(1+min(t.Misses/MaxWants, 20)), func() {
@@ -231,6 +251,7 @@ func (f *Fetcher) TakePage(m *wire.Leaves) {
 		})
 		return
 	}
+	f.resize(w)
 	f.source, t.Misses, t.PageAt = w.turn, 0, f.env.Elapsed()
 	f.ledger.Run(func() error {
 		leaves, err := wire.ParseLeaves(m.Data)

@@ -24,6 +24,9 @@ const (
 // CopyLeaves is the size of a page of a copy. Tests make it small.
 var CopyLeaves = 1 << 16
 
+// maxPageSubtrees bounds those of a full page, as each may cost a pass over its leaves on disk.
+const maxPageSubtrees = 32
+
 const notHeld = "the replica does not hold that range at that round yet"
 
 // pageReader reads up to maxLeaves leaves of the rounds from to to, from the ID
@@ -82,6 +85,10 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 			reply.Lacks = p.ledger.Round() + 1
 		}
 	}
+	through := subtree
+	if owned {
+		through = min(m.Through, span.Last)
+	}
 	p.scanAndSend(maxCopyScans, m.To, from, reply, func(read pageReader) error {
 		to := m.To
 		// A range that a split took stops at the round of that split. It still
@@ -94,7 +101,7 @@ func (p *Prover) ServeLeaves(from roster.Node, m *wire.LeavesRequest, released [
 			}
 			to = head
 		}
-		return readPage(read, m, to, reply)
+		return readPage(read, m, to, through, reply)
 	})
 }
 
@@ -105,19 +112,28 @@ func (p *Prover) serveStored(from roster.Node, m *wire.LeavesRequest, reply *wir
 		reply.Lacks = head + 1
 	}
 	send := func(error) { p.env.Send(from.Name, reply) }
-	if !held || head < m.To || !p.scanStore(maxCopyScans, func(read pageReader) error { return readPage(read, m, m.To, reply) }, send) {
+	if !held || head < m.To || !p.scanStore(maxCopyScans, func(read pageReader) error { return readPage(read, m, m.To, m.Start[0], reply) }, send) {
 		send(nil)
 	}
 }
 
-// readPage runs in a job. It puts in reply the page that m asks for, up to a round.
-func readPage(read pageReader, m *wire.LeavesRequest, to uint64, reply *wire.Leaves) error {
-	leaves, next, err := read(m.Start, m.From, to, CopyLeaves)
-	if err == nil {
-		reply.Cannot, reply.Next = false, next
-		reply.Data = wire.AppendLeaves(nil, leaves)
+// readPage runs in a job. It puts in reply the page that m asks for, up to a round and a subtree.
+func readPage(read pageReader, m *wire.LeavesRequest, to uint64, through uint8, reply *wire.Leaves) error {
+	var data []byte
+	next, room := m.Start, max(CopyLeaves>>m.Halvings, 1)
+	for range max(maxPageSubtrees>>m.Halvings, 1) {
+		subtree := next[0]
+		leaves, after, err := read(next, m.From, to, room)
+		if err != nil {
+			return err
+		}
+		data, next, room = wire.AppendLeaves(data, leaves), after, room-len(leaves)
+		if room == 0 || next[0] == subtree || subtree >= through {
+			break
+		}
 	}
-	return err
+	reply.Cannot, reply.Next, reply.Data = false, next, data
+	return nil
 }
 
 // knownToDiffer reports whether a subtree changed between two rounds. If either is

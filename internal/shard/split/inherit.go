@@ -1,6 +1,8 @@
 package split
 
 import (
+	"slices"
+
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/fetch"
@@ -103,17 +105,21 @@ func (s *Splitter) stretchEnd(applied, next, goal chain.Round, p ledger.Placemen
 
 // fetchStretch fetches the leaves of the rounds from first to end.
 func (s *Splitter) fetchStretch(first uint64, end chain.Round, done func()) {
+	var changed []uint8
+	for subtree := range s.ledger.Span().Subtrees {
+		if end.Thin() || end.Roots[subtree] != s.ledger.Applied().Roots[subtree] {
+			changed = append(changed, subtree)
+		}
+	}
+	// All are asked for at once. A round trip for each would take longer than a round on a long link.
 	found := make([][]proof.Leaf, proof.Subtrees)
 	var wants []*fetch.Want
-	for subtree := range s.ledger.Span().Subtrees {
-		if !end.Thin() && end.Roots[subtree] == s.ledger.Applied().Roots[subtree] {
-			continue
-		}
+	for run := range slices.Chunk(changed, len(changed)/fetch.MaxWants+1) {
 		take := func(leaves []proof.Leaf, _ bool) error {
-			found[subtree] = append(found[subtree], leaves...)
+			found[run[0]] = append(found[run[0]], leaves...)
 			return nil
 		}
-		wants = append(wants, &fetch.Want{Subtree: subtree, From: first, To: end.Header.Round, Take: take})
+		wants = append(wants, &fetch.Want{Subtree: run[0], Through: run[len(run)-1], From: first, To: end.Header.Round, Take: take})
 	}
 	s.cfg.Fetcher.Fetch(s.ledger.Span(), wants, func(err error) {
 		if err != nil {

@@ -1,0 +1,63 @@
+package shard
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/shard/prove"
+	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/proof"
+)
+
+func TestACopyEndsOnALinkTooSlowForFullPages(t *testing.T) {
+	defer func(usual int) { prove.CopyLeaves = usual }(prove.CopyLeaves)
+	prove.CopyLeaves = 16
+	const leafTakes = 50 * time.Millisecond
+	n := newNetwork(t, 1)
+	bound, name := n.certify(10, 400), n.follower(0)
+	sent, freeAt := 0, n.Elapsed()
+	n.Hook = func(p *simloop.Packet) {
+		if m, ok := p.Message.(*wire.Leaves); ok {
+			leaves := len(m.Data) / proof.LeafSize
+			sent, freeAt = sent+leaves, max(freeAt, n.Elapsed())+time.Duration(leaves)*leafTakes
+			p.Delay = freeAt - n.Elapsed()
+		}
+	}
+	n.Node(name).Kill()
+	n.Node(name).Disk = disk.NewMem()
+	n.Node(name).Restart()
+	if !n.RunUntil(time.Duration(len(bound))*leafTakes*5/4, n.replica(name).Ready) {
+		t.Fatalf("the link has carried %d leaves, and the copy of %d has not ended", sent, len(bound))
+	}
+	n.proves(name, bound)
+}
+
+func TestABusyShardSplitsOverALongLink(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 1)
+	children := n.startSplit()
+	isFar := func(node *simloop.Node) bool {
+		return slices.ContainsFunc(children, func(child roster.Node) bool { return child.Name == node.Name })
+	}
+	n.Hook = func(p *simloop.Packet) {
+		switch p.Message.(type) {
+		case *wire.LeavesRequest, *wire.Leaves:
+			if isFar(p.From) != isFar(p.To) {
+				p.Delay = 100 * time.Millisecond
+			}
+		}
+	}
+	var all []*request
+	for second := 0; len(n.cut) == 1; second++ {
+		if second == 60 {
+			t.Fatal("the new replicas never catch up")
+		}
+		all = append(all, n.offer(n.fresh(300)...)...)
+		n.Run(time.Second)
+	}
+	n.expect(wire.Bound, all)
+}
