@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/datagram"
+	"keelstone.example/keelstone/internal/sys/names"
 )
 
 const (
@@ -38,8 +39,10 @@ type Addresses struct {
 
 // NewAddresses uses the system's resolver and sockets.
 func NewAddresses() *Addresses {
+	book := new(names.Book)
 	return &Addresses{
-		lookUp: net.DefaultResolver.LookupNetIP, dial: (&net.Dialer{Timeout: DialTimeout}).DialContext, dialUDP: datagram.DialUDP,
+		lookUp: func(ctx context.Context, _, host string) ([]netip.Addr, error) { return book.LookUp(ctx, host) },
+		dial:   (&net.Dialer{Timeout: DialTimeout}).DialContext, dialUDP: datagram.DialUDP,
 		ignored: map[string]int{}, familyIgnored: map[bool]int{},
 	}
 }
@@ -56,7 +59,7 @@ func isLiteral(address string) bool {
 
 // resolve returns at least one endpoint for host:port, or an error that shows that nothing was sent.
 func (a *Addresses) resolve(ctx context.Context, address string) (found []endpoint, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, names.Patience)
 	defer cancel()
 	host, port, _ := net.SplitHostPort(address) // the lookup fails if this does
 	ips, err := a.lookUp(ctx, "ip", host)

@@ -95,12 +95,12 @@ func (t *Transport) dial(ctx context.Context, peer roster.Node, lane wire.Lane) 
 }
 
 func (t *Transport) dialAs(ctx context.Context, peer roster.Node, lane wire.Lane, serverName string) (*conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
-	defer cancel()
-	raw, err := (&net.Dialer{Control: sharePort}).DialContext(ctx, "tcp", peer.Address)
+	raw, err := connect(ctx, peer.Address)
 	if err != nil {
 		return nil, err
 	}
+	ctx, cancel := context.WithTimeout(ctx, silenceLimit)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { raw.Close() })()
 	c := &conn{socket: newSocket(raw), peer: peer, lane: lane}
 	config := t.tlsConfig(func(key ed25519.PublicKey) error {

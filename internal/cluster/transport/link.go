@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -20,6 +21,8 @@ type link struct {
 	queue *queue
 	// redial cuts a wait short: the peer has just connected to us.
 	redial chan struct{}
+	// hangUp ends its newest connection.
+	hangUp atomic.Pointer[context.CancelCauseFunc]
 }
 
 func newLink(t *Transport, key linkKey) *link {
@@ -45,7 +48,11 @@ func (l *link) run() {
 			l.end()
 			return
 		}
+		began := time.Now()
 		c, err := l.t.dial(l.t.ctx, peer, l.lane)
+		if l.lane == wire.Data && err != nil && time.Since(began) >= silenceLimit {
+			l.t.retryControl(l.peer)
+		}
 		l.report(&down, err)
 		if l.lane == wire.Control && l.t.config.Introduction != nil && refusesKey(err) {
 			introductions.Do(func() { l.t.introduce(peer) })
@@ -62,6 +69,22 @@ func (l *link) run() {
 		case <-l.redial:
 		case <-l.t.ctx.Done():
 		}
+	}
+}
+
+var errDataStalled = errors.New("the data lane cannot connect")
+
+// retryControl makes the control lane to a peer connect again. A path that drops only large packets stops
+// the data lane and every handshake. Probes and statuses are small, and would go on showing it sound.
+func (t *Transport) retryControl(peer string) {
+	t.mu.Lock()
+	control := t.links[linkKey{peer, wire.Control}]
+	t.mu.Unlock()
+	if control == nil {
+		return
+	}
+	if hangUp := control.hangUp.Load(); hangUp != nil {
+		(*hangUp)(errDataStalled)
 	}
 }
 
@@ -90,6 +113,7 @@ func (l *link) report(down *bool, err error) {
 func (l *link) feed(c *conn) (err error) {
 	ctx, hangUp := context.WithCancelCause(l.t.ctx)
 	defer hangUp(nil)
+	l.hangUp.Store(&hangUp)
 	context.AfterFunc(ctx, c.close)
 	out := bufio.NewWriterSize(timed{c.socket.Conn}, bufferSize(l.lane))
 	c.socket.out = out

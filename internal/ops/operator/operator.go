@@ -82,6 +82,7 @@ func (o *Operator) load() error {
 }
 
 func (o *Operator) newTransport(key ed25519.PrivateKey) (*transport.Transport, error) {
+	transport.LookUpHosts(o.Roster.Servers())
 	return transport.New(transport.Config{
 		Name: o.Name, Key: key, Network: o.Network.ID, Log: slog.New(slog.DiscardHandler),
 		Roster: func() *roster.Roster { return o.Roster },
