@@ -27,8 +27,6 @@ QUICK = {
     "dead-shard-leaves-accepted-spend-unsettled",
     "default-valued-flag-overrides-nothing",
     "device-token-refusal-names-the-wrong-cause",
-    "go-streams-behind-proxy",
-    "one-liar-stops-an-audit",
     "openssl-keys-are-refused-for-the-wrong-reason",
     "sdks-read-proxy-settings-differently",
     "stored-proof-fails-after-one-replacement",
