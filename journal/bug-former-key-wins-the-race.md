@@ -10,6 +10,8 @@
 
 **Tests.** `TestANodeThatReachesNoCertifierTakesNoRoster` and `TestOnlyHandoversGiveAnUnlistedCertifierASay`.
 
+The tester's script did not win its race in four runs before the fix, on a quieter machine, so its passing shows little. The first test takes the race out, and fails without the rule.
+
 **Cost.** Seven calls by each node for each new roster. With fewer than three certifiers in reach, a node keeps the roster that it has.
 
 **Not covered.** A thief who cuts a node off from the honest certifiers succeeds if three others lie or have missed the rotation. To ask for five would close that, but would stop a stalled replacement from being called off. A thief can still make a node that is cut off stop.

@@ -10,7 +10,7 @@
 
 For a jump that no clock shows, each replica of shard 0 compares the archive's last round with the network's every ten seconds. A later or rival round stops the certifiers, but only afterwards. Nothing waits for that read.
 
-**Tests.** `TestNodesThatWakeTogetherAskAgain`, `TestANodeThatWakesInARunningNetworkWaitsForNothing`, `TestARivalRoundInTheArchiveStopsARunningNetwork` and `TestOnlyALongSleepCounts`. On real processes, the control of `snapshot-of-memory-with-no-jump-of-the-clock` in `test/known`.
+**Tests.** `TestNodesThatWakeTogetherAskAgain`, `TestANodeThatWakesInARunningNetworkWaitsForNothing`, `TestARivalRoundInTheArchiveStopsARunningNetwork` and `TestOnlyALongSleepCounts`. The seeded `TestRoundsGoOnAfterAnyNodesWake` wakes the real logic in the midst of ballots. On real processes, the control of `snapshot-of-memory-with-no-jump-of-the-clock` in `test/known`.
 
 **Cost.** If five certifiers and most of shard 0 are all suspended for ten seconds, or their clocks are all stepped forward that far, it counts as a full stop: a dead node or archive then holds the network. Ten seconds is a judgement. A real return to a snapshot takes longer, and with less, a network with one dead node would stop whenever its machines stalled together.
 

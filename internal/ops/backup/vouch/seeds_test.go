@@ -35,6 +35,7 @@ type network struct {
 	t       *testing.T
 	nodes   []*simloop.Node
 	archive *buckettest.Memory
+	wakings map[string]uint64
 
 	certified map[uint64]proof.Header // the first that was announced
 	newest    uint64                  // of the last announcement
@@ -49,7 +50,7 @@ func eachSeed(t *testing.T, story func(n *network, holder string)) {
 		t.Run(fmt.Sprint(seed, " ", holder), func(t *testing.T) {
 			t.Parallel()
 			n := &network{World: simloop.New(seed, simloop.Options{Shards: 2}), t: t, certified: map[uint64]proof.Header{}}
-			n.Hook = n.observe
+			n.Hook, n.wakings = n.observe, map[string]uint64{}
 			if holder == theArchive {
 				n.archive, n.Roster.Archive = new(buckettest.Memory), "memory"
 				_, _ = archive.Claim(t.Context(), n.archive, n.Network.ID) // an empty bucket refuses nothing
@@ -66,6 +67,7 @@ func eachSeed(t *testing.T, story func(n *network, holder string)) {
 
 func (n *network) boot(env loop.Env, role roster.Role, folder disk.FS) (loop.Handler, error) {
 	cfg := Config{Folder: folder, OpenBucket: func(string) (bucket.Bucket, error) { return n.archive, nil }}
+	cfg.Wakings = func() uint64 { return n.wakings[env.Name] }
 	switch role {
 	case roster.Gateway:
 		gate, _ := OpenMemory(env, Disks{}, func(round chain.Round) (wire.Latest, bool) { return verified(env, wire.Latest{Round: round}) })
@@ -257,5 +259,23 @@ func TestARunningNetworkWaitsForNoDeadNode(t *testing.T) {
 			n.Run(2 * time.Second)
 		}
 		n.wantRounds(3)
+	})
+}
+
+// Nodes that wake hear nobody for a while, in the midst of a ballot.
+func TestRoundsGoOnAfterAnyNodesWake(t *testing.T) {
+	eachSeed(t, func(n *network, _ string) {
+		for _, share := range []float64{0.3, 0.7, 1} {
+			for _, node := range n.nodes {
+				if n.Chance(share) {
+					n.After(n.upTo(time.Second), func() { n.wakings[node.Name]++ })
+				}
+			}
+			n.Run(time.Second)
+			n.wantRounds(3)
+		}
+		if n.forked {
+			n.t.Fatal("a round was certified twice")
+		}
 	})
 }
