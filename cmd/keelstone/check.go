@@ -125,6 +125,9 @@ func describeCheck(f *config.Folder, r *inspect.Result) string {
 		return text.String() + f.Name + " is intact"
 	}
 	fmt.Fprintf(&text, "%s is DAMAGED:\n  %s\n", f.Name, strings.ReplaceAll(r.Err().Error(), "\n", "\n  "))
+	if r.OnlyKeptIsDamaged() {
+		return text.String() + "Keep data/, and start the node. It mends these files as far as it can, and other seats have what they held."
+	}
 	if role == roster.Aggregator && len(f.Roster.Replicas(f.Self().Shard)) == 1 {
 		return text.String() + "Its shard has no other replica, so keep data/. If the node does not become ready, use `keelstone recover`."
 	}

@@ -55,7 +55,8 @@ type Result struct {
 	Damage   []Damage
 	Unlisted int // more damage than that
 
-	mu sync.Mutex
+	damagedElsewhere bool // than in kept.Dir
+	mu               sync.Mutex
 }
 
 // Err describes the damage, or is nil if there is none.
@@ -70,6 +71,9 @@ func (r *Result) Err() error {
 	return errors.New(strings.Join(lines, "\n"))
 }
 
+// OnlyKeptIsDamaged reports whether all the damage is in what the node keeps for the archive.
+func (r *Result) OnlyKeptIsDamaged() bool { return !r.damagedElsewhere }
+
 func describe(problems []Damage) (lines []string) {
 	for _, d := range problems {
 		lines = append(lines, d.File+": "+d.Problem)
@@ -83,6 +87,7 @@ func (r *Result) in(dir ...string) disk.Report {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		found := Damage{path.Join(path.Join(dir...), file), strings.ReplaceAll(problem.Error(), "\n", "; ")}
+		r.damagedElsewhere = r.damagedElsewhere || !strings.HasPrefix(found.File, path.Join(config.DataDir, kept.Dir)+"/")
 		switch {
 		case disk.CannotTell(problem):
 			r.Unreadable = append(r.Unreadable, found)[:min(len(r.Unreadable)+1, maxListed)]

@@ -26,27 +26,41 @@ func Inspect(files disk.FS, report disk.Report) {
 	}
 }
 
-// inspectFile reads a file of rounds, or one in which each head is followed by its spends.
+// inspectFile takes a record that runs past the end for a torn one only if nothing can be made of what is there.
+// Otherwise its length is wrong.
 func inspectFile(files disk.FS, name string, ofSpends bool) error {
+	offset, err := firstFault(files, name, ofSpends)
+	if errors.Is(err, disk.ErrTorn) {
+		var data []byte
+		if data, err = readWhole(files, name); err == nil && int64(len(salvage(data, ofSpends))) > offset {
+			err = fmt.Errorf("a record has a wrong length: %w", disk.ErrCorrupt)
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("at byte %d: %w", offset, err)
+	}
+	return nil
+}
+
+// firstFault reads a file of rounds, or one in which each head is followed by its spends.
+func firstFault(files disk.FS, name string, ofSpends bool) (offset int64, err error) {
 	f, err := files.Open(name)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer f.Close()
+	defer f.DropCache()
 	size, err := f.Size()
-	if err != nil {
-		return err
-	}
-	for offset, limit, n := int64(0), maxRound, 0; offset < size; n++ {
+	for limit, n := maxRound, 0; err == nil && offset < size; n++ {
 		isHead := ofSpends && n%2 == 0
 		if isHead {
 			limit = maxHead
 		}
-		record, err := disk.ReadRecordAt(f, offset, limit)
-		if errors.Is(err, disk.ErrTorn) {
-			return nil
-		}
-		if errors.Is(err, io.EOF) {
+		var record []byte
+		record, err = disk.ReadRecordAt(f, offset, limit)
+		if errors.Is(err, io.EOF) && size-offset < disk.RecordHeader { // a length starts with zeros
+			err = disk.ErrTorn
+		} else if errors.Is(err, io.EOF) {
 			err = fmt.Errorf("zeros in place of a record: %w", disk.ErrCorrupt)
 		}
 		if err == nil && isHead {
@@ -54,10 +68,9 @@ func inspectFile(files disk.FS, name string, ofSpends bool) error {
 			err = wire.Unpack(headVersion, record, &h)
 			limit = h.Size
 		}
-		if err != nil {
-			return fmt.Errorf("at byte %d: %w", offset, err)
+		if err == nil {
+			offset += disk.RecordHeader + int64(len(record))
 		}
-		offset += disk.RecordHeader + int64(len(record))
 	}
-	return nil
+	return offset, err
 }

@@ -51,12 +51,13 @@ func (f *file) compare(other *file) int {
 	return cmp.Or(cmp.Compare(f.last, other.last), cmp.Compare(f.number, other.number))
 }
 
-// findFiles gives each kept file to the series that seriesOf returns for its name, if any.
+// findFiles gives each kept file to the series that seriesOf returns for its name, if any, and starts to mend them.
 func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 	names, err := files.List(Dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
+	var found []*series
 	for _, name := range names {
 		f, of, ok := parseName(name)
 		if !ok {
@@ -70,6 +71,12 @@ func findFiles(files disk.FS, seriesOf func(name string) *series) error {
 			return err
 		}
 		s.add(f)
+		if !slices.Contains(found, s) {
+			found = append(found, s)
+		}
+	}
+	for _, s := range found {
+		s.mend(slices.Clone(s.files))
 	}
 	return err
 }
