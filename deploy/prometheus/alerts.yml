@@ -302,6 +302,12 @@ groups:
         annotations:
           summary: "A hole in shard {{ $labels.shard }}'s archive is not mended yet."
           runbook: docs/runbook.md#keelstonearchivedamaged
+      - alert: KeelstoneArchiveFewFiles
+        expr: max by (network) (keelstone_aggregator_archive_few_files) == 1
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive's file system is running out of inodes."
+          runbook: docs/runbook.md#keelstonearchivefewfiles
       - alert: KeelstoneBackupOld
         expr: time() - max by (network, shard) (keelstone_node_backup_time_seconds{role="aggregator"}) > 2 * 86400
         for: 1h

@@ -134,6 +134,7 @@ tests:
       - {series: 'keelstone_aggregator_archive_gaps_total{shard="0"}', values: 0x130}
       - {series: 'keelstone_aggregator_archive_damaged{shard="0"}', values: 0x100 1x5 0x25}
       - {series: 'keelstone_aggregator_archive_damaged{shard="2"}', values: 0x60 1x70}
+      - {series: 'keelstone_aggregator_archive_few_files{network="crowded",shard="0"}', values: 0x120 1x10}
     promql_expr_test:
       - expr: count by (alertname, network, shard) (ALERTS{alertstate="firing",alertname=~"KeelstoneArchive.*"})
         eval_time: 125m
@@ -144,6 +145,7 @@ tests:
           - {labels: '{alertname="KeelstoneArchiveWithoutBase",shard="2"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveHoles",shard="0"}', value: 1}
           - {labels: '{alertname="KeelstoneArchiveDamaged",shard="2"}', value: 1}
+          - {labels: '{alertname="KeelstoneArchiveFewFiles",network="crowded"}', value: 1}
 
   - name: checkers page while most of their room is free, and again once it has run out
     interval: 1m

@@ -1221,7 +1221,7 @@ func (x *StatusResponse) GetArchive() *Archive {
 // Archive is the health of the network's archive, as the replicas last reported it.
 type Archive struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// none, copying (a base is being written or read back), lagging, damaged or current.
+	// none, copying (a base is being written or read back), lagging, damaged, unknown or current.
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// The archive has every shard up to this round.
 	Round uint64 `protobuf:"varint,2,opt,name=round,proto3" json:"round,omitempty"`

@@ -153,5 +153,6 @@ type Archived struct {
 	GapEnd   uint64 // but it lacks some of the log up to this index, which this replica could not give it
 	Based    bool   // the replica has read back all else that a recovery needs
 	Baseless uint16 // subtrees that it knows to need a new base
-	Hole     string // what it found missing or damaged, until all is mended
+	Hole     string // what it found missing or damaged, until all is mended. With Based, no recovery needs that.
+	FewFiles bool   // the archive's file system will soon have room for no more files
 }

@@ -1,7 +1,9 @@
 package reads
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
@@ -32,8 +34,12 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 		status.State, status.Detail = "copying", "no shard has reported yet"
 	}
 	var slowest uint16
-	var damage string
+	var damage, unheard string
 	for _, span := range cut {
+		if !slices.ContainsFunc(replicas, func(r dispatch.Report) bool { return r.Node.Shard == span.Shard }) {
+			unheard = fmt.Sprintf("no replica of shard %d answers, so nothing says how much of it is archived; `keelstone archive check` reads the archive itself", span.Shard)
+			continue
+		}
 		round, based, baseless := uint64(0), false, false
 		for _, r := range replicas {
 			if r.Node.Shard != span.Shard || r.Archived.Place != place {
@@ -41,7 +47,11 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 			}
 			round, based = max(round, r.Archived.Round), based || r.Archived.Based
 			baseless = baseless || r.Archived.Baseless > 0
-			if r.Archived.Hole != "" {
+			switch {
+			case r.Archived.Hole == "":
+			case r.Archived.Based: // no recovery needs it
+				damage = cmp.Or(damage, fmt.Sprintf("%s found this, which once the logs are trimmed only a copy can mend: %s", r.Node.Name, r.Archived.Hole))
+			default:
 				damage = fmt.Sprintf("%s found this, and is mending it and checking the rest: %s", r.Node.Name, r.Archived.Hole)
 			}
 		}
@@ -56,11 +66,17 @@ func sumUpArchive(place string, newest uint64, cut proof.Cut, replicas []dispatc
 		}
 	}
 	behind := newest - status.Round
+	if unheard != "" {
+		status.State, status.Detail, status.Round = "unknown", unheard, 0
+	}
 	if behind > max(maxArchiveRounds, uint64(maxArchiveLag/roundLength)) {
 		status.State, status.Detail = "lagging", fmt.Sprintf("shard %d is %d rounds behind; its replicas' logs say why", slowest, behind)
 	}
 	if damage != "" {
 		status.State, status.Detail = "damaged", damage
+	}
+	if status.Detail == "" && slices.ContainsFunc(replicas, func(r dispatch.Report) bool { return r.Archived.Place == place && r.Archived.FewFiles }) {
+		status.Detail = "its file system is running out of inodes (see `df -i`), and all writes there will then fail: move the archive, or delete old objects"
 	}
 	return status
 }

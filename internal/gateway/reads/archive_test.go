@@ -43,3 +43,10 @@ func TestAReportOfTheOldPlaceDoesNotMakeTheNewOneCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestAShardThatIsLostDoesNotMakeTheArchiveLag(t *testing.T) {
+	replicas := []dispatch.Report{{Node: roster.NewNode(roster.Aggregator, 0, 0), Status: wire.Status{Archived: wire.Archived{Round: 500, Based: true}}}}
+	if status := sumUpArchive("", 500, proof.EvenCut(2), replicas, time.Second); status.State != "unknown" {
+		t.Errorf("the archive is %s: %s", status.State, status.Detail)
+	}
+}

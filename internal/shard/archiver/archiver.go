@@ -19,6 +19,8 @@
 //	tree sweep     the bases and the runs after them, over and over
 //	rounds sweep   every round, over and over, in shard 0 only
 //
+// The spends sweep lists the signed spends of all runs, and can only report a loss.
+//
 // Every replica runs them all, since any may be the last whose log can mend a
 // hole. The archive itself says how far it has come. See pen for who writes.
 package archiver
@@ -77,7 +79,8 @@ type session struct {
 	archive atomic.Pointer[archive.Archive] // once it has been opened
 	counts  counts
 
-	runs, rounds, bases lane
+	runs, rounds, bases   lane
+	spendsSweep, unloaded lane
 	*checks
 	peers map[int]wire.Archived // what the other replicas know
 	told  uint64                // the wire.Archived.Settled that they were last told
@@ -131,6 +134,7 @@ type progress struct {
 	baseless    int           // subtrees that cannot be restored for want of a base
 	whole       bool          // a sweep has found nothing wrong that it has not mended
 	hole        string        // what is being mended
+	fewFiles    bool          // see wire.Archived
 	more        bool          // another job would have work
 	pause       time.Duration // or will, after so long
 }
@@ -195,6 +199,7 @@ func (a *Archiver) Tick(leading bool) {
 	if a.ledger.Loaded() && a.newest.Cut == nil && !a.ledger.View().Unchecked {
 		a.newest = a.ledger.Applied()
 	}
+	a.readBeforeLoading()
 	a.advance()
 	a.tell()
 	a.sendReceipt()
@@ -209,12 +214,14 @@ func (a *Archiver) followRoster() {
 	case a.session == nil || a.session.place != place:
 		a.env.Log.Info("archiving", "place", place)
 		a.session = &session{
-			place:  place,
-			runs:   lane{name: "leaves", worker: new(runWriter)},
-			rounds: lane{name: "rounds", worker: new(roundWriter)},
-			bases:  lane{name: "bases", worker: new(baseWriter)},
-			checks: newChecks(a.env.Elapsed(), ""),
-			peers:  map[int]wire.Archived{},
+			place:       place,
+			runs:        lane{name: "leaves", worker: new(runWriter)},
+			rounds:      lane{name: "rounds", worker: new(roundWriter)},
+			bases:       lane{name: "bases", worker: new(baseWriter)},
+			spendsSweep: lane{name: "spends sweep", worker: new(spendsSweep)},
+			unloaded:    lane{name: "before loading"},
+			checks:      newChecks(a.env.Elapsed(), ""),
+			peers:       map[int]wire.Archived{},
 		}
 	}
 	a.holdLog()
@@ -229,7 +236,7 @@ func (a *Archiver) holdLog() {
 		a.cfg.Log.Release()
 		return
 	}
-	index := s.settled.logIndex
+	index := max(s.settled.logIndex, s.unloaded.logIndex)
 	if a.outOfTouch(&s.settled) {
 		for _, told := range s.peers {
 			if told.GapEnd <= max(s.settled.logIndex, a.cfg.Log.First()-1) {
@@ -275,6 +282,7 @@ func (a *Archiver) advance() {
 	for _, l := range a.checkLanes() {
 		a.start(s, l)
 	}
+	a.start(s, &s.spendsSweep)
 	if s.treeSweep.whole {
 		a.start(s, &s.bases)
 	}

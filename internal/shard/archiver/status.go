@@ -39,13 +39,16 @@ func (a *Archiver) Status() wire.Archived {
 	if s == nil {
 		return wire.Archived{}
 	}
-	status := wire.Archived{Place: s.place, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd}
+	status := wire.Archived{Place: s.place, Round: s.fresh.round, Settled: s.settled.logIndex, GapEnd: s.settled.gapEnd, FewFiles: s.spendsSweep.fewFiles}
 	if a.outOfTouch(&s.fresh) { // others may long have mended what it saw
 		return status
 	}
 	status.Based, status.Baseless, status.Hole = a.sound(), uint16(s.treeSweep.baseless), s.cause
 	for _, l := range a.checkLanes() {
 		status.Hole = cmp.Or(status.Hole, l.hole)
+	}
+	if status.Based {
+		status.Hole = cmp.Or(status.Hole, s.spendsSweep.hole)
 	}
 	return status
 }
@@ -65,7 +68,7 @@ func (a *Archiver) sendReceipt() {
 }
 
 func (a *Archiver) measure() {
-	var missing, lag, damaged float64
+	var missing, lag, damaged, fewFiles float64
 	status := a.Status()
 	switch {
 	case a.session == nil:
@@ -77,6 +80,10 @@ func (a *Archiver) measure() {
 	if status.Hole != "" {
 		damaged = 1
 	}
+	if status.FewFiles {
+		fewFiles = 1
+	}
+	meters.ArchiveFewFiles.Set(fewFiles)
 	meters.ArchiveMissing.Set(missing)
 	meters.ArchiveLag.Set(lag)
 	meters.ArchiveBaseless.Set(float64(status.Baseless))

@@ -29,6 +29,7 @@ var (
 	ArchiveGaps     = counter("archive_gaps_total", "Runs of rounds whose signed spends were lost to the archive.")
 	ArchiveHoles    = counter("archive_holes_total", "Objects that this replica found missing or damaged in the archive.")
 	ArchiveDamaged  = gauge("archive_damaged", "1 while this replica knows of a hole in the archive that it has not finished mending.")
+	ArchiveFewFiles = gauge("archive_few_files", "1 if the archive's file system is running out of inodes.")
 	ArchiveLag      = gauge("archive_lag_seconds", "How far the archive is behind this replica, as far as it knows. A follower's is a few seconds too high.")
 	ArchiveBaseless = gauge("archive_baseless_subtrees", "Subtrees that the archive cannot restore until their base is written.")
 	ArchiveMissing  = gauge("archive_missing", "1 if the network is on many machines and has no archive.")

@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"time"
 
 	"keelstone.example/keelstone/internal/store/bucket"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,7 +17,9 @@ import (
 type Archive struct {
 	bucket  bucket.Bucket
 	network proof.Hash
-	replace bool // see Replacing
+	patient bool      // see Patient
+	replace bool      // see Replacing
+	failed  *failures // nil in a view that is only claimed
 }
 
 const (
@@ -31,7 +35,7 @@ type label struct {
 
 // Open opens an archive that has been claimed for this network.
 func Open(ctx context.Context, b bucket.Bucket, network proof.Hash) (*Archive, error) {
-	a := &Archive{bucket: b, network: network}
+	a := &Archive{bucket: b, network: network, failed: &failures{counts: map[string]int{}}}
 	if err := a.CheckLabel(ctx); err != nil {
 		return nil, err
 	}
@@ -69,9 +73,28 @@ func (a *Archive) PutLabel(ctx context.Context) error {
 	return a.write(ctx, labelName, data)
 }
 
+// ShortOfFiles reports whether the place will soon have room for no more objects, however small.
+func (a *Archive) ShortOfFiles(ctx context.Context) (bool, error) {
+	if counter, is := a.bucket.(bucket.Counter); is {
+		return counter.ShortOfFiles(ctx)
+	}
+	return false, nil
+}
+
 // Replacing returns the same archive, whose writes replace any object of their name.
 func (a *Archive) Replacing() *Archive {
-	return &Archive{bucket: a.bucket, network: a.network, replace: true}
+	return &Archive{bucket: a.bucket, network: a.network, replace: true, patient: a.patient, failed: a.failed}
+}
+
+// Patient returns the same archive, for a recovery. It waits out a passing read error, and takes an
+// object on a bad sector for a damaged one. A nil Archive gives nil.
+func (a *Archive) Patient() *Archive {
+	if a == nil {
+		return nil
+	}
+	patient := *a
+	patient.patient = true
+	return &patient
 }
 
 // Claim is Open, but starts an archive if the bucket has none.
@@ -125,7 +148,15 @@ func (a *Archive) putFixed(ctx context.Context, name string, h header, object []
 
 func (a *Archive) read(ctx context.Context, name string, limit int) ([]byte, error) {
 	data, err := a.bucket.Read(ctx, name, limit)
+	err = a.judgeRead(ctx, name, err)
+	for try := 1; a.patient && try < badSectorAfter && disk.IsMediaError(err) && !errors.Is(err, errBadSector); try++ {
+		time.Sleep(rereadAfter)
+		data, err = a.bucket.Read(ctx, name, limit)
+		err = a.judgeRead(ctx, name, err)
+	}
 	switch {
+	case a.patient && name != labelName && errors.Is(err, errBadSector):
+		return nil, &ObjectError{name, fmt.Errorf("%w: %s", ErrDamaged, err.Error())}
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, &ObjectError{name, ErrMissing}
 	case err != nil:

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"hash/maphash"
 	"slices"
-	"syscall"
+	"sync"
+	"time"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -19,7 +21,42 @@ import (
 // Any other error is a failure of the bucket, and says nothing of what it holds.
 func IsHole(err error) bool {
 	_, named := errors.AsType[*ObjectError](err)
-	return named || errors.Is(err, syscall.EIO) // which is how a folder shows a bad sector
+	return named || errors.Is(err, errBadSector)
+}
+
+// A folder shows a bad sector, and a share a passing fault, by the same error. So an object counts as
+// lost only after it has failed this often in a row, while the label could be read. That takes
+// some seconds, of a writer's pauses or a patient reader's.
+const badSectorAfter, rereadAfter = 6, 700 * time.Millisecond
+
+var errBadSector = errors.New("it keeps failing to be read")
+
+// failures counts those reads, by object.
+type failures struct {
+	mu     sync.Mutex
+	counts map[string]int
+}
+
+// judgeRead returns the error of a read, with errBadSector if it has lasted.
+func (a *Archive) judgeRead(ctx context.Context, name string, err error) error {
+	if a.failed == nil {
+		return err
+	}
+	alone := disk.IsMediaError(err)
+	if alone && name != labelName {
+		_, labelErr := a.bucket.Read(ctx, labelName, maxLabel)
+		alone = labelErr == nil
+	}
+	a.failed.mu.Lock()
+	defer a.failed.mu.Unlock()
+	if !alone {
+		delete(a.failed.counts, name)
+		return err
+	}
+	if a.failed.counts[name]++; a.failed.counts[name] < badSectorAfter {
+		return err
+	}
+	return fmt.Errorf("%w: %w", errBadSector, err)
 }
 
 // Stored is a run of either chain, as it was read.

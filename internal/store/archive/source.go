@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/store/genesis"
@@ -42,6 +43,17 @@ type Want struct {
 
 // An Account returns, in ID order, the leaves that someone says a subtree has gained.
 type Account func(subtree uint8) []proof.Leaf
+
+// LeavesIn returns what some lists, each in ID order, have in a subtree. It is in the order of an Account.
+func LeavesIn(subtree uint8, lists [][]proof.Leaf) (leaves []proof.Leaf) {
+	for _, list := range lists {
+		start := sort.Search(len(list), func(i int) bool { return list[i].ID[0] >= subtree })
+		end := sort.Search(len(list), func(i int) bool { return list[i].ID[0] > subtree })
+		leaves = append(leaves, list[start:end]...)
+	}
+	slices.SortFunc(leaves, ByIDThenRound)
+	return leaves
+}
 
 // Held is the wanted subtrees up to a round, which the caller has already.
 type Held struct {

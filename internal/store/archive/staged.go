@@ -28,7 +28,7 @@ type Staged struct {
 // Stage returns a view of the archive whose writes go to an empty folder, which the caller removes.
 func (a *Archive) Stage(scratch disk.FS) Staged {
 	o := &overlay{Bucket: a.bucket, files: scratch, places: map[string]int{}, folders: map[string]map[string]int64{}}
-	return Staged{&Archive{bucket: o, network: a.network}, o}
+	return Staged{&Archive{bucket: o, network: a.network, patient: a.patient, failed: a.failed}, o}
 }
 
 // Commit makes the writes in their order, so whatever an object refers to is there before it.

@@ -148,6 +148,8 @@ func (l *Log) replay(r *record) {
 	case l.Contains(proof.Position{Term: r.previousTerm, Index: r.Index - 1}):
 		l.link(r)
 		l.marked = max(l.marked, r.marked)
+	default:
+		l.stranded.add(r)
 	}
 }
 

@@ -15,6 +15,32 @@ import (
 // ErrReadable means that entries which the log had to leave out can be read again.
 var ErrReadable = errors.New("a part of the log that could not be read now can, and a new start will take it in")
 
+// rereadsBeforeRestart gives a leader some seconds to send the stranded entries again. A lone replica has none.
+const rereadsBeforeRestart = 10
+
+// stranded is the sound records that Open could not link, for want of one before them.
+// Once the base has passed that one, the next Open can.
+type stranded struct {
+	runs    []strandedRun
+	rereads int // since the base has reached them
+}
+
+// strandedRun is records that follow the entries from first to last, of one term.
+type strandedRun struct{ term, first, last uint64 }
+
+func (s *stranded) add(r *record) {
+	if n := len(s.runs) - 1; n >= 0 && s.runs[n].term == r.previousTerm && s.runs[n].last+2 == r.Index {
+		s.runs[n].last++
+		return
+	}
+	s.runs = append(s.runs, strandedRun{r.previousTerm, r.Index - 1, r.Index - 1})
+}
+
+// follow reports whether one of them comes just after a position.
+func (s *stranded) follow(p proof.Position) bool {
+	return slices.ContainsFunc(s.runs, func(run strandedRun) bool { return run.term == p.Term && run.first <= p.Index && p.Index <= run.last })
+}
+
 // keepHidden notes the unreadable blocks that the log may end at. It keeps their
 // segments until the base has passed whatever entries they could hold.
 func (l *Log) keepHidden(unread []*record) {
@@ -64,6 +90,11 @@ func (l *Log) Reread() *Job {
 				// A log that was started again after e left out whatever follows its new base, too.
 				restartedAfter := len(l.records) == 0 && e.Index <= l.base.Index
 				if !l.Mend(e.Position, e.Data) && l.Hides() && (e.Compare(l.Last()) > 0 || restartedAfter) {
+					return ErrReadable
+				}
+			}
+			if l.Hides() && len(l.records) == 0 && l.savedBase == l.base.Index && l.stranded.follow(l.base) {
+				if l.stranded.rereads++; l.stranded.rereads > rereadsBeforeRestart {
 					return ErrReadable
 				}
 			}

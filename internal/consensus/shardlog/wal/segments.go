@@ -31,6 +31,7 @@ type shelf struct {
 	spare    *segment   // the next tail
 	retired  []*segment // holding nothing of use
 	sequence uint64     // the highest in any name
+	outgrown bool       // a tail has been filled since Open
 	tidying  bool
 }
 
@@ -47,7 +48,7 @@ func (s *shelf) files() []*segment {
 func (s *shelf) makeRoom(n int64) bool {
 	overflows := s.tail != nil && s.tail.used > 0 && s.tail.used+n > s.tail.size
 	if s.spare != nil && (s.tail == nil || overflows) {
-		s.tail, s.spare = s.spare, nil
+		s.tail, s.spare, s.outgrown = s.spare, nil, overflows
 		s.segments = append(s.segments, s.tail)
 	}
 	return s.tail != nil
@@ -109,8 +110,11 @@ func (l *Log) nameSpare() *segment {
 	l.sequence++
 	s := &segment{salt: l.rand.Uint64(), size: firstSegment}
 	s.name = fmt.Sprintf(segmentName, l.sequence, s.salt)
-	if l.tail != nil {
+	switch {
+	case l.outgrown:
 		s.size = max(s.size, 2*l.tail.size)
+	case l.tail != nil: // which may be the last run's spare, so to double that would double at each start
+		s.size *= 2
 	}
 	s.size = min(s.size, l.options.SegmentBytes) / disk.Align * disk.Align
 	return s

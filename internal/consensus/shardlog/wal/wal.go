@@ -66,7 +66,8 @@ type Log struct {
 	failedRead error     // see Failed
 
 	hidden    []*record // see Hides
-	lostState error     // see LostState
+	stranded  stranded
+	lostState error // see LostState
 
 	term    uint64
 	marked  uint64

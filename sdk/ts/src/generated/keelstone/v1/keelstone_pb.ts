@@ -599,7 +599,7 @@ export const StatusResponseSchema: GenMessage<StatusResponse> = /*@__PURE__*/
  */
 export type Archive = Message<"keelstone.v1.Archive"> & {
   /**
-   * none, copying (a base is being written or read back), lagging, damaged or current.
+   * none, copying (a base is being written or read back), lagging, damaged, unknown or current.
    *
    * @generated from field: string state = 1;
    */

@@ -1,0 +1,99 @@
+package shard
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/shardlog/wal"
+	"keelstone.example/keelstone/internal/store/bucket"
+)
+
+func (n *network) archivedAtLeader() wire.Archived { return n.replica(n.leader(0)).Status().Archived }
+
+// The seats must go on letting go, as nothing in the network can mend it.
+func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing.T) {
+	t.Parallel()
+	n, b, _ := archivedNetwork(t, 1)
+	n.outlastTheLogs()
+	names := b.Names("spends/")
+	b.Tamper(names[0], harms["deleted"]) // as an operator may
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); known.Hole != "" {
+		t.Fatalf("without the oldest spends, the leader says %+v", known)
+	}
+	data, err := b.Read(t.Context(), names[2], 1<<20)
+	n.must(err)
+	b.Tamper(names[2], harms["deleted"])
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); !strings.Contains(known.Hole, "spends/") || !known.Based {
+		t.Fatalf("the leader says %+v", known)
+	}
+	n.must(b.Create(t.Context(), names[2], data))
+	n.Run(time.Minute)
+	if known := n.archivedAtLeader(); known.Hole != "" {
+		t.Fatalf("with them back, the leader says %+v", known)
+	}
+}
+
+func TestAReadThatFailsForASecondIsNoHole(t *testing.T) {
+	t.Parallel()
+	n, b, _ := archivedNetwork(t, 1)
+	share := &timingOut{Memory: b}
+	n.buckets = func(string) bucket.Bucket { return share }
+	n.restartReplicas()
+	n.untilArchived()
+	runs := b.Names("leaves/")
+	share.name = runs[len(runs)-1]
+	for step := range 100 {
+		if n.Run(100 * time.Millisecond); step == 10 {
+			share.name = ""
+		}
+		if known := n.archivedAtLeader(); known.Hole != "" {
+			t.Fatalf("the leader says %+v", known)
+		}
+	}
+}
+
+type crowded struct{ bucket.Bucket }
+
+func (crowded) ShortOfFiles(context.Context) (bool, error) { return true, nil }
+
+func TestAnArchiveThatIsShortOfFilesIsReported(t *testing.T) {
+	n := newNetwork(t, 1)
+	b := n.startArchive()
+	n.buckets = func(string) bucket.Bucket { return crowded{b} }
+	n.until("the leader says so", func() bool { return n.archivedAtLeader().FewFiles })
+}
+
+func TestALoneReplicaGoesOnWithoutAnUnreadableEntryOnlyIfItIsArchived(t *testing.T) {
+	t.Parallel()
+	n := newNetworkOf(t, simloop.Options{Shards: 1, Replicas: 1})
+	b := n.startArchive()
+	n.certify(2, 5)
+	n.untilArchived()
+	node := n.Node(n.leader(0))
+	n.replica(node.Name).ledger.FlushAll()
+	n.Run(2 * time.Second)
+	node.Kill()
+	files := node.Disk.Files()
+	n.must(node.Disk.SpoilSector(files[slices.IndexFunc(files, func(name string) bool { return strings.HasPrefix(name, "log/0") })], 0))
+	b.SetDown(true)
+	node.Restart()
+	if n.Run(20 * time.Second); n.open() {
+		t.Fatal("it has given up entries that it cannot know to be archived")
+	}
+	b.SetDown(false)
+	n.RunUntil(time.Minute, func() bool { return !node.Up() })
+	if !errors.Is(node.Err, wal.ErrReadable) {
+		t.Fatalf("it has not stopped to take in the entries after its tree: %v", node.Err)
+	}
+	node.Restart()
+	n.until("it takes spends", n.open)
+	n.certify(1, 5)
+}

@@ -1,0 +1,59 @@
+package archiver
+
+import (
+	"context"
+	"time"
+
+	"keelstone.example/keelstone/internal/store/archive"
+)
+
+// listEvery spaces the listings of a thousand rounds, so that a pass over a year takes nine hours.
+const listEvery = time.Second
+
+// spendsSweep looks for runs that have lost their signed spends. Once the logs are trimmed, only an operator with a
+// copy can mend that, and no recovery needs them. So it only reports, and the seats go on letting go.
+//
+// It starts at the oldest spends that are there, since an operator may delete older ones.
+// It also looks whether the place has room for more files.
+type spendsSweep struct {
+	next        uint64 // zero between passes
+	lost, found string // the first loss of the last pass, and of this one
+	remindAt    time.Duration
+}
+
+func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) {
+	next := s.next
+	if next == 0 {
+		next, err = v.archive.OldestSpends(ctx, v.Shard)
+	}
+	if err == nil && next != archive.Newest {
+		next, err = s.list(ctx, v, next)
+	}
+	if err != nil {
+		return p, err
+	}
+	s.next, p.pause = next, listEvery
+	if next == archive.Newest {
+		s.next, s.lost, s.found, p.pause = 0, s.found, "", sweepEvery
+	}
+	p.known, p.hole = true, s.lost
+	p.fewFiles, err = v.archive.ShortOfFiles(ctx)
+	if p.fewFiles && v.now >= s.remindAt {
+		s.remindAt = v.now + time.Hour
+		v.env.Log.Warn("the archive's file system is running out of inodes; move the archive, or delete old objects as its manual allows")
+	}
+	return p, err
+}
+
+func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint64, err error) {
+	stretch, err := v.archive.StretchFrom(ctx, v.Shard, from)
+	if err != nil || len(stretch.Lost) == 0 || s.found != "" {
+		return stretch.Next, err
+	}
+	s.found = stretch.Lost[0].Error()
+	if s.found != s.lost {
+		s.lost = s.found
+		v.env.Log.Warn("the archive has lost signed spends; if no log has them any more, put them back from a copy", "error", s.lost)
+	}
+	return stretch.Next, nil
+}
