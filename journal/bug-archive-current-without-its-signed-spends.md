@@ -1,13 +1,21 @@
-# The archive is `current` and intact without a round's signed spends
-
-**Open.** I read the code, and did not try a fix.
+# The archive was `current` and intact without a round's signed spends
 
 **Found by** the core's tester (a model).
 
-**How it shows.** One object in `spends/` is lost after the logs were trimmed. `status` says `current`, `archive check` says intact, and no new mirror can pass that round. Recovery is not affected.
+**How it showed.** One object in `spends/` was lost after the logs were trimmed. `status` said `current`, `archive check` said intact, and no new mirror could pass that round. Recovery was not affected.
 
-**Cause.** Replicas read signed spends back only while their logs could mend them, and `archive check` never reads or lists them.
+**Cause.** Replicas read signed spends back only while their logs could mend them, and `archive check` never read them.
 
-**Why it is not a small fix.** The manual lets an operator delete old `spends/` objects, and a lost oldest object looks just like that. Reading them all is 234 bytes for every spend ever made.
+**Fix.** A run's spends are written before it, so a run that is there without them has lost them.
+- `archive check` reads the spends of every run, and names each that is missing or damaged. An operator who deletes old ones says so with `--spends-from`.
+- Replicas list `spends/` against `leaves/`, and `status` says `damaged`. This does not stop the seats from letting go: nothing can mend such a hole, and they would fill their disks and refuse spends.
 
-**A design.** `archive check` lists `spends/` against each shard's chain of runs, and names each object that a run with leaves lacks, as a problem that a recovery gets past. An operator who prunes says up to which round, with a flag; that is an upgrade step. A second lane of the archiver does the same listing at the sweeps' rate, for `status`. It must not clear `Based`: nothing can mend such a hole, so the seats would keep everything until they refused spends. Only a second copy of the archive would prevent the loss itself.
+**Tests.** `TestACheckNamesSignedSpendsThatAreLostOrDamagedUnlessTheyWereDeletedOnPurpose` and `TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack`.
+
+**Cost.** The check reads 162 to 170 more bytes for each spend ever archived, which about triples it. Each replica makes up to five listings a second.
+
+**What is left, and why.**
+- `status` does not report the loss of the *oldest* spends, as the manual lets an operator delete those, and replicas cannot tell which it was. Nor does it read old spends for flipped bits. The check does both.
+- Neither reports old runs that are gone from `leaves/` once bases are past them, which the manual also allows.
+- `current` cannot cover damage that nobody has read. Take two archives that have answered every read alike, one of which has since had a bit flipped. Whatever a replica says of one, it says of the other. Only reading faster shortens that time, and `archive check` reads everything on demand.
+- Spends that the archive loses after the logs are trimmed had no other copy. Only a second copy, such as a bucket's versions, prevents that.

@@ -10,4 +10,4 @@
 
 **Test.** That seed is among the simulation's regressions.
 
-**Not fixed.** If no replica is left that has the round, the command waits, having changed nothing, though the archive or a backup may have it.
+If no replica is left that has the round, it [comes from the archive or a backup](bug-recover-waits-for-a-handovers-round.md).

@@ -20,9 +20,9 @@ import (
 const askNetworkFor = 5 * time.Second
 
 type checkArchiveFlags struct {
-	network networkFlags
-	archive place
-	to      uint64
+	network        networkFlags
+	archive        place
+	to, spendsFrom uint64
 }
 
 func newCheckArchiveCommand() *cobra.Command {
@@ -31,8 +31,9 @@ func newCheckArchiveCommand() *cobra.Command {
 		Use:   "check --network F --archive PLACE",
 		Short: "Read an archive back as a recovery would, and name what is missing or damaged",
 		Long: `Verifies every round, rebuilds each subtree from its base and the leaves since, and
-compares it with its certified root. It exits with 0 only if every shard could be
-recovered from the archive alone, and it met no damage. It changes nothing.
+compares it with its certified root. Then it reads every run's signed spends, which a
+new mirror needs. It exits with 0 only if every shard could be recovered from the
+archive alone, and it met no damage. It changes nothing.
 
 An archive that has lost its end looks whole, so it also asks the gateways for the
 newest round, and waits up to --timeout for the archive to have that. If none
@@ -47,6 +48,7 @@ owners' signatures: "keelstone mirror" does.`,
 	f.network.add(cmd)
 	textFlag(cmd, &f.archive, "archive", "the archive's `place`: "+placeHelp)
 	cmd.Flags().Uint64Var(&f.to, "to", 0, "check up to this `round`, and do not ask the network")
+	cmd.Flags().Uint64Var(&f.spendsFrom, "spends-from", 0, "read signed spends only from this `round` on, as when you have deleted older ones")
 	require(cmd, "archive")
 	return cmd
 }
@@ -60,7 +62,7 @@ func (f *checkArchiveFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer c.Close()
-	drill := rescue.Drill{Network: network, Patience: f.network.options.Timeout, To: f.to}
+	drill := rescue.Drill{Network: network, Patience: f.network.options.Timeout, To: f.to, SpendsFrom: f.spendsFrom}
 	b, err := bucket.Open(string(f.archive))
 	if err == nil {
 		drill.Archive, err = archive.Open(cmd.Context(), b, network.ID)

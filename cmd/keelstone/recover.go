@@ -31,7 +31,9 @@ until those have loaded the archive and take spends. On one machine, "keelstone 
 starts them. On many, copy each to its machine and start it there.
 
 It needs five certifiers, which must have heard nothing of the shard for 20 rounds,
-and it must be able to read the archive, even with --backup.` + rerunHelp,
+and it must be able to read the archive, even with --backup. To recover shard 0
+after a full stop, it also waits for every replica of the other shards, since one may
+have later rounds than the certifiers.` + rerunHelp,
 		Example: `  keelstone recover --dir net --shard 2
   keelstone recover --dir net --shard all --hosts new-machines.txt
   keelstone recover --dir net --shard 0 --backup shard-0.backup`,
@@ -61,6 +63,8 @@ and it must be able to read the archive, even with --backup.` + rerunHelp,
 	cmd.Flags().StringSliceVar(&shards, "shard", nil, "the lost shard's `number`, several with commas between, or all")
 	cmd.Flags().StringVar(&hostsFile, "hosts", "", "a `file` of machines for the new replicas (default: those of the old ones)")
 	cmd.Flags().StringArrayVar(&loss.Backups, "backup", nil, "a lost shard's backup `file`, if the archive is not enough; may be repeated")
+	cmd.Flags().StringSliceVar(&loss.Without, "without", nil,
+		"go on without these replicas or former archives, by `name`; you state that the network has not run since the certifiers' data was written")
 	require(cmd, "shard")
 	return cmd
 }

@@ -23,7 +23,7 @@ func Consult(ctx context.Context, t *transport.Transport, peer roster.Node, ques
 	if err != nil {
 		return nil, err
 	}
-	data, err := t.Exchange(ctx, peer, head)
+	data, err := t.Fetch(ctx, peer, head)
 	if err != nil {
 		return nil, fmt.Errorf("ask %s: %w", peer.Name, err)
 	}

@@ -24,17 +24,30 @@ var errCutOff = errors.New("the link is cut off by a fault control")
 // The reply is expected to be about as long as the request. So the request
 // alone sets the deadline, and nothing that peer does can put it off.
 func (t *Transport) Exchange(ctx context.Context, peer roster.Node, request []byte) ([]byte, error) {
+	return t.exchange(ctx, peer, request, false)
+}
+
+// Fetch is Exchange for a reply that may be long, and is given time by its size.
+// So a peer that lies can hold it for minutes.
+func (t *Transport) Fetch(ctx context.Context, peer roster.Node, request []byte) ([]byte, error) {
+	return t.exchange(ctx, peer, request, true)
+}
+
+func (t *Transport) exchange(ctx context.Context, peer roster.Node, request []byte, long bool) ([]byte, error) {
 	if t.cutOff("out", peer.Name) || t.cutOff("in", peer.Name) {
 		return nil, errCutOff
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeFor(len(request)))
+	due := time.Now().Add(timeFor(len(request)))
+	dialing, cancel := context.WithDeadline(ctx, due)
 	defer cancel()
-	c, err := t.dial(ctx, peer, exchangeLane)
+	c, err := t.dial(dialing, peer, exchangeLane)
 	if err != nil {
 		return nil, err
 	}
 	defer c.close()
 	defer context.AfterFunc(ctx, c.close)()
+	deadline := time.AfterFunc(time.Until(due), c.close)
+	defer deadline.Stop()
 	if err := (&frameWriter{w: c.tls}).write(frame{head: request}); err != nil {
 		return nil, err
 	}
@@ -45,6 +58,9 @@ func (t *Transport) Exchange(ctx context.Context, peer roster.Node, request []by
 	}
 	if err := replyBounds.check(size); err != nil {
 		return nil, err
+	}
+	if long {
+		deadline.Reset(timeFor(size.head))
 	}
 	reply, err := frames.readBody(size)
 	return reply.head, err
@@ -63,5 +79,9 @@ func (t *Transport) answer(ctx context.Context, c *conn, in *peerReader) error {
 	}
 	defer release()
 	deadline.Reset(timeFor(request.size()))
-	return (&frameWriter{w: c.tls}).write(frame{head: t.receiver.Exchange(c.peer, request.head)})
+	reply := t.receiver.Exchange(c.peer, request.head)
+	if c.peer.Role == roster.Operator { // who alone fetches
+		deadline.Reset(timeFor(max(request.size(), len(reply))))
+	}
+	return (&frameWriter{w: c.tls}).write(frame{head: reply})
 }

@@ -113,7 +113,7 @@ var messages = []listing{
 	{56, "certifier.Knowledge", Control, from{certifier}},
 
 	// Keeping nodes that have gone back in time from certifying old rounds again.
-	{120, "vouch.Request", Control, from{certifier, aggregator}},
+	{120, "vouch.Request", Control, from{certifier, aggregator, operator}},
 	{121, "vouch.Answer", Control, from{certifier, checker, aggregator, gateway}},
 	{122, "vouch.Fork", Control, from{certifier, checker, aggregator, gateway}},
 	{123, "vouch.Recall", Control, from{certifier, checker, aggregator, gateway}},

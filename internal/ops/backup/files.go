@@ -24,7 +24,7 @@ var (
 	keyFiles = []string{config.KeyFile, config.TLSKeyFile, setup.AuthorityKeyFile}
 	// config.json is last: until it is restored, a folder is not a node's.
 	settingFiles = []string{
-		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, config.RosterFile, config.TLSCertFile,
+		config.NetworkFile, config.GenesisFile, config.TrustFile, setup.OwnFile, setup.FormerArchivesFile, config.RosterFile, config.TLSCertFile,
 		setup.DisplacedFile, config.TokensFile, config.UpFile, config.ShareFile, config.ConfigFile,
 	}
 )

@@ -33,12 +33,12 @@ func (o *Operator) SetArchive(ctx context.Context, place string) error {
 			return err
 		}
 	}
-	_, err := o.begin(ctx, "archive to "+place, func(d *draft, _ *Survey) error {
+	_, err := o.begin(ctx, "archive to "+place, func(d *draft, s *Survey) error {
 		if d.roster.Archive == place {
 			return errDone
 		}
 		d.roster.Archive = place
-		return nil
+		return o.noteLeavingArchive(s.Latest.Header.Round)
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return err

@@ -256,6 +256,11 @@ func (o *Operator) Publish(ctx context.Context) (*Survey, error) {
 	if err != nil {
 		return nil, err
 	}
+	if o.mayBeSuspended() { // by a recovery that was killed
+		if err := o.liftSuspension(ctx); err != nil {
+			return nil, err
+		}
+	}
 	s, err := o.Survey(ctx)
 	if err != nil || c == nil || len(c.Joining) == 0 {
 		return s, err

@@ -29,6 +29,8 @@ type Loss struct {
 	Hosts []setup.Host
 	// Backups are files, each of a different shard.
 	Backups []string
+	// Without names replicas of other shards, and former archives, that the operator says have no later round than the certifiers.
+	Without []string
 }
 
 // Recovered is a finished recovery.
@@ -50,8 +52,8 @@ type recovery struct {
 	silent []uint16
 	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
 	all, suspended bool
-	shown          uint64   // the newest round of any node, before the first look
-	turns          sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
+	holders        map[string]uint64 // the newest round that each has shown: see hearHolders
+	turns          sync.Map          // of a *semaphore.Weighted by node name, since a node takes one call at a time
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.
@@ -74,7 +76,7 @@ func (o *Operator) Recover(ctx context.Context, loss Loss) (Recovered, error) {
 		return result, nil
 	}
 	o.Say(fmt.Sprintf("a split has ended meanwhile, so shard %d is recovered next", born[0]))
-	more, err := o.recoverOnce(ctx, Loss{Shards: born, Hosts: loss.Hosts})
+	more, err := o.recoverOnce(ctx, Loss{Shards: born, Hosts: loss.Hosts, Without: loss.Without})
 	return Recovered{slices.Concat(result.Shards, more.Shards), slices.Concat(result.Replicas, more.Replicas), more.Latest}, err
 }
 
@@ -84,7 +86,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 			return result, err
 		}
 	}
-	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprint("recover ", loss)}
+	r := &recovery{Operator: o, Loss: loss, request: fmt.Sprintf("recover {%v %v %v}", loss.Shards, loss.Hosts, loss.Backups), holders: map[string]uint64{}}
 	pending, err := o.Resume(ctx)
 	if err != nil {
 		return result, err
@@ -93,15 +95,17 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 	if err != nil {
 		return result, err
 	}
-	if err := r.chooseShards(survey, pending); err != nil {
-		return result, err
+	r.suspended = o.mayBeSuspended()
+	err = r.chooseShards(survey, pending)
+	if err == nil {
+		err = r.open(ctx)
 	}
-	if err := r.open(ctx); err != nil {
-		return result, err
+	if err != nil {
+		return result, errors.Join(err, r.callOff(ctx))
 	}
 	defer func() {
 		err = errors.Join(err, r.rescue.Close())
-		_ = os.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+		o.forgetSuspension()
 	}()
 
 	if err := r.begin(ctx, survey, pending); err != nil {
@@ -176,6 +180,7 @@ func (r *recovery) enact(ctx context.Context) error {
 	if err := errors.Join(config.SyncDir(r.Path(recoveryDir)), config.SyncDir(r.Dir)); err != nil {
 		return err
 	}
+	r.client.Check = r.checkForward
 	rounds, err := r.client.Enact(ctx, disk.OS(r.journalDir()), func(block chain.Block) error { return r.secure(ctx, block) })
 	if errors.Is(err, restart.ErrSuperseded) {
 		return errors.Join(fmt.Errorf("%w: run this command again", err), r.forget())

@@ -14,7 +14,6 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
@@ -22,14 +21,14 @@ import (
 
 // begin takes the first three steps, unless an earlier run has.
 func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error {
+	r.noteHolder("a node", s.Latest.Header.Round)
 	resumes := r.resumes(pending)
 	if resumes && !r.allHaveWorked(s.Latest.Cut) {
-		return nil
+		return r.hearHolders(ctx) // the certifiers may have gone back since
 	}
 	if !s.RoundIsKnown() && len(s.held) > 0 {
 		r.Say(fmt.Sprintf("%v do not answer for the committee until they have heard of any later round: `keelstone status` says what they wait for", s.held))
 	}
-	r.shown = s.Latest.Header.Round
 	look, err := r.firstLook(ctx)
 	if errors.Is(err, restart.ErrAlive) && resumes && !r.suspended { // they came back after the last run stopped waiting, and were not lost again
 		return nil
@@ -38,7 +37,7 @@ func (r *recovery) begin(ctx context.Context, s *Survey, pending *Change) error 
 		err = r.giveUp(ctx, look)
 	}
 	if err != nil {
-		return r.callOff(ctx, err)
+		return errors.Join(fmt.Errorf("the network was not changed: %w", err), r.callOff(ctx))
 	}
 	crashPoint("suspended")
 	if err := r.adoptPending(); err != nil {
@@ -108,23 +107,16 @@ func (r *recovery) sameLeaves(earlier, later *restart.Outlook) bool {
 	return !slices.ContainsFunc(r.Shards, grew) && !slices.ContainsFunc(later.Locked, newlyBinding)
 }
 
-// callOff ends a recovery that has published nothing. If a certifier may have suspended
-// the shards, it publishes the roster again under the next version, which lets them go on.
-func (r *recovery) callOff(ctx context.Context, why error) error {
+// callOff ends a recovery that has published nothing, and lets any suspended shards go on.
+func (r *recovery) callOff(ctx context.Context) error {
 	err := r.dropUnpublishedRecovery()
 	if err == nil && r.suspended {
-		err = r.commit(r.newDraft("call off " + r.request))
-		if err == nil {
-			_, err = r.Resume(context.WithoutCancel(ctx)) // each call has a limit of its own
-		}
-		if err == nil {
-			err = r.forget()
-		}
+		err = r.liftSuspension(ctx)
 	}
 	if err != nil {
-		return errors.Join(why, fmt.Errorf("the shards may stay suspended until this command is run again: %w", err))
+		return fmt.Errorf("the shards may stay suspended until this command is run again: %w", err)
 	}
-	return fmt.Errorf("the network was not changed: %w", why)
+	return nil
 }
 
 // dropUnpublishedRecovery forgets the pending change if that is a recovery whose roster was never
@@ -169,21 +161,25 @@ func (r *recovery) place() (err error) {
 
 // look takes a look, and refuses a committee that is behind the archive or any other node.
 func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16) (*restart.Outlook, error)) (*restart.Outlook, error) {
-	r.Waiting("reading the end of the archive")
-	archived, err := r.rescue.NewestArchived(ctx)
-	if err != nil {
+	if err := r.hearHolders(ctx); err != nil {
 		return nil, err
 	}
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	r.client.Suspending = sync.OnceFunc(func() {
+		r.suspended = true
+		if err := r.noteSuspension(); err != nil {
+			stop(err)
+		}
+	})
 	look, err := take(ctx, r.Shards)
 	if err != nil {
 		return nil, err
 	}
 	r.silent = append(r.silent, look.Silent...)
-	return look, cmp.Or(
-		r.judge.Adopt(look.Handovers, look.Latest.Header),
-		rescue.CheckForward("the archive", archived, look.Latest, look.Locked),
-		rescue.CheckForward("a node", r.shown, look.Latest, look.Locked),
-	)
+	err = cmp.Or(r.judge.Adopt(look.Handovers, look.Latest.Header), r.checkForward(look))
+	r.noteHolder("an earlier answer of the certifiers", look.Latest.Header.Round)
+	return look, err
 }
 
 // addBackups unpacks the backups. After a power cut, one may have the certificate of a

@@ -12,6 +12,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/gossip"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/store/archive"
@@ -62,32 +63,49 @@ func shardsIn(cut proof.Cut) (shards []uint16) {
 
 // open readies the search for the shards' data, and the calls to the certifiers.
 func (r *recovery) open(ctx context.Context) error {
-	a, err := r.openArchive(ctx)
+	a, err := r.openArchive(ctx, r.Roster.Archive)
 	if err != nil { // a backup is no reason to go on: the archive may have later rounds than any node
 		return err
 	}
+	places, err := r.formerArchives()
+	if err != nil {
+		return err
+	}
+	var formers []func() (*archive.Archive, error)
+	for _, former := range places {
+		formers = append(formers, func() (*archive.Archive, error) { return r.openArchive(ctx, former.Place) })
+	}
 	current := func() *roster.Roster { return r.Roster }
 	r.client = restart.Client{Network: r.Network, Genesis: r.Genesis, Key: r.key, Roster: current, Consult: r.consult, Waiting: r.Waiting}
-	r.client.Suspending = func() { r.suspended = true }
+	r.client.Stored = func(round uint64) []chain.Round {
+		for _, file := range r.Backups {
+			if err := r.rescue.AddBackup(ctx, file); err != nil {
+				r.Say(fmt.Sprintf("cannot look for round %d in %v", round, err))
+				_ = r.rescue.Close() // so that nothing is left of it
+				break
+			}
+		}
+		return r.rescue.Stored(ctx, round)
+	}
 	r.rescue = rescue.New(rescue.Config{
-		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Consult: r.consult,
+		Network: r.Network, Genesis: r.Genesis, Roster: current, Verifier: r.verifier, Archive: a, Formers: formers, Consult: r.consult,
 		Shards: r.Shards, Dir: r.Path(recoveryDir), Say: r.Say, Waiting: r.Waiting,
 	})
 	return os.MkdirAll(r.Path(recoveryDir), 0o700)
 }
 
-// openArchive returns nil if the network has none.
-func (r *recovery) openArchive(ctx context.Context) (a *archive.Archive, err error) {
-	if r.Roster.Archive == "" {
+// openArchive returns nil if there is no place.
+func (r *recovery) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
+	if place == "" {
 		return nil, nil
 	}
-	r.Waiting("opening the archive at " + r.Roster.Archive)
-	b, err := bucket.Open(r.Roster.Archive)
+	r.Waiting("opening the archive at " + place)
+	b, err := bucket.Open(place)
 	if err == nil {
 		a, err = archive.Open(ctx, b, r.Network.ID)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("cannot read the archive at %s: %w", r.Roster.Archive, err)
+		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
 	}
 	return a, nil
 }

@@ -87,6 +87,9 @@ func (o *Operator) ReplaceCertifier(ctx context.Context, seat int, key proof.Pub
 		if err := o.checkVacancy(s, seat); err != nil {
 			return err
 		}
+		if err := o.checkKeptCopies(ctx, s); err != nil {
+			return err
+		}
 		if returns && !o.everSat(seat, key) { // a newcomer whose first try was called off
 			err := o.planReturn(d, name, public)
 			if err == nil && host != "" && host != setup.HostOf(*d.Returning) {

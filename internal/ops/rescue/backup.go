@@ -35,8 +35,13 @@ type backupCopy struct {
 }
 
 // AddBackup unpacks and checks a backup of a lost shard, whose leaves then start
-// from that, and not from the archive's bases.
+// from that, and not from the archive's bases. It does nothing if it has that one already.
 func (r *Rescue) AddBackup(ctx context.Context, file string) error {
+	for _, b := range r.backups {
+		if b.file == file && b.store != nil {
+			return nil
+		}
+	}
 	if len(r.backups) == 0 {
 		if err := os.RemoveAll(filepath.Join(r.Dir, backupsDir)); err != nil { // of a command that was killed
 			return err
@@ -153,6 +158,9 @@ func (b *backupCopy) close() (err error) {
 func (r *Rescue) TakeData() (data map[uint16]string, err error) {
 	data = map[uint16]string{}
 	for shard, b := range r.backups {
+		if r.Archive == nil {
+			err = errors.Join(err, r.handOnLocked(shard, b))
+		}
 		data[shard], err = b.data, errors.Join(err, b.close())
 	}
 	clear(r.backups)
@@ -160,7 +168,10 @@ func (r *Rescue) TakeData() (data map[uint16]string, err error) {
 }
 
 // Close removes what is left of the backups' copies.
-func (r *Rescue) Close() error {
-	_, err := r.TakeData()
+func (r *Rescue) Close() (err error) {
+	for _, b := range r.backups {
+		err = errors.Join(err, b.close())
+	}
+	clear(r.backups)
 	return errors.Join(err, os.RemoveAll(filepath.Join(r.Dir, backupsDir)))
 }

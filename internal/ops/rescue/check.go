@@ -13,6 +13,7 @@ import (
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/internal/store/genesis"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/parallel"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -27,6 +28,8 @@ type Drill struct {
 	Patience time.Duration
 	// To, if not zero, is the round to check in place of the newest.
 	To uint64
+	// SpendsFrom is the first round whose signed spends must be there.
+	SpendsFrom uint64
 	// Waiting is told what is being done. It may be called concurrently.
 	Waiting func(string)
 }
@@ -40,7 +43,7 @@ type Verdict struct {
 	Problems    []Problem
 }
 
-// Problem is something that a recovery would find missing or damaged.
+// Problem is something that a recovery or a mirror would find missing or damaged.
 type Problem struct {
 	Object string `json:"object,omitempty"`
 	What   string `json:"what"`
@@ -54,13 +57,19 @@ type drill struct {
 }
 
 // Run reads what a recovery of every shard would, with no help from any node: each
-// round from the genesis, and then every leaf of the last. An error means that it could not tell.
+// round from the genesis, and then every leaf of the last. Last come the signed spends, which a mirror needs.
+// An error means that it could not tell.
 func (d Drill) Run(ctx context.Context) (Verdict, error) {
 	run := &drill{Drill: d, Verdict: Verdict{Recoverable: true}}
 	latest, err := run.readRounds(ctx)
 	if err == nil {
 		run.Round = latest.Header
 		err = run.readLeaves(ctx, latest)
+	}
+	for _, span := range latest.Cut {
+		if err == nil {
+			err = run.readSpends(ctx, span.Shard)
+		}
 	}
 	if archive.Unreachable(err) {
 		err = fmt.Errorf("cannot tell whether the archive is sound, since some of it could not be read: %w", err)
@@ -226,4 +235,40 @@ func (d *drill) readLeaves(ctx context.Context, round chain.Block) error {
 			return nil
 		}
 	}
+}
+
+// spendsReaders is how many objects of spends are read at once, and maxNamed how many bad ones of a shard are named.
+const spendsReaders, maxNamed = 8, 20
+
+// readSpends checks the signed spends of each of a shard's runs.
+func (d *drill) readSpends(ctx context.Context, shard uint16) error {
+	bad := 0
+	for from := max(1, d.SpendsFrom); from <= d.Round.Round; {
+		d.Waiting(fmt.Sprintf("reading the signed spends of shard %d: round %d of %d", shard, from, d.Round.Round))
+		stretch, err := d.Archive.StretchFrom(ctx, shard, from)
+		if err != nil {
+			return err
+		}
+		runs := slices.DeleteFunc(stretch.Runs, func(first uint64) bool { return first > d.Round.Round })
+		faults := make([]error, len(runs))
+		err = parallel.Run(len(runs), spendsReaders, func(i int) error {
+			if faults[i] = d.Archive.CheckSpends(ctx, shard, runs[i]); archive.Unreachable(faults[i]) {
+				return faults[i]
+			}
+			return ctx.Err()
+		})
+		if err != nil {
+			return err
+		}
+		for _, fault := range slices.DeleteFunc(faults, func(err error) bool { return err == nil }) {
+			if bad++; bad <= maxNamed {
+				d.add(fault)
+			}
+		}
+		from = stretch.Next
+	}
+	if bad > maxNamed {
+		d.add(fmt.Errorf("shard %d has %d more objects of spends that are missing or damaged; if you have deleted old ones, give --spends-from", shard, bad-maxNamed))
+	}
+	return nil
 }

@@ -168,3 +168,15 @@ func TestACheckSeesThatAnArchiveLacksItsEnd(t *testing.T) {
 		t.Errorf("beside its network, the verdict is %+v", v)
 	}
 }
+
+func TestACheckNamesSignedSpendsThatAreLostOrDamagedUnlessTheyWereDeletedOnPurpose(t *testing.T) {
+	w := archivedWorld(t)
+	want := append(w.remove(objectOf("spends/000", 1)+"-1"), w.flip(objectOf("spends/000", 2)+"-2")...)
+	for from := range uint64(3) {
+		v, err := Drill{Network: w.Network, Archive: w.rescue.Archive, Scratch: disk.NewMem(), SpendsFrom: from + 1, Waiting: func(string) {}}.Run(t.Context())
+		w.must(err)
+		if !v.Recoverable || !slices.EqualFunc(v.Problems, want[from:], func(p Problem, name string) bool { return p.Object == name }) {
+			t.Errorf("from round %d it finds %+v", from+1, v)
+		}
+	}
+}

@@ -17,8 +17,8 @@ func (r *Rescue) NewestArchived(ctx context.Context) (uint64, error) {
 }
 
 // CheckForward refuses a committee that is behind a witness, which had the newest
-// round before the committee was asked. A round that it has locked will do,
-// since that is certified again.
+// round before the committee was asked. A locked round that cannot be
+// passed over will do, since that is certified again.
 func CheckForward(witness string, newest uint64, latest chain.Round, locked []chain.Block) error {
 	reaches := func(b chain.Block) bool { return b.Header.Round >= newest }
 	if reaches(latest.Block) || slices.ContainsFunc(locked, reaches) {

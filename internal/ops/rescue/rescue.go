@@ -36,6 +36,8 @@ type Config struct {
 	// Verifier knows the committee of every round that the Rescue is given.
 	Verifier *proof.Verifier
 	Archive  *archive.Archive // nil if there is none
+	// Formers open the places that the archive has left. They are read only for what nothing else has.
+	Formers []func() (*archive.Archive, error)
 	// Consult hands a node a message, and returns the replies that it has ready.
 	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
 	// Shards are the lost ones.
@@ -51,11 +53,13 @@ type Rescue struct {
 	Config
 	judge   *trust.Judge
 	backups map[uint16]*backupCopy
+	opened  map[int]*archive.Archive // of Formers; nil for one that cannot be read
 
 	told        map[uint64]chain.Round      // what nodes last gave, and is believed
 	variants    map[kept.Request][]*variant // of each slice that was fetched and is not archived yet
 	uncertified map[proof.Hash]chain.Block  // by their headers' hashes
 	written     []string                    // what to say once the staged writes have been made
+	inFormer    bool                        // the last round that the archive lacked came from a former one
 	unreachable unreachable
 	patience    time.Duration
 	waited      [roster.Seats]time.Duration // in this step; see askAll
@@ -63,9 +67,10 @@ type Rescue struct {
 
 // New returns a Rescue that has found nothing yet. The caller must call Close.
 func New(cfg Config) *Rescue {
+	cfg.Archive = cfg.Archive.Patient()
 	return &Rescue{
 		Config: cfg, judge: trust.New(cfg.Verifier, cfg.Roster), backups: map[uint16]*backupCopy{}, told: map[uint64]chain.Round{},
-		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{}, patience: firstPatience,
+		variants: map[kept.Request][]*variant{}, uncertified: map[proof.Hash]chain.Block{}, opened: map[int]*archive.Archive{}, patience: firstPatience,
 	}
 }
 

@@ -73,21 +73,34 @@ func (r *Rescue) roundsOf(ctx context.Context, node roster.Node, request *wire.R
 	return *rounds
 }
 
-// fromNodes returns a round that the archive does not have, or has damaged, from a node or its backup. why is its reason, if there is an archive.
+// fromNodes returns a round that the archive does not have, or has damaged, from a node, its backup or a former archive.
+// why is its reason, if there is an archive.
 func (r *Rescue) fromNodes(ctx context.Context, number uint64, why error) (chain.Round, error) {
-	if _, known := r.told[number]; !known {
-		for _, b := range r.backups {
-			if round, err := b.history.Get(number); err == nil && round.VerifyThin(r.Verifier) == nil {
-				return round, nil
-			}
+	if round, known := r.told[number]; known {
+		return round, nil
+	}
+	for _, b := range r.backups {
+		if round, err := b.history.Get(number); err == nil && round.VerifyThin(r.Verifier) == nil {
+			return round, nil
 		}
+	}
+	if !r.inFormer { // or else each of many old rounds would cost a question to every node
 		r.askForRounds(ctx, number)
 	}
-	round, known := r.told[number]
-	if !known {
-		return round, errors.Join(fmt.Errorf("round %d is missing: no replica or certifier has it%s", number, r.unreachable.explain()), why, ctx.Err())
+	if round, known := r.told[number]; known {
+		return round, nil
 	}
-	return round, nil
+	for a := range r.formers {
+		if round, err := a.Round(ctx, number, r.Verifier); err == nil {
+			r.inFormer = true
+			return round, nil
+		}
+	}
+	if r.inFormer {
+		r.inFormer = false
+		return r.fromNodes(ctx, number, why)
+	}
+	return chain.Round{}, errors.Join(fmt.Errorf("round %d is missing: no replica or certifier has it%s", number, r.unreachable.explain()), why, ctx.Err())
 }
 
 // round returns one certified round, which may be thin.
@@ -102,6 +115,24 @@ func (r *Rescue) round(ctx context.Context, number uint64) (round chain.Round, e
 		}
 	}
 	return r.fromNodes(ctx, number, err)
+}
+
+// Stored returns each copy of a round that it has been given, or that a backup or the archive has. The caller must verify them.
+func (r *Rescue) Stored(ctx context.Context, number uint64) (copies []chain.Round) {
+	if round, known := r.told[number]; known {
+		copies = append(copies, round)
+	}
+	for _, b := range r.backups {
+		if round, err := b.history.Get(number); err == nil {
+			copies = append(copies, round)
+		}
+	}
+	if r.Archive != nil {
+		if round, err := r.Archive.Round(ctx, number, r.Verifier); err == nil {
+			copies = append(copies, round)
+		}
+	}
+	return copies
 }
 
 func differentRounds(number uint64) error {

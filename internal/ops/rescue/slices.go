@@ -15,7 +15,6 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/crypto/sigcheck"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
-	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -48,38 +47,36 @@ func (v *variant) dropRepeats(added []proof.Leaf) {
 // The leaves of earlier rounds are in the backup or the archive as they are.
 const maxStored = 8 << 20
 
-// fromStores returns a slice as a backup's log has it, or else the archive's signed spends, or nil.
+// fromStores returns a slice as a backup's log has it, or else the signed spends of the archive or a former one, or nil.
 func (r *Rescue) fromStores(ctx context.Context, t *tail, c change) (v *variant, err error) {
 	if t.stored > maxStored {
 		return nil, nil
 	}
+	lacks := func() bool { return v == nil || len(v.leaves) == 0 || !r.signed(v.spends) }
+	found := func() (*variant, error) {
+		v.stored, t.stored = true, t.stored+len(v.leaves)
+		return v, nil
+	}
 	if b := r.backups[c.Shard]; b != nil {
-		v, _ = b.offered(c) // what it cannot read is named if it turns out to be needed
-	}
-	if v == nil {
-		v, err = r.fromSpends(ctx, t, c)
-	}
-	if v == nil || len(v.leaves) == 0 || !r.signed(v.spends) {
-		return nil, err
-	}
-	v.stored, t.stored = true, t.stored+len(v.leaves)
-	return v, nil
-}
-
-func (r *Rescue) fromSpends(ctx context.Context, t *tail, c change) (v *variant, err error) {
-	if c.Round < t.rebuilt.First || c.Round > t.rebuilt.Last {
-		t.rebuilt, t.rebuiltSpends, err = r.Archive.RunFromSpends(ctx, c.Shard, c.Round)
-	}
-	if archive.Unreachable(err) {
-		return nil, err
-	}
-	var batch spendbatch.Batch
-	for i, leaf := range t.rebuilt.Leaves {
-		if leaf.Round == c.Round {
-			batch = append(batch, t.rebuiltSpends[i]...)
+		if v, _ = b.offered(c); !lacks() { // what it cannot read is named if it turns out to be needed
+			return found()
 		}
 	}
-	return newVariant(batch, c.Round), nil
+	if r.Archive != nil {
+		if v, err = t.fromSpends(ctx, r.Archive, c); err != nil {
+			return nil, err
+		} else if !lacks() {
+			return found()
+		}
+	}
+	for a := range r.formers {
+		if v, err = t.fromSpends(ctx, a, c); err != nil {
+			r.Say(fmt.Sprintf("cannot read round %d of shard %d in a former archive: %v", c.Round, c.Shard, err))
+		} else if !lacks() {
+			return found()
+		}
+	}
+	return nil, nil
 }
 
 // fetchSlice returns the variants of a slice that can be had, the likeliest first.

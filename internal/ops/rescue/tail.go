@@ -10,7 +10,6 @@ import (
 	"keelstone.example/keelstone/internal/certifier/check/kept"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/chain"
-	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/store/archive"
 	"keelstone.example/keelstone/proof"
 )
@@ -23,9 +22,8 @@ type tail struct {
 	missing []uint64
 	slices  []slice
 
-	stored        int         // the spends that it has from a backup's log or the archive
-	rebuilt       archive.Run // the last that was made from its spends
-	rebuiltSpends []spendbatch.Spend
+	stored  int // the spends that it has from a backup's log or the archive
+	rebuilt map[*archive.Archive]rebuilt
 }
 
 // slice is one round's part of a tail.
@@ -41,7 +39,7 @@ func (t *tail) doubtful() bool {
 
 // findTail fetches a shard's tail, up to a certified round and then through any blocks above it.
 func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round, above []chain.Block) (*tail, error) {
-	t := &tail{shard: shard, end: archive.Link{Last: latest.Header.Round}}
+	t := &tail{shard: shard, end: archive.Link{Last: latest.Header.Round}, rebuilt: map[*archive.Archive]rebuilt{}}
 	var changes []change
 	if r.Archive != nil {
 		var err error
@@ -64,7 +62,7 @@ func (r *Rescue) findTail(ctx context.Context, shard uint16, latest chain.Round,
 			variants = r.fetchSlice(ctx, c)
 		}
 		// A stored slice is believed only once all its leaves have been read, which those in a range that was given away are not.
-		if len(t.missing) == 0 && r.Archive != nil && (len(variants) == 0 || !variants[0].sure) && !c.cedes(parent) {
+		if len(t.missing) == 0 && (len(variants) == 0 || !variants[0].sure) && !c.cedes(parent) {
 			v, err := r.fromStores(ctx, t, c)
 			if err != nil {
 				return nil, err
@@ -168,7 +166,7 @@ func (r *Rescue) explainMissing(t *tail) error {
 		rounds = fmt.Sprintf("%d rounds from %d to %d", count, t.missing[0], t.missing[count-1])
 	}
 	if r.Archive == nil {
-		return fmt.Errorf("shard %d added leaves in %s, and with no archive the checkers keep none", t.shard, rounds)
+		return fmt.Errorf("shard %d added leaves in %s, and with no archive the checkers keep none: give the backup of a stopped replica whose log has them", t.shard, rounds)
 	}
 	next := archive.Run{Link: archive.Link{First: t.end.Last + 1}, Shard: t.shard}
 	return fmt.Errorf("shard %d added leaves in %s, but the archive has no %s, and no checker has kept them%s", t.shard, rounds, next.Name(), r.unreachable.explain())

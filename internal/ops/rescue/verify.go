@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -195,12 +194,10 @@ func (t *tail) choiceWithout(liars ballot.Seats) (choice []*variant) {
 }
 
 // leavesIn returns some variants' leaves in a subtree, in ID order.
-func leavesIn(subtree uint8, variants []*variant) (leaves []proof.Leaf) {
+func leavesIn(subtree uint8, variants []*variant) []proof.Leaf {
+	var lists [][]proof.Leaf
 	for _, v := range variants {
-		start := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].ID[0] >= subtree })
-		end := sort.Search(len(v.leaves), func(i int) bool { return v.leaves[i].ID[0] > subtree })
-		leaves = append(leaves, v.leaves[start:end]...)
+		lists = append(lists, v.leaves)
 	}
-	slices.SortFunc(leaves, archive.ByIDThenRound)
-	return leaves
+	return archive.LeavesIn(subtree, lists)
 }

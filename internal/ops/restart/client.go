@@ -14,9 +14,6 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// maxCalls bounds the calls to one node that are under way. More are dropped, like lost messages.
-const maxCalls = 16
-
 var errDone = errors.New("done")
 
 // Client runs a look or an enactment for a command.
@@ -29,8 +26,10 @@ type Client struct {
 	Consult func(ctx context.Context, to roster.Node, m any) ([]any, error)
 	// Waiting, if set, is told often what is being waited for.
 	Waiting func(string)
-	// Suspending is as in Config.
+	// These are as in Config.
 	Suspending func()
+	Check      func(*Outlook) error
+	Stored     func(round uint64) []chain.Round
 }
 
 // Look waits until the shards can be restarted. It changes nothing.
@@ -70,27 +69,36 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	defer cancel()
 	var runner *loop.Runner
 	var handler loop.Handler
-	calls := map[string]int{}
-	runner = loop.NewRunner(func(name string, m any) {
-		to, _ := c.Roster().Node(name)
-		if calls[name] == maxCalls {
+	queues := map[string]*calls{}
+	var callNext func(to roster.Node)
+	callNext = func(to roster.Node) {
+		m, ok := queues[to.Name].next()
+		if !ok {
 			return
 		}
-		calls[name]++
 		var replies []any
 		runner.Go(func() { replies, _ = c.Consult(ctx, to, m) }, func() { // each message is repeated until it is answered
-			calls[name]--
+			queues[to.Name].current = nil
 			for _, reply := range replies {
 				handler.Handle(to, reply)
 			}
+			callNext(to)
 		})
+	}
+	runner = loop.NewRunner(func(name string, m any) {
+		to, _ := c.Roster().Node(name)
+		if queues[to.Name] == nil {
+			queues[to.Name] = new(calls)
+		}
+		queues[to.Name].add(m)
+		callNext(to)
 	})
 	env := loop.Env{
 		Loop: runner, Name: roster.OperatorName, Key: c.Key, FS: files,
 		Network: c.Network, Roster: c.Roster, Shape: proof.Standard, Log: slog.New(slog.DiscardHandler),
 	}
 	waiting := "waiting for the certifiers"
-	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Waiting: func(what string) {
+	handler, err := start(env, Config{Genesis: c.Genesis, Suspending: c.Suspending, Check: c.Check, Stored: c.Stored, Waiting: func(what string) {
 		waiting = what
 		if c.Waiting != nil {
 			c.Waiting(what)
@@ -104,7 +112,7 @@ func (c Client) run(ctx context.Context, files disk.FS, start func(loop.Env, Con
 	case errors.Is(err, errDone):
 		return nil
 	case err == nil:
-		return fmt.Errorf("stopped %s: %w", waiting, ctx.Err())
+		return fmt.Errorf("stopped %s: %w", waiting, context.Cause(ctx))
 	}
 	return err
 }

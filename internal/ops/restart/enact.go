@@ -64,7 +64,9 @@ func (e *enactor) review() {
 	}
 	latest := e.survey.latest
 	awaited := e.env.Roster().Awaited(latest.Cut)
-	e.keepSequencing(latest, awaited)
+	if e.keepSequencing(latest, awaited); e.ended {
+		return
+	}
 	e.tellLaggards()
 	if len(awaited) == 0 {
 		e.finishOnceKnown()

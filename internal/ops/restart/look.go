@@ -46,6 +46,11 @@ type Outlook struct {
 	Restarts []roster.Restart
 }
 
+// Unavoidable lists the locked rounds that will be certified before any other of their number.
+func (o *Outlook) Unavoidable() []chain.Block {
+	return slices.DeleteFunc(slices.Clone(o.Locked), func(b chain.Block) bool { return !o.Binding[b.Header.Hash()] })
+}
+
 // looker waits until some shards can be restarted.
 type looker struct {
 	task
@@ -89,7 +94,7 @@ func (l *looker) review() {
 		return
 	}
 	if round, lacks := l.survey.lacksHandover(); lacks {
-		l.waitFor("a certifier or a replica that has round %d, in which the committee handed over", round)
+		l.waitFor("a node, the archive or a backup that has round %d, in which the committee handed over", round)
 		return
 	}
 	round := l.survey.latest.Header.Round

@@ -27,19 +27,24 @@ type Config struct {
 	Waiting func(string)
 	// Suspending, if set, is called whenever a look asks for a suspension, or finds one.
 	Suspending func()
+	// Check, if set, is shown the certifiers' rounds before an enactment builds on them. Its error ends that.
+	Check func(*Outlook) error
+	// Stored, if set, returns what the archive and the backups have of a round that no node shows. It may be slow.
+	Stored func(round uint64) []chain.Round
 }
 
 // task is what a look and an enactment share.
 type task struct {
-	env    loop.Env
-	cfg    Config
-	survey *survey
-	began  time.Duration
-	ended  bool
+	env      loop.Env
+	cfg      Config
+	survey   *survey
+	began    time.Duration
+	ended    bool
+	soughtAt time.Duration // see seekHandover
 }
 
 func newTask(env loop.Env, cfg Config) task {
-	return task{env: env, cfg: cfg, survey: newSurvey(env, cfg.Genesis), began: env.Elapsed()}
+	return task{env: env, cfg: cfg, survey: newSurvey(env, cfg.Genesis), began: env.Elapsed(), soughtAt: env.Elapsed()}
 }
 
 // repeat asks the certifiers, and reviews their answers, until the task ends.
@@ -48,10 +53,23 @@ func (t *task) repeat(review func()) {
 		return
 	}
 	t.survey.ask()
+	t.seekHandover()
 	t.env.After(askEvery, func() {
 		review()
 		t.repeat(review)
 	})
+}
+
+// seekHandover looks for a handover's round in the stores, once the nodes have had time to show it.
+func (t *task) seekHandover() {
+	number, lacks := t.survey.lacksHandover()
+	if !lacks || t.cfg.Stored == nil || t.env.Elapsed()-t.soughtAt < recheckAfter {
+		return
+	}
+	for _, round := range t.cfg.Stored(number) {
+		_ = t.survey.learn(round) // another may be whole
+	}
+	t.soughtAt = t.env.Elapsed()
 }
 
 func (t *task) age() time.Duration { return t.env.Elapsed() - t.began }

@@ -31,7 +31,7 @@ func (e *enactor) keepSequencing(latest chain.Round, awaited []roster.Restart) {
 		e.sequencer.Stop()
 		e.sequencer = nil
 	}
-	if e.sequencer != nil || !wanted {
+	if e.sequencer != nil || !wanted || !e.mayBuildOn(latest) {
 		return
 	}
 	e.keep(latest)
@@ -39,6 +39,20 @@ func (e *enactor) keepSequencing(latest chain.Round, awaited []roster.Restart) {
 	env := e.env
 	env.Loop = toCertifiers{e.env}
 	e.sequencer = sequencer.Start(env, &operatorLog{e, claim, latest}, sequencer.Config{LeavesLost: e.seekLeaves})
+}
+
+// mayBuildOn asks the caller, who may know of a later round. If that is a handover, the survey is still looking for it.
+func (e *enactor) mayBuildOn(latest chain.Round) bool {
+	if e.cfg.Check == nil {
+		return true
+	}
+	outlook := &Outlook{Latest: latest}
+	outlook.Locked, outlook.Binding = e.survey.locked()
+	err := e.cfg.Check(outlook)
+	if _, lacks := e.survey.lacksHandover(); err != nil && !lacks {
+		e.fail(err)
+	}
+	return err == nil
 }
 
 // seekLeaves is the sequencer's LeavesLost: it reports that the search failed. A search is

@@ -12,6 +12,9 @@ import (
 // its roster may have others too.
 const OwnFile = "own.json"
 
+// FormerArchivesFile, in the operator's folder, lists the places that the archive has left.
+const FormerArchivesFile = "former-archives.json"
+
 // DisplacedFile, in the operator's folder, keeps the roster entry of each certifier
 // that it has shut out, so that a replacement can be called off.
 const DisplacedFile = "displaced.json"

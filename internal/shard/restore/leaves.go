@@ -86,6 +86,9 @@ func (r *Restorer) fill(store *leafstore.Store, place string, first *fetch.Want,
 			return err
 		}
 		want.Held = &archive.Held{Round: held.Block, Store: store}
+		if want.Unarchived, err = LockedAccounts(r.env.FS); err != nil {
+			return err
+		}
 	}
 	want.Scratch, err = disk.Sub(r.env.FS, scratchDir)
 	if err != nil {

@@ -59,5 +59,6 @@ func (r *Restorer) open(ctx context.Context, place string) (*archive.Archive, er
 	if err != nil {
 		return nil, err
 	}
-	return archive.Open(ctx, b, r.env.Network.ID)
+	a, err := archive.Open(ctx, b, r.env.Network.ID)
+	return a.Patient(), err
 }

@@ -1,0 +1,47 @@
+package operator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+)
+
+// A suspension lasts until the next roster. The command that asks for one may be killed, so
+// it first leaves an empty file that is named for the present version.
+func (o *Operator) suspensionPath(version uint64) string {
+	return filepath.Join(o.Path(recoveryDir), fmt.Sprint("suspended-", version))
+}
+
+// noteSuspension records that a certifier may have suspended shards.
+func (o *Operator) noteSuspension() error {
+	return errors.Join(config.WriteFile(o.suspensionPath(o.Roster.Version), nil, 0o600), config.SyncDir(o.Dir))
+}
+
+// mayBeSuspended is true also if it cannot tell.
+func (o *Operator) mayBeSuspended() bool {
+	_, err := os.Stat(o.suspensionPath(o.Roster.Version))
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// forgetSuspension removes the record of a suspension that the present roster has ended. One that stays does no harm.
+func (o *Operator) forgetSuspension() {
+	_ = os.Remove(o.suspensionPath(o.Roster.Version - 1))
+	_ = os.Remove(o.Path(recoveryDir)) // which fails unless it is empty
+}
+
+// liftSuspension publishes the roster again under the next version, which lets suspended shards go on.
+func (o *Operator) liftSuspension(ctx context.Context) error {
+	if err := o.commit(o.newDraft("call off a recovery")); err != nil {
+		return err
+	}
+	if _, err := o.Resume(context.WithoutCancel(ctx)); err != nil { // each call has a limit of its own
+		return err
+	}
+	o.forgetSuspension()
+	return o.forget()
+}

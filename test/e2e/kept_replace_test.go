@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"keelstone.example/keelstone/test/testnet"
+)
+
+// replace starts to replace a certifier. finish has the others approve, and waits for the command.
+func (n *network) replace(seat int) (command *testnet.Job, finish func()) {
+	n.Nodes("certifier")[seat].MayDie()
+	command = n.Go("certifier", "replace", "--dir", n.Folder(), "--seat", fmt.Sprint(seat), "--json")
+	return command, func() {
+		var joined []*testnet.Node
+		n.Await("the newcomer's folder", func() bool {
+			joined = n.Adopt()
+			return len(joined) > 0
+		})
+		for _, other := range n.Nodes("certifier") {
+			if other != joined[0] {
+				n.MustRun("certifier", "approve", "--seat", fmt.Sprint(seat), "--public-key", joined[0].Key, other.Dir)
+			}
+		}
+		n.parse(exitDone, command.Wait())
+		n.AwaitReady(n.Nodes("certifier")...)
+	}
+}
+
+// Each takes its copies of what the archive lacks with it.
+func TestOnlyOneCertifierIsReplacedWhileTheArchiveIsAway(t *testing.T) {
+	n := startArchived(t)
+	n.awaitArchive("copying", "current")
+	n.must(os.Rename(n.place, n.place+".away"))
+	n.spend(exitDone, "unarchived", "bob")
+	_, finish := n.replace(0)
+	finish()
+
+	second, _ := n.replace(1)
+	n.Await("the second to wait", func() bool {
+		if len(n.Adopt()) > 0 {
+			t.Fatal("it was replaced")
+		}
+		return strings.Contains(second.Stderr.String(), "waiting for the archive")
+	})
+	second.Interrupt()
+	n.must(os.Rename(n.place+".away", n.place))
+	n.awaitArchive("copying", "current")
+	_, finish = n.replace(1)
+	finish()
+}
