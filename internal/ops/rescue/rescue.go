@@ -89,7 +89,10 @@ func (r *Rescue) prepare(ctx context.Context, latest chain.Round) error {
 	}
 	var errs []error
 	for _, shard := range r.parentsFirst(latest.Cut) {
-		err := r.stageTail(ctx, shard, latest)
+		err := r.fillGaps(ctx, shard, latest)
+		if err == nil {
+			err = r.stageTail(ctx, shard, latest)
+		}
 		if err == nil && r.backups[shard] == nil { // or else the first new replica gets the backup's copy, which has been checked
 			err = r.rehearse(ctx, shard, latest.Block)
 		}

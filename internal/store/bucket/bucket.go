@@ -63,8 +63,8 @@ func Clean(place string) (string, error) {
 // Open returns the bucket at a place: a folder, or an s3:// URL. It does no I/O.
 func Open(place string) (Bucket, error) {
 	if IsFolder(place) {
-		return bounded{folder(place)}, nil
+		return bounded{folder(place), hungAt(place)}, nil
 	}
 	b, err := openS3(place)
-	return bounded{b}, err
+	return bounded{b, hungAt(place)}, err
 }

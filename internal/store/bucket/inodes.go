@@ -19,7 +19,7 @@ func (b bounded) ShortOfFiles(ctx context.Context) (bool, error) {
 	if !is {
 		return false, nil
 	}
-	return call(ctx, func(context.Context) (bool, error) {
+	return call(ctx, &b.hung.reads, maxHungReads, func(context.Context) (bool, error) {
 		free, total, err := counted.inodes()
 		return err == nil && free < min(total/5, weekOfFiles), err // a total of zero means no limit
 	})
