@@ -10,6 +10,8 @@
 
 I did not make `check` pass zeros at the end. They may be synced records that a disk has lost.
 
+My first warning called every such file damaged, and the simulation caught that: a loss of power tears them on a sound disk. Only a corrected bit is now called damage.
+
 **Test.** `TestAStartMendsWhatIsKept`.
 
 **Cost.** A start reads all of `data/kept` once, in the background. A damaged file is held in memory while it is mended. A record with worse damage is dropped, and other seats have it.

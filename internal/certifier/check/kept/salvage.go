@@ -28,8 +28,10 @@ func (s *series) mend(files []*file) {
 		case errors.Is(err, fs.ErrNotExist): // it has been released
 		case err != nil:
 			s.env.Log.Error("cannot check or mend a kept file, so it is left as it is", "file", name, "error", err)
-		case mended:
-			s.env.Log.Warn("mended a kept file that was damaged or had a torn end", "file", name, "dropped_bytes", dropped)
+		case mended && dropped == 0:
+			s.env.Log.Warn("mended a damaged kept file", "file", name)
+		case mended: // which a loss of power can cause on a sound disk
+			s.env.Log.Warn("dropped records that are not whole from a kept file", "file", name, "bytes", dropped)
 		}
 		s.mend(files[1:])
 	})
