@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 )
 
@@ -76,6 +77,9 @@ func (o Owner) MarshalText() ([]byte, error) { return []byte(o.String()), nil }
 
 // UnmarshalText reads hex digits, in either case, with or without 0x.
 func (o *Owner) UnmarshalText(text []byte) error {
+	if digits := withoutHexPrefix(text); len(digits) == 2*(2*P256KeySize-1) && string(digits[:2]) == "04" {
+		return errors.New("a P-256 key must be compressed to 66 hex digits, and this one has 130")
+	}
 	if len(withoutHexPrefix(text)) != 2*P256KeySize {
 		o[0] = SchemeEd25519
 		return decodeHex(o[1:], text)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,16 +18,25 @@ import (
 
 func init() {
 	register(groupOperate, func() *cobra.Command {
-		return newGroupCommand("maker", "Admit wallet makers, whose servers sign a token for each phone",
+		cmd := newGroupCommand("maker", "Admit wallet makers, whose servers sign a token for each phone",
 			newAddMakerCommand(), newListMakersCommand(), newMakerKeysCommand(), newRevokeDeviceCommand(), newRemoveMakerCommand(), newMintCommand())
+		cmd.SetFlagErrorFunc(func(_ *cobra.Command, err error) error {
+			if strings.Contains(err.Error(), "-----BEGIN") { // which reads as a flag
+				return errors.New(makerKeyForm)
+			}
+			return err
+		})
+		return cmd
 	})
 }
+
+const makerKeyForm = "a maker's key is given as 64 hex digits, not as PEM or a JWK: `openssl pkey -pubin -outform DER | tail -c 32 | xxd -p -c 32` converts PEM"
 
 func parseMakerKeys(texts []string) ([]proof.PublicKey, error) {
 	keys := make([]proof.PublicKey, len(texts))
 	for i, text := range texts {
-		if err := keys[i].UnmarshalText([]byte(text)); err != nil {
-			return nil, usagef("%q is not an Ed25519 public key: %v", text, err)
+		if err := keys[i].UnmarshalText([]byte(strings.TrimSpace(text))); err != nil {
+			return nil, usagef("%q is not an Ed25519 public key: %v\n%s", text, err, makerKeyForm)
 		}
 	}
 	return keys, nil

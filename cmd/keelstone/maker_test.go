@@ -1,6 +1,9 @@
 package main
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
 
 func TestAMakersDevicesSpendUntilTheyAreRevoked(t *testing.T) {
 	u := newUser(t)
@@ -30,4 +33,12 @@ func TestAMakersDevicesSpendUntilTheyAreRevoked(t *testing.T) {
 	await("the old key to end", phone, false)
 	u.run(0, "maker remove --dir net acme")
 	await("the maker to be removed", later, false)
+}
+
+func TestAMakersKeyInPEMIsRefusedByName(t *testing.T) {
+	var said strings.Builder
+	code := run(t.Context(), []string{"maker", "add", "--dir", t.TempDir(), "acme", "-----BEGIN PUBLIC KEY-----"}, &said, &said)
+	if code != exitUsage || !strings.Contains(said.String(), "not as PEM") {
+		t.Errorf("it exited with %d, and said %s", code, &said)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
+	"strings"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
@@ -41,7 +42,7 @@ func ReadKey(path string) (ed25519.PrivateKey, error) {
 	if key, ok := parsed.(ed25519.PrivateKey); ok {
 		return key, nil
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form; `keelstone keygen` makes one", path)
+	return nil, fmt.Errorf("%s is not an Ed25519 private key, but one of another kind; `keelstone keygen` makes one", path)
 }
 
 // ReadOwnerKey is ReadKey for an owner, whose key may also be P-256.
@@ -55,14 +56,41 @@ func ReadOwnerKey(path string) (crypto.Signer, error) {
 			return key, nil
 		}
 	}
-	return nil, fmt.Errorf("%s is not an Ed25519 private key, or a P-256 one, in PKCS #8 PEM; `keelstone keygen` makes one", path)
+	return nil, fmt.Errorf("%s is not an Ed25519 private key, or a P-256 one, but one of another kind", path)
 }
 
-// readPrivateKey returns nil for a file that is not PKCS #8 PEM.
+// readPrivateKey reads the one key in a PEM file, and passes over its certificates and parameters.
 func readPrivateKey(path string) (key any, err error) {
 	data, err := ReadText(path)
-	if block, _ := pem.Decode(data); block != nil {
-		key, _ = x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return nil, err
 	}
-	return key, err
+	var others []string
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		earlier := key
+		switch {
+		case block.Type == "ENCRYPTED PRIVATE KEY" || block.Headers["Proc-Type"] != "":
+			return nil, fmt.Errorf("%s is encrypted with a passphrase; `openssl pkey -in FILE -out NEW` writes a copy without one", path)
+		case block.Type == "PRIVATE KEY":
+			key, err = x509.ParsePKCS8PrivateKey(block.Bytes)
+		case block.Type == "EC PRIVATE KEY":
+			key, err = x509.ParseECPrivateKey(block.Bytes)
+		default:
+			others = append(others, block.Type)
+			continue
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%s: its private key is damaged, or of an unknown kind: %w", path, err)
+		}
+		if earlier != nil {
+			return nil, fmt.Errorf("%s holds more than one private key; keep only the one to use", path)
+		}
+	}
+	switch {
+	case key != nil:
+		return key, nil
+	case others != nil:
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM: it holds only %.80s", path, strings.Join(others, " and "))
+	}
+	return nil, fmt.Errorf("%s is not an Ed25519 private key in PEM form; `keelstone keygen` makes one, and `openssl pkey -inform DER` converts a binary one", path)
 }

@@ -136,9 +136,9 @@ type claim struct {
 
 // readClaim makes every check of a device token but the costly one.
 func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
-	token, ok := parseDeviceToken(text)
-	if !ok {
-		return nil, malformedDeviceToken
+	token, why := parseDeviceToken(text)
+	if why != nil {
+		return nil, why
 	}
 	if !token.isFor(g.audience) {
 		return nil, foreignDeviceToken

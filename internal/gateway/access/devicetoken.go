@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -53,32 +54,40 @@ func MintDeviceToken(key ed25519.PrivateKey, network proof.Hash, device string, 
 // isDeviceToken tells one from an ordinary token, which has no dot.
 func isDeviceToken(text string) bool { return strings.Contains(text, ".") }
 
-func parseDeviceToken(text string) (t deviceToken, ok bool) {
+func parseDeviceToken(text string) (t deviceToken, why *pb.Failure) {
 	if len(text) > maxDeviceTokenBytes || strings.Count(text, ".") != 2 {
-		return t, false
+		return t, malformedDeviceToken
 	}
 	whole := []byte(text)
 	firstDot, lastDot := strings.IndexByte(text, '.'), strings.LastIndexByte(text, '.')
 	var header, claims [4]gjson.Result
 	if !decodePart(whole[:firstDot], header[:], "alg", "kid", "crit") ||
 		!decodePart(whole[firstDot+1:lastDot], claims[:], "sub", "aud", "exp", "nbf") {
-		return t, false
+		return t, malformedDeviceToken
 	}
 	algorithm, keyID, extensions := header[0], header[1], header[2]
 	device, audience, expires, notBefore := claims[0], claims[1], claims[2], claims[3]
 	signature, err := tokenEncoding.AppendDecode(make([]byte, 0, len(t.signature)), whole[lastDot+1:])
 	edwards := algorithm.Str == "EdDSA" || algorithm.Str == "Ed25519" // RFC 8037's name, and its newer one
-	if err != nil || len(signature) != len(t.signature) || !edwards || keyID.Str == "" || extensions.Exists() {
-		return t, false
-	}
-	if !ValidDeviceID(device.Str) || !isTime(expires) || (notBefore.Exists() && !isTime(notBefore)) {
-		return t, false
+	switch {
+	case !edwards:
+		return t, badAlgorithm
+	case err != nil || len(signature) != len(t.signature):
+		return t, malformedDeviceToken
+	case keyID.Str == "" || extensions.Exists():
+		return t, badKeyID
+	case !ValidDeviceID(device.Str):
+		return t, badSubject
+	case !isTime(expires):
+		return t, badExpiry
+	case notBefore.Exists() && !isTime(notBefore):
+		return t, badStart
 	}
 	return deviceToken{
 		keyID: keyID.Str, device: strings.Clone(device.Str), audience: audience,
 		notBefore: time.Unix(int64(notBefore.Num), 0), expires: time.Unix(int64(expires.Num), 0),
 		text: whole, signed: whole[:lastDot], signature: proof.Signature(signature),
-	}, true
+	}, nil
 }
 
 // decodePart finds the members that have exactly these names. It fails if one comes twice.

@@ -16,6 +16,11 @@ var (
 
 	foreignDeviceToken   = unauthorized("this device token is not for this network; its aud must be the first 16 hex digits of the network's id")
 	malformedDeviceToken = unauthorized("a device token must be a JWT of at most 900 bytes, with alg EdDSA, a kid, a sub of 1 to 64 bytes and an exp")
+	badAlgorithm         = unauthorized("the device token's alg must be EdDSA")
+	badKeyID             = unauthorized("the device token's header needs a kid, and may have no crit")
+	badSubject           = unauthorized("the device token's sub must be a string of 1 to 64 bytes")
+	badExpiry            = unauthorized("the device token's exp must be a number of seconds since 1970, not milliseconds or a string")
+	badStart             = unauthorized("the device token's nbf must be left out, or be a number of seconds since 1970")
 	unknownMaker         = unauthorized("the device token's kid is not that of any maker's key")
 	forgedDeviceToken    = unauthorized("the device token's signature is not its maker's")
 	expiredDeviceToken   = unauthorized("the device token has expired; get another from the wallet's maker")
@@ -50,6 +55,7 @@ var (
 		Name: "keelstone_gateway_bad_device_tokens_total", Help: "Device tokens that were refused, by reason.",
 	}, []string{"reason"})
 	badDeviceTokenReasons = map[*pb.Failure]string{
+		badAlgorithm: "malformed", badKeyID: "malformed", badSubject: "malformed", badExpiry: "malformed", badStart: "malformed",
 		malformedDeviceToken: "malformed", foreignDeviceToken: "other_network", unknownMaker: "unknown_key", forgedDeviceToken: "forged",
 		expiredDeviceToken: "expired", earlyDeviceToken: "early", revokedDevice: "revoked", tooManyChecks: "unchecked",
 	}

@@ -7,7 +7,7 @@ import (
 
 // What a client is told when there is no proof. They are made once, so that refusing is cheap.
 var (
-	forged     = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "the signature is not the owner's, or is for another network")
+	forged     = Refusal(pb.Refusal_REFUSAL_INVALID, 0, "the signature is not the owner's, or is for another network; one in P-256 must be normalized to an even y")
 	Overloaded = Refusal(pb.Refusal_REFUSAL_OVERLOADED, 1000, "overloaded; try again shortly")
 	full       = Refusal(pb.Refusal_REFUSAL_FULL, 60_000, "the shard is out of memory or disk; try again later")
 	noQuorum   = Refusal(pb.Refusal_REFUSAL_NO_QUORUM, 500, "no quorum: rounds are paused; try again shortly")

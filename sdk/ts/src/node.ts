@@ -6,6 +6,7 @@ import { Addresses } from "./carriers/addresses.js";
 import type { Platform, Socket } from "./carriers/gateway.js";
 import { type ClientOptions, Client as WebClient } from "./client/client.js";
 import { datagrams } from "./datagram/phone.js";
+import { type ProxySettings, proxyFor } from "./proxy.js";
 import type { Network } from "./verify/network.js";
 
 export { replaceFile } from "./files.js";
@@ -19,7 +20,10 @@ export class Client extends WebClient {
   constructor(network: Network, options: ClientOptions = {}) {
     super(network, {
       ...options,
-      platform: options.platform ?? { ...nodePlatform(network.ca), datagrams: datagramsFor(network, options) },
+      platform: options.platform ?? {
+        ...nodePlatform(network.ca, proxyFor(options.gateways ?? network.gateways)),
+        datagrams: datagramsFor(network, options),
+      },
     });
   }
 }
@@ -27,15 +31,11 @@ export class Client extends WebClient {
 /** Datagrams must not go round a proxy, and off loopback a gateway's key can be checked only against the `ca`. */
 function datagramsFor(network: Network, { calls, gateways = network.gateways }: ClientOptions): Platform["datagrams"] {
   const remote = gateways.some((url) => !url.startsWith("http:"));
-  const proxied = remote && calls !== "datagram" && proxyIsSet();
+  const proxied = remote && calls !== "datagram" && proxyFor(gateways);
   return proxied || (remote && !network.ca) ? undefined : datagrams(network, new Addresses());
 }
 
-function proxyIsSet(): boolean {
-  return Boolean(process.env.HTTPS_PROXY || process.env.https_proxy);
-}
-
-function nodePlatform(ca: string | undefined): Platform {
+function nodePlatform(ca: string | undefined, proxy: ProxySettings | undefined): Platform {
   // Destroying the dispatcher leaves the sockets that are still connecting, so they are kept here until they close.
   // Node 20 would never let go of one that was given a signal.
   const sockets = new Set<Duplex>();
@@ -49,11 +49,11 @@ function nodePlatform(ca: string | undefined): Platform {
     };
   const tls = { ca, timeout: CONNECT_TIMEOUT_MS };
   const connect = new Addresses().racing(noting(buildConnector(tls)), closing.signal);
-  const clientFactory = (proxy: URL, options: object) =>
-    new Pool(proxy, { connect: noting((options as { connect: buildConnector.connector }).connect) });
+  const clientFactory = (url: URL, options: object) =>
+    new Pool(url, { connect: noting((options as { connect: buildConnector.connector }).connect) });
   // Plain HTTP is for loopback, which no proxy can reach.
-  const dispatcher = proxyIsSet()
-    ? new EnvHttpProxyAgent({ connect, clientFactory, requestTls: tls, httpProxy: "" })
+  const dispatcher = proxy
+    ? new EnvHttpProxyAgent({ connect, clientFactory, requestTls: tls, httpProxy: "", ...proxy })
     : new Agent({ connect });
   // Failures to connect, TLS handshakes among them. No request was written to such a connection.
   const unconnected = new WeakSet<object>();

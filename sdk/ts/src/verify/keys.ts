@@ -91,7 +91,7 @@ export class P256OwnerKey {
   }
 }
 
-/** Turns a P-256 public key, as the 65 bytes that keystores export, into an owner. */
+/** Turns a P-256 public key, as a keystore exports it, into an owner. */
 export function p256Owner(publicKey: Uint8Array): string {
   return toHex(compressP256(publicKey));
 }
@@ -113,6 +113,8 @@ function unsignedSpend(owner: string, source: Hash, payload: Hash, { lastRound }
 
 function fromPem(pem: string, problem: string): Uint8Array<ArrayBuffer> {
   const body = /-----BEGIN PRIVATE KEY-----([A-Za-z0-9+/]+={0,2})-----END/.exec(pem.replace(/\s*\n\s*/g, ""))?.[1];
+  const otherForm = /-----BEGIN ((?:EC|ENCRYPTED) PRIVATE KEY)-----/.exec(pem)?.[1];
+  check(body || !otherForm, `${problem}, but an ${otherForm}: convert it with openssl pkey -in OLD -out NEW`);
   check(body && body.length % 4 === 0, problem);
   return Uint8Array.from(atob(body), (c) => c.charCodeAt(0));
 }

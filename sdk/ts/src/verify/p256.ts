@@ -1,7 +1,7 @@
 import { p256 } from "@noble/curves/nist.js";
 import { bytesToNumberBE, equalBytes } from "@noble/curves/utils.js";
 import { sha256 } from "@noble/hashes/sha2.js";
-import { join } from "./bytes.js";
+import { join, toHex } from "./bytes.js";
 import { check } from "./errors.js";
 
 const { Point } = p256;
@@ -25,10 +25,13 @@ export function normalizeP256(key: Uint8Array, message: Uint8Array, given: Uint8
   return join(signature.subarray(0, NUMBER_BYTES), Fn.toBytes(Fn.neg(s)));
 }
 
-/** Takes the 65 bytes that WebCrypto and the phones' keystores export. */
+/** What comes before the 65 bytes in a SubjectPublicKeyInfo (RFC 5480). */
+const SPKI_PREFIX = "3059301306072a8648ce3d020106082a8648ce3d030107034200";
+
+/** Takes the 65 bytes that WebCrypto and iOS export, or the SubjectPublicKeyInfo that Android and OpenSSL do. */
 export function compressP256(key: Uint8Array): Uint8Array {
-  const point = pointOf(key);
-  check(point, "the key is not a point on P-256");
+  const point = pointOf(toHex(key.subarray(0, -65)) === SPKI_PREFIX ? key.subarray(-65) : key);
+  check(point, "the key is not a point on P-256, as 65 bytes, 33 bytes or a SubjectPublicKeyInfo");
   return point.toBytes(true);
 }
 
