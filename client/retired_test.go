@@ -165,3 +165,14 @@ func TestASpendInFlightAcrossAHandoverIsCertified(t *testing.T) {
 		}
 	})
 }
+
+func TestAStoppedNetworkHasAStatusAfterAReplacement(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		truth := puppet.NewHistory("bob").Wait(3).Replace(1)
+		gateway := puppet.New(truth)
+		gateway.Cold = true
+		if status, err := puppetClient(t, truth.Network, gateway).Status(t.Context()); err != nil || !status.Paused {
+			t.Errorf("got %+v, %v", status, err)
+		}
+	})
+}

@@ -71,7 +71,8 @@ func (c *Client) statusOf(ctx context.Context, g *gateway) (Status, error) {
 	if err != nil {
 		return Status{}, err
 	}
-	if err := c.rounds.checkCurrent(r); err != nil {
+	// A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
+	if err := c.rounds.checkCurrent(r); err != nil && (!response.Paused || r.Round() != 0) {
 		return Status{}, fmt.Errorf("%s: %w", g.url, err)
 	}
 	status := Status{Checkpoint: r.checkpoint, Gateway: printable(response.Gateway), Paused: response.Paused}

@@ -144,6 +144,16 @@ func addSettings(cmd *cobra.Command, s *config.Settings) {
 	textFlag(cmd, &s.LogLevel, "log-level", "the lowest `level` to log: debug, info, warn or error (default info)")
 }
 
+// overrides returns the settings of a command line that outranks config.json.
+func overrides(cmd *cobra.Command, s config.Settings) config.Settings {
+	given := cmd.Flags().Changed
+	s.Zero = config.Zeros{
+		CertifyDelay: given("certify-delay") && s.CertifyDelay == 0, CertifyTimeout: given("certify-timeout") && s.CertifyTimeout == 0,
+		LogLevel: given("log-level") && s.LogLevel == 0,
+	}
+	return s
+}
+
 func checkSettings(cmd *cobra.Command, s config.Settings) error {
 	if cmd.Flags().Changed("memory-cap") && s.MemoryCap < minMemoryCap {
 		return usagef("--memory-cap must be at least %dMiB", minMemoryCap>>20)

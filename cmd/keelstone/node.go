@@ -36,6 +36,7 @@ Given a machine's folder from "init --hosts", it runs every node in it, as up do
 			if err := checkSettings(cmd, o.Settings); err != nil {
 				return err
 			}
+			o.Settings = overrides(cmd, o.Settings)
 			// A node outlives its terminal, and whoever was reading its output. It
 			// follows its certificate and tokens unasked, so SIGHUP has nothing to reload.
 			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP, syscall.SIGPIPE)

@@ -131,6 +131,9 @@ func (r statusResult) String() string {
 	if r.Paused {
 		text.WriteString("; ROUNDS ARE PAUSED")
 	}
+	if r.Paused && r.Round == 0 {
+		text.WriteString("\n        that is the genesis: the gateway has heard of no round since it started, and the nodes may hold later ones")
+	}
 	fmt.Fprintf(&text, "\nroot    %s\nleaves  %s\n%s", r.Root, count(r.Leaves), r.Archive)
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, n := range r.Nodes {

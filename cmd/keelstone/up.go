@@ -47,7 +47,7 @@ again, with the same memory cap and settings.`,
 			if err := initIfNew(cmd, &f); err != nil {
 				return err
 			}
-			return supervise(cmd, f.Dir, settings)
+			return supervise(cmd, f.Dir, overrides(cmd, settings))
 		},
 	}
 	f.add(cmd)

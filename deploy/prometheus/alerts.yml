@@ -1,5 +1,8 @@
 # Each alert has a section in docs/runbook.md. They need the labels that
 # `keelstone targets` gives, and their times suit one-second rounds.
+#
+# An agent on a dead machine sends nothing, not even that its series have ended. So the
+# alerts that count nodes take only samples under 30 s old, and remember each node for an hour.
 groups:
   - name: keelstone-service
     rules:
@@ -13,8 +16,11 @@ groups:
       - alert: KeelstoneQuorumAtRisk
         expr: |
           sum by (network) (
-            (keelstone_node_ready{role="certifier"} unless on (network, node) keelstone_certifier_staffed == 0)
-            or 0 * up{job="keelstone",role="certifier"}
+            (
+              keelstone_node_ready{role="certifier"} and last_over_time(keelstone_node_ready[30s])
+              unless on (network, node) keelstone_certifier_staffed == 0
+            )
+            or 0 * last_over_time(up{job="keelstone",role="certifier"}[1h])
           ) <= 5
         for: 1m
         labels: {severity: page}
@@ -22,14 +28,22 @@ groups:
           summary: "Only {{ $value }} seats are ready and checking, and rounds need five."
           runbook: docs/runbook.md#keelstonequorumatrisk
       - alert: KeelstoneShardWithoutLeader
-        expr: sum by (network, shard) (keelstone_aggregator_leader or 0 * up{job="keelstone",role="aggregator"}) == 0
+        expr: |
+          sum by (network, shard) (
+            (keelstone_aggregator_leader and last_over_time(keelstone_aggregator_leader[30s]))
+            or 0 * last_over_time(up{job="keelstone",role="aggregator"}[1h])
+          ) == 0
         for: 30s
         labels: {severity: page}
         annotations:
           summary: "Shard {{ $labels.shard }} has no leader."
           runbook: docs/runbook.md#keelstoneshardwithoutleader
       - alert: KeelstoneNoGatewayReady
-        expr: sum by (network) (keelstone_node_ready{role="gateway"} or 0 * up{job="keelstone",role="gateway"}) == 0
+        expr: |
+          sum by (network) (
+            (keelstone_node_ready{role="gateway"} and last_over_time(keelstone_node_ready[30s]))
+            or 0 * last_over_time(up{job="keelstone",role="gateway"}[1h])
+          ) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -170,12 +184,13 @@ groups:
           runbook: docs/runbook.md#keelstonenoderestarting
       - alert: KeelstoneDiskFilling
         expr: |
-          keelstone_node_disk_free_bytes < 2 * 2^30
+          keelstone_node_disk_free_bytes{role!="gateway"} < 2 * 2^30
+          or keelstone_node_disk_free_bytes < 256 * 2^20
           or predict_linear(keelstone_node_disk_free_bytes[1h], 6 * 3600) < 0
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.node }} has under 2 GiB of disk, or will fill it within six hours."
+          summary: "{{ $labels.node }} has under 2 GiB of disk (a gateway 256 MiB), or will fill it within six hours."
           runbook: docs/runbook.md#keelstonediskfilling
       - alert: KeelstoneMemoryNearCap
         expr: keelstone_aggregator_memory_bytes / (keelstone_node_memory_cap_bytes > 0) > 0.6

@@ -215,3 +215,33 @@ tests:
         eval_time: 185m
         exp_samples:
           - {labels: '{alertname="KeelstoneRosterChanged",network="n",version="4"}', value: 1}
+
+  - name: machines that die with their agents send nothing more, and still page
+    interval: 15s
+    input_series:
+      - {series: 'up{job="keelstone",network="n",role="aggregator",shard="1",node="aggregator-1-0"}', values: 1x4}
+      - {series: 'keelstone_aggregator_leader{job="keelstone",network="n",role="aggregator",shard="1",node="aggregator-1-0"}', values: 1x4}
+      - {series: 'up{job="keelstone",network="n",role="gateway",node="gateway-0"}', values: 1x4}
+      - {series: 'keelstone_node_ready{job="keelstone",network="n",role="gateway",node="gateway-0"}', values: 1x4}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page",alertname!="KeelstoneNoTargets"})
+        eval_time: 3m
+        exp_samples: &dead
+          - {labels: '{alertname="KeelstoneShardWithoutLeader"}', value: 1}
+          - {labels: '{alertname="KeelstoneNoGatewayReady"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing",severity="page",alertname!="KeelstoneNoTargets"})
+        eval_time: 20m
+        exp_samples: *dead
+
+  - name: a gateway, which stores next to nothing, may have a small disk
+    interval: 15s
+    input_series:
+      - {series: 'keelstone_node_disk_free_bytes{role="gateway",node="gateway-0"}', values: 2000000000x80}
+      - {series: 'keelstone_node_disk_free_bytes{role="gateway",node="gateway-1"}', values: 100000000x80}
+      - {series: 'keelstone_node_disk_free_bytes{role="certifier",node="certifier-0"}', values: 2000000000x80}
+    promql_expr_test:
+      - expr: count by (node) (ALERTS{alertstate="firing",alertname="KeelstoneDiskFilling"})
+        eval_time: 18m
+        exp_samples:
+          - {labels: '{node="gateway-1"}', value: 1}
+          - {labels: '{node="certifier-0"}', value: 1}

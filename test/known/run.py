@@ -25,10 +25,6 @@ SHOWS, PASSES, NO_RUN = "fails as expected", "PASSES", "COULD NOT RUN"
 # These take seconds, and depend on no race.
 QUICK = {
     "dead-shard-leaves-accepted-spend-unsettled",
-    "default-valued-flag-overrides-nothing",
-    "device-token-refusal-names-the-wrong-cause",
-    "openssl-keys-are-refused-for-the-wrong-reason",
-    "sdks-read-proxy-settings-differently",
     "stored-proof-fails-after-one-replacement",
 }
 # These need the whole machine, so they are played last, one at a time.

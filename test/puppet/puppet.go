@@ -69,6 +69,8 @@ type Gateway struct {
 	keelstonev1connect.UnimplementedGatewayHandler
 	// OnAudit, if set, serves audits.
 	OnAudit func(context.Context, *pb.AuditRequest, *connect.ServerStream[pb.AuditResponse]) error
+	// Cold makes its status that of a gateway which has heard of no round.
+	Cold    bool
 	history atomic.Pointer[History]
 }
 
@@ -143,6 +145,9 @@ func (g *Gateway) Prove(_ context.Context, r *pb.ProveRequest) (*pb.ProveRespons
 
 // Status has only the newest round.
 func (g *Gateway) Status(context.Context, *pb.StatusRequest) (*pb.StatusResponse, error) {
+	if g.Cold {
+		return &pb.StatusResponse{Latest: pb.EncodeRound(g.history.Load().Rounds[0].Checkpoint()), Paused: true}, nil
+	}
 	return &pb.StatusResponse{Latest: pb.EncodeRound(g.history.Load().Latest().Checkpoint())}, nil
 }
 

@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -46,6 +47,11 @@ func TestFlagsOverrideUpWhichOverridesConfig(t *testing.T) {
 	if err := f.SaveUpSettings(Settings{MemoryCap: 2, CertifyDelay: 2}); err != nil {
 		t.Fatal(err)
 	}
+	f.LogLevel = slog.LevelError
+	if got, err := f.Effective(Settings{Zero: Zeros{CertifyDelay: true, LogLevel: true}}); err != nil || got.CertifyDelay != 0 || got.LogLevel != 0 {
+		t.Errorf("with flags of zero, the settings are %+v, %v", got, err)
+	}
+	f.LogLevel = 0
 	if got, err := f.Effective(Settings{MemoryCap: 3}); err != nil || got != (Settings{MemoryCap: 3, CertifyDelay: 2, CertifyTimeout: 1}) {
 		t.Fatalf("got %+v, %v", got, err)
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // Settings are the choices that can differ from one run of a node to the next.
-// A zero field is not set.
+// A zero field is not set, unless Zero says so.
 type Settings struct {
 	// MemoryCap caps an aggregator, page cache included.
 	MemoryCap Size `json:"memory_cap,omitzero"`
@@ -22,15 +22,30 @@ type Settings struct {
 	// CertifyTimeout is how long an attempt to certify may take.
 	CertifyTimeout Duration   `json:"certify_timeout,omitzero"`
 	LogLevel       slog.Level `json:"log_level,omitzero"`
+	Zero           Zeros      `json:"zero,omitzero"`
+}
+
+// Zeros says which settings were given as zero.
+type Zeros struct {
+	CertifyDelay   bool `json:"certify_delay,omitzero"`
+	CertifyTimeout bool `json:"certify_timeout,omitzero"`
+	LogLevel       bool `json:"log_level,omitzero"`
+}
+
+func or[T comparable](value T, isSet bool, other T) T {
+	if isSet {
+		return value
+	}
+	return cmp.Or(value, other)
 }
 
 // Or returns s, with its unset fields taken from other.
 func (s Settings) Or(other Settings) Settings {
 	return Settings{
 		MemoryCap:      cmp.Or(s.MemoryCap, other.MemoryCap),
-		CertifyDelay:   cmp.Or(s.CertifyDelay, other.CertifyDelay),
-		CertifyTimeout: cmp.Or(s.CertifyTimeout, other.CertifyTimeout),
-		LogLevel:       cmp.Or(s.LogLevel, other.LogLevel),
+		CertifyDelay:   or(s.CertifyDelay, s.Zero.CertifyDelay, other.CertifyDelay),
+		CertifyTimeout: or(s.CertifyTimeout, s.Zero.CertifyTimeout, other.CertifyTimeout),
+		LogLevel:       or(s.LogLevel, s.Zero.LogLevel, other.LogLevel),
 	}
 }
 
@@ -65,7 +80,7 @@ func (f *Folder) upSettings() (Settings, error) {
 // `keelstone up`, then those of config.json.
 func (f *Folder) Effective(flags Settings) (Settings, error) {
 	up, err := f.upSettings()
-	return flags.Or(up).Or(f.Settings), err
+	return flags.Or(up.Or(f.Settings)), err
 }
 
 // GroupName names the control group that caps this node.

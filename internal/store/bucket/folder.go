@@ -61,10 +61,21 @@ func (f folder) put(name string, data []byte, write func(string, fs.FileMode, fu
 	if err := f.makeFolder(path.Dir(name)); err != nil {
 		return f.explain(name, err)
 	}
-	return f.explain(name, write(f.path(name), 0o640, func(w io.Writer) error {
+	err := write(f.path(name), fileMode, func(w io.Writer) error {
 		_, err := w.Write(data)
 		return err
-	}))
+	})
+	if err == nil {
+		share(f.path(name), fileMode)
+	}
+	return f.explain(name, err)
+}
+
+const fileMode = 0o640
+
+// share undoes the umask, since the nodes and the operator may be different users of one group.
+func share(path string, mode fs.FileMode) {
+	_ = os.Chmod(path, mode) // some shares have no modes
 }
 
 // makeFolder durably makes a folder under the root, and those above it.
@@ -79,6 +90,9 @@ func (f folder) makeFolder(name string) error {
 	err = os.Mkdir(f.path(name), 0o750)
 	if err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
+	}
+	if root, err := os.Stat(string(f)); err == nil {
+		share(f.path(name), 0o750|root.Mode()&(0o070|fs.ModeSetgid))
 	}
 	return disk.OS(string(f)).SyncDir(path.Dir(name))
 }

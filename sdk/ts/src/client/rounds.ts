@@ -175,7 +175,8 @@ export class Rounds {
     const status = await gateway.rpc.status({}, { signal });
     check(status.latest, "the status has no round");
     const latest = await this.#trust.round(gateway, status.latest.checkpoint, signal);
-    this.#trust.verifier.requireCurrent(latest);
+    // A gateway that has heard of no round since its start shows the genesis, which nobody can forge.
+    if (!status.paused || latest.header.round !== 0) this.#trust.verifier.requireCurrent(latest);
     return {
       latest,
       gateway: printable(status.gateway),
