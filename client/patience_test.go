@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -16,39 +15,10 @@ import (
 	"keelstone.example/keelstone/api/keelstone/v1/keelstonev1connect"
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/gateway/access"
-	"keelstone.example/keelstone/internal/gateway/gatewaytest"
 	"keelstone.example/keelstone/proof"
 	"keelstone.example/keelstone/test/bubble"
 	"keelstone.example/keelstone/test/puppet"
 )
-
-// clientOf has a gateway for each handler.
-func clientOf(t *testing.T, network *proof.Network, handlers ...http.Handler) *client.Client {
-	var o client.Options
-	listeners := map[string]*gatewaytest.Listener{}
-	for i, handler := range handlers {
-		address, listener := "127.0.0.1:"+string(rune('1'+i)), gatewaytest.NewListener("127.0.0.1")
-		server := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
-		server.Protocols.SetUnencryptedHTTP2(true)
-		go server.Serve(listener) //nolint:errcheck // one that does not serve fails its test
-		t.Cleanup(func() { server.Close() })
-		listeners[address], o.Gateways = listener, append(o.Gateways, "http://"+address)
-	}
-	o.Dial = func(ctx context.Context, _, address string) (net.Conn, error) {
-		return listeners[address].Dial(ctx, "127.0.0.1")
-	}
-	c, err := client.New(network, o)
-	if err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(c.Close)
-	return c
-}
-
-func serving(g keelstonev1connect.GatewayHandler) http.Handler {
-	_, handler := keelstonev1connect.NewGatewayHandler(g)
-	return handler
-}
 
 type lyingWatch struct{ *puppet.Gateway }
 
@@ -59,8 +29,10 @@ func (lyingWatch) WatchRounds(_ context.Context, _ *pb.WatchRoundsRequest, strea
 func TestOneLiarDoesNotEndAWatchWhileRoundsArePaused(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		history := puppet.NewHistory("bob")
-		honest := puppet.New(history)
-		c := clientOf(t, history.Network, serving(honest), serving(lyingWatch{honest}))
+		honest, liar := puppet.New(history), puppet.New(history)
+		_, lies := keelstonev1connect.NewGatewayHandler(lyingWatch{honest})
+		liar.Front = func(http.Handler) http.Handler { return lies }
+		c := puppetClient(t, history.Network, honest, liar)
 		time.AfterFunc(2*time.Minute, func() { honest.Show(puppet.NewHistory("bob").Wait(1)) })
 		err := c.WatchRounds(t.Context(), uint64(len(history.Rounds)), func(proof.Checkpoint) error { return context.Canceled })
 		if !errors.Is(err, context.Canceled) {
@@ -74,15 +46,17 @@ func TestOldRoundsAreReadAtTheRateLimit(t *testing.T) {
 	for name, read := range readsOfRound2 {
 		t.Run(name, func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				limit, gateway := rate.NewLimiter(2, 1), serving(puppet.New(truth))
-				limited := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-					if limit.Allow() {
-						gateway.ServeHTTP(w, r)
-					} else {
-						_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeResourceExhausted, nil))
-					}
-				})
-				if root, err := read(t.Context(), clientOf(t, truth.Network, limited)); root != truth.Tree.Root() {
+				limit, gateway := rate.NewLimiter(2, 1), puppet.New(truth)
+				gateway.Front = func(next http.Handler) http.Handler {
+					return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+						if limit.Allow() {
+							next.ServeHTTP(w, r)
+						} else {
+							_ = connect.NewErrorWriter().Write(w, r, connect.NewError(connect.CodeResourceExhausted, nil))
+						}
+					})
+				}
+				if root, err := read(t.Context(), puppetClient(t, truth.Network, gateway)); root != truth.Tree.Root() {
 					t.Error(err)
 				}
 			})

@@ -70,7 +70,9 @@ type Gateway struct {
 	// OnAudit, if set, serves audits.
 	OnAudit func(context.Context, *pb.AuditRequest, *connect.ServerStream[pb.AuditResponse]) error
 	// Cold makes its status that of a gateway which has heard of no round.
-	Cold    bool
+	Cold bool
+	// Front, if set, stands before the handler.
+	Front   func(http.Handler) http.Handler
 	history atomic.Pointer[History]
 }
 
@@ -87,6 +89,9 @@ func (g *Gateway) Show(h *History) { g.history.Store(h) }
 // Serve answers on a listener until the test ends.
 func (g *Gateway) Serve(t testing.TB, l net.Listener) {
 	_, handler := keelstonev1connect.NewGatewayHandler(g)
+	if g.Front != nil {
+		handler = g.Front(handler)
+	}
 	server := &http.Server{Handler: handler, Protocols: new(http.Protocols)}
 	server.Protocols.SetUnencryptedHTTP2(true)
 	go server.Serve(l) //nolint:errcheck // a gateway that does not serve fails its test
