@@ -23,7 +23,7 @@ func TestAFetchWaitsForALongReplyOverASlowLink(t *testing.T) {
 		}
 		<-t.Context().Done()
 	}()
-	if reply, err := c.open(c.config(leader)).Fetch(t.Context(), c.node(certifier), []byte("a page")); len(reply) != size {
+	if reply, err := c.open(c.config(leader)).Fetch(t.Context(), c.node(certifier), []byte("a page")); err != nil || len(reply) != size {
 		t.Fatalf("it got %d bytes: %v", len(reply), err)
 	}
 }
