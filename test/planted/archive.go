@@ -16,7 +16,7 @@ var archiveBugs = []bug{
 	plant("archived-before-read-back", "internal/shard/archiver/status.go", `Round: s.fresh.round`, `Round: min(s.runs.round, max(s.rounds.round, s.fresh.round))`).in(sim.LossyArchives),
 	plant("spends-not-read-back", cursorFile, `!c.withSpends || `, `true || `).in(sim.LossyArchives),
 	plant("bases-not-read-back", sweepFile, `size, err := v.archive.CheckBase(ctx, subtree, round, based)`, `size := 0`).in(sim.LossyArchives),
-	plant("log-not-held-for-mending", "internal/shard/archiver/archiver.go", `index := s.settled.logIndex`, `index := max(s.settled.logIndex, a.ledger.Span().Index)`,
+	plant("log-not-held-for-mending", "internal/shard/archiver/archiver.go", `index := max(s.settled.logIndex, s.unloaded.logIndex)`, `index := max(s.settled.logIndex, a.ledger.Span().Index)`,
 		"internal/shard/archiver/archiver.go", `	a.holdLog()
 }
 
