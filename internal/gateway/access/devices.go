@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"log/slog"
 	"slices"
@@ -111,22 +112,29 @@ type grant struct {
 
 // lapsed says why the last token that a device showed no longer counts, or returns nil.
 func (d *device) lapsed(now time.Time) *pb.Failure {
-	return d.maker.terms.Load().judge(d.id, d.grant.Load(), now)
+	t := d.maker.terms.Load()
+	return cmp.Or(t.judge(d.grant.Load(), now), t.revocation(d.id))
 }
 
-func (t *terms) judge(device string, g *grant, now time.Time) *pb.Failure {
+// revocation is told only to a token whose signature is valid, or anyone could ask about any device.
+func (t *terms) revocation(device string) *pb.Failure {
+	if t.revoked[device] {
+		return revokedDevice
+	}
+	return nil
+}
+
+func (t *terms) judge(g *grant, now time.Time) *pb.Failure {
 	switch {
 	case !slices.Contains(t.Keys, g.key):
 		return unknownMaker
-	case t.revoked[device]:
-		return revokedDevice
 	case now.After(g.expires.Add(clockSkew)):
 		return expiredDeviceToken
 	}
 	return nil
 }
 
-// claim is a device token that is in order, apart from its signature.
+// claim is a device token that is in order, apart from its signature and any revocation.
 type claim struct {
 	name   deviceName
 	shown  *grant
@@ -134,7 +142,7 @@ type claim struct {
 	signed sigcheck.Signed
 }
 
-// readClaim makes every check of a device token but the costly one.
+// readClaim makes every check of a device token but those two.
 func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	token, why := parseDeviceToken(text)
 	if why != nil {
@@ -150,7 +158,7 @@ func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 		return nil, unknownMaker
 	}
 	t, shown := key.maker.terms.Load(), &grant{sha256.Sum256(token.text), key.public, token.expires}
-	if why := t.judge(token.device, shown, now); why != nil {
+	if why := t.judge(shown, now); why != nil {
 		return nil, why
 	}
 	latest := now.Add(clockSkew)
@@ -161,10 +169,10 @@ func (g *Gate) readClaim(text string, now time.Time) (*claim, *pb.Failure) {
 	return &claim{deviceName{key.maker, token.device}, shown, t, signed}, nil
 }
 
-// knownDevice returns the device if it has shown this very token before, or else nil.
+// knownDevice returns the device if it has shown this very token before and is not revoked, or else nil.
 func (g *Gate) knownDevice(c *claim) *Caller {
 	known := g.devices.find(c.name)
-	if known == nil || known.device.grant.Load().hash != c.shown.hash {
+	if known == nil || known.device.grant.Load().hash != c.shown.hash || c.terms.revoked[c.name.id] {
 		return nil
 	}
 	g.limitDevice(known, c.terms)

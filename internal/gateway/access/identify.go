@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -83,7 +84,7 @@ func (g *Gate) recogniseDevice(v *Visitor, now time.Time) (unchecked *claim) {
 
 // settle fills in v, given why its claim's signature is refused, or nil.
 func (g *Gate) settle(v *Visitor, c *claim, why *pb.Failure, now time.Time) {
-	if why != nil {
+	if why = cmp.Or(why, c.terms.revocation(c.name.id)); why != nil {
 		g.refuse(v, why)
 		return
 	}

@@ -71,6 +71,9 @@ func (t *StreamToken) reviewDevice(now time.Time) {
 	if c, t.why = t.gate.readClaim(t.token, now); t.why != nil {
 		return
 	}
+	if t.why = c.terms.revocation(c.name.id); t.why != nil {
+		return
+	}
 	if t.key == (proof.PublicKey{}) {
 		t.key = c.shown.key
 	}
