@@ -15,10 +15,11 @@ import (
 // A device that has used little of its limits is as good as new, so forgetting it
 // loses nothing but its checked token. A newcomer therefore takes the place of the
 // first such device in its row, or else of the one that has used least. An abuser
-// is the last to be forgotten.
+// is the last to be forgotten, and what it has used of its quota is kept apart (debts.go).
 type deviceTable struct {
-	seed maphash.Seed // so that nobody can choose whose row to share
-	rows []deviceRow
+	seed  maphash.Seed // so that nobody can choose whose row to share
+	rows  []deviceRow
+	debts []*debts // for each row, under its lock; nil until it has forgotten a device
 }
 
 const (
@@ -37,17 +38,18 @@ type deviceRow struct {
 }
 
 func newDeviceTable() deviceTable {
-	return deviceTable{maphash.MakeSeed(), make([]deviceRow, deviceRows)}
+	return deviceTable{maphash.MakeSeed(), make([]deviceRow, deviceRows), make([]*debts, deviceRows)}
 }
 
-func (t deviceTable) row(name deviceName) (row *deviceRow, tag uint32) {
+func (t deviceTable) row(name deviceName) (row uint64, tag uint32) {
 	hash := maphash.Comparable(t.seed, name)
-	return &t.rows[hash%deviceRows], uint32(hash >> 32)
+	return hash % deviceRows, uint32(hash >> 32)
 }
 
 // find returns a device, or nil.
 func (t deviceTable) find(name deviceName) *Caller {
-	row, tag := t.row(name)
+	number, tag := t.row(name)
+	row := &t.rows[number]
 	row.mu.Lock()
 	defer row.mu.Unlock()
 	return row.find(name, tag)
@@ -65,7 +67,8 @@ func (r *deviceRow) find(name deviceName, tag uint32) *Caller {
 // add returns the newcomer, or the same device if another request has just added it.
 // One whose token has lapsed hands its limits to the newcomer, but not its count of streams, which may be a thief's.
 func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
-	row, tag := t.row(newcomer.device.deviceName)
+	number, tag := t.row(newcomer.device.deviceName)
+	row := &t.rows[number]
 	row.mu.Lock()
 	defer row.mu.Unlock()
 	if known := row.find(newcomer.device.deviceName, tag); known != nil {
@@ -78,6 +81,13 @@ func (t deviceTable) add(newcomer *Caller, now time.Time) *Caller {
 		return newcomer
 	}
 	place := row.placeToTake(now)
+	if forgotten := row.devices[place]; forgotten != nil {
+		if t.debts[number] == nil {
+			t.debts[number] = new(debts)
+		}
+		t.debts[number].collect(tag, newcomer.limits.Load().own.quota, now)
+		t.debts[number].keep(row.tags[place], forgotten.limits.Load().own.quota, now)
+	}
 	row.tags[place], row.devices[place], row.next = tag, newcomer, (place+1)%devicesInRow
 	return newcomer
 }
