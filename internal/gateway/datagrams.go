@@ -60,7 +60,8 @@ func (b datagramBackend) submit(from *access.Caller, why *pb.Failure, r datagram
 	if why != nil {
 		r.To.Deliver(dispatch.Refused(why))
 	}
-	if !admitted {
+	// A sender chooses its own trips and repeats, so a stranger's say nothing of the link.
+	if !admitted || from.Anonymous() && !from.MaySpend() {
 		return
 	}
 	r.To.Taken()

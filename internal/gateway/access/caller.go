@@ -57,6 +57,9 @@ func allows(l *rate.Limiter, now time.Time) bool { return l == nil || l.AllowN(n
 // Anonymous reports whether the caller is only an address.
 func (c *Caller) Anonymous() bool { return c.anonymous }
 
+// MaySpend reports whether the caller has that right.
+func (c *Caller) MaySpend() bool { return c.limits.Load().maySpend() }
+
 // Device reports whether the caller is one of a maker's devices.
 func (c *Caller) Device() bool { return c.device != nil }
 
