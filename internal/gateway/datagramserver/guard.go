@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"keelstone.example/keelstone/internal/cluster/transport/lobby"
+	"keelstone.example/keelstone/internal/datagram"
 )
 
 // An opening is wasted if the request is junk, stale, invalid, or refused for its token.
@@ -20,20 +21,34 @@ const (
 	wasteOfAddress = 256
 )
 
+// keysOfCookie is how many Keys, beyond what its Hellos pay for, one cookie draws in a second.
+// Whoever has seen it can send those from its address.
+const keysOfCookie = 4
+
 // guard keeps a flood from buying key exchanges. Its memory is fixed: senders
 // share counters by a keyed hash, so that nobody can choose whose to share.
 type guard struct {
 	seed             maphash.Seed
 	all              atomic.Int64
 	ports, addresses *[1 << 16]atomic.Int32
+	cookies          *[1 << 16]atomic.Int32
+	anyCookie        atomic.Bool
 }
 
 func newGuard() guard {
-	return guard{seed: maphash.MakeSeed(), ports: new([1 << 16]atomic.Int32), addresses: new([1 << 16]atomic.Int32)}
+	return guard{
+		seed:  maphash.MakeSeed(),
+		ports: new([1 << 16]atomic.Int32), addresses: new([1 << 16]atomic.Int32), cookies: new([1 << 16]atomic.Int32),
+	}
 }
 
 // reset is called every second.
 func (g *guard) reset() {
+	if g.anyCookie.Swap(false) {
+		for i := range g.cookies {
+			g.cookies[i].Store(0)
+		}
+	}
 	if g.all.Swap(0) == 0 {
 		return
 	}
@@ -56,6 +71,13 @@ func (g *guard) waste(from netip.AddrPort, proven bool) {
 		port.Add(1)
 		address.Add(1)
 	}
+}
+
+// drawsKey counts a good cookie that is shown for a Key, and reports whether it may have one more.
+func (g *guard) drawsKey(cookie datagram.Cookie) bool {
+	drawn := g.cookies[uint16(maphash.Comparable(g.seed, cookie))].Add(1)
+	g.anyCookie.Store(true)
+	return drawn <= keysOfCookie
 }
 
 func (g *guard) flooded() bool { return g.all.Load() >= wasteBeforeCookies }

@@ -25,3 +25,23 @@ func TestAShortHelloDrawsAtMostThreeTimesItsSizeWhateverTheChain(t *testing.T) {
 		}
 	}
 }
+
+func TestOneCookieDrawsOnlyAFewKeys(t *testing.T) {
+	r, hello := newRig(), datagram.NewHello(datagram.ID{})
+	replies, _ := r.send(hello)
+	datagram.SetCookie(hello, replies[0].Cookie)
+	for second := range 2 {
+		keys := 0
+		for range 1000 {
+			if replies, _ = r.send(hello); replies[0].Kind == datagram.Key {
+				keys++
+			} else if len(replies) != 1 || replies[0].Kind != datagram.Retry {
+				t.Fatalf("it drew %d datagrams of kind %d", len(replies), replies[0].Kind)
+			}
+		}
+		if keys == 0 || keys > 10 {
+			t.Fatalf("in second %d, one cookie drew %d Keys", second, keys)
+		}
+		r.keepHouse(time.Now())
+	}
+}

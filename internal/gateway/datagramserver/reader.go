@@ -149,7 +149,7 @@ func (r *reader) greet(a arrival) fate {
 	for _, p := range r.ring.announcement {
 		size += p.KeySize()
 	}
-	if !a.proven && size > datagram.Amplification*a.size {
+	if size > datagram.Amplification*a.size && (!a.proven || !r.guard.drawsKey(a.Cookie)) {
 		return r.challenge(a)
 	}
 	cookie := r.out.cookies.issue(a.path.Remote, a.ID, r.now)
