@@ -65,7 +65,7 @@ func (g *Gateway) routes() http.Handler {
 	mux.HandleFunc("GET "+guard.HealthPath, guard.Uncached(g.reads.ServeHealth))
 	g.serveGRPCTools(mux)
 	if g.config.Explorer != nil {
-		mux.Handle("/", g.config.Explorer)
+		mux.Handle("/", guard.UnlessFlooding(g.config.Explorer))
 	}
 	return g.sendProxiesAway(guard.New(g.access, mux, plain))
 }

@@ -54,6 +54,14 @@ func Limit(gate *access.Gate, next http.Handler, kind Kind) http.Handler {
 	})
 }
 
+// UnlessFlooding serves what uses none of the caller's rate, as often as the caller may be refused.
+func UnlessFlooding(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		CountRefusal(r, CallOf(r.Context()).Caller)
+		next.ServeHTTP(w, r)
+	})
+}
+
 // check counts a call against its caller's rate, and says why it may not go on.
 func (v *Call) check(r *http.Request, kind Kind) error {
 	if v.badToken.GetGatewayBusy() {
