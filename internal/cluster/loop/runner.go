@@ -11,7 +11,8 @@ import (
 
 // maxBacklog bounds the callbacks that wait for the loop. Beyond it Post
 // blocks, which pushes back on the connections that deliver messages.
-const maxBacklog = 4096
+// The transport lets gateways have half.
+const maxBacklog = 8192
 
 // Runner is the Loop of a real process.
 type Runner struct {

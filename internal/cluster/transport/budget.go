@@ -38,6 +38,10 @@ var allowances = map[roster.Role]allowance{
 	roster.Operator:   {maxHead: 64 << 10, backlogBytes: 1 << 20, backlogMessages: 16, bytesPerSecond: 1 << 20},
 }
 
+// gatewaysBacklog bounds the waiting messages of all gateways together. However many
+// they are, a loop then has room for its own timers and jobs, and for the other peers.
+const gatewaysBacklog = 4096
+
 // exchangeAllowance is the same for every role: one roster at a time.
 var exchangeAllowance = allowance{
 	maxHead: roster.MaxSignedSize, backlogBytes: roster.MaxSignedSize, backlogMessages: 1, bytesPerSecond: 1 << 20,

@@ -92,6 +92,7 @@ type Transport struct {
 	door   *door
 
 	introductions *semaphore.Weighted
+	fromGateways  chan struct{} // has a token for each of their messages that is posted
 
 	complaints sync.Map // a *rate.Sometimes for each topic
 
@@ -111,7 +112,7 @@ func New(config Config) (*Transport, error) {
 	}
 	t := &Transport{
 		config: config, cert: cert, door: newDoor(), listening: make(chan struct{}), introductions: semaphore.NewWeighted(maxIntroductions),
-		links: map[linkKey]*link{}, budgets: map[linkKey]*budget{},
+		links: map[linkKey]*link{}, budgets: map[linkKey]*budget{}, fromGateways: make(chan struct{}, gatewaysBacklog),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t, nil
@@ -258,10 +259,21 @@ func (t *Transport) deliver(from roster.Node, m any, handled func()) {
 		t.receiver.Deliver(from, m)
 		handled()
 	}
-	if t.receiver.Post != nil {
-		t.receiver.Post(run)
-	} else {
+	switch {
+	case t.receiver.Post == nil:
 		run()
+	case from.Role != roster.Gateway:
+		t.receiver.Post(run)
+	default:
+		select {
+		case t.fromGateways <- struct{}{}:
+			t.receiver.Post(func() {
+				run()
+				<-t.fromGateways
+			})
+		case <-t.ctx.Done():
+			handled()
+		}
 	}
 }
 
