@@ -8,7 +8,8 @@
 //
 // Three things keep the lead from bouncing:
 //   - A leader that yields rests. It gets the lead back early only for a reason
-//     that neither liars nor the work of leading could have made up.
+//     that neither liars nor the work of leading could have made up, or once
+//     its successor has long been unready.
 //   - Leading makes a replica slower, so slowness is excused in a surge of spends.
 //   - It is also excused after a move, until the new leader has once kept up.
 //     If it never does, the move did not help, and another would not.
@@ -38,6 +39,8 @@ const (
 	bestOf, worstOf = 3, 16
 	// latePulses is how many more pulses must find the work late than in time.
 	latePulses = 5
+	// A leader that is unready for stuckPulses on end is so whatever made it: ten seconds.
+	stuckPulses = 80
 	// provenPulses in time, with no follower better, show that a leader can keep up.
 	provenPulses = 8
 	// surgeMemory lets the backlog of a surge drain.
@@ -83,6 +86,7 @@ type tenure struct {
 	followers  [roster.MaxReplicas]follower
 	neighbours Neighbours
 	late       int // pulses
+	unready    int // pulses on end
 	proven     int // pulses
 	surgeUntil time.Duration
 	wellSince  time.Duration // the preferred replica could have led, and no work was late
@@ -201,6 +205,13 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 	} else {
 		p.late = max(p.late-1, 0)
 	}
+	p.unready++
+	if !w.Unready {
+		p.unready = 0
+	}
+	if p.unready >= stuckPulses {
+		cost.lack += unreadyCost
+	}
 	switch {
 	case w.Unfit:
 		cost.lack += unfitCost
@@ -272,5 +283,5 @@ func (p *Policy) startRest(now time.Duration) {
 	default:
 		p.rest = min(max(2*p.rest, firstRest), longestRest)
 	}
-	p.restUntil, p.late, p.own = now+p.rest, 0, [bestOf]Cost{}
+	p.restUntil, p.late, p.unready, p.own = now+p.rest, 0, 0, [bestOf]Cost{}
 }

@@ -252,3 +252,17 @@ func TestAFollowerThatIsSlowEnoughToLagIsJudgedAtItsRecentWorst(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatStaysUnreadyYieldsThoughAllRest(t *testing.T) {
+	l := newLeading()
+	bothRest(l)
+	for range 10 { // as when leading itself makes its tree lag
+		if why, _, _ := l.run(Work{Unready: true}, 5*time.Second); why != Stay {
+			t.Fatalf("after a short lag: %q", why)
+		}
+		keepsUp(l)
+	}
+	if why, to, _ := l.run(Work{Unready: true}, never); why != Unable || len(to) != 2 {
+		t.Fatalf("%q to %v", why, to)
+	}
+}
