@@ -48,8 +48,8 @@ func TestAGatewayCannotInventAFlood(t *testing.T) {
 }
 
 func TestAnInquiryIsAnsweredOnlyAsFarAsItsBound(t *testing.T) {
-	m := wire.Inquiry{States: make([]passes.Key, 2*wire.MaxEntrySpends)}
-	if known := len(m.Answer(func(passes.Key) bool { return true }).Places); known != wire.MaxEntrySpends {
+	m := wire.Inquiry{States: make([]passes.Question, 2*wire.MaxEntrySpends)}
+	if known := len(m.Answer(func(passes.Question) bool { return true }).Places); known != wire.MaxEntrySpends {
 		t.Fatalf("%d states were looked up", known)
 	}
 }

@@ -7,7 +7,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// rememberedSpends takes 16 MiB, and loses under 1% of those of ten rounds ago at 150,000 a second.
+// rememberedSpends takes 20 MiB, and loses under 1% of those of ten rounds ago at 150,000 a second.
 const rememberedSpends = 1 << 22
 
 // acceptedSpends has passes for the spends that the shard has lately accepted, through any gateway.
@@ -24,7 +24,7 @@ func (a *acceptedSpends) grant(leaves []proof.Leaf) {
 }
 
 // usePass reports whether a question about a state may skip admission.
-func (r *Replica) usePass(key passes.Key) bool {
+func (r *Replica) usePass(q passes.Question) bool {
 	a, tail := &r.accepted, r.ledger.Tail()
 	for i := len(tail) - 1; i >= 0 && tail[i].At.Index > a.upTo; i-- {
 		a.grant(tail[i].Leaves)
@@ -32,7 +32,7 @@ func (r *Replica) usePass(key passes.Key) bool {
 	if len(tail) > 0 {
 		a.upTo = tail[len(tail)-1].At.Index
 	}
-	return a.Use(key)
+	return a.Use(q)
 }
 
 // answerInquiry tells a gateway which of the requests that it would refuse are about accepted spends.

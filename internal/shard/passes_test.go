@@ -18,7 +18,7 @@ func TestEveryReplicaKnowsAnAcceptedSpendAFewTimes(t *testing.T) {
 	waiting := n.submit(n.fresh(1)...)
 	n.await("it is accepted", waiting, accepted)
 	n.Run(300 * time.Millisecond)
-	states := []passes.Key{passes.KeyOf(&bound.id), passes.KeyOf(new(hashOf("never spent"))), passes.KeyOf(&waiting[0].id)}
+	states := []passes.Question{{State: passes.KeyOf(&bound.id)}, {State: passes.KeyOf(new(hashOf("never spent")))}, {State: passes.KeyOf(&waiting[0].id)}}
 	for _, node := range n.Roster.Replicas(0) {
 		for asked := range passes.Each + 1 {
 			n.gateway.Env.Send(node.Name, &wire.Inquiry{States: states})

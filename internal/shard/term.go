@@ -12,7 +12,7 @@ import (
 
 // term is the parts that a replica has only while it leads.
 type term struct {
-	usePass  func(passes.Key) bool
+	usePass  func(passes.Question) bool
 	flow     *flow.Controller
 	admitter *admit.Admitter
 	proposer *propose.Proposer

@@ -1,5 +1,5 @@
-// Package passes remembers recent spends in a fixed amount of memory. Each has a few passes,
-// which let a question about it skip admission. A gateway keeps a table of those that it has
+// Package passes remembers recent spends in a fixed amount of memory. Every caller has a few passes
+// for each, which let a question about it skip admission. A gateway keeps a table of those that it has
 // admitted, and a replica one of all that its shard has accepted.
 package passes
 
@@ -9,7 +9,7 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Each is how many passes a spend has in one table. It bounds what the spend is worth to someone who replays it.
+// Each is how many passes one caller has for a spend in one table. It bounds what the spend is worth to someone who replays it.
 const Each = 15
 
 // Key stands for a state.
@@ -18,40 +18,72 @@ type Key uint64
 // KeyOf takes the end of a state's ID, since a shard's IDs begin alike.
 func KeyOf(id *proof.Hash) Key { return Key(binary.BigEndian.Uint64(id[proof.HashSize-8:])) }
 
-// Table holds the passes. It is not safe for concurrent use.
-type Table []row
+// Asker stands for a caller of a gateway. Nobody must be able to choose another's.
+type Asker uint32
 
-// row fills half a cache line. Each of its spends, newest first, has a fingerprint,
+// Question is a state, and who asks about it.
+type Question struct {
+	State Key
+	Asker Asker
+}
+
+// Table holds the passes. It is not safe for concurrent use.
+type Table struct {
+	// Questions are kept apart, so that a flood of them pushes out no spend.
+	spends, questions rows
+}
+
+// New returns a table for about so many spends, at 5 bytes each.
+func New(spends int) Table {
+	return Table{make(rows, spends/len(row{})), make(rows, spends/len(row{})/4)}
+}
+
+// Grant remembers a spend.
+func (t Table) Grant(key Key) { t.spends.add(key) }
+
+// Use takes one of the asker's passes for a state, and reports whether it had any.
+func (t Table) Use(q Question) bool {
+	if t.spends.find(q.State) == nil {
+		return false
+	}
+	const spread = 0x9e3779b97f4a7c15 // odd, so that no two askers share a key
+	left := t.questions.add(q.State ^ Key(q.Asker)*spread)
+	if *left&Each == 0 {
+		return false
+	}
+	*left--
+	return true
+}
+
+type rows []row
+
+// row fills half a cache line. Each of its entries, newest first, has a fingerprint,
 // and in its last four bits the passes that are left.
 type row [8]uint32
 
-// New returns a table for about so many spends, at 4 bytes each.
-func New(spends int) Table { return make(Table, spends/len(row{})) }
-
-func (t Table) find(key Key) (r *row, fingerprint uint32) {
-	return &t[uint32(key)%uint32(len(t))], uint32(key>>32) &^ Each
+func (rs rows) place(key Key) (r *row, fingerprint uint32) {
+	const taken = Each + 1 // tells an entry from an empty place
+	return &rs[uint32(key)%uint32(len(rs))], uint32(key>>32)&^Each | taken
 }
 
-// Grant gives a spend its passes, unless it has had them.
-func (t Table) Grant(key Key) {
-	r, fingerprint := t.find(key)
-	for _, spend := range r {
-		if spend&^Each == fingerprint {
-			return
+// find returns a key's entry, or nil.
+func (rs rows) find(key Key) *uint32 {
+	r, fingerprint := rs.place(key)
+	for i, entry := range r {
+		if entry&^Each == fingerprint {
+			return &r[i]
 		}
 	}
+	return nil
+}
+
+// add returns a key's entry, which has all its passes if it is new.
+func (rs rows) add(key Key) *uint32 {
+	if known := rs.find(key); known != nil {
+		return known
+	}
+	r, fingerprint := rs.place(key)
 	copy(r[1:], r[:])
 	r[0] = fingerprint | Each
-}
-
-// Use takes one of a state's passes, and reports whether it had any.
-func (t Table) Use(key Key) bool {
-	r, fingerprint := t.find(key)
-	for i, spend := range r {
-		if spend&^Each == fingerprint && spend&Each > 0 {
-			r[i]--
-			return true
-		}
-	}
-	return false
+	return &r[0]
 }

@@ -18,15 +18,29 @@ func TestPassesOutlastTenRoundsAndRunOut(t *testing.T) {
 	}
 	kept := 0
 	for n := range 1000 {
-		if table.Use(key(n)) {
+		if table.Use(passes.Question{State: key(n)}) {
 			kept++
 		}
 	}
 	uses := 0
-	for last := key(199_999); uses < 100 && table.Use(last); uses++ {
+	for last := key(199_999); uses < 100 && table.Use(passes.Question{State: last}); uses++ {
 		table.Grant(last) // a replay
 	}
-	if kept < 990 || uses != passes.Each || table.Use(key(-1)) {
+	if kept < 990 || uses != passes.Each || table.Use(passes.Question{State: key(-1)}) {
 		t.Fatalf("kept %d of the oldest 1,000, and the newest had %d passes", kept, uses)
+	}
+}
+
+func TestStrangersUseUpOnlyTheirOwnPasses(t *testing.T) {
+	table := passes.New(1 << 10)
+	table.Grant(key(1))
+	for asker := range passes.Asker(10_000) { // far more than the table has places
+		uses := 0
+		for uses < 100 && table.Use(passes.Question{State: key(1), Asker: asker}) {
+			uses++
+		}
+		if uses != passes.Each {
+			t.Fatalf("after %d others, a caller had %d passes", asker, uses)
+		}
 	}
 }

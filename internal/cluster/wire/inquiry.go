@@ -11,7 +11,7 @@ func init() {
 // its shard has lately accepted. A gateway sends it for the requests that it would refuse.
 type Inquiry struct {
 	Tag    uint64 // that of the first request
-	States []passes.Key
+	States []passes.Question
 }
 
 // Recognized answers an Inquiry.
@@ -21,10 +21,10 @@ type Recognized struct {
 }
 
 // Answer returns the answer to m.
-func (m *Inquiry) Answer(accepted func(passes.Key) bool) *Recognized {
+func (m *Inquiry) Answer(accepted func(passes.Question) bool) *Recognized {
 	answer := &Recognized{Tag: m.Tag}
-	for place, key := range m.States[:min(len(m.States), MaxEntrySpends)] {
-		if accepted(key) {
+	for place, q := range m.States[:min(len(m.States), MaxEntrySpends)] {
+		if accepted(q) {
 			answer.Places = append(answer.Places, place)
 		}
 	}

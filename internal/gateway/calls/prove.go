@@ -87,7 +87,7 @@ func (s *Service) lookUpThoseBehind(ctx context.Context, from *access.Caller, id
 	for i, id := range ids {
 		if answers[i] == nil || answers[i].GetAsOfRound() < round {
 			calls[i] = s.newCall(ctx, from, false)
-			s.intake.Enter(&dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, calls[i])
+			s.intake.Enter(from, &dispatch.Order{Lookup: true, ID: id, MinRound: round, Born: clock.Now()}, calls[i])
 		}
 	}
 	for i, c := range calls {

@@ -12,8 +12,8 @@ import (
 
 // A poll or a retry of an accepted spend must be answered however busy the gateway or the shard
 // is, and another gateway may have taken that spend. So before a request is refused for overload,
-// a follower is asked whether it knows the state. That takes 9 bytes, and no proof, signature
-// check or disk read. A replica says yes only a few times for each spend (package passes), so
+// a follower is asked whether it knows the state. That takes 14 bytes, and no proof, signature
+// check or disk read. A replica says yes only a few times for each spend and caller (package passes), so
 // this is no way round admission. journal/accepted-questions.md has the alternatives.
 
 // inquiryWait is how long a refusal waits for that answer.
@@ -32,7 +32,7 @@ const (
 type inquiry struct {
 	tags     []uint64
 	refusals []*pb.Failure
-	states   []passes.Key
+	states   []passes.Question
 	sentAt   Instant
 }
 
@@ -46,7 +46,7 @@ func (d *Dispatcher) shed(r *request, why *pb.Failure) {
 	d.stopAsking(r)
 	r.standing, d.table.due[r.slot] = inquiring, never
 	q := &rt.inquiry
-	q.tags, q.refusals, q.states = append(q.tags, r.tag(probeTry)), append(q.refusals, why), append(q.states, passes.KeyOf(&r.ID))
+	q.tags, q.refusals, q.states = append(q.tags, r.tag(probeTry)), append(q.refusals, why), append(q.states, r.Question())
 	if len(q.tags) == wire.MaxEntrySpends {
 		d.flushInquiry(rt)
 	}

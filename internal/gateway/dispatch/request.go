@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "keelstone.example/keelstone/api/keelstone/v1"
+	"keelstone.example/keelstone/internal/cluster/passes"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -15,6 +16,12 @@ type Order struct {
 	MinRound  uint64 // of a lookup
 	ClientTag uint64 // comes back with each reply
 	Born      Instant
+	Asker     passes.Asker // set by the intake
+}
+
+// Question is what the order needs a pass for, if there is no room for it.
+func (o *Order) Question() passes.Question {
+	return passes.Question{State: passes.KeyOf(&o.ID), Asker: o.Asker}
 }
 
 // Acceptance is a spend's place in a shard's log. Deadline is zero if it has none.

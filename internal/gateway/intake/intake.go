@@ -8,6 +8,7 @@ package intake
 
 import (
 	"context"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -41,6 +42,7 @@ type Intake struct {
 	dispatchers dispatchers
 	shards      shardWatch
 	stopped     chan struct{}
+	seed        maphash.Seed // of askers
 
 	// outOfMemory is set while not even a pass lets a request in.
 	outOfMemory atomic.Bool
@@ -52,7 +54,7 @@ type Intake struct {
 
 // New returns an intake. Its requests wait until Run is called.
 func New(config Config) *Intake {
-	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{})}
+	in := &Intake{passes: passes.New(1 << 20), controller: admission.New(config.RoundLength), stopped: make(chan struct{}), seed: maphash.MakeSeed()}
 	for number := range min(dispatch.MaxDispatchers, (config.Cores+coresPerDispatcher-1)/coresPerDispatcher) {
 		logic := dispatch.Config{
 			View: config.View, Meter: meter{&in.shards}, Timing: dispatch.TimingFor(config.RoundLength),
@@ -99,8 +101,9 @@ func (in *Intake) Submit(from *access.Caller, o *dispatch.Order, to dispatch.Sin
 // Offer is Submit for a carrier that has itself set Born and applied the caller's
 // limits, and that counts its own refusals. unsent is as in [admission.Client].
 func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.Order, to dispatch.Sink) (admitted bool, why *pb.Failure) {
+	o.Asker = in.asker(from)
 	in.mu.Lock()
-	why = in.admit(admission.Client{Waste: from.Waste(), Unsent: unsent}, o.Born, o.ID)
+	why = in.admit(admission.Client{Waste: from.Waste(), Unsent: unsent}, o.Asker, o.Born, o.ID)
 	if why == nil && !o.Lookup {
 		in.passes.Grant(passes.KeyOf(&o.ID))
 	}
@@ -117,15 +120,20 @@ func (in *Intake) Offer(from *access.Caller, unsent time.Duration, o *dispatch.O
 func (in *Intake) Admit(from *access.Caller, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	return in.admit(admission.Client{Waste: from.Waste()}, now, ids...)
+	return in.admit(admission.Client{Waste: from.Waste()}, in.asker(from), now, ids...)
+}
+
+// asker names a caller to the tables of passes, and tells a replica nothing else about it.
+func (in *Intake) asker(from *access.Caller) passes.Asker {
+	return passes.Asker(maphash.Comparable(in.seed, from))
 }
 
 // admit is Admit for a caller that holds mu.
-func (in *Intake) admit(from admission.Client, now clock.Instant, ids ...proof.Hash) *pb.Failure {
+func (in *Intake) admit(from admission.Client, asker passes.Asker, now clock.Instant, ids ...proof.Hash) *pb.Failure {
 	verdict := in.controller.Admit(now, from, rand.Float64())
 	switch {
 	case verdict == admission.Admitted:
-	case in.usePasses(ids):
+	case in.usePasses(asker, ids):
 		in.controller.Charge(now)
 	case verdict == admission.Wasteful:
 		return wasteful
@@ -139,12 +147,17 @@ func (in *Intake) admit(from admission.Client, now clock.Instant, ids ...proof.H
 }
 
 // usePasses reports whether every one of the states had a pass.
-func (in *Intake) usePasses(ids []proof.Hash) bool {
-	return !in.outOfMemory.Load() && !slices.ContainsFunc(ids, func(id proof.Hash) bool { return !in.passes.Use(passes.KeyOf(&id)) })
+func (in *Intake) usePasses(asker passes.Asker, ids []proof.Hash) bool {
+	return !in.outOfMemory.Load() && !slices.ContainsFunc(ids, func(id proof.Hash) bool {
+		return !in.passes.Use(passes.Question{State: passes.KeyOf(&id), Asker: asker})
+	})
 }
 
 // Enter passes an order that Admit has let in to the shards.
-func (in *Intake) Enter(o *dispatch.Order, to dispatch.Sink) { in.dispatchers.of(o).submit(o, to, nil) }
+func (in *Intake) Enter(from *access.Caller, o *dispatch.Order, to dispatch.Sink) {
+	o.Asker = in.asker(from)
+	in.dispatchers.of(o).submit(o, to, nil)
+}
 
 // AdmitsHandshake reports whether there is room for a new client's key exchange.
 func (in *Intake) AdmitsHandshake() bool {

@@ -61,7 +61,7 @@ func (q *arrivals) drop(n int) {
 
 // Submit takes a gateway's spends, as far as the rate allows. It refuses the rest
 // here, before they have cost anything, unless usePass shows one to have been lately accepted.
-func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.Key) bool) {
+func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.Question) bool) {
 	q, now := &a.arrivals, a.env.Elapsed()
 	count, whole := spendbatch.Batch(m.Data).Count()
 	switch {
@@ -107,10 +107,10 @@ func (a *Admitter) Submit(from roster.Node, m *wire.Submit, usePass func(passes.
 
 // isRetry reports whether a spend's state is in the log already, or was lately certified. Such
 // a spend adds no work but its screening, and its sender may have been told that it is accepted.
-func (a *Admitter) isRetry(s spendbatch.Spend, usePass func(passes.Key) bool) bool {
+func (a *Admitter) isRetry(s spendbatch.Spend, usePass func(passes.Question) bool) bool {
 	id := s.StateID()
 	_, pending := a.pending.find(id)
-	return pending || usePass(passes.KeyOf(&id))
+	return pending || usePass(passes.Question{State: passes.KeyOf(&id)}) // all who can send the spend share these
 }
 
 // paidFor counts the spends that were charged at the door.

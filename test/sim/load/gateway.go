@@ -109,7 +109,7 @@ func (g *gateway) unsent() time.Duration {
 func (g *gateway) admit(o *dispatch.Order, from *client) *pb.Failure {
 	verdict := g.controller.Admit(o.Born, admission.Client{Waste: from.waste.Share(), Unsent: g.unsent()}, g.Rand().Float64())
 	if verdict != admission.Admitted {
-		if g.outOfMemory || !g.passes.Use(passes.KeyOf(&o.ID)) {
+		if g.outOfMemory || !g.passes.Use(o.Question()) {
 			return intake.Busy
 		}
 		g.controller.Charge(o.Born)
