@@ -67,9 +67,35 @@ func (r *Remote) Handle(from roster.Node, m any) {
 			r.briefedAt = r.env.Elapsed()
 			r.follow(*m)
 		}
+	case *wire.Ahead, *wire.SlicePart:
+		if r.hasRoomFor(from.Shard) {
+			r.Checker.Handle(from, m)
+		} else {
+			turnedAway.WithLabelValues("unassigned").Inc()
+		}
 	default:
 		r.Checker.Handle(from, m)
 	}
+}
+
+// hasRoomFor lets the shards outside its share take, between them, as much memory as one may.
+// They need some, since a shard's leader can hear of a move before its new checker does.
+func (r *Remote) hasRoomFor(shard uint16) bool {
+	if r.expects(shard) {
+		return true
+	}
+	held := 0
+	for _, s := range r.shards {
+		if !r.expects(s.id) {
+			held += s.spendBytes + s.witnessBytes
+		}
+	}
+	return held < r.cfg.SpendBytes+r.cfg.WitnessBytes
+}
+
+// expects reports whether a shard is in its share, or is one that a split is about to make, which no brief lists.
+func (r *Remote) expects(shard uint16) bool {
+	return slices.Contains(r.brief.Shards, shard) || slices.ContainsFunc(r.env.Roster().Splits, func(s roster.Split) bool { return s.Shard == shard })
 }
 
 // follow takes a brief. It attests only with the key that the brief licenses.
