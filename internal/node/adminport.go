@@ -17,6 +17,7 @@ const (
 	localCallsPerSecond   = 2000 // a backup asks for page after page
 	remoteCallsPerSecond  = 100
 	maxAdminHeaderBytes   = 8 << 10
+	maxAdminBodyBytes     = 1 << 20 // the addresses of a profile, to be named
 	adminRequestPatience  = 10 * time.Second
 	adminResponsePatience = 30 * time.Second // a profile adds its own length
 	adminIdlePatience     = 2 * time.Minute
@@ -34,7 +35,7 @@ type guestKey struct{}
 func newAdminServer(handler http.Handler) *http.Server {
 	port := &adminPort{local: lobby.New(adminSlots, localCallsPerSecond), remote: lobby.New(adminSlots, remoteCallsPerSecond)}
 	return &http.Server{
-		Handler:        inTurn(handler),
+		Handler:        inTurn(http.MaxBytesHandler(handler, maxAdminBodyBytes)),
 		ConnContext:    port.enter,
 		ConnState:      port.leaveIfClosed,
 		MaxHeaderBytes: maxAdminHeaderBytes,
