@@ -1,0 +1,65 @@
+package datagramserver_test
+
+import (
+	"flag"
+	"math"
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/datagram"
+)
+
+var open = flag.Bool("open", false, "also run the tests of the README's known issues, which are expected to fail")
+
+func expectedToFail(t *testing.T) {
+	if !*open {
+		t.Skip("a known issue; -open runs it")
+	}
+}
+
+func TestOpenALinkThatIsFullOfPacketsKeepsServing(t *testing.T) {
+	expectedToFail(t)
+	inTown(t, fewPackets, func(t *testing.T, w *town) {
+		const calm, crowded, judged = 3, 24, 10
+		w.offer(packetCapacity/2, calm)
+		w.offer(3*packetCapacity, crowded)
+		w.offer(packetCapacity/2, 20)
+		end := calm + crowded
+		during := w.between(end-judged, end)
+		t.Logf("during: %v\nafter: %v\nlater: %v", during, w.between(end+3, end+6), w.between(end+15, end+20))
+		if during.served < judged*packetCapacity/10 {
+			t.Error("it collapsed")
+		}
+	})
+}
+
+func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
+	expectedToFail(t)
+	scenario(t, 1, func(t *testing.T, a *air) {
+		if rate := a.pretendTheLinkIsFull(true); !math.IsInf(rate, 1) {
+			t.Errorf("the gateway admitted only %.0f requests a second", rate)
+		}
+	})
+}
+
+func TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone(t *testing.T) {
+	expectedToFail(t)
+	scenario(t, 1, func(t *testing.T, a *air) {
+		copied := false
+		a.setLoss(func(f packet) bool {
+			first := f.Kind == datagram.Request && !copied
+			if first {
+				copied = true
+				go a.send(stranger, gateway0, f.raw)
+			}
+			return first
+		})
+		a.spend(a.client(client.Options{NewSpends: true}), 1, client.Certified, time.Second, 2*time.Second, 3*time.Second)
+		a.with(func() {
+			if a.https > 0 {
+				t.Error("the phone had to turn to HTTPS")
+			}
+		})
+	})
+}
