@@ -35,7 +35,9 @@ type endless struct{ head, filler string }
 // requireRefused sends it until the node hangs up.
 func (n *network) requireRefused(what string, conn net.Conn, input endless) {
 	defer conn.Close()
+	defer func(began time.Time) { n.t.Logf("%s: %v", what, time.Since(began)) }(time.Now())
 	_ = conn.SetDeadline(time.Now().Add(n.Patience)) // a write says if it has been closed
+	go io.Copy(io.Discard, conn)                     //nolint:errcheck // it only lets the node finish its answer
 	filler := bytes.Repeat([]byte(input.filler), 1+(64<<10)/len(input.filler))
 	taken, err := io.WriteString(conn, input.head)
 	for ; err == nil && taken < mostTaken; taken += len(filler) {
