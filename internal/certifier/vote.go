@@ -134,6 +134,10 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 		if *p.Next != c.env.Roster().Committee() { // consent outlasts a replacement that is called off
 			return fmt.Errorf("round %d hands over to a committee that the roster does not ask for", h.Round)
 		}
+		// Calling off a replacement waits out the rounds in flight, so none may be prepared beyond them.
+		if h.Round > c.latestRound().Header.Round+ballot.MaxAncestors+1 {
+			return ballot.ErrEarly
+		}
 	}
 	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves); err != nil {
 		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)

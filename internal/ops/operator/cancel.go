@@ -75,7 +75,8 @@ func (o *Operator) followOffice(ctx context.Context, seat int, request string) e
 
 // handoverRuledOut returns a test for successive surveys. Once five certifiers have the roster, three
 // honest ones vote for no committee but the roster's. A handover that one of them voted for earlier was
-// among the rounds in flight past its newest, so a round later than that shows that it has lost.
+// among the rounds in flight past its newest, whatever the sequencer asked of it. So a round later than
+// that shows that it has lost.
 func (o *Operator) handoverRuledOut() func(*Survey) bool {
 	var lastInFlight uint64
 	return func(s *Survey) bool {
