@@ -148,6 +148,9 @@ func (r *Replica) route(from roster.Node, m any) {
 		if taken && r.term != nil {
 			r.term.proposer.AgendaCame()
 		}
+		if taken {
+			propose.OfferFalsely(r.env, from.Name, m, r.ledger)
+		}
 	case *wire.Submit:
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:

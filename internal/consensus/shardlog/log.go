@@ -252,6 +252,7 @@ func (l *Log) tick() {
 		l.fail(err)
 		return
 	}
+	l.markFalsely()
 	l.tickRepair()
 	l.reread()
 	l.tickDisk()

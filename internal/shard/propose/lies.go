@@ -6,6 +6,8 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/sys/fault"
 	"keelstone.example/keelstone/proof"
 )
@@ -37,8 +39,26 @@ func tamperOffer(env loop.Env, offer *wire.Offer) {
 		dated := env.Now().Add(-time.Second) // surely before the header is
 		offer.Cut = proof.Position{Term: uint64(dated.UnixMilli()), Index: offer.Parent.Index + wire.MaxSliceEntries}
 	}
+	if len(offer.Roots) > 0 && fault.Active("slice.skip") {
+		offer.Added, offer.Roots, offer.Votes, offer.Licences = 0, nil, nil, nil
+	}
 	if len(offer.Roots) > 0 && fault.Active("slice.delete") {
 		offer.Roots = slices.Clone(offer.Roots)
 		offer.Roots[0] = proof.BucketHash(nil, proof.Hash{})
 	}
+}
+
+// OfferFalsely has any replica, leader or not, answer an agenda with a cut that no log reaches.
+func OfferFalsely(env loop.Env, sequencer string, a *wire.Agenda, l *ledger.Ledger) {
+	if !l.Loaded() || !fault.Active("replica.false-cut") {
+		return
+	}
+	span, parent := l.Span(), a.Cuts[len(a.Cuts)-1]
+	offer := &wire.Offer{
+		Ballot: a.Ballot, Round: a.Round(), First: span.First, Last: span.Last, Parent: parent, Before: attest.Digest(l.TopRoots()),
+		Cut: proof.Position{Term: parent.Term, Index: parent.Index + wire.MaxSliceEntries}, Final: true,
+	}
+	self, _ := env.Roster().Node(env.Name)
+	offer.Move = attest.OfferedMove(self.Shard, offer).Sign(env.Network.ID, self.Index, env.Key)
+	env.Send(sequencer, offer)
 }
