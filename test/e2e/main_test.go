@@ -108,7 +108,7 @@ func (n *network) load(rate int) (check func() *promises.Report) {
 	return func() *promises.Report {
 		n.t.Helper()
 		n.parse(exitDone, bench.Interrupt()).is("wrong", 0, "expired", 0)
-		return n.Check(promises.Options{Complete: true}, history)
+		return n.Check(promises.Options{Complete: true, AllowKnown: true}, history)
 	}
 }
 

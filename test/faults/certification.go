@@ -84,7 +84,7 @@ func (e *episode) corruptTwoCertifiers() {
 // lieInSlices has a leader lie for a while, with two certifiers on its side.
 // Progress assumes honest aggregators, so spends may expire.
 func (e *episode) lieInSlices(shard int, control string) {
-	e.mayExpire(false)
+	e.mayExpire(false, shard)
 	e.corruptTwoCertifiers()
 	e.Await("a leader to lie", func() bool { // the lead may move before it has a slice to lie in
 		liar := e.Leader(shard)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -14,7 +15,7 @@ import (
 // maxShards keeps a network within its block of ports, and its shards within reach of the probes.
 const maxShards = 5
 
-// loggedAfterLoss is how long, by docs/guarantees.md, spends may be logged after a quorum is lost.
+// loggedAfterLoss is how long spends are known to be accepted after a quorum is lost. --strict allows no time.
 const loggedAfterLoss = 1500 * time.Millisecond
 
 func init() {
@@ -83,6 +84,7 @@ func (e *episode) killDuringChange(joined []*node) {
 		e.linger(time.Second)
 		victims := append(e.pick(1, without(e.Nodes("aggregator"), joined...)), e.pick(1, joined)[0])
 		e.logf("killing %s", names(victims))
+		e.noteDown(e.lackingAMajority(without(e.Nodes("aggregator"), slices.Concat(victims, joined)...))...)
 		testnet.Kill(victims...)
 		for _, n := range victims {
 			n.Start()
@@ -120,8 +122,10 @@ func cancelStalledReplacement(e *episode) {
 	others := e.pick(6, without(e.Nodes("certifier"), joined...))
 	e.logf("%s is being replaced, and %s fail", sitting.Name, names(others[:2]))
 	testnet.Kill(others[:2]...)
-	// Five certifiers still run, so what is logged until the leader notices is accepted, and waits.
-	pause := promises.Window{From: time.Now().Add(loggedAfterLoss)}
+	pause := promises.Window{From: time.Now()}
+	if !e.strict {
+		pause.From = pause.From.Add(loggedAfterLoss)
+	}
 	for _, n := range others[1:] {
 		e.MustRun("certifier", "approve", "--seat", seat, "--public-key", joined[0].Key, n.Dir)
 	}

@@ -80,7 +80,7 @@ func (e *episode) loseQuorum(stop func([]*node)) {
 }
 
 func killAll(e *episode) {
-	e.mayExpire(false)
+	e.mayExpire(false, e.allShards()...)
 	testnet.Kill(e.Nodes("")...)
 	e.linger(time.Second)
 }
@@ -144,8 +144,8 @@ func killLeadersInARow(e *episode) {
 }
 
 func killMajority(e *episode) {
-	e.mayExpire(false)
 	extra, shard := e.rng.IntN(2), e.anyShard()
+	e.mayExpire(false, shard)
 	victims := e.pick(e.minority(shard)+1+extra, e.Replicas(shard))
 	e.logf("%s", names(victims))
 	testnet.Kill(victims...)
@@ -161,7 +161,7 @@ func shardDownPastDeadline(e *episode) {
 	}
 	shard := 1 + e.rng.IntN(e.Shards()-1)
 	e.logf("shard %d", shard)
-	e.mayExpire(true)
+	e.mayExpire(true, shard)
 	testnet.Kill(e.pick(e.minority(shard), e.followers(shard))...)
 	e.progress()
 	e.KillLeaderAt(shard, "kill.before-slice", nil)
@@ -181,11 +181,15 @@ func rollingRestart(e *episode) {
 
 // partition cuts the network in two at random, in both directions or in one.
 func partition(e *episode) {
-	e.mayExpire(false)
 	all := e.Nodes("")
 	side := e.pick(1+e.rng.IntN(len(all)-1), all)
 	rest, oneWay := all[len(side):], e.coin()
 	e.logf("%s; one way: %v", names(side), oneWay)
+	withCommittee := side // if neither has five certifiers, no round uses up a deadline
+	if len(without(e.Nodes("certifier"), side...)) > 3 {
+		withCommittee = rest
+	}
+	e.mayExpire(false, e.lackingAMajority(withCommittee)...)
 	separate(side, rest)
 	if !oneWay {
 		separate(rest, side)

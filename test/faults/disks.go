@@ -86,8 +86,8 @@ func (e *episode) backUp(old bool, nodes ...*node) (rollBack func()) {
 // rollBackWhileOtherHolderIsAway leaves only the leader with some accepted
 // spends, and takes it away. The rest are a majority, and must not carry on without them.
 func (e *episode) rollBackWhileOtherHolderIsAway(old bool) {
-	e.mayExpire(false)
 	shard := e.anyShard()
+	e.mayExpire(false, shard)
 	behind := e.pick(e.minority(shard), e.followers(shard))
 	holders := without(e.Replicas(shard), behind...)
 	e.logf("%s fall behind %s", names(behind), names(holders))
@@ -181,7 +181,7 @@ func shortShard(e *episode) {
 
 // fullShard takes the reserve too, so that shard 0 cannot store a round. It must refuse spends.
 func fullShard(e *episode) {
-	e.mayExpire(false)
+	e.mayExpire(false, 0)
 	set(e.Replicas(0), "disk.full", fault{})
 	time.Sleep(noticeTime)
 	e.probes.refused(client.Full, client.NoQuorum)
@@ -198,7 +198,7 @@ func (e *episode) loseWrites(nodes []*node, control string, f fault) {
 // powerLossEverywhere has every node die at its next use of its disk. A
 // certifier that has none once the others are gone is simply killed.
 func powerLossEverywhere(e *episode) {
-	e.mayExpire(false)
+	e.mayExpire(false, e.allShards()...)
 	nodes := slices.Concat(e.Nodes("aggregator"), e.Nodes("certifier"), e.Nodes("checker"))
 	set(nodes, "disk.volatile", fault{})
 	time.Sleep(time.Second)

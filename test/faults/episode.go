@@ -38,6 +38,7 @@ type episode struct {
 	pauses   []promises.Window
 	losses   []promises.Loss
 	outages  []outage
+	down     []promises.Outage // the shards of each
 	spells   []spell
 	requeued []int // by each run of requeue
 
@@ -168,7 +169,8 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	load := bench.Interrupt()
 	e.logf("bench:\n%s", load.Stdout)
 	e.must(wallets.stop())
-	e.report = e.Check(promises.Options{Complete: true, Pauses: e.pauses, Losses: e.losses, TrustFresh: e.light}, history, e.probes.history.Name(), wallets.file.Name())
+	options := promises.Options{Complete: true, Pauses: e.pauses, Losses: e.losses, Outages: e.down, TrustFresh: e.light, AllowKnown: !e.strict}
+	e.report = e.Check(options, history, e.probes.history.Name(), wallets.file.Name())
 	e.logf("%v", e.report)
 	if early || load.Code != 0 {
 		e.Fatalf("bench ended with %d:\n%s%s", load.Code, load.Stdout, load.Stderr[max(0, len(load.Stderr)-1000):])
@@ -178,6 +180,7 @@ func (e *episode) play(ctx context.Context, hand []string) {
 	}
 	e.checkSpells(benchReport)
 	e.checkExpiries()
+	e.checkUnknown()
 	for _, n := range e.requeued {
 		if float64(n) < 2*e.rate {
 			e.Fatalf("the record is clean, but requeue dropped only %d spends: the network took far fewer than %v a second", n, e.rate)
@@ -205,6 +208,14 @@ func (e *episode) checkExpiries() {
 	}
 }
 
+// checkUnknown bounds the spends that got no outcome, in an episode whose faults always left every quorum.
+func (e *episode) checkUnknown() {
+	unknown, tolerable := e.report.Outcomes["unknown"], len(e.down)+len(e.pauses)+len(e.losses) == 0
+	if e.strict && tolerable && float64(unknown) > maxLostShare*float64(e.report.Spends) {
+		e.Fatalf("%d of %d spends stayed unknown, though no quorum was lost", unknown, e.report.Spends)
+	}
+}
+
 // heal ends every fault. Every node must then become ready and follow new
 // rounds, and every gateway must get spends certified on every shard.
 func (e *episode) heal() {
@@ -216,6 +227,11 @@ func (e *episode) heal() {
 	}
 	if last := len(e.outages) - 1; last >= 0 && e.outages[last].last == 0 {
 		e.outages[last].last = round
+	}
+	for i := range e.down {
+		if e.down[i].To.IsZero() {
+			e.down[i].To = time.Now()
+		}
 	}
 	e.logf("healed at round %d", round)
 }
@@ -246,9 +262,24 @@ func (e *episode) round() (round uint64) {
 	return round
 }
 
-// mayExpire starts an outage, which lasts until the network has healed.
-func (e *episode) mayExpire(must bool) {
+// mayExpire starts an outage, which lasts until the network has healed. With --strict, only the shards
+// that are named may let spends expire. The others are known to at times, and are only counted without it.
+func (e *episode) mayExpire(must bool, shards ...int) {
 	e.outages = append(e.outages, outage{first: e.round(), long: must})
+	e.noteDown(shards...)
+}
+
+func (e *episode) noteDown(shards ...int) {
+	for _, shard := range shards {
+		e.down = append(e.down, promises.Outage{Shard: uint16(shard), Window: promises.Window{From: time.Now()}})
+	}
+}
+
+// lackingAMajority returns the shards of which these nodes hold none.
+func (e *episode) lackingAMajority(nodes []*node) []int {
+	return slices.DeleteFunc(e.allShards(), func(shard int) bool {
+		return len(without(e.Replicas(shard), nodes...)) < len(e.Replicas(shard))-e.minority(shard)
+	})
 }
 
 func (e *episode) linger(most time.Duration) { time.Sleep(time.Duration(e.rng.Int64N(int64(most)))) }

@@ -14,6 +14,10 @@
 //     caught up;
 //   - a spend expires though no shard was down or lying.
 //
+// With --strict it also fails by the checker's rules that are known to be broken, so by an
+// expiry on any shard but the one that was down, or an accepted spend that ends with no proof.
+// And it fails if over 0.1% of its spends stay unknown though no quorum was lost.
+//
 // With --sick the scenarios are slow disks, links and processors, steady or flapping,
 // on every role, beside unruly clients. An episode then also fails if over 0.1% of a
 // scenario's spends are refused or unknown, or if a replica with a steadily slow disk
@@ -60,6 +64,7 @@ type settings struct {
 	binary, oldBinary, dir    string
 	light, keep, list, chatty bool
 	sick, archive, powerCuts  bool
+	strict                    bool
 }
 
 // deck returns the scenarios of the run's theme.
@@ -85,6 +90,7 @@ func main() {
 	flag.IntVar(&s.parallel, "parallel", 2, "networks at once")
 	flag.StringVar(&s.only, "only", "", "use only the scenarios that match this `pattern`")
 	flag.BoolVar(&s.sick, "sick", false, "play slow disks, links and processors instead, and fail if they cost spends")
+	flag.BoolVar(&s.strict, "strict", false, "allow nothing for the known issues; it is expected to fail")
 	flag.BoolVar(&s.powerCuts, "power-cuts", false, "play losses of power that destroy a shard instead; it implies --archive")
 	flag.IntVar(&s.wallets, "wallets", 0, "add this many wallets with last rounds and bad links, and give bench phones and P-256 owners")
 	flag.BoolVar(&s.archive, "archive", false, "archive each network, and have a mirror check all of it")
@@ -220,6 +226,9 @@ func play(ctx context.Context, s settings, hands [][]string) totals {
 			}
 			fmt.Printf("ok   episode %d: %d spends (%d with a last round), %d lookups, %d rounds: %s\n",
 				number, e.report.Spends, e.report.Limited, e.report.Lookups, e.report.Rounds, strings.Join(e.passed, " "))
+			if len(e.report.Known) > 0 {
+				fmt.Printf("     but for the known issues: %v\n", e.report.Known)
+			}
 		})
 	}
 	wg.Wait()

@@ -76,7 +76,7 @@ func allButLeadersGoBack(e *episode) {
 	goBack := e.snapshot()
 	e.progress()
 	e.progress()
-	e.mayExpire(false)
+	e.mayExpire(false, e.allShards()...)
 	var leaders []*node
 	for _, shard := range e.allShards() {
 		leaders = append(leaders, e.Leader(shard))

@@ -17,7 +17,7 @@ const oldRounds = 50
 func (e *episode) upgrade() {
 	e.Await("the old release to write its data", func() bool { return e.round() >= oldRounds })
 	e.Binary = e.binary
-	e.mayExpire(false)
+	e.mayExpire(false, e.allShards()...)
 	if e.number%2 == 1 {
 		testnet.Kill(e.Nodes("")...)
 	} else {

@@ -9,7 +9,7 @@ import (
 const (
 	deadlineRounds = 10
 	// noticeRounds is how long after its deadline a client may hear of an
-	// expiry. A round closes while up to three before it are uncertified.
+	// expiry, even with AllowKnown. A round closes while up to three before it are uncertified.
 	noticeRounds = 4
 )
 
@@ -40,6 +40,8 @@ type acceptedLog struct {
 	promisedAt map[uint64]int64 // when each deadline was first named
 	tooLateAt  map[uint64]int64 // when each last round was first refused
 	doubts     []doubt
+	// longestWait stands, by deadline, for the spends that are in no doubt.
+	longestWait map[uint64]wait
 }
 
 // doubt is an accepted spend whose result did not show it certified in time.
@@ -48,7 +50,9 @@ type doubt struct {
 	id, payload Hash
 	deadline    uint64
 	outcome     string
-	endedAt     int64
+	proven      bool
+	// Its client waited until endedAt or, if that is zero, until its history ended.
+	sentAt, acceptedAt, endedAt, waitedUntil int64
 }
 
 // noteAcceptance needs mu.
@@ -70,12 +74,19 @@ func (c *Checker) noteAcceptance(q *request) {
 	keepEarliest(c.log.promisedAt, a.Deadline, a.At)
 	if r.Outcome == certified && r.Round <= a.Deadline {
 		e.noteCertified(r.Round)
+		if r.At > c.log.longestWait[a.Deadline].endedAt {
+			c.log.longestWait[a.Deadline] = wait{q.sent.StateID, r.At}
+		}
 	} else {
 		outcome := r.Outcome
 		if q.toldOfExpiry() {
 			outcome = expired
 		}
-		c.log.doubts = append(c.log.doubts, doubt{at, q.sent.StateID, q.spend().payload(), a.Deadline, outcome, r.At})
+		_, proven := q.claim()
+		c.log.doubts = append(c.log.doubts, doubt{
+			position: at, id: q.sent.StateID, payload: q.spend().payload(), deadline: a.Deadline, outcome: outcome, proven: proven,
+			sentAt: q.sent.At, acceptedAt: a.At, endedAt: r.At, waitedUntil: max(r.At, q.abandonedAt),
+		})
 	}
 	for _, pause := range c.options.Pauses {
 		if q.sent.Kind == "fresh" && pause.holds(q.sent.At, a.At, c.options.ClockSkew) {
@@ -196,6 +207,7 @@ func (c *Checker) checkMissed(d doubt, coveredBy uint64) {
 	readmitted := d.outcome == certified || d.outcome == conflict
 	if !c.lostBefore(d.position, d.deadline) {
 		c.report.Missed[d.deadline]++
+		c.checkShardWasDown(d)
 	}
 	switch {
 	case coveredBy != 0 && coveredBy <= d.deadline:

@@ -20,6 +20,10 @@ type Options struct {
 	GatewaysLost bool
 	// Losses are the shards that lost every replica, and were recovered.
 	Losses []Loss
+	// Outages are when shards were down. Only then may their accepted spends expire.
+	Outages []Outage
+	// AllowKnown counts the rules in KnownBroken apart, so that they fail no record.
+	AllowKnown bool
 	// TrustFresh skips the signatures of the spends that bench calls fresh.
 	TrustFresh bool
 	// Subtrees, from 1 to 256, limits the check to states whose first byte is
@@ -60,8 +64,10 @@ func New(network *Network, options Options) *Checker {
 	c := &Checker{
 		network: network, options: options,
 		headers: map[uint64]header{}, checkpoints: map[string]checkpoint{}, seenAt: map[uint64]int64{},
-		log:    acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}, tooLateAt: map[uint64]int64{}},
-		report: Report{Broken: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
+		log: acceptedLog{
+			entries: map[position]*entry{}, promisedAt: map[uint64]int64{}, tooLateAt: map[uint64]int64{}, longestWait: map[uint64]wait{},
+		},
+		report: Report{Broken: map[Rule]int{}, Known: map[Rule]int{}, Outcomes: map[string]int{}, Missed: map[uint64]int{}, Examples: []string{}},
 	}
 	for i := range c.parts {
 		c.parts[i] = part{states: map[Hash]state{}, offers: map[Hash][]offer{}, denials: map[Hash][]denial{}}

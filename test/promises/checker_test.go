@@ -268,6 +268,7 @@ func TestALossExcusesOnlyWhatItsLogHadNotGivenToARound(t *testing.T) {
 	} {
 		s := honestStory()
 		s.options.Losses = []Loss{{c.shard, time.UnixMilli(startMs + c.at)}}
+		s.options.AllowKnown = true // some of these calls end with no proof
 		c.doctor(s)
 		if r := s.judge(t, true); r.Clean() != c.clean {
 			t.Errorf("%s: %v", c.name, r)
@@ -347,7 +348,7 @@ func FuzzRead(f *testing.F) {
 
 func TestAnEntryIsInTheLogOfItsEarliestAcceptance(t *testing.T) {
 	loss := time.UnixMilli(startMs)
-	c := &Checker{options: Options{Losses: []Loss{{0, loss}}}, log: acceptedLog{entries: map[position]*entry{}, promisedAt: map[uint64]int64{}}}
+	c := New(nil, Options{Losses: []Loss{{0, loss}}})
 	for _, seen := range []time.Time{loss.Add(time.Minute), loss} { // by a single call that ends first, and by a stream
 		l := &line{At: seen.UnixMicro(), Term: 1, Index: 1, Deadline: 11, Outcome: certified, Round: 2}
 		c.noteAcceptance(&request{sent: l, accepted: l, result: l})

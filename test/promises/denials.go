@@ -1,21 +1,27 @@
 package promises
 
-import "time"
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+)
 
 // unspentLag is how long after a round an honest gateway may still call its states unspent. It
 // counts a silent node as heard for 1.5 s, and the rest allows for what is on its way to it.
 const unspentLag = 5 * time.Second
 
-// denial is a lookup that said unspent, or a valid spend that was refused.
+// denial is a lookup that said unspent, or a valid spend that was called refused or expired.
 type denial struct {
-	sentAt  int64
-	payload *Hash // of a spend
+	outcome         string
+	sentAt, endedAt int64
+	payload         Hash // of a spend
 }
 
 func (c *Checker) noteDenial(q *request) {
-	d, id := denial{sentAt: q.sent.At}, q.sent.StateID
+	d, id := denial{outcome: q.result.Outcome, sentAt: q.sent.At, endedAt: q.result.At}, q.sent.StateID
 	if q.isSpend() {
-		d.payload = new(q.spend().payload())
+		d.payload = q.spend().payload()
 	}
 	p := &c.parts[id[0]]
 	p.mu.Lock()
@@ -23,23 +29,79 @@ func (c *Checker) noteDenial(q *request) {
 	p.denials[id] = append(p.denials[id], d)
 }
 
-// checkDenials requires that none was asked for after any client had held the round that belies it.
-func (c *Checker) checkDenials() {
+// sightings is the rounds that clients held, in order, each with the first sight of it or of a later one.
+type sightings struct {
+	rounds []uint64
+	at     []int64
+}
+
+func newSightings(seenAt map[uint64]int64) sightings {
+	s := sightings{rounds: slices.Sorted(maps.Keys(seenAt)), at: make([]int64, len(seenAt))}
+	first := int64(math.MaxInt64)
+	for i, round := range slices.Backward(s.rounds) {
+		first = min(first, seenAt[round])
+		s.at[i] = first
+	}
+	return s
+}
+
+// certifiedBy returns when a client first knew a round to be certified, or the end of time.
+func (s sightings) certifiedBy(round uint64) int64 {
+	if i, _ := slices.BinarySearch(s.rounds, round); i < len(s.at) {
+		return s.at[i]
+	}
+	return math.MaxInt64
+}
+
+// since returns how long an instant surely is after another. It is zero if it may not be.
+func (c *Checker) since(earlier, later int64) time.Duration {
+	if later <= earlier {
+		return 0
+	}
+	return max(0, time.Duration(later-earlier)*time.Microsecond-c.options.ClockSkew)
+}
+
+// checkDenials requires that no client knew better. A refusal is judged by when it came, as
+// it claims that the spend is not certified. The others name a round, and are judged by when they were asked for.
+func (c *Checker) checkDenials(seen sightings) {
 	each(len(c.parts), func(i int) {
 		for id, denials := range c.parts[i].denials {
-			s := c.parts[i].states[id]
-			heldAt, held := c.seenAt[s.round]
-			if !s.bound || !held {
-				continue
-			}
-			for _, d := range denials {
-				switch after := time.Duration(d.sentAt-heldAt)*time.Microsecond - c.options.ClockSkew; {
-				case d.payload == nil && after > unspentLag:
-					c.broke(Denied, "state %v is called unspent %v after round %d bound it", id, after, s.round)
-				case d.payload != nil && *d.payload == s.payload && after > 0:
-					c.broke(Denied, "the spend of state %v is refused %v after round %d certified it", id, after, s.round)
+			if s := c.parts[i].states[id]; s.bound {
+				for _, d := range denials {
+					c.checkDenial(id, s, d, seen.certifiedBy(s.round))
 				}
 			}
 		}
 	})
+	for _, accepted := range c.log.doubts {
+		for _, d := range c.parts[accepted.id[0]].denials[accepted.id] {
+			if d.outcome == refused && d.payload == accepted.payload && c.since(accepted.acceptedAt, d.sentAt) > 0 && c.stillLogged(accepted, d.endedAt) {
+				c.broke(Denied, "the spend of state %v is refused after its acceptance, before its deadline, round %d", accepted.id, accepted.deadline)
+			}
+		}
+	}
+}
+
+func (c *Checker) checkDenial(id Hash, s state, d denial, certifiedAt int64) {
+	asked, answered := c.since(certifiedAt, d.sentAt), c.since(certifiedAt, d.endedAt)
+	itsOwnRefusal := d.outcome == refused && d.payload == s.payload
+	switch {
+	case d.outcome == unspent && asked > unspentLag:
+		c.broke(Denied, "state %v is called unspent %v after round %d bound it", id, asked, s.round)
+	case d.outcome == unspent && asked > 0:
+		c.broke(Stale, "state %v is called unspent %v after round %d bound it", id, asked, s.round)
+	case d.outcome == expired && asked > 0:
+		c.broke(FalseExpiry, "a spend of state %v is called expired, and was sent %v after round %d bound it", id, asked, s.round)
+	case itsOwnRefusal && answered > 0:
+		c.broke(Denied, "the spend of state %v is refused %v after round %d certified it", id, answered, s.round)
+	case itsOwnRefusal && s.acceptedAt != 0 && c.since(s.acceptedAt, d.sentAt) > 0:
+		c.broke(Denied, "the spend of state %v is refused after its acceptance, which round %d honoured", id, s.round)
+	}
+}
+
+// stillLogged reports whether an accepted spend was in its log, or certified from it, at an instant.
+func (c *Checker) stillLogged(d doubt, at int64) bool {
+	s := c.parts[d.id[0]].states[d.id]
+	honoured := s.bound && s.payload == d.payload && s.round <= d.deadline
+	return c.log.entries[d.position].logEnd == math.MaxInt64 && (honoured || c.since(at, c.headers[d.deadline].Time*1000) > 0)
 }

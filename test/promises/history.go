@@ -52,12 +52,15 @@ type request struct {
 	accepted *line // the first line that names an acceptance, if any
 	result   *line
 	evidence *header // of the result's round
+
+	abandonedAt int64 // the end of its history, if that has no result
 }
 
 // run joins the lines of one history into requests.
 type run struct {
 	*Checker
 	start int64
+	last  int64 // the latest time in it
 	open  map[uint64]*request
 	known map[uint64]*header
 	ended []*request
@@ -117,13 +120,14 @@ func (r *run) take(l *line) error {
 		return errors.New("a history must begin with a start line")
 	}
 	l.At += r.start
+	r.last = max(r.last, l.At)
 	switch l.Event {
 	case "start":
 		if l.Version != 1 || l.Network != r.network.ID {
 			return errors.New("the history is of another version or network")
 		}
 		r.abandon()
-		r.start, r.open, r.known = l.Start, map[uint64]*request{}, map[uint64]*header{}
+		r.start, r.last, r.open, r.known = l.Start, l.Start, map[uint64]*request{}, map[uint64]*header{}
 	case "send":
 		if r.open[l.ID] != nil || l.Spend != nil && !hasSpendSize(l.Spend) {
 			return errors.New("the request is repeated, or its spend has the wrong length")
@@ -169,7 +173,7 @@ func (r *run) takeAnswer(l *line) error {
 // abandon ends the requests that the history left unanswered.
 func (r *run) abandon() {
 	for _, q := range r.open {
-		q.result = &line{Outcome: unfinished}
+		q.result, q.abandonedAt = &line{Outcome: unfinished}, r.last
 		r.ended = append(r.ended, q)
 	}
 	clear(r.open)

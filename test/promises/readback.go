@@ -44,8 +44,10 @@ func (c *Checker) Finish(ctx context.Context, source Source) (*Report, error) {
 	c.checkChain()
 	c.checkPauses()
 	c.checkStates()
-	c.checkDenials()
 	c.checkAccepted()
+	seen := newSightings(c.seenAt)
+	c.checkDenials(seen)
+	c.checkSettled(seen)
 	c.checkTooLate()
 	return &c.report, err
 }

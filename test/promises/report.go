@@ -12,10 +12,13 @@ type Rule string
 
 // An accepted request survives, and is certified or rejected within ten rounds.
 const (
-	Deadline    Rule = "deadline"     // a deadline is over ten rounds after the acceptance
-	Lost        Rule = "lost"         // an accepted spend is not in the round that covers its log position
-	Unanswered  Rule = "unanswered"   // an accepted spend missed its deadline, and its client was not told in time
-	FalseExpiry Rule = "false-expiry" // a spend was called expired too early or by an old proof, or was in fact certified
+	Deadline    Rule = "deadline"        // a deadline is over ten rounds after the acceptance
+	Lost        Rule = "lost"            // an accepted spend is not in the round that covers its log position
+	Unanswered  Rule = "unanswered"      // an accepted spend missed its deadline, and its client was not told in time
+	FalseExpiry Rule = "false-expiry"    // a spend was called expired too early or by an old proof, or was in fact certified
+	Revived     Rule = "revived"         // a spend was called expired, and a later round certifies it though nobody sent it again
+	Unsettled   Rule = "unsettled"       // an accepted spend's client waited for its deadline, and got no proof then
+	Needless    Rule = "needless-expiry" // an accepted spend missed its deadline, and its shard was up
 )
 
 // A state binds to at most one payload, for ever.
@@ -24,7 +27,8 @@ const (
 	Unsigned  Rule = "unsigned"   // a binding is not that of a signed spend which may have been logged
 	LastRound Rule = "last-round" // a spend is bound, or given a deadline, after its last round
 	Verdict   Rule = "verdict"    // an outcome does not fit its request and its binding
-	Denied    Rule = "denied"     // a spend is refused, or its state is unspent, after a client has held the round that binds it
+	Denied    Rule = "denied"     // a spend is refused though accepted or certified, or a state is unspent long after a client knew it spent
+	Stale     Rule = "stale"      // a state is unspent shortly after a client knew it spent
 	Leaves    Rule = "leaves"     // the certified tree holds other leaves than the record explains
 )
 
@@ -39,6 +43,9 @@ const (
 	Client      Rule = "client"      // the client itself saw a wrong answer
 )
 
+// KnownBroken are the rules that the product does not keep yet. Each is in the README's known issues.
+var KnownBroken = []Rule{Revived, Unsettled, Needless, Stale}
+
 const maxExamples = 5
 
 // Report is the verdict on a record.
@@ -46,6 +53,8 @@ type Report struct {
 	// Broken counts the violations of each rule. It is empty if the promises hold.
 	Broken   map[Rule]int `json:"broken"`
 	Examples []string     `json:"examples"`
+	// Known counts the violations that Options.AllowKnown let pass.
+	Known map[Rule]int `json:"known"`
 
 	Spends   int            `json:"spends"`
 	Limited  int            `json:"limited"` // spends with a last round
@@ -79,7 +88,12 @@ func (r *Report) String() string {
 	if r.RootRebuilt {
 		b.WriteString(", and the root rebuilt from them")
 	}
-	if r.Clean() {
+	for _, rule := range slices.Sorted(maps.Keys(r.Known)) {
+		fmt.Fprintf(&b, "\nknown to be broken, %s: %d times", rule, r.Known[rule])
+	}
+	if r.Clean() && len(r.Known) > 0 {
+		return b.String() + "\nno other promise was broken"
+	} else if r.Clean() {
 		return b.String() + "\nno promise was broken"
 	}
 	for _, rule := range slices.Sorted(maps.Keys(r.Broken)) {
@@ -91,6 +105,10 @@ func (r *Report) String() string {
 func (c *Checker) broke(rule Rule, format string, args ...any) {
 	c.reportMu.Lock()
 	defer c.reportMu.Unlock()
+	if c.options.AllowKnown && slices.Contains(KnownBroken, rule) {
+		c.report.Known[rule]++
+		return
+	}
 	c.report.Broken[rule]++
 	if c.report.Broken[rule] <= maxExamples {
 		c.report.Examples = append(c.report.Examples, string(rule)+": "+fmt.Sprintf(format, args...))

@@ -1,6 +1,9 @@
 package promises
 
-import "fmt"
+import (
+	"fmt"
+	"math"
+)
 
 // The outcomes in a history, and unfinished for a request that has none.
 const (
@@ -108,12 +111,19 @@ func (c *Checker) judgeSpend(q *request) {
 	case r.Outcome == expired && q.evidence.Round < s.lastRound() && q.evidence.Time*1000 < q.sent.At-c.options.ClockSkew.Microseconds():
 		c.broke(FalseExpiry, "%v is called expired by round %d, which closed before it was sent", q, q.evidence.Round)
 	}
-	if valid && turnedAway {
+	o, died := offer{payload: s.payload(), lastRound: s.lastRound()}, false
+	if r.Outcome == expired && q.evidence != nil {
+		o.expiredBy, died = q.evidence.Round, q.evidence.Round >= s.lastRound()
+	}
+	if valid && (turnedAway || r.Outcome == expired && !died) {
 		c.noteDenial(q)
 	}
 	// A state that was bound later is another signature's doing, if anyone's.
 	itsOwn := r.Outcome == certified && r.Payload == s.payload() && r.Round <= s.lastRound()
-	c.noteSpend(q.sent.StateID, offer{s.payload(), s.lastRound()}, valid && !turnedAway, itsOwn)
+	c.noteSpend(q.sent.StateID, o, valid && !turnedAway, itsOwn)
+	if a := q.accepted; itsOwn && a != nil && r.Round <= a.Deadline && c.options.logEnd(a.Shard, q.sent.At) == math.MaxInt64 {
+		c.noteHonoured(q.sent.StateID, a.At)
+	}
 }
 
 // tally records what requests say about the logs, the clocks and the totals.

@@ -12,6 +12,7 @@ type state struct {
 	round   uint64
 	// unspentBelow is one more than the newest round in which it was unspent.
 	unspentBelow uint64
+	acceptedAt   int64 // when the spend that binds it was first accepted, by a log that was not lost
 	bound        bool
 	tried        bool // some request tried to spend it
 	vouched      bool // a valid spend was certified, so the binding is that spend's
@@ -30,6 +31,7 @@ type part struct {
 type offer struct {
 	payload   Hash
 	lastRound uint64
+	expiredBy uint64 // the round that proved this sending expired, if one did
 }
 
 // noteAnswer records that a state has leaf l, or none, as of a round.
@@ -61,6 +63,17 @@ func (c *Checker) noteSpend(id Hash, o offer, mayBind, certified bool) {
 	}
 }
 
+// noteHonoured takes the time of an acceptance whose spend was certified by its deadline.
+func (c *Checker) noteHonoured(id Hash, at int64) {
+	p := &c.parts[id[0]]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if s := p.states[id]; s.acceptedAt == 0 || at < s.acceptedAt {
+		s.acceptedAt = at
+		p.states[id] = s
+	}
+}
+
 func (c *Checker) checkStates() {
 	each(len(c.parts), func(i int) {
 		p := &c.parts[i]
@@ -82,6 +95,8 @@ func (c *Checker) checkOffered(id Hash, s state, offers []offer) {
 		c.broke(Unsigned, "state %v is bound to %v, which nobody signed, or which was only ever refused", id, s.payload)
 	case !slices.ContainsFunc(offers, func(o offer) bool { return o.payload == s.payload && s.round <= o.lastRound }):
 		c.broke(LastRound, "state %v is bound in round %d, after the last round that its owner signed", id, s.round)
+	case !slices.ContainsFunc(offers, func(o offer) bool { return o.payload == s.payload && (o.expiredBy == 0 || s.round <= o.expiredBy) }):
+		c.broke(Revived, "state %v is bound in round %d, after each sending of its spend was called expired or refused", id, s.round)
 	}
 }
 

@@ -92,6 +92,7 @@ func honestStory() *story {
 		"before":                     {id: first.stateID(), sent: 1.1, ended: 1.2, outcome: unspent, asOf: 1, minRound: 1},
 		"after":                      {id: first.stateID(), sent: 7.1, ended: 7.2, outcome: spent, asOf: 7},
 	}}
+	s.down(1, 4.3, 13.9)
 	for name, round := range map[string]uint64{"first": 2, "mate": 2, "timed out": 3, "last": 5} {
 		s.bind(name, round)
 	}
@@ -108,7 +109,16 @@ func (s *story) bind(name string, round uint64) {
 }
 
 func (s *story) pause(from, to float64) {
-	s.options.Pauses = append(s.options.Pauses, Window{time.UnixMilli(startMs + int64(from*1000)), time.UnixMilli(startMs + int64(to*1000))})
+	s.options.Pauses = append(s.options.Pauses, window(from, to))
+}
+
+// down makes this the only outage.
+func (s *story) down(shard uint16, from, to float64) {
+	s.options.Outages = []Outage{{shard, window(from, to)}}
+}
+
+func window(from, to float64) Window {
+	return Window{time.UnixMilli(startMs + int64(from*1000)), time.UnixMilli(startMs + int64(to*1000))}
 }
 
 func (s *story) tree(round uint64) []leaf {

@@ -45,6 +45,12 @@ func main() {
 		o.Losses = append(o.Losses, loss)
 		return err
 	})
+	flag.Func("down", "`SHARD,FROM,TO` in Unix seconds: that shard was down, so its spends may expire (may be repeated)", func(text string) error {
+		outage, err := parseOutage(text)
+		o.Outages = append(o.Outages, outage)
+		return err
+	})
+	flag.BoolVar(&o.AllowKnown, "allow-known", false, fmt.Sprint("only count the rules that are known to be broken: ", promises.KnownBroken))
 	flag.Usage = func() { fmt.Fprint(flag.CommandLine.Output(), usage); flag.PrintDefaults() }
 	flag.Parse()
 	if *network == "" || flag.NArg() == 0 || o.Subtrees < 1 || o.Subtrees > 256 {
@@ -95,6 +101,13 @@ func parseWindow(text string) (promises.Window, error) {
 	from, errFrom := strconv.ParseFloat(first, 64)
 	to, errTo := strconv.ParseFloat(second, 64)
 	return promises.Window{From: time.UnixMilli(int64(from * 1000)), To: time.UnixMilli(int64(to * 1000))}, errors.Join(errFrom, errTo)
+}
+
+func parseOutage(text string) (promises.Outage, error) {
+	first, rest, _ := strings.Cut(text, ",")
+	shard, errShard := strconv.ParseUint(first, 10, 16)
+	window, errWindow := parseWindow(rest)
+	return promises.Outage{Shard: uint16(shard), Window: window}, errors.Join(errShard, errWindow)
 }
 
 func parseLoss(text string) (promises.Loss, error) {

@@ -1,0 +1,63 @@
+package promises
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// noticeTime is how long an outcome may take to reach its client, once the deadline round is certified.
+const noticeTime = 1500 * time.Millisecond
+
+// Outage is a time in which a shard was down: it lied, or had no majority that could store and reach the committee.
+type Outage struct {
+	Shard uint16
+	Window
+}
+
+// wait is the one that ended last, of the accepted spends with one deadline that were certified in time.
+type wait struct {
+	id      Hash
+	endedAt int64
+}
+
+// deadlineCame returns by when a round was certified, or the end of time.
+func (c *Checker) deadlineCame(seen sightings, deadline uint64) int64 {
+	at := seen.certifiedBy(deadline)
+	if later, closed := c.headers[deadline+noticeRounds]; closed {
+		at = min(at, later.Time*1000)
+	}
+	return at
+}
+
+// checkSettled requires that each client which waited for the deadline of its accepted spend got a proof then.
+func (c *Checker) checkSettled(seen sightings) {
+	for deadline, w := range c.log.longestWait {
+		if late := c.since(c.deadlineCame(seen, deadline), w.endedAt); late > noticeTime {
+			c.broke(Unsettled, "state %v got its proof %v after its deadline, round %d", w.id, late, deadline)
+		}
+	}
+	for _, d := range c.log.doubts {
+		came := c.deadlineCame(seen, d.deadline)
+		switch late := c.since(came, d.waitedUntil); {
+		case !d.proven && (d.outcome == expired || d.waitedUntil >= came):
+			c.broke(Unsettled, "state %v was accepted, and has no proven outcome at its deadline, round %d", d.id, d.deadline)
+		case late > noticeTime:
+			c.broke(Unsettled, "state %v got its proof %v after its deadline, round %d", d.id, late, d.deadline)
+		}
+	}
+}
+
+// checkShardWasDown judges an accepted spend that missed its deadline, and whose log was not lost.
+func (c *Checker) checkShardWasDown(d doubt) {
+	end := int64(math.MaxInt64)
+	if h, closed := c.headers[d.deadline]; closed {
+		end = h.Time * 1000
+	}
+	excuses := func(o Outage) bool {
+		return o.Shard == d.shard && c.since(o.To.UnixMicro(), d.sentAt) == 0 && c.since(end, o.From.UnixMicro()) == 0
+	}
+	if !slices.ContainsFunc(c.options.Outages, excuses) {
+		c.broke(Needless, "state %v missed its deadline, round %d, and shard %d was up", d.id, d.deadline, d.shard)
+	}
+}
