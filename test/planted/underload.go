@@ -14,12 +14,12 @@ import (
 	"keelstone.example/keelstone/test/sim/overlay"
 )
 
-// A scenario catches a bug if most of loadSeeds meet their targets without it, and miss one
-// with it. A single miss could be chance, as any change sends a run another way.
+// A scenario catches a bug if, on most of loadSeeds, it misses a target that is not known to be
+// missed. A single miss could be chance, as any change sends a run another way.
 const loadSeeds = 3
 
-// missedAnyway remembers, by scenario, what is missed with no bug.
-var missedAnyway = map[string]map[loadRun]string{}
+// sound remembers the scenarios that miss no such target with no bug.
+var sound = map[string]bool{}
 
 type loadRun struct {
 	scenario string
@@ -43,14 +43,16 @@ func catchUnderLoad(b bug, path string) (by string, err error) {
 		return searchScenarios(buggy)
 	}
 	scenario := load.Scenario{Name: b.scenario}
-	if missedAnyway[b.scenario] == nil {
+	if !sound[b.scenario] {
 		if err := clean.Build(scaling); err != nil {
 			return "", err
 		}
-		missedAnyway[b.scenario] = misses(clean, loadSeeds, scenario)
+		if missed := misses(clean, loadSeeds, scenario); len(missed) > 0 {
+			return "", fmt.Errorf("with no bug, %s", strings.Join(slices.Sorted(maps.Values(missed)), "; "))
+		}
+		sound[b.scenario] = true
 	}
 	missed := misses(buggy, loadSeeds, scenario)
-	maps.DeleteFunc(missed, func(run loadRun, _ string) bool { return missedAnyway[b.scenario][run] != "" })
 	if len(missed) <= loadSeeds/2 {
 		return "", fmt.Errorf("it made %d of %d seeds of %s miss a target", len(missed), loadSeeds, b.scenario)
 	}
@@ -58,15 +60,14 @@ func catchUnderLoad(b bug, path string) (by string, err error) {
 }
 
 func searchScenarios(buggy load.Binary) (string, error) {
-	met := slices.DeleteFunc(slices.Clone(load.Scenarios), func(s load.Scenario) bool { return s.Open })
-	missed := misses(buggy, 1, met...)
+	missed := misses(buggy, 1, load.Scenarios...)
 	if len(missed) == 0 {
 		return "", errors.New("every scenario met its targets")
 	}
 	return strings.Join(slices.Sorted(maps.Values(missed)), "\n\t"), nil
 }
 
-// misses returns a line for each run that missed a target, or broke down.
+// misses returns a line for each run that missed a required target, or broke down.
 func misses(binary load.Binary, seeds uint64, scenarios ...load.Scenario) map[loadRun]string {
 	missed := map[loadRun]string{}
 	var mu sync.Mutex
@@ -79,6 +80,7 @@ func misses(binary load.Binary, seeds uint64, scenarios ...load.Scenario) map[lo
 				if err != nil {
 					report.Missed = []string{fmt.Sprintf("%.200v", err)}
 				}
+				report.Missed = slices.DeleteFunc(report.Missed, func(figure string) bool { return load.KnownAs(s.Name, seed, figure) >= 0 })
 				mu.Lock()
 				defer mu.Unlock()
 				if len(report.Missed) > 0 {

@@ -10,7 +10,7 @@ import (
 )
 
 // slowCommittee has one spell in which certification takes 3 s, and one in which it fails.
-// Its Spare gives the room that 330M leaves leave of 2 GiB.
+// A Spare of 730 MiB gives the room that 330M leaves leave of 2 GiB.
 func slowCommittee(r *run) {
 	r.warmUp(traffic{spends: 135_000})
 	r.wait("before", 2*second).allCertified()
@@ -203,7 +203,7 @@ func hungDisks(r *run) {
 func quietShardHangs(r *run) {
 	r.warmUp(traffic{spends: 3000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 12 * second })
-	hung := r.wait("hung", 10*second)
+	hung := r.wait("hung", 10*second).nothingLost()
 	hung.atLeast("% refused", 36, hung.percent(newSpend, refused))
 }
 
@@ -228,17 +228,15 @@ func silentCertifiers(r *run) {
 	r.warmUp(traffic{spends: 30_000})
 	usual := r.Hook
 	r.loseWitnesses()
-	lost := r.wait("lost", 14*second).moves(3)
-	lost.atMost("% expired or unknown", 8.5, lost.percent(newSpend, expired, unknown))
+	r.wait("lost", 14*second).moves(3).nothingLost().losesNoMoreThan(8.5)
 	r.Hook = usual
 	r.wait("5 s later", 8*second).after(5 * second).allCertified()
 }
 
 // verySlowDisks makes one shard's syncs take longer than a round, so that marking a spend takes four
-// rounds. The shard must refuse most of its spends. It still loses a few that it takes between two spells of refusing.
+// rounds. The shard must refuse most of its spends.
 func verySlowDisks(r *run) {
 	r.warmUp(traffic{spends: 20_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 1500 * ms })
-	slow := r.wait("slow", 25*second)
-	slow.atMost("% expired or unknown", 1, slow.percent(newSpend, expired, unknown))
+	r.wait("slow", 25*second).nothingLost().losesNoMoreThan(1)
 }

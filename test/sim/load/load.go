@@ -8,7 +8,7 @@
 // Rates in scenarios and reports are real ones.
 //
 // A scenario (scenarios.go) offers traffic, injects faults, and sets targets (targets.go).
-// It follows from its seed alone.
+// It follows from its seed alone. known.go lists the targets that are expected to fail.
 package load
 
 import (

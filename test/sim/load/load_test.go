@@ -6,6 +6,7 @@ import (
 	"io"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -13,9 +14,9 @@ import (
 )
 
 var (
-	seeds = flag.Uint64("seeds", 1, "how many seeds each scenario gets")
-	open  = flag.Bool("open", false, "also run the scenarios whose targets are not yet met")
-	logs  = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
+	seeds  = flag.Uint64("seeds", 1, "how many seeds each scenario gets")
+	strict = flag.Bool("strict", false, "fail on the known misses too")
+	logs   = flag.Bool("logs", false, "print the nodes' logs, and a line for each second")
 )
 
 func build(t *testing.T) Binary {
@@ -38,22 +39,68 @@ func build(t *testing.T) Binary {
 func TestTargets(t *testing.T) {
 	binary := build(t)
 	for _, s := range Scenarios {
-		for seed := uint64(1); seed <= *seeds && (!s.Open || *open); seed++ {
-			t.Run(fmt.Sprint(s.Name, "/", seed), func(t *testing.T) {
-				t.Parallel()
-				var log io.Writer
-				if *logs {
-					log = t.Output()
-				}
-				report, err := binary.Run(s.Name, seed, log)
-				if err != nil {
-					t.Fatal(err)
-				}
-				t.Log(strings.Join(report.Figures, "; "))
-				for _, figure := range report.Missed {
-					t.Errorf("MISSED %s", figure)
-				}
-			})
+		t.Run(s.Name, func(t *testing.T) {
+			t.Parallel()
+			known := make([][]int, *seeds) // by seed
+			t.Cleanup(func() { reportFixed(t, s.Name, known) })
+			for seed := uint64(1); seed <= *seeds; seed++ {
+				t.Run(fmt.Sprint(seed), func(t *testing.T) {
+					t.Parallel()
+					known[seed-1] = play(t, binary, s.Name, seed)
+				})
+			}
+		})
+	}
+}
+
+// play judges one run, and returns the indexes in Known of what it missed. They are never nil.
+func play(t *testing.T, binary Binary, scenario string, seed uint64) []int {
+	t.Helper()
+	var log io.Writer
+	if *logs {
+		log = t.Output()
+	}
+	report, err := binary.Run(scenario, seed, log)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Log(strings.Join(report.Figures, "; "))
+	known := []int{}
+	for _, figure := range report.Missed {
+		if i := KnownAs(scenario, seed, figure); i >= 0 && !*strict {
+			known = append(known, i)
+			t.Logf("EXPECTED TO FAIL, %s on seed %d: %s", scenario, seed, figure)
+		} else {
+			t.Errorf("MISSED, %s on seed %d: %s", scenario, seed, figure)
+		}
+	}
+	return known
+}
+
+// reportFixed names the known misses that are gone, if every seed was played.
+func reportFixed(t *testing.T, scenario string, known [][]int) {
+	t.Helper()
+	if *strict || len(known) < KnownSeeds || slices.ContainsFunc(known, func(of []int) bool { return of == nil }) {
+		return
+	}
+	for i, m := range Known {
+		if m.Scenario == scenario && !slices.Contains(slices.Concat(known...), i) {
+			t.Logf("NOW PASSES, %s: %s. Delete it from known.go and the README", scenario, m.Target)
+		}
+	}
+}
+
+func TestAKnownMissExcusesOnlyItsOwnTargetAndSeeds(t *testing.T) {
+	for _, m := range Known {
+		seed := append(slices.Clone(m.Seeds), 1)[0]
+		if !slices.ContainsFunc(Scenarios, func(s Scenario) bool { return s.Name == m.Scenario }) {
+			t.Errorf("there is no scenario %s", m.Scenario)
+		}
+		if KnownAs(m.Scenario, seed, m.Target+" 1") < 0 || KnownAs(m.Scenario, seed, "another") >= 0 || KnownAs("another", seed, m.Target) >= 0 {
+			t.Errorf("%+v is not told from others", m)
+		}
+		if excused := KnownAs(m.Scenario, KnownSeeds+1, m.Target) >= 0; excused != (m.Seeds == nil) {
+			t.Errorf("%+v on another seed: excused is %v", m, excused)
 		}
 	}
 }

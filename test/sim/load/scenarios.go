@@ -9,8 +9,6 @@ import (
 // Scenario is a story with targets.
 type Scenario struct {
 	Name string
-	// Open marks one whose targets the product does not yet meet. Tests leave it out unless asked.
-	Open bool
 
 	layout Layout
 	play   func(*run)
@@ -30,19 +28,20 @@ var Scenarios = []Scenario{
 	{Name: "old-states", layout: oneMachine, play: oldStates},
 	{Name: "hostile-tenth", layout: oneMachine, play: hostileTenth},
 	{Name: "slow-committee", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 730 << 20, Impatient: 0.2}, play: slowCommittee},
+	{Name: "slow-committee-in-400-mib", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 400 << 20, Impatient: 0.2}, play: slowCommittee},
 
 	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
-	{Name: "leader-starved", Open: true, layout: oneMachine, play: leaderFails(starve)},
+	{Name: "leader-starved", layout: oneMachine, play: leaderFails(starve)},
 	{Name: "leader-silent-mid-round", layout: Layout{}, play: midRound(silence, 1200*ms)},
 	{Name: "leader-starved-mid-round", layout: Layout{}, play: midRound(starve, 1400*ms)},
 	{Name: "leader-on-old-disk", layout: oneMachine, play: leaderFails(restore)},
 
-	{Name: "surge-2x", Open: true, layout: oneMachine, play: surge(100_000, 2)},
-	{Name: "surge-4x", Open: true, layout: oneMachine, play: surge(100_000, 4)},
+	{Name: "surge-2x", layout: oneMachine, play: surge(100_000, 2)},
+	{Name: "surge-4x", layout: oneMachine, play: surge(100_000, 4)},
 	{Name: "shard-surge-2x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
 	{Name: "shard-surge-4x", layout: Layout{ReplicaCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
 	{Name: "gateway-surge-2x", layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 2)},
-	{Name: "gateway-surge-4x", Open: true, layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
+	{Name: "gateway-surge-4x", layout: Layout{Gateways: 1, GatewayCores: 1, Impatient: 0.2}, play: surge(18_000, 4)},
 	{Name: "gateway-stall", layout: Layout{Gateways: 1, GatewayCores: 2}, play: gatewayStall},
 	{Name: "gateway-forgeries", layout: Layout{Gateways: 1, GatewayCores: 1}, play: gatewayForgeries},
 	{Name: "gateway-link-surge", layout: Layout{Gateways: 1, GatewayMbit: 300, Impatient: 0.2}, play: surge(15_000, 2)},
@@ -66,11 +65,11 @@ var Scenarios = []Scenario{
 	{Name: "cores-come-back", layout: Layout{}, play: coresComeBack},
 	{Name: "slow-split", layout: Layout{Shards: 2, CertifyDelay: 1500 * ms}, play: slowSplit},
 	{Name: "forgeries", layout: Layout{ReplicaCores: 1}, play: forgeries},
-	{Name: "hung-disks", Open: true, layout: Layout{Shards: 2}, play: hungDisks},
+	{Name: "hung-disks", layout: Layout{Shards: 2}, play: hungDisks},
 	{Name: "quiet-shard-hangs", layout: Layout{Shards: 2}, play: quietShardHangs},
 	{Name: "weak-certifiers", layout: Layout{Shards: 2}, play: weakCertifiers},
 	{Name: "silent-certifiers", layout: Layout{Shards: 2}, play: silentCertifiers},
-	{Name: "lookup-flood", Open: true, layout: Layout{ReplicaCores: 1}, play: lookupFlood},
+	{Name: "lookup-flood", layout: Layout{ReplicaCores: 1}, play: lookupFlood},
 }
 
 // warmUp offers some traffic until the shard has settled.

@@ -129,9 +129,14 @@ func (p phase) nothingLost() phase {
 	return p.atMost("% of questions unanswered", 0, p.percent(question, refused, unknown))
 }
 
+// losesNoMoreThan keeps a known miss of nothingLost from growing. It goes when that is met.
+func (p phase) losesNoMoreThan(percent float64) phase {
+	return p.atMost("% lost", percent, p.percent(newSpend, expired, unknown))
+}
+
 // goodput requires proofs to arrive at a share of the capacity, once the first could have.
 func (p phase) goodput(percent, capacity float64) phase {
-	return p.atLeast(fmt.Sprintf("%% of %.0f a second certified", capacity), percent, func() float64 {
+	return p.atLeast(fmt.Sprintf("%% of capacity (%.0f a second) certified", capacity), percent, func() float64 {
 		from, proofs := p.from+2*time.Second, 0.0
 		for _, q := range p.run.certified {
 			if from <= q.ended && q.ended < p.to {
