@@ -28,6 +28,8 @@ type restartChecks struct {
 	// givenUp has the honest seats that have noted a mark of each shard since it was given up, under the roster of that version.
 	givenUp   map[uint16]ballot.Seats
 	givenUpIn uint64
+	// endedAt is when each restart was certified.
+	endedAt map[roster.Restart]time.Duration
 }
 
 type seatShard struct {
@@ -38,7 +40,7 @@ type seatShard struct {
 func newRestartChecks() restartChecks {
 	return restartChecks{
 		kept: map[uint64]chain.Round{}, notedAt: map[seatShard]time.Duration{},
-		lostUntil: map[proof.Hash]time.Duration{}, settled: map[uint16]chain.Block{},
+		lostUntil: map[proof.Hash]time.Duration{}, settled: map[uint16]chain.Block{}, endedAt: map[roster.Restart]time.Duration{},
 	}
 }
 
@@ -104,7 +106,6 @@ func (c *restartChecks) isMarking(r *run, shard uint16) bool {
 
 // looked takes the operator's word on which leaves a recovery needs.
 func (c *restartChecks) looked(r *run, outlook *restart.Outlook, what fate) {
-	c.kept[outlook.Latest.Header.Round] = outlook.Latest // which may be from a replica
 	if slices.ContainsFunc(outlook.Restarts, func(s roster.Restart) bool { return s.Shard == 0 }) || what != destroyed {
 		return
 	}
@@ -164,6 +165,24 @@ func (r *run) restartIn(span proof.ShardCut) (roster.Restart, bool) {
 	return roster.Restart{}, false
 }
 
+// inLostLog reports whether a published restart passes over an entry.
+func (r *run) inLostLog(e entry) bool {
+	return r.operator != nil && slices.ContainsFunc(r.operator.checks.published, func(s roster.Restart) bool { return s.Shard == e.shard && s.At.Index >= e.index })
+}
+
+// checkLogNotLost judges an acceptance. A log that a restart had ended before the spend came must give none.
+func (r *run) checkLogNotLost(from *life, e entry, came time.Duration) {
+	if r.operator == nil {
+		return
+	}
+	for s, at := range r.operator.checks.endedAt {
+		if s.Shard == e.shard && s.At.Index >= e.index && at < came {
+			r.failf("accepted-by-a-lost-log", "%s accepts a spend in entry %d, after that log was restarted", from.m, e.index)
+			return
+		}
+	}
+}
+
 // checkProposedRestarts judges a header when it is first proposed.
 func (r *run) checkProposedRestarts(b, parent chain.Block) {
 	for _, span := range b.Cut {
@@ -195,6 +214,9 @@ func (r *run) checkCertifiedLeaves(b chain.Block) {
 		r.failf("certified-lost-leaves", "round %d is certified, and nobody has its leaves", b.Header.Round)
 	}
 	for _, span := range b.Cut {
+		if s, restarts := r.restartIn(span); restarts {
+			c.endedAt[s] = cmp.Or(c.endedAt[s], r.Elapsed())
+		}
 		looked, lost := c.settled[span.Shard]
 		if lost && !b.AddsNothing(looked, span.First, span.Last) {
 			r.failf("certified-lost-leaves", "round %d changes shard %d, whose leaves were checked at round %d", b.Header.Round, span.Shard, looked.Header.Round)

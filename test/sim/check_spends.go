@@ -34,6 +34,8 @@ type request struct {
 	id       proof.Hash
 	minRound uint64
 	errand   *errand
+
+	reached time.Duration // when a replica first got it
 }
 
 // entry names a marked log entry.
@@ -59,12 +61,15 @@ type spends struct {
 	accepted  map[acceptance]time.Duration // when
 	open      []acceptance
 	earliest  map[uint64]uint64 // the lowest deadline given to a tag
+
+	hinderedUntil []time.Duration          // the ends of the hindrances in force
+	outAt         map[uint16]time.Duration // when each shard was last down or cut off
 }
 
 func newSpends(r *run) *spends {
 	return &spends{
 		run: r, byBytes: map[string]*spend{}, byState: map[proof.Hash][]*spend{}, deadlines: map[entry]uint64{},
-		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{},
+		accepted: map[acceptance]time.Duration{}, earliest: map[uint64]uint64{}, outAt: map[uint16]time.Duration{},
 	}
 }
 
@@ -85,6 +90,13 @@ func (c *spends) tag(q request) uint64 {
 func (c *spends) delivered(m *wire.Submit) {
 	for _, tag := range m.Tags {
 		c.requests[tag].spend.mayLog++
+	}
+	c.reach(m.Tags)
+}
+
+func (c *spends) reach(tags []uint64) {
+	for _, tag := range tags {
+		c.requests[tag].reached = cmp.Or(c.requests[tag].reached, c.run.Elapsed())
 	}
 }
 
@@ -192,6 +204,9 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 			kind = wire.Pending
 			r.saw("pending")
 		}
+		if a.Kind == wire.Proof && !got.Spent {
+			c.checkNotPending(from, q, got.AsOf)
+		}
 		if need := max(q.minRound, from.floor); got.AsOf < need {
 			r.failf("stale-answer", "%s answers a lookup as of round %d, before round %d", from.m, got.AsOf, need)
 		}
@@ -216,6 +231,16 @@ func (c *spends) checkProof(from *life, a wire.Answer, certified *proof.Certifie
 	}
 }
 
+// checkNotPending judges a plain unspent. No spend of the state may have been accepted before it was asked for, and still await its round.
+func (c *spends) checkNotPending(from *life, q request, asOf uint64) {
+	for _, a := range c.open {
+		if a.spend.id == q.id && c.accepted[a] < q.reached && asOf < a.deadline && !c.run.inLostLog(a.entry) {
+			c.run.missf("not-pending", "%s calls %v unspent as of round %d, and not pending, though entry %d has it", from.m, q.id, asOf, a.index)
+			return
+		}
+	}
+}
+
 // everLogged reports whether some replica may have logged a spend of a state.
 func (c *spends) everLogged(id proof.Hash) bool {
 	return slices.ContainsFunc(c.byState[id], func(s *spend) bool { return s.mayLog > 0 && !s.forged })
@@ -235,6 +260,7 @@ func (c *spends) accept(from *life, a wire.Answer) {
 		c.earliest[a.Tag] = deadline
 	}
 	word := acceptance{entry{from.m.id.Shard, at.Index}, s, deadline}
+	r.checkLogNotLost(from, word.entry, c.requests[a.Tag].reached)
 	from.owed[a.Tag] = cmp.Or(from.owed[a.Tag], r.Elapsed())
 	if c.accepted[word] != 0 || r.plan.mode == twoFaced {
 		return
@@ -285,6 +311,8 @@ func (c *spends) ended(a acceptance) bool {
 	r.saw("expired")
 	if chances >= roundsToSpare || r.plan.mode == sickly {
 		r.failf("needless-expiry", "entry %d of shard %d expired at round %d, though the shard was working for %d of its rounds", a.index, a.shard, a.deadline, chances)
+	} else if !threeFaulty {
+		c.checkWasDown(a)
 	}
 	return true
 }

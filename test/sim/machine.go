@@ -131,6 +131,8 @@ func (l *life) Handle(from roster.Node, message any) {
 	switch m := message.(type) {
 	case *wire.Submit:
 		l.m.run.spends.delivered(m)
+	case *wire.Lookup:
+		l.m.run.spends.reach(m.Tags)
 	case *wire.Attestation:
 		l.attesters.note(from.Seat(), m, l.m.run.offers.madeUp)
 	case *fence.Noted:
@@ -217,6 +219,7 @@ func (r *run) supervise() {
 	}
 	r.superviseCheckers()
 	r.noteHealth()
+	r.spends.noteOutages()
 }
 
 func (r *run) machinesWhere(keep func(*machine) bool) (found []*machine) {

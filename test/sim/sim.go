@@ -204,6 +204,9 @@ func (r *run) saw(what string) { r.result.Counts["seen/"+what]++ }
 func (r *run) injected(fault string, on ...any) {
 	r.result.Counts["fault/"+fault]++
 	r.notef("fault %s %v", fault, on)
+	if r.spends != nil {
+		r.spends.noteFault(fault, on)
+	}
 }
 
 func (r *run) notef(format string, args ...any) {

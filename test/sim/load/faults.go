@@ -196,7 +196,9 @@ func slowSplit(r *run) {
 func hungDisks(r *run) {
 	r.warmUp(traffic{spends: 30_000})
 	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 12 * second })
-	r.wait("hung", 12*second).after(5 * second).nothingLost()
+	hung := r.wait("hung", 12*second).nothingLost()
+	hung.name = "5 s later"
+	hung.after(5 * second).nothingLost()
 }
 
 // quietShardHangs hangs the disks of one of two shards, under so little traffic that no queue shows it.

@@ -20,6 +20,7 @@ type Miss struct {
 // Known lists them all. A fix deletes its lines.
 var Known = []Miss{
 	{"hung-disks", "hung: % expired or unknown", nil},
+	{"hung-disks", "5 s later: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % refused", []uint64{5}},
 	{"silent-certifiers", "lost: % expired or unknown", nil},
