@@ -9,8 +9,7 @@ import (
 // KnownMisses are the checks that the product is expected to fail, each with a seed that shows it. They are in the
 // README's known issues. A run counts them as "known/CHECK" and goes on. A fix deletes its line, which makes the check required.
 var KnownMisses = map[string]uint64{
-	"expired-while-up": 1,
-	"not-pending":      5,
+	"not-pending": 5,
 }
 
 // missf is failf for a check that may be in KnownMisses.
