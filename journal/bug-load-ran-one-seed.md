@@ -8,6 +8,6 @@
 
 **Fix.** `.ci/run known` plays five, and names each miss with its seed. Those six are listed by seed, so the same targets stay required on the others. The planted bugs' run ignores only listed targets, and stops if the sound build misses another.
 
-**Why `stalls` fails.** A freeze of the committee for 1 s empties the leader's bucket, which counts as a flood. The gateways are then told to refuse down to a flood's rate, though the load has not risen.
+**Why `stalls` fails.** In a freeze of the committee, the leader's steps in flight go back to its queue, which grows 2.5 times at once. The rate is 0 for 25 ms. The bucket holds a second of the rate, so it is emptied, and that counts as a flood, though the load has not risen. I first blamed the gateways' resending, which comes only after 2 s.
 
 **Test.** `go test ./test/sim/load -v -seeds 5`. **Cost.** None by default.

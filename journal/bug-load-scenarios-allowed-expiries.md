@@ -8,6 +8,6 @@
 
 **Fix.** All three now ask that nothing is lost, and `slow-committee-in-400-mib` is the first form again. All four are [expected to fail](bug-load-scenarios-left-out.md). On five seeds they lose 0 to 0.7%, 7 to 8% and 9 to 13%, and the last refuses 27 to 33% in its slow spell. The two old bounds stay as ceilings, so that the losses cannot grow, and planted bugs are still caught by them.
 
-**Why they fail.** In the first three, rounds go on without a shard that is up, and use up its deadlines. In the fourth, the backlog's room is 0 for over a second. After the failing spell its rate recovers at once, but the gateways go on refusing for as long as the leader remembers a flood.
+**Why they fail.** In the first three, rounds go on without a shard that is up, and use up its deadlines. In the fourth, the slow spell's backlog really fills its room. After the failing spell there is room, but one refusal counts as a flood, in which a queue that the committee caused is taken for an overload.
 
 **Test.** `TestTargets`. **Cost.** None to the product.
