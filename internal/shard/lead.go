@@ -30,6 +30,7 @@ func (r *Replica) pulse() {
 	condition := r.condition(now)
 	r.lead.NotePulse(leader, r.rounds.HeardOf(), condition, now)
 	r.hindrance = condition.Hindrance()
+	r.log.SetStandIn(r.mayStandIn())
 	r.log.SetReluctant(r.hindrance != "" || r.ledger.Lagging() || r.lead.Resting(now))
 	switch {
 	case leader == r.env.Name:
@@ -195,6 +196,13 @@ func (r *Replica) takeEcho(seat int, m *wire.Echo) {
 // not born holds none: its first entry would be marked, and losing that would stop it for good.
 func (r *Replica) eligible() bool {
 	return r.ledger.Born() && !r.leaving && !r.rounds.OutOfRoom() && r.holdsCertified()
+}
+
+// mayStandIn reports whether the replica is loading its tree, and would otherwise be eligible.
+func (r *Replica) mayStandIn() bool {
+	cut, _ := r.rounds.CertifiedCut()
+	_, born := cut.Of(r.shard)
+	return !r.ledger.Loaded() && born && !r.leaving && !r.rounds.OutOfRoom() && r.holdsCertified()
 }
 
 // Leader reports whether the replica leads its shard.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keelstone.example/keelstone/internal/certifier"
@@ -41,6 +42,8 @@ type machine struct {
 	heldDown int  // faults that keep it from restarting
 	troubles int  // other faults that may keep it from working
 	slowJobs int
+	slowLoad int          // faults under which a job on its leaves does not end
+	leafOps  atomic.Int64 // ever
 	full     int
 	badSyncs int
 	noRoom   int // faults under which any change may find no room, a sync included
@@ -171,6 +174,10 @@ func (l *life) Go(work, done func()) {
 		l.goSick(s, work, done)
 		return
 	}
+	if l.m.slowLoad > 0 {
+		l.goHoldingLeaves(work, done)
+		return
+	}
 	if r := l.m.run; l.m.slowJobs > 0 && r.Chance(0.3) {
 		l.After(r.between(0, 600*time.Millisecond), func() { l.Loop.Go(work, done) })
 		return
@@ -179,7 +186,10 @@ func (l *life) Go(work, done func()) {
 }
 
 // onDisk is the disk's hook. Reads may come from several goroutines at once.
-func (m *machine) onDisk(op disk.Op, _ string) error {
+func (m *machine) onDisk(op disk.Op, name string) error {
+	if strings.HasPrefix(name, "leaves") {
+		m.leafOps.Add(1)
+	}
 	if m.fuse != nil && m.Up() && op.Mutates() {
 		m.fuse.onDisk()
 	}

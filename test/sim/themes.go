@@ -27,6 +27,8 @@ const (
 	PowerCuts
 
 	themeSeeds = 1_000_000_000
+
+	LoadingReplicas = 26 * themeSeeds
 )
 
 // themes are storms of a few faults that an ordinary storm seldom brings together.
@@ -87,6 +89,10 @@ var themes = map[uint64][]func(*run){
 	Replays: {
 		(*run).strandEntries, (*run).strandEntries, (*run).strandEntries, (*run).moveReplica, (*run).replaceCertifier,
 		(*run).blackout, (*run).starveOneKind, (*run).jumpClock,
+	},
+	LoadingReplicas: {
+		(*run).leaveLogAtLoadingReplica, (*run).leaveLogAtLoadingReplica, (*run).leaveLogAtLoadingReplica,
+		(*run).splitShard, (*run).stopOne, (*run).loseMessages,
 	},
 	Growth: {
 		(*run).growShard, (*run).growShard, (*run).stopTwoOfShardZero, (*run).loseReplicaDisk, (*run).moveReplica, (*run).splitShard,

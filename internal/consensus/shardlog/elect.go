@@ -28,21 +28,24 @@ const (
 	asideTime    = 300 * time.Millisecond  // left to a rival that is ahead
 	doubtTime    = 200 * time.Millisecond  // for which a dead leader's last messages may still arrive
 	reluctance   = 500 * time.Millisecond  // that a poor candidate leaves to better ones
+	standInAfter = 2 * time.Second         // with no leader, before a replica that cannot serve stands
 	restTime     = time.Second             // after failing in a way that a peer might not
 )
 
 // election is a replica's state while it does not lead.
 type election struct {
-	eligible   bool
-	reluctant  bool
-	leaderless time.Duration // when the last leader was lost
-	silence    int           // ticks since the leader was heard
-	leaderMark uint64        // the mark that it last gave
-	notBefore  time.Duration // of the next campaign
-	doubtUntil time.Duration // words from this term's leader are not believed before then
-	doubtTerm  uint64
-	rivals     rivals
-	campaign   *campaign
+	eligible    bool
+	reluctant   bool
+	standIn     bool
+	longerUntil time.Duration // a peer waits for entries that it has
+	leaderless  time.Duration // when the last leader was lost
+	silence     int           // ticks since the leader was heard
+	leaderMark  uint64        // the mark that it last gave
+	notBefore   time.Duration // of the next campaign
+	doubtUntil  time.Duration // words from this term's leader are not believed before then
+	doubtTerm   uint64
+	rivals      rivals
+	campaign    *campaign
 }
 
 // A campaign has three stages. It sounds out the peers by pre-vote or, when it
@@ -86,8 +89,23 @@ func (l *Log) jittered(d time.Duration) time.Duration {
 
 // Fit reports whether this replica may stand for election. If a leader is not, its host should yield.
 func (l *Log) Fit() bool {
-	return l.election.eligible && !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
+	return l.election.eligible && l.sound()
 }
+
+func (l *Log) sound() bool {
+	return !l.diskStalled() && !l.repair.blocksLeading() && l.takenTerm() < l.ceiling()
+}
+
+// mayStand is true too of a stand-in whose entries a peer lacks to lead. Only a leader
+// sends entries, so it leads until that peer has them. It is not Fit, and so then yields.
+func (l *Log) mayStand() bool {
+	e, now := &l.election, l.env.Elapsed()
+	needed := e.campaign != nil || now < e.longerUntil && now >= e.leaderless+standInAfter
+	return (e.eligible || e.standIn && needed) && l.sound()
+}
+
+// noteShorterPeer notes that a peer would lead, but for entries that this log has. It goes on asking while that is so.
+func (l *Log) noteShorterPeer() { l.election.longerUntil = l.env.Elapsed() + fetchEvery + pollTime }
 
 // campaignAfter ends any campaign, and sets the time of the next.
 func (l *Log) campaignAfter(wait time.Duration) {
@@ -110,7 +128,7 @@ func (l *Log) maybeCampaign() {
 	e, now := &l.election, l.env.Elapsed()
 	holdsBack := e.reluctant && now < e.leaderless+reluctance
 	due := e.campaign == nil && l.leader == nobody && now >= e.notBefore
-	if due && !holdsBack && !l.voteUnsynced() && l.Fit() {
+	if due && !holdsBack && !l.voteUnsynced() && l.mayStand() {
 		e.campaign = &campaign{deadline: now + pollTime}
 		l.canvass()
 		l.support(l.self, len(l.names)/2+1)
@@ -126,7 +144,7 @@ func (l *Log) tickFollower() {
 	switch c := e.campaign; {
 	case c == nil:
 		l.maybeCampaign()
-	case l.env.Elapsed() >= c.deadline || !l.Fit():
+	case l.env.Elapsed() >= c.deadline || !l.mayStand():
 		l.giveUp(c)
 	default:
 		l.canvass()

@@ -64,6 +64,9 @@ func (l *Log) forgetLeader() {
 }
 
 func (l *Log) onPreVote(s *Signal, m *pb.Message) {
+	if s.position().Compare(l.wal.Last()) < 0 {
+		l.noteShorterPeer()
+	}
 	// A replica that is claiming is ahead of its rival. But one that has asked
 	// for votes will not get that of a rival with a longer log.
 	if c := l.election.campaign; c != nil && c.candidacy != nil {

@@ -132,6 +132,10 @@ func (l *Log) SetEligible(eligible bool) {
 	}
 }
 
+// SetStandIn says whether a host that is not eligible lacks only its tree. The replica
+// then stands for election if the shard would otherwise wait for it.
+func (l *Log) SetStandIn(standIn bool) { l.election.standIn = standIn }
+
 // SetReluctant says whether the host would lead badly just now. It then stands
 // for election only once the others have had time to.
 func (l *Log) SetReluctant(reluctant bool) { l.election.reluctant = reluctant }

@@ -146,6 +146,9 @@ func (l *Log) onFetch(peer int, f *Fetch) {
 	switch {
 	case f.Peek:
 		answer.Held = l.wal.Last().Compare(f.Position) >= 0
+		if answer.Held {
+			l.noteShorterPeer()
+		}
 		l.env.Send(l.names[peer], answer)
 	case f.Position.Index <= answer.Base.Index || !l.wal.Contains(f.Position):
 		l.env.Send(l.names[peer], answer)
