@@ -115,7 +115,7 @@ func TestSmallDamageToAnyFileIsMended(t *testing.T) {
 							continue
 						}
 						hit[kind] = true
-						if i%2 == 1 { // last, so that no damage is left to add to the next
+						if i%2 == 0 { // first, so that the damage of the second trial adds to the next
 							n.restartAndKeep(node)
 							n.until("there is a leader", n.open)
 						}

@@ -222,7 +222,7 @@ func TestAFlippedBitNeverBringsBackAnOldValue(t *testing.T) {
 	must(t, errors.Join(storeCell(original, []byte("old")), storeCell(original, []byte("new")), WriteFile(original, "f", []byte("new"))))
 	for bit := range int64(8 * blockSize) {
 		fs := original.Clone()
-		for slot := range int64(cellSlots * CellCopies) { // the same bit of every copy
+		for slot := range int64(CellCopies) { // the same bit of every copy
 			must(t, fs.FlipBit("cell", 8*Align*slot+bit))
 		}
 		must(t, fs.FlipBit("f", bit))

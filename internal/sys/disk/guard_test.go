@@ -61,8 +61,7 @@ func TestABadSectorLosesNothingOfACellOrAFile(t *testing.T) {
 
 func TestACellNeverFallsBackFromAValueThatItCannotRead(t *testing.T) {
 	for slot := range int64(cellSlots) {
-		fs := NewMem()
-		must(t, errors.Join(storeCell(fs, []byte("old")), storeCell(fs, []byte("new"))))
+		fs, _ := releasedCell(t, 1, 2)
 		must(t, errors.Join(fs.SpoilSector("cell", 2*slot*Align), fs.SpoilSector("cell", (2*slot+1)*Align)))
 		if got, err := loadCell(guard(fs)); !errors.Is(err, ErrUnreadable) || errors.Is(err, ErrCorrupt) {
 			t.Fatalf("without slot %d: %q, %v", slot, got, err)

@@ -38,9 +38,10 @@ func InspectCell(files FS, name string, report Report) []byte {
 		report(name, fmt.Errorf("it is cut short, and the node will write it again from a copy that is left: %w", ErrCorrupt))
 		return value
 	}
-	for i := range cellSlots * CellCopies {
-		if _, intact, _ := readCopy(copyAt(contents, c.copySize, i)); !intact {
-			report(name, fmt.Errorf("copy %d of %d is bad, and the node will correct it or use another: %w", i+1, cellSlots*CellCopies, ErrCorrupt))
+	for i := range CellCopies {
+		// Earlier releases left a new cell's second slot blank.
+		if payload, intact, _ := readCopy(copyAt(contents, c.copySize, i)); !intact || payload == nil && c.stamped {
+			report(name, fmt.Errorf("copy %d of %d is bad, and the node will correct it or use another: %w", i+1, CellCopies, ErrCorrupt))
 		}
 	}
 	return value

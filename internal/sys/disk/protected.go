@@ -11,8 +11,8 @@ import (
 // record in its place. The marker looks like such a record in a Cell, so that a
 // release that knows only version 1 stops, and does not take the file for damaged.
 //
-// The marker holds the version of the whole file's layout. A Cell's is protectedVersion.
-// WriteFile stored one record in that version, and stores two in twoCopiesVersion.
+// The marker holds the version of the whole file's layout. A Cell's is stampedVersion, and was protectedVersion.
+// WriteFile stored one record in the latter, and stores two in twoCopiesVersion.
 const (
 	plainVersion, protectedVersion, twoCopiesVersion = 1, 2, 3
 

@@ -31,7 +31,7 @@ func TestSixteenWrongBytesInEachBlockAreCorrected(t *testing.T) {
 }
 
 func TestACellSurvivesTheLossOfAWholeCopy(t *testing.T) {
-	for copyAt := range int64(cellSlots * CellCopies) {
+	for copyAt := range int64(CellCopies) {
 		fs := NewMem()
 		must(t, errors.Join(storeCell(fs, []byte("old")), storeCell(fs, []byte("new"))))
 		f, err := fs.Open("cell")
@@ -81,9 +81,9 @@ func TestCorrectedDamageIsReportedUntilItIsWrittenOver(t *testing.T) {
 
 // plainCell is a cell as version 1 wrote it, or with another version byte.
 func plainCell(version byte, values ...[]byte) []byte {
-	contents := make([]byte, cellSlots*CellCopies*Align)
-	for i := range cellSlots * CellCopies {
-		sequence := i / CellCopies
+	contents := make([]byte, CellCopies*Align)
+	for i := range CellCopies {
+		sequence := i / slotCopies
 		copy(contents[i*Align:], AppendRecord(nil, binary.BigEndian.AppendUint64([]byte{version}, uint64(sequence)), values[sequence]))
 	}
 	return contents

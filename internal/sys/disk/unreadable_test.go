@@ -61,6 +61,11 @@ func cellWith(t *testing.T, blocks int, newest byte) (*Mem, File) {
 }
 
 func TestACellThatIsCutShortNeverGoesBack(t *testing.T) {
+	cutEverywhere(t, cellWith)
+	cutEverywhere(t, releasedCell)
+}
+
+func cutEverywhere(t *testing.T, cellWith func(t *testing.T, blocks int, newest byte) (*Mem, File)) {
 	for _, blocks := range []int{1, 2, 4, 5} {
 		for newest := byte(1); newest <= 4; newest++ {
 			for size := 0; size < 4*blocks*Align; size += Align / 2 {
@@ -84,7 +89,7 @@ func TestACellThatIsCutShortNeverGoesBack(t *testing.T) {
 
 func TestASlotThatIsOverwrittenIsNotTakenForATornWrite(t *testing.T) {
 	for _, filler := range []byte{0, 0x55} {
-		fs, f := cellWith(t, 1, 3)
+		fs, f := releasedCell(t, 1, 3)
 		_, err := f.WriteAt(bytes.Repeat([]byte{filler}, 2*Align), 2*Align)
 		must(t, err)
 		var lost error

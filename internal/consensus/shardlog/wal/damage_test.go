@@ -61,7 +61,7 @@ func TestAnOverwrittenSlotOfTheStateDoesNotCostTheLog(t *testing.T) {
 		must(t, err)
 		_, err = f.WriteAt(make([]byte, 2*disk.Align), slot*2*disk.Align)
 		must(t, err)
-		if l := open(t, mem, 1); l.LostState() == nil || !slices.Equal(positions(t, l), positions(t, whole)) {
+		if l := open(t, mem, 1); l.LostState() != nil || l.Term() != 2 || !slices.Equal(positions(t, l), positions(t, whole)) {
 			t.Fatalf("without slot %d, the log runs from %v to %v: %v", slot, l.Base(), l.Last(), l.LostState())
 		}
 	}
