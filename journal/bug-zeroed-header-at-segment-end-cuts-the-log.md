@@ -10,4 +10,4 @@
 
 **Cost.** None known. The seeded simulation got no theme for it.
 
-**Left,** by reading. If a segment's last batch has several entries and the zeroed header is not the last of them, the rest of that batch is taken as torn. The gap is then wider than one entry, and the log still ends there until a leader sends the rest.
+That left [the other headers of a segment's last batch](bug-zeroed-header-in-a-segments-last-batch.md).

@@ -49,11 +49,11 @@ func (l *Log) inspectEnd(report disk.Report) error {
 		}
 	}
 	for _, s := range l.segments {
-		records, err := (&segment{name: s.name, salt: s.salt, file: s.file, size: s.size}).scan()
+		found, err := (&segment{name: s.name, salt: s.salt, file: s.file, size: s.size}).scan()
 		if err != nil {
 			return err
 		}
-		for _, r := range records {
+		for _, r := range found.sure {
 			if r.marked > l.Last().Index {
 				report(s.name, fmt.Errorf("the log breaks off after entry %d, but reached at least %d: %w", l.Last().Index, r.marked, disk.ErrCorrupt))
 				return nil

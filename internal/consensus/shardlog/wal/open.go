@@ -44,12 +44,12 @@ func (l *Log) recover() error {
 	if err := l.openSegments(); err != nil {
 		return err
 	}
-	found := make([][]*record, len(l.segments))
+	scans := make([]scanned, len(l.segments))
 	var group errgroup.Group
 	group.SetLimit(scanners)
 	for i, s := range l.segments {
 		group.Go(func() (err error) {
-			found[i], err = s.scan()
+			scans[i], err = s.scan()
 			return err
 		})
 	}
@@ -57,7 +57,7 @@ func (l *Log) recover() error {
 		return err
 	}
 	var newest, unread, hidden []*record
-	all := l.segments
+	all, found := l.segments, trusted(scans)
 	l.segments = nil
 	for i, s := range all {
 		if len(found[i]) == 0 {

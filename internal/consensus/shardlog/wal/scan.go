@@ -1,9 +1,11 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -11,11 +13,16 @@ import (
 // maxStored is the room that the longest record takes.
 const maxStored = MaxEntry + disk.Align
 
-// scan returns the segment's records. Where a header is lost it gives a headless one, and looks on.
+// scanned is what a segment holds. Where a header is lost it has a headless record.
 //
 // A gap that reads without error may also be where the last batch was torn. It is damage only
 // if a later batch follows, since none is written until the one before has been synced.
-func (s *segment) scan() ([]*record, error) {
+type scanned struct {
+	sure     []*record
+	doubtful []*record // from a gap on, in the segment's last batch
+}
+
+func (s *segment) scan() (scanned, error) {
 	records, err := s.scanFrom(s.used)
 	sure, used, highest := len(records), s.used, s.highest
 	for err == nil {
@@ -37,7 +44,35 @@ func (s *segment) scan() ([]*record, error) {
 		}
 	}
 	s.used, s.highest = used, highest
-	return records[:sure], err
+	return scanned{records[:sure], records[sure:]}, err
+}
+
+// trusted returns the records of each segment, without those that may be of a torn batch.
+// After a tear the log goes on from the gap, in a new segment. One that starts beyond
+// the gap shows that the batch was whole.
+func trusted(scans []scanned) [][]*record {
+	found := make([][]*record, len(scans))
+	var next *record // the first in a later segment
+	for i, scan := range slices.Backward(scans) {
+		found[i] = scan.sure
+		if afterGap := firstWithHeader(scan.doubtful); afterGap != nil && next != nil && next.Index >= afterGap.Index {
+			found[i] = slices.Concat(scan.sure, scan.doubtful)
+			for _, r := range scan.doubtful {
+				if s := r.segment; !r.headless {
+					s.used, s.highest = r.offset+r.stored(), max(s.highest, r.Index)
+				}
+			}
+		}
+		next = cmp.Or(firstWithHeader(found[i]), next)
+	}
+	return found
+}
+
+func firstWithHeader(records []*record) *record {
+	if i := slices.IndexFunc(records, func(r *record) bool { return !r.headless }); i >= 0 {
+		return records[i]
+	}
+	return nil
 }
 
 // scanFrom returns the records up to the first block that starts none. An unreadable
