@@ -123,7 +123,7 @@ func folder(ctx context.Context, f *config.Folder, progress Progress, everything
 			certifier.InspectMissing(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))
 		}
 	case roster.Aggregator:
-		err = (&replica{r, f, progress}).check(ctx)
+		err = (&replica{r, f, progress, everything}).check(ctx)
 	}
 	if everything {
 		kept.Inspect(disk.Frozen(f.Path(config.DataDir)), r.in(config.DataDir))

@@ -37,6 +37,8 @@ type replica struct {
 	*Result
 	folder   *config.Folder
 	progress Progress
+	// mayCopy says that a replica with peers may be part of the way through its first copy, which a backup may not.
+	mayCopy bool
 }
 
 // Frozen returns one of the folders under a node's data folder, for reading.
@@ -117,8 +119,9 @@ func (c *replica) checkLog(store *leafstore.Store, at map[uint64]*reached, cut p
 			stored = min(stored, then.Index)
 		}
 	}
-	c.NeedsPeer = stored < span.Index && (base > stored || last < span.Index)
-	if c.NeedsPeer && len(c.folder.Roster.Replicas(shard)) == 1 {
+	short := stored < span.Index && (base > stored || last < span.Index)
+	c.NeedsPeer = c.NeedsPeer || short
+	if short && len(c.folder.Roster.Replicas(shard)) == 1 {
 		c.in(config.DataDir)(shardlog.Dir, fmt.Errorf("round %d needs the entries %d to %d, but the log has %d to %d, and the shard has no other replica",
 			c.Latest.Round, stored+1, span.Index, base+1, last))
 	}
@@ -220,7 +223,7 @@ func (c *replica) checkLeaves(ctx context.Context, store *leafstore.Store, at ma
 }
 
 // checkRange reports the shard's subtrees that the store lacks, unless the
-// replica has stored nothing yet.
+// replica has stored nothing yet, or may be copying them.
 func (c *replica) checkRange(store *leafstore.Store, cut proof.Cut, report disk.Report) {
 	span, born := cut.Of(c.folder.Self().Shard)
 	var lacking []int
@@ -229,7 +232,12 @@ func (c *replica) checkRange(store *leafstore.Store, cut proof.Cut, report disk.
 			lacking = append(lacking, s)
 		}
 	}
-	if len(lacking) > 0 && (c.Subtrees > 0 || c.Latest.Round > 0) {
+	hasManifest := config.Exists(filepath.Join(c.folder.Path(config.DataDir), ledger.Dir, leafstore.ManifestFile))
+	switch {
+	case len(lacking) == 0 || c.Subtrees == 0 && c.Latest.Round == 0:
+	case c.mayCopy && hasManifest && len(store.Damaged()) == 0 && len(c.folder.Roster.Replicas(span.Shard)) > 1:
+		c.NeedsPeer = true
+	default:
 		report(leafstore.DataFile, fmt.Errorf("it lacks %d of the shard's subtrees, starting with subtree %d", len(lacking), lacking[0]))
 	}
 }

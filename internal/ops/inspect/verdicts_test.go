@@ -157,3 +157,40 @@ func TestACertifiersMissingVotesAndDamagedKeptFilesAreNamed(t *testing.T) {
 		wantDamage(t, result(), name, "missing")
 	}
 }
+
+func TestRootsThatAreZeroedCutOrGoneAreNamed(t *testing.T) {
+	const roots = "data/history/roots"
+	for _, spoil := range []func(name string, size int64) error{
+		func(name string, size int64) error { return os.WriteFile(name, make([]byte, size), 0o600) },
+		func(name string, size int64) error { return os.Truncate(name, size-100) },
+		func(name string, _ int64) error { return os.Truncate(name, 0) },
+		func(name string, _ int64) error { return os.Remove(name) },
+	} {
+		r := inspecttest.New(t)
+		r.Store(r.Source.Scan)
+		storeLeaf(t, r, addRoundWith(t, r, true))
+		info, err := os.Stat(r.Path(roots))
+		check(t, err)
+		check(t, spoil(r.Path(roots), info.Size()))
+		wantDamage(t, run(t, r), roots, "round 301")
+	}
+}
+
+func TestAWipedReplicaThatHasNotCopiedItsLeavesYetIsNotDamaged(t *testing.T) {
+	r := inspecttest.New(t)
+	r.Store(r.Source.Scan)
+	result := func() *inspect.Result {
+		got, err := inspect.Everything(t.Context(), r.Folder, func(string, float64) {})
+		check(t, err)
+		return got
+	}
+	check(t, os.RemoveAll(r.Path("data/leaves")))
+	wantDamage(t, result(), "data/leaves/leaves.data", "lacks 256")
+	store, err := leafstore.Open(dataFolder(t, r, "leaves"), leafstore.Options{})
+	check(t, err)
+	check(t, store.Close())
+	if got := result(); got.Err() != nil || !got.NeedsPeer {
+		t.Fatalf("%v, and it needs a peer: %v", got.Err(), got.NeedsPeer)
+	}
+	wantDamage(t, run(t, r), "data/leaves/leaves.data", "lacks 256") // it is no backup
+}

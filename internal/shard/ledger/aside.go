@@ -37,7 +37,10 @@ func (l *Ledger) setAside(suspects Suspects, previous *leafstore.Store) {
 // checkCopy runs in a job. It is the store's leafstore.Check.
 func (l *Ledger) checkCopy(subtree uint8, number uint64, scan func(func([]proof.Leaf) error) error) error {
 	round, err := l.cfg.Rounds.Get(number)
+	_, adds := l.store.Head(subtree)
 	switch {
+	case adds && (err != nil || round.Thin()): // to wait for roots might stop every replica, so a later round must check it
+		return nil
 	case err != nil:
 		return err
 	case round.Thin() && !l.SpanIn(round).Has(subtree): // a split took it, and the new shard's own check must do

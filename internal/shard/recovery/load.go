@@ -99,14 +99,14 @@ func (r *Loader) justRestarted(round chain.Round) bool {
 
 // fillGenesis runs in a job. It gives round 0 to the subtrees that the store lacks. A
 // restarted shard has no log from there, and takes its leaves whole from its source.
-// So does a subtree that is set aside, unless the log can replay all its rounds.
+// So does a subtree that is set aside or has lost its manifest, unless the log can replay all its rounds.
 func (r *Loader) fillGenesis(l *ledger.Ledger, span ledger.Span, replayAside bool) error {
 	if _, restarted := r.env.Roster().RestartOf(span.Shard); restarted || r.cfg.Genesis == nil {
 		return nil
 	}
 	lacking := slices.DeleteFunc(l.Missing(span), func(subtree uint8) bool {
 		_, aside := l.Store().Aside(subtree)
-		return aside && !replayAside
+		return (aside || l.Store().ManifestLost()) && !replayAside
 	})
 	for len(lacking) > 0 {
 		run := 1

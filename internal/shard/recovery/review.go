@@ -27,6 +27,9 @@ func (r *Loader) review() {
 			}
 		}
 		aside, newest := subtreesWith(store.Aside)
+		if store.ManifestLost() { // so any subtree may be there, at any round
+			aside, newest = subtreesWith(func(uint8) (uint64, bool) { return r.cfg.Rounds.Number(), true })
+		}
 		r.logLeads(aside, 0, newest, func(leads bool) {
 			r.replayAside = leads
 			r.plan()

@@ -129,7 +129,7 @@ func (s *Store) rewrite(v *view, r chain.Round) error {
 	if !fits || parent.end+int64(len(data)) > v.end {
 		return fmt.Errorf("history: round %d: %w", round, ErrOtherRound)
 	}
-	if err := s.write(data, parent.end); err != nil {
+	if err := s.replace(round, waitingCopy{parent.end, data}); err != nil {
 		return err
 	}
 	return s.setOffset(v, round, parent.end)

@@ -47,11 +47,13 @@ type Store struct {
 	synced  disk.File // see syncedFile
 	view    atomic.Pointer[view]
 	damage  damageSet
+	waiting waitingCopies
 	found   int64 // the size of rounds at Open
 
 	writing sync.Mutex
-	broken  error     // guarded by writing. Set once a sync has failed
-	last    lastBlock // guarded by writing
+	broken  error       // guarded by writing. Set once a sync has failed
+	last    lastBlock   // guarded by writing
+	slots   storedSlots // guarded by writing
 }
 
 // view is what the store holds at one moment. It is immutable once published.
@@ -132,6 +134,9 @@ func (s *Store) readStored(v *view, round uint64) (record, error) {
 
 // readRecord returns a record as it is parsed.
 func (s *Store) readRecord(v *view, round uint64) (record, error) {
+	if c, ok := s.waiting.get(round); ok {
+		return readAt(c, c.offset, round)
+	}
 	offset, err := s.offset(v, round)
 	if err != nil {
 		return record{}, err
@@ -220,7 +225,11 @@ func (s *Store) writeRoots(records ...record) error {
 			return fmt.Errorf("history: %w", err)
 		}
 	}
-	return s.sync(s.roots)
+	if err := s.sync(s.roots); err != nil {
+		return err
+	}
+	s.noteSlots(records)
+	return nil
 }
 
 func (s *Store) write(data []byte, offset int64) error {

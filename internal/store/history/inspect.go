@@ -132,15 +132,8 @@ func InspectEnd(files disk.FS, latest uint64, report disk.Report) error {
 	return errors.Join(err, file.Close())
 }
 
-// InspectRoots reports a round that Inspect found thin, if that is because its subtree roots are damaged.
+// InspectRoots reports a round that Inspect found thin, if that is because its subtree roots are damaged or gone.
 func InspectRoots(files disk.FS, round uint64, report disk.Report) error {
-	roots, err := files.Open(RootsFile)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer roots.Close()
 	file, err := files.Open(roundsFile)
 	if err != nil {
 		return err
@@ -152,11 +145,34 @@ func InspectRoots(files disk.FS, round uint64, report disk.Report) error {
 			return err
 		}
 	}
-	damaged, err := ring{file: roots}.damaged(rec)
-	if damaged {
+	lost, err := lostRoots(files, rec)
+	if lost {
 		report(RootsFile, fmt.Errorf("the subtree roots of round %d: %w", round, disk.ErrCorrupt))
 	}
 	return err
+}
+
+func lostRoots(files disk.FS, thin record) (bool, error) {
+	roots, err := files.Open(RootsFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return thin.version != firstVersion, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer roots.Close()
+	if damaged, err := (ring{file: roots}).damaged(thin); damaged || err != nil {
+		return damaged, err
+	}
+	synced, err := files.Open(syncedFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	defer synced.Close()
+	stored, err := readStoredSlots(synced)
+	// The note may be behind, so it says nothing of a slot that the ring may have come round to.
+	return stored.has(thin.changes) && stored.last-thin.changes < KeptRoots/2, err
 }
 
 // InspectIndex checks the checksum of each whole page of the index.

@@ -150,7 +150,7 @@ func (rec *record) parseHashes(b []byte) error {
 }
 
 // readAt returns the record of round, which starts at offset.
-func readAt(file disk.File, offset int64, round uint64) (record, error) {
+func readAt(file io.ReaderAt, offset int64, round uint64) (record, error) {
 	payload, err := disk.ReadRecordAt(file, offset, maxRecord)
 	if err != nil {
 		return record{}, err

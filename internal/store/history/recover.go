@@ -82,6 +82,9 @@ func (s *Store) load() error {
 	if v.synced, err = readSynced(s.synced); err != nil {
 		return err
 	}
+	if s.slots, err = readStoredSlots(s.synced); err != nil {
+		return err
+	}
 	for ; v.pages < uint64(indexed/pageSize); v.pages++ {
 		if _, whole, err := s.page(v.pages); err != nil {
 			return err

@@ -9,7 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// syncedFile holds one record: the number of a round up to which "rounds" has been synced.
+// syncedFile starts with a record: the number of a round up to which "rounds" has been synced.
 // It is written after that sync and is not synced itself, so it may be behind or missing,
 // but never ahead. Zeros before that round are damage; after it they may be a torn append.
 const syncedFile = "rounds.synced"

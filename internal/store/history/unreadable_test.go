@@ -60,3 +60,22 @@ func TestAHistoryThatIsCutShortSaysSoUntilItHasCaughtUp(t *testing.T) {
 	mend(t, s)
 	must(t, s.Unsure())
 }
+
+func TestMendingSomeRoundsOfAnUnreadableBlockCostsNoOther(t *testing.T) {
+	files, s := filled(t)
+	block := startOf(t, s, 500) / disk.Align * disk.Align
+	s = open(t, guarded(files))
+	files.FailReads(func(name string, offset int64) bool { return name == roundsFile && offset == block })
+	_, err := s.Get(500)
+	damaged := s.Damaged()
+	if !isDamage(err) || len(damaged) < 3 {
+		t.Fatalf("the read gave %v, and %v are called damaged", err, damaged)
+	}
+	for _, round := range damaged[:2] { // the source has no more
+		must(t, s.Repair(sample().Rounds[round]))
+		_, err := s.Get(round)
+		must(t, err)
+	}
+	files.FailReads(nil)
+	holds(t, open(t, files), last())
+}

@@ -14,7 +14,7 @@ import (
 type Check func(subtree uint8, round uint64, scan func(visit func([]proof.Leaf) error) error) error
 
 // CheckReplacements sets what a fill must pass to replace a subtree that is set
-// aside. Call it before any fill. Without it every fill passes.
+// aside, and for Filler.Commit to add to one that is held. Call it before any fill. Without it every fill passes.
 func (s *Store) CheckReplacements(check Check) { s.check = check }
 
 // SetAside stops holding a subtree, and keeps its pages. It writes nothing. Until the first
@@ -143,4 +143,29 @@ func (f *Filler) checkReplacement(pieces []piece) error {
 		}
 		return nil
 	})
+}
+
+// checkAddition reads a held subtree as it would be with a fill. Once they are merged, nothing can part them.
+func (f *Filler) checkAddition(pieces []piece) error {
+	s := f.store
+	head, held := s.Head(f.subtree)
+	if !held || head >= f.round || s.check == nil {
+		return nil
+	}
+	fill := &staged{pieces, f.writer.last, f.round}
+	first, last := prefixRange(f.subtree)
+	return s.check(f.subtree, f.round, func(visit func([]proof.Leaf) error) error {
+		return s.eachView(selectPrefixes(first, last, 0, head), func(v *view) error {
+			added := fill.source(s.space, &v.scratch, &partition{first: v.first, last: v.last, round: head})
+			return s.blameRead(f.subtree, drain(merge(&v.scratch, v.source(s.space), added), visit))
+		})
+	})
+}
+
+// ManifestLost reports whether Open found no sound manifest, and none has been stored since.
+// The bytes may only have read wrongly for a while, and the first fill writes over the leaves.
+func (s *Store) ManifestLost() bool {
+	s.work.Lock()
+	defer s.work.Unlock()
+	return s.discardOld
 }

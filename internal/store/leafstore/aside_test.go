@@ -3,6 +3,7 @@ package leafstore
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"keelstone.example/keelstone/internal/sys/disk"
@@ -72,7 +73,7 @@ func TestAnOverwrittenSlotOfTheManifestDoesNotCostEveryLeaf(t *testing.T) {
 	m, original := newModel(9, 600, 60, 5), disk.NewMem()
 	s := m.filled(t, original, Tiny)
 	m.play(t, s, 1, m.last())
-	must(t, errors.Join(s.Flush(), s.Flush())) // so that both slots have every round
+	must(t, s.Flush())
 	for slot := range int64(2) {
 		fs := original.Clone()
 		f, err := fs.Open(manifestName)
@@ -82,8 +83,41 @@ func TestAnOverwrittenSlotOfTheManifestDoesNotCostEveryLeaf(t *testing.T) {
 		_, err = f.WriteAt(make([]byte, size/2), slot*size/2)
 		must(t, err)
 		s := open(t, fs, Tiny)
-		if m.checkAt(t, s, m.last()); len(s.Damaged()) != 1 {
+		if m.checkAt(t, s, m.last()); len(s.Damaged()) != 0 {
 			t.Fatalf("without slot %d it reports %v", slot, s.Damaged())
 		}
 	}
+}
+
+func TestWrongLeavesAreNeverMergedIntoAHeldSubtree(t *testing.T) {
+	m, fs := newModel(9, 600, 60, 5), disk.NewMem()
+	s := m.filled(t, fs, Tiny)
+	m.play(t, s, 1, 2)
+	errWrong := errors.New("wrong")
+	s.CheckReplacements(func(subtree uint8, round uint64, scan func(func([]proof.Leaf) error) error) error {
+		var got []proof.Leaf
+		err := scan(func(batch []proof.Leaf) error { got = append(got, batch...); return nil })
+		if err == nil && !slices.Equal(got, m.leaves(subtree, 0, round)) {
+			return errWrong
+		}
+		return err
+	})
+	add := func(leaves []proof.Leaf) error {
+		f := s.Fill(254, m.last())
+		must(t, f.Add(leaves))
+		return f.Commit()
+	}
+	right := m.leaves(254, 3, m.last())
+	forged := slices.Clone(right)
+	forged[0].Payload[0]++
+	twice := m.leaves(254, 0, 0)[0]
+	twice.Round = 3
+	for _, wrong := range [][]proof.Leaf{forged, right[1:], {twice}, nil} {
+		if err := add(wrong); !errors.Is(err, errWrong) {
+			t.Fatalf("%d wrong leaves gave %v", len(wrong), err)
+		}
+		m.checkAt(t, s, 2)
+	}
+	must(t, add(m.leaves(254, 1, m.last())))
+	checkNoLeak(t, s)
 }

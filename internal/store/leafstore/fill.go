@@ -70,9 +70,10 @@ func (f *Filler) Abort() {
 }
 
 // Commit makes the leaves readable and durable. If it fails, the subtree still
-// has the rounds it had, and the fill can be started again.
+// has the rounds it had, and the fill can be started again. Leaves are added
+// to a held subtree only if the store's Check passes the two together.
 func (f *Filler) Commit() error {
-	if err := f.apply(); err != nil {
+	if err := f.apply(f.checkReplacement, f.checkAddition); err != nil {
 		return err
 	}
 	return f.store.Flush()
@@ -89,13 +90,13 @@ func (s *Store) FillFrom(first, last uint8, round uint64, scan func(subtree uint
 		if err := scan(f.subtree, f.Add); err != nil {
 			return f.abort(err)
 		}
-		return f.apply()
+		return f.apply(f.checkReplacement)
 	})
 	return errors.Join(err, s.Flush())
 }
 
-// apply makes the leaves readable.
-func (f *Filler) apply() error {
+// apply makes the leaves readable, if they pass some checks.
+func (f *Filler) apply(checks ...func([]piece) error) error {
 	if f.err != nil {
 		return f.err
 	}
@@ -103,9 +104,11 @@ func (f *Filler) apply() error {
 	if err != nil {
 		return f.abort(err)
 	}
-	if err := f.checkReplacement(pieces); err != nil {
-		f.store.releasePieces(pieces)
-		return f.abort(err)
+	for _, check := range checks {
+		if err := check(pieces); err != nil {
+			f.store.releasePieces(pieces)
+			return f.abort(err)
+		}
 	}
 	if err := f.install(pieces); err != nil {
 		return f.abort(err)

@@ -7,8 +7,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// DataFile holds the leaves.
-const DataFile = dataName
+// DataFile holds the leaves, and ManifestFile says where.
+const DataFile, ManifestFile = dataName, manifestName
 
 // Inspect opens a store in frozen files. It reports all that Open finds, and the
 // damage that a Scan up to each subtree's Round would pass over.
