@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**What remains.** A `config.json` that this release cannot parse still stops a restore, as the backup's node is known by it.
+A `config.json` that this release cannot parse [was left for later](bug-restore-refuses-an-unparsed-config.md).

@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -71,12 +73,15 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 		return result, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(p.staging)) }()
-	found, err := stage(ctx, r, p.staging, progress)
+	staged, found, err := stage(ctx, r, p.staging, progress)
 	if err != nil {
 		return result, err
 	}
 	result.Leaves = found.Leaves
-	if err := dropTokens(p.staging); err != nil {
+	if err := dropTokens(staged); err != nil {
+		return result, err
+	}
+	if err := p.checkLeftovers(); err != nil {
 		return result, err
 	}
 	for _, d := range found.Damage {
@@ -85,15 +90,13 @@ func Restore(ctx context.Context, in io.Reader, dir string, replace bool, progre
 			result.ToMend = append(result.ToMend, d)
 		}
 	}
-	readOnly := config.WritableDir(dir) != dir // so nothing in it can outlive the data
-	result.SetAside, err = p.install()
-	if err == nil && !readOnly {
-		err = vouch.MarkHasRun(disk.OS(dir))
-	}
-	if err != nil {
+	if result.SetAside, err = p.install(); err != nil {
 		return result, err
 	}
 	f, err := config.Load(dir)
+	if slices.ContainsFunc(result.ToMend, func(d inspect.Damage) bool { return d.File == config.ConfigFile }) {
+		f, staged.Dir, err = staged, dir, nil
+	}
 	if err != nil {
 		return result, err
 	}
@@ -112,16 +115,14 @@ type place struct {
 	staging string // on data's file system
 	own     bool   // the folder is new, or has the same name and key as the backup
 	taken   bool   // data has something in it
+	// leftovers are settings in a folder that has no config.json, as a killed restore leaves them.
+	leftovers []string
 }
 
 // survey refuses a folder that the backup does not belong in.
 func (p *place) survey(m Manifest, replace bool) (err error) {
-	p.data = filepath.Join(p.dir, config.DataDir)
-	if config.Exists(p.data) {
-		p.data, err = filepath.EvalSymlinks(p.data)
-		if err != nil {
-			return err
-		}
+	if p.data, err = resolveData(filepath.Join(p.dir, config.DataDir)); err != nil {
+		return err
 	}
 	p.staging = p.data + stagingSuffix
 	if config.Exists(filepath.Join(p.dir, config.ConfigFile)) {
@@ -144,6 +145,26 @@ func (p *place) survey(m Manifest, replace bool) (err error) {
 		return fmt.Errorf("%s is not empty, and may be newer than the backup: --replace sets it aside", p.data)
 	}
 	return os.RemoveAll(p.staging) // of a restore that was killed
+}
+
+// resolveData follows a link. One that leads nowhere may be to a disk that is not
+// mounted, so it is refused, unless a killed restore had taken its folder away.
+func resolveData(data string) (string, error) {
+	if !config.Exists(data) {
+		return data, nil
+	}
+	resolved, err := filepath.EvalSymlinks(data)
+	target, linkErr := os.Readlink(data)
+	if !errors.Is(err, fs.ErrNotExist) || linkErr != nil {
+		return resolved, err
+	}
+	if !filepath.IsAbs(target) {
+		target = filepath.Join(filepath.Dir(data), target)
+	}
+	if target = filepath.Clean(target); config.Exists(target + stagingSuffix) {
+		return target, nil
+	}
+	return "", fmt.Errorf("%s is a link to %s, which is not there: mount its disk, or make that folder", data, target)
 }
 
 func (p *place) surveyNode(m Manifest) error {
@@ -170,18 +191,51 @@ func (p *place) surveyNode(m Manifest) error {
 	return nil
 }
 
-// surveyNew allows a folder that has only been given its keys and its disk.
+// surveyNew allows a folder that has only been given its keys and its disk, and what a killed restore leaves.
 func (p *place) surveyNew() error {
 	entries, err := os.ReadDir(p.dir)
 	for _, e := range entries {
-		if !slices.Contains([]string{config.PIDFile, config.DataDir, config.DataDir + stagingSuffix, lostAndFound}, e.Name()) && !slices.Contains(keyFiles, e.Name()) {
-			return fmt.Errorf("%s has %s in it, but is not a node's folder: restore into a new or empty folder", p.dir, e.Name())
+		switch name := e.Name(); {
+		case slices.Contains(settingFiles, name):
+			p.leftovers = append(p.leftovers, name)
+		case slices.Contains(keyFiles, name), strings.HasSuffix(name, disk.TempSuffix):
+		case !slices.Contains([]string{config.PIDFile, config.DataDir, vouch.HasRunFile, lostAndFound}, name):
+			return p.notANodesFolder(name)
 		}
 	}
 	return err
 }
 
-// install moves the staged data in, and then the files that the folder lacks.
+func (p *place) notANodesFolder(name string) error {
+	return fmt.Errorf("%s has %s in it, but is not a node's folder: restore into a new or empty folder", p.dir, name)
+}
+
+// checkLeftovers requires each to be the backup's own.
+func (p *place) checkLeftovers() error {
+	for _, name := range p.leftovers {
+		left, err := digest(filepath.Join(p.dir, name))
+		if err != nil {
+			return err
+		}
+		if staged, err := digest(filepath.Join(p.staging, name)); err != nil || !bytes.Equal(left, staged) {
+			return p.notANodesFolder(name)
+		}
+	}
+	return nil
+}
+
+func digest(name string) ([]byte, error) {
+	in, err := os.Open(name)
+	if err != nil {
+		return nil, err
+	}
+	defer in.Close()
+	sum := sha256.New()
+	_, err = io.Copy(sum, in)
+	return sum.Sum(nil), err
+}
+
+// install moves in the files that the folder lacks, and last the staged data. Until then the same command can run again.
 func (p *place) install() (setAside string, err error) {
 	if p.taken {
 		setAside = p.data + ".before-restore-" + time.Now().UTC().Format("20060102T150405.000")
@@ -192,17 +246,29 @@ func (p *place) install() (setAside string, err error) {
 	if err != nil {
 		return "", fmt.Errorf("%w; if data is a mount point, mount the disk elsewhere and make data a link to a folder on it", err)
 	}
-	if err := config.Rename(filepath.Join(p.staging, config.DataDir), p.data); err != nil || !p.own {
-		return setAside, err
+	// First, so that a node that is started without the data knows that it has lost some.
+	if readOnly := config.WritableDir(p.dir) != p.dir; !readOnly { // or else nothing in it can outlive the data
+		if err := vouch.MarkHasRun(disk.OS(p.dir)); err != nil {
+			return setAside, err
+		}
 	}
+	if p.own {
+		if err := p.installFiles(); err != nil {
+			return setAside, err
+		}
+	}
+	return setAside, config.Rename(filepath.Join(p.staging, config.DataDir), p.data)
+}
+
+func (p *place) installFiles() error {
 	for _, name := range slices.Concat(keyFiles, settingFiles) {
 		if from, to := filepath.Join(p.staging, name), filepath.Join(p.dir, name); config.Exists(from) && !config.Exists(to) {
 			if err := moveFile(from, to); err != nil {
-				return setAside, err
+				return err
 			}
 		}
 	}
-	return setAside, config.SyncDir(filepath.Dir(filepath.Clean(p.dir)))
+	return config.SyncDir(filepath.Dir(filepath.Clean(p.dir)))
 }
 
 // moveFile copies where the two names are on different file systems.

@@ -41,3 +41,53 @@ func TestASettingThatIsNowRefusedDoesNotCostTheBackup(t *testing.T) {
 		t.Fatalf("%+v", got)
 	}
 }
+
+func TestARestoreThatWasKilledAmongItsRenamesRunsAgain(t *testing.T) {
+	r := start(t)
+	b, dir := take(t, r.Folder, true), filepath.Join(t.TempDir(), "new")
+	_, err := restore(t, b, dir, false)
+	check(t, err)
+	// The data comes last, and config.json before it.
+	for _, undone := range [][]string{{config.DataDir}, {config.DataDir, config.ConfigFile}, {config.DataDir, config.ConfigFile, config.RosterFile}} {
+		for _, name := range undone {
+			check(t, os.RemoveAll(filepath.Join(dir, name)))
+		}
+		got, err := restore(t, b, dir, false)
+		if err != nil || got.Leaves != inspecttest.Leaves {
+			t.Fatalf("without %v: %d leaves, %v", undone, got.Leaves, err)
+		}
+	}
+	check(t, os.Remove(filepath.Join(dir, config.ConfigFile)))
+	check(t, os.WriteFile(filepath.Join(dir, config.NetworkFile), []byte("another's"), 0o600))
+	_, err = restore(t, b, dir, true)
+	wantError(t, err, "has network.json in it")
+}
+
+func TestALinkToDataThatIsNotThereIsNamedUnlessARestoreTookItAway(t *testing.T) {
+	r := start(t)
+	b, dir, target := take(t, r.Folder, true), t.TempDir(), filepath.Join(t.TempDir(), "on-a-disk")
+	check(t, os.Symlink(target, filepath.Join(dir, config.DataDir)))
+	_, err := restore(t, b, dir, false)
+	wantError(t, err, "is a link to "+target+", which is not there")
+	check(t, os.Mkdir(target+stagingSuffix, 0o700))
+	_, err = restore(t, b, dir, false)
+	check(t, err)
+	if !config.Exists(filepath.Join(target, "leaves")) {
+		t.Fatal("the data is not where the link leads")
+	}
+}
+
+func TestAConfigThatIsNowRefusedDoesNotCostTheBackup(t *testing.T) {
+	r := start(t)
+	text, err := os.ReadFile(r.Path(config.ConfigFile))
+	check(t, err)
+	text = bytes.Replace(text, []byte("{"), []byte(`{"Log_Level": 7,`), 1)
+	check(t, os.WriteFile(r.Path(config.ConfigFile), text, 0o600))
+	dir := filepath.Join(t.TempDir(), "new")
+	got, err := restore(t, take(t, r.Folder, true), dir, false)
+	check(t, err)
+	restored, err := os.ReadFile(filepath.Join(dir, config.ConfigFile))
+	if len(got.ToMend) != 1 || got.ToMend[0].File != config.ConfigFile || got.Leaves != inspecttest.Leaves || !bytes.Equal(restored, text) {
+		t.Fatalf("%+v, with %s, %v", got, restored, err)
+	}
+}

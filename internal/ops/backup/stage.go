@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"path"
+	"path/filepath"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -25,23 +28,31 @@ import (
 
 // stage unpacks a backup as a node's folder, and checks that as it would any other.
 // The Damage that it returns is in files that people edit, which an earlier release may have read less strictly.
-func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress) (*inspect.Result, error) {
+func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress) (*config.Folder, *inspect.Result, error) {
 	if err := unpack(ctx, r, disk.OS(dir)); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	f, err := config.Load(dir)
+	unparsed := config.ReadJSON(filepath.Join(dir, config.ConfigFile), new(config.Config))
+	load := config.Load
+	if unparsed != nil {
+		load = loadWithoutSettings
+	}
+	f, err := load(dir)
 	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		return nil, nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if f.Name != r.Node || f.Network.ID != r.Network || f.PublicKey != r.PublicKey {
-		return nil, fmt.Errorf("%w: its manifest and its files are of different nodes", ErrDamaged)
+		return nil, nil, fmt.Errorf("%w: its manifest and its files are of different nodes", ErrDamaged)
 	}
 	found, err := inspect.Folder(ctx, f, progress)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if slices.ContainsFunc(found.Damage, func(d inspect.Damage) bool { return d.File != config.TokensFile && d.File != config.UpFile }) {
-		return nil, fmt.Errorf("%w:\n%w", ErrDamaged, found.Err())
+		return nil, nil, fmt.Errorf("%w:\n%w", ErrDamaged, found.Err())
+	}
+	if unparsed != nil {
+		found.Damage = append(found.Damage, inspect.Damage{File: config.ConfigFile, Problem: unparsed.Error()})
 	}
 	role := f.Self().Role
 	if role == roster.Aggregator || role == roster.Certifier {
@@ -51,7 +62,33 @@ func stage(ctx context.Context, r *reader, dir string, progress inspect.Progress
 	if err == nil && role == roster.Aggregator {
 		err = indexHistory(f)
 	}
-	return found, err
+	return f, found, err
+}
+
+// loadWithoutSettings loads a staged folder by the members of its config.json that say which node it is.
+func loadWithoutSettings(dir string) (*config.Folder, error) {
+	name := filepath.Join(dir, config.ConfigFile)
+	text, err := config.ReadText(name)
+	if err != nil {
+		return nil, err
+	}
+	var node struct {
+		Version     int             `json:"version"`
+		Name        string          `json:"name"`
+		PublicKey   proof.PublicKey `json:"public_key"`
+		OperatorKey proof.PublicKey `json:"operator_key"`
+	}
+	if err := json.Unmarshal(text, &node); err != nil {
+		return nil, fmt.Errorf("%s: %w", config.ConfigFile, err)
+	}
+	if err := os.Rename(name, name+disk.TempSuffix); err != nil {
+		return nil, err
+	}
+	if err := CreateFile(name, func(out io.Writer) error { return json.NewEncoder(out).Encode(node) }); err != nil {
+		return nil, err
+	}
+	f, err := config.Load(dir)
+	return f, errors.Join(err, config.Rename(name+disk.TempSuffix, name))
 }
 
 // indexHistory spares the node a pass over all its rounds when it starts.

@@ -10,10 +10,9 @@ import (
 
 // dropTokens takes the tokens out of a public gateway's staged folder, since they
 // may have been revoked after the backup. It is closed until it gets the present ones.
-func dropTokens(staging string) error {
-	f, err := config.Load(staging)
-	if err != nil || f.Self().Role != roster.Gateway || !setup.NewSite(f).Spread() {
-		return err
+func dropTokens(f *config.Folder) error {
+	if f.Self().Role != roster.Gateway || !setup.NewSite(f).Spread() {
+		return nil
 	}
 	return os.RemoveAll(f.Path(config.TokensFile))
 }

@@ -8,7 +8,7 @@ import (
 
 // HasRun reports whether the node has followed a network, or may have, whatever its data now holds.
 func HasRun(f *config.Folder) bool {
-	return config.Exists(filepath.Join(config.WritableDir(f.Dir), hasRunFile))
+	return config.Exists(filepath.Join(config.WritableDir(f.Dir), HasRunFile))
 }
 
 // Unproven reports whether the node has yet to catch up since it was made, wiped or restored.

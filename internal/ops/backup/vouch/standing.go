@@ -32,8 +32,8 @@ const (
 	proven standing = ""
 )
 
-// hasRunFile is an empty file beside the data folder, which tells a wiped node from a new one.
-const hasRunFile = "has-run"
+// HasRunFile is an empty file beside the data folder, which tells a wiped node from a new one.
+const HasRunFile = "has-run"
 
 // emptiedFile, beside the mark of restored data, says that the node found none at all.
 const emptiedFile = "emptied"
@@ -44,7 +44,7 @@ func MarkRestored(data disk.FS) error {
 }
 
 // MarkHasRun records in a node's folder that the node is not new, so that it waits if its data is wiped.
-func MarkHasRun(folder disk.FS) error { return touch(folder, hasRunFile) }
+func MarkHasRun(folder disk.FS) error { return touch(folder, HasRunFile) }
 
 func (g *Gate) loadStanding() (err error) {
 	if g.standing, err = loadStanding(g.env.FS, g.cfg, g.role); err != nil {
@@ -79,7 +79,7 @@ func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) 
 	if err != nil {
 		return "", err
 	}
-	if slices.Contains(beside, hasRunFile) {
+	if slices.Contains(beside, HasRunFile) {
 		return restored, errors.Join(remove(data, heldFile, waivedFile), touch(data, emptiedFile), touch(data, string(restored)))
 	}
 	return unproven, touch(data, string(unproven))
