@@ -25,6 +25,7 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 `disk.Mem.FailReads` fails chosen blocks for a while and changes no byte. As on ext4, space that was never written still reads. A block that is written whole reads again, so that a store which writes over it is caught.
 
 - `TestFailedReadsOfAnyFileLoseNothing` takes each kind of file in turn, and all at once. It fails every block, the first half, or one in 2, 5 or 30, for up to 25 s, on one node and on all, running or restarted, with one replica or three, and with the archive behind. Afterwards every spend must be proved and archived with its signature. All six seeds failed before the change.
+- `TestFailedReadsOfWhatIsKeptLoseNothing` does so to `data/kept`, which is the same on a certifier and a checker, and `TestNoFailedReadsCostAGatewayItsRound` to the round that gateways and checkers remember. Neither found a loss. A seat with an unreadable block does answer that it lacks those spends. I made it keep silent, and took that back: `recover` treats the two answers alike, and would only have waited longer.
 - Theme 22 of the simulation does the same beside kills, splits and liars.
 
 ## Wrong turns
@@ -44,21 +45,25 @@ The probe only decides whether the node stops or goes on. Neither choice deletes
 
 What was done is to shrink "last". The history notes each sync in `rounds.synced`, unsynced, so only the rounds of the last seconds before a power loss are in doubt, and none after a kill or a stop. The log takes a later batch in the same segment as proof that a gap was synced, and the next segment as proof of [one missing entry](bug-zeroed-header-at-segment-end-cuts-the-log.md). A cell's copy has its sequence in its first sector, which cannot tear, so a slot without one is damaged and not torn.
 
-This page once said that two cases were left, and a tester showed a third: a zeroed header at the end of any segment. These are the ones now known. A cell goes back one value if both copies of its last write keep their first sectors and are both damaged further on, beyond their parity. The log's last batch still ends at wrong bytes. The log also ends at a zeroed header in any segment's last batch, unless it is that batch's last, and at the lost header of a term's first entry. In each the node is on a slightly old disk, for which it asks its peers at every start.
+For cells the argument was wrong, because a cell is never written over zeros: [stamps tell the two runs apart](bug-damaged-last-vote-goes-back.md) with one sync. It holds for the log's last batch, which still ends at wrong bytes. The log also ends at [the lost header of a term's first entry](bug-zeroed-header-in-a-segments-last-batch.md). In each case the replica is on a slightly old disk, for which the certifiers' marks make up.
 
 ## Not done
 
-- Mending one round in an unreadable block of the history still writes off the block's other rounds, up to six, before their copies are at hand. They come from the same source moments later, unless it has only some of them. Writing a round's subtree roots can likewise cost its neighbour's.
-- If all four copies of the manifest read as wrong bytes, the leaves' file is reused before a peer has been found.
-- Leaves that a lying peer adds to a sound subtree are checked only after they are merged in. The subtree is then copied whole.
+Three cases that were left here have since been fixed, but for the corners that their pages name: [a round's neighbours](bug-mending-a-round-costs-its-neighbours.md), [a lost manifest](bug-lost-manifest-costs-the-leaves.md) and [a lying peer's leaves](bug-wrong-leaves-are-merged-before-the-check.md).
+
 - A lone replica with an archive never serves again if the header of a term's first entry, at or before its tree's cut, stays unreadable. It waits to learn what the archive has, and asks only once its tree is loaded. This work caused that: the fourth release serves at its second start.
 - Nothing was tried on a real failing drive.
 
 ## Cost
 
-- Two bad sectors in one slot of a cell now stop the node until its operator [moves the data aside](../docs/runbook.md#keelstonedatadamaged).
+- Two bad sectors in one slot of a certifier's votes or marks now stop the node until its operator [moves the data aside](../docs/runbook.md#keelstonedatadamaged).
 - A subtree is on disk twice while it is replaced, six at a time, and is hashed once more.
 - An entry that the archive lacks and that no replica can ever read holds the log, until the shard refuses spends or the operator runs `archive stop`.
 - Each round adds one unsynced write of 16 bytes, and each start one read of 1 MiB for each segment of the log. Neither was measured.
 
-A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMended` fails on this code for bad sectors. It let the sectors of two steps add up before a restart, and with both copies of the log's state unreadable a replica now stops where it used to start afresh. That is this fix's cost, and the test no longer lets them add up.
+A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMended` fails on this code for bad sectors. It let the sectors of two steps add up before a restart, and with both copies of the log's state unreadable a replica now stops where it used to start afresh. That was taken for this fix's cost, and the test was eased. It was not a necessary one: [both slots now hold the value](bug-two-bad-sectors-stop-a-replica.md), and the sectors add up again.
+
+## Other leads, by reading only
+
+- A gateway that cannot read its stored handovers asks the certifiers, and stores what it learns over the file. That could be an earlier epoch than the file had, but the round that it remembers carries its handovers too.
+- A file of one block: the guard has no other block to probe, so it gives the block as unreadable. Every caller keeps such a file. `TestNoFailedReadsResetACellOrLoseAFile` tries each set of blocks of a cell, which is also what holds a certifier's marks, and of a whole file, which is what holds a split's children.
