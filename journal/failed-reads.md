@@ -67,3 +67,5 @@ A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMe
 
 - A gateway that cannot read its stored handovers asks the certifiers, and stores what it learns over the file. That could be an earlier epoch than the file had, but the round that it remembers carries its handovers too.
 - A file of one block: the guard has no other block to probe, so it gives the block as unreadable. Every caller keeps such a file. `TestNoFailedReadsResetACellOrLoseAFile` tries each set of blocks of a cell, which is also what holds a certifier's marks, and of a whole file, which is what holds a split's children.
+
+One lead was tried in the simulation: idle rounds fill shard 0's disks while an outage of the archive holds its log. With all three disks full the rounds stopped. They resumed once there was room, with every spend proved and archived. Whether the archive's return alone makes that room was not shown, since the simulated full disk stays full whatever is deleted.
