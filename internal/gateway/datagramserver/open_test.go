@@ -46,11 +46,11 @@ func TestOpenATokenCannotPretendThatTheLinkIsFull(t *testing.T) {
 func TestOpenACopyThatArrivesFirstDoesNotSilenceThePhone(t *testing.T) {
 	expectedToFail(t)
 	scenario(t, 1, func(t *testing.T, a *air) {
-		copied := false
+		copied := map[datagram.ID]bool{}
 		a.setLoss(func(f packet) bool {
-			first := f.Kind == datagram.Request && !copied
+			first := f.Kind == datagram.Request && !copied[f.ID]
 			if first {
-				copied = true
+				copied[f.ID] = true
 				go a.send(stranger, gateway0, f.raw)
 			}
 			return first
