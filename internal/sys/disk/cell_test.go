@@ -23,15 +23,20 @@ func spoilCopies(t *testing.T, fs FS, mask int) {
 	must(t, errors.Join(err, f.Close()))
 }
 
+// spoiltCell stores the values 1 to newest, and then spoils some copies.
+func spoiltCell(t *testing.T, store func(FS, []byte) error, newest byte, mask int) FS {
+	fs := NewMem()
+	for value := range newest {
+		must(t, store(fs, long(value+1)))
+	}
+	spoilCopies(t, fs, mask)
+	return fs
+}
+
 func TestNoDamageTakesACellBack(t *testing.T) {
 	for newest := byte(2); newest <= 3; newest++ {
 		for mask := range 1 << 4 {
-			fs := NewMem()
-			for value := range newest {
-				must(t, storeCell(fs, long(value+1)))
-			}
-			spoilCopies(t, fs, mask)
-			got, err := loadCell(fs)
+			got, err := loadCell(spoiltCell(t, storeCell, newest, mask))
 			if all := mask == 1<<4-1; all && !errors.Is(err, ErrCorrupt) || !all && !bytes.Equal(got, long(newest)) {
 				t.Errorf("value %d, without the copies %04b: read %.1x, %v", newest, mask, got, err)
 			}
@@ -62,12 +67,7 @@ func loadVote(fs FS) ([]byte, error) {
 func TestNoDamageTakesAVoteBackUnnoticed(t *testing.T) {
 	for newest := byte(1); newest <= 3; newest++ {
 		for mask := range 1 << 4 {
-			fs := NewMem()
-			for value := range newest {
-				must(t, storeVote(fs, long(value+1)))
-			}
-			spoilCopies(t, fs, mask)
-			got, err := loadVote(fs)
+			got, err := loadVote(spoiltCell(t, storeVote, newest, mask))
 			lastWrite := 0b11 << ((newest + 1) % 2 * 2)
 			if both := mask&lastWrite == lastWrite; both && !errors.Is(err, ErrCorrupt) || !both && !bytes.Equal(got, long(newest)) {
 				t.Errorf("value %d, without the copies %04b: read %.1x, %v", newest, mask, got, err)
