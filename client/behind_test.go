@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/client"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway"
 	"keelstone.example/keelstone/proof"
@@ -68,6 +69,33 @@ func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Rounds and statuses come as often as ever, but ever later, as over a link that fills.
+func TestAGatewayThatHearsEverythingLateSaysUnspentOfNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Stop(0)
+		began, g := time.Now(), w.Start(0, gateway.Config{})
+		w.Do(func() {
+			w.Lose = func(from, to string, m any) bool {
+				if _, near := m.(*wire.Answers); near || to != "gateway-0" {
+					return false
+				}
+				node, _ := roster.ParseName(from)
+				time.AfterFunc(min(time.Since(began)/2, 8*time.Second), func() { g.Handle(node, m) })
+				return true
+			}
+		})
+		w.Every(time.Second, w.Certify)
+		time.Sleep(20 * time.Second)
+		if _, err := w.only().Latest(t.Context()); err == nil || w.isHealthy() {
+			t.Errorf("the newest round: %v, and healthy is %v", err, w.isHealthy())
+		}
+		if r, err := w.only().Lookup(t.Context(), proof.Hash{}, 0); err == nil {
+			t.Errorf("a lookup gives %v", r.Outcome)
+		}
+	})
 }
 
 func TestAGatewayThatHasHeardNobodyDeniesNoRound(t *testing.T) {

@@ -166,15 +166,20 @@ func TestANewTokenReachesAnOpenStream(t *testing.T) {
 	})
 }
 
-func TestADeadlineCountsFromTheFirstCall(t *testing.T) {
+// To a clock that is 2 s behind, a round from before the second call looks just like the deadline that comes 2 s after it.
+func TestASpendThatIsSentAgainJustBeforeItsDeadlineIsNotProvedExpired(t *testing.T) {
 	everyWay(t, func(t *testing.T, w *world) {
 		w.Do(func() { w.Shards[1].Stalled = true })
 		w.Every(time.Second, w.Certify)
-		spend := w.SpendIn(128, 255, "voucher")
-		r, _ := w.client.Submit(t.Context(), spend)
-		w.want(r, client.Accepted, 0)
-		time.Sleep(8 * time.Second)
-		w.want(w.spend(spend), client.Expired, 0)
+		for wait, want := range map[time.Duration]client.Outcome{2 * time.Second: client.Expired, 8 * time.Second: client.Unknown} {
+			spend := w.SpendIn(128, 255, wait)
+			r, _ := w.client.Submit(t.Context(), spend)
+			w.want(r, client.Accepted, 0)
+			time.Sleep(wait)
+			if r := w.spend(spend); r.Outcome != want || r.Unproven != (want == client.Unknown) {
+				t.Errorf("after %v the spend is %v: %s", wait, r.Outcome, r.Reason)
+			}
+		}
 	})
 }
 

@@ -171,8 +171,9 @@ func (s *shared) doubtExpiry(r *request, evidence *round) string {
 	switch {
 	case dated < 0:
 		return "its proof is dated before this request"
-	case dated+r.Waited < minRoundsToDeadline*s.network.RoundLength:
-		return "its proof is dated before any deadline that this client could have been given"
+	case dated < minRoundsToDeadline*s.network.RoundLength:
+		// An earlier request's deadline may be this near. But to a slow clock, so is a round from before the spend was certified.
+		return "its proof is dated before any deadline that this request could have been given"
 	case dated > time.Since(r.began)+maxDatedAhead:
 		return "this device's clock is behind"
 	}

@@ -26,4 +26,4 @@ All three can be fixed, but not by the gateway alone: the client must get five s
 the newest. That is a new protocol, and was not tried. Holding each *unspent* until the next statuses arrive would close only the
 first, for about 125 ms on every lookup; it was weighed on paper. No protocol can stop a state being spent just after the answer.
 
-**Checked by a new tester (a model), who found the remainder larger than stated.** A gateway whose rounds come 8 s late counts as in touch, since a round is dated by its arrival. A mirror that has lost its archive could see that for itself. Both are open.
+**Checked by a new tester (a model), who found the remainder larger than stated.** A gateway whose rounds come 8 s late counts as in touch, since a round is dated by its arrival. A mirror that has lost its archive could see that for itself. Both are fixed: see [the gateway](bug-lagging-gateway-says-unspent.md) and [the mirror](bug-mirror-that-lost-its-archive-says-unspent.md).

@@ -24,4 +24,4 @@ the one that it has does. For a clock 15 s behind, that wait is about 8 s. No ch
 every reading of its clocks is the same as for a right clock and a true expiry 15 s earlier. It needs something that the client chose
 and certifiers signed, such as a nonce that five seats sign with their newest round. That is a new protocol, and was not tried.
 
-**Checked by a new tester (a model).** The argument holds for a very slow clock. But on a resend the earlier wait uses up the six rounds, so a liar needs a clock only 4 s behind. That is open.
+**Checked by a new tester (a model).** The argument holds for a very slow clock. But on a resend the earlier wait uses up the six rounds, so a liar needs a clock only 4 s behind. That is [fixed](bug-resend-with-slow-clock-hears-expired.md).

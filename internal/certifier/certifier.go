@@ -137,6 +137,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		}
 	case *wire.LatestRequest:
 		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.trust.Handovers()})
+	case *wire.Poll:
+		c.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: c.latestRound().Header.Round})
 	case *wire.Latest:
 		c.onLatest(from, m)
 	case *wire.RoundsRequest:

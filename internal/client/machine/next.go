@@ -243,7 +243,7 @@ func (r *Request) finish(outcome Outcome, left legacy) {
 			r.close(i)
 		}
 	}
-	left.promise = promise{r.deadline, r.began}
+	left.deadline = r.deadline
 	if sentBefore := r.client.Sent.end(&r.ask, left); sentBefore {
 		outcome = AsSentBefore
 	}

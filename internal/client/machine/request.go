@@ -60,8 +60,6 @@ type Request struct {
 	Ending Ending
 	// MinRound is the deadline that an earlier request was promised. No round before it can show an expiry.
 	MinRound uint64
-	// Waited is how long before this one the first request began that left the state accepted or unknown.
-	Waited time.Duration
 
 	client        *Client
 	ask           Ask
@@ -115,9 +113,7 @@ func (r *Request) Start(c *Client, now Time, ask *Ask) {
 		client: c, ask: *ask, began: now, giveUp: now + ask.Timeout, tries: r.tries[:0], actions: r.actions[:0],
 		carrier: ask.Carrier, cursor: at, seenAt: at, left: c.Gateways, quietFrom: now, roomAt: -1, deafAt: -1,
 	}
-	var earlier promise
-	earlier, r.unsettled = c.Sent.begin(now, ask)
-	r.MinRound, r.Waited = earlier.deadline, now-earlier.since
+	r.MinRound, r.unsettled = c.Sent.begin(ask)
 	if r.mayFallBack() && now < Time(c.blockedUntil.Load()) {
 		r.carrier = HTTPS
 	}

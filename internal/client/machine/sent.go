@@ -38,16 +38,10 @@ type sentPart struct {
 	next      int
 }
 
-// promise is the deadline of a spend that may be logged, if that is known, and when it was first sent.
-type promise struct {
-	deadline uint64
-	since    Time
-}
-
 type unsettledState struct {
-	promise
-	spend   uint64 // the fingerprint of the first spend that was left so
-	several bool   // a rival of it was too
+	deadline uint64 // the latest that was promised, or zero
+	spend    uint64 // the fingerprint of the first spend that was left so
+	several  bool   // a rival of it was too
 }
 
 func (s *Sent) lock(id proof.Hash) *sentPart {
@@ -57,26 +51,26 @@ func (s *Sent) lock(id proof.Hash) *sentPart {
 }
 
 // begin notes a new request. It reports whether a spend of the state was left accepted
-// or unknown, and what that was promised.
-func (s *Sent) begin(now Time, ask *Ask) (earlier promise, unsettled bool) {
+// or unknown, and the deadline that it was promised.
+func (s *Sent) begin(ask *Ask) (deadline uint64, unsettled bool) {
 	part := s.lock(ask.ID)
 	defer part.mu.Unlock()
 	state, unsettled := part.unsettled[ask.ID]
-	if earlier = state.promise; !unsettled || ask.Lookup {
-		earlier = promise{since: now}
+	if !ask.Lookup {
+		deadline = state.deadline
 	}
 	unsettled = unsettled || part.underWay[shortID(ask.ID)] > 0
 	if ask.Lookup {
-		return earlier, unsettled
+		return deadline, unsettled
 	}
 	if part.underWay == nil {
 		part.underWay, part.unsettled = map[uint64]int32{}, map[proof.Hash]unsettledState{}
 	}
 	part.count(ask, 1)
 	if ask.LastRound != 0 {
-		earlier.deadline = min(earlier.deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
+		deadline = min(deadline, ask.LastRound) // a later one is a lie, or was promised to another signature
 	}
-	return earlier, unsettled
+	return deadline, unsettled
 }
 
 // legacy is what a request leaves behind. An expiry leaves nothing: another request
@@ -84,7 +78,7 @@ func (s *Sent) begin(now Time, ask *Ask) (earlier promise, unsettled bool) {
 type legacy struct {
 	boundTo     *proof.Hash // if the state was proved spent
 	maybeLogged bool
-	promise     promise
+	deadline    uint64
 	refused     bool
 }
 
@@ -106,7 +100,7 @@ func (s *Sent) end(ask *Ask, left legacy) (sentBefore bool) {
 	case left.boundTo != nil:
 		part.settle(ask.ID, *left.boundTo)
 	case left.maybeLogged:
-		part.keepUnsettled(ask, left.promise)
+		part.keepUnsettled(ask, left.deadline)
 	}
 	return left.refused && part.mayBeLogged(ask)
 }
@@ -130,7 +124,7 @@ func (p *sentPart) mayBeLogged(ask *Ask) bool {
 	return unsettled || spilled || p.underWay[spend] > 0 || slices.Contains(p.certified, spend)
 }
 
-func (p *sentPart) keepUnsettled(ask *Ask, latest promise) {
+func (p *sentPart) keepUnsettled(ask *Ask, deadline uint64) {
 	spend := fingerprint(ask.ID, ask.Payload)
 	state, known := p.unsettled[ask.ID]
 	if !known && len(p.unsettled) == keptInPart {
@@ -144,9 +138,9 @@ func (p *sentPart) keepUnsettled(ask *Ask, latest promise) {
 		clear(p.unsettled)
 	}
 	if !known {
-		state = unsettledState{promise: latest, spend: spend}
+		state = unsettledState{spend: spend}
 	}
-	state.promise = promise{max(state.deadline, latest.deadline), min(state.since, latest.since)}
+	state.deadline = max(state.deadline, deadline)
 	state.several = state.several || state.spend != spend
 	p.unsettled[ask.ID] = state
 }

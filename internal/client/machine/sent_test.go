@@ -11,7 +11,7 @@ func TestNoUnsettledSpendIsRefusedHoweverManyThereAre(t *testing.T) {
 	var sent Sent
 	end := func(i int, left legacy) (sentBefore bool) {
 		ask := &Ask{ID: chaintest.Hash(i)}
-		sent.begin(0, ask)
+		sent.begin(ask)
 		return sent.end(ask, left)
 	}
 	const many = 3 * sentParts * keptInPart
@@ -56,11 +56,11 @@ func TestAnotherRequestsResultDoesNotLetAnAcceptedSpendBeRefused(t *testing.T) {
 		"a lookup shows it unspent":   {lookup, legacy{}, false, false},
 	} {
 		var sent Sent
-		sent.begin(0, c.other)
-		sent.begin(0, spend)
-		sent.end(spend, legacy{maybeLogged: true, promise: promise{deadline: 21}})
+		sent.begin(c.other)
+		sent.begin(spend)
+		sent.end(spend, legacy{maybeLogged: true, deadline: 21})
 		sent.end(c.other, c.left)
-		_, unsettled := sent.begin(0, spend)
+		_, unsettled := sent.begin(spend)
 		if refused := !sent.end(spend, legacy{refused: true}); refused != c.refused || unsettled == c.settled {
 			t.Errorf("%s: sent again, refused is %v and unsettled is %v", name, refused, unsettled)
 		}
@@ -82,13 +82,13 @@ func TestARivalDoesNotMakeARefusedSpendUnknown(t *testing.T) {
 	} {
 		var sent Sent
 		for _, ask := range c.unsettled {
-			sent.begin(0, ask)
+			sent.begin(ask)
 			sent.end(ask, legacy{maybeLogged: true})
 		}
 		for _, ask := range c.underWay {
-			sent.begin(0, ask)
+			sent.begin(ask)
 		}
-		sent.begin(0, spend)
+		sent.begin(spend)
 		if refused := !sent.end(spend, legacy{refused: true}); refused != c.refused {
 			t.Errorf("%s: refused is %v", name, refused)
 		}

@@ -79,6 +79,8 @@ var messages = []listing{
 	{160, "wire.LateVotes", Control, from{aggregator, operator}},
 	{7, "wire.LatestRequest", Control, from{certifier, aggregator, gateway, operator}},
 	{8, "wire.Latest", Control, from{certifier, aggregator}},
+	{161, "wire.Poll", Control, from{gateway}},
+	{162, "wire.PollAnswer", Control, from{certifier, aggregator}},
 	{9, "wire.RoundsRequest", Control, from{aggregator, gateway, operator}},
 	{10, "wire.Rounds", Background, from{aggregator}},
 	{11, "wire.ConsistencyRequest", Control, from{gateway}},

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -10,6 +12,8 @@ func init() {
 	Register[LateVotes]()
 	Register[LatestRequest]()
 	Register[Latest]()
+	Register[Poll]()
+	Register[PollAnswer]()
 	Register[RoundsRequest]()
 	Register[Rounds]()
 	Register[Recent]()
@@ -42,6 +46,17 @@ type Latest struct {
 	ID        uint64
 	Round     chain.Round
 	Handovers []proof.Handover
+}
+
+// Poll asks a certifier or a replica for the number of its newest certified round.
+type Poll struct {
+	Asked time.Duration // by the asker's clock
+}
+
+// PollAnswer repeats its Poll, so the asker knows how old it is at most, however slow the link.
+type PollAnswer struct {
+	Poll
+	Round uint64
 }
 
 // RoundsRequest asks any replica for up to Count certified rounds, starting at From.

@@ -24,6 +24,8 @@ type Report struct {
 	at     Instant // zero after a broken connection
 	breaks uint64  // how often its connection has broken
 
+	polls polls // see touch.go
+
 	share      uint16 // see share.go
 	shareUntil Instant
 }

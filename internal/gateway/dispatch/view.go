@@ -41,6 +41,9 @@ func (v *View) Handle(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.Status:
 		v.Nodes.report(from, *m)
+		v.poll(from)
+	case *wire.PollAnswer:
+		v.Nodes.notePoll(from.Name, *m, v.Chain.Tip().Newest.Round())
 	case *wire.Probe:
 		v.host.Send(from.Name, &wire.ProbeAnswer{})
 	case *wire.Flooded:

@@ -129,13 +129,15 @@ func (n *Network) Start(index int, config gateway.Config) *Gateway {
 	}()
 	go g.Serve(g.Listener) //nolint:errcheck // a gateway that does not serve fails its test
 	n.t.Cleanup(func() { n.Stop(index) })
-	heard := make(chan struct{})
 	n.Do(func() {
 		n.gateways[config.Name] = g
 		n.serve(config.Name, n.roster.Certifiers()[0], &wire.LatestRequest{})
 	})
-	g.inbox <- func() { close(heard) }
-	<-heard
+	for range 2 { // the statuses, and then the answers to the polls that those drew
+		heard := make(chan struct{})
+		g.inbox <- func() { close(heard) }
+		<-heard
+	}
 	return g
 }
 

@@ -75,6 +75,8 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 		reply(m.Answer(n.passes.Use))
 	case *wire.LatestRequest:
 		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
+	case *wire.Poll:
+		reply(&wire.PollAnswer{Poll: *m, Round: n.Chain.Latest().Header.Round})
 	case *wire.RoundsRequest:
 		rounds := n.Chain.Rounds[m.From:]
 		rounds = rounds[:min(len(rounds), m.Count)]

@@ -33,7 +33,7 @@ func (s *Service) Unfit() string {
 		return "shutting down"
 	case len(heard) == 0:
 		return "no replica or certifier is heard from"
-	case s.config.View.Chain.Paused() && !s.config.View.InTouch():
+	case s.config.View.CutOff():
 		return errOutOfTouch.Error()
 	}
 	for _, span := range s.config.View.Chain.Tip().Cut {

@@ -12,6 +12,7 @@ import (
 	pb "keelstone.example/keelstone/api/keelstone/v1"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/gateway/conns"
+	"keelstone.example/keelstone/internal/gateway/dispatch"
 	"keelstone.example/keelstone/internal/gateway/guard"
 	"keelstone.example/keelstone/proof"
 )
@@ -28,7 +29,8 @@ var errOutOfTouch = errors.New("this gateway has lost touch with the network, an
 func (s *Service) GetRound(ctx context.Context, r *pb.GetRoundRequest) (*pb.Round, error) {
 	if r.Round == nil {
 		newest := s.freshTip(ctx).Newest
-		if !s.config.View.InTouch() {
+		// A mirror's newest round is only ever its own, and its network may have ended.
+		if _, refusing := s.config.View.Nodes.Leader(0); refusing != dispatch.ReadOnly && !s.config.View.InTouch() {
 			return nil, connect.NewError(connect.CodeUnavailable, errOutOfTouch)
 		}
 		return pb.EncodeRound(newest.Checkpoint()), nil

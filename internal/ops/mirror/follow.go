@@ -184,7 +184,7 @@ func (m *Mirror) commit(b *batch) error {
 }
 
 func (m *Mirror) publish() {
-	m.view.Store(&view{m.latest, m.snapshot})
+	m.view.Store(&view{m.latest, m.snapshot, time.Now()})
 	if m.front != nil {
 		m.front.announce()
 	}

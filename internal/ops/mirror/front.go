@@ -162,6 +162,10 @@ func (f *Front) answer(m any) any {
 		return reply
 	case *wire.Inquiry:
 		return &wire.Recognized{Tag: m.Tag} // a mirror accepts nothing
+	case *wire.Poll:
+		if v := f.mirror.view.Load(); v.recent(f.mirror.Network) {
+			return &wire.PollAnswer{Poll: *m, Round: v.Header.Round}
+		}
 	case *wire.Lookup:
 		return f.lookUp(m)
 	case *wire.RoundsRequest:
@@ -176,6 +180,12 @@ func (f *Front) answer(m any) any {
 		return f.audit(m)
 	}
 	return nil
+}
+
+// recent reports whether the mirror may still pass for being in touch. It has no nodes to ask, and an archive
+// that has stopped looks like rounds that have paused. So only a new round shows that it is not far behind.
+func (v *view) recent(network *proof.Network) bool {
+	return max(time.Since(v.since), time.Since(time.UnixMilli(v.Header.Time))) < rounds.PausedAfter(network.RoundLength)
 }
 
 func (f *Front) lookUp(m *wire.Lookup) *wire.Answers {

@@ -88,6 +88,7 @@ type Mirror struct {
 type view struct {
 	chain.Round
 	snapshot *tree.Snapshot
+	since    time.Time // when it was stored
 }
 
 // Open opens or makes a mirror's folder, and loads its tree.

@@ -340,11 +340,12 @@ for (const carrier of ["single calls", "a stream"]) {
       });
     }
     const resent = [{ outcome: pb.Outcome.UNKNOWN }];
-    scenario("a deadline counts from the first call", resent, brief, async (via) => {
+    scenario("a slow clock gives a liar no more when a spend is sent again", resent, brief, async (via) => {
       assertUntold(await via.spend(spend));
       await sleep(8000);
       resent[0] = expiries[1] as (typeof resent)[0];
-      assert.equal((await at(network.genesis.time, () => via.spend(spend))).outcome, "expired");
+      const result = await at(network.genesis.time - 4000, () => via.spend(spend));
+      assert(result.outcome === "unknown" && result.unproven);
     });
 
     const restarted = { newSpends: false, timeoutMs: 1500 };

@@ -8,8 +8,8 @@ const about = (state: number, lastRound?: number) => ({ id: hashOf(`${state}`), 
 
 /** Runs a request for a spend. For one that is refused, it returns whether that must be reported as unknown. */
 function run(sent: SentSpends, state: number, legacy: Legacy, deadline = 0): boolean {
-  sent.begin(about(state), 0);
-  return sent.end(about(state), legacy, { deadline, since: 0 });
+  sent.begin(about(state));
+  return sent.end(about(state), legacy, deadline);
 }
 
 test("no unsettled spend is refused, however many there are, and most others still are", () => {
@@ -38,21 +38,21 @@ test("the late news that an earlier try expired does not let an accepted spend b
 test("a lookup settles a spend, which is still not refused", () => {
   const sent = accepted(21);
   const lookup = { id: about(0).id };
-  sent.end(lookup, { boundTo: payload }, { deadline: 0, since: 0 });
-  assert.deepEqual([sent.begin(lookup, 0), run(sent, 0, { refused: true })], [undefined, true]);
+  sent.end(lookup, { boundTo: payload }, 0);
+  assert.deepEqual([sent.begin(lookup), run(sent, 0, { refused: true })], [undefined, true]);
 });
 
 test("a made-up deadline does not outlast a spend's last round", () => {
   const sent = accepted(2 ** 50);
-  assert.deepEqual([sent.begin(about(0), 0)?.deadline, sent.begin(about(0, 30), 0)?.deadline], [2 ** 50, 30]);
+  assert.deepEqual([sent.begin(about(0)), sent.begin(about(0, 30))], [2 ** 50, 30]);
 });
 
 test("a rival does not make a refused spend unknown", () => {
   const [spend, rival] = [about(0), { id: about(0).id, spend: { payload: hashOf("rival"), lastRound: undefined } }];
   const sentBefore = (underWay: (typeof spend)[], unsettled: (typeof spend)[]) => {
     const sent = new SentSpends();
-    for (const ask of [...unsettled, ...underWay]) sent.begin(ask, 0);
-    for (const ask of unsettled) sent.end(ask, { maybeLogged: true }, { deadline: 0, since: 0 });
+    for (const ask of [...unsettled, ...underWay]) sent.begin(ask);
+    for (const ask of unsettled) sent.end(ask, { maybeLogged: true }, 0);
     return run(sent, 0, { refused: true });
   };
   assert.deepEqual([sentBefore([rival], []), sentBefore([], [rival, rival])], [false, false]);

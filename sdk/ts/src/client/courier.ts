@@ -115,7 +115,6 @@ class Trip {
     this.#done = done;
     this.#machine = new Machine(depot.memory, performance.now(), ask);
     request.minRound = Math.max(request.minRound, this.#machine.minRound);
-    request.waitedMs = this.#machine.waitedMs;
     signal?.addEventListener("abort", this.#cancel);
     if (signal?.aborted) this.#cancel();
     else this.#act();

@@ -61,8 +61,6 @@ export abstract class Request<T> {
   abstract readonly question: Question;
   /** No earlier round can show that the state is unspent. */
   minRound: number;
-  /** How long before this one the first request began that left the state accepted or unknown. */
-  waitedMs = 0;
   protected readonly rules: Rules;
   /** From the answer that settles the request. */
   protected result: T | undefined;
@@ -253,8 +251,9 @@ export class SpendRequest extends Request<SpendResult | Accepted> {
     // All are counted from the start, so that setting the clock meanwhile changes nothing.
     const datedMs = header.time - this.#beganMs;
     if (datedMs < 0) return "its proof is dated before this request";
-    if (datedMs + this.waitedMs < MIN_ROUNDS_TO_DEADLINE * this.rules.roundMs) {
-      return "its proof is dated before any deadline that this client could have been given";
+    if (datedMs < MIN_ROUNDS_TO_DEADLINE * this.rules.roundMs) {
+      // An earlier request's deadline may be this near. But to a slow clock, so is a round from before the spend was certified.
+      return "its proof is dated before any deadline that this request could have been given";
     }
     if (datedMs > performance.now() - this.#beganAt + MAX_DATED_AHEAD_MS) return "this device's clock is behind";
     return undefined;

@@ -49,8 +49,6 @@ export class Machine {
   readonly actions: Action[] = [];
   /** The deadline that an earlier request was promised. No round before it can show an expiry. */
   readonly minRound: number;
-  /** How long before this one the first request began that left the state accepted or unknown. */
-  readonly waitedMs: number;
   finished = false;
 
   readonly #memory: Memory;
@@ -112,10 +110,9 @@ export class Machine {
     this.#cursor = this.#seenAt = memory.place.current;
     this.#left = this.#gateways;
     this.#giveUpAt = now + ask.timeoutMs;
-    const promised = memory.sent.begin(ask, now);
+    const promised = memory.sent.begin(ask);
     this.#unsettled = promised !== undefined;
-    this.minRound = (ask.spend && promised?.deadline) ?? 0;
-    this.waitedMs = now - (promised?.since ?? now);
+    this.minRound = (ask.spend && promised) ?? 0;
     this.#carrier = ask.carrier;
     if (this.#mayFallBack && now < memory.blockedUntil) this.#carrier = "https";
     this.#openNext();
@@ -539,8 +536,7 @@ export class Machine {
 
   #finish(own: Ending["outcome"], legacy: Legacy): void {
     for (const t of this.#open) this.#close(t);
-    const promised = { deadline: this.#deadline, since: this.#began };
-    const outcome = this.#memory.sent.end(this.#ask, legacy, promised) ? "sent before" : own;
+    const outcome = this.#memory.sent.end(this.#ask, legacy, this.#deadline) ? "sent before" : own;
     const refusal = own === "answer" || own === "accepted" ? undefined : this.#refusal;
     this.#memory.earn(1);
     this.finished = true;

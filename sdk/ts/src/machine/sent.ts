@@ -15,12 +15,6 @@ export interface Legacy {
   readonly refused?: boolean;
 }
 
-/** The deadline of a spend that may be logged, or 0, and when it was first sent. */
-interface Promised {
-  readonly deadline: number;
-  readonly since: number;
-}
-
 /**
  * What a client knows across requests: which states have a spend that may have been logged. A gateway's refusal speaks
  * only for one request, so without this a spend could be "accepted", and then "refused" when it is sent again.
@@ -31,26 +25,26 @@ export class SentSpends {
   /** Counts the requests for each state, by its ID, and for each spend, by its state ID and payload. */
   readonly #underWay = new Map<string, number>();
   /** The states that were left "accepted" or "unknown", each with its payload unless there were several. */
-  readonly #unsettled = new Map<Hash, Promised & { readonly only: Hash | undefined }>();
+  readonly #unsettled = new Map<Hash, { readonly deadline: number; readonly only: Hash | undefined }>();
   /** Has a bit set for each unsettled state that did not fit. States share bits, so none is ever cleared. */
   #spilled: Uint8Array | undefined;
   /** The state ID and payload of each, oldest first. */
   readonly #certified = new Set<string>();
 
-  /** Notes a new request. If a spend of the state is under way or unsettled, returns what that was promised. */
-  begin({ id, spend }: About, now: number): Promised | undefined {
-    const earlier = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? { deadline: 0, since: now } : undefined);
+  /** Notes a new request. If a spend of the state is under way or unsettled, returns its deadline or 0. */
+  begin({ id, spend }: About): number | undefined {
+    const earlier = this.#unsettled.get(id) ?? (this.#underWay.has(id) ? { deadline: 0 } : undefined);
     if (spend) this.#count(id, spend.payload, 1);
     // One after the last round is a lie, or was promised to another signature.
-    return earlier && { since: earlier.since, deadline: Math.min(earlier.deadline, spend?.lastRound ?? Infinity) };
+    return earlier && Math.min(earlier.deadline, spend?.lastRound ?? Infinity);
   }
 
   /** Notes that a request has ended. For one that was refused, it reports whether another may have been logged. */
-  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, promised: Promised): boolean {
+  end({ id, spend }: About, { boundTo, maybeLogged, refused }: Legacy, deadline: number): boolean {
     if (boundTo && (spend || this.#unsettled.has(id))) this.#settle(id, boundTo);
     if (!spend) return false;
     this.#count(id, spend.payload, -1);
-    if (maybeLogged) this.#keepUnsettled(id, spend.payload, promised);
+    if (maybeLogged) this.#keepUnsettled(id, spend.payload, deadline);
     return refused === true && this.#mayBeLogged(id, spend.payload);
   }
 
@@ -70,7 +64,7 @@ export class SentSpends {
     if (this.#certified.size > KEPT) this.#certified.delete(oldest);
   }
 
-  #keepUnsettled(id: Hash, payload: Hash, latest: Promised): void {
+  #keepUnsettled(id: Hash, payload: Hash, latest: number): void {
     if (this.#unsettled.size === KEPT && !this.#unsettled.has(id)) {
       this.#spilled ??= new Uint8Array(SPILLED_BITS / 8);
       for (const old of this.#unsettled.keys()) {
@@ -79,10 +73,9 @@ export class SentSpends {
       }
       this.#unsettled.clear();
     }
-    const { deadline, since, only } = this.#unsettled.get(id) ?? { ...latest, only: payload };
+    const { deadline, only } = this.#unsettled.get(id) ?? { deadline: 0, only: payload };
     this.#unsettled.set(id, {
-      deadline: Math.max(deadline, latest.deadline),
-      since: Math.min(since, latest.since),
+      deadline: Math.max(deadline, latest),
       only: only === payload ? only : undefined,
     });
   }
