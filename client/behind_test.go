@@ -98,6 +98,44 @@ func TestAGatewayThatHearsEverythingLateSaysUnspentOfNothing(t *testing.T) {
 	})
 }
 
+// A replica that was cut off with the gateway answers at its old round, and the link heals before that answer is read.
+func TestAGatewayThatIsBackInTouchPassesOnNoUnspentFromBefore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Stop(0)
+		g, spend := w.Start(0, gateway.Config{}), w.SpendIn(0, 127, "voucher")
+		old, err := w.client.Lookup(t.Context(), spend.StateID(), 0)
+		w.must(err)
+		w.client, err = client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[1:], Dial: w.Dial})
+		w.must(err)
+		healed := false
+		w.Do(func() {
+			w.Lose = func(from, to string, m any) bool {
+				if answers, ok := m.(*wire.Answers); ok && to == "gateway-0" && !healed {
+					a, _, _ := wire.NextAnswer(answers.Data)
+					answers.Checkpoint, answers.Data, healed = old.Checkpoint, wire.AppendAnswer(nil, a.Tag, wire.Proof, old.Proof), true
+					node, _ := roster.ParseName(from)
+					time.AfterFunc(600*time.Millisecond, func() { g.Handle(node, m) })
+					time.AfterFunc(time.Millisecond, w.Certify)
+					w.Lose = func(_, _ string, m any) bool { _, later := m.(*wire.Answers); return later }
+					return true
+				}
+				status, ok := m.(*wire.Status)
+				if ok && to == "gateway-0" && from == "aggregator-0-2" {
+					status.Round = old.AsOfRound
+					return false
+				}
+				return to == "gateway-0"
+			}
+		})
+		w.bind(spend)
+		time.Sleep(5 * time.Second)
+		if r, _ := w.only().Lookup(t.Context(), spend.StateID(), 0); r.Outcome == client.Unspent || !healed {
+			t.Errorf("the state is %v as of round %d, and healed is %v", r.Outcome, r.AsOfRound, healed)
+		}
+	})
+}
+
 func TestAGatewayThatHasHeardNobodyDeniesNoRound(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})

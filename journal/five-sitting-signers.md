@@ -1,5 +1,7 @@
 # Five sitting signers, and keeping stored proofs useful
 
+Later, [commit votes were made final](bug-retired-key-completes-abandoned-round.md), and [spends' proofs got seven votes](bug-stored-proof-fails-after-one-replacement.md).
+
 ## The problem
 
 [Retired keys](retired-keys.md) let a finished epoch's proof pass offline while three of its signers still sat. Three include an honest one. But one honest vote does not show that a round was certified: honest certifiers also vote for rounds that get too few votes and are abandoned.

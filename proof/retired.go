@@ -13,10 +13,9 @@ import (
 // SittingSigners is how many of a finished epoch's votes must come from keys that
 // still sit. It is a whole quorum, as a vote by a retired key counts for nothing.
 //
-// One honest vote is not enough: honest certifiers also sign rounds that get too
-// few votes and are abandoned. Five sitting signers include three honest ones.
-// Those locked the header before they signed, and every later quorum included one
-// of them, so the header was never abandoned.
+// One honest vote is not enough: retired keys can deceive the two honest certifiers that
+// may have missed the handover, and earlier releases signed rounds that were then abandoned.
+// Five sitting signers include three honest ones, and every quorum includes one of them.
 const SittingSigners = Quorum
 
 // Verify checks a checkpoint that comes alone. One from a finished epoch passes

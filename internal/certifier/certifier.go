@@ -4,7 +4,7 @@
 //
 // Invariants:
 //   - Nothing is signed until the state that it rests on is synced.
-//   - No round gets a commit vote until the certificates that it stands on are synced.
+//   - No round gets a lock vote or a commit vote until the certificates that it stands on are synced.
 //   - Nothing is signed after a start until four peers have said what they
 //     know. State that parity cannot correct is lost state.
 //

@@ -39,7 +39,7 @@ func TestTheRoundsUnderALockOutlastALossOfPower(t *testing.T) {
 	commit := r.commitOf(r.base)
 	commit.Certified = rounds[2:]
 	r.send(sequencer, commit)
-	want[ballot.CommitVote](r)
+	want[ballot.LockVote](r)
 
 	r.Node(subject).Crash()
 	r.Node(subject).Restart()
@@ -64,7 +64,7 @@ func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 	commit := r.commitOf(r.base)
 	commit.Certified = rounds
 	r.send(sequencer, commit)
-	wantNo[ballot.CommitVote](r)
+	wantNo[ballot.LockVote](r)
 	if lock := r.subject().voter.State.Lock; lock != nil {
 		t.Fatalf("it has locked round %d", lock.Block.Header.Round)
 	}
@@ -79,5 +79,5 @@ func TestNoLockPassesARoundThatCannotBeKept(t *testing.T) {
 
 	r.Node(subject).Disk.SetFull(false)
 	r.Run(time.Second)
-	want[ballot.CommitVote](r)
+	want[ballot.LockVote](r)
 }

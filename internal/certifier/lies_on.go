@@ -41,6 +41,8 @@ func (l lyingLoop) garble(m any) func() any {
 		reply = m.Reply
 	case *ballot.PrepareVote:
 		reply, round = m.Reply, m.Round
+	case *ballot.LockVote:
+		reply, round = m.Reply, m.Round
 	case *ballot.CommitVote:
 		reply, round = m.Reply, m.Round
 	case *wire.Attestation:
@@ -58,6 +60,7 @@ func (l lyingLoop) garble(m any) func() any {
 		choices := []any{
 			&ballot.Promised{Reply: reply, Lock: &ballot.Prepared{Ballot: reply.Ballot}, Signature: noise},
 			&ballot.PrepareVote{Reply: reply, Round: round, Signature: noise},
+			&ballot.LockVote{Reply: reply, Round: round, Signature: noise},
 			&ballot.CommitVote{Reply: reply, Round: round, Signatures: make([]proof.Signature, l.Rand().IntN(4))},
 			&ballot.Refusal{Reply: reply, Round: round, Reason: "garbage"},
 			&ballot.Refusal{Reply: reply, Beaten: l.inventedOpen(reply.Epoch)},
@@ -88,6 +91,10 @@ func (c *Certifier) lie(from roster.Node, m any) bool {
 		}
 	case *ballot.Commit:
 		answer = func() any {
+			if header := m.Prepared.Block.Header; len(m.Locked) == 0 {
+				signatures := c.signatures([][]byte{epoch.LockStatement(m.Open.Ballot, header)})
+				return &ballot.LockVote{Reply: c.reply(&m.Open), Round: header.Round, Signature: signatures[0]}
+			}
 			signatures := c.signatures(epoch.CommitStatements(m.Open.Ballot, &m.Prepared))
 			return &ballot.CommitVote{Reply: c.reply(&m.Open), Round: m.Prepared.Block.Header.Round, Signatures: signatures, Kept: m.Prepared.Block.Header.Round}
 		}

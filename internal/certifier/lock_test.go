@@ -86,6 +86,6 @@ func TestACommitMustBeEndorsed(t *testing.T) {
 	r := newRig(t, Config{})
 	r.advance()
 	r.send(sequencer, &ballot.Commit{Open: r.open, Prepared: r.base})
-	wantNo[ballot.CommitVote](r)
+	wantNo[ballot.LockVote](r)
 	r.wantRefusal("not endorsed")
 }

@@ -167,17 +167,37 @@ func (c *Certifier) commit(from roster.Node, m *ballot.Commit) {
 		c.refuse(round, err)
 		return
 	}
-	out, err := c.voter.Commit(m.Open.Ballot, &m.Prepared)
-	if err != nil {
+	vote := c.lockVote
+	if len(m.Locked) > 0 {
+		vote = c.commitVote
+	}
+	if err := vote(m); err != nil {
 		c.refuse(round, err)
 		return
 	}
-	var kept uint64
-	for _, certified := range m.Certified {
-		kept = max(kept, certified.Header.Round)
+	c.settle(m.Prepared.Block)
+}
+
+func (c *Certifier) lockVote(m *ballot.Commit) error {
+	out, err := c.voter.Lock(m.Open.Ballot, &m.Prepared)
+	if err != nil {
+		return err
 	}
 	c.sign(out, func(r ballot.Reply, s []proof.Signature) any {
-		return &ballot.CommitVote{Reply: r, Round: round, Signatures: s, Kept: kept}
+		return &ballot.LockVote{Reply: r, Round: m.Prepared.Block.Header.Round, Signature: s[0]}
 	})
-	c.settle(m.Prepared.Block)
+	return nil
+}
+
+func (c *Certifier) commitVote(m *ballot.Commit) error {
+	statements, err := c.voter.Epoch.Commit(m.Open.Ballot, &m.Prepared, m.Locked)
+	if err != nil {
+		return err
+	}
+	vote := &ballot.CommitVote{Reply: c.reply(c.open), Round: m.Prepared.Block.Header.Round, Signatures: c.signatures(statements)}
+	for _, certified := range m.Certified {
+		vote.Kept = max(vote.Kept, certified.Header.Round)
+	}
+	c.env.Send(c.open.Owner(), vote)
+	return nil
 }

@@ -120,7 +120,7 @@ func TestWhatWasSignedSurvivesAPowerLoss(t *testing.T) {
 	r := newRig(t, Config{})
 	r.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *ballot.Promised, *ballot.PrepareVote, *ballot.CommitVote:
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.LockVote:
 			image := p.From.Disk.Clone()
 			image.Crash(r.Rand())
 			r.After(beat/2, func() { p.From.Crash(); p.From.Disk = image })
@@ -145,7 +145,7 @@ func TestWhatWasSignedSurvivesAPowerLoss(t *testing.T) {
 
 	r.advance()
 	r.commit()
-	want[ballot.CommitVote](r)
+	want[ballot.LockVote](r)
 	r.restart()
 	r.heard = nil
 	r.openBallot(3)

@@ -33,6 +33,8 @@ type attempt struct {
 
 	refused ballot.Seats
 	heard   ballot.Seats
+	tardy   ballot.Seats                      // their last commit vote missed the wait for it
+	spareBy time.Duration                     // when that wait was to end, for the newest round
 	beaten  [proof.CommitteeSize]proof.Ballot // the higher ballot that each says it has promised
 	clocks  [proof.CommitteeSize]int64        // each certifier's clock in ms, less Elapsed
 	approve [proof.CommitteeSize]proof.Hash

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -12,11 +13,32 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// onLateVote passes the gateways a sixth or seventh vote for the newest round. A
-// stored proof needs five signers who still sit, so each extra vote carries it
-// through one more replacement of a certifier.
+// A stored proof needs five signers who still sit, so each vote beyond the fifth
+// carries it through one more replacement of a certifier.
+
+// maxSpareWait bounds how long a round that has five commit votes waits for the others.
+const maxSpareWait = 100 * time.Millisecond
+
+// awaitsSpareVotes reports whether a round with five commit votes is still to wait for more. A seat that
+// misses the wait is not waited for again until it has been in time, so a dead or slow one costs it once.
+func (s *Sequencer) awaitsSpareVotes(r *sealedRound) bool {
+	a, now, wait := s.attempt, s.env.Elapsed(), min(maxSpareWait, s.cfg.RoundLength/10)
+	if r.quorumAt == 0 {
+		r.quorumAt, a.spareBy = now, now+wait
+		s.after(wait, func() {
+			if s.findSealed(r.round()) == r {
+				a.tardy = ^r.commitVotes.Voted
+				s.certifyIfVoted(r)
+			}
+		})
+	}
+	a.tardy &^= r.commitVotes.Voted
+	return now < r.quorumAt+wait && a.heard&^a.tardy&^r.commitVotes.Voted != 0
+}
+
+// onLateVote passes the gateways a vote for the newest round that came after it was announced.
 //
-// Nothing waits for these votes, and no node stores them. Lookups are answered
+// No node stores these. Lookups are answered
 // at the newest round, so a vote for an older one is of no use.
 func (s *Sequencer) onLateVote(from roster.Node, m *ballot.CommitVote) {
 	c := s.latest.Checkpoint()
@@ -35,6 +57,9 @@ func (s *Sequencer) onLateVote(from roster.Node, m *ballot.CommitVote) {
 	if !s.epoch.Committee[vote.Signer].Verify(s.epoch.CommitStatement(c.Ballot, c.Header), vote.Signature) {
 		s.badReply(from, errors.New("the signature does not verify"))
 		return
+	}
+	if s.env.Elapsed() < s.attempt.spareBy {
+		s.attempt.tardy &^= 1 << from.Index
 	}
 	c.Votes = slices.Insert(slices.Clone(c.Votes), at, vote)
 	s.fullest = c

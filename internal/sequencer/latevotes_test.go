@@ -40,6 +40,8 @@ func TestLateVotesFollowARoundThatDidNotWaitForThem(t *testing.T) {
 					if p.From.Name == roster.CertifierName(6) {
 						p.Delay = 300 * ms
 						c.lastSeat(p)
+					} else if p.From.Name == roster.CertifierName(5) {
+						p.Delay = 200 * ms
 					}
 				case *wire.LateVotes:
 					if _, err := n.verifier.Verify(m.Checkpoint); err != nil || m.Checkpoint.Header != n.latest().Header {

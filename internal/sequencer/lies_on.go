@@ -17,6 +17,7 @@ type lies struct {
 	attempt      *attempt
 	rival        ballot.Prepared
 	prepareVotes *ballot.Tally
+	lockVotes    *ballot.Tally
 	commitVotes  *ballot.Tally
 }
 
@@ -48,10 +49,21 @@ func (l *lies) overhear(s *Sequencer, from roster.Node, m any) {
 	switch m := m.(type) {
 	case *ballot.PrepareVote:
 		_ = l.prepareVotes.Add(from.Index, []proof.Signature{m.Signature}) // votes for the true header fail here
-		if l.prepareVotes.Voted.Quorum() && l.commitVotes == nil {
+		if l.prepareVotes.Voted.Quorum() && l.lockVotes == nil {
 			l.rival.Votes = l.prepareVotes.Votes(0)
-			l.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(l.rival.Ballot, &l.rival)...)
+			l.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(l.rival.Ballot, l.rival.Block.Header))
 			s.sendExcept(0, ballot.SignCommit(s.epoch, l.attempt.open, l.rival, s.env.Key))
+		}
+	case *ballot.LockVote:
+		if l.lockVotes == nil {
+			return
+		}
+		_ = l.lockVotes.Add(from.Index, []proof.Signature{m.Signature})
+		if l.lockVotes.Voted.Quorum() && l.commitVotes == nil {
+			l.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(l.rival.Ballot, &l.rival)...)
+			commit := ballot.SignCommit(s.epoch, l.attempt.open, l.rival, s.env.Key)
+			commit.Locked = l.lockVotes.Votes(0)
+			s.sendExcept(0, commit)
 		}
 	case *ballot.CommitVote:
 		if l.commitVotes == nil {

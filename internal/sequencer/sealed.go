@@ -28,7 +28,10 @@ type sealedRound struct {
 	prepareVotes *ballot.Tally
 	prepared     *ballot.Prepared
 	commit       *ballot.Commit
-	commitVotes  *ballot.Tally
+	lockVotes    *ballot.Tally
+	commitVotes  *ballot.Tally // nil until five have locked it
+	lockedAt     time.Duration
+	quorumAt     time.Duration // when its fifth commit vote came, or zero
 }
 
 func (r *sealedRound) round() uint64 { return r.block.Header.Round }
@@ -63,9 +66,12 @@ func (s *Sequencer) launch(r *sealedRound) {
 	a.sealed = append(a.sealed, r)
 	left := r.closed + s.timeout() - s.env.Elapsed()
 	s.after(max(left, min(s.timeout(), maxPatience)), func() { // the wait for a shard may have used up a short timeout
-		if s.findSealed(r.round()) == r {
-			s.fail("timeout")
+		// A slow committee that has got this far would only be as slow again in a new ballot.
+		if more := r.lockedAt + s.timeout()/2 - s.env.Elapsed(); r.commitVotes != nil && more > 0 {
+			s.after(more, func() { s.timeOut(r) })
+			return
 		}
+		s.timeOut(r)
 	})
 	fault.Point("sequencer.kill.sealed")
 	if slow := fault.Delay("sequencer.slow"); slow > 0 {
@@ -73,6 +79,12 @@ func (s *Sequencer) launch(r *sealedRound) {
 		return
 	}
 	s.propose(r)
+}
+
+func (s *Sequencer) timeOut(r *sealedRound) {
+	if s.findSealed(r.round()) == r {
+		s.fail("timeout")
+	}
 }
 
 func (s *Sequencer) propose(r *sealedRound) {
@@ -139,7 +151,7 @@ func (s *Sequencer) onMarked(r *sealedRound) {
 func (s *Sequencer) commit(r *sealedRound) {
 	a := s.attempt
 	r.since = s.env.Elapsed()
-	r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(a.open.Ballot, r.prepared)...)
+	r.lockVotes = ballot.NewTally(s.epoch, s.epoch.LockStatement(a.open.Ballot, r.block.Header))
 	r.commit = ballot.SignCommit(s.epoch, a.open, *r.prepared, s.env.Key)
 	s.persist(func() bool { return s.findSealed(r.round()) == r }, func() { s.sendCommit(r) })
 	fault.Point("sequencer.kill.committing")
@@ -148,7 +160,27 @@ func (s *Sequencer) commit(r *sealedRound) {
 func (s *Sequencer) sendCommit(r *sealedRound) {
 	m := *r.commit
 	m.Certified = s.recent
+	if r.commitVotes == nil {
+		s.sendExcept(r.lockVotes.Voted, &m)
+		return
+	}
+	m.Locked = r.lockVotes.Votes(0)
 	s.sendExcept(r.commitVotes.Voted&s.keepers(), &m)
+}
+
+func (s *Sequencer) onLockVote(from roster.Node, m *ballot.LockVote) {
+	r := s.findSealed(m.Round)
+	if r == nil || r.lockVotes == nil || r.commitVotes != nil {
+		return
+	}
+	if err := r.lockVotes.Add(from.Index, []proof.Signature{m.Signature}); err != nil {
+		s.badReply(from, err)
+	}
+	if r.lockVotes.Voted.Quorum() {
+		r.lockedAt = s.env.Elapsed()
+		r.commitVotes = ballot.NewTally(s.epoch, s.epoch.CommitStatements(s.attempt.open.Ballot, r.prepared)...)
+		s.sendCommit(r)
+	}
 }
 
 // keepers returns the seats that have the latest certificate on their disks, or all if there is
@@ -169,10 +201,16 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 		return
 	}
 	a.kept[from.Index] = max(a.kept[from.Index], m.Kept)
-	if err := r.commitVotes.Add(from.Index, m.Signatures); err != nil {
+	if err := r.commitVotes.AddSpare(from.Index, m.Signatures); err != nil {
 		s.badReply(from, err)
 	}
-	if !r.commitVotes.Voted.Quorum() || !s.keepers().Quorum() {
+	s.certifyIfVoted(r)
+}
+
+// certifyIfVoted certifies r and the rounds under it, if it has the votes.
+func (s *Sequencer) certifyIfVoted(r *sealedRound) {
+	a := s.attempt
+	if !r.commitVotes.Voted.Quorum() || s.awaitsSpareVotes(r) || !s.keepers().Quorum() {
 		return
 	}
 	s.endPhase(r, "commit")
@@ -190,7 +228,7 @@ func (s *Sequencer) onCommitVote(from roster.Node, m *ballot.CommitVote) {
 		s.certify(chain.Round{Block: oldest.block, Next: oldest.next, Certificate: proof.Certificate{Ballot: a.open.Ballot, Votes: votes}})
 	}
 	for _, later := range a.sealed {
-		if s.attempt == a && later.commit != nil && !s.keepers().Quorum() {
+		if s.attempt == a && later.commitVotes != nil && !s.keepers().Quorum() {
 			s.sendCommit(later)
 		}
 	}

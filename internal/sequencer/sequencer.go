@@ -2,7 +2,7 @@
 // 0 runs it for as long as it leads.
 //
 // A round is gathered (the shards offer slices that five seats have attested),
-// prepared, marked in shard 0's log, committed and announced. Up to
+// prepared, marked in shard 0's log, locked, committed and announced. Up to
 // [ballot.MaxAncestors] speculative rounds stand on the oldest uncertified one.
 // When an attempt fails, a new ballot drops all that lies past its base.
 //
@@ -149,6 +149,8 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onReply(from, m.Reply, func() { s.onPromised(from, m) })
 	case *ballot.PrepareVote:
 		s.onReply(from, m.Reply, func() { s.onPrepareVote(from, m) })
+	case *ballot.LockVote:
+		s.onReply(from, m.Reply, func() { s.onLockVote(from, m) })
 	case *ballot.CommitVote:
 		count := s.onCommitVote
 		if m.Round == s.latest.Header.Round {

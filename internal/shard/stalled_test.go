@@ -18,7 +18,7 @@ func TestASequencerThatCertifiesNothingGivesUpTheLead(t *testing.T) {
 	cutOff := n.leader(0)
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *ballot.Promised, *ballot.PrepareVote, *ballot.CommitVote:
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.LockVote, *ballot.CommitVote:
 			p.Drop = p.From.Name >= "certifier-5"
 		}
 		p.Drop = p.Drop || p.From.Name == "certifier-4" && p.To.Name == cutOff || p.From.Name == cutOff && p.To.Name == "certifier-4"
@@ -82,7 +82,7 @@ func TestASequencerKeepsTheLeadWhileThreeSeatsGiveNobodyAVote(t *testing.T) {
 	term := leader.elected
 	n.Hook = func(p *simloop.Packet) {
 		switch p.Message.(type) {
-		case *ballot.Promised, *ballot.PrepareVote, *ballot.CommitVote:
+		case *ballot.Promised, *ballot.PrepareVote, *ballot.LockVote, *ballot.CommitVote:
 			p.Drop = p.From.Name >= "certifier-4"
 		}
 	}

@@ -25,7 +25,6 @@ SHOWS, PASSES, NO_RUN = "fails as expected", "PASSES", "COULD NOT RUN"
 # These take seconds, and depend on no race.
 QUICK = {
     "dead-shard-leaves-accepted-spend-unsettled",
-    "stored-proof-fails-after-one-replacement",
 }
 # These need the whole machine, so they are played last, one at a time.
 ALONE = {"failing-committee-near-peak-overloads-the-shard"}

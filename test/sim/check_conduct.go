@@ -30,7 +30,7 @@ func (r *run) checkConduct(m *machine, to string, message any) {
 			r.failf("voted-twice", "%s prepared two headers for round %d in ballot %v", m, message.Round, message.Ballot)
 		}
 		c.prepares[message.Round] = message.Signature
-	case *ballot.CommitVote:
+	case *ballot.LockVote:
 		r.checkPromise(m, message.Reply)
 		if rank := (ballot.Rank{Ballot: message.Ballot, Round: message.Round}); rank.Compare(c.lock) > 0 {
 			c.lock = rank

@@ -15,8 +15,8 @@ import (
 // quorum is written out, so that a change to the product's cannot move it.
 const quorum = 5
 
-// rounds finds the certified chain from the commit votes on the wire. A header
-// counts as certified as soon as anyone could make its certificate: when the
+// rounds finds the certified chain from the lock votes on the wire. A header
+// counts as certified as soon as anyone could have its certificate signed: when the
 // honest votes for it in one ballot, with the suspects' added, come to five.
 type rounds struct {
 	run      *run
@@ -139,16 +139,15 @@ func linked(blocks []chain.Block) bool {
 	return true
 }
 
-// voted counts an honest certifier's commit votes.
-func (c *rounds) voted(from *machine, m *ballot.CommitVote) {
+// locked counts an honest certifier's lock vote.
+func (c *rounds) locked(from *machine, m *ballot.LockVote) {
 	asked := c.commits[attempt{m.Epoch, ballot.Rank{Ballot: m.Ballot, Round: m.Round}}]
-	key, signature := proof.PublicKey(from.Key[32:]), m.Signatures[len(m.Signatures)-1]
+	key, epoch := proof.PublicKey(from.Key[32:]), ballot.Epoch{Number: m.Epoch, Base: c.run.Genesis.Header}
 	i := slices.IndexFunc(asked, func(p *ballot.Prepared) bool {
-		return len(p.Blocks()) == len(m.Signatures) &&
-			(len(asked) == 1 || key.Verify(proof.CommitMessage(c.run.Network.ID, m.Epoch, m.Ballot, p.Block.Header.Hash()), signature))
+		return len(asked) == 1 || key.Verify(epoch.LockStatement(m.Ballot, p.Block.Header), m.Signature)
 	})
 	if i < 0 {
-		c.run.failf("unasked-vote", "%s committed round %d in ballot %v unasked", from, m.Round, m.Ballot)
+		c.run.failf("unasked-vote", "%s locked round %d in ballot %v unasked", from, m.Round, m.Ballot)
 		return
 	}
 	for _, block := range asked[i].Blocks() {
@@ -158,6 +157,18 @@ func (c *rounds) voted(from *machine, m *ballot.CommitVote) {
 		c.votes[v] = seats
 		if bits.OnesCount8(uint8(seats)) >= quorum {
 			c.certify(block)
+		}
+	}
+}
+
+// committed checks that an honest certifier gives the vote that clients verify only to a round that can
+// no longer be abandoned. On any other, keys that retire later could make it up to five.
+func (c *rounds) committed(from *machine, m *ballot.CommitVote) {
+	key := proof.PublicKey(from.Key[32:])
+	for i, signature := range m.Signatures {
+		round := m.Round - uint64(len(m.Signatures)-1-i)
+		if round > c.number() || !key.Verify(proof.CommitMessage(c.run.Network.ID, m.Epoch, m.Ballot, c.chain[round].Header.Hash()), signature) {
+			c.run.failf("early-commit", "%s committed a round %d in ballot %v that five have not locked", from, round, m.Ballot)
 		}
 	}
 }

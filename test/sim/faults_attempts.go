@@ -21,9 +21,24 @@ func (r *run) failAttempts() {
 // attemptFails is the sequencers' Config.FailAttempt. It spares a few, so that attempts end at different rounds.
 func (r *run) attemptFails() bool { return r.storm.failing > 0 && r.Chance(0.9) }
 
+// halfFinish lets only a few certifiers lock the next rounds, or commit them, and then stops the sequencer.
+func (r *run) halfFinish() {
+	few, locked, d := r.some(1+r.Rand().IntN(4), r.certifiers()), r.Chance(0.5), r.between(time.Second, 5*time.Second)
+	r.injected("rounds-half-finished", few, locked, d)
+	r.disrupt(d, func(p *simloop.Packet) {
+		commit, ok := p.Message.(*ballot.Commit)
+		p.Drop = ok && len(commit.Locked) > 0 == locked && !has(few, p.To)
+	})
+	r.later(d, func() {
+		if leader := r.leader(0); leader != nil {
+			r.stop(leader, r.Chance(0.5), r.spell())
+		}
+	})
+}
+
 // starveCertification loses one step of every ballot, for longer than several timeouts.
 func (r *run) starveCertification() {
-	step := oneOf[any](r.Rand(), &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.CommitVote{})
+	step := oneOf[any](r.Rand(), &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.LockVote{}, &ballot.CommitVote{})
 	kind, d := reflect.TypeOf(step), r.between(8*time.Second, 25*time.Second)
 	r.injected("ballots-lose-one-step", kind, d)
 	r.disrupt(d, func(p *simloop.Packet) { p.Drop = reflect.TypeOf(p.Message) == kind })

@@ -176,7 +176,7 @@ func (r *run) hideCommit() {
 	d := 2*r.plan.roundLength + r.spell()/4
 	r.disrupt(d, func(p *simloop.Packet) {
 		_, commit := p.Message.(*ballot.Commit)
-		_, vote := p.Message.(*ballot.CommitVote)
+		_, vote := p.Message.(*ballot.LockVote)
 		p.Drop = vote || commit && has(rest, p.To)
 	})
 	r.later(d, func() {

@@ -62,7 +62,7 @@ func (r *run) reorderMessages() {
 
 // steps are the messages that mark a step of some protocol.
 var steps = []any{
-	&ballot.Open{}, &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.CommitVote{},
+	&ballot.Open{}, &ballot.Promised{}, &ballot.Prepare{}, &ballot.PrepareVote{}, &ballot.Commit{}, &ballot.LockVote{}, &ballot.CommitVote{},
 	&wire.Attestation{}, &wire.Certified{}, &wire.Agenda{}, &wire.Offer{}, &wire.SlicePart{}, &wire.Ahead{},
 	&wire.Answers{}, &wire.Leaves{}, &wire.Rounds{}, &wire.SplitProgress{},
 	&fence.Ask{}, &fence.Granted{}, &fence.Note{}, &fence.Noted{}, &shardlog.Append{},

@@ -88,7 +88,7 @@ func (r *run) lockAFew(d time.Duration) {
 	r.injected("rounds-locked-by-a-few", lockers)
 	r.disrupt(d+time.Second, func(p *simloop.Packet) {
 		_, commit := p.Message.(*ballot.Commit)
-		_, vote := p.Message.(*ballot.CommitVote)
+		_, vote := p.Message.(*ballot.LockVote)
 		p.Drop = vote || commit && !has(lockers, p.To)
 	})
 }

@@ -124,6 +124,9 @@ func (l *life) assent(message any) any {
 		return &ballot.PrepareVote{Reply: reply, Round: header.Round, Signature: sign(epoch.PrepareStatement(reply.Ballot, header))}
 	case *ballot.Commit:
 		epoch, reply := under(&m.Open)
+		if header := m.Prepared.Block.Header; len(m.Locked) == 0 {
+			return &ballot.LockVote{Reply: reply, Round: header.Round, Signature: sign(epoch.LockStatement(reply.Ballot, header))}
+		}
 		vote := &ballot.CommitVote{Reply: reply, Round: m.Prepared.Block.Header.Round, Kept: m.Prepared.Block.Header.Round}
 		for _, statement := range epoch.CommitStatements(reply.Ballot, &m.Prepared) {
 			vote.Signatures = append(vote.Signatures, sign(statement))
@@ -196,6 +199,8 @@ func (l *life) garble(answer any) any {
 		return oneOf[any](rng, refuse(m.Reply, 0), &ballot.Promised{Reply: m.Reply, Lock: &ballot.Prepared{Ballot: proof.Ballot{Term: 1}}})
 	case *ballot.PrepareVote:
 		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.PrepareVote{Reply: m.Reply, Round: m.Round})
+	case *ballot.LockVote:
+		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.LockVote{Reply: m.Reply, Round: m.Round})
 	case *ballot.CommitVote:
 		return oneOf[any](rng, refuse(m.Reply, m.Round), &ballot.CommitVote{Reply: m.Reply, Round: m.Round, Signatures: make([]proof.Signature, rng.IntN(4))})
 	case *wire.Attestation:

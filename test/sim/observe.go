@@ -35,8 +35,10 @@ func (r *run) observe(from *life, to string, message any) {
 		r.noteQuery(from, message.StepID)
 	case *ballot.Commit:
 		r.rounds.committing(message)
+	case *ballot.LockVote:
+		r.rounds.locked(m, message)
 	case *ballot.CommitVote:
-		r.rounds.voted(m, message)
+		r.rounds.committed(m, message)
 	case *wire.SlicePart:
 		r.rounds.notePart(m, message)
 		r.checkStep(m, to, message)

@@ -34,6 +34,13 @@ type rogueBallot struct {
 	open     ballot.Open
 	statuses []ballot.Status
 	bids     []*bid
+	commits  []*rogueCommit
+}
+
+// rogueCommit is a Commit that the rogue has sent, and the lock votes that it has drawn.
+type rogueCommit struct {
+	ballot.Commit
+	locks *ballot.Tally
 }
 
 // bid is a header that the rogue has proposed.
@@ -113,7 +120,23 @@ func (b *rogueBallot) lowest(enough bool) []ballot.Status {
 func (g *rogue) commit(b *rogueBallot, p *ballot.Prepared) {
 	m := ballot.SignCommit(g.epoch, b.open, *p, g.node.Key)
 	g.run.rounds.committing(m)
+	b.commits = append(b.commits, &rogueCommit{*m, ballot.NewTally(g.epoch, g.epoch.LockStatement(b.open.Ballot, p.Block.Header))})
 	g.send(m)
+}
+
+// locked asks for commit votes with whatever lock votes it has, too few as well, and for a rival too.
+func (g *rogue) locked(seat int, m *ballot.LockVote) {
+	b := g.ballot(m.Reply)
+	for _, c := range b.commits {
+		if c.Prepared.Block.Header.Round != m.Round || c.locks.Voted.Quorum() || c.locks.Add(seat, []proof.Signature{m.Signature}) != nil {
+			continue
+		}
+		if c.locks.Voted.Len() >= quorum-1 {
+			asked := either(g.run.Chance(0.8), c, recent(g.run, b.commits)).Commit
+			asked.Locked = c.locks.Votes(0)
+			g.send(&asked)
+		}
+	}
 }
 
 // send reaches the liars and some of the others.
@@ -147,6 +170,8 @@ func (g *rogue) receive(from roster.Node, message any) {
 		if m.Lock.Rank().Compare(g.prepared[len(g.prepared)-1].Rank()) > 0 && g.epoch.Verify(m.Lock) == nil {
 			g.prepared = append(g.prepared, m.Lock)
 		}
+	case *ballot.LockVote:
+		g.locked(from.Index, m)
 	case *ballot.PrepareVote:
 		b := g.ballot(m.Reply)
 		for _, bid := range b.bids {

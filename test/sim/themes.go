@@ -25,6 +25,7 @@ const (
 	LastingCuts
 	FailedReads
 	PowerCuts
+	HalfFinishedRounds
 
 	themeSeeds = 1_000_000_000
 
@@ -57,6 +58,10 @@ var themes = map[uint64][]func(*run){
 	FailedAttempts: {
 		(*run).failAttempts, (*run).failAttempts, (*run).starveCertification, (*run).starveCertification,
 		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).replaceCertifier,
+	},
+	HalfFinishedRounds: {
+		(*run).halfFinish, (*run).halfFinish, (*run).halfFinish, (*run).replaceCertifier, (*run).replaceCertifier,
+		(*run).isolateCertifier, (*run).stopMidStep, (*run).blackout, (*run).duplicateMessages,
 	},
 	RetiredKeys: {
 		(*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat, (*run).replaceHonestSeat,

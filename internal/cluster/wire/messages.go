@@ -71,6 +71,7 @@ var messages = []listing{
 	{42, "ballot.Commit", Control, from{aggregator, operator}},
 	{44, "ballot.Promised", Control, from{certifier}},
 	{45, "ballot.PrepareVote", Control, from{certifier}},
+	{48, "ballot.LockVote", Control, from{certifier}},
 	{46, "ballot.CommitVote", Control, from{certifier}},
 	{47, "ballot.Refusal", Control, from{certifier}},
 

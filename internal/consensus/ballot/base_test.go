@@ -42,3 +42,29 @@ func TestACertifiedAncestorIsNoBaseForARival(t *testing.T) {
 	s.prepare(3, "ab", ancestor, "234").refused("outranks")
 	s.wantCertified("a", "aa")
 }
+
+func TestACommitVoteNeedsFiveLocksOfThatHeaderInThatBallot(t *testing.T) {
+	p := newProps()
+	locks := func(b int, name string, count int) (votes []proof.Vote) {
+		for seat := range count {
+			votes = append(votes, p.sign(seat, p.epoch.LockStatement(ballotOf(b), p.block(name).Header)))
+		}
+		return votes
+	}
+	prepared := p.prepared(2, "ab", []int{0, 1, 2})
+	if statements, err := p.epoch.Commit(ballotOf(2), prepared, locks(2, "ab", 5)); err != nil || len(statements) != 2 {
+		t.Fatalf("%d statements: %v", len(statements), err)
+	}
+	for name, votes := range map[string][]proof.Vote{
+		"four": locks(2, "ab", 4), "another ballot's": locks(1, "ab", 5), "a rival's": locks(2, "aa", 5),
+		"its parent's": locks(2, "a", 5), "the prepare votes": prepared.Votes,
+	} {
+		if _, err := p.epoch.Commit(ballotOf(2), prepared, votes); err == nil {
+			t.Errorf("%s are enough", name)
+		}
+	}
+	prepared.Ancestors[0] = p.block("b")
+	if _, err := p.epoch.Commit(ballotOf(2), prepared, locks(2, "ab", 5)); err == nil {
+		t.Error("a false ancestor is committed")
+	}
+}

@@ -1,7 +1,7 @@
 // Package ballot is the protocol by which the committee certifies rounds. It
 // does no I/O and reads no clock.
 //
-// A sequencer opens a ballot, has each header prepared, then has it committed.
+// A sequencer opens a ballot, has each header prepared, then locked, then committed.
 // Five commit votes from one ballot are the header's certificate. Any two sets
 // of five share an honest certifier, so with at most two liars, and whatever
 // the sequencer does:
@@ -9,13 +9,15 @@
 //  1. The headers prepared in one ballot form one chain. An honest certifier
 //     votes for one first header, and after that only for the child of its tip,
 //     which only moves forward.
-//  2. If a header is certified in ballot b, every header prepared in a later
+//  2. If five lock a header in ballot b, every header prepared in a later
 //     ballot is that header or descends from it. Three honest certifiers locked
 //     it, or a descendant, before they promised anything higher. One of them is
 //     among the five statuses that justify the later ballot's first header, so
 //     that header stands on a prepare certificate ranked at least as high.
 //
-// Hence all certified headers lie on one chain, and no round has two roots.
+// An honest certifier gives a commit vote only on seeing five locks. Hence all certified
+// headers lie on one chain, and no round has two roots. And no honest commit vote is left
+// on a round that was abandoned, for keys that later retire to add theirs to.
 //
 // [Voter] is the certifier's side. Its [Output] says what to sync and what may
 // be signed afterwards. [Tally] and [Canvass] are the sequencer's side.

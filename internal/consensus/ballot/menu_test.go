@@ -63,7 +63,7 @@ func newMenu(ballots, rounds int) *menu {
 	}
 	for b := 1; b <= ballots; b++ {
 		for _, name := range m.names {
-			statement := string(m.epoch.CommitStatement(ballotOf(b), m.block(name).Header))
+			statement := string(m.epoch.LockStatement(ballotOf(b), m.block(name).Header))
 			if _, ok := m.statements[statement]; !ok {
 				m.statements[statement] = len(m.certs)
 			}
@@ -187,7 +187,7 @@ func (m *menu) commits(voter uint16, ballot uint8, cert int) []move {
 	m.moves[o] = nil
 	for b := 1; b <= int(ballot); b++ {
 		m.call(o, fmt.Sprintf("certifier %% commits %s in ballot %d", m.describe(cert), b), func(v *Voter) (Output, error) {
-			return v.Commit(ballotOf(b), m.certs[cert])
+			return v.Lock(ballotOf(b), m.certs[cert])
 		})
 	}
 	m.call(o, "certifier % adopts "+m.describe(cert), func(v *Voter) (Output, error) { return v.Adopt(m.certs[cert]) })

@@ -19,6 +19,7 @@ func init() {
 	wire.Register[Commit]()
 	wire.Register[Promised]()
 	wire.Register[PrepareVote]()
+	wire.Register[LockVote]()
 	wire.Register[CommitVote]()
 	wire.Register[Refusal]()
 }
@@ -92,10 +93,12 @@ type Prepare struct {
 	Proposal Proposal
 }
 
-// Commit asks for a CommitVote. The other answer is Refusal. SignCommit makes one.
+// Commit asks for a LockVote, and once it has Locked for a CommitVote. The other answer is Refusal. SignCommit makes one.
 type Commit struct {
 	Open     Open
 	Prepared Prepared
+	// Locked are five lock votes for Prepared, which show that it can no longer be abandoned.
+	Locked []proof.Vote `cbor:",omitempty"`
 	// Certified are the last few rounds before it. If shard 0 is lost, whoever holds a lock
 	// must also hold the certificates that it stands on: they cannot be made again.
 	Certified []chain.Round `cbor:",omitempty"`
@@ -132,7 +135,14 @@ type PrepareVote struct {
 	Signature proof.Signature
 }
 
-// CommitVote answers the Commit of a round, with a signature for each block.
+// LockVote answers the Commit of a round that is not yet shown to be locked. No client takes it for anything.
+type LockVote struct {
+	Reply
+	Round     uint64
+	Signature proof.Signature
+}
+
+// CommitVote answers the Commit of a round that five have locked, with a signature for each block.
 type CommitVote struct {
 	Reply
 	Round      uint64

@@ -15,7 +15,7 @@ var mutants = []struct{ rule, file, with, without, bounds string }{
 	{"parent check", "voter.go", "tipOf(parent.Header) != tip", "false", "1x2"},
 	{"rank by ballot", "statement.go", "r.Ballot.Compare(other.Ballot), cmp", "cmp", "3x1"},
 	{"rank by round", "statement.go", ", cmp.Compare(r.Round, other.Round)", "", "2x2"},
-	{"one ballot a certificate", "statement.go", "e.Number, b, header.Hash()", "e.Number, proof.Ballot{}, header.Hash()", "4x1"},
+	{"one ballot a certificate", "statement.go", "e.statement(lockDomain, b)", "e.statement(lockDomain, proof.Ballot{})", "4x1"},
 	{"promise check", "voter.go", "b == v.State.Promise && ", "", "2x1"},
 	{"commit of ballot b", "voter.go", "p.Ballot != b", "false", "2x1"},
 	{"skip within ballot b", "voter.go", "p.Base.Ballot == b && ", "", "2x2"},

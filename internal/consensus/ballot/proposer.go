@@ -41,7 +41,15 @@ func NewTally(e Epoch, statements ...[]byte) *Tally { return &Tally{epoch: e, st
 // Add verifies and counts one certifier's signatures, one for each statement.
 // Repeats, and votes beyond a quorum, are ignored unchecked.
 func (t *Tally) Add(seat int, signatures []proof.Signature) error {
-	if t.Voted.Has(seat) || t.Voted.Quorum() {
+	if t.Voted.Quorum() {
+		return nil
+	}
+	return t.AddSpare(seat, signatures)
+}
+
+// AddSpare is Add, but also counts votes beyond a quorum.
+func (t *Tally) AddSpare(seat int, signatures []proof.Signature) error {
+	if t.Voted.Has(seat) {
 		return nil
 	}
 	if len(signatures) != len(t.statements) {

@@ -192,7 +192,7 @@ func (s *stage) prepare(b int, name string, base *Prepared, who string) answers 
 
 func (s *stage) commit(b int, cert *Prepared, who string) answers {
 	s.t.Helper()
-	return s.ask(who, func(_ int, v *Voter) (Output, error) { return v.Commit(ballotOf(b), cert) })
+	return s.ask(who, func(_ int, v *Voter) (Output, error) { return v.Lock(ballotOf(b), cert) })
 }
 
 // wantCertified checks which blocks the sequencer could now show a client.
@@ -201,9 +201,13 @@ func (s *stage) wantCertified(want ...string) {
 	var got []string
 	for name, block := range s.blocks {
 		for b := range 8 {
-			statement := proof.CommitMessage(block.Header.Network, 0, ballotOf(b), block.Header.Hash())
-			if s.signers[string(statement)].Len() >= honestNeeded && !slices.Contains(got, name) {
-				got = append(got, name)
+			if s.signers[string(s.epoch.LockStatement(ballotOf(b), block.Header))].Len() < honestNeeded {
+				continue
+			}
+			for end := max(len(name)-MaxAncestors, 1); end <= len(name); end++ { // one Commit takes its ancestors too
+				if !slices.Contains(got, name[:end]) {
+					got = append(got, name[:end])
+				}
 			}
 		}
 	}

@@ -13,6 +13,7 @@ const (
 	openDomain    = "keelstone/open1"
 	statusDomain  = "keelstone/status1"
 	prepareDomain = "keelstone/prepare1"
+	lockDomain    = "keelstone/lock1"
 	endorseDomain = "keelstone/endorse1"
 )
 
@@ -77,7 +78,14 @@ func (e Epoch) PrepareStatement(b proof.Ballot, header proof.Header) []byte {
 	return append(e.statement(prepareDomain, b), hash[:]...)
 }
 
-// CommitStatement says: in ballot b I locked this header or a descendant.
+// LockStatement says: in ballot b I locked this header or a descendant.
+func (e Epoch) LockStatement(b proof.Ballot, header proof.Header) []byte {
+	hash := header.Hash()
+	return append(e.statement(lockDomain, b), hash[:]...)
+}
+
+// CommitStatement says: I have seen five locks of this header, or of a descendant, in ballot b.
+// It is what clients verify. Up to the fourth release it said only what LockStatement does.
 func (e Epoch) CommitStatement(b proof.Ballot, header proof.Header) []byte {
 	return proof.CommitMessage(e.Base.Network, e.Number, b, header.Hash())
 }

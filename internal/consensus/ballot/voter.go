@@ -211,9 +211,8 @@ func (e Epoch) justifies(b proof.Ballot, base Rank, statuses []Status) error {
 	return nil
 }
 
-// Commit locks a prepare certificate of ballot b, and votes to certify each of
-// its blocks, oldest first. The caller has checked its endorsement.
-func (v *Voter) Commit(b proof.Ballot, p *Prepared) (Output, error) {
+// Lock locks a prepare certificate of ballot b, and asks for a lock vote. The caller has checked its endorsement.
+func (v *Voter) Lock(b proof.Ballot, p *Prepared) (Output, error) {
 	if !v.promised(b) {
 		return Output{}, ErrPromised
 	}
@@ -223,7 +222,19 @@ func (v *Voter) Commit(b proof.Ballot, p *Prepared) (Output, error) {
 	if err := v.Epoch.Verify(p); err != nil {
 		return Output{}, err
 	}
-	return Output{Changed: v.raiseLock(p), Sign: v.Epoch.CommitStatements(b, p)}, nil
+	return Output{Changed: v.raiseLock(p), Sign: [][]byte{v.Epoch.LockStatement(b, p.Block.Header)}}, nil
+}
+
+// Commit returns the statements that certify each of p's blocks, oldest first, if five have locked p.
+// They rest on those five's state and not on the signer's, so they need wait for no sync.
+func (e Epoch) Commit(b proof.Ballot, p *Prepared, locked []proof.Vote) ([][]byte, error) {
+	if err := e.Committee.VerifyVotes(e.LockStatement(b, p.Block.Header), locked); err != nil {
+		return nil, fmt.Errorf("the lock votes: %w", err)
+	}
+	if err := e.Verify(p); err != nil { // the votes say nothing of the ancestors that came with them
+		return nil, err
+	}
+	return e.CommitStatements(b, p), nil
 }
 
 // Adopt raises the lock to a peer's, which makes a certifier that may have lost

@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -91,5 +92,30 @@ func TestALoneReplicaStoresTheLastRoundThatADepartingSeatSigned(t *testing.T) {
 	w.Run(time.Second)
 	if k.Latest().Header != c.Latest().Header {
 		t.Fatalf("it is at round %d of 2", k.Number())
+	}
+}
+
+// Its roster was as old as its network file when it took the forgery, which is longer than the true history.
+func TestAReplicaStopsWhenAHandoverRulesOutARoundThatItStored(t *testing.T) {
+	w := simloop.New(1, simloop.Options{Shards: 1, Replicas: 1})
+	honest, forged := chaintest.New("net", proof.EmptyRoots(), 0), chaintest.New("net", proof.EmptyRoots(), 0)
+	var handovers []proof.Handover
+	honest.Keys = seatAll(w, honest, &handovers)
+	honest.Network.Committee, forged.Keys = honest.Keys.Committee(), honest.Keys
+	k := startKeeper(w, "aggregator-0-0", honest)
+	for range 5 {
+		k.Learn(forged.Idle())
+	}
+	w.Run(time.Second)
+	if k.Number() != 5 || w.Err() != nil {
+		t.Fatalf("it is at round %d: %v", k.Number(), w.Err())
+	}
+	next := honest.Keys
+	next[0] = chaintest.Key("newcomer")
+	handover, _ := honest.HandOver(next).Handover()
+	handovers = append(handovers, handover)
+	w.Run(5 * time.Second)
+	if err := w.Err(); err == nil || !strings.Contains(err.Error(), "retired keys") {
+		t.Fatalf("it goes on with round %d: %v", k.Number(), err)
 	}
 }

@@ -153,6 +153,10 @@ func (k *Keeper) store() {
 			k.env.Fail(fmt.Errorf("store certified rounds: %w", err))
 			return
 		}
+		if err := k.checkLatest(); err != nil {
+			k.env.Fail(err)
+			return
+		}
 		if k.Number() > before {
 			k.learnedAt = k.env.Elapsed()
 			if k.heardOf > k.Number() {
@@ -162,6 +166,20 @@ func (k *Keeper) store() {
 		k.cfg.Changed()
 		k.store()
 	})
+}
+
+// checkLatest reports a stored round that lies past the end of its epoch. No true round would
+// be wanted until the network had overtaken it, so nothing else would show that it is false.
+func (k *Keeper) checkLatest() error {
+	h, handovers := k.latest.Header, k.judge.Handovers()
+	if int(h.Epoch) >= len(handovers) {
+		return nil
+	}
+	if last := handovers[h.Epoch].Header; h.Round >= last.Round && h != last {
+		return fmt.Errorf("this replica stored a round %d that retired keys signed, as round %d ended their epoch: "+
+			"keep its data as evidence, and start it on an empty folder with the newest network.json", h.Round, last.Round)
+	}
+	return nil
 }
 
 // vouchedFor runs in a job. It names the missing rounds whose children this replica believes already.

@@ -68,9 +68,7 @@ func (x *Exchange) Deliver(r dispatch.Reply) {
 	final := r.Outcome != pb.Outcome_OUTCOME_ACCEPTED
 	x.reassured.Store(true)
 	x.mu.Lock()
-	if fuller := r.WithLateVotes(); fuller.Evidence != r.Evidence && x.first.datagramsFor(&fuller) == x.first.datagramsFor(&r) {
-		r = fuller
-	}
+	r = x.first.withVotesThatFit(r)
 	x.reply = &r
 	withItsRound := final && r.Accepted.Deadline != 0
 	if final {
@@ -212,6 +210,19 @@ func (l *listener) datagramsFor(r *dispatch.Reply) int {
 	*whole = appendFinal((*whole)[:0], r)
 	var parts [datagram.MaxParts]datagram.Part
 	return len(datagram.Split(parts[:0], *whole, l.room()))
+}
+
+// withVotesThatFit gives an answer all its votes, unless they cost a datagram. A spend's proof is
+// one that its owner stores, so it may take a second: a new address is sent that many unasked.
+func (l *listener) withVotesThatFit(r dispatch.Reply) dispatch.Reply {
+	full, lean := r.WithLateVotes(), r.WithFiveVotes()
+	if full.Evidence == lean.Evidence {
+		return r
+	}
+	if n := l.datagramsFor(&full); n <= 2 && r.Outcome != pb.Outcome_OUTCOME_PROOF || n == l.datagramsFor(&lean) {
+		return full
+	}
+	return lean
 }
 
 var sizing = sync.Pool{New: func() any { return new([]byte) }}

@@ -17,6 +17,7 @@ type Round struct {
 	*proof.Certified
 	Encoded []byte
 	fuller  atomic.Pointer[Round] // the same round with late votes, once any have come
+	lean    *Round                // the same round with only five votes, if it has more
 }
 
 // Tip is the newest that a gateway knows. It is immutable.
@@ -97,6 +98,10 @@ func (ch *Chain) Verify(c proof.Checkpoint) (*Round, error) {
 		return nil, err
 	}
 	r := &Round{Certified: certified, Encoded: c.Append(nil)}
+	if five := c; len(c.Votes) > proof.Quorum {
+		five.Votes = c.Votes[:proof.Quorum]
+		r.lean = &Round{Certified: certified, Encoded: five.Append(nil)}
+	}
 
 	ch.mu.Lock()
 	defer ch.mu.Unlock()

@@ -70,6 +70,7 @@ type Dispatcher struct {
 	now     Instant // when the present call began
 	tip     *Tip    // the one that the routes follow
 	inTouch bool    // when they last did
+	backAt  uint64  // the newest round when it was last out of touch
 	table   table
 	// first has the slot of the spend that others of its state may join.
 	first     map[proof.Hash]uint32

@@ -8,8 +8,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A round is announced with the first five votes, and spenders get their proofs with
-// just those. The other votes follow. Lookups and bundles carry them too, because a
+// A round is announced with the votes that came promptly, and spenders get their proofs with
+// just those. Any others follow. Lookups and bundles carry them too, because a
 // stored proof verifies only while five of its signers still sit.
 
 // lateVotesWait is how long after a round's arrival a bundle may wait for its late votes.
@@ -20,6 +20,14 @@ const lateVotesWait = 500 * time.Millisecond
 func (r Reply) WithLateVotes() Reply {
 	if r.Outcome == pb.Outcome_OUTCOME_PROOF && r.Evidence != nil {
 		r.Evidence = r.Evidence.fullest()
+	}
+	return r
+}
+
+// WithFiveVotes leaves out the votes that an answer can do without.
+func (r Reply) WithFiveVotes() Reply {
+	if r.Evidence != nil && r.Evidence.lean != nil {
+		r.Evidence = r.Evidence.lean
 	}
 	return r
 }

@@ -38,7 +38,8 @@ type route struct {
 // reroute follows the newest cut and the replicas' statuses, and attends at once
 // to the requests for which anything has changed.
 func (d *Dispatcher) reroute() {
-	d.tip, d.inTouch = d.view.Chain.Tip(), d.view.InTouch()
+	d.tip = d.view.Chain.Tip()
+	d.checkTouch()
 	replicas := d.view.Nodes.byShard()
 	moved := false
 	for _, shard := range d.tip.Cut {

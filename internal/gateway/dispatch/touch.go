@@ -98,9 +98,20 @@ func (d *Dispatcher) stillLeads(rt *route) bool {
 	return rt.followed
 }
 
+func (d *Dispatcher) checkTouch() {
+	was := d.inTouch
+	d.inTouch = d.view.InTouch()
+	if !was {
+		d.backAt = d.view.Chain.Tip().Newest.Round()
+	}
+}
+
 // mayBeOvertaken reports whether a proof shows a state unspent in a round that may not be the newest.
 func (d *Dispatcher) mayBeOvertaken(id proof.Hash, proved Reply) bool {
-	if d.inTouch || d.view.InTouch() {
+	if !d.inTouch {
+		d.checkTouch()
+	}
+	if d.inTouch && proved.Evidence.Round() >= d.backAt { // a lookup that left before then may bring an older one
 		return false
 	}
 	state, err := proved.Evidence.State(id, proved.Proof, proof.Freshness{MaxAge: proof.AnyAge})

@@ -30,7 +30,7 @@ func TestAMirrorSaysUnspentOnlyWhileRoundsReachIt(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		ran := make(chan error)
 		go func() { ran <- m.Run(ctx) }()
-		defer func() { stop(); <-ran }()
+		defer func() { stop(); t.Log(<-ran) }()
 		c, err := client.New(w.Network, client.Options{
 			Gateways: []string{"http://127.0.0.1:7500"}, Timeout: 2 * time.Second,
 			Dial: func(ctx context.Context, _, _ string) (net.Conn, error) { return listener.Dial(ctx, "127.0.0.1") },

@@ -6,8 +6,8 @@ import { verifySignature } from "./signature.js";
 export const COMMITTEE_SIZE = 7;
 export const QUORUM = 5;
 /**
- * How many of a finished epoch's votes must come from keys that still sit. One honest vote is not enough, as honest
- * certifiers also sign rounds that are abandoned. Five include three honest ones, and a round that those signed stands.
+ * How many of a finished epoch's votes must come from keys that still sit. One honest vote is not enough, as retired keys
+ * can deceive two honest certifiers. Five include three honest ones, and a round that those signed stands.
  */
 export const SITTING_SIGNERS = QUORUM;
 
