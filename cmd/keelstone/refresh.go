@@ -24,9 +24,9 @@ this. It gets a new proof of the same answer from the network, and prints what
 verify will print. If the network's answer is another, it writes nothing and
 exits with 1. --out may name the same file.
 
-The proof of a spend has five votes, so one replacement of a certifier may be
-enough. A refreshed proof has the vote of every certifier that is up. With all
-seven it outlasts two replacements, so refresh a proof that you mean to keep.`,
+The proof of a spend lacks the votes of certifiers that were late. A refreshed
+proof has the vote of every certifier that is up. With all seven it outlasts
+two replacements, so refresh a proof that you mean to keep.`,
 		Example: `  keelstone refresh --network net/network.json spent.json --out spent.json`,
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {

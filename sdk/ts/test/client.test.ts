@@ -205,7 +205,6 @@ describe("a network with two shards and two gateways", () => {
   test("an old network file follows a handover, and proof files cross languages", async () => {
     const early = await client.spend(local.fresh());
     assert(early.outcome === "certified");
-    assert.equal(early.asOf.signers.length, 5);
     let kept = sdk.toProofFile(early);
     await until("a refreshed proof with seven votes", async () => {
       kept = await client.refresh(kept);
