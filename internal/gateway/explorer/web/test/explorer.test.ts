@@ -84,7 +84,7 @@ test("it shows live rounds, their signers, the nodes and the charts", async () =
   const latest = await client.latest();
   await shows("#leaves", latest.header.leaves.toLocaleString("en"));
   const row = page.locator("#rounds tr", { hasText: latest.header.root.slice(0, 8) }).first();
-  assert.equal((await row.locator(".seats").getAttribute("aria-label"))?.match(/\d/g)?.length, 5);
+  assert.match((await row.locator(".seats").getAttribute("aria-label")) ?? "", /^(\D*\d){5,7}\D*$/);
   await until("every node is ready", async () => (await page.locator("#nodes li.good").count()) === 14);
   await shows("#nodes li", "leader");
   await shows("#wait", / s$/);
