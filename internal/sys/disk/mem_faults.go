@@ -260,7 +260,8 @@ func (m *Mem) FailReads(failing func(name string, offset int64) bool) {
 
 // readFails reports whether FailReads covers a byte from start up to end. It spares newer files.
 func (m *Mem) readFails(name string, n *inode, start, end int64) bool {
-	for i := start / pageSize; n.rewritten != nil && i*pageSize < end; i++ {
+	// A crash can bring back a file that had no name when the failures ended.
+	for i := start / pageSize; m.failing != nil && n.rewritten != nil && i*pageSize < end; i++ {
 		if len(n.pages[i]) > 0 && !n.rewritten[i] && m.failing(name, i*pageSize) {
 			return true
 		}
