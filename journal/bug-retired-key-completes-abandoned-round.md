@@ -32,19 +32,22 @@ It must still be wiped. One that took a false handover cannot tell.
 The plan had been that one honest commit vote would now prove a round, so that three sitting signers would do. That is false. Nobody
 but its author has checked the following.
 
-Call the seats L1, L2, R, A, B, C and D. Cut A and B off. The other five certify a handover that replaces R, and the next round, so R's
-key is retired. L1, L2 and that key now run ballots with A and B in the old epoch. That makes five prepare votes, five locks and five
-commit votes, for a round that is not in the history. Only two sitting certifiers have lied.
+Call the seats L1, L2, R, S, A, B and C. Cut B off, and replace R and then S. The two liars and the two retired keys now run ballots
+with B in the first epoch. That makes five prepare votes, five locks and five commit votes, for a round that is not in the history.
+`test/known/old-network-file-believes-retired-keys.py` plays it.
 
-- **No protocol can stop A and B from signing.** They see exactly what they would if C and D were down and the other three honest, and
-  rounds must go on then. A client with the old file sees the same too, whatever nonce it sends. Only keys that erase themselves would
-  help, and nothing is assumed of a retired key.
-- **Verifiers must keep asking for five sitting signers.** That false round has four. The list of ballots in the
+- **No protocol can stop B from signing.** It sees exactly what it would if A and C were down and the other four honest, and rounds
+  must go on then. A client with the old file sees the same too, whatever nonce it sends. Only keys that erase themselves would help,
+  and nothing is assumed of a retired key.
+- **Verifiers must ask for more than three sitting signers,** as that round has three. The list of ballots in the
   [earlier entry](five-sitting-signers.md) would not have been safe either, as the false round may use a listed ballot.
-- **The monitor cannot raise its alarm for fewer.** The alarm says that more than two sitting certifiers lie, and the same bytes can be
-  made with two.
+- **Nor will four do.** With one replacement the forger needs A and B both. R lies, and helps L1, L2, S and C to certify the handover
+  while A and B are cut off. Once R has gone, L2 starts to lie, so no more than two sitting certifiers ever have. If R is honest
+  instead, A or B must have prepared the handover, and so has the new roster. It could then refuse to count R's key. That would close
+  this one case, and was not built.
+- **The monitor cannot raise its alarm for fewer than five.** The alarm says that more than two sitting certifiers lie, and the same
+  bytes can be made with two.
 - **Votes from before this release stay as they were.** A stored proof must verify, and is the same bytes as a round that was abandoned
   then and completed now. That needs liars who kept those votes.
 
 In general the forger needs five keys of the old committee that are bad, or honest and ignorant of the handover, where it needed three.
-No script shows the remainder yet.
