@@ -23,6 +23,10 @@ locks and with a rival's, and a new theme stops sequencers between the two votes
 where two did not, so a round that five have locked gets half a timeout from then. Our first version added that half to every such
 round, and an existing test showed that lost votes then took 6 s to recover from, in place of 4.
 
+In the simulation of load, *weak-certifiers* now misses its longest wait on seed 1: 5.72 s, against 5.5. Over seeds 1 to 16 it missed
+four times before (3.85 to 7.43 s), and misses six times now (3.62 to 7.09 s). *forgeries* missed none of those, and now misses one.
+Admission starts to refuse only about 3 s after the certifiers weaken. That was not mended.
+
 **A replica that had stored a false round** showed nothing while that round was ahead of the true ones, as it wanted none of them. It now
 stops, and says why, once it learns a handover that rules the round out (`TestAReplicaStopsWhenAHandoverRulesOutARoundThatItStored`).
 It must still be wiped. One that took a false handover cannot tell.
