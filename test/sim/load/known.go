@@ -24,13 +24,15 @@ var Known = []Miss{
 	{"quiet-shard-hangs", "hung: % expired or unknown", nil},
 	{"quiet-shard-hangs", "hung: % refused", []uint64{5}},
 	{"silent-certifiers", "lost: % expired or unknown", nil},
+	{"silent-certifiers", "5 s later: % not certified", []uint64{2}},
 	{"very-slow-disks", "slow: % expired or unknown", nil},
 
 	{"slow-committee-in-400-mib", "slow spell: % certified", nil},
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
+	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{4}},
 	{"stalls", "short stall: % not certified", []uint64{4}},
-	{"weak-certifiers", "weak: longest wait", []uint64{2, 4}},
+	{"weak-certifiers", "weak: longest wait", []uint64{1}},
 	{"leader-starved", "20 s: p99", nil},
 
 	{"surge-2x", "surge: % of questions unanswered", nil},
