@@ -209,9 +209,10 @@ func (e *episode) checkExpiries() {
 }
 
 // checkUnknown bounds the spends that got no outcome, in an episode whose faults always left every quorum.
+// With --sick some clients hang up on purpose, and checkSpells bounds the others.
 func (e *episode) checkUnknown() {
 	unknown, tolerable := e.report.Outcomes["unknown"], len(e.down)+len(e.pauses)+len(e.losses) == 0
-	if e.strict && tolerable && float64(unknown) > maxLostShare*float64(e.report.Spends) {
+	if e.strict && !e.sick && tolerable && float64(unknown) > maxLostShare*float64(e.report.Spends) {
 		e.Fatalf("%d of %d spends stayed unknown, though no quorum was lost", unknown, e.report.Spends)
 	}
 }
