@@ -6,6 +6,6 @@
 
 **Cause.** Such connections may hold 384 MiB, and the oldest are dropped beyond that. But a gateway's collector leaves room for four times its live heap, so the dropped ones stay as garbage. By that arithmetic the peak is bounded, near 2 GiB.
 
-**Why it stays.** No fix was built. Less room for garbage has the collector scan every waiting call in every round, which could not be measured on the busy machine that we had. The likely remedy is the soft limit that a capped replica has, set from the gateway's own limit on memory. `GOMEMLIMIT` should do the same by hand, and was not tried.
+**Why it stays.** No fix was built. Less room for garbage has the collector scan every waiting call in every round, which could not be measured on the busy machine that we had. A gateway that knows its limit on memory already collects sooner near three quarters of it, so a small machine should not be killed. We did not run the flood under such a limit.
 
 **Test.** `tokenless-headers-take-a-gigabyte`, which is expected to fail.
