@@ -20,12 +20,11 @@ func (r *rig) evidence(s slice, edit func(*attest.Fact)) attest.Evidence {
 	if edit != nil {
 		edit(&fact)
 	}
-	return attest.Evidence{Added: fact.Added, Votes: r.votes(fact.Statement(r.Network.ID, r.epoch.Number))}
+	return attest.Evidence{Added: fact.Added, Spends: fact.Spends, Votes: r.votes(fact.Statement(r.Network.ID, r.epoch.Number))}
 }
 
 func (r *rig) prepareWith(extra uint64, taken []slice, evidence ...attest.Evidence) *ballot.Prepare {
-	m := r.prepareOf(r.child(extra, taken...))
-	m.Proposal.Evidence = evidence
+	m := r.prepareOf(r.child(extra, taken...), evidence...)
 	r.send(sequencer, m)
 	return m
 }
@@ -68,7 +67,12 @@ func TestAChangeWithoutFiveAttestationsOfItGetsNoVote(t *testing.T) {
 		"another start":   about(func(f *attest.Fact) { f.First++ }),
 		"another end":     about(func(f *attest.Fact) { f.Last-- }),
 		"another parent":  about(func(f *attest.Fact) { f.Before[0]++ }),
-		"other roots":     about(func(f *attest.Fact) { f.After[0]++ }),
+		"other entries": func(r *rig, s slice) []attest.Evidence {
+			e := r.evidence(s, nil)
+			e.Spends[0]++
+			return []attest.Evidence{e}
+		},
+		"other roots": about(func(f *attest.Fact) { f.After[0]++ }),
 		"another count": spoiled(func(r *rig, s slice, e *attest.Evidence) {
 			e.Votes = r.evidence(s, func(f *attest.Fact) { f.Added++ }).Votes
 		}),

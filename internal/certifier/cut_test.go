@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -25,8 +26,9 @@ func shard1At(term, index uint64) proof.ShardCut {
 func TestASequencerCannotChooseAnotherShardsCut(t *testing.T) {
 	signed := func(name string, edit func(*attest.Move)) func(*rig, attest.Move) []wire.MoveSignature {
 		return func(r *rig, m attest.Move) []wire.MoveSignature {
+			passage := m.Passage(attest.Evidence{})
 			edit(&m)
-			return []wire.MoveSignature{m.Sign(r.Network.ID, 0, r.Keys[name])}
+			return []wire.MoveSignature{shardtest.Cosign(r.World, m.Sign(r.Network.ID, 0, r.Keys[name]), passage)}
 		}
 	}
 	for name, forge := range map[string]func(*rig, attest.Move) []wire.MoveSignature{
@@ -45,7 +47,7 @@ func TestASequencerCannotChooseAnotherShardsCut(t *testing.T) {
 			const moved = "aggregator-1-2"
 			r.Roster = r.Roster.Next()
 			r.Roster.Rekey(moved, make(ed25519.PublicKey, ed25519.PublicKeySize))
-			return []wire.MoveSignature{m.Sign(r.Network.ID, 2, r.Keys[moved])}
+			return []wire.MoveSignature{shardtest.Cosign(r.World, m.Sign(r.Network.ID, 2, r.Keys[moved]), m.Passage(attest.Evidence{}))}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -62,13 +64,52 @@ func TestASequencerCannotChooseAnotherShardsCut(t *testing.T) {
 	}
 }
 
+func TestOneReplicaCannotChooseItsShardsCut(t *testing.T) {
+	const follower = "aggregator-1-1"
+	edited := func(edit func(*attest.Passage)) func(*rig, attest.Passage) wire.Cosignature {
+		return func(r *rig, p attest.Passage) wire.Cosignature {
+			edit(&p)
+			return p.Sign(r.Network.ID, 1, r.Keys[follower])
+		}
+	}
+	by := func(name string, replica int) func(*rig, attest.Passage) wire.Cosignature {
+		return func(r *rig, p attest.Passage) wire.Cosignature { return p.Sign(r.Network.ID, replica, r.Keys[name]) }
+	}
+	for name, forge := range map[string]func(*rig, attest.Passage) wire.Cosignature{
+		"alone":            func(*rig, attest.Passage) wire.Cosignature { return wire.Cosignature{} },
+		"its own":          by(shard1, 0),
+		"in a peer's name": by(shard1, 1),
+		"another shard's":  by("aggregator-0-1", 1),
+		"no such replica":  by(follower, 9),
+		"another round":    edited(func(p *attest.Passage) { p.Round++ }),
+		"another start":    edited(func(p *attest.Passage) { p.From.Index++ }),
+		"another end":      edited(func(p *attest.Passage) { p.To.Index++ }),
+		"more spends":      edited(func(p *attest.Passage) { p.Added++ }),
+		"other spends":     edited(func(p *attest.Passage) { p.Spends[0]++ }),
+		"a split":          edited(func(p *attest.Passage) { p.Split = wire.Split{Shard: 2, First: 200} }),
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, Config{})
+			s := r.slice(1, r.entry(1, 1, 10))
+			block, e := r.child(0, s), r.evidence(s, nil)
+			m := r.prepareOf(block, e)
+			m.Proposal.Moves[0].Cosignature = forge(r, attest.MoveOf(r.Genesis, block, r.Genesis.Cut[1]).Passage(e))
+			r.send(sequencer, m)
+			r.wantRefusal("no replica of shard 1 signed")
+
+			r.send(sequencer, r.prepareOf(block, e))
+			r.wantVote(block)
+		})
+	}
+}
+
 // Replicas that replayed their logs to the old cut would not reach the new roots.
 func TestASequencerCannotTakeASlicesRootsWithoutItsCut(t *testing.T) {
 	r := newRig(t, Config{})
 	s := r.slice(1, r.entry(1, 1, 10))
-	m := r.prepareOf(r.child(0, s))
+	m := r.prepareOf(r.child(0, s), r.evidence(s, nil))
 	s.Position = proof.Position{}
-	m.Proposal.Block, m.Proposal.Evidence = r.child(0, s), []attest.Evidence{r.evidence(s, nil)}
+	m.Proposal.Block = r.child(0, s)
 	r.send(sequencer, m)
 	r.wantRefusal("no replica of shard 1 signed")
 }

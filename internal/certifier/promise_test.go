@@ -8,6 +8,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/simloop"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 )
 
 // wantVoting checks that certifier 0 votes in the rig's ballot.
@@ -73,7 +74,7 @@ func TestAPromiseInAHigherTermStopsTheLogsLeader(t *testing.T) {
 	higher := r.signOpen(1, 50, 1)
 	r.send(follower, &higher)
 	claim := r.open.Claim
-	r.send(sequencer, &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, r.Keys[sequencer], claim, 1)})
+	r.send(sequencer, shardtest.Note(r.World, claim, 1))
 	if by := want[fence.Refused](r).By; by != higher.Claim {
 		t.Fatalf("refused by %+v", by)
 	}

@@ -14,6 +14,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -145,15 +146,19 @@ func (r *rig) child(extra uint64, slices ...slice) chain.Block {
 	return parent.Child(simloop.Start.Add(r.Elapsed()).UnixMilli(), cut, &roots, leaves, nil)
 }
 
-func (r *rig) prepareOf(block chain.Block) *ballot.Prepare {
-	return &ballot.Prepare{Open: r.open, Proposal: ballot.Proposal{Base: r.base, Statuses: r.statuses, Block: block, Moves: r.moves(block)}}
+func (r *rig) prepareOf(block chain.Block, evidence ...attest.Evidence) *ballot.Prepare {
+	return &ballot.Prepare{Open: r.open, Proposal: ballot.Proposal{Base: r.base, Statuses: r.statuses, Block: block, Evidence: evidence, Moves: r.moves(block, evidence)}}
 }
 
-// moves has each shard's first replica sign what a child of the base does to it.
-func (r *rig) moves(child chain.Block) (moves []wire.MoveSignature) {
+// moves has each shard's first replicas sign what a child of the base does to it.
+func (r *rig) moves(child chain.Block, evidence []attest.Evidence) (moves []wire.MoveSignature) {
 	for _, span := range r.base.Block.Cut {
 		if m := attest.MoveOf(r.base.Block, child, span); m.NeedsSignature(r.Roster) {
-			moves = append(moves, m.Sign(r.Network.ID, 0, r.Keys[roster.AggregatorName(span.Shard, 0)]))
+			var e attest.Evidence
+			if m.After != m.Before && len(evidence) > 0 {
+				e, evidence = evidence[0], evidence[1:]
+			}
+			moves = append(moves, shardtest.Cosign(r.World, m.Sign(r.Network.ID, 0, r.Keys[roster.AggregatorName(span.Shard, 0)]), m.Passage(e)))
 		}
 	}
 	return moves

@@ -139,7 +139,7 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 			return ballot.ErrEarly
 		}
 	}
-	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves); err != nil {
+	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves, p.Evidence); err != nil {
 		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)
 	}
 	return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)

@@ -30,6 +30,7 @@ type attempt struct {
 	gather    *gather          // the round after them, if it has closed
 	sealedAny bool
 	offers    offers // for that round and those after it
+	halves    map[uint16]halves
 
 	refused ballot.Seats
 	heard   ballot.Seats
@@ -73,6 +74,7 @@ func (s *Sequencer) open() {
 		opened:  s.env.Elapsed(),
 		canvass: ballot.NewCanvass(s.epoch, s.ballot),
 		offers:  offers{},
+		halves:  map[uint16]halves{},
 	}
 	s.attempt, s.due = a, true
 	s.persist(func() bool { return a.canvass != nil }, func() {

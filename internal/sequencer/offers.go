@@ -78,6 +78,9 @@ func (s *Sequencer) onOffer(from roster.Node, o *wire.Offer) {
 	if o.Round < open || o.Round > open+wire.MaxAhead || !a.offers.improves(from.Shard, o) {
 		return
 	}
+	if o = s.whole(from.Shard, o); o == nil {
+		return
+	}
 	if err := s.checkOffer(from.Shard, o); err != nil {
 		s.badReply(from, err)
 		return

@@ -25,6 +25,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/crypto/chain"
@@ -159,6 +160,8 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onReply(from, m.Reply, func() { count(from, m) })
 	case *ballot.Refusal:
 		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
+	case *attest.Cosigned:
+		s.onCosigned(from, m)
 	case *wire.Offer:
 		s.onOffer(from, m)
 	case *wire.Pulse:

@@ -10,6 +10,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -107,7 +108,8 @@ func (s *shard) offer(step int) {
 
 func (s *shard) sign(o *wire.Offer) *wire.Offer {
 	self, _ := s.n.Roster.Node(s.env.Name)
-	o.Move = attest.OfferedMove(s.id, o).Sign(s.n.Network.ID, self.Index, s.env.Key)
+	m := attest.OfferedMove(s.id, o)
+	o.Move = shardtest.Cosign(s.n.World, m.Sign(s.n.Network.ID, self.Index, s.env.Key), m.Passage(attest.EvidenceOf(o)))
 	return o
 }
 
@@ -150,7 +152,7 @@ func (s *shard) build(m *wire.Agenda, span proof.ShardCut, old []proof.Leaf, ent
 		fact.Shard, cut.Index = s.id, cut.Index+uint64(len(steps[i]))
 		o := &wire.Offer{
 			Ballot: m.Ballot, Round: fact.Round, First: span.First, Last: span.Last, Parent: span.Position, Before: fact.Before,
-			Cut: cut, Added: fact.Added, Final: i == len(steps)-1,
+			Cut: cut, Added: fact.Added, Spends: fact.Spends, Final: i == len(steps)-1,
 		}
 		if o.Added > 0 {
 			o.Roots = slice.Roots

@@ -1,7 +1,7 @@
 // Package shard is one replica of a shard. It only wires the parts together and
 // routes messages to them. The parts have three lifetimes:
 //
-//	the process    the log, the certified rounds, recovery, the calendar, routes, health
+//	the process    the log, cosign, the certified rounds, recovery, the calendar, routes, health
 //	one loading    ledger, and with it prove, fetch and split
 //	one term       admit, propose and flow, and shard 0's guest
 //
@@ -20,8 +20,10 @@ import (
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/shard/answer"
 	"keelstone.example/keelstone/internal/shard/archiver"
+	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/lead"
+	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
 	"keelstone.example/keelstone/internal/shard/propose"
 	"keelstone.example/keelstone/internal/shard/recovery"
@@ -70,6 +72,7 @@ type Replica struct {
 	restorer *restore.Restorer
 	children *split.Children
 	archiver *archiver.Archiver
+	cosigner *cosign.Signer
 	outlet   *answer.Outlet
 	relay    *relay
 	accepted acceptedSpends
@@ -117,6 +120,7 @@ func Start(env loop.Env, cfg Config) (*Replica, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the log: %w", err)
 	}
+	r.cosigner = cosign.NewSigner(env, r.log, func() *ledger.Ledger { return r.ledger })
 	r.archiver = archiver.New(env, archiver.Config{Shard: r.shard, Index: self.Index, Log: r.log, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.restorer = restore.New(env, restore.Config{Shard: r.shard, Rounds: r.rounds, Open: cfg.OpenBucket})
 	r.loader = recovery.New(env, recovery.Config{Log: r.log, Rounds: r.rounds, Genesis: cfg.Leaves, Store: cfg.Store, Host: loadHost{r}})
@@ -151,6 +155,8 @@ func (r *Replica) route(from roster.Node, m any) {
 		if taken {
 			propose.OfferFalsely(r.env, from.Name, m, r.ledger)
 		}
+	case *cosign.Request:
+		r.cosigner.Take(from, m)
 	case *wire.Submit:
 		r.outlet.AgainAll(from, m.Tags)
 	case *wire.Lookup:

@@ -77,7 +77,10 @@ func (r *Replica) strained() bool { return r.cfg.Strained != nil && r.cfg.Strain
 // logHost is the replica as its log sees it.
 type logHost struct{ r *Replica }
 
-func (h logHost) Marked() { h.r.advance() }
+func (h logHost) Marked() {
+	h.r.cosigner.Advance()
+	h.r.advance()
+}
 
 func (h logHost) Leading(term uint64) {
 	h.r.endTerm()

@@ -31,7 +31,7 @@ var layers = [][]string{
 	{"internal/gateway/clock", "internal/gateway/meters"},
 	{"internal/certifier/check"},
 	{"internal/shard/admit", "internal/shard/archiver", "internal/shard/propose", "internal/shard/prove", "internal/shard/recovery", "internal/shard/restore", "internal/shard/split"},
-	{"internal/shard/answer", "internal/shard/fetch"},
+	{"internal/shard/answer", "internal/shard/cosign", "internal/shard/fetch"},
 	{"internal/shard/ledger"},
 	{"internal/shard/flow", "internal/shard/meters"},
 	{"internal/consensus"},

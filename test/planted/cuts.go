@@ -5,13 +5,16 @@ import "keelstone.example/keelstone/test/sim"
 const moveFile = "internal/consensus/attest/move.go"
 
 var cutBugs = []bug{
-	plant("cut-needs-no-signature", moveFile, `return !stays && !m.restarts(nodes)`, `return !stays && false`).in(sim.Forgeries),
+	plant("cut-needs-no-signature", moveFile, `return !m.stays() && !m.restarts(nodes)`, `return false`).in(sim.Forgeries),
 	plant("cut-signature-unchecked", moveFile, `bad := firstInvalid(signed); bad >= 0`, `bad := firstInvalid(signed); false`).in(sim.Forgeries),
 	plant("cut-uses-up-the-terms", fenceFile, `to.Term <= max(from.Term, Ceiling(now, from.Term)) && `, ``).in(sim.Forgeries),
 	plant("cut-uses-up-the-indexes", fenceFile, ` && to.Index-min(to.Index, from.Index) <= leap`, ``).in(sim.Forgeries),
 	plant("split-not-in-the-roster", moveFile, `m.splits() && !slices.Contains(`, `false && !slices.Contains(`).in(sim.Forgeries),
+	plant("mark-needs-no-ack", "internal/consensus/fence/ack.go", `(acknowledged || len(`, `(acknowledged || true || len(`).in(sim.LyingReplicas),
+	plant("cut-needs-no-cosignature", moveFile, `if len(replicas) == 1 {`, `if true {`).in(sim.LyingReplicas),
+	plant("follower-cosigns-anything", "internal/shard/cosign/signer.go", `case held == a.Passage:`, `case true:`).in(sim.LyingReplicas),
 	plant("relayed-agenda-unchecked", "internal/shard/relay.go", `&& from.SignedNow(`, `|| from.SignedNow(`).
 		by("internal/shard", "TestAFollowerCannotInventAnAgenda"),
-	plant("offer-signature-unchecked", moveFile, `firstInvalid(append(b.signed, signed))`, `firstInvalid(append(b.signed, signed)[:len(b.signed)])`).
+	plant("offer-signature-unchecked", moveFile, `firstInvalid(append(b.signed, signed...))`, `firstInvalid(append(b.signed, signed...)[:len(b.signed)])`).
 		by("internal/sequencer", "TestAnOfferThatItsShardDidNotSignSpoilsNoHeader"),
 }

@@ -89,7 +89,7 @@ func (g *rogue) forge(parent chain.Block) (child chain.Block, evidence []attest.
 	r := g.run
 	x := recent(r, g.exhibits)
 	span := parent.Cut[0]
-	roots, e := *parent.Roots, attest.Evidence{Added: x.fact.Added, Votes: x.votes.Votes(0)}
+	roots, e := *parent.Roots, attest.Evidence{Added: x.fact.Added, Spends: x.fact.Spends, Votes: x.votes.Votes(0)}
 	copy(roots[x.fact.First:], x.roots)
 	leaves, lie := parent.Header.Leaves+e.Added, r.Rand().IntN(10)
 	switch lie {
@@ -103,7 +103,7 @@ func (g *rogue) forge(parent chain.Block) (child chain.Block, evidence []attest.
 	digest := func(roots *proof.Roots) proof.Hash { return attest.Digest(roots[span.First : int(span.Last)+1]) }
 	claimed := attest.Fact{
 		Round: parent.Header.Round + 1, Shard: span.Shard, First: span.First, Last: span.Last,
-		Before: digest(parent.Roots), After: digest(&roots), Added: e.Added,
+		Before: digest(parent.Roots), After: digest(&roots), Added: e.Added, Spends: e.Spends,
 	}
 	switch liars := g.liarsVotes(claimed.Statement(r.Network.ID, g.epoch.Number)); lie {
 	case 3:

@@ -6,6 +6,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -34,12 +35,13 @@ func (g *rogue) forgeCut(parent chain.Block) (child chain.Block, moves []wire.Mo
 	g.forgeries++
 	child = parent.Child(parent.Header.Time+g.forgeries, cut, parent.Roots, parent.Header.Leaves, nil)
 	if flaw != "unsigned" {
-		moves = g.signMove(attest.MoveOf(parent, child, parent.Cut[at]))
+		moves = g.signMove(attest.MoveOf(parent, child, parent.Cut[at]), attest.Evidence{})
 	}
 	r.saw("cut-forged-" + flaw)
 	return child, moves, flaw == "none"
 }
 
-func (g *rogue) signMove(m attest.Move) []wire.MoveSignature {
-	return []wire.MoveSignature{m.Sign(g.run.Network.ID, int(g.claim.Replica), g.node.Key)}
+// signMove has a follower lie too, so that no cosignature hides a flaw in the other checks.
+func (g *rogue) signMove(m attest.Move, e attest.Evidence) []wire.MoveSignature {
+	return []wire.MoveSignature{shardtest.Cosign(g.run.World, m.Sign(g.run.Network.ID, int(g.claim.Replica), g.node.Key), m.Passage(e))}
 }

@@ -123,6 +123,9 @@ func newPlan(seed uint64) plan {
 	if seed/themeSeeds*themeSeeds == LastingCuts {
 		p.stormTime += 15 * time.Second
 	}
+	if seed/themeSeeds*themeSeeds == LyingReplicas {
+		p.mode, p.replicas = pair, max(p.replicas, 3)
+	}
 	p.sequencerReplicas = p.replicas
 	if seed/themeSeeds*themeSeeds == Growth {
 		p.replicas, p.sequencerReplicas = 3, oneOf(rng, 3, 3, 5)

@@ -90,7 +90,7 @@ func (g *rogue) act() {
 		if len(g.exhibits) > 0 && r.Chance(either(r.forging(), 0.7, 0.2)) {
 			var honest bool
 			p.Block, p.Evidence, honest = either(r.inTheme(ForgedLicences), g.forgeLicences, g.forge)(parent)
-			p.Moves = g.signMove(attest.MoveOf(parent, p.Block, parent.Cut[0]))
+			p.Moves = g.signMove(attest.MoveOf(parent, p.Block, parent.Cut[0]), p.Evidence[0])
 			offered.ownRoots, offered.forged = true, !honest
 		} else if r.inTheme(Forgeries) && r.Chance(0.5) {
 			var honest bool

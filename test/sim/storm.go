@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -54,6 +55,8 @@ type storm struct {
 	failing    int // faults that make the sequencer give up its attempts
 	committees map[proof.Hash]proof.Committee
 
+	falseOffers map[*wire.Offer]bool // so that no lie is told of a lie
+
 	cut      *cut      // nil between them
 	sickness *sickness // nil between them
 	sickened bool      // there has been one
@@ -70,6 +73,7 @@ func (s *storm) filter(p *simloop.Packet) {
 
 func (r *run) startStorm() {
 	r.storm.committees = map[proof.Hash]proof.Committee{}
+	r.storm.falseOffers = map[*wire.Offer]bool{}
 	if r.plan.mode == calm {
 		return
 	}

@@ -26,6 +26,7 @@ const (
 	FailedReads
 	PowerCuts
 	HalfFinishedRounds
+	LyingReplicas
 
 	themeSeeds = 1_000_000_000
 
@@ -82,6 +83,10 @@ var themes = map[uint64][]func(*run){
 	},
 	FailedReads: {
 		(*run).failReads, (*run).failReads, (*run).failReads, (*run).failReads, (*run).stopArchive, (*run).stopOne, (*run).blackout, (*run).splitShard,
+	},
+	LyingReplicas: {
+		(*run).markFalsely, (*run).markFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).offerFalsely, (*run).spoilSignatures,
+		(*run).stopOne, (*run).handOver, (*run).splitShard, (*run).duplicateMessages,
 	},
 	ForgedLicences: {(*run).plantChecker},
 	CutLeaders:     {(*run).cutFromSequencer, (*run).cutFromSequencer, (*run).stopShard, (*run).isolate, (*run).stopOne, (*run).handOver},

@@ -31,6 +31,7 @@ type build struct {
 	unchecked int           // subtrees that no checked part of the next step covers
 	tree      *witness.Round
 	added     int
+	sources   sources
 
 	// With an archive, a step is attested only once its spends are on the disk.
 	keeps   bool
@@ -46,7 +47,7 @@ type arrivals struct {
 }
 
 func newBuild(id wire.StepID, leader string, shape proof.Shape) *build {
-	b := &build{id: id, leader: leader, steps: map[int]*arrivals{}, tree: witness.NewRound(shape, id.Round)}
+	b := &build{id: id, leader: leader, steps: map[int]*arrivals{}, sources: sources{}, tree: witness.NewRound(shape, id.Round)}
 	b.unchecked = b.subtrees()
 	return b
 }
@@ -90,7 +91,7 @@ func (b *build) endStep(shard uint16) (began time.Duration) {
 	b.unchecked = b.subtrees()
 	step := kept.Step{Spends: b.spends, Fact: attest.Fact{
 		Round: b.id.Round, Shard: shard, First: first, Last: b.id.Last, Added: uint64(b.added),
-		Before: attest.Digest(b.tree.Before[first:end]), After: attest.Digest(b.tree.After[first:end]),
+		Before: attest.Digest(b.tree.Before[first:end]), After: attest.Digest(b.tree.After[first:end]), Spends: b.sources.digest(),
 	}}
 	if b.step() > 0 {
 		step.From = b.facts[b.step()-1]

@@ -156,7 +156,7 @@ func wantNo[T any](r *rig) {
 func (r *rig) attests(all []*wire.Attestation, s slice, added int) bool {
 	fact := attest.Fact{
 		Round: r.brief.Settled + 1, Shard: s.Shard, First: s.First, Last: s.Last, Added: uint64(added),
-		Before: attest.Digest(r.roots[s.First : int(s.Last)+1]), After: attest.Digest(s.Roots),
+		Before: attest.Digest(r.roots[s.First : int(s.Last)+1]), After: attest.Digest(s.Roots), Spends: s.Facts[len(s.Facts)-1].Spends,
 	}
 	statement := fact.Statement(r.Network.ID, r.brief.Epoch)
 	return slices.ContainsFunc(all, func(a *wire.Attestation) bool { return r.Network.Committee[0].Verify(statement, a.Signature) })

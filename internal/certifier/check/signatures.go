@@ -70,6 +70,7 @@ func checkSignatures(network proof.Hash, entries []entry, count int) {
 			e.bindings[slot], e.signed[slot] = binding{ids[slot], spend.Payload()}, spend
 			e.lastRound = min(e.lastRound, spend.LastRound())
 		}
+		e.digest = e.digestOf(func(int) bool { return true })
 		e.raw, e.valid = nil, valid[:n]
 		ids, valid = ids[n:], valid[n:]
 	}

@@ -176,9 +176,13 @@ func (c *Checker) startPart(s *shard) bool {
 			}
 			b.waiting = slices.Delete(b.waiting, i, i+1)
 			var spends []byte
+			var used []slots
 			var err error
 			c.run(func() {
 				err = checkPart(b.tree, p.SlicePart, entries)
+				if err == nil {
+					used = slotsUsed(p.SlicePart, entries)
+				}
 				if err == nil && b.keeps {
 					spends = signedSpends(p.SlicePart, entries)
 				}
@@ -189,6 +193,7 @@ func (c *Checker) startPart(s *shard) bool {
 				case err != nil:
 					c.reject(s, b, p, err)
 				default:
+					b.sources.add(entries, used)
 					c.accept(s, b, p, spends)
 				}
 			})

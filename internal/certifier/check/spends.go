@@ -7,6 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/proof"
 )
@@ -38,6 +39,7 @@ type entry struct {
 	count    int                // of spends
 	raw      spendbatch.Batch   // nil once checked
 	signed   []spendbatch.Spend // once checked
+	digest   proof.Hash         // once checked
 	bindings []binding
 	valid    []bool
 	// lastRound is the earliest that any of its spends has signed. It can stand for
@@ -47,6 +49,17 @@ type entry struct {
 
 func (e *entry) checked() bool { return e.raw == nil }
 func (e *entry) size() int     { return entryOverhead + len(e.raw) + len(e.bindings)*checkedSize }
+
+// digestOf stands for the spends in the slots that are used.
+func (e *entry) digestOf(used func(slot int) bool) proof.Hash {
+	return attest.EntryDigest(func(yield func(proof.Leaf) bool) {
+		for slot, b := range e.bindings {
+			if used(slot) && !yield(proof.Leaf{ID: b.id, Payload: b.payload}) {
+				return
+			}
+		}
+	})
+}
 
 // spendBuffer holds one shard's entries above the settled cut.
 type spendBuffer struct {

@@ -59,6 +59,7 @@ func BuildSteps(shape proof.Shape, label wire.StepID, old []proof.Leaf, steps ..
 	t, before := load(shape, label, old)
 	defer t.Close()
 	var overlay *tree.Overlay
+	var digests []proof.Hash
 	for i, entries := range steps {
 		label.Step = uint8(i)
 		leaves, parts := Leaves(label.Round, entries...), newCollector(label, entries)
@@ -74,9 +75,13 @@ func BuildSteps(shape proof.Shape, label wire.StepID, old []proof.Leaf, steps ..
 		for i := int(label.First); i <= int(label.Last); i++ {
 			s.Roots = append(s.Roots, overlay.Root(uint8(i)))
 		}
+		for _, e := range entries {
+			digests = append(digests, attest.EntryDigest(slices.Values(Leaves(label.Round, e))))
+		}
 		s.Facts = append(s.Facts, attest.Fact{
 			Round: label.Round, First: label.First, Last: label.Last,
 			Before: attest.Digest(before), After: attest.Digest(s.Roots), Added: uint64(len(s.Leaves)),
+			Spends: attest.SpendsDigest(digests),
 		})
 	}
 	return s

@@ -48,6 +48,11 @@ var messages = []listing{
 	{101, "wire.StepQuery", Control, from{aggregator}},
 	{5, "wire.SliceNeed", Control, from{certifier, checker}},
 
+	// Its followers check their cuts against the log.
+	{108, "cosign.Request", Control, from{aggregator}},
+	{109, "cosign.Answer", Control, from{aggregator}},
+	{112, "attest.Cosigned", Control, from{aggregator}},
+
 	// A seat's voter and its checkers.
 	{110, "check.Brief", Control, from{certifier}},
 	{111, "check.Report", Control, from{checker}},

@@ -85,9 +85,10 @@ type Offer struct {
 	Cut   proof.Position
 	Split *Split
 	// A slice that adds no leaves has no Roots, and needs no Votes.
-	Added uint64
-	Roots []proof.Hash
-	Votes []proof.Vote
+	Added  uint64
+	Spends proof.Hash // see attest.Fact
+	Roots  []proof.Hash
+	Votes  []proof.Vote
 	// Licences are for those of the Votes that checkers made.
 	Licences []Licence
 	// Final says that no further step will come, so the round need not wait for one.
@@ -96,8 +97,17 @@ type Offer struct {
 	Move MoveSignature
 }
 
-// MoveSignature is a replica's word that a round may take its shard to a cut. See attest.Move.
+// MoveSignature is a shard's word that a round may take it to a cut. See attest.Move.
 type MoveSignature struct {
+	Replica   uint8
+	Signature proof.Signature
+	// Cosignature is another replica's. It is zero in a shard of one.
+	Cosignature Cosignature
+}
+
+// Cosignature is a replica's signature of an attest.Passage.
+type Cosignature struct {
+	_         struct{} `cbor:",toarray"`
 	Replica   uint8
 	Signature proof.Signature
 }

@@ -9,9 +9,11 @@
 package attest
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -28,6 +30,26 @@ type Fact struct {
 	First, Last   uint8
 	Before, After proof.Hash // the Digest of the range's roots
 	Added         uint64
+	Spends        proof.Hash // the SpendsDigest of the new leaves
+}
+
+// EntryDigest stands for the leaves that one log entry makes, in its order. Their rounds are left out.
+func EntryDigest(leaves iter.Seq[proof.Leaf]) proof.Hash {
+	h, both := sha256.New(), make([]byte, 2*proof.HashSize)
+	for leaf := range leaves {
+		copy(both, leaf.ID[:])
+		copy(both[proof.HashSize:], leaf.Payload[:])
+		h.Write(both)
+	}
+	return proof.Hash(h.Sum(nil))
+}
+
+// SpendsDigest stands for a slice's leaves, given the EntryDigest of each entry that makes any. It is zero for none.
+func SpendsDigest(entries []proof.Hash) proof.Hash {
+	if len(entries) == 0 {
+		return proof.Hash{}
+	}
+	return Digest(slices.SortedFunc(slices.Values(entries), func(a, b proof.Hash) int { return bytes.Compare(a[:], b[:]) }))
 }
 
 // Digest stands for a range's roots.
@@ -48,14 +70,16 @@ func (f Fact) Statement(network proof.Hash, epoch uint32) []byte {
 	m = append(m, f.First, f.Last)
 	m = append(m, f.Before[:]...)
 	m = append(m, f.After[:]...)
+	m = append(m, f.Spends[:]...)
 	return binary.BigEndian.AppendUint64(m, f.Added)
 }
 
 // Evidence is five attestations of one range. The rest of their Fact is in the
 // block that it comes with, and in that block's parent.
 type Evidence struct {
-	Added uint64
-	Votes []proof.Vote
+	Added  uint64
+	Spends proof.Hash
+	Votes  []proof.Vote
 	// Licences are for those of the votes that checkers made.
 	Licences []wire.Licence
 }
@@ -82,7 +106,7 @@ func CheckChild(committee proof.Committee, parent, child chain.Block, evidence [
 		if len(evidence) == 0 {
 			return fmt.Errorf("round %d changes shard %d with no attestations", h.Round, span.Shard)
 		}
-		fact := Fact{h.Round, span.Shard, span.First, span.Last, Digest(before), Digest(after), evidence[0].Added}
+		fact := Fact{h.Round, span.Shard, span.First, span.Last, Digest(before), Digest(after), evidence[0].Added, evidence[0].Spends}
 		if err := b.addQuorum(fact, evidence[0]); err != nil {
 			return fmt.Errorf("round %d makes a change without five attestations: %w", h.Round, err)
 		}

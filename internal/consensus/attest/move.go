@@ -2,7 +2,6 @@ package attest
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,11 +23,12 @@ const moveDomain = "keelstone/move1" // ends in the statement's version
 // A cut never goes back, and replicas must reach a round's roots by replaying their
 // log up to its cut. So a wrong cut stops a shard, and two rules guard against one:
 //
-//   - A replica of the shard signs each move. An honest one offers only marked
-//     entries, so no other node, not even the sequencer, can choose the cut.
-//   - A lying replica signs what it likes. So a move must leave room for a new log,
+//   - A replica of the shard signs each move, and another, if there is one, its
+//     [Passage]. An honest one signs only what its marked log bears out, so no
+//     one node, not even the sequencer, can choose the cut.
+//   - Two liars sign what they like. So a move must leave room for a new log,
 //     and may give subtrees only to a shard that the roster lists. The worst that
-//     it can do is then mended by restarting its shard's log.
+//     they can do is then mended by restarting its shard's log.
 type Move struct {
 	Round         uint64
 	From          proof.ShardCut // the shard's entry in the parent's cut
@@ -69,11 +69,12 @@ func (m Move) splits() bool { return m.Split != wire.Split{} }
 // keepsTree reports whether the move changes nothing but the position.
 func (m Move) keepsTree() bool { return m.After == m.Before && !m.splits() }
 
+func (m Move) stays() bool { return m.To == m.From.Position && m.keepsTree() }
+
 // NeedsSignature is false for a shard that stays as it was, and for a restart that
 // the roster asks for: that shard has no replica with a log.
 func (m Move) NeedsSignature(nodes *roster.Roster) bool {
-	stays := m.To == m.From.Position && m.keepsTree()
-	return !stays && !m.restarts(nodes)
+	return !m.stays() && !m.restarts(nodes)
 }
 
 func (m Move) restarts(nodes *roster.Roster) bool {
@@ -82,13 +83,7 @@ func (m Move) restarts(nodes *roster.Roster) bool {
 }
 
 func (m Move) statement(network proof.Hash) []byte {
-	b := append([]byte(moveDomain), network[:]...)
-	for _, n := range []uint64{m.Round, m.From.Term, m.From.Index, m.To.Term, m.To.Index} {
-		b = binary.BigEndian.AppendUint64(b, n)
-	}
-	b = append(binary.BigEndian.AppendUint16(b, m.From.Shard), m.From.First, m.From.Last)
-	b = append(binary.BigEndian.AppendUint16(b, m.Split.Shard), m.Split.First)
-	return slices.Concat(b, m.Before[:], m.After[:])
+	return slices.Concat(m.Passage(Evidence{}).head(moveDomain, network), m.Before[:], m.After[:])
 }
 
 // Sign returns the signature of the shard's replica that has this number and key.
@@ -96,21 +91,24 @@ func (m Move) Sign(network proof.Hash, replica int, key ed25519.PrivateKey) wire
 	return wire.MoveSignature{Replica: uint8(replica), Signature: proof.Signature(ed25519.Sign(key, m.statement(network)))}
 }
 
-// VerifyOffer checks that a replica of the shard signed an offer's move with its present key,
+// VerifyOffer checks that the shard's replicas signed an offer's move with their present keys,
 // and that five seats have attested any leaves. One batch takes them all: a round waits for this.
 func (p Panel) VerifyOffer(nodes *roster.Roster, shard uint16, o *wire.Offer) error {
 	m, b := OfferedMove(shard, o), batch{Panel: p}
-	signed, listed := m.signedBy(p.Network, nodes, o.Move)
-	if !listed {
+	signed, enough := m.signedBy(p.Network, nodes, o.Move, EvidenceOf(o))
+	if m.stays() { // no follower is asked about that
+		signed, enough = signed[:min(len(signed), 1)], len(signed) > 0
+	}
+	if !enough {
 		return errUnsigned(shard)
 	}
 	if o.Added > 0 {
-		if err := b.addQuorum(Fact{o.Round, shard, o.First, o.Last, m.Before, m.After, o.Added}, EvidenceOf(o)); err != nil {
+		if err := b.addQuorum(Fact{o.Round, shard, o.First, o.Last, m.Before, m.After, o.Added, o.Spends}, EvidenceOf(o)); err != nil {
 			return err
 		}
 	}
-	switch bad := firstInvalid(append(b.signed, signed)); {
-	case bad == len(b.signed):
+	switch bad := firstInvalid(append(b.signed, signed...)); {
+	case bad >= len(b.signed):
 		return errUnsigned(shard)
 	case bad >= 0:
 		return b.origins[bad].invalid()
@@ -120,19 +118,26 @@ func (p Panel) VerifyOffer(nodes *roster.Roster, shard uint16, o *wire.Offer) er
 
 // EvidenceOf returns an offer's attestations.
 func EvidenceOf(o *wire.Offer) Evidence {
-	return Evidence{Added: o.Added, Votes: o.Votes, Licences: o.Licences}
+	return Evidence{Added: o.Added, Spends: o.Spends, Votes: o.Votes, Licences: o.Licences}
 }
 
-func (m Move) signedBy(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature) (_ sigcheck.Signed, listed bool) {
-	replica, listed := nodes.Node(roster.AggregatorName(m.From.Shard, int(s.Replica)))
-	if !listed {
-		return sigcheck.Signed{}, false
+// signedBy returns the signatures that must verify for a move with this evidence to
+// count, unless they are not in the names of two of the shard's replicas, or of its only one.
+func (m Move) signedBy(network proof.Hash, nodes *roster.Roster, s wire.MoveSignature, e Evidence) (signed []sigcheck.Signed, enough bool) {
+	replicas, c := nodes.Replicas(m.From.Shard), s.Cosignature
+	if int(max(s.Replica, c.Replica)) >= len(replicas) {
+		return nil, false
 	}
-	return sigcheck.Signed{Key: proof.PublicKey(replica.Key), Message: m.statement(network), Signature: s.Signature}, true
+	signed = []sigcheck.Signed{{Key: proof.PublicKey(replicas[s.Replica].Key), Message: m.statement(network), Signature: s.Signature}}
+	if len(replicas) == 1 {
+		return signed, true
+	}
+	cosigned := sigcheck.Signed{Key: proof.PublicKey(replicas[c.Replica].Key), Message: m.Passage(e).statement(network), Signature: c.Signature}
+	return append(signed, cosigned), c.Replica != s.Replica
 }
 
 func errUnsigned(shard uint16) error {
-	return fmt.Errorf("no replica of shard %d signed its cut", shard)
+	return fmt.Errorf("no replica of shard %d signed its cut, or no other cosigned it", shard)
 }
 
 // Check applies the rules that hold whoever signed the move. date is the header's, in
@@ -157,7 +162,8 @@ func (m Move) Check(nodes *roster.Roster, date int64) error {
 
 // CheckMoves checks all that a child does to its parent's cut. It must follow the
 // parent. There is one signature for each move that needs one, in the order of the parent's cut.
-func CheckMoves(nodes *roster.Roster, parent, child chain.Block, signatures []wire.MoveSignature) error {
+// The evidence is taken as it is: see CheckChild.
+func CheckMoves(nodes *roster.Roster, parent, child chain.Block, signatures []wire.MoveSignature, evidence []Evidence) error {
 	var signed []sigcheck.Signed
 	var shards []uint16 // of each of those
 	for _, span := range parent.Cut {
@@ -172,14 +178,19 @@ func CheckMoves(nodes *roster.Roster, parent, child chain.Block, signatures []wi
 		if !m.NeedsSignature(nodes) {
 			continue
 		}
-		if len(signed) == len(signatures) {
+		if len(signatures) == 0 {
 			return errUnsigned(span.Shard)
 		}
-		next, listed := m.signedBy(child.Header.Network, nodes, signatures[len(signed)])
-		if !listed {
+		var e Evidence
+		if m.After != m.Before && len(evidence) > 0 {
+			e, evidence = evidence[0], evidence[1:]
+		}
+		next, enough := m.signedBy(child.Header.Network, nodes, signatures[0], e)
+		if !enough {
 			return errUnsigned(span.Shard)
 		}
-		signed, shards = append(signed, next), append(shards, span.Shard)
+		signed, signatures = append(signed, next...), signatures[1:]
+		shards = append(shards, slices.Repeat([]uint16{span.Shard}, len(next))...)
 	}
 	if bad := firstInvalid(signed); bad >= 0 {
 		return errUnsigned(shards[bad])

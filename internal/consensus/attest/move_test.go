@@ -27,10 +27,13 @@ func BenchmarkCheckMoves(b *testing.B) {
 	}
 	var signatures []wire.MoveSignature
 	for _, span := range parent.Cut {
-		signatures = append(signatures, MoveOf(parent, child, span).Sign(proof.Hash{}, 0, key))
+		m := MoveOf(parent, child, span)
+		signature := m.Sign(proof.Hash{}, 0, key)
+		signature.Cosignature = m.Passage(Evidence{}).Sign(proof.Hash{}, 1, key)
+		signatures = append(signatures, signature)
 	}
 	for b.Loop() {
-		if err := CheckMoves(nodes, parent, child, signatures); err != nil {
+		if err := CheckMoves(nodes, parent, child, signatures, nil); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -41,7 +41,7 @@ func (t *Tally) Count() int { return t.count }
 
 // Evidence returns the attestations so far.
 func (t *Tally) Evidence() Evidence {
-	e := Evidence{Added: t.fact.Added}
+	e := Evidence{Added: t.fact.Added, Spends: t.fact.Spends}
 	for seat, m := range t.seats {
 		if m == nil {
 			continue

@@ -113,7 +113,7 @@ func busyRound(t testing.TB, p Panel, shards int) (parent, child chain.Block, ev
 	child.Header.Epoch = p.Epoch
 	for i, span := range parent.Cut {
 		end := int(span.Last) + 1
-		fact := Fact{1, span.Shard, span.First, span.Last, Digest(parent.Roots[span.First:end]), Digest(child.Roots[span.First:end]), 1}
+		fact := Fact{1, span.Shard, span.First, span.Last, Digest(parent.Roots[span.First:end]), Digest(child.Roots[span.First:end]), 1, proof.Hash{}}
 		tally := NewTally(p, fact)
 		for seat := range proof.Quorum {
 			checker := keyOf("checker", seat, i*checkers/shards)

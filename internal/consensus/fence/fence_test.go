@@ -53,7 +53,11 @@ func (c *committee) claim(term uint64, replica uint8, nonce uint64) Claim {
 }
 
 func (c *committee) note(claim Claim, index uint64) *Note {
-	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, index)}
+	return &Note{Claim: claim, Mark: SignMark(c.Network.ID, c.Keys[claim.Owner()], claim, index), Acks: []Ack{c.ack(claim, (claim.Replica+1)%3, index)}}
+}
+
+func (c *committee) ack(claim Claim, replica uint8, index uint64) Ack {
+	return SignAck(c.Network.ID, c.Keys[Signer(claim.Shard, replica)], claim.Shard, replica, proof.Position{Term: claim.Term, Index: index})
 }
 
 // call sends m to a seat, and returns its answer, or nil, the moment it arrives.
@@ -209,6 +213,7 @@ func TestMarksAreGroupedAndNeedFive(t *testing.T) {
 	}
 	c.seat(0).Crash()
 	c.seat(1).Crash()
+	marker.Acknowledge(c.ack(claim, 1, 5001))
 	for index := range uint64(5000) {
 		marker.Commit(index + 1)
 		c.Run(200 * time.Microsecond)

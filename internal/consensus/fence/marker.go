@@ -38,6 +38,8 @@ type Marker struct {
 	scheduled bool
 	stopped   bool
 
+	acks [roster.MaxReplicas]Ack // the highest of each follower
+
 	noted   [roster.Seats]uint64        // the highest index that each seat has noted
 	vouched [roster.Seats]time.Duration // until when each seat's last answer counts
 }
@@ -50,6 +52,18 @@ func NewMarker(env loop.Env, claim Claim) *Marker {
 
 // Claim is the leader's claim.
 func (m *Marker) Claim() Claim { return m.claim }
+
+// Acknowledge keeps a follower's Ack for the certifiers, and reports whether it is genuine.
+func (m *Marker) Acknowledge(a Ack) bool {
+	held := &m.acks[a.Replica]
+	if a != *held && !a.valid(m.env.Network.ID, m.env.Roster(), m.claim) {
+		return false
+	}
+	if a.Index >= held.Index {
+		*held = a
+	}
+	return true
+}
 
 // Commit asks for a mark at index, which is of the leader's own term and synced on a majority.
 func (m *Marker) Commit(index uint64) {
@@ -86,7 +100,8 @@ func (m *Marker) Tick() {
 
 func (m *Marker) send() {
 	m.sent = m.env.Elapsed()
-	loop.Broadcast(m.env, m.env.Roster().Certifiers(), &Note{Claim: m.claim, Mark: m.mark, Sent: m.sent})
+	acks := slices.DeleteFunc(slices.Clone(m.acks[:]), func(a Ack) bool { return a.Index < m.mark.Index })
+	loop.Broadcast(m.env, m.env.Roster().Certifiers(), &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent})
 }
 
 // Add counts a certifier's answer. An index before the first mark is a lie, and

@@ -22,6 +22,7 @@ type Note struct {
 	_     struct{} `cbor:",toarray"`
 	Claim Claim
 	Mark  Mark
+	Acks  []Ack
 	Sent  time.Duration // by the leader's own clock
 }
 

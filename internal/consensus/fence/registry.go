@@ -162,8 +162,7 @@ func (r *Registry) grant(c Claim) any {
 	return &Granted{Claim: c, Grant: g, Mark: rec.Mark}
 }
 
-// note does not check the mark's signature. It came from its signer over an
-// authenticated link, and whoever is shown it later does check.
+// note checks even the leader's own signature: candidates ignore a grant that comes with a bad one.
 func (r *Registry) note(n *Note) any {
 	rec := r.known(n.Claim.Shard)
 	switch {
@@ -171,6 +170,8 @@ func (r *Registry) note(n *Note) any {
 		return nil
 	case n.Mark.Term < rec.Claim.Term:
 		return &Refused{rec.Claim}
+	case n.Mark != r.record(n.Claim.Shard).Mark && !n.borneOut(r.env.Network.ID, r.env.Roster()):
+		return nil
 	}
 	suspended := r.suspension.obeyed.Covers(r.env.Roster().Version, n.Claim.Shard)
 	if suspended && !r.Marking(n.Claim.Shard) {

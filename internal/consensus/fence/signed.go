@@ -8,6 +8,8 @@
 //   - grants each term to one claim, and only above every term it has seen;
 //   - returns its highest mark with each grant;
 //   - notes no mark of a term below one it has granted;
+//   - notes no mark without a follower's Ack, if the shard has followers, so
+//     that one lying replica cannot mark an entry that nobody holds;
 //   - syncs before it answers.
 //
 // So a term has one leader, and that leader holds every marked entry, whatever
@@ -31,10 +33,11 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// Domain tags of the three signed statements. Each ends in its format version.
+// Domain tags of the four signed statements. Each ends in its format version.
 const (
 	claimTag = "keelstone/claim/1"
 	markTag  = "keelstone/mark/1"
+	ackTag   = "keelstone/ack/1"
 	grantTag = "keelstone/grant/1"
 )
 

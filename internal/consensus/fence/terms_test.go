@@ -28,7 +28,7 @@ func TestTwoPeersCannotPassOffAFormerKey(t *testing.T) {
 			t.Run(name, func(t *testing.T) {
 				c := newCommittee(t, 1)
 				last, forged := c.signedRecord(3, 0, 7), c.signedRecord(forgedTerm, 0, 1<<60)
-				c.call(last.Claim.Owner(), 0, &Note{Claim: last.Claim, Mark: last.Mark})
+				c.call(last.Claim.Owner(), 0, c.note(last.Claim, last.Mark.Index))
 				if !rosterIsLate {
 					c.move(0)
 				}

@@ -138,6 +138,8 @@ func (l *Log) heardFollower(peer int, s *Signal) bool {
 	case s.Reject && s.Index > 0 && s.Index == l.progress(peer).Match:
 		l.forgetProgress(peer)
 		return false
+	case !s.Reject:
+		return l.takeAck(peer, s)
 	}
 	return true
 }

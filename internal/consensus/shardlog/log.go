@@ -125,6 +125,7 @@ type Log struct {
 	disk     diskState
 	repair   repairState
 	told     told
+	signed   signedAck
 }
 
 // Open recovers the replica's log and joins its shard. It does not campaign until SetEligible.

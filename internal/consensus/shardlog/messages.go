@@ -19,8 +19,9 @@ type Signal struct {
 	Hint    uint64
 	Reject  bool
 
-	Mark    uint64         // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
-	Mandate *fence.Mandate // in a request for votes
+	Mark    uint64           // in a heartbeat: the leader's, which tells a follower its lag and commits nothing
+	Mandate *fence.Mandate   // in a request for votes
+	Ack     *fence.Signature // in an acknowledgement of an entry of the leader's term: see fence.Ack
 }
 
 // Append carries the leader's mark and at most one entry, so that the entry's

@@ -144,6 +144,8 @@ func (l *Log) signal(m *pb.Message) {
 	switch s.Type {
 	case pb.MsgHeartbeat:
 		s.Mark = l.Marked().Index
+	case pb.MsgAppResp:
+		s.Ack = l.signAck(s)
 	case pb.MsgVote:
 		s.Mandate = l.election.campaign.mandate
 		l.election.campaign.request = s

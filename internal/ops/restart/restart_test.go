@@ -16,6 +16,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/proof"
 )
@@ -159,10 +160,10 @@ func (r *rig) latestDate() int64 {
 	return simloop.Start.Add(r.Elapsed() + ballot.MaxClockLead).UnixMilli()
 }
 
-// markLastIndex has a liar claim a term at some certifiers, and mark the last index in it.
+// markLastIndex has a liar, with a follower behind it, claim a term at some certifiers, and mark the last index in it.
 func (r *rig) markLastIndex(liar *simloop.Node, term uint64, certifiers []roster.Node) {
 	claim := fence.SignClaim(r.Network.ID, liar.Key, 0, term, 2, 0)
-	loop.Broadcast(liar.Env, certifiers, &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, liar.Key, claim, math.MaxUint64)})
+	loop.Broadcast(liar.Env, certifiers, shardtest.Note(r.World, claim, math.MaxUint64))
 	r.Run(50 * time.Millisecond)
 }
 

@@ -9,6 +9,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/consensus/shardtest"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -33,7 +34,7 @@ func TestAShardThatReturnsAfterTheLastLookCanAcceptNothing(t *testing.T) {
 	})
 	claim := fence.SignClaim(r.Network.ID, leader.Key, 0, 1, 0, 0)
 	loop.Every(leader.Env, 100*time.Millisecond, func() {
-		loop.Broadcast(leader.Env, r.Roster.Certifiers(), &fence.Note{Claim: claim, Mark: fence.SignMark(r.Network.ID, leader.Key, claim, 1)})
+		loop.Broadcast(leader.Env, r.Roster.Certifiers(), shardtest.Note(r.World, claim, 1))
 	})
 
 	if _, err := r.look(); !errors.Is(err, ErrAlive) || noted.Blocking() {

@@ -3,9 +3,11 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/crypto/hashbatch"
 	"keelstone.example/keelstone/internal/crypto/spendbatch"
 	"keelstone.example/keelstone/internal/shard/flow"
@@ -32,6 +34,7 @@ type Entry struct {
 	At       proof.Position
 	Deadline uint64       // the last round that may take its leaves
 	Leaves   []proof.Leaf // one for each spend, without a round
+	Digest   proof.Hash   // the attest.EntryDigest of those, once it is proposed
 	Record   []byte
 	Split    *wire.Split
 
@@ -101,7 +104,15 @@ func Offered(data []byte, round uint64) spendbatch.Batch {
 	return spends
 }
 
-func parseEntry(at proof.Position, data []byte) (*Entry, error) {
+func (e *Entry) setDigest() {
+	e.Digest = attest.EntryDigest(slices.Values(e.Leaves))
+}
+
+// Offers reports whether the entry has spends that a round may take.
+func (e *Entry) Offers(round uint64) bool { return len(e.Leaves) > 0 && e.Deadline >= round }
+
+// ParseEntry parses an entry's stored form.
+func ParseEntry(at proof.Position, data []byte) (*Entry, error) {
 	e, spends := &Entry{At: at}, SpendsOf(data)
 	count, whole := spends.Count()
 	switch {
@@ -114,6 +125,7 @@ func parseEntry(at proof.Position, data []byte) (*Entry, error) {
 		for i, s := range spends.All() {
 			e.Leaves[i] = proof.Leaf{ID: ids[i], Payload: s.Payload()}
 		}
+		e.setDigest()
 	case len(data) > 2 && data[0] == entryVersion && data[1] == kindRecord:
 		e.Record = data[2:]
 	case len(data) == 5 && data[0] == entryVersion && data[1] == kindSplit:

@@ -14,7 +14,7 @@ func FuzzParseEntry(f *testing.F) {
 	f.Add(NewSplit(wire.Split{Shard: 3, First: 9}).data)
 	f.Add(NewRecord([]byte("record")).data)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		e, err := parseEntry(proof.Position{}, data)
+		e, err := ParseEntry(proof.Position{}, data)
 		switch {
 		case err != nil || len(data) == 0:
 		case e.Split != nil && bytes.Equal(NewSplit(*e.Split).data, data):
@@ -44,7 +44,7 @@ func TestOnlyAnEntryWithASecondVersionSpendIsOfTheNewKind(t *testing.T) {
 		kind  byte
 	}{{proof.SignedSpend{Owner: proof.Owner{1}}, kindSpends}, {proof.SignedSpend{Owner: proof.Owner{2}, Payload: proof.Hash{3}}, kindMixed}} {
 		e.Add(c.spend.StateID(), c.spend.Append(nil), false)
-		read, err := parseEntry(proof.Position{}, e.data)
+		read, err := ParseEntry(proof.Position{}, e.data)
 		if err != nil || e.data[1] != c.kind || read.Deadline != 7 || !slices.Equal(read.Leaves, e.Leaves) {
 			t.Errorf("%x is read as %+v, %v", e.data, read, err)
 		}

@@ -90,6 +90,7 @@ func (l *Ledger) Propose(e *Entry, marked func()) bool {
 		return false
 	}
 	e.At, e.ProposedAt, e.onMarked = at, l.env.Elapsed(), marked
+	e.setDigest()
 	l.proposed = append(l.proposed, e)
 	return true
 }
@@ -154,7 +155,7 @@ func (l *Ledger) extendTail() {
 func (l *Ledger) readEntries(after, upTo uint64) (entries []*Entry, err error) {
 	read, err := l.cfg.Log.Read(after, upTo)
 	for _, raw := range read {
-		e, err := parseEntry(raw.Position, raw.Data)
+		e, err := ParseEntry(raw.Position, raw.Data)
 		if err != nil {
 			return entries, fmt.Errorf("entry %d: %w", raw.Index, err)
 		}

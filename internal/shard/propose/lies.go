@@ -1,6 +1,7 @@
 package propose
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -32,16 +33,19 @@ func tamperPart(part *wire.SlicePart) {
 	}
 }
 
-// tamperOffer deletes every leaf of the shard's first subtree, or
-// gives new leaves the furthest cut that the voters allow.
-func tamperOffer(env loop.Env, offer *wire.Offer) {
+// tamperCut gives new leaves the furthest cut that the voters allow, or leaves them out of their own.
+func tamperCut(env loop.Env, offer *wire.Offer) {
 	if len(offer.Roots) > 0 && fault.Active("slice.far-cut") {
 		dated := env.Now().Add(-time.Second) // surely before the header is
 		offer.Cut = proof.Position{Term: uint64(dated.UnixMilli()), Index: offer.Parent.Index + wire.MaxSliceEntries}
 	}
 	if len(offer.Roots) > 0 && fault.Active("slice.skip") {
-		offer.Added, offer.Roots, offer.Votes, offer.Licences = 0, nil, nil, nil
+		offer.Added, offer.Spends, offer.Roots = 0, proof.Hash{}, nil
 	}
+}
+
+// tamperOffer deletes every leaf of the shard's first subtree.
+func tamperOffer(offer *wire.Offer) {
 	if len(offer.Roots) > 0 && fault.Active("slice.delete") {
 		offer.Roots = slices.Clone(offer.Roots)
 		offer.Roots[0] = proof.BucketHash(nil, proof.Hash{})
@@ -61,4 +65,14 @@ func OfferFalsely(env loop.Env, sequencer string, a *wire.Agenda, l *ledger.Ledg
 	self, _ := env.Roster().Node(env.Name)
 	offer.Move = attest.OfferedMove(self.Shard, offer).Sign(env.Network.ID, self.Index, env.Key)
 	env.Send(sequencer, offer)
+}
+
+// logFalsely logs a spend that nobody signed, with a deadline that never comes.
+func (p *Proposer) logFalsely() {
+	if fault.Active("log.unsigned") {
+		var spend proof.Spend
+		e := ledger.NewSpends(math.MaxUint64, 1)
+		e.Add(spend.StateID(), spend[:], false)
+		p.ledger.Propose(e, nil)
+	}
 }

@@ -2,9 +2,10 @@
 // it, and offers it to the sequencer. A Proposer lives for one term.
 //
 // A slice is built in steps, and the steps so far are always a slice of their
-// own. Each is offered as soon as five seats have attested it, and the sequencer
-// takes the furthest that it has when the round is sealed. If that is not all that
-// was built, the round is built again to the cut that was taken, as a follower
+// own. Each is offered as soon as five seats have attested it, and counts once a
+// follower has signed its cut (see package cosign). The sequencer takes the furthest
+// that it has when the round is sealed. If that is not all that was built,
+// the round is built again to the cut that was taken, as a follower
 // builds it. The rest of the spends are still in the log, for the next round.
 //
 // A shard sends each step, numbered from 0 to 255, in parts: runs of whole subtrees
@@ -24,6 +25,7 @@ import (
 	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
+	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/proof"
@@ -88,6 +90,10 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 		if s := p.find(m.StepID); s != nil && p.cfg.Routes.leadsTo(from) {
 			s.attested(from.Seat(), m)
 		}
+	case *cosign.Answer:
+		if s := p.find(m.StepID); s != nil {
+			s.cosign(from, m)
+		}
 	case *wire.SliceNeed:
 		if p.cfg.Routes.leadsTo(from) {
 			p.resend(from.Seat(), m)
@@ -108,10 +114,12 @@ func (p *Proposer) find(step wire.StepID) *slice {
 	return nil
 }
 
-// Pulse asks again for the attestations that are overdue.
+// Pulse asks again for the attestations and cosignatures that are overdue.
 func (p *Proposer) Pulse() {
+	p.logFalsely()
 	for _, s := range p.slices {
 		s.chase()
+		s.chaseFollowers()
 	}
 }
 

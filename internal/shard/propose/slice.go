@@ -4,8 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
+	"keelstone.example/keelstone/internal/shard/cosign"
 	"keelstone.example/keelstone/internal/shard/flow"
 	"keelstone.example/keelstone/internal/shard/ledger"
 	"keelstone.example/keelstone/internal/shard/meters"
@@ -46,10 +48,11 @@ type step struct {
 	flight *flow.Flight // nil once it is attested, or if it has no spends
 
 	// These are set once it is built. Attestations can overtake word of that, and then wait.
-	offer wire.Offer
-	votes *attest.Tally
-	early map[int]*wire.Attestation // by seat
-	dueAt time.Duration             // see noteVote; zero until one seat has attested it
+	offer    wire.Offer
+	votes    *attest.Tally
+	cosigned *cosign.Question
+	early    map[int]*wire.Attestation // by seat
+	dueAt    time.Duration             // see noteVote; zero until one seat has attested it
 }
 
 // newSlice starts a slice on the top overlay.
@@ -97,14 +100,19 @@ func (s *slice) Built(o *ledger.Overlay) {
 	fact := attest.Fact{
 		Round: s.id.Round, Shard: p.ledger.Span().Shard, First: s.id.First, Last: s.id.Last,
 		Before: s.before, After: attest.Digest(roots), Added: uint64(len(o.Leaves())),
+		Spends: p.ledger.SpendsDigest(o, s.parent.Index),
 	}
 	st.votes = attest.NewTally(p.epoch.Panel(), fact)
 	st.offer = wire.Offer{Round: fact.Round, First: fact.First, Last: fact.Last, Parent: s.parent, Before: s.before, Cut: o.Cut, Split: o.Split}
-	if fact.Added == 0 {
+	if fact.Added > 0 {
+		st.offer.Added, st.offer.Spends, st.offer.Roots = fact.Added, fact.Spends, roots
+	}
+	tamperCut(p.env, &st.offer)
+	st.cosigned = cosign.Ask(p.env, s.id, attest.OfferedMove(fact.Shard, &st.offer).Passage(attest.EvidenceOf(&st.offer)), p.cfg.Calendar.sequencer)
+	if st.attested() {
 		s.land(number)
 		return
 	}
-	st.offer.Added, st.offer.Roots = fact.Added, roots
 	for seat := range proof.CommitteeSize {
 		if m := st.early[seat]; m != nil {
 			s.count(seat, m)
@@ -149,6 +157,17 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 	}
 }
 
+// attested reports whether a step that is built has all the attestations that it needs.
+func (st *step) attested() bool { return st.offer.Added == 0 || len(st.offer.Votes) > 0 }
+
+// cosign takes a follower's answer about one of the slice's steps. The offer is made
+// again with it, as the sequencer may not have heard from the follower.
+func (s *slice) cosign(from roster.Node, m *cosign.Answer) {
+	if st := s.steps[m.Step]; st.cosigned != nil && st.cosigned.Take(from, m) && st.attested() {
+		s.offerStep(st)
+	}
+}
+
 // land offers a step. Whoever attested it has checked those before it too.
 func (s *slice) land(number int) {
 	now, st := s.p.env.Elapsed(), s.steps[number]
@@ -169,16 +188,20 @@ func (s *slice) land(number int) {
 
 // offer sends the sequencer the furthest that the slice has got, if anywhere.
 func (s *slice) offer() {
-	if s.best == nil {
-		return
+	if s.best != nil {
+		s.offerStep(s.best)
 	}
-	offer := s.best.offer
+}
+
+func (s *slice) offerStep(st *step) {
+	offer := st.offer
 	offer.Ballot = s.p.ballot
-	offer.Final = s.state == finished && s.best == s.steps[len(s.steps)-1]
+	offer.Final = s.state == finished && st == s.steps[len(s.steps)-1]
 	env := s.p.env
-	tamperOffer(env, &offer)
+	tamperOffer(&offer)
 	self, _ := env.Roster().Node(env.Name)
 	offer.Move = attest.OfferedMove(self.Shard, &offer).Sign(env.Network.ID, self.Index, env.Key)
+	offer.Move.Cosignature = st.cosigned.Cosignature()
 	env.Send(s.p.cfg.Calendar.sequencer, &offer)
 	if offer.Final {
 		fault.Point("kill.after-slice")
@@ -195,7 +218,14 @@ func (s *slice) flights() (flights []*flow.Flight) {
 	return flights
 }
 
-// chase asks about the newest step that is built, once it has waited too long.
+// chaseFollowers asks again about the step that is on offer, if it lacks a cosignature.
+func (s *slice) chaseFollowers() {
+	if s.best != nil {
+		s.best.cosigned.Repeat()
+	}
+}
+
+// chase asks the seats about the newest step that is built, once it has waited too long.
 func (s *slice) chase() {
 	p := s.p
 	for number, st := range slices.Backward(s.steps) {

@@ -1,0 +1,35 @@
+package fence
+
+import "testing"
+
+func TestOneReplicaCannotMarkWhatNoOtherHolds(t *testing.T) {
+	for name, forge := range map[string]func(*committee, *Note){
+		"alone":            func(_ *committee, n *Note) { n.Acks = nil },
+		"its own ack":      func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 0, 9) },
+		"an earlier entry": func(c *committee, n *Note) { n.Acks[0] = c.ack(n.Claim, 1, 8) },
+		"an earlier term":  func(c *committee, n *Note) { n.Acks[0] = c.ack(c.claim(2, 0, 1), 1, 9) },
+		"another shard's":  func(c *committee, n *Note) { n.Acks[0] = c.ack(Claim{Shard: 1, Term: 3}, 1, 9) },
+		"a raised index":   func(_ *committee, n *Note) { n.Acks[0].Index++ },
+		"a former key":     func(c *committee, _ *Note) { c.move(1) },
+		"a spoiled mark":   func(_ *committee, n *Note) { n.Mark.Signature[0]++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCommittee(t, 2)
+			claim := c.claim(3, 0, 1)
+			sound, note := c.note(claim, 5), c.note(claim, 9)
+			c.want(claim, sound, &Noted{Term: 3, Index: 5})
+			forge(c, note)
+			c.want(claim, note, nil)
+			c.wantGrant(c.claim(4, 2, 1), sound.Mark)
+		})
+	}
+}
+
+func TestAMovedFollowersAckSpoilsNoMarkThatAnotherBearsOut(t *testing.T) {
+	c := newCommittee(t, 1)
+	claim := c.claim(3, 0, 1)
+	note := c.note(claim, 9)
+	note.Acks = append(note.Acks, c.ack(claim, 2, 11))
+	c.move(1)
+	c.want(claim, note, &Noted{Term: 3, Index: 9})
+}
