@@ -59,6 +59,9 @@ const (
 	// graceTime. Those are certified rounds, or changes of sequencer could keep any from being made.
 	urgentRounds, graceRounds = 7, 4
 	graceTime                 = 2 * latePulses * PulseEvery
+	// An election takes three syncs. A follower whose own delay is tooSlow could not save that spend, and
+	// would lose others meanwhile. It waits for stoppedRounds, which show a leader that does nothing at all.
+	tooSlow, stoppedRounds = time.Second, flow.DeadlineRounds + graceRounds
 )
 
 // Policy is one replica's view of who should lead. It lasts as long as the replica.
@@ -232,7 +235,8 @@ func (p *Policy) leadersCost(w Work) (Cost, Reason) {
 // the certified rounds show a leader that is too sick even to yield.
 func (p *Policy) TakeOver(roundsUsed int, now time.Duration) bool {
 	hadGrace := p.round-p.sinceRound >= graceRounds && now-p.since >= graceTime
-	if roundsUsed < urgentRounds || !hadGrace {
+	hopeless := p.own[0].timed-p.own[0].doubt >= tooSlow && roundsUsed < stoppedRounds
+	if roundsUsed < urgentRounds || !hadGrace || hopeless {
 		return false
 	}
 	p.sinceRound = p.round // if this fails, the leader has its grace again

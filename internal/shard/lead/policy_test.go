@@ -266,3 +266,14 @@ func TestALeaderThatStaysUnreadyYieldsThoughAllRest(t *testing.T) {
 		t.Fatalf("%q to %v", why, to)
 	}
 }
+
+// Its election would outlast the spend's rounds, and cost all the others that the leader has in hand.
+func TestASlowFollowerTakesOverOnlyFromALeaderThatHasStopped(t *testing.T) {
+	var p Policy
+	slow := Condition{Delay: 1500 * ms}
+	p.NotePulse("other", 10, slow, start)
+	p.NotePulse("other", 14, slow, start+time.Hour)
+	if p.TakeOver(7, start+time.Hour) || p.TakeOver(10, start+time.Hour) || !p.TakeOver(14, start+time.Hour) {
+		t.Fatal("it took over too soon, or never")
+	}
+}
