@@ -30,3 +30,10 @@ The seats' kept rounds went back with the seats. So going on in the first histor
 | Skip gateways and checkers | In the second history X may be one, as a tester showed |
 | Trust a disk if its machine has not rebooted since the node last wrote it | The folder may have been copied, and have run on elsewhere |
 | Note in the archive that a round went unarchived | The archive is out of reach just then |
+
+## A second reader
+
+A tester, a model, checked these arguments. The third holds, and so does the cost of one dead node. The first holds only for snapshots of
+whole disks: [copies of files can be seen](bug-folder-synced-back-spends-twice.md). The second does not cover
+[a true word that is replayed](bug-old-word-in-a-snapshot-spends-twice.md). The fourth holds only while the archive is away too. With
+the archive in reach, a shorter gap on the clocks could start a check that waits for nobody. That was not built.

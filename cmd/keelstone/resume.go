@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -32,8 +33,8 @@ and the vouchers spent in them can be spent again.
 A node then goes on without what it was waiting for, which the command prints, and
 without nothing else. So a restored node may ask again, for a node or an archive that is gone.
 Five certifiers and most replicas of shard 0 are enough, and the rest follow. The
-statement ends with the next certified round, or the next restore. A node that is
-shown a later round stops all the same.
+statement ends with the next certified round or restore, and does not count at a start
+over 15 minutes later. A node that is shown a later round stops all the same.
 
 --release-lock is for a network that the second release left stuck with no_base. It
 lets each certifier, at its next start only, give up the lock that no round can be built
@@ -85,7 +86,7 @@ func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, 
 }
 
 func declareLastState(f *config.Folder) (bool, string, error) {
-	declared, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)))
+	declared, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)), time.Now())
 	const taken = "takes its data as the network's last state"
 	switch {
 	case len(declared.Without) > 0:

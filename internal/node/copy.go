@@ -1,21 +1,27 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // stampFile, in the data folder, holds its own inode number and time of birth. No tool that copies
-// files can set those, and a new owner, mode, label or name leaves them alone. Each run makes a new
-// file, so an older stamp that is copied over it does not fit either. A snapshot of a whole disk does.
+// files can set those, and a new owner, mode, label or name leaves them alone. A running node keeps making
+// a new file, so an older stamp that is copied over it does not fit either. A snapshot of a whole disk does.
 const stampFile = "stamp"
 
 // isCopy reports whether a data folder has a stamp that was written to another file.
@@ -46,9 +52,48 @@ func sameFolder(a, b string) bool {
 	return errA == nil && errB == nil && os.SameFile(first, second)
 }
 
-func (n *node) stampData() {
-	if err := stamp(n.folder.Path(config.DataDir)); err != nil {
-		n.log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)
+// stampEvery is how soon a copy of a running node's files is out of date, if the node is then killed.
+const stampEvery = 30 * time.Second
+
+// stamper renews the stamp from the time that the data is proven, and once more as the node stops.
+type stamper struct {
+	once sync.Once
+	done atomic.Pointer[chan struct{}]
+}
+
+func (s *stamper) start(life context.Context, dir string, log *slog.Logger) {
+	s.once.Do(func() {
+		done := make(chan struct{})
+		s.done.Store(&done)
+		go func() {
+			defer close(done)
+			complain := rate.Sometimes{Interval: time.Hour}
+			for stopped := false; ; {
+				if err := stamp(dir); err != nil {
+					complain.Do(func() {
+						log.Warn("cannot stamp the data folder, by which a copy is told from the original", "error", err)
+					})
+				}
+				if stopped {
+					return
+				}
+				select {
+				case <-time.After(stampEvery):
+				case <-life.Done():
+					stopped = true
+				}
+			}
+		}()
+	})
+}
+
+// finish is called once life has ended. It does not wait long for a disk that hangs.
+func (s *stamper) finish() {
+	if done := s.done.Load(); done != nil {
+		select {
+		case <-*done:
+		case <-time.After(time.Second):
+		}
 	}
 }
 

@@ -1,10 +1,13 @@
 package node
 
 import (
+	"context"
+	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -53,4 +56,26 @@ func TestOnlyACopyOfTheDataIsTakenForOne(t *testing.T) {
 			t.Errorf("after %q, the data is taken for a copy: %v", script, got)
 		}
 	}
+}
+
+func TestACopyOfARunningNodesDataIsSoonOutOfDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, s := t.TempDir(), new(stamper)
+		life, stop := context.WithCancel(t.Context())
+		s.start(life, data, slog.New(slog.DiscardHandler))
+		for when, pass := range []func(){func() { time.Sleep(stampEvery) }, func() { stop(); s.finish() }} {
+			synctest.Wait()
+			// The link keeps the old file's number from being used again.
+			old := filepath.Join(t.TempDir(), stampFile)
+			if err := os.Link(filepath.Join(data, stampFile), old); err != nil {
+				t.Fatal(err)
+			}
+			pass()
+			synctest.Wait()
+			copied, err := os.ReadFile(old)
+			if err != nil || isCopy(data) || os.WriteFile(filepath.Join(data, stampFile), copied, 0o600) != nil || !isCopy(data) {
+				t.Errorf("the copy of step %d passes for the original", when)
+			}
+		}
+	})
 }

@@ -98,7 +98,7 @@ func (n *node) openGate(life context.Context, env loop.Env, runner *loop.Runner)
 	cfg := vouch.Config{
 		Copied:   isCopy(n.folder.Path(config.DataDir)),
 		MayBeNew: spared(n.folder),
-		Proven:   func() { env.Go(n.stampData, func() {}) },
+		Proven:   func() { n.stamps.start(life, n.folder.Path(config.DataDir), n.log) },
 		Folder:   disk.OS(config.WritableDir(n.folder.Dir)),
 		Stored:   func() (wire.Latest, error) { return vouch.StoredByReplica(env, n.folder.Genesis) },
 		Start:    func() (vouch.Logic, error) { return n.startReplica(env) },

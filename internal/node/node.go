@@ -58,6 +58,7 @@ type node struct {
 	peers     net.Listener
 	service   service
 	stopping  atomic.Bool
+	stamps    stamper
 	// holder is set once the node knows its newest round.
 	holder atomic.Pointer[holder]
 	// fail ends Run with an error.
@@ -133,6 +134,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// life outlasts ctx: the node goes on working while it yields.
 	life, fail := context.WithCancelCause(context.Background())
 	n.fail = fail
+	defer n.stamps.finish()
 	defer fail(nil)
 	// A capped aggregator counts on the pages that it gives back staying given.
 	if n.folder.Self().Role != roster.Aggregator || n.settings.MemoryCap == 0 {

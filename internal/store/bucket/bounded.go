@@ -69,7 +69,7 @@ func call[T any](ctx context.Context, hanging *atomic.Int32, limit int32, f func
 		if errors.Is(context.Cause(ctx), errNoAnswer) {
 			hanging.Add(1)
 			go func() {
-				<-done
+				<-done //nolint:errcheck // its caller has had its answer
 				hanging.Add(-1)
 			}()
 		}

@@ -121,7 +121,7 @@ func (g *Gate) beginPoll() {
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
-	g.word.look()
+	g.word.begin()
 	g.poll.ask(g.standing)
 }
 

@@ -81,7 +81,7 @@ func (w *world) waiveAbsent() {
 		}
 	}
 	for _, n := range w.Nodes() {
-		w.check(disk.WriteFile(n.Disk, waivedFile, []byte(strings.Join(absent, "\n"))))
+		w.check(disk.WriteFile(n.Disk, waivedFile, []byte(w.now().Format(time.RFC3339)+"\n"+strings.Join(absent, "\n"))))
 	}
 }
 
@@ -231,7 +231,7 @@ func TestOnlyACertifiedRoundIsVouchedFor(t *testing.T) {
 	w.add(proven, w.latest(8), certifiers(1, 2, 3)...)
 	w.addLiars(forged, "certifier-4")
 	w.addLiars(wire.Latest{Round: chain.Round{Block: w.chain.Rounds[0].Block}}, "certifier-5")
-	w.wantWaiting("certifier-0", "on a forged round, or the genesis")
+	w.wantHeld("certifier-0", "waits for intact peers to vouch")
 	w.add(proven, w.latest(8), "certifier-6")
 	w.wantHeld("certifier-0", "round: certifier-4 showed a later round that cannot be verified")
 	w.Node("certifier-4").Kill()
@@ -309,7 +309,7 @@ func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
 	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), replicas...)...)
 	for _, name := range replicas {
 		w.wantWaiting(name, "unasked")
-		_, err := DeclareLast(w.Node(name).Disk)
+		_, err := DeclareLast(w.Node(name).Disk, w.now())
 		w.check(err)
 		w.wantRunning(name, 2)
 	}

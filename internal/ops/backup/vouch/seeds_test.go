@@ -160,7 +160,7 @@ func (n *network) goBack(holder string, late time.Duration) {
 func (n *network) giveWord() {
 	for _, node := range n.nodes {
 		if node.Up() {
-			if _, err := DeclareLast(node.Disk); err != nil {
+			if _, err := DeclareLast(node.Disk, simloop.Start.Add(n.Elapsed())); err != nil {
 				n.t.Fatal(err)
 			}
 		}

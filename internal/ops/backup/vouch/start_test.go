@@ -52,7 +52,7 @@ func (w *world) wantHeld(name, words string) {
 // resume gives the operator's word, and requires it to cover just so much.
 func (w *world) resume(name string, without ...string) {
 	w.t.Helper()
-	declared, err := DeclareLast(w.Node(name).Disk)
+	declared, err := DeclareLast(w.Node(name).Disk, w.now())
 	w.check(err)
 	if !slices.Equal(declared.Without, without) {
 		w.t.Fatalf("%s goes on without %q, want %q", name, declared.Without, without)

@@ -21,6 +21,7 @@ func (p *poll) unheard(own standing) (nodes []unheardNode) {
 	_, highest := p.highest()
 	newest := highest.Round.Header
 	// A copy also doubts a node that takes itself for new, as its folder may have been deployed afresh.
+	// A checker of an earlier release has no round, so it is not doubted.
 	doubtsEmpty := own == copied && !p.vouched()
 	for _, peer := range p.holders() {
 		answer := p.answerOf(peer)
@@ -37,7 +38,7 @@ func (p *poll) unheard(own standing) (nodes []unheardNode) {
 			nodes = append(nodes, unheardNode{peer.Name, cannotRead})
 		case claimsLater && (!isVerified || !p.refuted(shown)):
 			nodes = append(nodes, unheardNode{peer.Name, "showed a later round that cannot be verified"})
-		case answer.Emptied && answer.hasRun(newest.Round), doubtsEmpty && theirs.Round == 0 && newest.Round > 0:
+		case answer.Emptied && answer.hasRun(newest.Round), doubtsEmpty && peer.Role != roster.Checker && theirs.Round == 0 && newest.Round > 0:
 			nodes = append(nodes, unheardNode{peer.Name, emptyDisk})
 		}
 	}

@@ -5,14 +5,18 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 // A node lists what it waits for in heldFile, one name a line, and its operator's word
-// renames that to waivedFile. So the word covers nothing that the node had not named.
+// moves that list to waivedFile, under its date. So the word covers nothing that the node had not named.
 const heldFile, waivedFile = "held", "waived"
+
+// wordLasts is how old a word may be when a node starts. A snapshot of the disk would otherwise carry it to any later start.
+const wordLasts = 15 * time.Minute
 
 // Declared is what an operator's word has changed.
 type Declared struct {
@@ -24,10 +28,13 @@ type Declared struct {
 
 // DeclareLast records an operator's word that the data is the network's last state. A running
 // node sees it at once. A later round that it is shown still stops it.
-func DeclareLast(data disk.FS) (d Declared, err error) {
+func DeclareLast(data disk.FS, now time.Time) (d Declared, err error) {
 	d.Without, err = readNames(data, heldFile)
 	if err == nil && len(d.Without) > 0 {
-		err = data.Rename(heldFile, waivedFile)
+		lines := append([]string{now.UTC().Format(time.RFC3339Nano)}, d.Without...)
+		if err = disk.WriteFile(data, waivedFile, []byte(strings.Join(lines, "\n"))); err == nil {
+			err = remove(data, heldFile)
+		}
 	}
 	if err != nil {
 		return Declared{}, err
@@ -56,14 +63,29 @@ func readNames(data disk.FS, file string) ([]string, error) {
 type word struct {
 	env          loop.Env
 	held, waived []string // as in the files
+	lapsed       string   // the date of a word that was too old when the node began to wait
 	complained   bool
+}
+
+// begin is the first look of a wait.
+func (w *word) begin() {
+	if lines, _ := readNames(w.env.FS, waivedFile); len(lines) > 0 {
+		if date, err := time.Parse(time.RFC3339Nano, lines[0]); err != nil || w.env.Now().Sub(date).Abs() > wordLasts {
+			w.lapsed = lines[0]
+			w.env.Log.Warn("the operator's last `keelstone resume` is too old to count at this start", "given", lines[0])
+		}
+	}
+	w.look()
 }
 
 // look reads both files again. One that cannot be read names nothing.
 func (w *word) look() {
 	before := w.waived
 	w.held, _ = readNames(w.env.FS, heldFile)
-	w.waived, _ = readNames(w.env.FS, waivedFile)
+	w.waived = nil
+	if lines, _ := readNames(w.env.FS, waivedFile); len(lines) > 0 && lines[0] != w.lapsed {
+		w.waived = lines[1:]
+	}
 	if len(w.waived) > 0 && !slices.Equal(w.waived, before) {
 		w.env.Log.Warn("this node's operator has declared its data the network's last state", "without", w.waived)
 	}

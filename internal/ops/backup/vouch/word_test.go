@@ -1,0 +1,44 @@
+package vouch
+
+import (
+	"testing"
+	"time"
+
+	"keelstone.example/keelstone/internal/cluster/simloop"
+)
+
+func (w *world) now() time.Time { return simloop.Start.Add(w.Elapsed()) }
+
+// A snapshot of the disk would otherwise carry the word to any later start.
+func TestAnOldWordDoesNotCountAtAStart(t *testing.T) {
+	for age, counts := range map[time.Duration]bool{time.Minute: true, time.Hour: false, -time.Hour: false} {
+		w := coldWorld(t, proven, 6, "gateway-0")
+		w.wantHeld(replica, "gateway-0 did not answer yet")
+		w.Node(replica).Kill()
+		_, err := DeclareLast(w.Node(replica).Disk, w.now().Add(-age))
+		w.check(err)
+		w.Node(replica).Restart()
+		if !counts {
+			w.wantHeld(replica, "gateway-0 did not answer yet")
+			w.resume(replica, "gateway-0")
+		}
+		if !w.startedWithin(8*time.Second, replica) {
+			t.Errorf("after a word that is %v old, it says %q", age, w.gate(replica).Held())
+		}
+	}
+}
+
+// Checkers of the last release stored no round.
+func TestACopiedNetworkStartsBesideCheckersThatHaveNoRound(t *testing.T) {
+	w := newWorld(t)
+	checker := w.AddChecker(3).Name
+	w.addAll(copied, 6, checker)
+	w.addMemory(checker)
+	w.Hook = func(p *simloop.Packet) {
+		_, isRequest := p.Message.(*Request)
+		p.Drop = p.To.Name == checker && !isRequest
+	}
+	if !w.startedWithin(8*time.Second, replica) {
+		t.Errorf("it says %q", w.gate(replica).Held())
+	}
+}
