@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"reflect"
 	"runtime"
@@ -363,5 +364,13 @@ func TestIdleStreamsLeaveRoomForCalls(t *testing.T) {
 		if streams < c.atLeastStreams {
 			t.Errorf("%s: only %d streams opened", name, streams)
 		}
+	}
+}
+
+// The file may hold a revocation.
+func TestAGatewayThatCannotReadItsTokensHonoursNone(t *testing.T) {
+	g := gateWith(t, Maker{})
+	if os.Remove(g.file.path) != nil || os.Mkdir(g.file.path, 0o700) != nil || g.Reload() == nil || g.spend(mint("phone")) == nil {
+		t.Fatal("the old tokens still spend")
 	}
 }

@@ -7,10 +7,8 @@
 package access
 
 import (
-	"errors"
 	"fmt"
 	"hash/maphash"
-	"io/fs"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -104,7 +102,7 @@ func (g *Gate) HasFile() bool {
 // isOpen reports whether anyone may do anything. The caller holds mu.
 func (g *Gate) isOpen() bool { return g.policy.Open && !g.public }
 
-// Reload is called from one goroutine at a time. If the file has gone, nobody can
+// Reload is called from one goroutine at a time. If the file has gone or cannot be read, nobody can
 // spend. If it is broken, the tokens and makers already read stay, or a file caught
 // in the middle of a copy would stop every shop.
 func (g *Gate) Reload() error {
@@ -113,14 +111,15 @@ func (g *Gate) Reload() error {
 		return nil
 	}
 	var p *policy
-	if err == nil {
+	unread := err != nil
+	if !unread {
 		p, err = parsePolicy(g.file.data)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err != nil {
 		g.policy.Open, g.policy.Anonymous.Quota, g.unauthorized = false, 0, noTokens
-		if errors.Is(err, fs.ErrNotExist) {
+		if unread {
 			g.policy.Tokens, g.policy.Makers = nil, nil
 		}
 		g.apply()

@@ -38,7 +38,7 @@ func (o *Operator) SetArchive(ctx context.Context, place string) error {
 			return errDone
 		}
 		d.roster.Archive = place
-		return o.noteLeavingArchive(s.Latest.Header.Round)
+		return o.noteLeavingArchive(s)
 	})
 	if err != nil && !errors.Is(err, errDone) {
 		return err

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/consensus/ballot"
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
@@ -15,6 +16,13 @@ type formerArchive struct {
 	Place string `json:"place"`
 	// Round is the newest that any node had when the place was left.
 	Round uint64 `json:"round"`
+	// Unsure says that too few certifiers ran to show that round.
+	Unsure bool `json:"unsure,omitzero"`
+}
+
+// isBehind reports whether a network at this round has certified rounds since it left the place.
+func (a formerArchive) isBehind(reached uint64) bool {
+	return !a.Unsure && reached > a.Round+ballot.MaxAncestors+1 // more than can have been locked
 }
 
 // formerArchives is setup.FormerArchivesFile.
@@ -33,11 +41,11 @@ func (o *Operator) formerArchives() ([]formerArchive, error) {
 }
 
 // noteLeavingArchive is called before a roster names another place, or none.
-func (o *Operator) noteLeavingArchive(round uint64) error {
+func (o *Operator) noteLeavingArchive(s *Survey) error {
 	earlier, err := o.formerArchives()
 	if err != nil || o.Roster.Archive == "" {
 		return err
 	}
-	all := slices.Insert(earlier, 0, formerArchive{o.Roster.Archive, round})
+	all := slices.Insert(earlier, 0, formerArchive{o.Roster.Archive, s.Latest.Header.Round, !s.RoundIsKnown()})
 	return config.WriteJSON(o.Path(setup.FormerArchivesFile), formerArchives{config.Version, all})
 }

@@ -185,7 +185,7 @@ func (r *recovery) awaitedHolders(h *heard) string {
 func (r *recovery) hearFormerArchives(ctx context.Context, reached uint64) error {
 	places, err := r.formerArchives()
 	for _, former := range places {
-		if reached > former.Round+ballot.MaxAncestors+1 { // more than can have been locked
+		if former.isBehind(reached) {
 			continue
 		}
 		var newest uint64

@@ -31,7 +31,14 @@ func syncDir(dir string) error {
 // some file systems have no owners, so it does as much as it is allowed.
 func keepOwner(f *os.File, path string) {
 	var old unix.Stat_t
-	if unix.Stat(path, &old) == nil && f.Chown(int(old.Uid), int(old.Gid)) != nil {
-		_ = f.Chown(-1, int(old.Gid))
+	if unix.Stat(path, &old) != nil {
+		return
+	}
+	if f.Chown(int(old.Uid), int(old.Gid)) != nil && f.Chown(-1, int(old.Gid)) != nil {
+		return
+	}
+	// A right that the group had and others lacked was given on purpose.
+	if own, err := f.Stat(); err == nil && old.Mode&0o044 == 0o040 {
+		_ = f.Chmod(own.Mode() | 0o040)
 	}
 }

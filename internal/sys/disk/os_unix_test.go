@@ -40,3 +40,15 @@ func TestAReplacedFileKeepsItsOwner(t *testing.T) {
 		t.Errorf("it belongs to %d:%d: %v", now.Uid, now.Gid, err)
 	}
 }
+
+func TestAReplacedFileKeepsARightThatOnlyItsGroupWasGiven(t *testing.T) {
+	for old, want := range map[os.FileMode]os.FileMode{0o640: 0o640, 0o644: 0o600, 0o600: 0o600} {
+		path := filepath.Join(t.TempDir(), "tokens")
+		if os.WriteFile(path, nil, old) != nil || os.Chmod(path, old) != nil || ReplacePath(path, 0o600, writing("new", nil)) != nil {
+			t.Fatal("it could not be written")
+		}
+		if info, err := os.Stat(path); err != nil || info.Mode() != want {
+			t.Errorf("%v became %v: %v", old, info.Mode(), err)
+		}
+	}
+}

@@ -1,0 +1,19 @@
+package operator
+
+import (
+	"testing"
+
+	"keelstone.example/keelstone/internal/cluster/config"
+	"keelstone.example/keelstone/internal/cluster/roster"
+)
+
+func TestAnArchiveThatWasLeftAtAnUnknownRoundIsNeverTakenForOld(t *testing.T) {
+	o := &Operator{Folder: &config.Folder{Dir: t.TempDir(), Roster: &roster.Roster{Archive: "/left"}}}
+	if err := o.noteLeavingArchive(new(Survey)); err != nil {
+		t.Fatal(err)
+	}
+	o.Roster.Archive = ""
+	if left, err := o.formerArchives(); err != nil || len(left) != 1 || left[0].isBehind(1000) {
+		t.Errorf("got %+v, %v", left, err)
+	}
+}
