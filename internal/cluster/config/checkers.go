@@ -85,12 +85,10 @@ func (f *Folder) ApprovedCheckers() (CheckerKeys, error) {
 	switch err = cmp.Or(err, newestErr); {
 	case err != nil:
 		return nil, fmt.Errorf("%w\nIt counts for nothing: delete it, and run `keelstone checker approve` again", err)
-	case file.Serial < newest.Serial:
+	case newest.Version != 0 && file.Serial <= newest.Serial:
 		return newest.Checkers, nil
-	case file.Serial > newest.Serial:
-		err = WriteJSON(f.newestCheckersPath(), file)
 	}
-	return file.Checkers, err
+	return file.Checkers, WriteJSON(f.newestCheckersPath(), file)
 }
 
 // CheckOwnChecker reports a name that none of this certifier's checkers can have.

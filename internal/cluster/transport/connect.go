@@ -33,6 +33,9 @@ func connect(ctx context.Context, address string) (net.Conn, error) {
 		return nil, err
 	}
 	addresses, err := hosts.LookUp(ctx, host)
+	if err != nil {
+		return nil, &net.OpError{Op: "dial", Net: "tcp", Err: err}
+	}
 	for _, ip := range addresses {
 		dialer := net.Dialer{Control: sharePort, Timeout: max(silenceLimit/time.Duration(len(addresses)), time.Second)}
 		raw, dialErr := dialer.DialContext(ctx, "tcp", net.JoinHostPort(ip.Unmap().String(), port))

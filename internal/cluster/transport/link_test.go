@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -59,5 +60,13 @@ func TestAPathThatDropsLargePacketsLosesItsSmallOnesToo(t *testing.T) {
 				heard = time.Now()
 			}
 		}
+	}
+}
+
+// The operator's commands take such an error for a node that is down, and do not wait for it.
+func TestAHostWithNoNameFailsAsADial(t *testing.T) {
+	_, err := connect(t.Context(), "no name:7400") // which no name server is asked about
+	if failure, ok := errors.AsType[*net.OpError](err); !ok || failure.Op != "dial" {
+		t.Errorf("got %#v", err)
 	}
 }

@@ -2,6 +2,7 @@ package genesis
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"keelstone.example/keelstone/proof"
@@ -20,7 +21,8 @@ type extraColumn struct {
 	at          int
 	name        string
 	hash, other uint64
-	optional    bool // its name says that it holds hashes, so a blank is one that is not known
+	blank       uint64 // of an optional one
+	optional    bool   // its name says that it holds hashes, so a blank is one that is not known
 }
 
 func newShifts(header []string, c *columns) (s shifts) {
@@ -44,13 +46,23 @@ func (s *shifts) check(line uint64, cells []string) error {
 			c.hash = cmp.Or(c.hash, line)
 		} else if !c.optional || isFilled(cells[c.at]) {
 			c.other = cmp.Or(c.other, line)
+		} else {
+			c.blank = cmp.Or(c.blank, line)
 		}
-		if c.hash != 0 && c.other != 0 {
+		if c.hash != 0 && (c.other != 0 || c.blank != 0 && s.hasGapsAcross(c.at)) {
 			return lineError(line, "the cells of a row may have moved sideways: %.40q has a hash on line %d but none on line %d; "+
-				"put quotes around a cell that holds the separator, or if the rows are right, remove that column", c.name, c.hash, c.other)
+				"put quotes around a cell that holds the separator, or if the rows are right, remove that column", c.name, c.hash, cmp.Or(c.other, c.blank))
 		}
 	}
 	return nil
+}
+
+// hasGapsAcross reports whether a column on the other side of the state's has hashes and blanks too.
+// A hash may then have left the one as another entered the other.
+func (s *shifts) hasGapsAcross(at int) bool {
+	return slices.ContainsFunc(s.extra, func(c extraColumn) bool {
+		return c.hash != 0 && c.blank != 0 && slices.ContainsFunc(s.read, func(read int) bool { return min(at, c.at) < read && read < max(at, c.at) })
+	})
 }
 
 func isHash(cell string) bool {

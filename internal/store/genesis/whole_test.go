@@ -85,6 +85,7 @@ func TestAShiftedRowIsRefusedWhereverItStands(t *testing.T) {
 		{"owner,amount,source,payload,issuer,note\n", "<o>,500,<s>,<p>,<a>,paid\n", "<o>,<t>,<q>,<a>,paid,twice\n"},
 		{"owner,parents,source,payload,memo\n", "<o>,<a>,<s>,<p>,\n", "<o>,<a>,<b>,<t>,<q>\n"},
 		{"owner,source,payload,note\n", "<o>,<s>,<p>,paid\n", "<o>,<a>,<t>,<q>\n"},
+		{"prev_hash,owner,source,payload,next_hash\n", "<a>,<o>,<s>,<p>,\n", ",<o>,<t>,<q>,<b>\n"},
 		{"note,owner,source,payload\n", ",<o>,<s>,<p>\n", "<a>,<o>,<t>,<q>\n"},
 	} {
 		for _, rows := range []string{c.sound + c.shifted, c.shifted + c.sound, c.sound + c.header + c.shifted} {

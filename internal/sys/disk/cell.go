@@ -64,9 +64,9 @@ func openOrMake(fs FS, name string, capacity int, kind uint64) (*Cell, []byte, e
 	case err != nil:
 		return nil, nil, err
 	}
-	usable := c.Capacity() >= max(capacity, len(value)) && !c.cutShort
+	usable := c.Capacity() >= len(value) && !c.cutShort
 	kind |= c.kind
-	if usable && !c.uneven && c.kind == kind {
+	if usable && c.Capacity() >= capacity && !c.uneven && c.kind == kind {
 		return c, value, nil
 	}
 	// The caller may act on the value, so no older one may be left to come back.

@@ -135,3 +135,14 @@ func TestAReleasedCellIsInBothSlotsOnceItIsOpened(t *testing.T) {
 		}
 	}
 }
+
+// Stamps leave a released file with a little less room than it was made for.
+func TestAReleasedCellThatIsNowTooSmallOpensOnAFullDisk(t *testing.T) {
+	fs, _ := releasedCell(t, 1, 3)
+	fs.SetFull(true)
+	c, value, err := OpenCell(fs, "cell", 2*Align)
+	must(t, err)
+	if !bytes.Equal(value, []byte{3}) || c.Store([]byte{4}) != nil {
+		t.Errorf("it holds %v, or takes no more", value)
+	}
+}

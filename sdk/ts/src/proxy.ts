@@ -12,7 +12,7 @@ export interface ProxySettings {
 export function proxyFor(gateways: readonly string[], env: NodeJS.ProcessEnv = process.env): ProxySettings | undefined {
   const proxy = env.HTTPS_PROXY || env.https_proxy;
   if (!proxy) return undefined;
-  const exempt = [...(env.NO_PROXY || env.no_proxy || "").split(","), "localhost", "127.0.0.0/8", "::1/128"];
+  const exempt = (env.NO_PROXY || env.no_proxy || "").split(",");
   const names: string[] = [];
   const ranges = new BlockList();
   for (const entry of exempt.map((text) => text.trim()).filter(Boolean)) {

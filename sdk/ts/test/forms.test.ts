@@ -25,11 +25,11 @@ test("proxy settings are read as Go reads them", () => {
     proxyFor(gateways, { HTTPS_PROXY: "proxy:3128", https_proxy: "", NO_PROXY: "", no_proxy: "a.test" }),
     {
       httpsProxy: "http://proxy:3128",
-      noProxy: "a.test,localhost,127.0.0.1",
+      noProxy: "a.test",
     },
   );
   assert.equal(
     proxyFor(gateways, { https_proxy: "https://proxy", NO_PROXY: "10.0.0.0/8, fd00::/8, 1.2.3.4/99" })?.noProxy,
-    "localhost,10.1.2.3,[fd00::1],127.0.0.1",
+    "10.1.2.3,[fd00::1]",
   );
 });
