@@ -8,3 +8,5 @@ entered `next_hash`, which the rule before it had caught.
 **Fix.** Two such columns may not both have blanks if the state's lie between them. **Test.** A case in `TestAShiftedRowIsRefusedWhereverItStands`.
 
 **Cost.** Such a list is refused until one of them is dropped.
+
+The same tester saw a database's `NULL` or `\N` in such a column refused as a shift. They now count as blanks.

@@ -16,6 +16,9 @@ type shifts struct {
 	extra []extraColumn
 }
 
+// nulls are how databases write that a cell has no value.
+var nulls = []string{"", "NULL", `\N`}
+
 // extraColumn is one that the import passes over, with the first line on which it held a hash, and anything else.
 type extraColumn struct {
 	at          int
@@ -44,7 +47,7 @@ func (s *shifts) check(line uint64, cells []string) error {
 		c := &s.extra[i]
 		if isHash(cells[c.at]) {
 			c.hash = cmp.Or(c.hash, line)
-		} else if !c.optional || isFilled(cells[c.at]) {
+		} else if !c.optional || !slices.Contains(nulls, strings.ToUpper(trim(cells[c.at]))) {
 			c.other = cmp.Or(c.other, line)
 		} else {
 			c.blank = cmp.Or(c.blank, line)

@@ -97,7 +97,7 @@ func TestAShiftedRowIsRefusedWhereverItStands(t *testing.T) {
 	if _, problem := refusal(t, header+"<o>,500,<a>,<s>,<p>,<b>\n<o>,\"2,500\",<a>,<t>,<q>,<b>\n"); problem != "" {
 		t.Errorf("extra hashes in every row: %s", problem)
 	}
-	if _, problem := refusal(t, "owner,source,payload,Parent hash\n<o>,<s>,<p>,\n<o>,<t>,<q>,<a>\n"); problem != "" {
+	if _, problem := refusal(t, "owner,source,payload,Parent hash\n<o>,<s>,<p>,\n<o>,<s>,<p>,NULL\n<o>,<s>,<p>,\\N\n<o>,<t>,<q>,<a>\n"); problem != "" {
 		t.Errorf("a hash that only some rows have: %s", problem)
 	}
 }
