@@ -27,6 +27,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(asProgram) != "" {
 		main()
 	}
+	testnet.ShareCores()
 	os.Exit(m.Run())
 }
 

@@ -27,6 +27,7 @@ const (
 var binary string
 
 func TestMain(m *testing.M) {
+	testnet.ShareCores()
 	dir, err := os.MkdirTemp("", "keelstone-e2e-")
 	if err == nil {
 		defer os.RemoveAll(dir)

@@ -209,7 +209,8 @@ func (g *Gate) answer(to roster.Node, m *Request) {
 	g.follow()
 	answer := &Answer{Nonce: m.Nonce, Latest: g.watch.newest, Proven: g.standing == proven && g.shortfall.error == nil, Live: g.live}
 	answer.Unreadable, answer.Reached = g.shortfall.unreadable, g.shortfall.reached
-	answer.Emptied, answer.MayBeNew = g.emptied, g.emptied && g.cfg.MayBeNew
+	answer.Emptied = g.emptied && !g.waived(g.env.Name)
+	answer.MayBeNew = answer.Emptied && g.cfg.MayBeNew
 	answer.Locked, answer.Running = g.cfg.Locked, g.poll == nil
 	if g.archive != nil {
 		found := g.archive.current()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/simloop"
+	"keelstone.example/keelstone/internal/sys/disk"
 )
 
 func (w *world) now() time.Time { return simloop.Start.Add(w.Elapsed()) }
@@ -41,4 +42,18 @@ func TestACopiedNetworkStartsBesideCheckersThatHaveNoRound(t *testing.T) {
 	if !w.startedWithin(8*time.Second, replica) {
 		t.Errorf("it says %q", w.gate(replica).Held())
 	}
+}
+
+// The command takes two steps, and the node may start between them.
+func TestAWipedNodeThatStartsOnTheWordHoldsNoOther(t *testing.T) {
+	const wiped = "certifier-6"
+	w := coldWorld(t, proven, 6)
+	w.wantRunning(replica, 6)
+	n := w.Node(wiped)
+	n.Kill()
+	n.Disk = disk.NewMem()
+	w.restartAll()
+	w.wantHeld(replica, wiped+" "+emptyDisk)
+	w.check(disk.WriteFile(n.Disk, waivedFile, []byte(w.now().Format(time.RFC3339)+"\n"+wiped)))
+	w.wantRunning(replica, 6)
 }
