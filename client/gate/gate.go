@@ -44,7 +44,7 @@ const (
 	Admit                    // open
 	Used                     // stay shut: the ticket was admitted before, or was spent elsewhere
 	// Doubtful is for a ticket that a gate was about to admit, when no record says whether it did: it died
-	// just then, or its Scans were restored. Stay shut, and call an attendant. No later scan admits it.
+	// or froze just then, or its Scans were restored. Stay shut, and call an attendant. No later scan admits it.
 	Doubtful
 )
 
@@ -71,6 +71,9 @@ var validName = regexp.MustCompile(`^[ -~]{1,16}$`)
 // Admit spends the ticket that key and source make up. The caller has checked that this
 // state is a ticket for this entrance. It takes two rounds, and the key also signs for
 // the ticket's receipts. With an error the verdict is Undecided.
+//
+// If an earlier scan gave up on its receipt, this one gives its own 15 s, even past the deadline
+// of ctx. Cancelling ctx before that deadline still ends it.
 func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (Decision, error) {
 	if !validName.MatchString(g.Name) {
 		return Decision{}, fmt.Errorf("a gate's name must be 1 to %d printable ASCII characters, not %q", nameSize, g.Name)

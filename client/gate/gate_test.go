@@ -102,6 +102,9 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"after its record could not be read or taken": failingDisk,
 		"when its receipt times out":                  receiptTimeouts,
 		"with scans that cannot be read":              noFinder,
+		"when a scan waits long for its receipt":      lostLinks,
+		"when each rescan runs out of time":           lateRescans,
+		"when a record cannot be put back at once":    failedPutBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })
 	}

@@ -25,6 +25,7 @@ const (
 	begun   = ".begun"   // the scan with this payload has not ended in a verdict
 	gaveUp  = ".gave-up" // and it never will
 	doubted = ".doubted" // the ticket has been called doubtful
+	alive   = ".alive-"  // and a count: the scan has waited that many times aliveEvery for its receipt
 )
 
 // scan is one call of Admit. The TypeScript SDK makes the same records and spends, so gates in the two may share their Scans.
@@ -71,9 +72,9 @@ func (s *scan) run(ctx context.Context, source proof.Hash) (Verdict, error) {
 
 // claim spends the ticket's receipts in turn, until one is this scan's, or is that of a scan that did not give up.
 func (s *scan) claim(ctx context.Context, receipt proof.SignedSpend) (Verdict, error) {
-	for {
+	for late := false; ; late = true {
 		s.claimed = true
-		if proved, err := s.send(ctx, receipt); !proved {
+		if proved, err := s.sendReceipt(ctx, receipt, late); !proved {
 			return Undecided, err
 		}
 		if s.last.Outcome == client.Certified {
@@ -105,10 +106,15 @@ func (s *scan) finish() (Verdict, error) {
 }
 
 // awaitOther finds how the scan that holds a receipt ended. It is Undecided, with no error,
-// if that one gave up. If it never ends, it died, or its record is a copy.
+// if that one gave up. If it neither ends nor shows that it is alive, it died, or its record is a copy.
 func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, error) {
 	age := time.Duration(receipt.AsOfRound-receipt.Round) * s.Client.Network().RoundLength
-	for look := 1; ; look++ {
+	for look, signs := 1, 0; ; look++ {
+		if count, err := s.countSigns(receipt.Payload, signs); err != nil {
+			return Undecided, err
+		} else if count > signs {
+			look, signs = 1, count
+		}
 		unfinished, err := has(s.Scans, s.record(receipt.Payload, begun))
 		if err != nil {
 			return Undecided, err
@@ -122,7 +128,7 @@ func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, 
 		switch {
 		case !unfinished:
 			return Used, nil
-		case look == looks, ctx.Err() != nil && age >= looks*lookEvery:
+		case look == looks, ctx.Err() != nil && age >= time.Duration(signs)*aliveEvery+looks*lookEvery:
 			if err := s.ensure(s.id.String() + doubted); err != nil {
 				return Undecided, err
 			}

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"time"
 
 	"keelstone.example/keelstone/internal/sys/disk"
 )
@@ -20,7 +21,7 @@ type Scans interface {
 }
 
 // Finder is Scans that can be read: a SELECT. Other Scans are read by taking a name and adding it
-// again. That admits nobody twice, but a crash between the two can use up a ticket.
+// again. That admits nobody twice, but a crash between the two, or a Take that removes the name and fails, can use up a ticket.
 type Finder interface {
 	// Has reports whether a name is there.
 	Has(name string) (bool, error)
@@ -34,8 +35,24 @@ func has(scans Scans, name string) (bool, error) {
 	if !found {
 		return false, err
 	}
-	return true, scans.Add(name)
+	return true, putBack(scans, name)
 }
+
+// putBack adds a name that was taken only to be read. After an error it goes on trying, as the name may be a ticket's only record.
+func putBack(scans Scans, name string) error {
+	err := scans.Add(name)
+	for try := 1; err != nil && try < putBackTries; try++ {
+		time.Sleep(lookEvery)
+		_, _ = scans.Take(name) // an Add that failed may have added it
+		err = scans.Add(name)
+	}
+	if err != nil {
+		time.AfterFunc(recordAgain, func() { _ = putBack(scans, name) })
+	}
+	return err
+}
+
+const putBackTries = 20
 
 // Folder keeps scans as empty files in a folder, which it makes if its parent exists.
 // The processes of one machine may share it.

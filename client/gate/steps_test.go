@@ -4,6 +4,7 @@ import (
 	"context"
 	"maps"
 	"runtime"
+	"strings"
 	"sync"
 
 	"keelstone.example/keelstone/client/gate"
@@ -25,7 +26,10 @@ const (
 	steps         = 8
 )
 
-func (t *table) call(work func() bool) (bool, error) {
+func (t *table) call(name string, work func() bool) (bool, error) {
+	if strings.Contains(name, ".alive-") { // how many of these there are depends on the machine's speed
+		return work(), nil
+	}
 	step := func() {
 		if t.steps++; t.step != nil {
 			t.step(t.steps - 1)
@@ -38,14 +42,16 @@ func (t *table) call(work func() bool) (bool, error) {
 }
 
 func (t *table) Add(name string) error {
-	_, err := t.call(func() bool { t.names[name] = true; return true })
+	_, err := t.call(name, func() bool { t.names[name] = true; return true })
 	return err
 }
 
-func (t *table) Has(name string) (bool, error) { return t.call(func() bool { return t.names[name] }) }
+func (t *table) Has(name string) (bool, error) {
+	return t.call(name, func() bool { return t.names[name] })
+}
 
 func (t *table) Take(name string) (bool, error) {
-	return t.call(func() bool { defer delete(t.names, name); return t.names[name] })
+	return t.call(name, func() bool { defer delete(t.names, name); return t.names[name] })
 }
 
 // scanner returns a function that scans a ticket at a gate with these records.

@@ -65,11 +65,18 @@ func (c *Config) NewTransport(gateway string) *Transport {
 		}
 		return nil
 	}
+	dial, ownHandshake := c.Dial, c.Proxy == nil || !BehindProxy(gateway)
+	if secure && c.Proxy != nil {
+		// The library would hold such a proxy's own handshake to VerifyConnection.
+		if proxy, _ := c.Proxy(&http.Request{URL: u}); proxy != nil && proxy.Scheme == "https" {
+			t.http2.Proxy, dial, ownHandshake = nil, boundedDial(c.tunnel(proxy, c.Dial)), true
+		}
+	}
 	t.http2.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if t.onlyHTTP1.Load() {
 			return nil, errOnlyHTTP1
 		}
-		conn, err := c.Dial(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -82,7 +89,7 @@ func (c *Config) NewTransport(gateway string) *Transport {
 		corked.Cork()
 		return heardConn{corked, t.pulse.Hear}, nil
 	}
-	if c.Proxy == nil || !BehindProxy(gateway) {
+	if ownHandshake {
 		t.http2.DialTLSContext = t.shakeHands
 	}
 	return t
@@ -207,6 +214,19 @@ func (c heardConn) Read(b []byte) (int, error) {
 }
 
 type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// boundedDial limits a dial of several steps, and reports a failure of any as one to dial.
+func boundedDial(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, 4*DialTimeout)
+		defer cancel()
+		conn, err := dial(ctx, network, address)
+		if err != nil && !NeverSent(err) {
+			err = &net.OpError{Op: "proxyconnect", Net: network, Err: err}
+		}
+		return conn, err
+	}
+}
 
 func heardDial(dial dialFunc, hear func()) dialFunc {
 	return func(ctx context.Context, network, address string) (net.Conn, error) {

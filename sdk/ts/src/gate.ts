@@ -2,7 +2,7 @@ import { randomBytes, utf8ToBytes } from "@noble/hashes/utils.js";
 import type { Client } from "./client/client.js";
 import type { CallOptions } from "./client/options.js";
 import type { Certified, Conflict, Expired, Refused, Unknown } from "./client/result.js";
-import { pause } from "./time.js";
+import { pause, timedOut, Watchdog } from "./time.js";
 import { fromHex, HASH_BYTES, type Hash, hashOf, parseHash, toHex } from "./verify/bytes.js";
 import { check } from "./verify/errors.js";
 import { type Spend, stateId, verifySpend } from "./verify/spend.js";
@@ -18,7 +18,7 @@ export interface Scans {
   take(name: string): Promise<boolean>;
   /**
    * Says whether a name is there. Without this, a gate takes the name and adds it again. That admits nobody twice, but
-   * a crash between the two can use up a ticket.
+   * a crash between the two, or a `take` that removes the name and fails, can use up a ticket.
    */
   has?(name: string): Promise<boolean>;
 }
@@ -31,8 +31,8 @@ export interface TicketKey {
 
 /**
  * Open only for "admit". After "undecided", scan again. For "doubtful", call an attendant: a gate was about to admit
- * the ticket, and no record says whether it did. It died just then, or its scans were restored. No later scan
- * admits it.
+ * the ticket, and no record says whether it did. It died or froze just then, or its scans were restored. No later
+ * scan admits it.
  */
 export type Decision =
   | { readonly verdict: "undecided"; readonly result: Expired | Refused | Unknown }
@@ -54,6 +54,9 @@ const VALID_NAME = /^[ -~]{1,16}$/;
 const LOOK_EVERY_MS = 50;
 const LOOKS = 100;
 const RECORD_AGAIN_MS = 500;
+const PUT_BACK_TRIES = 20;
+const ALIVE_EVERY_MS = 2000;
+const OVERTIME_MS = 15_000;
 
 /**
  * Admits each ticket once.
@@ -79,6 +82,9 @@ export class Gate {
    * Spends the ticket that key and source make up. The caller has checked that this state is a ticket for this
    * entrance. It takes two rounds, and the key also signs for the ticket's receipts. If it throws, treat the ticket as
    * undecided.
+   *
+   * If an earlier scan gave up on its receipt, this one gives its own 15 s, even past a timeout. A signal that aborts
+   * for another reason still ends it.
    */
   async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
     return new Scan(this.#entrance, key, parseHash(source, "the source"), options).decide();
@@ -145,9 +151,9 @@ class Scan {
     }
     if (await this.#has(this.#doubted)) return decided("doubtful");
     if (gate !== this.#gate.name && !(await this.#has(this.#begun(ticket.payload)))) return decided("used");
-    for (;;) {
+    for (let late = false; ; late = true) {
       this.#claimed = true;
-      const result = await this.#send(receipt);
+      const result = await this.#showingLife(late ? this.#sendLate(receipt) : this.#send(receipt));
       if (result.outcome === "certified") return decided(await this.#finish());
       if (result.outcome !== "conflict") return { verdict: "undecided", result };
       this.#claimed = false;
@@ -173,16 +179,65 @@ class Scan {
     return (await this.#has(this.#doubted)) ? "doubtful" : "admit";
   }
 
-  /** Finds how the scan that holds a receipt ended. If it never does, it died, or its record is a copy. */
+  /** Waits for a receipt, and shows other scans meanwhile that this one is alive, so that they do not doubt it. */
+  async #showingLife<T extends { outcome: string }>(sending: Promise<T>): Promise<T> {
+    const [began, answered] = [performance.now(), new AbortController()];
+    const stop = () => answered.abort();
+    sending.then(stop, stop);
+    let signs = 0;
+    for (;;) {
+      await pause(Math.max(LOOK_EVERY_MS, began + (signs + 1) * ALIVE_EVERY_MS - performance.now()), answered.signal);
+      if (answered.signal.aborted) break;
+      signs += await this.#ensure(this.#alive(this.#payload, signs + 1)).then(
+        () => 1,
+        () => 0,
+      );
+    }
+    const result = await sending;
+    const proved = result.outcome === "certified" || result.outcome === "conflict";
+    // Only tidying.
+    for (; proved && signs > 0; signs--) await this.#gate.scans.take(this.#alive(this.#payload, signs)).catch(() => {});
+    return result;
+  }
+
+  /**
+   * Sends a receipt after an earlier scan ran out of time at this step. So would every rescan, as each needs a receipt
+   * of its own, so this one may go on past its timeout.
+   */
+  async #sendLate(receipt: Spend) {
+    const { signal, timeoutMs } = this.#options;
+    const [cancelled, least] = [new AbortController(), new Watchdog(OVERTIME_MS)];
+    const follow = () => {
+      if (signal?.aborted && (least.signal.aborted || !timedOut(signal))) cancelled.abort(signal.reason);
+    };
+    for (const source of [signal, least.signal]) source?.addEventListener("abort", follow);
+    follow();
+    try {
+      return await this.#gate.client.spend(receipt, {
+        ...this.#options,
+        signal: cancelled.signal,
+        ...(timeoutMs === undefined ? {} : { timeoutMs: Math.max(this.#msLeft(), OVERTIME_MS) }),
+      });
+    } finally {
+      signal?.removeEventListener("abort", follow);
+      least.end();
+    }
+  }
+
+  /**
+   * Finds how the scan that holds a receipt ended. If it neither ends nor shows that it is alive, it died, or its record
+   * is a copy.
+   */
   async #awaitOther({ payload, round, asOf }: Conflict): Promise<"gave up" | "used" | "doubtful" | "timeout"> {
     const ageMs = (asOf.header.round - round) * this.#gate.client.network.roundMs;
-    for (let look = 1; ; look++) {
+    for (let look = 1, signs = 0; ; look++) {
+      for (; await this.#has(this.#alive(payload, signs + 1)); signs++) look = 1;
       const unfinished = await this.#has(this.#begun(payload));
       if (await this.#has(this.#doubted)) return "doubtful";
       if (await this.#has(this.#gaveUp(payload))) return "gave up";
       if (!unfinished) return "used";
       const late = this.#msLeft() === 0 || this.#options.signal?.aborted;
-      if (look === LOOKS || (late && ageMs >= LOOKS * LOOK_EVERY_MS)) {
+      if (look === LOOKS || (late && ageMs >= signs * ALIVE_EVERY_MS + LOOKS * LOOK_EVERY_MS)) {
         await this.#ensure(this.#doubted);
         return (await this.#has(this.#begun(payload))) ? "doubtful" : "used";
       }
@@ -197,8 +252,7 @@ class Scan {
     try {
       await this.#ensure(this.#gaveUp(this.#payload));
     } catch {
-      const timer: number | { unref?(): void } = setTimeout(() => this.#giveUp(), RECORD_AGAIN_MS);
-      if (typeof timer === "object") timer.unref?.();
+      recordLater(() => this.#giveUp());
     }
   }
 
@@ -231,7 +285,7 @@ class Scan {
     const { scans } = this.#gate;
     if (scans.has) return scans.has(name);
     const found = await scans.take(name);
-    if (found) await scans.add(name);
+    if (found) await putBack(scans, name);
     return found;
   }
 
@@ -244,9 +298,34 @@ class Scan {
     return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.gave-up`;
   }
 
+  #alive(payload: Hash, count: number): string {
+    return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.alive-${count}`;
+  }
+
   get #doubted(): string {
     return `${this.#id}.doubted`;
   }
+}
+
+/** Adds a name that was taken only to be read. After an error it goes on trying, as it may be a ticket's only record. */
+async function putBack(scans: Scans, name: string): Promise<void> {
+  for (let tries = 1; ; tries++) {
+    try {
+      return await scans.add(name);
+    } catch (error) {
+      if (tries === PUT_BACK_TRIES) {
+        recordLater(() => putBack(scans, name).catch(() => {}));
+        throw error;
+      }
+    }
+    await pause(LOOK_EVERY_MS);
+    await scans.take(name).catch(() => {}); // an add that failed may have added it
+  }
+}
+
+function recordLater(record: () => Promise<void>): void {
+  const timer: number | { unref?(): void } = setTimeout(record, RECORD_AGAIN_MS);
+  if (typeof timer === "object") timer.unref?.();
 }
 
 /**

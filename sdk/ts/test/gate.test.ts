@@ -1,11 +1,13 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
+import { once } from "node:events";
 import { cp, readdir } from "node:fs/promises";
 import { join } from "node:path";
 import { after, test } from "node:test";
 import { nextReceipt } from "../src/gate.js";
 import {
   Client,
+  type Decision,
   Gate,
   type Hash,
   hashOf,
@@ -135,6 +137,7 @@ function scansIn(names: Set<string>, step: () => unknown = () => {}): Scans {
   const stepped =
     <T>(work: (name: string) => T) =>
     async (name: string) => {
+      if (name.includes(".alive-")) return work(name); // how many of these there are depends on the machine's speed
       await step();
       const result = work(name);
       await step();
@@ -198,6 +201,61 @@ test("a ticket that was called doubtful is not admitted by the slow scan that he
     if (steps++ === 4) other = await scan(source, scansIn(names));
   });
   assert.deepEqual([await scan(source, slow), other, await scan(source, scansIn(names))], Array(3).fill("doubtful"));
+});
+
+test("a scan that waits long for its receipt is not doubted", async () => {
+  const scan = scanner();
+  const [source, names, stop] = [hashOf(randomUUID()), new Set<string>(), new AbortController()];
+  const client = new Client(local.network);
+  clients.push(client);
+  const spend = client.spend.bind(client);
+  let north: Promise<Decision> | undefined;
+  await new Promise<void>((sent) => {
+    // The receipt is certified, and its answer is lost.
+    client.spend = async (signed, options) => {
+      const result = await spend(signed, options);
+      if (signed.source === source) return result;
+      sent();
+      await once(stop.signal, "abort");
+      throw new Error("the link is lost");
+    };
+    north = new Gate(client, "north", scansIn(names)).admit(holder, source);
+  });
+  const gaveUp = assert.rejects(async () => north, /the link is lost/);
+  let looks = 0;
+  const has = async (name: string) => {
+    if (name.endsWith(".gave-up") && ++looks === 110) stop.abort();
+    return names.has(name);
+  };
+  const verdict = await scan(source, { ...scansIn(names), has });
+  stop.abort();
+  await gaveUp;
+  assert.equal(verdict, "admit");
+});
+
+test("a rescan that passes a receipt outlasts its timeout, but not a cancellation", async () => {
+  const scan = scanner();
+  for (const [reason, verdict] of Object.entries({ TimeoutError: "admit", AbortError: "undecided" })) {
+    const [source, names, stop] = [hashOf(randomUUID()), new Set<string>(), new AbortController()];
+    await assert.rejects(scan(source, { ...scansIn(names), take: () => Promise.reject(new Error("the disk failed")) }));
+    const has = async (name: string) => {
+      if (name.endsWith(".gave-up")) stop.abort(new DOMException("stop", reason));
+      return names.has(name);
+    };
+    assert.equal(await scan(source, { ...scansIn(names), has }, stop.signal), verdict);
+  }
+});
+
+test("a record that could not be put back at once is not lost", async () => {
+  const { path, start, crashAll, each } = venue();
+  await crashAll("north", "shared");
+  await each(async (source, i) => {
+    if (i > 0) return;
+    let adds = 0;
+    const add = (name: string) =>
+      ++adds === 2 ? Promise.reject(new Error("the database is locked")) : scansInFolder(path("shared")).add(name);
+    assert.equal((await start("south", "shared", { add, has: undefined }).admit(holder, source)).verdict, "admit");
+  });
 });
 
 test("an earlier release's record may be a copy, so it is doubtful", async () => {
