@@ -10,4 +10,4 @@
 
 **Test.** `slowScans`, and "a ticket that was called doubtful is not admitted by the slow scan that held its receipt".
 
-**Cost.** A scan that is held up for 5 s after its receipt's round, while a copy waits at a gate with the same records, ends doubtful too.
+**Cost.** A scan that is held up for 5 s after its receipt's round, while a copy waits at a gate with the same records, ends doubtful too. One that only waits for the network [no longer does](bug-lost-link-makes-shared-ticket-doubtful.md).

@@ -17,19 +17,19 @@ Records are empty files again, and a store needs only the released `Add` and `Ta
 
 **An earlier release's record is doubtful.** That gate spent no receipt, so a record that is still open and a copy of one that it took are the same.
 
-Two cases say *used* of a ticket that was never admitted, as disk and network are those of one that was:
+Two cases say *used* of a ticket that was never admitted. In this design, disk and network are then those of one that was:
 
 - The gate dies between removing its record and opening.
 - A scan sends its receipt and does not open, and the records are then restored from a copy that is older than that scan.
 
-Nobody but the author (a model) has checked these arguments yet.
+Neither can safely be admitted. But a tester (a model) showed that both could be *doubtful*, so the README's "No gate can know more" claimed too much. A gate could record each admission after it has opened, and call a receipt with no such record doubtful. That needs a call from the application after the opening, and a record kept for every ticket. It was not done, for lack of time.
 
 ## What it cost
 
 - A scan takes two rounds, about 2.1 s where it took 1.1 s. A timeout must allow for that.
 - A crash in the second round is doubtful. The release admitted the ticket, and the first design was doubtful only for some milliseconds, but both could admit twice.
 - The ticket's key signs twice, and once more for each earlier scan that gave up after it had sent a receipt. The first two signatures are asked for together. A phone that signs only for its ticket's source must allow the receipts' too.
-- A scan that ends undecided leaves one or two empty files, until the operator clears them.
+- A scan that ends undecided leaves one or two empty files, and one more for each 2 s that it waited for its receipt, until the operator clears them.
 - A rescan at the gate that bound the ticket makes one more request.
 
 ## Options that lost, on paper
