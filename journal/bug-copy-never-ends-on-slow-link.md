@@ -15,3 +15,6 @@ now ends in 23 s, where the link needs 18.
 
 **Not taken.** Doubling the timeout and taking late answers. Each repeat still queues a full page ahead of the next, and a source that
 has died would be waited for ever longer. It would also have needed a change to the loader, which starts again after 8 s without a page.
+
+**Still open.** The fix's tester, a model, showed that it still never ends at about 2 Mbit/s. The loader starts again after 8 s with a new
+fetcher, whose pages are at their first size, so the link's backlog never drains. Carrying the size over should mend it, and was not tried.

@@ -52,3 +52,6 @@ send what an honest pair sends while the third replica is down, and the shard mu
 Two liars of five or seven can do it too. That is a choice, made for growth, and not a necessity.
 
 What one liar can still do is in [the next entry](bug-lying-leader-logs-an-unsigned-spend.md).
+
+**A second reader,** a model, checked the argument about one replica or two liars. It holds, on the premise that certifiers keep no log:
+that is why accepted spends are lost with the shard.

@@ -69,3 +69,8 @@ A second tester (a model) found that the release's `TestSmallDamageToAnyFileIsMe
 - A file of one block: the guard has no other block to probe, so it gives the block as unreadable. Every caller keeps such a file. `TestNoFailedReadsResetACellOrLoseAFile` tries each set of blocks of a cell, which is also what holds a certifier's marks, and of a whole file, which is what holds a split's children.
 
 One lead was tried in the simulation: idle rounds fill shard 0's disks while an outage of the archive holds its log. With all three disks full the rounds stopped. They resumed once there was room, with every spend proved and archived. Whether the archive's return alone makes that room was not shown, since the simulated full disk stays full whatever is deleted.
+
+A second reader, a model, found that the argument about a zeroed last write holds only for the log's present format, where a fresh segment
+reads as zeros. Filling segments with a pattern first, as cells now do, would tell the two apart with one sync, and double a young log's
+writes. So for the log this is a cost that has not been paid, and not an impossibility. The same reader planted a vote that goes back in the
+new layout, which no test caught. `TestAVoteWhoseWholeSlotIsOverwrittenDoesNotGoBack` now does.

@@ -146,3 +146,21 @@ func TestAReleasedCellThatIsNowTooSmallOpensOnAFullDisk(t *testing.T) {
 		t.Errorf("it holds %v, or takes no more", value)
 	}
 }
+
+func TestAVoteWhoseWholeSlotIsOverwrittenDoesNotGoBack(t *testing.T) {
+	for slot := range int64(cellSlots) {
+		for _, filler := range []byte{0, 0x55} {
+			fs := NewMem()
+			must(t, errors.Join(storeVote(fs, []byte("old")), storeVote(fs, []byte("new"))))
+			f, err := fs.Open("cell")
+			must(t, err)
+			size, err := f.Size()
+			must(t, err)
+			_, err = f.WriteAt(bytes.Repeat([]byte{filler}, int(size/cellSlots)), slot*size/cellSlots)
+			must(t, err)
+			if got, _ := loadVote(fs); string(got) == "old" {
+				t.Errorf("slot %d was filled with %d, and the vote went back", slot, filler)
+			}
+		}
+	}
+}
