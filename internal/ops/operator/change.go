@@ -52,6 +52,8 @@ type Change struct {
 	Lost []roster.Node `json:"lost,omitzero"`
 	// Silent are the shards that had no leader when it began.
 	Silent []uint16 `json:"silent,omitzero"`
+	// Round is the newest certified round that it had seen then.
+	Round uint64 `json:"round,omitzero"`
 }
 
 // draft is a change that is still being planned.

@@ -178,7 +178,7 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	}
 	r.silent = append(r.silent, look.Silent...)
 	err = cmp.Or(r.judge.Adopt(look.Handovers, look.Latest.Header), r.checkForward(look))
-	r.noteHolder("an earlier answer of the certifiers", look.Latest.Header.Round)
+	r.noteHolder(earlierAnswer, look.Latest.Header.Round)
 	return look, err
 }
 
@@ -239,6 +239,7 @@ func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
 	}
 	d := r.newDraft(r.request)
 	d.Lost, d.Silent, d.data = r.replicas(), r.silent, map[string]string{}
+	d.Round = r.holders[earlierAnswer]
 	for _, s := range restarts {
 		d.roster.SetRestart(s)
 		d.data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]

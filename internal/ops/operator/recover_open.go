@@ -29,6 +29,7 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 	switch {
 	case r.resumes(pending):
 		r.Shards, r.silent = nil, pending.Silent
+		r.noteHolder(earlierAnswer, pending.Round)
 		for _, n := range pending.Lost {
 			r.Shards = append(r.Shards, n.Shard)
 		}

@@ -8,13 +8,15 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/ops/restart"
 	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/proof"
 )
 
 // A run that resumes another takes no look. If it forgot the other silent shards, it
-// could have a locked round certified without having found their leaves.
-func TestAResumedRecoveryRemembersWhichShardsWereSilent(t *testing.T) {
+// could have a locked round certified without having found their leaves. If it forgot
+// the round, it could have that certified again by certifiers that have gone back.
+func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T) {
 	must := func(err error) {
 		t.Helper()
 		if err != nil {
@@ -27,11 +29,14 @@ func TestAResumedRecoveryRemembersWhichShardsWereSilent(t *testing.T) {
 	o, err := Open(root)
 	must(err)
 	defer func() { must(o.Close()) }()
-	newRun := func() *recovery { return &recovery{Operator: o, Loss: Loss{Shards: []uint16{0}}, request: "recover 0"} }
+	newRun := func() *recovery {
+		return &recovery{Operator: o, Loss: Loss{Shards: []uint16{0}}, request: "recover 0", holders: map[string]uint64{}}
+	}
 
 	first := newRun()
 	must(first.open(t.Context()))
 	first.silent = []uint16{0, 1}
+	first.noteHolder(earlierAnswer, 40)
 	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
 	must(err)
 	must(o.commit(d))
@@ -42,5 +47,12 @@ func TestAResumedRecoveryRemembersWhichShardsWereSilent(t *testing.T) {
 	must(second.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, &pending))
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
 		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
+	}
+	for round, refused := range map[uint64]bool{39: true, 40: false} {
+		var look restart.Outlook
+		look.Latest.Header.Round = round
+		if err := second.checkForward(&look); (err != nil) != refused {
+			t.Errorf("the first run saw round 40, and certifiers at round %d get: %v", round, err)
+		}
 	}
 }
