@@ -20,7 +20,7 @@ Each test failed before its fix.
 | A certifier runs from a read-only folder | Its approvals were ignored, and it checked everything itself | The list is read from the folder | `TestTheApprovalThatCameWithAReadOnlyFolderCounts` |
 
 Two more came from reading. `recover` believed three seats against a fourth, though the roster may list a checker that its seat has disowned.
-And a second run forgot which other shards were silent (`TestAResumedRecoveryRemembersWhichShardsWereSilent`).
+And a second run forgot which other shards were silent (`TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent`).
 
 ## What held
 
