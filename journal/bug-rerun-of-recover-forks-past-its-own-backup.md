@@ -11,3 +11,6 @@
 **Test.** `TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent` failed without the fix.
 
 **Cost and limits.** No new wait. The stored round is that of the look before the roster was stored. A snapshot taken after that look passes this check, and only the archive and the nodes can show that it is behind.
+
+**What failed.** The stored round then came first in the refusal, and hid the archive that had the rounds.
+`TestNeitherARerunNorAStoppedArchiveLetsOldCertifiersGoOn` showed that in CI. The refusal now names it last.

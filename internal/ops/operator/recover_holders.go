@@ -64,9 +64,10 @@ func (r *recovery) noteReplica(name string, a *vouch.Answer) {
 	}
 }
 
-// checkForward refuses a committee that is behind any holder.
+// checkForward refuses a committee that is behind any holder. It names one that still has the rounds, if it can.
 func (r *recovery) checkForward(look *restart.Outlook) error {
-	for _, name := range slices.Sorted(maps.Keys(r.holders)) {
+	present := slices.DeleteFunc(slices.Sorted(maps.Keys(r.holders)), func(name string) bool { return name == earlierAnswer })
+	for _, name := range append(present, earlierAnswer) {
 		if err := rescue.CheckForward(name, r.holders[name], look.Latest, look.Unavoidable()); err != nil {
 			return err
 		}
