@@ -82,6 +82,9 @@ func (s *stamper) start(life context.Context, dir string, log *slog.Logger) {
 				case <-life.Done():
 					stopped = true
 				}
+				if isCopy(dir) { // one has been put in its place, and must still show as that
+					return
+				}
 			}
 		}()
 	})

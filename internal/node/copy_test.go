@@ -76,6 +76,27 @@ func TestACopyOfARunningNodesDataIsSoonOutOfDate(t *testing.T) {
 			if err != nil || isCopy(data) || os.WriteFile(filepath.Join(data, stampFile), copied, 0o600) != nil || !isCopy(data) {
 				t.Errorf("the copy of step %d passes for the original", when)
 			}
+			if err := stamp(data); err != nil { // the original again, for the next step
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+func TestANodeDoesNotStampACopyThatWasPutInItsFoldersPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		data, s := t.TempDir(), new(stamper)
+		life, stop := context.WithCancel(t.Context())
+		s.start(life, data, slog.New(slog.DiscardHandler))
+		synctest.Wait()
+		copied := filepath.Join(t.TempDir(), "copy")
+		if os.CopyFS(copied, os.DirFS(data)) != nil || os.Rename(data, filepath.Join(t.TempDir(), "aside")) != nil || os.Rename(copied, data) != nil {
+			t.Fatal("cannot swap the folders")
+		}
+		time.Sleep(2 * stampEvery)
+		stop()
+		if s.finish(); !isCopy(data) {
+			t.Error("the copy passes for the original")
 		}
 	})
 }

@@ -89,7 +89,7 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 		late := r.term.late(verdict.Bottleneck)
 		otherCause := r.term.othersLate || !r.hearsSequencer(now)
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
-		work.Stalled = r.stalled(now)
+		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))
 		r.term.proposer.Pulse()
 		if r.calendar.Current(now) {

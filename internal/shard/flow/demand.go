@@ -66,9 +66,9 @@ func (d *demand) overFor(now time.Duration) time.Duration {
 
 // Saturated reports whether the load is why the shard is short of capacity, so that another leader would
 // do no better. Either the load has risen, or spends are refused though about the usual gets through.
-// A leader that sickens under the usual load, or a light one, is not saturated.
+// A leader that sickens under the usual load is not saturated.
 func (c *Controller) Saturated(now time.Duration) bool {
 	flooded := c.gauges.Flooded(now)
-	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck && !c.Light(now)
+	short := flooded || c.bucket.verdict.Bottleneck != NoBottleneck
 	return short && c.demand.overFor(now) >= surgeAfter || flooded && 2*c.window.attested.at(now) >= c.usual(now)
 }

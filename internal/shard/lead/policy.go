@@ -162,16 +162,18 @@ type Work struct {
 	Stalled bool // it gets too few votes or marks, though five seats answer its probes
 	Late    bool // work waits for a reason that another leader might not have
 	Surge   bool // it is offered well above what the shard has lately served
+	Light   bool // it is offered too little for that to be why it is slow, unless another leader was slow too
 }
 
 // Review is called by the leader at each pulse, with its own number and that of the preferred
 // replica. Unless it says Stay, the leader yields to one of the candidates.
 func (p *Policy) Review(w Work, self, preferred int, now time.Duration) (why Reason, candidates []int) {
 	cost, why := p.leadersCost(w)
-	if w.Surge {
+	moved := len(p.able(now, func(f follower) bool { return f.Resting })) > 0
+	if w.Surge && (!w.Light || moved) {
 		p.surgeUntil = now + surgeMemory
 	}
-	justMoved := p.proven < provenPulses && len(p.able(now, func(f follower) bool { return f.Resting })) > 0
+	justMoved := p.proven < provenPulses && moved
 	by, certain := margin, cost.total()-cost.doubt
 	if justMoved || now < p.surgeUntil {
 		by, certain = excusedMargin, cost.lack
