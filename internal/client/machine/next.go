@@ -65,7 +65,7 @@ func (r *Request) leaveBusy(now Time, busy *try) {
 func (r *Request) isTrying(gateway int) bool {
 	for i := range r.tries {
 		t := &r.tries[i]
-		if t.gateway == gateway && (t.stage == active || t.stage != closed && t.carrier != Datagram) {
+		if t.gateway == gateway && !t.kept && (t.stage == active || t.stage != closed && t.carrier != Datagram) {
 			return true
 		}
 	}

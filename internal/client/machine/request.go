@@ -42,7 +42,9 @@ type try struct {
 	outstayed bool
 	noticed   bool // it has been told when its answer is due
 	quiet     bool // only its Key has told it so
-	gateway   int
+	// accepting is set if it brought the first acceptance, and kept once it is listened to with no limit.
+	accepting, kept bool
+	gateway         int
 
 	openedAt, sentAt Time
 	repeatAt         Time // of an active datagram
@@ -172,6 +174,8 @@ func (r *Request) tick(now Time) {
 		case now >= t.limitAt && t.stage == active && r.client.Gateways > 1:
 			t.limitAt, t.outstayed = now+r.tryLimit(), true
 			r.fallSilent(now, i)
+		case now >= t.limitAt && t.accepting:
+			r.keep(now, i)
 		case now >= t.limitAt:
 			r.lose(now, i, t.stage == opening)
 		case now < t.repeatAt:
@@ -192,7 +196,7 @@ func (r *Request) stepTry(now Time, e *Event) {
 	i, t := e.Try, &r.tries[e.Try]
 	accepted := r.deadline == 0 && e.Deadline != 0 && !r.ask.Lookup
 	if accepted {
-		r.deadline, r.maybeLogged = e.Deadline, true
+		r.deadline, r.maybeLogged, t.accepting = e.Deadline, true, true
 	}
 	if t.carrier == Datagram && e.Kind != Ready && e.Kind != Lost {
 		r.hearDatagram(now, t, e.Kind)
@@ -367,6 +371,15 @@ func (r *Request) lose(now Time, i int, unsent bool) {
 	if !unsent {
 		r.doubt(0)
 	}
+	r.afterFailure(now)
+}
+
+// keep goes on as if a try were lost, but still takes its answer. Its gateway tells of an expiry
+// only once, and at a round, which no limit in seconds can foresee.
+func (r *Request) keep(now Time, i int) {
+	t := &r.tries[i]
+	t.stage, t.outstayed, t.kept, t.repeatAt, t.limitAt = silent, true, true, Never, Never
+	r.doubt(0)
 	r.afterFailure(now)
 }
 

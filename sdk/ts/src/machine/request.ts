@@ -31,6 +31,10 @@ interface Try {
   lastCall?: boolean;
   /** It showed life but gave no answer within its limit, so only an answer counts now. */
   outstayed?: boolean;
+  /** It brought the first acceptance. */
+  accepting?: boolean;
+  /** It is listened to with no limit. */
+  kept?: boolean;
   noticed?: boolean;
   /** Only its Key has told it when its answer is due. */
   quiet?: boolean;
@@ -155,6 +159,8 @@ export class Machine {
       } else if (t.stage === "active" && this.#gateways > 1) {
         [t.limitAt, t.outstayed] = [this.#limitAt, true];
         this.#fallSilent(t);
+      } else if (t.accepting) {
+        this.#keep(t);
       } else {
         this.#lose(t);
       }
@@ -166,7 +172,7 @@ export class Machine {
     const t = this.#tries[event.try];
     if (!t || t.stage === "closed") return;
     const accepted = Boolean(this.#ask.spend && !this.#deadline && event.deadline);
-    if (accepted) [this.#deadline, this.#maybeLogged] = [event.deadline ?? 0, true];
+    if (accepted) [this.#deadline, this.#maybeLogged, t.accepting] = [event.deadline ?? 0, true, true];
     if (t.carrier === "datagram" && event.kind !== "ready" && event.kind !== "lost") this.#hearDatagram(t, event);
     switch (event.kind) {
       case "ready":
@@ -322,6 +328,16 @@ export class Machine {
     this.#afterFailure();
   }
 
+  /**
+   * Goes on as if a try were lost, but still takes its answer. Its gateway tells of an expiry
+   * only once, and at a round, which no limit in seconds can foresee.
+   */
+  #keep(t: Try): void {
+    [t.stage, t.outstayed, t.kept, t.repeatAt, t.limitAt] = ["silent", true, true, Infinity, Infinity];
+    this.#doubt(0);
+    this.#afterFailure();
+  }
+
   #doubt(retryAfterMs: number): void {
     [this.#maybeLogged, this.#refusal, this.#retryAfterMs, this.#busy] = [true, undefined, retryAfterMs, false];
   }
@@ -395,7 +411,8 @@ export class Machine {
     for (let passed = 0; passed < candidates; passed++) {
       const gateway = (this.#cursor + passed) % this.#gateways;
       // Another try by datagram has a new socket, and goes to another of the gateway's addresses.
-      if (this.#open.some((t) => t.gateway === gateway && (t.stage === "active" || t.carrier !== "datagram"))) continue;
+      const suffices = (t: Try) => !t.kept && (t.stage === "active" || t.carrier !== "datagram");
+      if (this.#open.some((t) => t.gateway === gateway && suffices(t))) continue;
       const throttle = this.#memory.throttle(gateway);
       // A gateway answers for a spend that it may hold even when it is busy.
       if (this.#deadline || this.#unsettled || !throttle.holds(this.#now, this.#memory.policy.random)) {

@@ -1,0 +1,38 @@
+package machine
+
+import (
+	"testing"
+	"time"
+)
+
+// A gateway tells of an expiry once, at a round. While rounds are paused that may be at any time.
+func TestTheGatewayThatAcceptedASpendIsHeardHoweverLongRoundsPause(t *testing.T) {
+	for gateways := 1; gateways <= 2; gateways++ {
+		c := NewClient(Settings{gateways, time.Second, false, func() float64 { return 0.5 }, new(Sent)})
+		var r Request
+		r.Start(c, 0, &Ask{Carrier: Stream, Timeout: time.Minute})
+		now, sentAgain := Time(0), false
+		for now < 45*time.Second {
+			for a, ok := r.Next(); ok; a, ok = r.Next() {
+				switch {
+				case a.Kind == Open:
+					r.Step(now, &Event{Kind: Ready, Try: a.Try})
+				case a.Kind == Send:
+					sentAgain = sentAgain || now > 0 && r.tries[a.Try].gateway == 0
+					r.Step(now, &Event{Kind: Notice, Try: a.Try, Deadline: 11})
+				case a.Kind == Close && a.Try == 0:
+					t.Fatalf("with %d gateways, it stopped listening at %v", gateways, now)
+				}
+			}
+			now = r.Wake()
+			r.Step(now, &Event{Kind: Tick})
+		}
+		if !sentAgain { // the address may be a proxy's, with a better gateway behind it
+			t.Errorf("with %d gateways, the first was not asked again", gateways)
+		}
+		r.Step(now, &Event{Kind: Answered, Finding: Absent, Deadline: 11})
+		if r.Ending.Outcome != WithAnswer {
+			t.Errorf("with %d gateways, it ended as %+v", gateways, r.Ending)
+		}
+	}
+}
