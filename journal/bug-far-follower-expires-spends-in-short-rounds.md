@@ -1,9 +1,9 @@
-# A far follower expires spends in short rounds
+# A far follower expired spends in short rounds
 
-Open. It has the same finder and cause as [the stalled split](bug-far-follower-stalls-a-split.md), and no fix was tried.
+It has the same finder, cause, fix and cost as [the stalled split](bug-far-follower-stalls-a-split.md).
 
-With rounds of 200 ms, one replica down and the other follower 150 ms away, 25 to 43% of spends were accepted and expired,
-in three runs of three. A slice that misses its round needs a new cosignature for the next, and that comes late too.
-The flow controller never hears of it, as the seats have answered, so it neither skips a round nor refuses in time.
+**How it showed.** With rounds of 200 ms, one replica down and the other follower 150 ms away, 25 to 43% of spends were accepted and expired.
+A slice that missed its round needed a new cosignature for the next, and that came late too. The leader never heard of it, as the
+seats had answered. It now builds as many rounds ahead as the cosignature takes, and the same script had 200 of 200 certified.
 
-**Test.** `test/known/far-follower-expires-spends-in-short-rounds.py`, which is expected to fail.
+**Test.** The load scenario `far-follower`, which left 18 to 38% uncertified before.

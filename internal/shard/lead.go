@@ -87,7 +87,8 @@ func (r *Replica) pulseAsLeader(now time.Duration) {
 	if r.term != nil {
 		verdict := r.term.admitter.Review()
 		late := r.term.late(verdict.Bottleneck)
-		otherCause := r.term.othersLate || !r.hearsSequencer(now)
+		sameLog := verdict.Bottleneck == flow.LogBehind && !r.log.FollowersCanElect() // any leader would wait for these same replicas
+		otherCause := r.term.othersLate || !r.hearsSequencer(now) || sameLog
 		work.Late, work.Surge = late && !otherCause, r.term.flow.Saturated(now)
 		work.Stalled, work.Light = r.stalled(now), r.term.flow.Light(now)
 		meters.AdmitRate.Set(min(verdict.Rate, r.term.flow.Capacity()))

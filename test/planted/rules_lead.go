@@ -82,7 +82,7 @@ var electionRules = []bug{
 		by(logFolder, "TestSlowDisksEverywhereStillElectALeader"),
 	without("election-rest-after-yield", yieldFile, `wait = restTime`, ``).
 		by(logFolder, "TestALeaderThatYieldedLeavesAFailedElectionToItsPeers"),
-	without("election-overdue-yield", yieldFile, `drained || l.yieldOverdue() &&`, `drained || false &&`).
+	without("election-overdue-yield", yieldFile, `|| l.yieldOverdue() && enough`, `|| false && enough`).
 		by(logFolder, "TestASuccessorIsNotOvertakenByItsLeadersLastMarks"),
 	without("election-marks-stand-still", yieldFile, ` && !l.yieldOverdue() {`, ` {`).
 		by(logFolder, "TestASuccessorIsNotOvertakenByItsLeadersLastMarks"),

@@ -227,6 +227,23 @@ func TestASuccessorIsNotOvertakenByItsLeadersLastMarks(t *testing.T) {
 	s.awaitLeader()
 }
 
+func TestALastFollowerIsInvitedOnlyOnceItCanWin(t *testing.T) {
+	s, a, b, c := settled(t)
+	b.Kill()
+	s.Run(time.Second)
+	s.Hook = func(p *simloop.Packet) {
+		if _, entry := p.Message.(*Append); entry {
+			p.Delay = 300 * time.Millisecond
+		}
+	}
+	e := s.propose(a)
+	a.log.Yield(2)
+	s.await("the follower to lead", yieldTime, func() bool { return c.term != 0 && a.term == 0 })
+	if !s.marked(e) {
+		t.Fatalf("entry %v was lost", e.Position)
+	}
+}
+
 func TestASuccessorThatCannotWinDoesNotHoldUpThePeerThatCan(t *testing.T) {
 	s, a, b, c := settled(t)
 	s.Hook = func(p *simloop.Packet) { // of the leader's link, only a trickle is left

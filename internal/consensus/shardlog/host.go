@@ -66,8 +66,14 @@ func (l *Log) Read(after, upTo uint64) ([]Entry, error) {
 // the log holds it, it is readable without hearing from a leader.
 func (l *Log) NoteCertified(cut proof.Position) {
 	l.certifiedTerm = max(l.certifiedTerm, cut.Term)
-	if cut.Index > l.Marked().Index && l.wal.Contains(cut) {
-		l.mark(cut.Index)
+	l.NoteMarked(cut)
+}
+
+// NoteMarked takes word that a position is marked, from a round or from the leader. It
+// does nothing unless the log holds that position, and so the same entries before it.
+func (l *Log) NoteMarked(p proof.Position) {
+	if p.Index > l.Marked().Index && l.wal.Contains(p) {
+		l.mark(p.Index)
 		l.settleLater()
 	}
 }

@@ -188,11 +188,24 @@ func (l *Log) continueYield() {
 		return
 	}
 	held := l.progress(peer).Match
-	drained := len(s.proposed) == 0 && held == l.wal.Last().Index
-	if drained || l.yieldOverdue() && held >= max(s.marker.Requested(), l.Marked().Index) {
+	whole := held == l.wal.Last().Index
+	enough := whole || held >= max(s.marker.Requested(), l.Marked().Index) && l.FollowersCanElect()
+	if whole && len(s.proposed) == 0 || l.yieldOverdue() && enough {
 		l.env.Send(l.names[peer], &Signal{Type: pb.MsgTimeoutNow, Term: l.wal.Term()})
 		s.candidates = []int{peer} // two that were both invited would spoil each other's claims
 	}
+}
+
+// FollowersCanElect reports whether this leader's followers make a majority by themselves. If not,
+// a successor needs this replica's vote, which a shorter log does not get.
+func (l *Log) FollowersCanElect() bool {
+	up := 0
+	for _, peer := range l.peers() {
+		if p := l.progress(peer); p.RecentActive || p.State == tracker.StateReplicate {
+			up++
+		}
+	}
+	return up > len(l.names)/2
 }
 
 // successor is the candidate with the longest log, or nobody. The first wins among equals.

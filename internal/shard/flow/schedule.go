@@ -13,6 +13,7 @@ type schedule struct {
 	stepped   time.Duration    // the latest began
 	hurry     bool             // the next is not to wait for its time
 	lastSteps [2]time.Duration // how long the last steps of the latest slices took
+	cosigning roundTrip        // from asking the followers about a step to the first signature
 }
 
 // Slot is a round's timetable, by the leader's clock.
@@ -29,6 +30,7 @@ type Slot struct {
 type Waiting struct {
 	Weight int
 	Full   bool // more waits behind it
+	Splits bool // it ends in a split, which no step can follow
 	// MaySkip says that the slice has no step yet, and that a later round is in time for its spends.
 	MaySkip bool
 }
@@ -58,6 +60,9 @@ func (c *Controller) NoteLastStep(took time.Duration) {
 	c.schedule.lastSteps = [2]time.Duration{took, c.schedule.lastSteps[0]}
 }
 
+// NoteCosigned takes a follower's signature of a step, even if that came too late for its round.
+func (c *Controller) NoteCosigned(asked, now time.Duration) { c.schedule.cosigning.note(asked, now) }
+
 // forgetOutage drops the times of the last steps while five seats cannot be reached. They
 // say nothing of how long the next will take, and would have rounds skipped once the seats are back.
 func (c *Controller) forgetOutage(now time.Duration) {
@@ -67,11 +72,12 @@ func (c *Controller) forgetOutage(now time.Duration) {
 }
 
 // reach is how long a last step of this weight would take to come before the
-// sequencer: what the window says, or more if the last two both took more. The
-// trip to the sequencer counts both ways, since word of the close came by it.
+// sequencer: what the window says, or more if the last two both took more. It
+// needs the seats and a follower, who work at the same time. The trip to the
+// sequencer counts both ways, since word of the close came by it.
 func (c *Controller) reach(weight int) time.Duration {
 	filled := min(float64(c.window.load()+weight)/float64(c.window.size()), 1)
-	expected := c.distance() + time.Duration(filled*float64(flightTime))
+	expected := max(c.distance(), c.schedule.cosigning.time()) + time.Duration(filled*float64(flightTime))
 	seen := min(c.schedule.lastSteps[0], c.schedule.lastSteps[1])
 	return max(expected, seen+seen/4) + c.gauges.sequencer.time()
 }
@@ -94,7 +100,7 @@ func (c *Controller) Next(slot Slot, w Waiting, now time.Duration) (Move, time.D
 		// be foreseen, and a step that waited for its time would be too late for every round.
 		c.schedule.hurry = true
 		return Skip, 0
-	case now >= lastBy, slot.Closed && !w.Full:
+	case now >= lastBy, slot.Closed && !w.Full, w.Splits && c.window.fits(w.Weight):
 		return LastStep, 0
 	case w.Weight > 0 && wanted && c.window.fits(w.Weight):
 		return Step, 0

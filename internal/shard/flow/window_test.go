@@ -60,6 +60,7 @@ func TestTheSchedule(t *testing.T) {
 	closed := Slot{Closed: true, Close: start, Patience: 100 * ms}
 	slowLastSteps := func(c *Controller) { c.NoteLastStep(400 * ms); c.NoteLastStep(600 * ms) }
 	farSequencer := func(c *Controller) { c.gauges.NotePulse(ms, 301*ms); c.gauges.NotePulse(2*ms, 302*ms) }
+	farFollower := func(c *Controller) { c.NoteCosigned(ms, 301*ms); c.NoteCosigned(2*ms, 302*ms) }
 	inFlight := func(weight int) func(*Controller) { return func(c *Controller) { c.Launch(weight, start-100*ms) } }
 	some := Waiting{Weight: 600}
 	for name, c := range map[string]struct {
@@ -80,6 +81,9 @@ func TestTheSchedule(t *testing.T) {
 		"with none":                      {nil, closed, Waiting{Weight: 8000, Full: true}, LastStep},
 		"with much in flight":            {inFlight(16_000), open(140 * ms), some, LastStep},
 		"far from the sequencer":         {farSequencer, open(250 * ms), some, LastStep},
+		"far from its follower":          {farFollower, open(250 * ms), some, LastStep},
+		"too late for its follower":      {farFollower, open(190 * ms), Waiting{Weight: 1, MaySkip: true}, Skip},
+		"at a split":                     {nil, open(700 * ms), Waiting{Splits: true}, LastStep},
 		"after one slow last step":       {func(c *Controller) { c.NoteLastStep(400 * ms) }, open(440 * ms), some, Wait},
 		"after two":                      {slowLastSteps, open(440 * ms), some, LastStep},
 		"after two lost, one in the air": {loseTwice, open(440 * ms), some, LastStep},

@@ -20,6 +20,7 @@ type Calendar struct {
 	sequencer string
 	heardAt   time.Duration
 	beganAt   time.Duration // when that agenda was first heard, repeats aside
+	closesAt  time.Duration // when its ClosesIn ends
 	// earlier has the shard's cuts in the rounds before the agenda's certified one, oldest first.
 	earlier []proof.Position
 }
@@ -33,8 +34,11 @@ func (c *Calendar) Take(from roster.Node, m *wire.Agenda, now time.Duration) boo
 	if outranked {
 		return false
 	}
-	if c.agenda == nil || m.Compare(c.agenda) != 0 {
-		c.beganAt = now
+	switch closesAt := now + m.ClosesIn; {
+	case c.agenda == nil || m.Compare(c.agenda) != 0:
+		c.beganAt, c.closesAt = now, closesAt
+	case m.ClosesIn <= 0 || closesAt < c.closesAt: // a copy that came a long way, through a follower, does not put the close off
+		c.closesAt = closesAt
 	}
 	c.keepEarlier(m)
 	c.agenda, c.sequencer, c.heardAt = m, from.Name, now
@@ -99,7 +103,7 @@ func (c *Calendar) slot(round uint64, sole bool, roundLength, now time.Duration)
 	if a.Closed && later == 0 {
 		return flow.Slot{Closed: true, Close: c.beganAt, Patience: a.Patience}
 	}
-	expected := c.heardAt + a.ClosesIn
+	expected := c.closesAt
 	if later == 0 {
 		return flow.Slot{Close: max(expected, now), Overdue: max(now-expected, 0), Patience: a.Patience}
 	}

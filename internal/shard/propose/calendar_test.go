@@ -3,6 +3,7 @@ package propose
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
@@ -29,6 +30,21 @@ func TestACalendarKeepsTheCutsOfRoundsThatAreCertifiedButNotApplied(t *testing.T
 		got, known := c.cutsAfter(step.applied)
 		if known != step.known || known && !slices.Equal(got, cuts(step.applied+1, step.sealed)) {
 			t.Errorf("%+v: %v, %v", step, got, known)
+		}
+	}
+}
+
+func TestALateCopyOfAnAgendaDoesNotPutOffTheClose(t *testing.T) {
+	const ms = time.Millisecond
+	var c Calendar
+	for _, came := range []struct{ sent, at, close time.Duration }{
+		{0, 300 * ms, 1300 * ms}, // through a far follower
+		{400 * ms, 400 * ms, 1000 * ms},
+		{200 * ms, 500 * ms, 1000 * ms},
+	} {
+		c.Take(roster.Node{}, &wire.Agenda{Cuts: make([]proof.Position, 1), ClosesIn: time.Second - came.sent}, came.at)
+		if got := c.slot(1, false, time.Second, came.at).Close; got != came.close {
+			t.Errorf("%+v: it closes at %v", came, got)
 		}
 	}
 }

@@ -59,6 +59,8 @@ type Proposer struct {
 	build  uint64       // of the newest slice
 	wakeAt time.Duration
 
+	questions []question // the latest that were put to the followers, oldest first
+
 	sealedCut uint64 // the log index of the newest sealed round
 	missed    int    // slices lost since that last rose
 	rebuilt   int    // slices that new ballots have given up on since then
@@ -91,9 +93,7 @@ func (p *Proposer) Handle(from roster.Node, m any) bool {
 			s.attested(from.Seat(), m)
 		}
 	case *cosign.Answer:
-		if s := p.find(m.StepID); s != nil {
-			s.cosign(from, m)
-		}
+		p.takeCosignature(from, m)
 	case *wire.SliceNeed:
 		if p.cfg.Routes.leadsTo(from) {
 			p.resend(from.Seat(), m)

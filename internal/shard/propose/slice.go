@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/attest"
 	"keelstone.example/keelstone/internal/shard/cosign"
@@ -108,7 +107,7 @@ func (s *slice) Built(o *ledger.Overlay) {
 		st.offer.Added, st.offer.Spends, st.offer.Roots = fact.Added, fact.Spends, roots
 	}
 	tamperCut(p.env, &st.offer)
-	st.cosigned = cosign.Ask(p.env, s.id, attest.OfferedMove(fact.Shard, &st.offer).Passage(attest.EvidenceOf(&st.offer)), p.cfg.Calendar.sequencer)
+	st.cosigned = p.askFollowers(s.id, attest.OfferedMove(fact.Shard, &st.offer).Passage(attest.EvidenceOf(&st.offer)))
 	if st.attested() {
 		s.land(number)
 		return
@@ -159,14 +158,6 @@ func (s *slice) count(seat int, m *wire.Attestation) {
 
 // attested reports whether a step that is built has all the attestations that it needs.
 func (st *step) attested() bool { return st.offer.Added == 0 || len(st.offer.Votes) > 0 }
-
-// cosign takes a follower's answer about one of the slice's steps. The offer is made
-// again with it, as the sequencer may not have heard from the follower.
-func (s *slice) cosign(from roster.Node, m *cosign.Answer) {
-	if st := s.steps[m.Step]; st.cosigned != nil && st.cosigned.Take(from, m) && st.attested() {
-		s.offerStep(st)
-	}
-}
 
 // land offers a step. Whoever attested it has checked those before it too.
 func (s *slice) land(number int) {

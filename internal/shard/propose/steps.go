@@ -33,8 +33,9 @@ func (p *Proposer) work(unsealed uint64) {
 		}
 	}
 	next := p.nextStretch(s, round, p.flow.StepLimit())
-	maySkip := s == nil && round < unsealed+wire.MaxAhead && round+p.splitWait() < next.deadline
-	waiting := flow.Waiting{Weight: next.weight, Full: next.full, MaySkip: maySkip}
+	laterWillDo := round+p.splitWait() < next.deadline || next.splits && next.weight == 0
+	maySkip := s == nil && round < unsealed+wire.MaxAhead && laterWillDo
+	waiting := flow.Waiting{Weight: next.weight, Full: next.full, Splits: next.splits, MaySkip: maySkip}
 	slot := p.cfg.Calendar.slot(round, len(l.Applied().Cut) == 1, p.env.Network.RoundLength, now)
 	move, lastBy := p.flow.Next(slot, waiting, now)
 	onlyLastLeft := s != nil && len(s.steps) >= math.MaxUint8
