@@ -40,12 +40,14 @@ func (w *world) isHealthy() bool {
 
 // No round comes to the gateway. Whether one could be certified without it depends on whom it hears.
 func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
-	for heard, inTouch := range map[string]bool{
-		"aggregator-0-2": false,
-		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1": false,
-		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                   true,
-		"aggregator-0-2 aggregator-0-1":                                        true,
+	for heard, want := range map[string]struct{ inTouch, healthy bool }{
+		"aggregator-0-2": {false, false},
+		"aggregator-0-2 certifier-0 certifier-1 aggregator-1-0 aggregator-1-1": {false, false},
+		"aggregator-0-2 certifier-0 certifier-1 certifier-2":                   {true, true},
+		"aggregator-0-2 aggregator-0-0":                                        {true, true},
+		"aggregator-0-2 aggregator-0-1":                                        {false, true}, // their leader may have finished a round
 	} {
+		inTouch := want.inTouch
 		bubble.Run(t, heard, func(t *testing.T) {
 			w, ctx := newWorld(t, client.Options{}), t.Context()
 			spent, unspent := w.bind(w.SpendIn(0, 127, "spent")), proof.Hash{}
@@ -64,7 +66,7 @@ func TestOnlyAGatewayThatIsInTouchSaysUnspentOrNotCertified(t *testing.T) {
 				t.Errorf("a later round: %v", err)
 			}
 			time.Sleep(4 * time.Second)
-			if r, err := c.Lookup(ctx, spent, 0); r.Outcome != client.Spent || w.isHealthy() != inTouch {
+			if r, err := c.Lookup(ctx, spent, 0); r.Outcome != client.Spent || w.isHealthy() != want.healthy {
 				t.Errorf("a spent state is %v (%v), and healthy is %v", r.Outcome, err, w.isHealthy())
 			}
 		})

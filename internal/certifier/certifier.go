@@ -138,7 +138,7 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 	case *wire.LatestRequest:
 		c.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: c.latestRound(), Handovers: c.trust.Handovers()})
 	case *wire.Poll:
-		c.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: c.latestRound().Header.Round})
+		c.answerPoll(from, m)
 	case *wire.Latest:
 		c.onLatest(from, m)
 	case *wire.RoundsRequest:

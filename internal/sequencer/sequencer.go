@@ -93,6 +93,8 @@ type Sequencer struct {
 	failures int              // since the last certificate
 	stopped  bool
 
+	inherited uint64 // the newest round that an earlier sequencer prepared, and so may have had certified
+
 	due           bool // a tick has passed since the last close
 	nextTick      time.Duration
 	pulses        pulses
@@ -117,6 +119,7 @@ func Start(env loop.Env, log Log, cfg Config) *Sequencer {
 		env.Fail(err)
 		return s
 	}
+	s.inherited = s.best.Rank().Round
 	// The host is not called back before Start has returned.
 	env.After(0, func() {
 		if unlogged && !s.stopped {
@@ -166,6 +169,9 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onOffer(from, m)
 	case *wire.Pulse:
 		s.onPulse(from, m)
+	case *wire.Poll:
+		newest := max(s.latest.Header.Round, s.log.Latest().Header.Round)
+		s.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: newest, Unsure: s.inherited})
 	default:
 		return false
 	}

@@ -57,7 +57,15 @@ type Poll struct {
 type PollAnswer struct {
 	Poll
 	Round uint64
+	// Unsure is the newest round that may have been certified without this node's hearing of it: a
+	// certifier's lock, or what a sequencer found prepared when it began. Any other replica says AnyRound.
+	Unsure uint64 `cbor:",omitempty"`
+	// Follows names the leader of a replica that is not the sequencer.
+	Follows string `cbor:",omitempty"`
 }
+
+// AnyRound is the PollAnswer.Unsure of a node that can rule out no round.
+const AnyRound = ^uint64(0)
 
 // RoundsRequest asks any replica for up to Count certified rounds, starting at From.
 type RoundsRequest struct {

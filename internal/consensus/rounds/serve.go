@@ -19,8 +19,6 @@ func (k *Keeper) serve(from roster.Node, m any) {
 	switch m := m.(type) {
 	case *wire.LatestRequest:
 		k.env.Send(from.Name, &wire.Latest{ID: m.ID, Round: k.latest, Handovers: k.Handovers()})
-	case *wire.Poll:
-		k.env.Send(from.Name, &wire.PollAnswer{Poll: *m, Round: max(k.Number(), k.HeardOf())})
 	case *wire.RoundsRequest:
 		reply, reader := &wire.Rounds{ID: m.ID, Latest: k.Number()}, k.reader()
 		k.reply(from, reply, func() error { return reader.Rounds(reply, m) })

@@ -24,7 +24,7 @@ type Report struct {
 	at     Instant // zero after a broken connection
 	breaks uint64  // how often its connection has broken
 
-	polls polls // see touch.go
+	certified, possible polls // of the rounds that it has, and of those that it cannot rule out: see touch.go
 
 	share      uint16 // see share.go
 	shareUntil Instant

@@ -1,8 +1,6 @@
 package dispatch
 
 import (
-	"time"
-
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/proof"
@@ -15,29 +13,53 @@ import (
 // That a message has just come says nothing of its age, as a full link delivers everything late.
 // So only answers to the gateway's own polls count, and each counts from when it was asked for.
 
-// InTouch reports whether the gateway would have heard of a later round than its newest.
-func (v *View) InTouch() bool { return v.inTouchWithin(downAfter) }
+// InTouch reports whether nodes that were polled lately rule out any round after the gateway's newest. Not to have
+// heard of one is not enough, as a link can break between a round's votes and its announcement. It takes three
+// certifiers that have locked none, or the sequencer, if a new round or its followers show that it still is that.
+func (v *View) InTouch() bool {
+	tip, since := v.Chain.Tip(), v.host.Elapsed()-downAfter
+	level, certifiers := v.Nodes.level(tip.Newest.Round(), since), 0
+	for _, r := range level {
+		switch {
+		case !r.possible.levelSince(since):
+		case r.Node.Role == roster.Certifier:
+			certifiers++
+		case tip.cameSince(since) || v.isMajority(1+followers(level, r.Node.Name), 0):
+			return true
+		}
+	}
+	return certifiers > proof.CommitteeSize-proof.Quorum
+}
 
-// CutOff reports whether it has been out of touch for as long as it takes to call rounds paused.
-func (v *View) CutOff() bool { return !v.inTouchWithin(v.Chain.pausedAfter) }
+func followers(reports []Report, leader string) (n int) {
+	for _, r := range reports {
+		if r.certified.level.Follows == leader && r.Node.Name != leader {
+			n++
+		}
+	}
+	return n
+}
 
-// inTouchWithin reports whether nodes that were polled that lately had no later round. They must be
-// nodes without which none can be certified, or a sequencer that is shown to be at work by a new round.
-func (v *View) inTouchWithin(span time.Duration) bool {
-	tip, now := v.Chain.Tip(), v.host.Elapsed()
-	var certifiers, sequencers int
-	for _, r := range v.Nodes.level(tip.Newest.Round(), now-span) {
+// CutOff reports whether rounds may have gone on without the gateway, for as long as it takes to call them paused.
+// They cannot without three certifiers, or most of shard 0. Doubt of the one that was under way
+// does not count: in a pause every gateway may have it, and a balancer would leave them all.
+func (v *View) CutOff() bool {
+	tip, since := v.Chain.Tip(), v.host.Elapsed()-v.Chain.pausedAfter
+	var certifiers, replicas int
+	for _, r := range v.Nodes.level(tip.Newest.Round(), since) {
 		switch {
 		case r.Node.Role == roster.Certifier:
 			certifiers++
-		case r.Leader && tip.Cut != nil && now-tip.since < span:
-			return true
+		case r.Leader && tip.cameSince(since):
+			return false
 		default:
-			sequencers++
+			replicas++
 		}
 	}
-	return certifiers > proof.CommitteeSize-proof.Quorum || v.isMajority(sequencers, 0)
+	return certifiers <= proof.CommitteeSize-proof.Quorum && !v.isMajority(replicas, 0)
 }
+
+func (t *Tip) cameSince(since Instant) bool { return t.Cut != nil && t.since > since }
 
 // poll answers each status of a certifier or a replica of shard 0.
 func (v *View) poll(node roster.Node) {
@@ -46,18 +68,27 @@ func (v *View) poll(node roster.Node) {
 	}
 }
 
-// polls is what a node's answers have shown. A zero time is none.
+// polls is what a node's answers have shown. One that was asked for at time zero is none.
 type polls struct {
-	levelAt Instant         // the gateway has every round that the node had then
-	ahead   wire.PollAnswer // the first since then, if it named a round that had yet to come
+	level wire.PollAnswer // the gateway has every round that this named
+	ahead wire.PollAnswer // the first since then, if it named a round that had yet to come
 }
 
 // reach notes that the gateway has a round.
 func (p *polls) reach(round uint64) {
 	if p.ahead.Asked != 0 && p.ahead.Round <= round {
-		*p = polls{levelAt: p.ahead.Asked}
+		*p = polls{level: p.ahead}
 	}
 }
+
+func (p *polls) take(answer wire.PollAnswer, newest uint64) {
+	p.reach(newest)
+	if p.ahead.Asked == 0 || answer.Round < p.ahead.Round {
+		p.ahead = answer
+	}
+}
+
+func (p *polls) levelSince(since Instant) bool { return p.level.Asked != 0 && p.level.Asked > since }
 
 func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 	n.mu.Lock()
@@ -66,10 +97,9 @@ func (n *Nodes) notePoll(name string, answer wire.PollAnswer, newest uint64) {
 	if r == nil || answer.Asked > n.clock.Elapsed() { // an earlier process asked
 		return
 	}
-	r.polls.reach(newest)
-	if r.polls.ahead.Asked == 0 || answer.Round < r.polls.ahead.Round {
-		r.polls.ahead = answer
-	}
+	r.certified.take(answer, newest)
+	answer.Round = max(answer.Round, answer.Unsure)
+	r.possible.take(answer, newest)
 }
 
 // level returns the nodes that had no round after newest when they were polled, later than since.
@@ -77,8 +107,9 @@ func (n *Nodes) level(newest uint64, since Instant) (reports []Report) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for _, r := range n.reports {
-		r.polls.reach(newest)
-		if r.polls.levelAt != 0 && r.polls.levelAt > since {
+		r.certified.reach(newest)
+		r.possible.reach(newest)
+		if r.certified.levelSince(since) {
 			reports = append(reports, *r)
 		}
 	}

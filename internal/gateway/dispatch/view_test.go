@@ -61,3 +61,57 @@ func TestCatchingUpWithOldRoundsEndsNoPause(t *testing.T) {
 		}
 	}
 }
+
+// Round 2 is under way when the network splits, or pauses. The gateway has round 1, and so has every node that it hears.
+func TestARoundThatMayBeCertifiedElsewhereKeepsAGatewayFromSayingUnspent(t *testing.T) {
+	type answers map[string]wire.PollAnswer
+	const leader = "aggregator-0-0"
+	sure, unsure := wire.PollAnswer{Round: 1, Unsure: 1}, wire.PollAnswer{Round: 1, Unsure: 2}
+	follows := func(name string) wire.PollAnswer {
+		return wire.PollAnswer{Round: 1, Unsure: wire.AnyRound, Follows: name}
+	}
+	for name, test := range map[string]struct {
+		heard   answers
+		inTouch bool
+	}{
+		"three seats have not locked it": {answers{"certifier-0": sure, "certifier-1": sure, "certifier-2": sure}, true},
+		"one of three has":               {answers{"certifier-0": sure, "certifier-1": sure, "certifier-2": unsure}, false},
+		"two followers":                  {answers{"aggregator-0-1": follows(leader), "aggregator-0-2": follows(leader)}, false},
+		"its own sequencer":              {answers{leader: sure, "aggregator-0-1": follows(leader), "certifier-0": unsure}, true},
+		"that sequencer's successor":     {answers{leader: unsure, "aggregator-0-1": follows(leader)}, false},
+		"a sequencer that is deposed":    {answers{leader: sure, "aggregator-0-1": follows("aggregator-0-2")}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, nodes := chaintest.New("net", proof.EmptyRoots(), 0), new(roster.Roster)
+			for i := range 3 {
+				nodes.Nodes = append(nodes.Nodes, roster.NewNode(roster.Aggregator, 0, i))
+			}
+			host := &steppedHost{now: time.Second}
+			view, err := NewView(c.Network, proof.Standard, host, slog.New(slog.DiscardHandler))
+			if err != nil {
+				t.Fatal(err)
+			}
+			view.CatchUp(nodes, 0)
+			c.Idle()
+			view.Handle(nodes.Nodes[0], &wire.Certified{Round: c.Latest()})
+			host.now += time.Minute
+			for name, answer := range test.heard {
+				node, _ := roster.ParseName(name)
+				answer.Asked = host.now
+				view.Handle(node, &wire.Status{Round: 1, Leader: name == leader})
+				view.Handle(node, &answer)
+			}
+			// No further round can be certified without these nodes, so a balancer has no reason to leave.
+			if view.InTouch() != test.inTouch || view.CutOff() {
+				t.Errorf("in touch: %v, cut off: %v", view.InTouch(), view.CutOff())
+			}
+		})
+	}
+}
+
+type steppedHost struct {
+	muteHost
+	now Instant
+}
+
+func (h *steppedHost) Elapsed() Instant { return h.now }

@@ -76,7 +76,7 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 	case *wire.LatestRequest:
 		reply(&wire.Latest{ID: m.ID, Round: n.Chain.Latest(), Handovers: n.handovers})
 	case *wire.Poll:
-		reply(&wire.PollAnswer{Poll: *m, Round: n.Chain.Latest().Header.Round})
+		reply(n.answerPoll(to, m))
 	case *wire.RoundsRequest:
 		rounds := n.Chain.Rounds[m.From:]
 		rounds = rounds[:min(len(rounds), m.Count)]
@@ -93,6 +93,17 @@ func (n *Network) serve(gateway string, to roster.Node, m any) {
 		from, _ := n.roster.Node(gateway)
 		n.deliver(from, to.Name, m)
 	}
+}
+
+func (n *Network) answerPoll(at roster.Node, m *wire.Poll) *wire.PollAnswer {
+	answer := &wire.PollAnswer{Poll: *m, Round: n.Chain.Latest().Header.Round}
+	if leader := n.Shards[0].Leader; at.Role == roster.Aggregator && at.Index != leader {
+		answer.Unsure = wire.AnyRound
+		if leader != NoLeader {
+			answer.Follows = roster.AggregatorName(0, leader)
+		}
+	}
+	return answer
 }
 
 // tie leads from a round to the newest, if its epoch is finished.
