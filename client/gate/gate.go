@@ -73,7 +73,7 @@ var validName = regexp.MustCompile(`^[ -~]{1,16}$`)
 // the ticket's receipts. With an error the verdict is Undecided.
 //
 // If an earlier scan gave up on its receipt, this one gives its own 15 s, even past the deadline
-// of ctx. Cancelling ctx before that deadline still ends it.
+// of ctx or the client's Timeout. Cancelling ctx before that deadline still ends it.
 func (g Gate) Admit(ctx context.Context, key crypto.Signer, source proof.Hash) (Decision, error) {
 	if !validName.MatchString(g.Name) {
 		return Decision{}, fmt.Errorf("a gate's name must be 1 to %d printable ASCII characters, not %q", nameSize, g.Name)

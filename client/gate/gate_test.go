@@ -104,6 +104,8 @@ func TestEachTicketIsAdmittedOnce(t *testing.T) {
 		"with scans that cannot be read":              noFinder,
 		"when a scan waits long for its receipt":      lostLinks,
 		"when each rescan runs out of time":           lateRescans,
+		"next door, after its last read failed":       failedLastRead,
+		"when its client's timeout is too short":      impatientClients,
 		"when a record cannot be put back at once":    failedPutBack,
 	} {
 		t.Run(name, func(t *testing.T) { test(venue{t, network, t.TempDir()}) })

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -33,6 +34,9 @@ func (s *scan) sendReceipt(ctx context.Context, receipt proof.SignedSpend, late 
 	go func() {
 		defer close(answered)
 		proved, err = s.send(ctx, receipt)
+		if late && !proved && err == nil {
+			proved, err = s.sendAgain(ctx, receipt, began.Add(overtime))
+		}
 	}()
 	for signs := 0; ; {
 		select {
@@ -47,6 +51,21 @@ func (s *scan) sendReceipt(ctx context.Context, receipt proof.SignedSpend, late 
 			return proved, err
 		}
 	}
+}
+
+// sendAgain goes on with a receipt that has had no answer, as its client's own timeout may be shorter than certification.
+func (s *scan) sendAgain(ctx context.Context, receipt proof.SignedSpend, until time.Time) (proved bool, err error) {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	for err == nil && s.last.Outcome == client.Unknown && s.last.Refusal == 0 {
+		select {
+		case <-ctx.Done():
+			return false, nil
+		case <-time.After(max(lookEvery, s.last.RetryAfter)):
+			proved, err = s.send(ctx, receipt)
+		}
+	}
+	return proved, err
 }
 
 // countSigns returns how many signs of life a scan has given, of which some are known already.

@@ -17,6 +17,7 @@ import (
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/client/gate"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
+	"keelstone.example/keelstone/proof"
 )
 
 // watched is a folder that calls a function with each name that it is asked for.
@@ -30,29 +31,40 @@ func (w watched) Has(name string) (bool, error) {
 	return w.Folder.Has(name)
 }
 
-// lostLinks has north's receipt certified with no answer, for longer than south would wait for a dead scan.
-func lostLinks(v venue) {
-	var cut atomic.Bool
-	sent := make(chan struct{})
-	markSent := sync.OnceFunc(func() { close(sent) })
+// behindLink returns a client whose answers never come if lost says so.
+func (v venue) behindLink(timeout time.Duration, lost func() bool) *client.Client {
 	gateway, _ := url.Parse(v.network.Gateways[0])
 	proxy := httputil.NewSingleHostReverseProxy(gateway)
 	proxy.ErrorHandler = func(http.ResponseWriter, *http.Request, error) {}
 	proxy.ModifyResponse = func(r *http.Response) error {
-		if cut.Load() {
-			markSent()
+		if lost() {
 			<-r.Request.Context().Done()
 			return net.ErrClosed
 		}
 		return nil
 	}
 	link := httptest.NewServer(proxy)
-	defer link.Close()
-	c, err := client.New(v.network, client.Options{Calls: client.HTTPS, Gateways: []string{link.URL}, Timeout: time.Minute})
+	v.Cleanup(link.Close)
+	c, err := client.New(v.network, client.Options{Calls: client.HTTPS, Gateways: []string{link.URL}, Timeout: timeout})
 	if err != nil {
 		v.Fatal(err)
 	}
-	defer c.Close()
+	v.Cleanup(c.Close)
+	return c
+}
+
+// lostLinks has north's receipt certified with no answer, for longer than south would wait for a dead scan.
+func lostLinks(v venue) {
+	var cut atomic.Bool
+	sent := make(chan struct{})
+	markSent := sync.OnceFunc(func() { close(sent) })
+	c := v.behindLink(time.Minute, func() bool {
+		lost := cut.Load()
+		if lost {
+			markSent()
+		}
+		return lost
+	})
 
 	source, south := chaintest.Hash(v.Name(), 0), v.start("south", "shared")
 	folder := south.Scans.(gate.Folder)
@@ -132,5 +144,59 @@ func failedPutBack(v venue) {
 	south.Scans = locked{south.Scans, new(atomic.Int32)}
 	if d, err := south.Admit(v.Context(), holder, source); d.Verdict != gate.Admit {
 		v.Errorf("south says %v: %v", d.Verdict, err)
+	}
+}
+
+// lastReadFails is a folder that cannot be read for a doubt once a record has been taken from it.
+type lastReadFails struct {
+	gate.Folder
+	taken *atomic.Bool
+}
+
+func (l lastReadFails) Take(name string) (bool, error) {
+	l.taken.Store(l.taken.Load() || strings.HasSuffix(name, ".begun"))
+	return l.Folder.Take(name)
+}
+
+func (l lastReadFails) Has(name string) (bool, error) {
+	if l.taken.Load() && strings.HasSuffix(name, ".doubted") {
+		return false, errors.New("the database is locked")
+	}
+	return l.Folder.Has(name)
+}
+
+func failedLastRead(v venue) {
+	north, south := v.start("north", "shared"), v.start("south", "shared")
+	folder := north.Scans.(gate.Folder)
+	v.each(func(source proof.Hash) {
+		failing := north
+		failing.Scans = lastReadFails{folder, new(atomic.Bool)}
+		if d, err := failing.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || err == nil {
+			v.Errorf("the failing gate says %v (%v)", d.Verdict, err)
+		}
+	})
+	v.scanAll(south, gate.Admit, "north")
+	v.scanAll(south, gate.Used, "north")
+	v.scanAll(north, gate.Used, "north")
+}
+
+// impatientClients has the answer to a rescan's own receipt lost for the whole of its client's timeout.
+func impatientClients(v venue) {
+	source, north := chaintest.Hash(v.Name(), 0), v.start("north", "north")
+	folder, failing := north.Scans.(gate.Folder), north
+	failing.Scans = hooked{folder, func() error { return io.ErrShortWrite }}
+	if d, _ := failing.Admit(v.Context(), holder, source); d.Verdict != gate.Undecided || d.Result.Outcome != client.Certified {
+		v.Fatalf("the first scan says %v after %v", d.Verdict, d.Result.Outcome)
+	}
+	const timeout = 3 * time.Second
+	var cutUntil atomic.Int64
+	north.Client = v.behindLink(timeout, func() bool { return time.Now().UnixNano() < cutUntil.Load() })
+	north.Scans = watched{folder, func(name string) {
+		if strings.HasSuffix(name, ".gave-up") {
+			cutUntil.CompareAndSwap(0, time.Now().Add(timeout+time.Second).UnixNano())
+		}
+	}}
+	if d, err := north.Admit(v.Context(), holder, source); d.Verdict != gate.Admit {
+		v.Errorf("the rescan says %v: %v, %v", d.Verdict, d.Result.Reason, err)
 	}
 }

@@ -25,6 +25,7 @@ const (
 	begun   = ".begun"   // the scan with this payload has not ended in a verdict
 	gaveUp  = ".gave-up" // and it never will
 	doubted = ".doubted" // the ticket has been called doubtful
+	shut    = ".shut"    // the ticket: a scan that held its receipt did not open, and may have removed its record
 	alive   = ".alive-"  // and a count: the scan has waited that many times aliveEvery for its receipt
 )
 
@@ -35,6 +36,7 @@ type scan struct {
 	id, payload  proof.Hash
 	ticket, last client.Result
 	claimed      bool // a receipt may be bound to this scan's payload
+	held         bool // and one is known to be
 }
 
 func (s *scan) run(ctx context.Context, source proof.Hash) (Verdict, error) {
@@ -63,7 +65,12 @@ func (s *scan) run(ctx context.Context, source proof.Hash) (Verdict, error) {
 		return verdict, err
 	}
 	if nameIn(bound) != s.Name {
-		if verdict, err := s.either(s.record(bound, begun), Undecided, Used); verdict != Undecided || err != nil {
+		// If these records know of no scan that was left undecided, the ticket is the named gate's.
+		verdict, err := s.either(s.record(bound, begun), Undecided, Used)
+		if verdict == Used {
+			verdict, err = s.either(s.id.String()+shut, Undecided, Used)
+		}
+		if verdict != Undecided || err != nil {
 			return verdict, err
 		}
 	}
@@ -78,6 +85,7 @@ func (s *scan) claim(ctx context.Context, receipt proof.SignedSpend) (Verdict, e
 			return Undecided, err
 		}
 		if s.last.Outcome == client.Certified {
+			s.held = true
 			return s.finish()
 		}
 		s.claimed = false
@@ -142,7 +150,7 @@ func (s *scan) awaitOther(ctx context.Context, receipt client.Result) (Verdict, 
 
 // giveUp lets later scans pass this one's receipt. It goes on trying, as the ticket is doubtful without the record.
 func (s *scan) giveUp() {
-	if s.claimed && s.ensure(s.record(s.payload, gaveUp)) != nil {
+	if s.claimed && s.ensure(s.record(s.payload, gaveUp)) != nil || s.held && s.ensure(s.id.String()+shut) != nil {
 		time.AfterFunc(recordAgain, s.giveUp)
 	}
 }

@@ -83,8 +83,8 @@ export class Gate {
    * entrance. It takes two rounds, and the key also signs for the ticket's receipts. If it throws, treat the ticket as
    * undecided.
    *
-   * If an earlier scan gave up on its receipt, this one gives its own 15 s, even past a timeout. A signal that aborts
-   * for another reason still ends it.
+   * If an earlier scan gave up on its receipt, this one gives its own 15 s, even past a timeout, the client's too. A
+   * signal that aborts for another reason still ends it.
    */
   async admit(key: TicketKey, source: Hash, options: CallOptions = {}): Promise<Decision> {
     return new Scan(this.#entrance, key, parseHash(source, "the source"), options).decide();
@@ -109,6 +109,8 @@ class Scan {
   #began = 0;
   /** Whether a receipt may be bound to this scan's payload. */
   #claimed = false;
+  /** Whether one is known to be. */
+  #held = false;
 
   constructor(gate: Entrance, key: TicketKey, source: Hash, options: CallOptions) {
     this.#gate = gate;
@@ -150,7 +152,10 @@ class Scan {
       return decided((await this.#has(`${this.#id}-${ticket.payload}`)) ? "doubtful" : "used");
     }
     if (await this.#has(this.#doubted)) return decided("doubtful");
-    if (gate !== this.#gate.name && !(await this.#has(this.#begun(ticket.payload)))) return decided("used");
+    // If these records know of no scan that was left undecided, the ticket is the named gate's.
+    if (gate !== this.#gate.name && !(await this.#has(this.#begun(ticket.payload))) && !(await this.#has(this.#shut))) {
+      return decided("used");
+    }
     for (let late = false; ; late = true) {
       this.#claimed = true;
       const result = await this.#showingLife(late ? this.#sendLate(receipt) : this.#send(receipt));
@@ -172,6 +177,7 @@ class Scan {
    * the reverse, so a ticket is never admitted once it has been called doubtful.
    */
   async #finish(): Promise<"admit" | "doubtful"> {
+    this.#held = true;
     // Another scan may have the record out, to read it.
     for (let look = 0; !(await this.#gate.scans.take(this.#begun(this.#payload))) && look < LOOKS; look++) {
       await pause(LOOK_EVERY_MS);
@@ -212,12 +218,15 @@ class Scan {
     };
     for (const source of [signal, least.signal]) source?.addEventListener("abort", follow);
     follow();
+    const [options, until] = [{ ...this.#options, signal: cancelled.signal }, performance.now() + OVERTIME_MS];
+    const send = (ms?: number) =>
+      this.#gate.client.spend(receipt, ms === undefined ? options : { ...options, timeoutMs: ms });
     try {
-      return await this.#gate.client.spend(receipt, {
-        ...this.#options,
-        signal: cancelled.signal,
-        ...(timeoutMs === undefined ? {} : { timeoutMs: Math.max(this.#msLeft(), OVERTIME_MS) }),
-      });
+      const result = await send(timeoutMs === undefined ? undefined : Math.max(this.#msLeft(), OVERTIME_MS));
+      // The client's own timeout may be shorter than certification.
+      const left = Math.floor(until - performance.now());
+      const again = result.outcome === "unknown" && !result.refusal && left > 0 && !cancelled.signal.aborted;
+      return again ? await send(left) : result;
     } finally {
       signal?.removeEventListener("abort", follow);
       least.end();
@@ -251,6 +260,7 @@ class Scan {
     if (!this.#claimed) return;
     try {
       await this.#ensure(this.#gaveUp(this.#payload));
+      if (this.#held) await this.#ensure(this.#shut);
     } catch {
       recordLater(() => this.#giveUp());
     }
@@ -300,6 +310,11 @@ class Scan {
 
   #alive(payload: Hash, count: number): string {
     return `${this.#id}-${payload.slice(2 * NAME_BYTES)}.alive-${count}`;
+  }
+
+  /** A scan that held the ticket's receipt did not open, and may have removed its record. */
+  get #shut(): string {
+    return `${this.#id}.shut`;
   }
 
   get #doubted(): string {

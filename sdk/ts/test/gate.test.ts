@@ -246,6 +246,33 @@ test("a rescan that passes a receipt outlasts its timeout, but not a cancellatio
   }
 });
 
+test("a rescan that passes a receipt outlasts its client's timeout too", async () => {
+  const [source, names] = [hashOf(randomUUID()), new Set<string>()];
+  const failing = { ...scansIn(names), take: () => Promise.reject(new Error("the disk failed")) };
+  await assert.rejects(scanner()(source, failing));
+  const client = new Client(local.network);
+  clients.push(client);
+  const spend = client.spend.bind(client);
+  let calls = 0;
+  // The ticket and the first receipt are bound already. The client's time is up before the second is.
+  client.spend = (signed, options) => spend(signed, ++calls === 3 ? { timeoutMs: 1, ...options } : options);
+  assert.equal((await new Gate(client, "north", scansIn(names)).admit(holder, source)).verdict, "admit");
+});
+
+test("a ticket whose last read failed is admitted next door", async () => {
+  const { path, each, start, scanAll } = venue();
+  await each((source) => {
+    let reads = 0;
+    const has = async (name: string) => {
+      if (name.endsWith(".doubted") && ++reads === 2) throw new Error("the database is locked");
+      return (await scansInFolder(path("shared")).has?.(name)) === true;
+    };
+    return assert.rejects(start("north", "shared", { has }).admit(holder, source), /is locked/);
+  });
+  await scanAll(start("south", "shared"), "admit", "north");
+  for (const name of ["south", "north"]) await scanAll(start(name, "shared"), "used", "north");
+});
+
 test("a record that could not be put back at once is not lost", async () => {
   const { path, start, crashAll, each } = venue();
   await crashAll("north", "shared");
