@@ -52,7 +52,7 @@ type Change struct {
 	Lost []roster.Node `json:"lost,omitzero"`
 	// Silent are the shards that had no leader when it began.
 	Silent []uint16 `json:"silent,omitzero"`
-	// Round is the newest certified round that it had seen then.
+	// Round is only read, from a record that was stored before there was a setup.ReachedFile.
 	Round uint64 `json:"round,omitzero"`
 }
 

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +116,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 		return result, err
 	}
 	result.Latest, err = r.awaitReplicas(ctx)
-	if err != nil {
+	if err := cmp.Or(err, r.noteReached(result.Latest.Header.Round)); err != nil {
 		return result, err
 	}
 	result.Shards, result.Replicas = r.Shards, r.replicas()
@@ -194,10 +195,14 @@ func (r *recovery) enact(ctx context.Context) error {
 			return err
 		}
 	}
+	newest := rounds[len(rounds)-1].Header.Round
+	if err := r.noteReached(newest); err != nil {
+		return err
+	}
 	if err := r.rescue.Complete(ctx, rounds); err != nil {
 		return err
 	}
-	r.Say(fmt.Sprintf("the restart is certified, as of round %d", rounds[len(rounds)-1].Header.Round))
+	r.Say(fmt.Sprintf("the restart is certified, as of round %d", newest))
 	crashPoint("archived")
 	return r.rescue.Forget()
 }

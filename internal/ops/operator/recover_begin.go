@@ -177,9 +177,10 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 		return nil, err
 	}
 	r.silent = append(r.silent, look.Silent...)
-	err = cmp.Or(r.judge.Adopt(look.Handovers, look.Latest.Header), r.checkForward(look))
-	r.noteHolder(earlierAnswer, look.Latest.Header.Round)
-	return look, err
+	if err := r.judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
+		return nil, err
+	}
+	return look, cmp.Or(r.checkForward(look), r.noteReached(look.Latest.Header.Round))
 }
 
 // addBackups unpacks the backups. After a power cut, one may have the certificate of a
@@ -239,7 +240,6 @@ func (r *recovery) plan(restarts []roster.Restart) (*draft, error) {
 	}
 	d := r.newDraft(r.request)
 	d.Lost, d.Silent, d.data = r.replicas(), r.silent, map[string]string{}
-	d.Round = r.holders[earlierAnswer]
 	for _, s := range restarts {
 		d.roster.SetRestart(s)
 		d.data[roster.AggregatorName(s.Shard, 0)] = data[s.Shard]

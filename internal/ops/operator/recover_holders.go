@@ -24,9 +24,6 @@ import (
 // the archive, because shard 0 waits for those and no round is certified without it (see package vouch).
 // A recovery of shard 0 has rounds certified in its place, so it must hear the same holders of rounds.
 
-// earlierAnswer is the holder of the round that a look has shown, in this run or in the one that it resumes.
-const earlierAnswer = "an earlier answer of the certifiers"
-
 // hearHolders learns how far the network has got from everything but the certifiers. It comes before they are asked.
 func (r *recovery) hearHolders(ctx context.Context) error {
 	r.Waiting("reading the end of the archive")

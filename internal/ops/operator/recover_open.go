@@ -20,7 +20,8 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// chooseShards settles which shards are lost. A run that resumes another takes that one's word.
+// chooseShards settles which shards are lost, and which round the network has reached at least.
+// A run that resumes another takes that one's word.
 func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 	r.all = r.Shards == nil
 	if r.all {
@@ -29,7 +30,6 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 	switch {
 	case r.resumes(pending):
 		r.Shards, r.silent = nil, pending.Silent
-		r.noteHolder(earlierAnswer, pending.Round)
 		for _, n := range pending.Lost {
 			r.Shards = append(r.Shards, n.Shard)
 		}
@@ -42,7 +42,10 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 			return fmt.Errorf("there is no shard %d", shard)
 		}
 	}
-	return nil
+	if pending != nil {
+		return r.noteReached(max(s.Latest.Header.Round, pending.Round))
+	}
+	return r.noteReached(s.Latest.Header.Round)
 }
 
 // resumes reports whether the pending change is this same command's, and its replicas

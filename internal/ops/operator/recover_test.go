@@ -36,7 +36,7 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	first := newRun()
 	must(first.open(t.Context()))
 	first.silent = []uint16{0, 1}
-	first.noteHolder(earlierAnswer, 40)
+	must(first.noteReached(40))
 	d, err := first.plan([]roster.Restart{{Shard: 0, At: proof.Position{Term: 9, Index: 9}}})
 	must(err)
 	must(o.commit(d))
@@ -48,11 +48,18 @@ func TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent(t *testing.T)
 	if !slices.Equal(second.Shards, first.Shards) || !slices.Equal(second.silent, first.silent) {
 		t.Errorf("it recovers %v, and takes %v to be silent", second.Shards, second.silent)
 	}
-	for round, refused := range map[uint64]bool{39: true, 40: false} {
-		var look restart.Outlook
-		look.Latest.Header.Round = round
-		if err := second.checkForward(&look); (err != nil) != refused {
-			t.Errorf("the first run saw round 40, and certifiers at round %d get: %v", round, err)
+	other, later := newRun(), newRun()
+	other.request = "recover 0 from an older backup"
+	must(other.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, &pending))
+	must(o.forget()) // as any other change does
+	must(later.chooseShards(&Survey{sighting: sighting{Latest: o.Genesis}}, nil))
+	for which, run := range map[string]*recovery{"the same command": second, "another": other, "one after another change": later} {
+		for round, refused := range map[uint64]bool{39: true, 40: false} {
+			var look restart.Outlook
+			look.Latest.Header.Round = round
+			if err := run.checkForward(&look); (err != nil) != refused {
+				t.Errorf("the first run saw round 40, and certifiers at round %d get from %s: %v", round, which, err)
+			}
 		}
 	}
 }

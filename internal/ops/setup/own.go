@@ -15,6 +15,9 @@ const OwnFile = "own.json"
 // FormerArchivesFile, in the operator's folder, lists the places that the archive has left.
 const FormerArchivesFile = "former-archives.json"
 
+// ReachedFile, in the operator's folder, has the newest certified round that a recovery has seen.
+const ReachedFile = "reached.json"
+
 // DisplacedFile, in the operator's folder, keeps the roster entry of each certifier
 // that it has shut out, so that a replacement can be called off.
 const DisplacedFile = "displaced.json"
