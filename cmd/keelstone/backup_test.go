@@ -95,8 +95,9 @@ func TestAStoppedNetworkComesBackFromItsBackups(t *testing.T) {
 		u.check(os.RemoveAll(dir))
 		u.run(0, "restore %s --from %s.backup", dir, filepath.Base(dir))
 	}
-	u.run(0, "resume --last-state %s", strings.Join(dirs, " "))
-	u.start("up --dir net").await("ready")
+	up = u.start("up --dir net")
+	u.declareRestored("[ac]*")
+	up.await("ready")
 	u.want(u.spend(3, 1, 2, ""), "round", first["round"])
 	u.spend(0, 2, 1, "")
 }

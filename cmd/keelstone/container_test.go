@@ -217,3 +217,22 @@ func TestInitSetsTheAdminAddressOfPresentAndLaterNodes(t *testing.T) {
 		}
 	}
 }
+
+// If the test is root's, so is the command, as under sudo, and the nodes are another user's.
+func TestNodesTakeTheWordOfAnotherUser(t *testing.T) {
+	u := newUser(t)
+	u.run(0, "init --dir net --round 200ms --replicas 1 --archive none")
+	c, present := newContainer(u), u.names("[ac]*")
+	for _, name := range present {
+		c.start(name, "true", "")
+	}
+	u.declareRestored("[ac]*")
+	for _, name := range present {
+		u.eventually(name+" to wait for the gateway", func() bool {
+			held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))
+			return strings.Contains(string(held), "gateway-0")
+		})
+	}
+	u.run(0, "resume --last-state net/%s", strings.Join(present, " net/"))
+	u.eventually("the replica to be ready", func() bool { return u.readiness("aggregator-0-0") == "ready\n" })
+}

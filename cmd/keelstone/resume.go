@@ -1,8 +1,14 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +18,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/backup/vouch"
 	"keelstone.example/keelstone/internal/sys/disk"
+	"keelstone.example/keelstone/internal/sys/pidfile"
 )
 
 func init() { register(groupKeep, newResumeCommand) }
@@ -30,11 +37,13 @@ With --last-state you state that it did not: this data is of a stopped network t
 has not run since. If that is untrue, its later rounds are certified a second time,
 and the vouchers spent in them can be spent again.
 
+Start the nodes first. Only a node that is running and waiting takes the statement, and
+it forgets it when it stops, so that no snapshot of its disk can bring it back.
+
 A node then goes on without what it was waiting for, which the command prints, and
 without nothing else. So a restored node may ask again, for a node or an archive that is gone.
-Five certifiers and most replicas of shard 0 are enough, and the rest follow. The
-statement ends with the next certified round or restore, and does not count at a start
-over 15 minutes later. A node that is shown a later round stops all the same.
+Five certifiers and most replicas of shard 0 are enough, and the rest follow. A node
+that is shown a later round stops all the same.
 
 --release-lock is for a network that the second release left stuck with no_base. It
 lets each certifier, at its next start only, give up the lock that no round can be built
@@ -60,7 +69,8 @@ three rounds can be certified a second time.`,
 	return cmd
 }
 
-// resume takes a step in each folder. The step reports whether it applied, and what to say of the node.
+// resume takes a step in each folder. The step reports whether it applied, and what to say of the node. All
+// are taken at once, so that the first nodes do not go on while the command still waits for the others.
 func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, string, error)) error {
 	var folders []*config.Folder
 	for _, dir := range dirs {
@@ -68,38 +78,90 @@ func resume(cmd *cobra.Command, dirs []string, step func(*config.Folder) (bool, 
 		if err != nil {
 			return err
 		}
-		folders = append(folders, f)
+		if !slices.ContainsFunc(folders, func(other *config.Folder) bool { return other.Dir == f.Dir }) {
+			folders = append(folders, f)
+		}
 	}
+	applied, outcomes, errs := make([]bool, len(folders)), make([]string, len(folders)), make([]error, len(folders))
+	var steps sync.WaitGroup
+	for i, f := range folders {
+		steps.Go(func() { applied[i], outcomes[i], errs[i] = step(f) })
+	}
+	steps.Wait()
+
 	resumed := []string{}
 	var text strings.Builder
-	for _, f := range folders {
-		applied, outcome, err := step(f)
-		if err != nil {
+	var absent error
+	for i, f := range folders {
+		switch err := errs[i]; {
+		case errors.Is(err, errNoWord):
+			absent, outcomes[i] = fmt.Errorf("%s %w", f.Name, err), err.Error()
+		case err != nil:
 			return fmt.Errorf("%s: %w", f.Name, err)
-		}
-		if applied {
+		case applied[i]:
 			resumed = append(resumed, f.Name)
 		}
-		fmt.Fprintln(&text, f.Name, outcome)
+		fmt.Fprintln(&text, f.Name, outcomes[i])
+	}
+	if absent != nil && len(resumed) == 0 { // otherwise it may be what the others go on without
+		return fmt.Errorf("%w. Start the nodes, and run this once `keelstone status` says that they wait", absent)
 	}
 	return emit(cmd, map[string]any{"resumed": resumed}, text.String())
 }
 
+var errNoWord = errors.New("did not take your word")
+
 func declareLastState(f *config.Folder) (bool, string, error) {
-	declared, err := vouch.DeclareLast(disk.OS(f.Path(config.DataDir)), time.Now())
-	const taken = "takes its data as the network's last state"
-	switch {
-	case len(declared.Without) > 0:
-		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), err
-	case declared.Restored:
-		return true, taken, err
+	const notWaiting, taken = "is not waiting for your word", "takes its data as the network's last state"
+	if !f.Self().Role.KeepsRounds() {
+		return false, notWaiting, nil
 	}
-	return false, "is not waiting for your word", err
+	if !pidfile.Held(f.Path(config.PIDFile)) {
+		return false, "", fmt.Errorf("%w, as it is not running", errNoWord)
+	}
+	data := openWordFolder(f)
+	declared, err := vouch.DeclareLast(data)
+	if err != nil || !declared.Any() {
+		return false, notWaiting, err
+	}
+	if len(declared.Without) > 0 {
+		return true, taken + ", and goes on without " + strings.Join(declared.Without, ", "), awaitTaken(data)
+	}
+	return true, taken, awaitTaken(data)
+}
+
+// awaitTaken waits for a node to take the word. One that has been paused, or has just restarted, does not.
+func awaitTaken(data disk.FS) error {
+	const patience = 10 * time.Second // it looks ten times a second
+	for giveUp := time.Now().Add(patience); time.Now().Before(giveUp); time.Sleep(20 * time.Millisecond) {
+		if taken, err := vouch.Taken(data); taken || err != nil {
+			return err
+		}
+	}
+	return cmp.Or(vouch.Withdraw(data), fmt.Errorf("%w within %v", errNoWord, patience))
 }
 
 func allowRelease(f *config.Folder) (bool, string, error) {
 	if f.Self().Role != roster.Certifier {
 		return false, "is not a certifier", nil
 	}
-	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(disk.OS(f.Path(config.DataDir)))
+	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(openWordFolder(f))
+}
+
+// wordFolder is a node's data folder, in which it makes files that the node can read even if another user, such as root, gives the word.
+type wordFolder struct {
+	disk.FS
+	dir string
+}
+
+func openWordFolder(f *config.Folder) wordFolder {
+	return wordFolder{disk.OS(f.Path(config.DataDir)), f.Path(config.DataDir)}
+}
+
+func (w wordFolder) Create(name string) (disk.File, error) {
+	file, err := w.FS.Create(name)
+	if err == nil {
+		_ = os.Chmod(filepath.Join(w.dir, name), 0o644) // some file systems have no modes
+	}
+	return file, err
 }

@@ -66,11 +66,30 @@ func (u *user) declareEmptied(name string) {
 	u.run(0, "resume --last-state net/%s", name)
 }
 
+// declareRestored gives the operator's word to the nodes that match a pattern, once all wait for vouchers.
+func (u *user) declareRestored(pattern string) {
+	u.Helper()
+	names := u.names(pattern)
+	for _, name := range names {
+		u.eventually(name+" to wait for vouchers", func() bool {
+			held, _ := os.ReadFile(u.path("net/" + name + "/data/held"))
+			return strings.Contains(string(held), "vouchers")
+		})
+	}
+	u.want(u.run(0, "resume --last-state net/%s", strings.Join(names, " net/")), "resumed", names)
+}
+
 // wantNoRounds starts the network, and requires that it does not take the later
 // spend's state a second time. It returns the running network.
 func (n lapsed) wantNoRounds() *process {
 	n.Helper()
 	up := n.start("up --dir net")
+	n.wantPaused()
+	return up
+}
+
+func (n lapsed) wantPaused() {
+	n.Helper()
 	n.eventually("every node to report", func() bool {
 		status := n.start("status NET --timeout 1s --json")
 		return status.wait() == 0 && !strings.Contains(status.Stdout.String(), `"up":false`)
@@ -80,7 +99,6 @@ func (n lapsed) wantNoRounds() *process {
 		n.Fatalf("a state was spent twice, first in round %v:\n%s", n.later["round"], &again.Stdout)
 	}
 	n.want(n.run(0, "status NET"), "paused", true)
-	return up
 }
 
 func (n lapsed) readiness(name string) string {
@@ -108,12 +126,13 @@ func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
 			}
 		}
 	}
-	up.interrupt()
 
 	// Neither a restart nor a second backup ends the wait, even one taken after the operator's statement.
 	folders := "net/" + strings.Join(n.names("*"), " net/")
 	n.run(exitUsage, "resume %s", folders)
-	n.run(0, "resume --last-state net/certifier-0 net/certifier-1 net/certifier-2 net/certifier-3 net/certifier-4 net/aggregator-0-0 net/aggregator-0-1")
+	n.declareRestored("certifier-[0-4]")
+	up.interrupt()
+	n.run(exitError, "resume --last-state %s", folders) // a stopped node could only store it
 	for _, name := range n.names("*") {
 		n.check(os.Remove(n.path(name + ".backup")))
 		n.run(0, "backup net/%s --out %[1]s.backup", name)
@@ -121,7 +140,7 @@ func TestRestoringEveryNodeCertifiesNoRoundTwice(t *testing.T) {
 	n.restore("*-[0-4]")
 	up = n.wantNoRounds()
 
-	n.run(0, "resume --last-state %s", folders)
+	n.declareRestored("[ac]*")
 	up.await("ready")
 	n.spend(3, 1, 2, "")
 }
@@ -154,8 +173,9 @@ func TestARestoredCommitteeResumesFromAnIntactShard(t *testing.T) {
 func TestARestoredShardCannotOverruleAnIntactCommittee(t *testing.T) {
 	n := newLapsed(t)
 	n.restore("aggregator-*")
-	n.run(0, "resume --last-state net/aggregator-0-0")
-	n.wantNoRounds()
+	n.start("up --dir net")
+	n.declareRestored("aggregator-0-0")
+	n.wantPaused()
 }
 
 func TestARestoredCommitteeLearnsOfItsHandoverFromTheShard(t *testing.T) {

@@ -130,10 +130,11 @@ func TestTheOperatorsWordWaivesOnlyAnArchiveThatCannotBeRead(t *testing.T) {
 		w.wantHeld(replica, "restored or wiped")
 		w.resume(replica)
 		w.wantHeld(replica, "waits to read the newest round in the archive (")
-		w.Node(replica).Kill()
 		w.resume(replica, theArchive)
+		late := w.AddChecker(3).Name
 		w.archive.SetDown(down)
-		w.Node(replica).Restart()
+		w.wantHeld(replica, late+" did not answer yet")
+		w.addMemory(late)
 		w.wantRunning(replica, map[bool]uint64{false: 10, true: 2}[down])
 	}
 }

@@ -13,7 +13,7 @@
 // network may be starting cold, and a silent node may be the only one that has not gone back.
 // So the node waits until all have answered (unheard.go), and a replica until it has read
 // the archive (archive.go). No timer ends that: only its operator's word does, for what the
-// node has named (word.go). The logic is then given the newest round before it hears
+// node has named in this very wait (word.go). The logic is then given the newest round before it hears
 // anything else, but never on the word of fewer than five certifiers. A node that wakes
 // from a long sleep does the same (wake.go).
 //

@@ -121,13 +121,16 @@ func (g *Gate) beginPoll() {
 	if g.archive != nil {
 		g.archive.forget(g.watch.newest)
 	}
-	g.word.begin()
+	if g.standing == unproven && g.waived(theVouchers) {
+		g.standing = restored // the word was for the last wait
+	}
+	g.word = newWord(g.env, g.poll.nonce)
 	g.poll.ask(g.standing)
 }
 
 func newGate(env loop.Env, cfg Config, role roster.Role) *Gate {
 	g := &Gate{
-		env: env, cfg: cfg, role: role, word: word{env: env}, nextReminder: env.Elapsed() + 2*time.Second,
+		env: env, cfg: cfg, role: role, nextReminder: env.Elapsed() + 2*time.Second,
 		answers: loop.NewSpacer(tickEvery), checks: loop.NewSpacer(tickEvery),
 	}
 	loop.Every(env, tickEvery, g.tick)

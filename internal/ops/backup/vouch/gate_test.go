@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -81,7 +80,9 @@ func (w *world) waiveAbsent() {
 		}
 	}
 	for _, n := range w.Nodes() {
-		w.check(disk.WriteFile(n.Disk, waivedFile, []byte(w.now().Format(time.RFC3339)+"\n"+strings.Join(absent, "\n"))))
+		if gate, ok := n.Handler.(*Gate); ok && n.Up() {
+			gate.word.waived = append(slices.DeleteFunc(gate.word.waived, func(name string) bool { return name != theVouchers }), absent...)
+		}
 	}
 }
 
@@ -309,7 +310,7 @@ func TestAnOperatorsWordReleasesOnlyTheirOwnNodes(t *testing.T) {
 	w.add(restored, w.latest(2), append(certifiers(0, 1, 2, 3, 4), replicas...)...)
 	for _, name := range replicas {
 		w.wantWaiting(name, "unasked")
-		_, err := DeclareLast(w.Node(name).Disk, w.now())
+		_, err := DeclareLast(w.Node(name).Disk)
 		w.check(err)
 		w.wantRunning(name, 2)
 	}

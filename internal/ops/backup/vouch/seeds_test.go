@@ -160,7 +160,7 @@ func (n *network) goBack(holder string, late time.Duration) {
 func (n *network) giveWord() {
 	for _, node := range n.nodes {
 		if node.Up() {
-			if _, err := DeclareLast(node.Disk, simloop.Start.Add(n.Elapsed())); err != nil {
+			if _, err := DeclareLast(node.Disk); err != nil {
 				n.t.Fatal(err)
 			}
 		}
@@ -208,6 +208,30 @@ func TestALateHolderStopsSnapshotsThatHaveGoneOn(t *testing.T) {
 			n.t.Fatalf("rounds go on, at %d: %s", n.newest, n.reasons())
 		case !says("has forked") && !says("keelstone recover"):
 			n.t.Fatalf("nobody says why rounds have stopped: %s", n.reasons())
+		}
+	})
+}
+
+func TestATrueWordInTheSnapshotsCertifiesNothingTwice(t *testing.T) {
+	eachSeed(t, func(n *network, holder string) {
+		for _, node := range n.nodes {
+			if node.Crash(); node.Name != holder {
+				node.Restart()
+			}
+		}
+		if n.archive != nil {
+			n.archive.SetDown(true)
+		}
+		n.Run(5 * time.Second)
+		n.giveWord()
+		if n.archive != nil {
+			n.After(2*time.Second, func() { n.archive.SetDown(false) })
+		} else {
+			n.After(time.Second, n.Node(holder).Restart)
+		}
+		n.goBack(holder, time.Minute)
+		if n.Run(12 * time.Second); n.forked || n.Err() != nil {
+			n.t.Fatalf("a round was certified twice: %v (%v)", n.forked, n.Err())
 		}
 	})
 }

@@ -23,7 +23,7 @@ const (
 	// genesis. The node waits for vouchers at each start.
 	restored standing = "restored"
 	// unproven data is a new node's, or a backup that its operator has declared the
-	// last state. The node runs, but knows only what it was told, so it cannot vouch.
+	// last state, which stays restored on disk. The node runs, but knows only what it was told, so it cannot vouch.
 	unproven standing = "unproven"
 	// copied data is not in the files that the node wrote it to. It is usually the newest, as when a
 	// whole network has moved, but it cannot vouch.
@@ -49,6 +49,9 @@ func MarkHasRun(folder disk.FS) error { return touch(folder, HasRunFile) }
 func (g *Gate) loadStanding() (err error) {
 	if g.standing, err = loadStanding(g.env.FS, g.cfg, g.role); err != nil {
 		return err
+	}
+	if g.standing == restored && g.waived(theVouchers) {
+		g.standing = unproven
 	}
 	names, err := g.env.FS.List(".")
 	g.emptied = g.standing == restored && slices.Contains(names, emptiedFile)
@@ -80,7 +83,7 @@ func loadStanding(data disk.FS, cfg Config, role roster.Role) (standing, error) 
 		return "", err
 	}
 	if slices.Contains(beside, HasRunFile) {
-		return restored, errors.Join(remove(data, heldFile, waivedFile), touch(data, emptiedFile), touch(data, string(restored)))
+		return restored, errors.Join(touch(data, emptiedFile), touch(data, string(restored)))
 	}
 	return unproven, touch(data, string(unproven))
 }

@@ -122,18 +122,16 @@ func (g *Gate) mayBeFirstStart() bool {
 }
 
 // waived reports whether the operator has said to go on without a node, or the archive.
-func (g *Gate) waived(name string) bool {
-	return slices.Contains(g.word.waived, name)
-}
+func (g *Gate) waived(name string) bool { return g.word.covers(name) }
 
 // keepWaiting asks again, and looks for the operator's word.
 func (g *Gate) keepWaiting() {
+	g.word.look()
 	if err := g.rereadData(); err != nil {
 		g.env.Fail(fmt.Errorf("read the data folder: %w", err))
 		return
 	}
 	g.poll.listened = g.env.Elapsed()-g.poll.began >= listenFor
-	g.word.look()
 	g.startIfFree()
 	if g.poll == nil {
 		return
@@ -158,6 +156,9 @@ func (g *Gate) rereadData() error {
 // startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
 func (g *Gate) startIfFree() {
 	reason, waivable := g.obstacle()
+	if reason != "" && g.standing == restored {
+		waivable = append(waivable, theVouchers)
+	}
 	g.word.ask(waivable)
 	if reason != "" {
 		return

@@ -52,7 +52,7 @@ func (w *world) wantHeld(name, words string) {
 // resume gives the operator's word, and requires it to cover just so much.
 func (w *world) resume(name string, without ...string) {
 	w.t.Helper()
-	declared, err := DeclareLast(w.Node(name).Disk, w.now())
+	declared, err := DeclareLast(w.Node(name).Disk)
 	w.check(err)
 	if !slices.Equal(declared.Without, without) {
 		w.t.Fatalf("%s goes on without %q, want %q", name, declared.Without, without)
@@ -94,12 +94,10 @@ func TestTheOperatorsWordCoversOnlyWhatTheNodeHadNamed(t *testing.T) {
 	w := coldWorld(t, proven, 8, "certifier-6")
 	w.resume(replica) // before it has named any
 	w.wantHeld(replica, "resume --last-state")
-	w.Node(replica).Kill()
 	w.resume(replica, "certifier-6")
-	w.Node("gateway-0").Kill()
-	w.Node(replica).Restart()
-	w.wantHeld(replica, "round: gateway-0 did not answer yet")
-	w.Node("gateway-0").Restart()
+	joined := w.AddChecker(3).Name
+	w.wantHeld(replica, "round: "+joined+" did not answer yet")
+	w.addMemory(joined)
 	w.wantRunning(replica, 8)
 	w.wantHeld("aggregator-0-1", "certifier-6 did not answer yet")
 }

@@ -4,21 +4,25 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
-	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-// A node lists what it waits for in heldFile, one name a line, and its operator's word
-// moves that list to waivedFile, under its date. So the word covers nothing that the node had not named.
+// An operator's word that data is the network's last state is true only until the next round. Stored, it
+// would come back with any snapshot of the disk. So it is an answer to one wait of one running process.
+//
+// The node writes its question to heldFile: the wait's nonce, and then what it waits for, one name a line. The
+// command copies that to waivedFile. The node takes it into memory if the nonce is its own, and removes the file.
+// So the word covers nothing that the node had not named, and neither file means anything at another start.
 const heldFile, waivedFile = "held", "waived"
 
-// wordLasts is how old a word may be when a node starts. A snapshot of the disk would otherwise carry it to any later start.
-const wordLasts = 15 * time.Minute
+// theVouchers is what restored data waits for.
+const theVouchers = "the vouchers"
 
-// Declared is what an operator's word has changed.
+// Declared is what an operator's word covers.
 type Declared struct {
 	// Restored says that the data was restored or wiped, and now needs no vouchers.
 	Restored bool
@@ -26,32 +30,31 @@ type Declared struct {
 	Without []string
 }
 
-// DeclareLast records an operator's word that the data is the network's last state. A running
-// node sees it at once. A later round that it is shown still stops it.
-func DeclareLast(data disk.FS, now time.Time) (d Declared, err error) {
-	d.Without, err = readNames(data, heldFile)
-	if err == nil && len(d.Without) > 0 {
-		lines := append([]string{now.UTC().Format(time.RFC3339Nano)}, d.Without...)
-		if err = disk.WriteFile(data, waivedFile, []byte(strings.Join(lines, "\n"))); err == nil {
-			err = remove(data, heldFile)
-		}
-	}
-	if err != nil {
+// Any reports whether the node had asked for anything.
+func (d Declared) Any() bool { return d.Restored || len(d.Without) > 0 }
+
+// DeclareLast offers a waiting node its operator's word that the data is the network's last
+// state. A later round that the node is shown still stops it.
+func DeclareLast(data disk.FS) (Declared, error) {
+	question, err := readLines(data, heldFile)
+	if err != nil || len(question) < 2 {
 		return Declared{}, err
 	}
-	err = data.Rename(string(restored), string(unproven))
-	d.Restored = err == nil
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return Declared{}, err
-	}
-	if !d.Restored && len(d.Without) == 0 {
-		return d, nil
-	}
-	return d, data.SyncDir(".")
+	names := slices.DeleteFunc(slices.Clone(question[1:]), func(name string) bool { return name == theVouchers })
+	return Declared{Restored: slices.Contains(question, theVouchers), Without: names}, writeLines(data, waivedFile, question)
 }
 
-// readNames takes a damaged file for an empty one, which waives nothing.
-func readNames(data disk.FS, file string) ([]string, error) {
+// Taken reports whether the node has taken the word that DeclareLast offered, or no longer needs it.
+func Taken(data disk.FS) (bool, error) {
+	names, err := data.List(".")
+	return err == nil && (!slices.Contains(names, waivedFile) || !slices.Contains(names, heldFile)), err
+}
+
+// Withdraw removes a word that has not been taken.
+func Withdraw(data disk.FS) error { return remove(data, waivedFile) }
+
+// readLines takes a damaged file for an empty one, which waives nothing.
+func readLines(data disk.FS, file string) ([]string, error) {
 	text, err := disk.ReadFile(data, file)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, disk.ErrCorrupt) {
 		return nil, nil
@@ -59,47 +62,56 @@ func readNames(data disk.FS, file string) ([]string, error) {
 	return strings.FieldsFunc(string(text), func(r rune) bool { return r == '\n' }), err
 }
 
-// word is a waiting node's side of DeclareLast.
-type word struct {
-	env          loop.Env
-	held, waived []string // as in the files
-	lapsed       string   // the date of a word that was too old when the node began to wait
-	complained   bool
+func writeLines(data disk.FS, file string, lines []string) error {
+	return disk.WriteFile(data, file, []byte(strings.Join(lines, "\n")))
 }
 
-// begin is the first look of a wait.
-func (w *word) begin() {
-	if lines, _ := readNames(w.env.FS, waivedFile); len(lines) > 0 {
-		if date, err := time.Parse(time.RFC3339Nano, lines[0]); err != nil || w.env.Now().Sub(date).Abs() > wordLasts {
-			w.lapsed = lines[0]
-			w.env.Log.Warn("the operator's last `keelstone resume` is too old to count at this start", "given", lines[0])
-		}
-	}
+// word is a waiting node's side of DeclareLast.
+type word struct {
+	env        loop.Env
+	nonce      string
+	held       []string // as in the file
+	waived     []string
+	complained bool
+}
+
+// newWord has been told nothing.
+func newWord(env loop.Env, nonce uint64) word {
+	w := word{env: env, nonce: strconv.FormatUint(nonce, 16)}
 	w.look()
+	return w
 }
 
 // look reads both files again. One that cannot be read names nothing.
 func (w *word) look() {
-	before := w.waived
-	w.held, _ = readNames(w.env.FS, heldFile)
-	w.waived = nil
-	if lines, _ := readNames(w.env.FS, waivedFile); len(lines) > 0 && lines[0] != w.lapsed {
-		w.waived = lines[1:]
+	w.held, _ = readLines(w.env.FS, heldFile)
+	given, _ := readLines(w.env.FS, waivedFile)
+	if len(given) == 0 || given[0] != w.nonce {
+		return
 	}
-	if len(w.waived) > 0 && !slices.Equal(w.waived, before) {
+	news := slices.DeleteFunc(given[1:], w.covers)
+	if len(news) > 0 {
+		w.waived = append(w.waived, news...)
 		w.env.Log.Warn("this node's operator has declared its data the network's last state", "without", w.waived)
 	}
+	_ = remove(w.env.FS, waivedFile) // if that fails, the next look tries again
 }
+
+func (w *word) covers(name string) bool { return slices.Contains(w.waived, name) }
 
 // ask records what the operator's word would cover.
 func (w *word) ask(names []string) {
-	if slices.Equal(names, w.held) {
+	var question []string
+	if len(names) > 0 {
+		question = append([]string{w.nonce}, names...)
+	}
+	if slices.Equal(question, w.held) {
 		return
 	}
-	w.held = names // if the write fails, the next look finds that
+	w.held = question // if the write fails, the next look finds that
 	var err error
-	if len(names) > 0 {
-		err = disk.WriteFile(w.env.FS, heldFile, []byte(strings.Join(names, "\n")))
+	if question != nil {
+		err = writeLines(w.env.FS, heldFile, question)
 	} else {
 		err = remove(w.env.FS, heldFile)
 	}

@@ -1,6 +1,7 @@
 package vouch
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -8,24 +9,43 @@ import (
 	"keelstone.example/keelstone/internal/sys/disk"
 )
 
-func (w *world) now() time.Time { return simloop.Start.Add(w.Elapsed()) }
+// The word was true when it was given. By the time that the disk comes back, it is not.
+func TestNoSnapshotBringsAWordBack(t *testing.T) {
+	for s, reason := range map[standing]string{proven: "gateway-0 did not answer yet", restored: "restored or wiped"} {
+		for _, after := range []time.Duration{0, time.Second} { // before the node has taken the word, and once it has
+			w := coldWorld(t, s, 6, "gateway-0")
+			w.wantHeld(replica, reason)
+			n := w.Node(replica)
+			declared, err := DeclareLast(n.Disk)
+			w.check(err)
+			w.Run(after)
+			snapshot := n.Disk.Clone()
+			w.Run(time.Second)
+			if held := w.gate(replica).Held(); strings.Contains(held, reason) {
+				t.Fatalf("after the word %+v it says %q", declared, held)
+			}
+			n.Kill()
+			n.Disk = snapshot
+			n.Restart()
+			w.wantHeld(replica, reason)
+		}
+	}
+}
 
-// A snapshot of the disk would otherwise carry the word to any later start.
-func TestAnOldWordDoesNotCountAtAStart(t *testing.T) {
-	for age, counts := range map[time.Duration]bool{time.Minute: true, time.Hour: false, -time.Hour: false} {
-		w := coldWorld(t, proven, 6, "gateway-0")
-		w.wantHeld(replica, "gateway-0 did not answer yet")
-		w.Node(replica).Kill()
-		_, err := DeclareLast(w.Node(replica).Disk, w.now().Add(-age))
-		w.check(err)
-		w.Node(replica).Restart()
-		if !counts {
-			w.wantHeld(replica, "gateway-0 did not answer yet")
-			w.resume(replica, "gateway-0")
-		}
-		if !w.startedWithin(8*time.Second, replica) {
-			t.Errorf("after a word that is %v old, it says %q", age, w.gate(replica).Held())
-		}
+// A snapshot of memory has the word in it.
+func TestANodeThatWakesHasForgottenTheWord(t *testing.T) {
+	w := coldWorld(t, restored, 6)
+	w.wantHeld(replica, "restored or wiped")
+	w.resume(replica)
+	w.wantRunning(replica, 6)
+	w.wakings[replica]++
+	w.Run(3 * time.Second)
+	if held := w.gate(replica).Held(); !strings.Contains(held, "restored or wiped") {
+		t.Fatalf("it says %q", held)
+	}
+	w.resume(replica)
+	if w.Run(time.Second); w.gate(replica).Held() != "" {
+		t.Fatalf("after a new word it says %q", w.gate(replica).Held())
 	}
 }
 
@@ -44,7 +64,6 @@ func TestACopiedNetworkStartsBesideCheckersThatHaveNoRound(t *testing.T) {
 	}
 }
 
-// The command takes two steps, and the node may start between them.
 func TestAWipedNodeThatStartsOnTheWordHoldsNoOther(t *testing.T) {
 	const wiped = "certifier-6"
 	w := coldWorld(t, proven, 6)
@@ -54,6 +73,6 @@ func TestAWipedNodeThatStartsOnTheWordHoldsNoOther(t *testing.T) {
 	n.Disk = disk.NewMem()
 	w.restartAll()
 	w.wantHeld(replica, wiped+" "+emptyDisk)
-	w.check(disk.WriteFile(n.Disk, waivedFile, []byte(w.now().Format(time.RFC3339)+"\n"+wiped)))
+	w.resume(wiped, wiped)
 	w.wantRunning(replica, 6)
 }
