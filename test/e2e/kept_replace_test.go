@@ -51,3 +51,34 @@ func TestOnlyOneCertifierIsReplacedWhileTheArchiveIsAway(t *testing.T) {
 	_, finish = n.replace(1)
 	finish()
 }
+
+// A stolen key must not stay in office for as long as a shard is down.
+func TestCertifiersAreReplacedWhileAShardIsDownUnlessTheArchiveLacksItsLeaves(t *testing.T) {
+	for name, archived := range map[string]bool{"archived": true, "unarchived": false} {
+		t.Run(name, func(t *testing.T) {
+			n := startArchived(t, "--shards", "2", "--replicas", "1")
+			n.awaitArchive("current")
+			if !archived {
+				n.must(os.Rename(n.place, n.place+".away"))
+			}
+			for i, inShardOne := 0, false; !inShardOne; i++ {
+				inShardOne = n.spend(exitDone, fmt.Sprint("voucher ", i), "bob").text("state_id") >= "8"
+			}
+			if archived {
+				n.awaitArchive("current")
+			}
+			testnet.Kill(n.Replicas(1)...)
+			if !archived {
+				n.must(os.Rename(n.place+".away", n.place))
+			}
+			_, finish := n.replace(0)
+			finish()
+			second, finish := n.replace(1)
+			if archived {
+				finish()
+			} else if out := second.Wait(); out.Code != exitError || !strings.Contains(out.Stdout+out.Stderr, "it lacks the leaves of round") {
+				t.Fatalf("it exits with %d: %s%s", out.Code, out.Stdout, out.Stderr)
+			}
+		})
+	}
+}

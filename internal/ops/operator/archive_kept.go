@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"keelstone.example/keelstone/internal/cluster/gossip"
+	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
+	"keelstone.example/keelstone/internal/ops/rescue"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -20,12 +22,41 @@ func (o *Operator) checkKeptCopies(ctx context.Context, s *Survey) error {
 	}
 	last := handovers[len(handovers)-1].Header
 	for _, span := range o.cutOf(ctx, s, last) {
-		if !s.archivedUpTo(o.Roster.Replicas(span.Shard), span.Index) {
-			return fmt.Errorf("no replica of shard %d says that the archive has reached round %d, in which a certifier was last replaced, "+
-				"and each replacement loses a copy of what it lacks: %w", span.Shard, last.Round, errUnarchived)
+		if err := o.checkArchived(ctx, s, span, last.Round); err != nil {
+			return fmt.Errorf("a certifier was last replaced in round %d, and each replacement loses a copy of what the archive lacks, but %w", last.Round, err)
 		}
 	}
 	return nil
+}
+
+// checkArchived fails with errUnarchived unless the archive has a shard's part of a round, which ends at span.
+func (o *Operator) checkArchived(ctx context.Context, s *Survey, span proof.ShardCut, round uint64) error {
+	replicas := o.Roster.Replicas(span.Shard)
+	switch {
+	case s.archivedUpTo(replicas, span.Index):
+		return nil
+	case s.countReady(replicas, "") > 0:
+		return fmt.Errorf("no replica of shard %d says that the archive has reached round %d: %w", span.Shard, round, errUnarchived)
+	}
+	if err := o.findArchived(ctx, span.Shard, round); err != nil {
+		return fmt.Errorf("shard %d is down, and the archive is not seen to have its part of round %d (%w). Start the shard or recover it, and %w",
+			span.Shard, round, err, errUnarchived)
+	}
+	return nil
+}
+
+// findArchived reads the archive in the place of a shard's replicas.
+func (o *Operator) findArchived(ctx context.Context, shard uint16, round uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, readyPatience)
+	defer cancel()
+	a, err := o.openArchive(ctx, o.Roster.Archive)
+	if err != nil {
+		return err
+	}
+	return rescue.New(rescue.Config{
+		Network: o.Network, Genesis: o.Genesis, Roster: func() *roster.Roster { return o.Roster }, Verifier: o.verifier,
+		Archive: a, Consult: o.consult, Shards: []uint16{shard}, Say: o.Say, Waiting: o.Waiting,
+	}).CheckArchived(ctx, shard, round)
 }
 
 // cutOf asks the replicas for a round's cut. If none gives it, the newest will do, since cuts only move forward.

@@ -7,7 +7,7 @@ import (
 
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/ops/setup"
-	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/internal/crypto/chain"
 )
 
 // AddChecker lists one more checker for a seat, on host, which is empty on a local
@@ -31,7 +31,7 @@ func (o *Operator) AddChecker(ctx context.Context, seat int, host string) (roste
 // RemoveChecker shuts a checker out, which stops it. It need not be running. Its name is never used again.
 // No recovery would ask it for what it keeps, so the archive must first have the rounds so far.
 func (o *Operator) RemoveChecker(ctx context.Context, name string) error {
-	var goal proof.Cut
+	var goal *chain.Block
 	return o.remove(ctx, name, func(old roster.Node, s *Survey) error {
 		switch {
 		case old.Role != roster.Checker:
@@ -43,11 +43,11 @@ func (o *Operator) RemoveChecker(ctx context.Context, name string) error {
 		case goal == nil && !s.RoundIsKnown():
 			return errNoRound
 		case goal == nil:
-			goal = s.Latest.Cut
+			goal = &s.Latest
 		}
-		for _, span := range goal {
-			if !s.archivedUpTo(o.Roster.Replicas(span.Shard), span.Index) {
-				return fmt.Errorf("%s may keep spends of shard %d that the archive lacks: %w", name, span.Shard, errUnarchived)
+		for _, span := range goal.Cut {
+			if err := o.checkArchived(ctx, s, span, goal.Header.Round); err != nil {
+				return fmt.Errorf("%s may keep spends of shard %d that the archive lacks, as %w", name, span.Shard, err)
 			}
 		}
 		return nil

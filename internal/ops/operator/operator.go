@@ -43,6 +43,7 @@ type Operator struct {
 	transport *transport.Transport
 	verifier  *proof.Verifier // the judge's
 	judge     *trust.Judge
+	turns     sync.Map // of a *semaphore.Weighted by node name, since a node takes one call at a time
 	// othersPending says that the pending change is another command's, as this one had nothing to change.
 	othersPending bool
 }

@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 
 	"keelstone.example/keelstone/internal/cluster/config"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -54,7 +53,6 @@ type recovery struct {
 	// all is set if the command names no shards, and suspended if a certifier may have suspended them.
 	all, suspended bool
 	holders        map[string]uint64 // the newest round that each has shown: see hearHolders
-	turns          sync.Map          // of a *semaphore.Weighted by node name, since a node takes one call at a time
 }
 
 // Recover brings back shards that have lost every replica, and waits until they take spends.

@@ -99,14 +99,14 @@ func (r *recovery) open(ctx context.Context) error {
 }
 
 // openArchive returns nil if there is no place.
-func (r *recovery) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
+func (o *Operator) openArchive(ctx context.Context, place string) (a *archive.Archive, err error) {
 	if place == "" {
 		return nil, nil
 	}
-	r.Waiting("opening the archive at " + place)
+	o.Waiting("opening the archive at " + place)
 	b, err := bucket.Open(place)
 	if err == nil {
-		a, err = archive.Open(ctx, b, r.Network.ID)
+		a, err = archive.Open(ctx, b, o.Network.ID)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("cannot read the archive at %s: %w", place, err)
@@ -115,12 +115,12 @@ func (r *recovery) openArchive(ctx context.Context, place string) (a *archive.Ar
 }
 
 // consult is gossip.Consult, after any other call to that node has ended.
-func (r *recovery) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
-	stored, _ := r.turns.LoadOrStore(to.Name, semaphore.NewWeighted(1))
+func (o *Operator) consult(ctx context.Context, to roster.Node, m any) ([]any, error) {
+	stored, _ := o.turns.LoadOrStore(to.Name, semaphore.NewWeighted(1))
 	turn := stored.(*semaphore.Weighted)
 	if err := turn.Acquire(ctx, 1); err != nil { // a slow node may have many calls waiting
 		return nil, err
 	}
 	defer turn.Release(1)
-	return gossip.Consult(ctx, r.transport, to, m)
+	return gossip.Consult(ctx, o.transport, to, m)
 }
