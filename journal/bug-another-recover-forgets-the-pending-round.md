@@ -1,10 +1,15 @@
-# A second `recover` with other arguments forgets the first one's round
+# A second `recover` with other arguments forgot the first one's round
 
-**Open. Found by** the tester of the last fixes, a model. It is a gap in [the fix for reruns](bug-rerun-of-recover-forks-past-its-own-backup.md).
+**Found by** the tester of the last fixes, a model. It was a gap in [the fix for reruns](bug-rerun-of-recover-forks-past-its-own-backup.md).
 
-**How it shows.** With no archive, the certifiers and the gateway go back between two runs, and the second names an older backup. It exits
-with 0, and a state is spent twice.
+**How it showed.** With no archive, the certifiers and the gateway went back between two runs, and the second named an older backup. It exited with 0, and a state was spent twice.
 
-**Cause.** The stored round is read only if the request's text is the same. Noting it for any pending change should mend it, and has not been tried.
+**Cause.** The round was part of the pending change, and was read only by a command of the same text. But a certified round is a fact about the network, and not about a command.
 
-**Test.** `another-recover-forgets-the-pending-round` in `test/known`.
+**Fix.** Each verified round that a recovery sees goes into `reached.json` in the operator's folder, which is never removed and is backed up. Every later recovery refuses certifiers that are behind it.
+
+**Test.** `TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent` now also runs another command, and one after another change. Both failed without the fix.
+
+**What I rejected.** To read the round from any pending change, as this file first proposed, would mend the script. But any other change replaces that record, and a run that is refused leaves none.
+
+**Cost.** An operator who gives up the longer side of a fork must remove the file, and the runbook says so.

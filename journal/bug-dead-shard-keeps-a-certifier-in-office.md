@@ -1,11 +1,13 @@
-# A dead shard keeps a certifier in office
-
-This is open. `test/known/dead-shard-keeps-a-certifier-in-office.py` shows it.
+# A dead shard kept a certifier in office
 
 **Found by** a model that tested the recovery's fixes.
 
-**How it shows.** After any earlier handover, `certifier replace` refuses while one shard is down, though the archive has that handover's round. A stolen key stays in office. The message advises `archive stop`, after which that shard's recovery needs a backup.
+**How it showed.** After any earlier handover, `certifier replace` refused while one shard was down, though the archive had that handover's round. A stolen key stayed in office.
 
-**Cause.** `checkKeptCopies`, which was added so that replacements in turn cannot lose every kept copy, asks only the shard's running replicas how far the archive reaches.
+**Cause.** [The check that replacements in turn do not lose every kept copy](bug-replaced-certifiers-take-their-copies.md) asked only the shard's replicas how far the archive reaches. `checker remove` did the same.
 
-**A likely fix**, not tried: if no replica answers, read the archive from the operator's machine, as `recover` does.
+**Fix.** For a shard with no ready replica, both commands read the archive, with the code of `recover`. It is enough that the shard added no leaf between its last run and that round, so a shard that died before the previous handover is no obstacle.
+
+**Test.** `TestCertifiersAreReplacedWhileAShardIsDownUnlessTheArchiveLacksItsLeaves`.
+
+**Cost.** The operator's machine must be able to read the archive then. If a shard died with certified leaves that only the seats have, one certifier can be replaced, and a second only once the shard is back or recovered.

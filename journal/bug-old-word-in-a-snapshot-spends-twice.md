@@ -2,16 +2,16 @@
 
 **Found by** the tester of the fixes to cold starts, a model.
 
-**How it showed.** The operator truly said that the stopped nodes' data was the last state, and then took snapshots. Nodes that were put
-back on those later went on without the gateway that had the later rounds.
+**How it showed.** The operator truly said that the stopped nodes' data was the last state, and then took snapshots. Nodes that were put back on those later went on without the gateway that had the later rounds.
 
-**Cause.** The word lay in `data/` with no date until the first new round.
+**Cause.** The word is true only until the next round, and it lay in `data/`, where a snapshot keeps it for ever.
 
-**Fix, in part.** It is dated, and does not count at a start over 15 minutes later. A node that is already waiting keeps it.
+**What failed.** The first fix dated the word, and let it count for 15 minutes. Within them the second start sees the same disk and nearly the same clock as the first, so no length would do. It also missed [restored data](bug-word-for-restored-data-never-lapses.md).
 
-**Test.** `TestAnOldWordDoesNotCountAtAStart`. The tester's script goes back within seconds, so it still fails, and is in `test/known`.
+**Fix.** A waiting node writes a question with a nonce that is new for each wait. The command answers that question, and waits until the node has taken the answer into memory. No other start or waking has that nonce. The date and its limit are gone.
 
-**Cost.** A node that is started over 15 minutes after the word asks for it again.
+**Tests.** `TestNoSnapshotBringsAWordBack`, `TestANodeThatWakesHasForgottenTheWord`, and the seeded `TestATrueWordInTheSnapshotsCertifiesNothingTwice`. All failed without the fix. Tests that gave the word to a stopped node now give it to a running one.
 
-**What remains.** Within those minutes, the second start sees the same disk and nearly the same clock as the first. Refusing the word on
-stopped nodes would close that, but released procedures give it so.
+**Cost.** The released order, which was to restore, `resume` and then start, no longer works: the command exits with 1, and says to start the nodes first. A node that restarts before the first new round asks again.
+
+**What I rejected.** The old order could be kept by a token outside the disk, in shared memory or a process that lingers. But the word would still be given before the start that it is about. A copy of the disks could run in between, so it would need a time limit again.

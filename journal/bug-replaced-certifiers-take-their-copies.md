@@ -12,7 +12,7 @@
 
 **Test.** `TestOnlyOneCertifierIsReplacedWhileTheArchiveIsAway`.
 
-**Cost.** No second replacement during one outage, short of `archive stop`. Once a network has had any handover, none while some shard has no replica that has read the archive since it started.
+**Cost.** No second replacement during one outage, short of `archive stop`. For a shard that is down, [the command reads the archive itself](bug-dead-shard-keeps-a-certifier-in-office.md).
 
 ## States from before the first `archive set`
 
