@@ -3,7 +3,9 @@ package shard
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -22,10 +24,20 @@ func TestSignedSpendsThatAreLostForGoodAreReportedUntilTheyArePutBack(t *testing
 	n, b, _ := archivedNetwork(t, 1)
 	n.outlastTheLogs()
 	names := b.Names("spends/")
-	b.Tamper(names[0], harms["deleted"]) // as an operator may
+	b.Tamper(names[0], harms["deleted"])
 	n.Run(time.Minute)
-	if known := n.archivedAtLeader(); known.Hole != "" {
+	if known := n.archivedAtLeader(); !strings.Contains(known.Hole, "spends/") || !known.Based {
 		t.Fatalf("without the oldest spends, the leader says %+v", known)
+	}
+	_, last, _ := strings.Cut(names[0], "-")
+	deleted, err := strconv.Atoi(last)
+	n.must(err)
+	for _, step := range []struct{ text, hole string }{{"last year", "spends-from.txt"}, {fmt.Sprintln(deleted + 1), ""}} {
+		n.must(b.Replace(t.Context(), "spends-from.txt", []byte(step.text)))
+		n.Run(time.Minute)
+		if known := n.archivedAtLeader(); !strings.Contains(known.Hole, step.hole) || step.hole == "" && known.Hole != "" {
+			t.Fatalf("told that they are kept from %q, the leader says %+v", step.text, known)
+		}
 	}
 	data, err := b.Read(t.Context(), names[2], 1<<20)
 	n.must(err)

@@ -28,7 +28,7 @@ type Drill struct {
 	Patience time.Duration
 	// To, if not zero, is the round to check in place of the newest.
 	To uint64
-	// SpendsFrom is the first round whose signed spends must be there.
+	// SpendsFrom is the first round whose signed spends must be there. If it is zero, the archive says.
 	SpendsFrom uint64
 	// Waiting is told what is being done. It may be called concurrently.
 	Waiting func(string)
@@ -240,10 +240,26 @@ func (d *drill) readLeaves(ctx context.Context, round chain.Block) error {
 // spendsReaders is how many objects of spends are read at once, and maxNamed how many bad ones of a shard are named.
 const spendsReaders, maxNamed = 8, 20
 
+func (d *drill) firstSpends(ctx context.Context) (uint64, error) {
+	if d.SpendsFrom > 0 {
+		return d.SpendsFrom, nil
+	}
+	from, err := d.Archive.SpendsFrom(ctx)
+	if errors.Is(err, archive.ErrDamaged) {
+		d.add(err)
+		return from, nil
+	}
+	return from, err
+}
+
 // readSpends checks the signed spends of each of a shard's runs.
 func (d *drill) readSpends(ctx context.Context, shard uint16) error {
+	from, err := d.firstSpends(ctx)
+	if err != nil {
+		return err
+	}
 	bad := 0
-	for from := max(1, d.SpendsFrom); from <= d.Round.Round; {
+	for from <= d.Round.Round {
 		d.Waiting(fmt.Sprintf("reading the signed spends of shard %d: round %d of %d", shard, from, d.Round.Round))
 		stretch, err := d.Archive.StretchFrom(ctx, shard, from)
 		if err != nil {

@@ -2,6 +2,7 @@ package archiver
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keelstone.example/keelstone/internal/store/archive"
@@ -13,22 +14,26 @@ const listEvery = time.Second
 // spendsSweep looks for runs that have lost their signed spends. Once the logs are trimmed, only an operator with a
 // copy can mend that, and no recovery needs them. So it only reports, and the seats go on letting go.
 //
-// It starts at the oldest spends that are there, since an operator may delete older ones.
+// It starts at round 1, unless the operator has said that older spends are deleted.
 // It also looks whether the place has room for more files.
 type spendsSweep struct {
-	next        uint64 // zero between passes
+	from, next  uint64 // of this pass; next is zero between passes
 	lost, found string // the first loss of the last pass, and of this one
 	remindAt    time.Duration
 }
 
 func (s *spendsSweep) work(ctx context.Context, v view) (p progress, err error) {
-	next := s.next
-	if next == 0 {
-		next, err = v.archive.OldestSpends(ctx, v.Shard)
+	from, err := v.archive.SpendsFrom(ctx)
+	if errors.Is(err, archive.ErrDamaged) {
+		return progress{known: true, hole: err.Error(), pause: sweepEvery}, nil
 	}
-	if err == nil && next != archive.Newest {
-		next, err = s.list(ctx, v, next)
+	if err != nil {
+		return p, err
 	}
+	if from != s.from { // a loss before it is none any more, and the pass finds any other again
+		s.from, s.next, s.lost, s.found = from, 0, "", ""
+	}
+	next, err := s.list(ctx, v, max(from, s.next))
 	if err != nil {
 		return p, err
 	}
@@ -53,7 +58,7 @@ func (s *spendsSweep) list(ctx context.Context, v view, from uint64) (next uint6
 	s.found = stretch.Lost[0].Error()
 	if s.found != s.lost {
 		s.lost = s.found
-		v.env.Log.Warn("the archive has lost signed spends; if no log has them any more, put them back from a copy", "error", s.lost)
+		v.env.Log.Warn("the archive has lost signed spends; if no log has them any more, put them back from a copy, or if you have deleted them, write the first round that is kept to its spends-from.txt", "error", s.lost)
 	}
 	return stretch.Next, nil
 }

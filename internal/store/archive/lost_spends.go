@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // A recovery needs no signed spends, but a new mirror needs those of every run. A run's spends are
@@ -44,9 +46,24 @@ func (a *Archive) StretchFrom(ctx context.Context, shard uint16, from uint64) (s
 	return s, err
 }
 
-// OldestSpends returns the first round of a shard's oldest object of spends, or Newest if it has none.
-func (a *Archive) OldestSpends(ctx context.Context, shard uint16) (uint64, error) {
-	return a.above(ctx, spendsOf(shard), 0)
+// spendsFromName is the object in which an operator who deletes old spends writes the first round that is kept.
+// Without it, nobody could tell such a deletion from a loss.
+const spendsFromName = "spends-from.txt"
+
+// SpendsFrom returns the first round whose signed spends must be there.
+func (a *Archive) SpendsFrom(ctx context.Context) (uint64, error) {
+	text, err := a.read(ctx, spendsFromName, maxLabel)
+	if errors.Is(err, ErrMissing) {
+		return 1, nil
+	}
+	if err != nil {
+		return 1, err
+	}
+	round, err := strconv.ParseUint(strings.TrimSpace(string(text)), 10, 63)
+	if err != nil {
+		return 1, &ObjectError{spendsFromName, fmt.Errorf("%w: it must hold a round's number and nothing else", ErrDamaged)}
+	}
+	return max(1, round), nil
 }
 
 // CheckSpends reads the signed spends of the run that starts at a round, and checks that they are whole.
