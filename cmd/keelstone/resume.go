@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -119,7 +120,7 @@ func declareLastState(f *config.Folder) (bool, string, error) {
 	if !pidfile.Held(f.Path(config.PIDFile)) {
 		return false, "", fmt.Errorf("%w, as it is not running", errNoWord)
 	}
-	data := openWordFolder(f)
+	data := asNode{disk.OS(f.Path(config.DataDir)), f}
 	declared, err := vouch.DeclareLast(data)
 	if err != nil || !declared.Any() {
 		return false, notWaiting, err
@@ -145,23 +146,21 @@ func allowRelease(f *config.Folder) (bool, string, error) {
 	if f.Self().Role != roster.Certifier {
 		return false, "is not a certifier", nil
 	}
-	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(openWordFolder(f))
+	return true, "may release a stranded lock at its next start: restart it", certifier.AllowRelease(disk.OS(f.Path(config.DataDir)))
 }
 
-// wordFolder is a node's data folder, in which it makes files that the node can read even if another user, such as root, gives the word.
-type wordFolder struct {
+// asNode is a running node's data folder. It gives new files to the node's user, who could not open root's.
+type asNode struct {
 	disk.FS
-	dir string
+	folder *config.Folder
 }
 
-func openWordFolder(f *config.Folder) wordFolder {
-	return wordFolder{disk.OS(f.Path(config.DataDir)), f.Path(config.DataDir)}
-}
-
-func (w wordFolder) Create(name string) (disk.File, error) {
-	file, err := w.FS.Create(name)
-	if err == nil {
-		_ = os.Chmod(filepath.Join(w.dir, name), 0o644) // some file systems have no modes
+func (a asNode) Create(name string) (disk.File, error) {
+	file, err := a.FS.Create(name)
+	var pid unix.Stat_t
+	if err == nil && unix.Stat(a.folder.Path(config.PIDFile), &pid) == nil {
+		// If that is needed and fails, the node does not take the word, and the command says so.
+		_ = os.Lchown(filepath.Join(a.folder.Path(config.DataDir), name), int(pid.Uid), int(pid.Gid))
 	}
 	return file, err
 }
