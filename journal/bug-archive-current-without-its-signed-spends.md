@@ -14,8 +14,10 @@
 
 **Cost.** The check reads 162 to 170 more bytes for each spend ever archived, which about triples it. Each replica makes up to five listings a second.
 
+**The oldest spends.** The first fix started at the oldest object that was there, as the manual lets an operator delete older ones. So their loss was never reported, as its author noted. A deletion and a loss leave the same bucket, so the operator must now say which it is, in `spends-from.txt`. The second test required the silence, and now requires the report, which failed without this. It costs those who delete spends one more step, and each replica one read a second.
+
 **What is left, and why.**
-- `status` does not report the loss of the *oldest* spends, as the manual lets an operator delete those, and replicas cannot tell which it was. Nor does it read old spends for flipped bits. The check does both.
+- `status` does not read old spends for flipped bits, as the check does. At the peak they grow by 25 MB a second, and a replica reads back old objects at 4 MiB a second, so a pass would never end.
 - Neither reports old runs that are gone from `leaves/` once bases are past them, which the manual also allows.
 - `current` cannot cover damage that nobody has read. Take two archives that have answered every read alike, one of which has since had a bit flipped. Whatever a replica says of one, it says of the other. Only reading faster shortens that time, and `archive check` reads everything on demand.
 - Spends that the archive loses after the logs are trimmed had no other copy. Only a second copy, such as a bucket's versions, prevents that.

@@ -13,3 +13,5 @@
 **Cost.** A whole list that ends in an extra column with no line break is refused, with a message that says to add one.
 
 **No fix is possible** for a plain list that is cut between rows. It is, byte for byte, the right list of a system with fewer spent states, which must be taken.
+
+A second model checked that. Only something from outside the list can tell them apart, such as the older system's own count. To require a count or a `.gz` would refuse every released import, and would not close the gap: whoever has only the cut file counts or packs that. `init` prints the count for the operator to compare.

@@ -13,6 +13,8 @@ A model wrote these. Another checked the first two in [their earlier form](bug-d
 
 The third could be closed by a rule that no node joins until the archive has recorded it. That helps no network without an archive, and would stop the repair of a shard in an outage of the archive. With the archive in reach it adds nothing, as the later rounds are there.
 
+That rule would not even prevent a fork. Leave the join out of the third history, as the rule would, and the same faults give the first: every holder has gone back. A node that joins only adds a witness. The operator's folder does name it, but no node can call the operator, and a start must not need one. The model that fixed the replayed word checked this.
+
 In the fourth, the archive is the only witness. A rule that each round waits for it would be sound, but its premise is the first history, which must not stop. With the archive in reach, the replicas find the later rounds within ten seconds. They could be made to look before each round, with a short patience. That would narrow the window to a slow or absent archive, at the price of a read in every round's path. I did not build it. The script's gap is under ten seconds, because a process cannot be shown a frozen clock; a virtual machine can.
 
 ## Why one dead node still holds a full stop
@@ -35,5 +37,5 @@ The seats' kept rounds went back with the seats. So going on in the first histor
 
 A tester, a model, checked these arguments. The third holds, and so does the cost of one dead node. The first holds only for snapshots of
 whole disks: [copies of files can be seen](bug-folder-synced-back-spends-twice.md). The second does not cover
-[a true word that is replayed](bug-old-word-in-a-snapshot-spends-twice.md). The fourth holds only while the archive is away too. With
+[a true word that is replayed](bug-old-word-in-a-snapshot-spends-twice.md), which has since been fixed. The fourth holds only while the archive is away too. With
 the archive in reach, a shorter gap on the clocks could start a check that waits for nobody. That was not built.
