@@ -2,7 +2,7 @@
 
 **Found by** the fixer (a model) who gave `data/` an owner. **It is open,** and `unnamed-disks-of-two-seats-are-adopted` shows it. Disks of another role, shard or network are refused.
 
-**Why no fix was found.** I looked through what a certifier stores for anything of its own. `ballot` has the sequencer's ballot, a lock and a round, which carry certificates of five seats, and not the node's own vote. `fence` has replicas' claims and marks, and `handovers` has certified rounds. Two certifiers that heard the same messages store the same bytes, so no rule can refuse the swapped pair and accept the right one. A shard's replicas store the same leaves and entries, and the log's state has no vote in it. A second model checked this against what the fourth release's certifier saves: an epoch, the ballot's state, the open ballot, the latest round and the tip's seal. None names the node. Nor does the stamp, which holds only its own inode and time of birth, and moves with the disk.
+**Why no fix was found.** I looked through what a certifier stores for anything of its own. `ballot` has the sequencer's ballot, a lock and a round, which carry certificates of five seats, and not the node's own vote. `fence` has replicas' claims and marks, and `handovers` has certified rounds. Two certifiers that heard the same messages store the same bytes, so no rule can refuse the swapped pair and accept the right one. A shard's replicas store the same leaves and entries, and the log's state has no vote in it. Nobody else has checked this argument.
 
 To refuse all unnamed data would break the promise that a release's data opens. To count it as lost state would do that to all seven at the upgrade.
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"keelstone.example/keelstone/internal/cluster/roster"
-	"keelstone.example/keelstone/internal/ops/setup"
 	"keelstone.example/keelstone/internal/crypto/chain"
+	"keelstone.example/keelstone/internal/ops/setup"
 )
 
 // AddChecker lists one more checker for a seat, on host, which is empty on a local
