@@ -18,4 +18,4 @@ Data that names nobody is new, or from an earlier release. It is adopted if it h
 
 **A wrong guess.** At first a `history` folder meant a replica's data. The test of a wipe that leaves stray files showed that only its file of rounds does.
 
-**What remains.** Earlier releases stored nothing that tells two seats apart, or two replicas of a shard. Such disks that are swapped before this release first starts are adopted. The tester found the swap within a shard harmless; two swapped certifiers each count as one of the two faults.
+**What remains.** Earlier releases stored nothing that tells two replicas of a shard apart, and the first two [nothing that tells two seats apart](bug-unnamed-disks-of-two-seats-are-adopted.md). Such disks that are swapped before this release first starts are adopted. The tester found the swap within a shard harmless; two swapped certifiers each count as one of the two faults.

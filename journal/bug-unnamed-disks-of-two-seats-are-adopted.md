@@ -1,9 +1,17 @@
-# Two seats' disks from an earlier release are adopted if they are swapped
+# Two seats' disks from an earlier release were adopted if they were swapped
 
-**Found by** the fixer (a model) who gave `data/` an owner. **It is open,** and `unnamed-disks-of-two-seats-are-adopted` shows it. Disks of another role, shard or network are refused.
+**Found by** the fixer (a model) who gave `data/` an owner.
 
-**Why no fix was found.** I looked through what a certifier stores for anything of its own. `ballot` has the sequencer's ballot, a lock and a round, which carry certificates of five seats, and not the node's own vote. `fence` has replicas' claims and marks, and `handovers` has certified rounds. Two certifiers that heard the same messages store the same bytes, so no rule can refuse the swapped pair and accept the right one. A shard's replicas store the same leaves and entries, and the log's state has no vote in it. Nobody else has checked this argument.
+**How it showed.** Two certifiers whose disks named no owner ran on each other's. Each may then forget a promise that only it had made.
 
-To refuse all unnamed data would break the promise that a release's data opens. To count it as lost state would do that to all seven at the upgrade.
+**Cause.** Unnamed data was judged by its role and network alone.
 
-**What it can cost.** Each of the two may forget a promise that only it had made, so each counts as one of the two faults until it has heard its peers. The upgrade is a full stop, after which every node is heard, and the other disk is among them. Disks are named at their first start, so this can happen once.
+**A wrong argument.** This file said that no fix was possible, as two certifiers that heard the same messages store the same bytes. A second model listed the stored fields to confirm that, and found one that differs: the seal of the tip is an HMAC under the certifier's own key.
+
+**Fix.** Unnamed data whose seal was made with another key is refused.
+
+**Test.** `TestANodeRefusesAnothersDataAndChangesNothing` now has that case, which failed without the fix. The upgrade tests adopt every release's own disks.
+
+**Cost.** The first start on unnamed data reads two small files once more.
+
+**What remains.** The first two releases stored no seal, as `unnamed-disks-of-two-seats-are-adopted` now shows, and for them the argument holds: no rule can refuse the swapped pair and accept the right one. Each of the two counts as one of the two faults until it has heard its peers. The same goes for two replicas of one shard, where a tester found the swap harmless. Disks are named at their first start, so this can happen once.

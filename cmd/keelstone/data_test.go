@@ -45,11 +45,11 @@ func TestANodeRefusesAnothersDataAndChangesNothing(t *testing.T) {
 			u.refused("is the data of aggregator-0-1,", line, "net/aggregator-0-0")
 		}
 	})
-	on("net/certifier-0", "certifier-1", func() { u.refused("is the data of certifier-1,", "node net/certifier-0") })
 	cases := []struct{ node, disk, named, unnamed string }{
 		{"net/aggregator-0-0", "aggregator-1-0", "aggregator-1-0,", "a replica of shard 1,"},
 		{"net/aggregator-1-0", "aggregator-0-0", "aggregator-0-0,", "a replica of shard 0,"},
 		{"net/aggregator-0-0", "certifier-0", "certifier-0,", "a certifier,"},
+		{"net/certifier-0", "certifier-1", "certifier-1,", "a certifier with another key,"},
 		{"net/gateway-0", "aggregator-0-0", "aggregator-0-0,", "a replica,"},
 		{"other/certifier-0", "certifier-0", "certifier-0 of network " + network, "a certifier of network " + network},
 		{"other/aggregator-0-0", "aggregator-0-0", "aggregator-0-0 of network " + network, "a replica of network " + network},

@@ -1,11 +1,14 @@
 package certifier
 
 import (
+	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
 
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/trust"
+	"keelstone.example/keelstone/internal/sys/disk"
 	"keelstone.example/keelstone/proof"
 )
 
@@ -16,9 +19,10 @@ import (
 // certifier's key to make. The rest of the state can only make it refuse more.
 
 // seal covers the voter's tip, and the ballot and committee that it was judged in.
-func (c *Certifier) seal() (sum proof.Hash) {
-	epoch, state := c.voter.Epoch, c.voter.State
-	mac := hmac.New(sha256.New, c.env.Key.Seed())
+func (c *Certifier) seal() proof.Hash { return sealOf(c.env.Key, c.voter.Epoch, c.voter.State) }
+
+func sealOf(key ed25519.PrivateKey, epoch ballot.Epoch, state ballot.State) (sum proof.Hash) {
+	mac := hmac.New(sha256.New, key.Seed())
 	mac.Write([]byte("keelstone/tip1"))
 	mac.Write(epoch.Committee.Append(epoch.StatusStatement(state.Promise, ballot.Rank{})))
 	mac.Write(binary.BigEndian.AppendUint64(state.Tip.Hash[:], state.Tip.Round))
@@ -33,4 +37,17 @@ func (c *Certifier) checkSeal(stored proof.Hash) {
 	if want := c.seal(); !hmac.Equal(stored[:], want[:]) {
 		c.voter.State.Tip.Hash = proof.Hash{}
 	}
+}
+
+// SealedByAnother reports whether a certifier's files are seen to have been written under another key.
+// Those with no seal, and those that cannot be read whole, are not.
+func SealedByAnother(files disk.FS, network *proof.Network, key ed25519.PrivateKey) bool {
+	ignore := func(string, error) {}
+	judge := trust.Offline(network)
+	var state saved
+	if judge.Load(disk.InspectFile(files, handoversFile, ignore)) != nil || state.decode(disk.InspectCell(files, ballotFile, ignore)) != nil {
+		return false
+	}
+	epoch := ballot.CurrentEpoch(network, judge.Handovers())
+	return state.Epoch == epoch.Number && !state.Seal.IsZero() && state.Seal != sealOf(key, epoch, state.State)
 }

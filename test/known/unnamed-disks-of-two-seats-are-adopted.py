@@ -1,22 +1,18 @@
-"""Two certifiers' disks name no owner, as earlier releases left them, and are swapped.
+"""Two certifiers' disks from the second release, which name no owner and have no seal, are swapped.
 
-Right: neither runs on the other's disk. CONTROL=1 leaves the owners' names on the disks.
+Right: neither runs on the other's disk. CONTROL=1 takes the third release's disks, which have seals.
 """
 
-import glob
 import os
 
-from harness.core import CONTROL, certify, main, wait
+from harness.core import CONTROL, main, must, wait
 
 
 def test(net):
-    net.up()
-    certify(net, 2)
-    pair = ["certifier-0", "certifier-1"]
-    net.stop(*pair)
+    release = "release-3" if CONTROL else "release-2"
+    must("tar", "xjf", f"{os.environ['SRC']}/test/e2e/testdata/{release}.tar.bz2", "-C", net.top)
+    pair = ["certifier-1", "certifier-2"]
     a, b = (net.data(name) for name in pair)
-    for owner in [] if CONTROL else glob.glob(f"{a}/owner.*") + glob.glob(f"{b}/owner.*"):
-        os.remove(owner)
     os.rename(a, f"{a}.swapping")
     os.rename(b, a)
     os.rename(f"{a}.swapping", b)

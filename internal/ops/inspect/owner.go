@@ -20,8 +20,8 @@ import (
 )
 
 // Fits fails with config.ErrForeign if f's data folder is another node's. One that names no owner
-// is judged by what it holds, which shows the role, the network and the shard, but not which
-// replica or seat. Any other error means that it cannot tell.
+// is judged by what it holds, which shows the role, the network, the shard and, since the third
+// release, the seat, but not which replica. Any other error means that it cannot tell.
 func Fits(f *config.Folder) error {
 	return fits(f, func(dir string) disk.FS { return Frozen(f, dir) })
 }
@@ -60,6 +60,9 @@ func otherCertifier(f *config.Folder, files disk.FS) (whose string, err error) {
 	})
 	if latest.Network != f.Network.ID {
 		return fmt.Sprint("a certifier of network ", latest.Network), nil
+	}
+	if key, err := f.Key(); err == nil && certifier.SealedByAnother(files, f.Network, key) { // a folder that is being restored may have no key yet
+		return "a certifier with another key", nil
 	}
 	if latest.Round > 0 { // it has been shown, whatever else cannot be read
 		return "", nil

@@ -41,7 +41,7 @@ func (s *Supervisor) WaitReady(ctx context.Context, waiting func(names []string)
 			unready[name] = true
 			if !c.done() {
 				starting[name] = true
-			} else if c.failed {
+			} else if c.failed && !c.retired { // a retired node's successor is about to come
 				failed[name] = true
 			}
 		}
