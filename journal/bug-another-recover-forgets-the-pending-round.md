@@ -6,10 +6,10 @@
 
 **Cause.** The round was part of the pending change, and was read only by a command of the same text. But a certified round is a fact about the network, and not about a command.
 
-**Fix.** Each verified round that a recovery sees goes into `reached.json` in the operator's folder, which is never removed and is backed up. Every later recovery refuses certifiers that are behind it.
+**Fix.** From the moment that a recovery drafts its roster, the newest round that it has verified goes into `reached.json` in the operator's folder, which is never removed and is backed up. Every later recovery refuses certifiers that are behind it.
 
 **Test.** `TestAResumedRecoveryRemembersTheRoundAndWhichShardsWereSilent` now also runs another command, and one after another change. Both failed without the fix.
 
-**What I rejected.** To read the round from any pending change, as this file first proposed, would mend the script. But any other change replaces that record, and a run that is refused leaves none.
+**What I rejected.** To read the round from any pending change, as this file first proposed, would mend the script. But any other change replaces that record. I also first stored the round of a run that refuses, but such a run must change nothing, as `TestRecoverNamesWhatIsWrongOrMissingAndChangesNothing` showed.
 
 **Cost.** An operator who gives up the longer side of a fork must remove the file, and the runbook says so.

@@ -114,7 +114,7 @@ func (o *Operator) recoverOnce(ctx context.Context, loss Loss) (result Recovered
 		return result, err
 	}
 	result.Latest, err = r.awaitReplicas(ctx)
-	if err := cmp.Or(err, r.noteReached(result.Latest.Header.Round)); err != nil {
+	if err := cmp.Or(err, r.storeReached(result.Latest.Header.Round)); err != nil {
 		return result, err
 	}
 	result.Shards, result.Replicas = r.Shards, r.replicas()
@@ -194,7 +194,7 @@ func (r *recovery) enact(ctx context.Context) error {
 		}
 	}
 	newest := rounds[len(rounds)-1].Header.Round
-	if err := r.noteReached(newest); err != nil {
+	if err := r.storeReached(newest); err != nil {
 		return err
 	}
 	if err := r.rescue.Complete(ctx, rounds); err != nil {

@@ -76,6 +76,9 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 		if err != nil {
 			return err
 		}
+		if err := r.storeReached(checked.Latest.Header.Round); err != nil {
+			return err
+		}
 		d, err := r.plan(checked.Restarts)
 		if err != nil {
 			return err
@@ -92,7 +95,7 @@ func (r *recovery) giveUp(ctx context.Context, look *restart.Outlook) error {
 		// Once they are suspended, only a liar can show a later term at each look.
 		sameTerms := slices.EqualFunc(checked.Restarts, look.Restarts, func(was, is roster.Restart) bool { return is.Replaces <= was.Replaces })
 		if r.sameLeaves(checked, look) && (sameTerms || !first) {
-			return nil
+			return r.storeReached(look.Latest.Header.Round)
 		}
 	}
 }
@@ -180,7 +183,9 @@ func (r *recovery) look(ctx context.Context, take func(context.Context, []uint16
 	if err := r.judge.Adopt(look.Handovers, look.Latest.Header); err != nil {
 		return nil, err
 	}
-	return look, cmp.Or(r.checkForward(look), r.noteReached(look.Latest.Header.Round))
+	err = r.checkForward(look)
+	r.noteHolder(earlierAnswer, look.Latest.Header.Round)
+	return look, err
 }
 
 // addBackups unpacks the backups. After a power cut, one may have the certificate of a

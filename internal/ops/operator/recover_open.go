@@ -42,10 +42,7 @@ func (r *recovery) chooseShards(s *Survey, pending *Change) error {
 			return fmt.Errorf("there is no shard %d", shard)
 		}
 	}
-	if pending != nil {
-		return r.noteReached(max(s.Latest.Header.Round, pending.Round))
-	}
-	return r.noteReached(s.Latest.Header.Round)
+	return r.recallReached(pending)
 }
 
 // resumes reports whether the pending change is this same command's, and its replicas

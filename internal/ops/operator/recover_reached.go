@@ -8,8 +8,8 @@ import (
 	"keelstone.example/keelstone/internal/ops/setup"
 )
 
-// earlierAnswer is the holder of the newest round that the nodes have shown to any recovery.
-const earlierAnswer = "an earlier answer of the nodes, in the operator's " + setup.ReachedFile + ","
+// earlierAnswer is the holder of the newest round that this recovery or an earlier one has seen.
+const earlierAnswer = "an earlier answer of the certifiers (see the operator's " + setup.ReachedFile + ")"
 
 // reached is setup.ReachedFile. A certified round stays certified whatever becomes of the
 // command that saw it, so this is no part of the pending change, and is never removed.
@@ -18,15 +18,21 @@ type reached struct {
 	Round   uint64 `json:"round"`
 }
 
-// noteReached makes a holder of the newest round that this run or any earlier one has verified.
-func (r *recovery) noteReached(round uint64) error {
+// recallReached makes a holder of the round that earlier runs have stored.
+func (r *recovery) recallReached(pending *Change) error {
 	var stored reached
 	if err := config.ReadJSON(r.Path(setup.ReachedFile), &stored); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	r.noteHolder(earlierAnswer, max(round, stored.Round))
-	if round <= stored.Round {
-		return nil
+	r.noteHolder(earlierAnswer, stored.Round)
+	if pending != nil {
+		r.noteHolder(earlierAnswer, pending.Round)
 	}
-	return config.WriteJSON(r.Path(setup.ReachedFile), reached{config.Version, round})
+	return nil
+}
+
+// storeReached stores a verified round, unless an earlier answer is later. A run that refuses before it has drafted a roster stores none.
+func (r *recovery) storeReached(round uint64) error {
+	r.noteHolder(earlierAnswer, round)
+	return config.WriteJSON(r.Path(setup.ReachedFile), reached{config.Version, r.holders[earlierAnswer]})
 }
