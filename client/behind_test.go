@@ -155,31 +155,37 @@ func TestAGatewayThatHasHeardNobodyDeniesNoRound(t *testing.T) {
 	})
 }
 
+// leaveBehind keeps the first gateway's replicas at a lookup's round, and moves the world's client to the other gateway.
+func (w *world) leaveBehind(at client.Result) {
+	w.Do(func() {
+		w.Lose = func(_, to string, m any) bool {
+			switch m := m.(type) {
+			case *wire.Status:
+				if to == "gateway-0" {
+					m.Round = at.AsOfRound
+				}
+				return false
+			case *wire.Answers:
+				if a, _, _ := wire.NextAnswer(m.Data); to == "gateway-0" {
+					m.Checkpoint, m.Data = at.Checkpoint, wire.AppendAnswer(nil, a.Tag, wire.Proof, at.Proof)
+				}
+				return false
+			}
+			return to == "gateway-0"
+		}
+	})
+	var err error
+	w.client, err = client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[1:], Dial: w.Dial})
+	w.must(err)
+}
+
 func TestAGatewayThatIsBehindAProofDoesNotGetItCalledFalse(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w, ctx := newWorld(t, client.Options{}), t.Context()
 		spend := w.Spend("voucher", "bob")
 		before, err := w.client.Lookup(ctx, spend.StateID(), 0)
 		w.must(err)
-		w.Do(func() { // the first gateway's replicas stay at that round
-			w.Lose = func(_, to string, m any) bool {
-				switch m := m.(type) {
-				case *wire.Status:
-					if to == "gateway-0" {
-						m.Round = before.AsOfRound
-					}
-					return false
-				case *wire.Answers:
-					if a, _, _ := wire.NextAnswer(m.Data); to == "gateway-0" {
-						m.Checkpoint, m.Data = before.Checkpoint, wire.AppendAnswer(nil, a.Tag, wire.Proof, before.Proof)
-					}
-					return false
-				}
-				return to == "gateway-0"
-			}
-		})
-		w.client, err = client.New(w.Public(), client.Options{Gateways: w.Public().Gateways[1:], Dial: w.Dial})
-		w.must(err)
+		w.leaveBehind(before)
 		bundle, _, err := w.client.Prove(ctx, []proof.Hash{w.bind(spend)}, 0)
 		w.must(err)
 		_, fileErr := w.only().Refresh(ctx, w.client.Verifier().StateFile(bundle.Checkpoint, spend.StateID(), bundle.States[0].Proof, nil))
@@ -187,6 +193,48 @@ func TestAGatewayThatIsBehindAProofDoesNotGetItCalledFalse(t *testing.T) {
 		for _, err := range []error{fileErr, bundleErr} {
 			if err == nil || errors.Is(err, client.ErrAnswerDiffers) {
 				t.Errorf("got %v", err)
+			}
+		}
+	})
+}
+
+// The gateway has the spend, but not the handover that the files have passed.
+func TestARefreshTakesNothingFromAGatewayThatIsBehindTheFile(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		id := w.bind(w.Spend("voucher", "bob"))
+		w.Certify()
+		before, err := w.client.Lookup(ctx, id, 0)
+		w.must(err)
+		old, err := w.client.Consistency(ctx, 0, before.AsOfRound)
+		w.must(err)
+		w.leaveBehind(before)
+		w.HandOver()
+		w.Certify()
+		bundle, _, err := w.client.Prove(ctx, []proof.Hash{id}, before.AsOfRound+2)
+		w.must(err)
+		tied, err := w.client.Refresh(ctx, proof.NewVerifier(w.Public()).ConsistencyFile(old))
+		w.must(err)
+		w.Do(func() { // it can still answer about its own rounds
+			lose := w.Lose
+			w.Lose = func(from, to string, m any) bool {
+				switch m := m.(type) {
+				case *wire.Consistency:
+					m.Tie = nil
+					return false
+				case *wire.ConsistencyRequest:
+					return false
+				}
+				return lose(from, to, m)
+			}
+		})
+		v := w.client.Verifier()
+		_, stateErr := w.only().Refresh(ctx, v.StateFile(bundle.Checkpoint, id, bundle.States[0].Proof, nil))
+		_, bundleErr := w.only().RefreshBundle(ctx, v.Bundle(bundle.Checkpoint, bundle.States))
+		_, tieErr := w.only().Refresh(ctx, tied)
+		for what, err := range map[string]error{"state": stateErr, "bundle": bundleErr, "consistency": tieErr} {
+			if err == nil || errors.Is(err, client.ErrAnswerDiffers) {
+				t.Errorf("%s: got %v", what, err)
 			}
 		}
 	})

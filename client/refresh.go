@@ -20,7 +20,8 @@ var ErrAnswerDiffers = errors.New("the network does not give this file's answer"
 // A consistency proof keeps its rounds, and gains a history path.
 func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {
 	// A verifier of its own, so that a stranger's file teaches the client nothing.
-	claim, err := proof.NewVerifier(c.network).Claim(file)
+	own := proof.NewVerifier(c.network)
+	claim, err := own.Claim(file)
 	if err != nil {
 		return nil, err
 	}
@@ -28,7 +29,7 @@ func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, er
 		return nil, err
 	}
 	if claim.Kind == proof.KindConsistency {
-		return c.refreshConsistency(ctx, claim)
+		return c.refreshConsistency(ctx, claim, len(own.Handovers()))
 	}
 	return c.refreshState(ctx, claim, file.Proof)
 }
@@ -67,14 +68,11 @@ func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.B
 // for a bundle even of one state, as only a bundle waits for a round's late votes.
 func (c *Client) proveAgain(ctx context.Context, old *proof.Bundle, claims []proof.Answer) (*proof.Bundle, error) {
 	ids := make([]proof.Hash, len(claims))
-	var minRound uint64 // an earlier round cannot contradict the claims
 	for i, claim := range claims {
-		ids[i], minRound = claim.ID, max(minRound, claim.Round)
-		if !claim.Spent {
-			minRound = max(minRound, claim.AsOf)
-		}
+		ids[i] = claim.ID
 	}
-	bundle, answers, err := c.Prove(ctx, ids, minRound)
+	// An earlier round cannot contradict the claims, and may be an earlier committee's.
+	bundle, answers, err := c.Prove(ctx, ids, old.Checkpoint.Round)
 	if err != nil {
 		return nil, err
 	}
@@ -106,13 +104,16 @@ func sameAnswer(was, now proof.Answer) error {
 	return nil
 }
 
-func (c *Client) refreshConsistency(ctx context.Context, claim *proof.Finding) (*proof.File, error) {
+func (c *Client) refreshConsistency(ctx context.Context, claim *proof.Finding, handovers int) (*proof.File, error) {
 	now, err := c.Consistency(ctx, claim.From.Round, claim.Checkpoint.Round)
 	if err != nil {
 		return nil, err
 	}
 	if now.To.Header != claim.Checkpoint.Header {
 		return nil, fmt.Errorf("%w: its round %d is another", ErrAnswerDiffers, now.To.Round)
+	}
+	if len(c.Verifier().Handovers()) < handovers { // so it would lose its history path
+		return nil, fmt.Errorf("%w: the gateway has not reached the file's last handover; try another", proof.ErrStale)
 	}
 	return c.Verifier().ConsistencyFile(now), nil
 }

@@ -696,6 +696,18 @@ test("a gateway that is behind a proof does not get it called false", () =>
     await assert.rejects(client.refreshBundle(bundle), sdk.UnavailableError);
   }));
 
+test("a refresh takes nothing from a gateway that has the spend but is behind the file", () =>
+  simulated(async () => {
+    const { file } = vector("files", "a lookup in the second epoch");
+    const later = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED);
+    const client = answering({
+      GetRound: () => respond(pb.RoundSchema, { checkpoint: certified.asOf.checkpoint }),
+      Prove: () => respond(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states: [certified] }) }),
+    });
+    await assert.rejects(client.refresh(file), sdk.UnavailableError);
+    await assert.rejects(client.refreshBundle(sdk.encodeBundle({ states: [later] })), sdk.UnavailableError);
+  }));
+
 test("in a browser, only the shard's word makes a spend refused", (t) =>
   simulated(async () => {
     t.mock.method(globalThis, "fetch", async () => respond(pb.AnswerSchema, refused(pb.Refusal.RATE_LIMITED)));

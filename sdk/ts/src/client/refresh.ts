@@ -5,7 +5,7 @@ import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import { type CertifiedRound, type State, Verifier } from "../verify/verifier.js";
 import type { CallOptions } from "./options.js";
-import { AnswerDiffersError } from "./result.js";
+import { AnswerDiffersError, UnavailableError } from "./result.js";
 import type { Rounds } from "./rounds.js";
 
 /**
@@ -19,12 +19,16 @@ export async function refresh(
   options: CallOptions,
 ): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
-  const { claim } = claimOf(new Verifier(verifier.network), file);
+  const own = new Verifier(verifier.network);
+  const { claim } = claimOf(own, file);
   await rounds.round(undefined, options); // which learns every handover
   if (claim.kind === "consistency") {
     const now = await rounds.consistency(claim.from.round, claim.to.header.round, options);
     if (now.to.hash !== claim.to.hash)
       throw new AnswerDiffersError(`the network has another round ${now.to.header.round}`);
+    // Otherwise it would lose its history path.
+    if (verifier.epoch < own.epoch)
+      throw new UnavailableError("the gateway has not reached the file's last handover; try another");
     return toProofFile(now);
   }
   const [now] = (await proveAgain(rounds, verifier, { kind: "bundle", asOf: claim.asOf, states: [claim] }, options))
@@ -47,8 +51,8 @@ export async function refreshBundle(
 /** Spent states keep their old proofs if those would outlast the new. */
 async function proveAgain(rounds: Rounds, verifier: Verifier, old: Bundle, options: CallOptions): Promise<Bundle> {
   const claims = old.states;
-  // An earlier round cannot contradict the claims.
-  const minRound = Math.max(...claims.map((c) => (c.outcome === "spent" ? c.round : c.asOf.header.round)));
+  // An earlier round cannot contradict the claims, and may be an earlier committee's.
+  const minRound = old.asOf.header.round;
   const ids = claims.map((claim) => claim.stateId);
   const bundle = await rounds.prove(ids, { ...options, minRound });
   for (const [i, now] of bundle.states.entries()) requireSameAnswer(claims[i], now);
