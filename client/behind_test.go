@@ -240,6 +240,23 @@ func TestARefreshTakesNothingFromAGatewayThatIsBehindTheFile(t *testing.T) {
 	})
 }
 
+func TestANewClientsProofOfAFinishedEpochVerifiesForOthers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, client.Options{})
+		w.Certify()
+		w.Certify()
+		w.HandOver()
+		w.Certify()
+		_, err := w.client.Latest(t.Context())
+		w.must(err)
+		newcomer := w.only()
+		tie, err := newcomer.Consistency(t.Context(), 0, 1)
+		w.must(err)
+		_, err = w.client.Verifier().VerifyFile(newcomer.Verifier().ConsistencyFile(tie), proof.Freshness{})
+		w.must(err)
+	})
+}
+
 func TestByDefaultUnspentVerifiesOfflineForThirtySeconds(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, client.Options{})

@@ -34,9 +34,15 @@ func (c *Client) Prove(ctx context.Context, ids []proof.Hash, minRound uint64) (
 			return waitOut(ctx, response.Failure)
 		}
 		bundle, answers, err = c.readBundle(ctx, g, response.Bundle, ids, fresh)
-		return err
+		if err != nil {
+			return err
+		}
+		return proof.Freshness{MinRound: minRound, MaxAge: proof.AnyAge}.Check(bundle.Checkpoint.Header) // of spent states too
 	})
-	return bundle, answers, err
+	if err != nil {
+		return nil, nil, err
+	}
+	return bundle, answers, nil
 }
 
 // waitOut returns a refusal as an error, once it is time for the next try.

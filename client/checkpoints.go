@@ -107,7 +107,9 @@ func (s *shared) withHandovers(ctx context.Context, g *gateway, verify func() er
 func (s *shared) learn(ctx context.Context, g *gateway, epoch uint32) error {
 	ctx, cancel := context.WithTimeout(ctx, s.tryTimeout())
 	defer cancel()
-	response, err := g.rpc.GetHandovers(ctx, &pb.GetHandoversRequest{FromEpoch: epoch})
+	response, err := followUp(ctx, func() (*pb.GetHandoversResponse, error) {
+		return g.rpc.GetHandovers(ctx, &pb.GetHandoversRequest{FromEpoch: epoch})
+	})
 	if err != nil {
 		return fmt.Errorf("fetch the new committee: %w", err)
 	}

@@ -141,6 +141,10 @@ func (c *Client) Consistency(ctx context.Context, from, to uint64) (verified pro
 		if _, err := c.verifyRound(ctx, g, got.To.Append(nil)); err != nil {
 			return err
 		}
+		// If to's epoch is over, others need a history path, whether or not this client knew.
+		if err := c.learn(ctx, g, c.rounds.verifier.Epoch()); err != nil {
+			return err
+		}
 		got.HistoryPath, err = c.historyPath(ctx, g, got.To)
 		if err != nil {
 			return err

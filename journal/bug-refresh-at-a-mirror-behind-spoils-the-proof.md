@@ -12,6 +12,9 @@ But the file's own round may be epochs later. The client did not know those epoc
 **Fix.** Both SDKs ask for the file's own round or a later one, which is also less code. A consistency proof is refused
 if the client has been shown fewer handovers than the file has.
 
+The TypeScript test still failed after that: both SDKs checked a bundle's minimum round only for *unspent*, so a gateway could ignore it.
+`Prove` now checks it for the bundle.
+
 **Tests.** `TestARefreshTakesNothingFromAGatewayThatIsBehindTheFile` failed for a state, a bundle and a consistency proof.
 Its TypeScript twin has the first two.
 

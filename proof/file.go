@@ -142,14 +142,15 @@ func (v *Verifier) Claim(f *File) (*Finding, error) {
 	if f.Version != Version {
 		return nil, invalid(`proof file: "version" is %d, and this program reads version %d`, f.Version, Version)
 	}
-	for _, packed := range f.Handovers {
-		h, err := ParseHandover(packed)
-		if err != nil {
+	handovers := make([]Handover, len(f.Handovers))
+	for i, packed := range f.Handovers {
+		var err error
+		if handovers[i], err = ParseHandover(packed); err != nil {
 			return nil, err
 		}
-		if err := v.Learn(h); err != nil {
-			return nil, err
-		}
+	}
+	if err := v.Learn(handovers...); err != nil {
+		return nil, err
 	}
 	if f.Kind == KindState {
 		return v.stateClaim(f)

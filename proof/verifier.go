@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -65,18 +66,22 @@ func (v *Verifier) committee(handovers []Handover, epoch uint32) (Committee, boo
 }
 
 // Learn verifies handovers, oldest first, and trusts the committees that they
-// name. Those already known may be repeated, and a list costs at most one check
-// of signatures for each epoch.
+// name. Those already known may be repeated. Within one list a repeat must be
+// an exact copy, so that the list costs one check of signatures for each epoch.
 func (v *Verifier) Learn(handovers ...Handover) error {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	checked := -1 // the newest epoch whose handover this call has verified
+	checked := map[uint32][]byte{}
 	for _, h := range handovers {
 		known := *v.handovers.Load()
 		if h.NextCommittee != h.Next.Hash() {
 			return invalid("handover: round %d does not name this committee", h.Round)
 		}
-		if int64(h.Epoch) <= int64(checked) && h.Header == known[h.Epoch].Header {
+		packed := h.Append(nil)
+		if first, repeated := checked[h.Epoch]; repeated {
+			if !bytes.Equal(first, packed) {
+				return invalid("handover: the list has two that differ for epoch %d", h.Epoch)
+			}
 			continue
 		}
 		if err := h.Next.Check(); err != nil {
@@ -89,7 +94,7 @@ func (v *Verifier) Learn(handovers ...Handover) error {
 			h.Votes = slices.Clone(h.Votes)
 			v.handovers.Store(new(append(known, h)))
 		}
-		checked = int(h.Epoch)
+		checked[h.Epoch] = packed
 	}
 	return nil
 }

@@ -81,7 +81,7 @@ func TestEpochs(t *testing.T) {
 	unsigned := first
 	unsigned.Votes = nil
 	refused(t, "a known handover without its votes", v.Learn(unsigned))
-	must(t, v.Learn(second, unsigned)) // repeats in one list cost no signature checks
+	refused(t, "a repeat without its votes", v.Learn(first, second, unsigned))
 	if committee, _ := v.Committee(2); v.Epoch() != 2 || committee != c.Keys.Committee() {
 		t.Fatalf("in epoch %d, or with the wrong committee", v.Epoch())
 	}

@@ -65,6 +65,11 @@ func fileCases(t *testing.T) []fileCase {
 		invalid("unknown kind", func(f *proof.File) { f.Kind = "receipt" }),
 		invalid("no state ID", func(f *proof.File) { f.StateID = nil }),
 		invalid("no handovers", func(f *proof.File) { f.Handovers = nil }),
+		invalid("a repeated handover with a forged vote", func(f *proof.File) {
+			forged, _ := proof.ParseHandover(f.Handovers[0])
+			forged.Votes[0].Signature[0]++
+			f.Handovers = append(f.Handovers, forged.Append(nil))
+		}),
 		invalid("another round's checkpoint", func(f *proof.File) { f.Checkpoint = rounds[1].Checkpoint().Append(nil) }),
 		invalid("a spend of another state", func(f *proof.File) { f.Spend = &unrelated }),
 		invalid("a forged spend", func(f *proof.File) { f.Spend[proof.SpendPayloadOffset]++ }),

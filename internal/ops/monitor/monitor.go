@@ -23,13 +23,18 @@ const (
 	// settleAfter is how long a handover must go undisputed before every gateway
 	// is held to it.
 	settleAfter = time.Minute
+	// askEvery is how often a gateway is asked for its newest round, and how long it has for its last answers.
+	askEvery = 5 * time.Second
 )
 
 // errOtherHistory takes a certificate that disagrees with those seen, which no gateway can make alone.
 var errOtherHistory = errors.New("the committee certified another history between them")
 
+var errWentBack = errors.New("the network seems to have gone back, and to be certifying rounds again")
+
 // Source is what the monitor needs of a client.
 type Source interface {
+	Status(ctx context.Context) (client.Status, error)
 	Round(ctx context.Context, number uint64) (proof.Checkpoint, error)
 	WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error
 	Audit(ctx context.Context, from, to uint64, progress func(float64)) (client.Audit, error)
@@ -89,9 +94,19 @@ func Follow(ctx context.Context, o Options) (proof.Header, error) {
 	var watchers sync.WaitGroup
 	for _, gateway := range o.Gateways {
 		watchers.Go(func() { m.watch(following, gateway) })
+		watchers.Go(func() {
+			for sleep(following, askEvery); following.Err() == nil; sleep(following, askEvery) {
+				m.compareNewest(following, gateway)
+			}
+		})
 	}
 	watchers.Go(func() { m.shareHandovers(following) })
 	checked := m.check(following)
+	var last sync.WaitGroup // the fastest gateway has decided when check ends
+	for _, gateway := range o.Gateways {
+		last.Go(func() { m.compareEnd(following, gateway) })
+	}
+	last.Wait()
 	fail(nil)
 	watchers.Wait()
 	if err := context.Cause(following); !errors.Is(err, context.Canceled) && !errors.Is(err, context.Cause(ctx)) {
@@ -118,6 +133,42 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 		if ctx.Err() == nil {
 			m.Warn(err)
 		}
+	}
+}
+
+// compareNewest asks a gateway where it is. One that has gone back sends nothing to watch.
+func (m *monitor) compareNewest(ctx context.Context, gateway Source) {
+	status, err := gateway.Status(ctx)
+	if err != nil {
+		return // watch reports a gateway that is down
+	}
+	c := status.Checkpoint
+	m.mu.Lock()
+	forked, newest := m.conflicts(c, gateway), m.newest
+	m.mu.Unlock()
+	if !forked && c.Round < newest.Round && c.Time > newest.Time { // its rival is not kept, so there is no evidence
+		m.Warn(fmt.Errorf("%w: its round %d is dated after round %d", errWentBack, c.Round, newest.Round))
+	}
+}
+
+// compareEnd compares a gateway's round To, which stands for all before it, or else its newest.
+func (m *monitor) compareEnd(ctx context.Context, gateway Source) {
+	if ctx.Err() != nil {
+		return
+	}
+	asking, cancel := context.WithTimeout(ctx, askEvery)
+	defer cancel()
+	c, err := gateway.Round(asking, m.To)
+	if err == nil {
+		m.observe(c, gateway)
+		return
+	}
+	if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
+		m.examine(ctx, stray.Checkpoint.Epoch, gateway)
+	}
+	m.compareNewest(ctx, gateway)
+	if ctx.Err() == nil {
+		m.Warn(fmt.Errorf("a gateway was not compared up to round %d: %w", m.To, err))
 	}
 }
 
@@ -168,16 +219,24 @@ func (m *monitor) shareHandovers(ctx context.Context) {
 	}
 }
 
-// observe compares a verified round with those seen at and beside its number.
-func (m *monitor) observe(c proof.Checkpoint, source Source) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+// conflicts compares a verified round with those seen at and beside its number, and ends the run at a fork. It needs mu.
+func (m *monitor) conflicts(c proof.Checkpoint, source Source) bool {
 	for _, round := range []uint64{c.Round, c.Round - 1, c.Round + 1} {
 		if other := m.seen[round%window]; other != nil && evidence.Conflict(other.Header, c.Header) {
 			sides := evidence.New(evidence.NewSide(other.Checkpoint, other.source.Verifier().Handovers()), evidence.NewSide(c, source.Verifier().Handovers()))
 			m.fail(&ForkError{min(c.Round, other.Round), sides})
-			return
+			return true
 		}
+	}
+	return false
+}
+
+// observe compares a verified round, and keeps it.
+func (m *monitor) observe(c proof.Checkpoint, source Source) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.conflicts(c, source) {
+		return
 	}
 	if slot := &m.seen[c.Round%window]; *slot == nil || (*slot).Round < c.Round {
 		*slot = &sighting{c, source}

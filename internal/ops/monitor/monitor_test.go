@@ -5,17 +5,26 @@ import (
 	"errors"
 	"math"
 	"testing"
+	"time"
 
 	"keelstone.example/keelstone/client"
 	"keelstone.example/keelstone/internal/crypto/chain"
 	"keelstone.example/keelstone/internal/crypto/chain/chaintest"
 	"keelstone.example/keelstone/proof"
+	"keelstone.example/keelstone/test/bubble"
 )
 
 // gateway serves a list of rounds as a client would: it withholds one that breaks the chain.
 type gateway struct {
 	rounds   []chain.Round
 	auditErr error
+	// It sends no round before this has passed.
+	delay time.Duration
+}
+
+func (g gateway) Status(ctx context.Context) (client.Status, error) {
+	sleep(ctx, g.delay)
+	return client.Status{Checkpoint: g.rounds[len(g.rounds)-1].Checkpoint()}, ctx.Err()
 }
 
 func (g gateway) Round(_ context.Context, n uint64) (proof.Checkpoint, error) {
@@ -26,7 +35,8 @@ func (g gateway) Round(_ context.Context, n uint64) (proof.Checkpoint, error) {
 }
 
 func (g gateway) WatchRounds(ctx context.Context, from uint64, visit func(proof.Checkpoint) error) error {
-	for n := from; n < uint64(len(g.rounds)); n++ {
+	sleep(ctx, g.delay)
+	for n := from; n < uint64(len(g.rounds)) && ctx.Err() == nil; n++ {
 		if n > from && g.rounds[n].Header.Previous != g.rounds[n-1].Header.Hash() {
 			return client.ErrBadAnswer
 		}
@@ -95,8 +105,48 @@ func TestForksGiveEvidence(t *testing.T) {
 	}
 }
 
+func TestABoundedRunComparesTheSlowerGatewayToo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		for _, rounds := range []int{6, 4} {
+			_, err := follow(t, 5, true, gateway{rounds: history(0).Rounds}, gateway{rounds: history(1).Rounds[:rounds], delay: time.Second})
+			if _, ok := errors.AsType[*ForkError](err); !ok {
+				t.Errorf("with %d rounds: got %v", rounds, err)
+			}
+		}
+	})
+}
+
+// wentBack has sent all its rounds, and now has others.
+type wentBack struct {
+	gateway
+	newest proof.Checkpoint
+}
+
+func (g wentBack) Status(context.Context) (client.Status, error) {
+	return client.Status{Checkpoint: g.newest}, nil
+}
+
+func TestANetworkThatWentBackIsCaughtBeforeItCatchesUp(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		old, again := history(0).Rounds, history(1).Rounds[3].Checkpoint()
+		again.Time = old[5].Header.Time + 1
+		for from, wantFork := range map[int]bool{0: true, 5: false} { // from round 5, it holds no rival to round 3
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			g, warned := wentBack{gateway{rounds: old}, again}, false
+			_, err := Follow(ctx, Options{
+				Gateways: []Source{g}, Any: g, From: old[from].Checkpoint(), To: math.MaxUint64, HeadersOnly: true,
+				Checked: func(_, _ proof.Header) {}, Warn: func(err error) { warned = warned || errors.Is(err, errWentBack) },
+			})
+			cancel()
+			if _, forked := errors.AsType[*ForkError](err); forked != wantFork || !forked && !warned {
+				t.Errorf("from round %d: got %v, and warned is %v", from, err, warned)
+			}
+		}
+	})
+}
+
 func TestFailedAuditEndsIt(t *testing.T) {
-	last, err := follow(t, 5, false, gateway{history(0).Rounds, client.ErrAuditFailed})
+	last, err := follow(t, 5, false, gateway{rounds: history(0).Rounds, auditErr: client.ErrAuditFailed})
 	if !errors.Is(err, client.ErrAuditFailed) || last.Round != 0 {
 		t.Fatalf("ended at round %d, %v", last.Round, err)
 	}

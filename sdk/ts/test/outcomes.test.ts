@@ -674,6 +674,7 @@ test("no round is taken from before one that a consistency proof has verified", 
     const proof = sdk.fromHex(vector("consistency", "the genesis to round 1").proof);
     const client = answering({
       Consistency: () => respond(pb.ConsistencyResponseSchema, { proof }),
+      GetHandovers: () => respond(pb.GetHandoversResponseSchema, {}),
       GetRound: () => respond(pb.RoundSchema, { checkpoint: genesis }),
       Lookup: () => respond(pb.AnswerSchema, { checkpoint: genesis, proof: emptyProof }),
     });
@@ -681,6 +682,17 @@ test("no round is taken from before one that a consistency proof has verified", 
     await client.consistency(0, 1);
     await assert.rejects(client.lookup(certified.stateId), sdk.UnavailableError);
     await assert.rejects(client.latest(), sdk.UnavailableError);
+  }));
+
+test("a new client learns every handover before it makes a consistency proof", () =>
+  simulated(async () => {
+    const { handovers } = proofOf("a lookup in the second epoch", pb.Outcome.CERTIFIED).asOf;
+    const proof = sdk.fromHex(vector("consistency", "the genesis to round 1").proof);
+    const client = answering({
+      Consistency: () => respond(pb.ConsistencyResponseSchema, { proof }),
+      GetHandovers: () => respond(pb.GetHandoversResponseSchema, { handovers }),
+    });
+    await assert.rejects(client.consistency(0, 1)); // this gateway has no path to the handover
   }));
 
 test("a gateway that is behind a proof does not get it called false", () =>

@@ -44,6 +44,7 @@ function clientOf(latest: typeof old, second: typeof old, allows = () => true): 
       assert(claim.kind === "state");
       return reply(pb.ProveResponseSchema, { bundle: sdk.encodeBundle({ states: [claim] }) });
     },
+    GetHandovers: () => reply(pb.GetHandoversResponseSchema, {}),
     Status: () => reply(pb.StatusResponseSchema, { latest: { checkpoint } }),
     WatchRounds: () => streamOf(fromHex(second.checkpoint)),
     GetRound(request) {

@@ -92,6 +92,8 @@ export class Rounds {
     const request = { from: BigInt(checkRound(from)), to: BigInt(checkRound(to)) };
     return this.#persist(options, async (gateway, signal) => {
       const { proof } = await gateway.rpc.consistency(request, { signal });
+      // If to's epoch is over, others need a history path, whether or not this client knew.
+      await this.#trust.learn(gateway, signal);
       const got = await this.#trust.withHandovers(gateway, signal, () =>
         this.#trust.verifier.claimedConsistency(proof),
       );
@@ -120,6 +122,7 @@ export class Rounds {
       verifier.learnAll(unpacked.handovers);
       const round = await this.#trust.round(gateway, unpacked.checkpoint, signal);
       verifier.requireCurrent(round);
+      round.requireFresh({ minRound: options.minRound ?? 0, maxAgeMs: Infinity }); // of spent states too
       return openBundle(round, unpacked, freshness);
     });
   }

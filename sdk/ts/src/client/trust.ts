@@ -82,7 +82,7 @@ export class Trust {
         return verify();
       } catch (error) {
         if (!(error instanceof UnknownEpochError)) throw error;
-        await unlessAborted(this.#learn(gateway), signal);
+        await this.learn(gateway, signal);
         if (this.verifier.epoch === epoch) throw error;
       }
     }
@@ -95,15 +95,16 @@ export class Trust {
     return new BadAnswerError(`the answer from ${gateway.url} does not verify: ${error.message}`, { cause: error });
   }
 
-  /** A whole round's answers meet a new committee at once, so they share one request. */
-  #learn(gateway: Gateway): Promise<void> {
+  /** Fetches the handovers that it lacks. A whole round's answers meet a new committee at once, so they share one request. */
+  learn(gateway: Gateway, signal: AbortSignal): Promise<void> {
     const learning =
       this.#learning.get(gateway) ??
       within(HANDOVERS_TIMEOUT_MS, undefined, async (signal) => {
-        const { handovers } = await gateway.rpc.getHandovers({ fromEpoch: this.verifier.epoch }, { signal });
+        const request = { fromEpoch: this.verifier.epoch };
+        const { handovers } = await followUp(signal, () => gateway.rpc.getHandovers(request, { signal }));
         this.verifier.learnAll(handovers);
       }).finally(() => this.#learning.delete(gateway));
     this.#learning.set(gateway, learning);
-    return learning;
+    return unlessAborted(learning, signal);
   }
 }

@@ -1,4 +1,4 @@
-import { Domain, type Hash, hashIn, parseHash, Reader, ZERO_HASH } from "./bytes.js";
+import { Domain, type Hash, hashIn, parseHash, Reader, toHex, ZERO_HASH } from "./bytes.js";
 import {
   type Checkpoint,
   checkCommittee,
@@ -135,7 +135,7 @@ export class Verifier {
 
   constructor(network: Network) {
     this.network = network;
-    for (const handover of network.handovers) this.#learn(handover);
+    this.#learnAll(network.handovers);
   }
 
   /** The newest epoch whose committee is known. */
@@ -148,17 +148,20 @@ export class Verifier {
     this.#learn(Reader.whole(handover, "handover", readHandover));
   }
 
-  /** As learn, for a stranger's list. It checks the votes of each handover once, however often that is repeated. */
+  /** As learn, for a list. Within it a repeat must be an exact copy, so the votes of each epoch are checked once. */
   learnAll(handovers: readonly Uint8Array[]): void {
-    let checked = -1;
-    for (const packed of handovers) {
-      const handover = Reader.whole(packed, "handover", readHandover);
-      const { header } = handover.checkpoint;
-      const known = header.epoch <= checked && this.lastRoundOf(header.epoch);
-      const names = hashIn(Domain.committee, ...handover.next) === header.nextCommittee;
-      if (known && names && headerHash(known) === headerHash(header)) continue;
-      this.#learn(handover);
-      checked = header.epoch;
+    this.#learnAll(handovers.map((packed) => Reader.whole(packed, "handover", readHandover)));
+  }
+
+  #learnAll(handovers: readonly Handover[]): void {
+    const checked = new Map<number, string>();
+    for (const handover of handovers) {
+      const { epoch } = handover.checkpoint.header;
+      const packed = toHex(encodeHandover(handover));
+      const first = checked.get(epoch);
+      if (first) check(first === packed, `the list has two handovers that differ for epoch ${epoch}`);
+      else this.#learn(handover);
+      checked.set(epoch, packed);
     }
   }
 
