@@ -15,7 +15,8 @@ var ErrAnswerDiffers = errors.New("the network does not give this file's answer"
 
 // Refresh proves a file's answer again under the newest committee, for a file
 // that is proof.ErrNeedsRefresh or soon may be. A state is proved again, with the
-// vote of every certifier that is up, so that the new file outlasts two replacements.
+// vote of every certifier that is up, so that the new file outlasts two replacements
+// if all seven are, and one if six are.
 // A spent state keeps its old proof if that would outlast the new one.
 // A consistency proof keeps its rounds, and gains a history path.
 func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, error) {

@@ -21,7 +21,7 @@ type Status struct {
 
 // ArchiveStatus is the health of the network's archive.
 type ArchiveStatus struct {
-	State  string // none, copying, lagging or current
+	State  string // none, copying, lagging, damaged, unknown or current
 	Round  uint64 // the archive has every shard up to here
 	Detail string // what is wrong, if anything
 }

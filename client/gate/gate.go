@@ -4,8 +4,8 @@
 //	decision, err := g.Admit(ctx, ticketKey, ticketSource)
 //	if decision.Verdict == gate.Admit { ... }
 //
-// Certified alone must not open a gate: the same spend is Certified every time that
-// it is sent. So each scan has a new random payload, which it records before sending it.
+// Certified alone must not open a gate: the same spend can be Certified every time
+// that it is sent. So each scan has a new random payload, which it records before sending it.
 // It spends the ticket to that payload, and then the ticket's receipt, a second state of the
 // same key. The gate opens only for the scan that sees a receipt certified to its own payload.
 // No disk can grant that, so no copy of one can grant it again.
