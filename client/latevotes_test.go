@@ -107,6 +107,26 @@ func TestARefreshNeverWeakensTheProofOfASpend(t *testing.T) {
 	})
 }
 
+func TestARefreshKeepsTheHistoryPathOfASpend(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, ctx := newWorld(t, client.Options{}), t.Context()
+		id := w.bind(w.Spend("voucher", "bob"))
+		r, err := w.client.Lookup(ctx, id, 0)
+		w.must(err)
+		w.HandOver()
+		w.Certify()
+		tie, err := w.client.Consistency(ctx, r.AsOfRound, r.AsOfRound)
+		w.must(err)
+		old := w.client.Verifier().StateFile(*r.Checkpoint, id, r.Proof, nil)
+		old.Handovers, old.HistoryPath = w.client.Verifier().ConsistencyFile(tie).Handovers, tie.HistoryPath
+		file, err := w.client.Refresh(ctx, old)
+		w.must(err)
+		if len(file.HistoryPath) == 0 {
+			t.Error("the file has lost its path, and will need a refresh again")
+		}
+	})
+}
+
 func TestRefreshWaitsForASlowCertifierButNotForADeadOne(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {

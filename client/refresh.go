@@ -32,7 +32,20 @@ func (c *Client) Refresh(ctx context.Context, file *proof.File) (*proof.File, er
 	if claim.Kind == proof.KindConsistency {
 		return c.refreshConsistency(ctx, claim, len(own.Handovers()))
 	}
-	return c.refreshState(ctx, claim, file.Proof)
+	renewed, err := c.refreshState(ctx, claim, file.Proof)
+	if err == nil && claim.Answer.Spent && len(file.HistoryPath) > 0 { // that outlasts any votes
+		if _, err := c.copyVerifier().VerifyFile(file, proof.Freshness{}); err == nil {
+			return file, nil
+		}
+	}
+	return renewed, err
+}
+
+// copyVerifier returns a verifier that knows what the client's does, and learns apart from it.
+func (c *Client) copyVerifier() *proof.Verifier {
+	network := *c.network
+	network.Handovers = c.Verifier().Handovers()
+	return proof.NewVerifier(&network)
 }
 
 func (c *Client) refreshState(ctx context.Context, claim *proof.Finding, stateProof []byte) (*proof.File, error) {
@@ -54,11 +67,7 @@ func (c *Client) RefreshBundle(ctx context.Context, old *proof.Bundle) (*proof.B
 		return nil, err
 	}
 	// A verifier of its own, as in Refresh. The bundle may have left handovers out.
-	v := proof.NewVerifier(c.network)
-	if err := v.Learn(c.Verifier().Handovers()...); err != nil {
-		return nil, err
-	}
-	claims, err := v.BundleClaims(old)
+	claims, err := c.copyVerifier().BundleClaims(old)
 	if err != nil {
 		return nil, err
 	}

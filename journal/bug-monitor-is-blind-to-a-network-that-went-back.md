@@ -12,6 +12,9 @@ it warns when an earlier round is dated after a later one, which one history can
 
 **Test.** `TestANetworkThatWentBackIsCaughtBeforeItCatchesUp`, which failed without it.
 
+The same tester read that the monitor never warned of a gateway that it could not reach. That was true, and my first comment here said the
+opposite. The poll now warns once for each outage (`TestAGatewayThatIsNotBeingComparedIsReportedOnce`).
+
 **Cost.** One `Status` call for each gateway every 5 s.
 
 **Not fixed.** The monitor stores nothing, so one that starts after the network has gone back knows no other history.

@@ -18,4 +18,7 @@ The TypeScript test still failed after that: both SDKs checked a bundle's minimu
 **Tests.** `TestARefreshTakesNothingFromAGatewayThatIsBehindTheFile` failed for a state, a bundle and a consistency proof.
 Its TypeScript twin has the first two.
 
+**The same mistake elsewhere.** `refresh` also replaced a spend's proof that had a history path, which never needs a refresh, with one that had
+only votes. It now keeps such a file once the network has confirmed its answer (`TestARefreshKeepsTheHistoryPathOfASpend`, and its twin).
+
 **Cost.** A refresh at a mirror waits until that has the file's round.

@@ -94,11 +94,7 @@ func Follow(ctx context.Context, o Options) (proof.Header, error) {
 	var watchers sync.WaitGroup
 	for _, gateway := range o.Gateways {
 		watchers.Go(func() { m.watch(following, gateway) })
-		watchers.Go(func() {
-			for sleep(following, askEvery); following.Err() == nil; sleep(following, askEvery) {
-				m.compareNewest(following, gateway)
-			}
-		})
+		watchers.Go(func() { m.poll(following, gateway) })
 	}
 	watchers.Go(func() { m.shareHandovers(following) })
 	checked := m.check(following)
@@ -136,11 +132,22 @@ func (m *monitor) watch(ctx context.Context, gateway Source) {
 	}
 }
 
-// compareNewest asks a gateway where it is. One that has gone back sends nothing to watch.
-func (m *monitor) compareNewest(ctx context.Context, gateway Source) {
+// poll keeps asking a gateway where it is. One that is down, or has gone back, sends nothing to watch.
+func (m *monitor) poll(ctx context.Context, gateway Source) {
+	answered := true
+	for sleep(ctx, askEvery); ctx.Err() == nil; sleep(ctx, askEvery) {
+		err := m.compareNewest(ctx, gateway)
+		if err != nil && answered && ctx.Err() == nil {
+			m.Warn(fmt.Errorf("a gateway is not being compared: %w", err))
+		}
+		answered = err == nil
+	}
+}
+
+func (m *monitor) compareNewest(ctx context.Context, gateway Source) error {
 	status, err := gateway.Status(ctx)
 	if err != nil {
-		return // watch reports a gateway that is down
+		return err
 	}
 	c := status.Checkpoint
 	m.mu.Lock()
@@ -149,6 +156,7 @@ func (m *monitor) compareNewest(ctx context.Context, gateway Source) {
 	if !forked && c.Round < newest.Round && c.Time > newest.Time { // its rival is not kept, so there is no evidence
 		m.Warn(fmt.Errorf("%w: its round %d is dated after round %d", errWentBack, c.Round, newest.Round))
 	}
+	return nil
 }
 
 // compareEnd compares a gateway's round To, which stands for all before it, or else its newest.
@@ -166,7 +174,7 @@ func (m *monitor) compareEnd(ctx context.Context, gateway Source) {
 	if stray, ok := errors.AsType[*client.OffHistoryError](err); ok {
 		m.examine(ctx, stray.Checkpoint.Epoch, gateway)
 	}
-	m.compareNewest(ctx, gateway)
+	_ = m.compareNewest(ctx, gateway) // the warning below covers its failure
 	if ctx.Err() == nil {
 		m.Warn(fmt.Errorf("a gateway was not compared up to round %d: %w", m.To, err))
 	}

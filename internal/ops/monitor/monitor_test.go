@@ -145,6 +145,25 @@ func TestANetworkThatWentBackIsCaughtBeforeItCatchesUp(t *testing.T) {
 	})
 }
 
+// unreachable sends no round, as a client waits that out.
+type unreachable struct{ gateway }
+
+func (unreachable) Status(context.Context) (client.Status, error) {
+	return client.Status{}, errors.New("no gateway answers")
+}
+
+func TestAGatewayThatIsNotBeingComparedIsReportedOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		g, warnings := unreachable{}, 0
+		_, err := Follow(ctx, Options{Gateways: []Source{g}, Any: g, To: math.MaxUint64, Warn: func(error) { warnings++ }})
+		if err != nil || warnings != 1 {
+			t.Errorf("got %v, and %d warnings", err, warnings)
+		}
+	})
+}
+
 func TestFailedAuditEndsIt(t *testing.T) {
 	last, err := follow(t, 5, false, gateway{rounds: history(0).Rounds, auditErr: client.ErrAuditFailed})
 	if !errors.Is(err, client.ErrAuditFailed) || last.Round != 0 {

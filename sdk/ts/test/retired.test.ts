@@ -113,6 +113,11 @@ test("refresh proves a true file again", async () => {
   }
 });
 
+test("refresh keeps a spend's history path, which outlasts any votes", async () => {
+  const file = fileOf("a history path");
+  assert.deepEqual(await clientOf(newest, old).refresh(JSON.stringify(file)), file);
+});
+
 test("refresh does not mend a forged file", async () => {
   await assert.rejects(clientOf(newest, old).refresh(forged), sdk.AnswerDiffersError);
 });

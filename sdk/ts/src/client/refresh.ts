@@ -1,7 +1,7 @@
 import { type Bundle, bundleClaims } from "../verify/bundle.js";
 import { SITTING_SIGNERS } from "../verify/checkpoint.js";
 import { check } from "../verify/errors.js";
-import { claimOf, type ProofFile, toProofFile } from "../verify/file.js";
+import { claimOf, type ProofFile, toProofFile, verifyProofFile } from "../verify/file.js";
 import type { Json } from "../verify/json.js";
 import { type CertifiedRound, type State, Verifier } from "../verify/verifier.js";
 import type { CallOptions } from "./options.js";
@@ -20,7 +20,7 @@ export async function refresh(
 ): Promise<ProofFile> {
   // A verifier of its own, so that a stranger's file teaches the client nothing.
   const own = new Verifier(verifier.network);
-  const { claim } = claimOf(own, file);
+  const { claim, historyPath } = claimOf(own, file);
   await rounds.round(undefined, options); // which learns every handover
   if (claim.kind === "consistency") {
     const now = await rounds.consistency(claim.from.round, claim.to.header.round, options);
@@ -34,6 +34,13 @@ export async function refresh(
   const [now] = (await proveAgain(rounds, verifier, { kind: "bundle", asOf: claim.asOf, states: [claim] }, options))
     .states;
   check(now, "the bundle is empty");
+  if (claim.outcome === "spent" && historyPath.length > 0) {
+    try {
+      return toProofFile(verifyProofFile(verifier.copy(), file)); // that outlasts any votes
+    } catch {
+      // Its path is false, so the new proof stands.
+    }
+  }
   return toProofFile({ ...now, ...(claim.spend && { spend: claim.spend }) });
 }
 
