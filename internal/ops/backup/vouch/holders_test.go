@@ -178,6 +178,22 @@ func TestACopyDoesNotGoByAnArchiveThatCameWithIt(t *testing.T) {
 	}
 }
 
+// A tool that puts a copy back leaves the files of a node alone that has not run since.
+func TestOnlyVouchersShowThatACopyIsTheNewest(t *testing.T) {
+	for originals, starts := range map[int]bool{1: false, 3: false, 4: true} {
+		idle := certifiers(0, 1, 2, 3)[:originals]
+		w := coldWorld(t, copied, 9, idle...)
+		w.add(proven, w.latest(9), idle...)
+		w.sharesFolder = true
+		w.useArchive()
+		if starts {
+			w.wantRunning(replica, 9)
+		} else {
+			w.wantHeld(replica, "may be part of the same copy")
+		}
+	}
+}
+
 func TestSignedSpendsInTheArchiveShowLaterRounds(t *testing.T) {
 	w := coldWorld(t, proven, 9)
 	w.useArchive()

@@ -107,9 +107,9 @@ func (g *Gate) archiveObstacle() (wait string, mayWaive bool) {
 }
 
 // mayBeCopiedWith reports whether the network's whole folder may have been put back, with the archive at a place.
+// A few peers on their original files do not rule that out, as they may not have run since the copy was made.
 func (g *Gate) mayBeCopiedWith(place string) bool {
-	originals := g.poll.count(g.poll.holders(), func(_ string, answer *Answer) bool { return answer.Proven })
-	return g.standing == copied && originals == 0 && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place)
+	return g.standing == copied && !g.poll.vouched() && g.cfg.SharesFolder != nil && g.cfg.SharesFolder(place)
 }
 
 // mayBeFirstStart reports whether a node whose empty data may be new has heard nothing against that. It
