@@ -6,7 +6,7 @@
 
 **Cause.** The nodes knew that their data was a copy, and took the archive for a witness although it was part of that copy.
 
-**Fix.** A replica on copied data does not go by an archive that lies in the network's folder. Unless some certifier or replica is on its original files, it waits for `resume`, as a restored network does.
+**Fix.** A replica on copied data does not go by an archive that lies in the network's folder. Unless [four certifiers](bug-one-idle-node-turns-off-the-copy-guard.md) are on their original files, it waits for `resume`, as a restored network does.
 
 I thought of moving the default outside the folder. Deleting a network would then leave its archive behind, and a snapshot of the one disk would take both all the same. Telling a copied archive by its files' times of birth fails for a copy that is written over the same files.
 

@@ -60,6 +60,7 @@ func (m *Mirror) Serve(l net.Listener) (*Front, error) {
 	for range 2 * runtime.GOMAXPROCS(0) { // they also wait for the disk
 		f.workers.Go(func() { f.work(ctx) })
 	}
+	f.workers.Go(func() { m.keepMending(ctx) })
 	f.announce()
 	f.workers.Go(func() {
 		for ctx.Err() == nil {
