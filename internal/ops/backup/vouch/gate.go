@@ -125,6 +125,7 @@ func (g *Gate) beginPoll() {
 		g.standing = restored // the word was for the last wait
 	}
 	g.word = newWord(g.env, g.poll.nonce)
+	g.askOperator()
 	g.poll.ask(g.standing)
 }
 

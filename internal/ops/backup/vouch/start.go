@@ -153,14 +153,19 @@ func (g *Gate) rereadData() error {
 	return g.rereadStored()
 }
 
-// startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
-func (g *Gate) startIfFree() {
+// askOperator records what the operator's word would now cover, and reports whether the node must wait.
+func (g *Gate) askOperator() (waits bool) {
 	reason, waivable := g.obstacle()
 	if reason != "" && g.standing == restored {
 		waivable = append(waivable, theVouchers)
 	}
 	g.word.ask(waivable)
-	if reason != "" {
+	return reason != ""
+}
+
+// startIfFree starts the logic, unless there is an obstacle, and tells it the newest round.
+func (g *Gate) startIfFree() {
+	if g.askOperator() {
 		return
 	}
 	if g.logic == nil {

@@ -76,3 +76,13 @@ func TestAWipedNodeThatStartsOnTheWordHoldsNoOther(t *testing.T) {
 	w.resume(wiped, wiped)
 	w.wantRunning(replica, 6)
 }
+
+// A script gives the word as soon as the node says that it waits.
+func TestANodeCanTakeTheWordFromTheMomentThatItAsks(t *testing.T) {
+	w := coldWorld(t, restored, 6)
+	if held := w.gate(replica).Held(); !strings.Contains(held, lastResort) {
+		t.Fatalf("it says %q", held)
+	}
+	w.resume(replica)
+	w.wantRunning(replica, 6)
+}
