@@ -12,6 +12,8 @@
 
 **Tests.** `TestNoSnapshotBringsAWordBack`, `TestANodeThatWakesHasForgottenTheWord`, and the seeded `TestATrueWordInTheSnapshotsCertifiesNothingTwice`. All failed without the fix. Tests that gave the word to a stopped node now give it to a running one.
 
+**A fault of the fix,** which I found by reading: the question was first written at the first tick, so for 100 ms a restored node asked for a word that it could not take. `TestANodeCanTakeTheWordFromTheMomentThatItAsks` shows that.
+
 **Cost.** The released order, which was to restore, `resume` and then start, no longer works: the command exits with 1, and says to start the nodes first. A node that restarts before the first new round asks again.
 
 **What I rejected.** The old order could be kept by a token outside the disk, in shared memory or a process that lingers. But the word would still be given before the start that it is about. A copy of the disks could run in between, so it would need a time limit again.
