@@ -59,7 +59,7 @@ var admissionRules = []bug{
 	without("shard-wait-for-screening", admissionFile, `usual, most := `, `load.Screening = 0; usual, most := `).
 		by(flowFolder, "TestEachStageSlowsAdmissionAndThenStopsIt"),
 	without("shard-wait-for-marks", loadFile, `load.Log = now - unmarked[0].ProposedAt`, ``).under("quiet-shard-hangs"),
-	without("shard-wait-for-steps", admissionFile, `c.window.age(now) - `, `- `).
+	without("shard-wait-for-steps", admissionFile, `waited(c.window.age(now))`, `waited(0)`).
 		by(shardFolder, "TestALeaderWhoseSlicesGetNowhereYields"),
 	without("shard-wait-in-the-queue", admissionFile, `c.backlog.own(load.Queued, flooded)`, `0`).under("shard-surge-4x"),
 	without("shard-wait-for-proofs", loadFile, `a.cfg.Prover.ProofWait(),`, `0,`).
@@ -74,7 +74,7 @@ var admissionRules = []bug{
 	without("shard-window-as-capacity", admissionFile, `if !flooded { //`, `if false { //`).under("stalls"),
 	without("shard-pace-of-steps", admissionFile, `cmp.Or(c.window.pace, most)`, `most`).
 		by(flowFolder, "TestALargeStepThatWasBarelyInTimeShowsHowLongAQueueWillTake"),
-	without("shard-aims-lower-in-a-flood", admissionFile, `timesUsual(wait, floodWait)`, `timesUsual(wait, stallWait)`).
+	without("shard-aims-lower-in-a-flood", admissionFile, `0)), floodWait)`, `0)), stallWait)`).
 		by(flowFolder, "TestGatewaysRefuseAFloodAndTheLeaderNone"),
 	without("shard-settling", bucketFile, `c.bucket.credit += float64(paid - weight)`, ``).
 		by(shardFolder, "TestForgeriesAndReplaysUseUpNoneOfTheRate"),

@@ -119,6 +119,7 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 	case c.link.fullFor > 0:
 		c.rate = c.link.cut(c.rate, round.admitted/c.window.Seconds())
 	case unlimited && c.behindFor() < stallSigns: // it may only have stalled, which says nothing of its pace
+	case unlimited && c.catchingUp():
 	case newest.strain > 1 && c.link.known: // the cores' pace may be more than the link carries
 		c.rate = min(c.rate, max(usedShare*c.pace(), minRate))
 	case newest.strain > 1:
@@ -137,6 +138,13 @@ func (c *Controller) Observe(now time.Duration, s Signs) {
 // since it fell behind, or in two rounds if that is more: a collection slows it for less.
 func (c *Controller) pace() float64 {
 	return max(c.paceOver(max(c.behindFor(), 2)), c.paceOver(2*samples))
+}
+
+// catchingUp reports whether the gateway is behind only with answers, and has finished more requests in the last round
+// than came. That is no overload: a committee that was held up has certified several rounds at once.
+func (c *Controller) catchingUp() bool {
+	newest, first := c.recent[0], c.recent[samples]
+	return c.coreWait() <= 1 && newest.Finished-first.Finished > newest.judged-first.judged
 }
 
 // behindFor counts the latest signs that show the gateway behind, up to two rounds'.

@@ -72,6 +72,7 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 	}
 	fault.Point("kill.after-propose")
 	meters.Admitted.Add(float64(len(b.Leaves)))
+	b.ahead = a.ledger.Weigh(a.ledger.Proposed())
 	a.batches = append(a.batches, b)
 	a.backlog += b.Weight()
 	a.flow.Settle(0, b.Weight(), a.env.Elapsed())
@@ -81,7 +82,9 @@ func (a *Admitter) log(b *batch, out *answer.Replies) {
 func (a *Admitter) accept(b *batch) {
 	fault.Point("kill.before-accepted")
 	a.cfg.Marked(b.Entry)
-	meters.MarkSeconds.Observe((a.env.Elapsed() - b.ProposedAt).Seconds())
+	took := a.env.Elapsed() - b.ProposedAt
+	meters.MarkSeconds.Observe(took.Seconds())
+	a.flow.NoteMarked(b.ahead, took)
 	out, body := a.cfg.Outlet.Replies(), wire.AcceptedBody(b.At, b.Deadline)
 	for _, w := range b.waiters {
 		out.Add(w.origin(), wire.Accepted, body)

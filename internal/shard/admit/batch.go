@@ -11,6 +11,7 @@ type batch struct {
 	waiters []waiter // for its own spends and their duplicates
 	rivals  []answer.Ask
 	serial  uint32 // its name in pending
+	ahead   int    // the weight that was unmarked once it had been proposed
 	decided bool   // certified or expired
 }
 

@@ -26,11 +26,13 @@ func (a *Admitter) ReviewHealth() wire.Reason {
 // Review shows the controller what waits at each stage, and returns its verdict.
 func (a *Admitter) Review() flow.Verdict {
 	l, now := a.ledger, a.env.Elapsed()
+	sealed, cut := a.cfg.Sealed()
+	taken := max(l.Top().Index, min(cut, l.End())) // a sealed round's spends wait for no step, even while it is built again
 	load := flow.Load{
 		Screening:  a.arrivals.oldest(now),
 		Proofs:     a.cfg.Prover.ProofWait(),
-		Queued:     l.Weigh(l.Proposed()) + l.Weigh(l.Between(l.Top().Index, l.End())),
-		RoundsUsed: max(l.RoundsUsed(a.cfg.Sealed()), l.Lag()), // a spend logged now would lose the lag
+		Queued:     l.Weigh(l.Proposed()) + l.Weigh(l.Between(taken, l.End())),
+		RoundsUsed: max(l.RoundsUsed(sealed, cut), l.Lag()), // a spend logged now would lose the lag
 		Memory:     max(float64(a.backlog)/float64(max(l.Room(), 1)), float64(a.waiters)/flow.MaxWaiters),
 	}
 	load.Memory = max(load.Memory, float64(a.arrivals.len()+a.arrivals.inJobs)/flow.MaxArrivals)
@@ -40,6 +42,7 @@ func (a *Admitter) Review() flow.Verdict {
 	if a.cfg.Strained() {
 		load.Memory = 1
 	}
+	a.flow.ExcuseStall(now)
 	verdict := a.flow.Review(load, now)
 	a.tellLoad()
 	return verdict

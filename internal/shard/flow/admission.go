@@ -76,8 +76,15 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	round := max(c.round, flightTime/2).Seconds() // a shorter one is within any machine's jitter
 	marking := c.gauges.Distance().Seconds()      // no step can take a spend until it is marked
-	queued := float64(c.backlog.own(load.Queued, flooded))/capacity - marking
-	log, steps := (load.Log - c.distance()).Seconds(), (c.window.age(now) - c.distance()).Seconds()
+	own := float64(c.backlog.own(load.Queued, flooded))
+	if own > usual*round && c.window.age(now) > c.allowed() {
+		// With a round's work waiting and the steps late, what is being attested is all that can be. The usual
+		// rate is a peak, and fades slowly. It is believed by half, as a step that is about to land does not show yet.
+		capacity = max(c.window.attested.at(now), usual/2)
+	}
+	queued := own/capacity - marking
+	waited := func(age time.Duration) float64 { return (min(age, now-c.backlog.stalledAt) - c.distance()).Seconds() }
+	log, steps := waited(load.Log), waited(c.window.age(now))
 	// Proofs are paced over half a round. What is beyond that counts double, as two more rounds of them are on their way.
 	proofs := 2*load.Proofs.Seconds() - round
 
@@ -101,10 +108,13 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 	}
 	v.Rate, v.Aim = most, most
 	if v.Bottleneck != NoBottleneck || flooded {
-		wait := (load.Screening.Seconds() + max(queued, log, steps) + max(proofs, 0)) / round
+		wait := func(excused time.Duration) float64 {
+			return (load.Screening.Seconds() + max(max(queued, log)-excused.Seconds(), steps) + max(proofs, 0)) / round
+		}
 		base := usual * math.Exp2(min(float64(now-c.behindAt)/float64(doubleEvery), 30))
-		v.Rate = min(most, base*timesUsual(wait, stallWait))
-		v.Aim = min(most, base*timesUsual(wait, floodWait))
+		v.Rate = min(most, base*timesUsual(wait(0), stallWait))
+		// A flood is cut down until its queue is short. A log that is slow by itself would never get there.
+		v.Aim = min(v.Rate, base*timesUsual(wait(max(c.marking.overhead-c.distance(), 0)), floodWait))
 	}
 
 	// Whatever the wait, what is logged must have rounds left, and memory. Each has a share in use.
@@ -126,6 +136,22 @@ func (c *Controller) judge(load Load, now time.Duration) Verdict {
 type backlog struct {
 	heldUp  bool // since the last review
 	excused int  // weight
+
+	stalledAt time.Duration // five seats last failed to answer in time
+	catchUpBy time.Duration // what that stall held back has arrived
+}
+
+// ExcuseStall is called before each Review. While five seats do not answer, nothing can be marked or
+// attested however little comes in, so that time is no stage's wait. What the stall held back then comes
+// all at once: clients' repeats, the seats' checks and several rounds' proofs. That gets as long again.
+func (c *Controller) ExcuseStall(now time.Duration) {
+	b := &c.backlog
+	if silence := c.gauges.Unanswered(now); silence > c.allowed() {
+		b.stalledAt, b.catchUpBy = now, max(b.catchUpBy, now+min(silence, DeadlineRounds*c.round/2))
+	}
+	if now < b.catchUpBy {
+		c.NoteHeldUp()
+	}
 }
 
 // NoteHeldUp takes word that spends are queued because the committee is slow, or has failed an

@@ -2,6 +2,7 @@ package flow
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -179,5 +180,37 @@ func TestTheUsualTrafficIsLetInWhenItComesInBunches(t *testing.T) {
 		if allowed, _ := c.Admit(4000, 0, now); allowed != 4000 {
 			t.Fatalf("%d of bunch %d were let in", allowed, i)
 		}
+	}
+}
+
+func TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp(t *testing.T) {
+	c := busy()
+	review := func(load Load, answered, now time.Duration) Verdict {
+		for seat := range 7 {
+			c.gauges.NoteEcho(seat, answered, answered)
+		}
+		c.ExcuseStall(now)
+		return c.Review(load, now)
+	}
+	c.Launch(10, start)
+	thaw := start + 2*time.Second
+	if v := review(Load{Log: 2 * time.Second, Queued: 200_000}, start, thaw); v.behind() {
+		t.Fatalf("in the stall: %+v", v)
+	}
+	c.Lose(slices.Clone(c.window.flights), thaw)
+	if v := review(Load{Queued: 400_000}, thaw+time.Second, thaw+time.Second); v.behind() {
+		t.Fatalf("as the clients' repeats come: %+v", v)
+	}
+	if v := review(Load{Queued: 600_000}, thaw+2*time.Second, thaw+2*time.Second); v.Rate != 0 {
+		t.Fatalf("with a queue that goes on growing: %+v", v)
+	}
+}
+
+func TestALongQueueBehindLateStepsIsJudgedByWhatIsBeingAttested(t *testing.T) {
+	c := busy()
+	c.Land(c.Launch(6000, start), start)
+	c.Launch(10, start-300*ms)
+	if v := c.Review(Load{Queued: 12_000}, start); !near(v.Rate, 10_000) {
+		t.Fatalf("two rounds' work, and %+v", v)
 	}
 }

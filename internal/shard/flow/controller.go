@@ -16,6 +16,7 @@ type Controller struct {
 	bucket    bucket
 	backlog   backlog
 	demand    demand
+	marking   marking
 	window    window
 	schedule  schedule
 

@@ -176,3 +176,21 @@ func TestWithNoRiseALeaderIsSaturatedOnlyIfItRefusesSpendsAndGetsHalfTheUsualThr
 		}
 	}
 }
+
+func TestAFloodIsNotCutDownForTimeThatTheLogTakesWhateverItHolds(t *testing.T) {
+	for name, c := range map[string]struct {
+		withHalfAhead time.Duration
+		aim           float64
+	}{"slow syncs": {1500 * ms, 10_000}, "a queue": {750 * ms, 0}} {
+		controller := busy()
+		controller.NoteMarked(20_000, 1500*ms)
+		controller.NoteMarked(10_000, c.withHalfAhead)
+		if v := controller.Review(Load{Log: 2000 * ms}, start); !near(v.Aim, c.aim) {
+			t.Errorf("%s: %+v", name, v)
+		}
+		controller.NoteMarked(10_000, ms)
+		if v := controller.Review(Load{Log: 2000 * ms}, start); v.Aim != 0 {
+			t.Errorf("%s, after a quick entry: %+v", name, v)
+		}
+	}
+}

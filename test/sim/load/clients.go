@@ -52,6 +52,7 @@ type request struct {
 
 	born, ended time.Duration
 	accepted    bool
+	overloaded  bool       // a shard was, by its last refusal
 	outcome     pb.Outcome // zero until it has ended
 }
 
@@ -131,6 +132,7 @@ func (t *try) hear(reply dispatch.Reply) {
 		t.noteAccepted()
 	case reply.Outcome == pb.Outcome_OUTCOME_REFUSED:
 		e.Kind, e.Refusal, e.Busy = requests.Refused, reply.Failure.Refusal, reply.Failure.GatewayBusy
+		t.overloaded = e.Refusal == pb.Refusal_REFUSAL_OVERLOADED && !e.Busy
 	case reply.Outcome == pb.Outcome_OUTCOME_UNKNOWN:
 		e.Kind = requests.Inconclusive
 	case reply.Outcome == pb.Outcome_OUTCOME_EXPIRED:

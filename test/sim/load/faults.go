@@ -30,6 +30,22 @@ func slowCommittee(r *run) {
 	r.wait("after", 5*second).allCertified().moves(0)
 }
 
+// committeeStandsStill freezes three certifiers for 2 s, on a machine with little to spare. Spends may be
+// refused meanwhile for want of a quorum, but not as an overload, and the load must be carried afterwards.
+func committeeStandsStill(r *run) {
+	r.warmUp(traffic{spends: 120_000})
+	r.wait("before", 4*second+r.between(0, second)).allCertified()
+	three := r.Roster.Certifiers()[:3]
+	spell := r.phase("spell", func() {
+		r.each(three, func(m *machine) { m.freeze(true) })
+		r.Run(2 * second)
+		r.each(three, func(m *machine) { m.freeze(false) })
+		r.Run(15 * second)
+	}).nothingLost().noOverload().moves(0)
+	spell.name = "3 s later"
+	spell.after(3 * second).allCertified()
+}
+
 // leaderFails runs a fault, which takes a few seconds and is given a copy of the leader's disk from some time before.
 func leaderFails(fault func(m *machine, old *disk.Mem)) func(*run) {
 	return func(r *run) {

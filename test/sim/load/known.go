@@ -31,8 +31,6 @@ var Known = []Miss{
 	{"slow-committee-in-400-mib", "between: % not certified", nil},
 	{"slow-committee-in-400-mib", "after: % not certified", nil},
 	{"slow-committee-in-400-mib", "failing spell: % certified", []uint64{4}},
-	{"stalls", "short stall: % not certified", []uint64{4}},
-	{"weak-certifiers", "weak: longest wait", []uint64{1}},
 	{"leader-starved", "20 s: p99", nil},
 
 	{"surge-2x", "surge: % of questions unanswered", nil},

@@ -29,6 +29,7 @@ var Scenarios = []Scenario{
 	{Name: "hostile-tenth", layout: oneMachine, play: hostileTenth},
 	{Name: "slow-committee", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 730 << 20, Impatient: 0.2}, play: slowCommittee},
 	{Name: "slow-committee-in-400-mib", layout: Layout{SharedCores: 22, CertifyDelay: 1500 * ms, Spare: 400 << 20, Impatient: 0.2}, play: slowCommittee},
+	{Name: "committee-stands-still-near-peak", layout: Layout{SharedCores: 15, CertifyDelay: 1500 * ms, Impatient: 0.2}, play: committeeStandsStill},
 
 	{Name: "leader-killed", layout: oneMachine, play: leaderFails(kill)},
 	{Name: "leader-starved", layout: oneMachine, play: leaderFails(starve)},
@@ -54,6 +55,7 @@ var Scenarios = []Scenario{
 	{Name: "weak-favourite", layout: Layout{}, play: weakFavourite},
 	{Name: "short-rounds", layout: Layout{Shards: 2, Round: 100 * ms}, play: shortRounds},
 	{Name: "slow-disks", layout: Layout{Shards: 2}, play: slowDisks},
+	{Name: "surge-on-slow-disks", layout: Layout{Shards: 2}, play: surgeOnSlowDisks},
 	{Name: "very-slow-disks", layout: Layout{Shards: 2}, play: verySlowDisks},
 	{Name: "far-shard", layout: Layout{Shards: 3}, play: farShard},
 	{Name: "far-quiet-shard", layout: Layout{Shards: 2, CertifyDelay: 3200 * ms}, play: farQuietShard},

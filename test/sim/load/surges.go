@@ -41,6 +41,17 @@ func surge(usual, times float64) func(*run) {
 	}
 }
 
+// surgeOnSlowDisks floods a shard whose log takes a round however little is logged.
+func surgeOnSlowDisks(r *run) {
+	r.warmUp(traffic{spends: 20_000})
+	r.each(r.Roster.Replicas(1), func(m *machine) { m.syncTime = 500 * ms })
+	r.Run(8 * second)
+	r.offered.spends *= 6
+	r.wait("surge", 4*second).nothingLost()
+	r.offered.spends /= 6
+	r.wait("5 s later", 20*second).nothingLost().after(5 * second).allCertified()
+}
+
 // capacity is the rate at which the busiest processor or link would be full, going by its use in the next few seconds.
 func (r *run) capacity() float64 {
 	const period = 3 * second

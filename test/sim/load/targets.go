@@ -104,6 +104,19 @@ func (p phase) allCertified() phase {
 	return p.atMost("% not certified", 0, p.percent(newSpend, refused, expired, unknown))
 }
 
+// noOverload allows no refusal for a shard's overload. A gateway may still be busy.
+func (p phase) noOverload() phase {
+	return p.atMost("% refused by an overloaded shard", 0, func() float64 {
+		overloaded := 0
+		for _, q := range p.run.requests {
+			if q.kind == newSpend && p.from <= q.born && q.born < p.to && q.outcome == refused && q.overloaded {
+				overloaded++
+			}
+		}
+		return 100 * float64(overloaded) / float64(max(len(p.waits(newSpend)), 1))
+	})
+}
+
 func (p phase) certifies(percent float64) phase {
 	return p.atLeast("% certified", percent, p.percent(newSpend, certified))
 }

@@ -1,0 +1,28 @@
+# Two seconds without a committee overloaded a shard
+
+**Found by** a tester of the peak load, a model.
+
+**How it showed.** At 120,000 spends a second, three certifiers stood still for 2 s. For each such spell, 110,000 to 220,000 spends were then refused as *overloaded*.
+The load scenario `committee-stands-still-near-peak` shows the same: 7 to 9% of the next 17 s.
+
+**Causes.** A trace of each verdict showed five.
+
+| What admission saw | What it was |
+|---|---|
+| A queue of two seconds | The committee's doing. That was excused only once a ballot had failed, and a short stall fails none |
+| An old step and an old entry | The same. They had made the bucket shallow by the time that the clients' repeats came |
+| A queue that grew for another second or two | Those repeats, the seats' checks and several rounds' proofs, all at once |
+| A queue that leapt when a round was sealed short | The sealed spends, which were counted as waiting while their round was built again. This was the miss of `stalls` |
+| At a gateway, answers over a round late | Three rounds' proofs. It set a limit below the load that it was then passing on |
+
+Any one of the first four that took the rate to zero for a moment began a flood, and a flood leaves no excuse.
+
+**Fix.** While five seats leave probes unanswered, no stage waits and the queue is excused. It stays excused for as long again, up to five rounds.
+Sealed spends are not counted as queued. A gateway sets no limit while only its answers are late and it finishes more requests than come.
+The deadline and memory bound what is taken meanwhile, as before, and so does the refusal for want of a quorum.
+
+**Wrong guess.** That excusing the queue during the stall would do. It mended `stalls`, and left the refusals near the peak as they were.
+
+**Tests.** That scenario and `stalls`, and `TestAStallOfTheCommitteeIsNoWaitAndGetsAsLongAgainToCatchUp`.
+
+**Cost.** Spends that were refused now wait, for up to about 6 s in the scenario. A flood that begins just after a stall is seen later, by the stall's length at most.

@@ -1,0 +1,15 @@
+# Weak certifiers made spends wait too long
+
+**Found by** the load scenario `weak-certifiers`, whose first seed began to miss when followers began to sign cuts, and was then listed as known.
+
+**Cause.** The cosignatures only changed which seeds miss: six of twelve did, at up to 6.5 s against a target of 5.5. The leader judged its queue by its usual rate,
+which is a peak that fades by a tenth a round. When the committee's capacity halved, it took twice the queue that it meant to, and refused nothing for over 3 s.
+
+**Fix.** With a round's work waiting and the steps late, the queue is judged by what is being attested. The same twelve seeds then took 3.2 to 4.3 s, and the target is required again.
+
+**Wrong guesses.** The traces showed rounds that were skipped on a doubled estimate. Not doubling it, not counting the slices that were built ahead, and
+never skipping at all each left several seeds over 5.5 s.
+
+**Tests.** That scenario, and `TestALongQueueBehindLateStepsIsJudgedByWhatIsBeingAttested`.
+
+**Cost.** A shard whose capacity falls starts to refuse sooner.
