@@ -236,3 +236,26 @@ func TestNodesTakeTheWordOfAnotherUser(t *testing.T) {
 	u.run(0, "resume --last-state net/%s", strings.Join(present, " net/"))
 	u.eventually("the replica to be ready", func() bool { return u.readiness("aggregator-0-0") == "ready\n" })
 }
+
+// As under sudo, the commands are root's and the folders are the service's.
+func TestWhatRootWritesForANodeIsTheNodes(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	u := newUser(t)
+	u.run(0, "init --dir net --replicas 1 --checkers 1")
+	u.run(0, "backup net/aggregator-0-0 --with-keys --out replica.backup")
+	u.check(os.RemoveAll(u.path("net/aggregator-0-0")))
+	u.check(os.Mkdir(u.path("net/aggregator-0-0"), 0o700))
+	u.check(filepath.WalkDir(u.path("net"), func(path string, _ fs.DirEntry, _ error) error { return os.Chown(path, nobody, nobody) }))
+	u.run(0, "restore net/aggregator-0-0 --from replica.backup")
+	u.run(0, "checker approve net/certifier-3 net/checker-3-0")
+	for _, name := range []string{"aggregator-0-0", "checker-3-0"} {
+		u.check(filepath.Walk(u.path("net/"+name), func(path string, info fs.FileInfo, err error) error {
+			if err == nil && info.Sys().(*syscall.Stat_t).Uid != nobody {
+				t.Errorf("%s is root's", path)
+			}
+			return err
+		}))
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"keelstone.example/keelstone/internal/certifier"
 	"keelstone.example/keelstone/internal/cluster/config"
@@ -157,10 +155,11 @@ type asNode struct {
 
 func (a asNode) Create(name string) (disk.File, error) {
 	file, err := a.FS.Create(name)
-	var pid unix.Stat_t
-	if err == nil && unix.Stat(a.folder.Path(config.PIDFile), &pid) == nil {
-		// If that is needed and fails, the node does not take the word, and the command says so.
-		_ = os.Lchown(filepath.Join(a.folder.Path(config.DataDir), name), int(pid.Uid), int(pid.Gid))
+	if err != nil {
+		return nil, err
 	}
-	return file, err
+	if err := config.GiveToNode(filepath.Join(a.folder.Path(config.DataDir), name), a.folder.Path(config.PIDFile)); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return file, nil
 }

@@ -131,7 +131,10 @@ func (f *Folder) NewAttestKey() (proof.PublicKey, error) {
 		return proof.PublicKey{}, err
 	}
 	key := NewKey()
-	return PublicKey(key), WriteKey(f.Path(AttestKeyFile), key)
+	if err := WriteKey(f.Path(AttestKeyFile), key); err != nil {
+		return proof.PublicKey{}, err
+	}
+	return PublicKey(key), GiveToNode(f.Path(AttestKeyFile), f.Path(KeyFile), f.Dir)
 }
 
 // AttestKey returns the key that a checker attests with, or nil if it has none yet.

@@ -237,6 +237,9 @@ func digest(name string) ([]byte, error) {
 
 // install moves in the files that the folder lacks, and last the staged data. Until then the same command can run again.
 func (p *place) install() (setAside string, err error) {
+	if err := config.GiveToNode(p.staging, p.dir, p.data); err != nil {
+		return "", err
+	}
 	if p.taken {
 		setAside = p.data + ".before-restore-" + time.Now().UTC().Format("20060102T150405.000")
 		err = config.Rename(p.data, setAside)
@@ -249,6 +252,9 @@ func (p *place) install() (setAside string, err error) {
 	// First, so that a node that is started without the data knows that it has lost some.
 	if readOnly := config.WritableDir(p.dir) != p.dir; !readOnly { // or else nothing in it can outlive the data
 		if err := vouch.MarkHasRun(disk.OS(p.dir)); err != nil {
+			return setAside, err
+		}
+		if err := config.GiveToNode(filepath.Join(p.dir, vouch.HasRunFile), p.dir); err != nil {
 			return setAside, err
 		}
 	}
@@ -264,6 +270,9 @@ func (p *place) installFiles() error {
 	for _, name := range slices.Concat(keyFiles, settingFiles) {
 		if from, to := filepath.Join(p.staging, name), filepath.Join(p.dir, name); config.Exists(from) && !config.Exists(to) {
 			if err := moveFile(from, to); err != nil {
+				return err
+			}
+			if err := config.GiveToNode(to, p.dir); err != nil { // it may be a copy
 				return err
 			}
 		}
