@@ -129,6 +129,8 @@ func (c *Certifier) Handle(from roster.Node, m any) {
 		c.onOpen(from, m)
 	case *ballot.Prepare:
 		c.onPrepare(from, m)
+	case *ballot.Wait:
+		c.onWait(from, m)
 	case *ballot.Commit:
 		c.onCommit(from, m)
 	case *wire.Certified:

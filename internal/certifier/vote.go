@@ -18,7 +18,7 @@ import (
 const maxHeld = ballot.MaxAncestors + 1
 
 func (c *Certifier) reply(open *ballot.Open) ballot.Reply {
-	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured()}
+	r := ballot.Reply{Epoch: open.Epoch, Ballot: open.Ballot, Clock: c.env.Now().UnixMilli(), Honours: c.honoured(), Holds: c.holds()}
 	if next := c.env.Roster().Committee(); next != c.voter.Epoch.Committee && c.cfg.Approved(c.voter.Epoch.Number, next) {
 		r.Approves = next.Hash()
 	}
@@ -118,7 +118,7 @@ func (c *Certifier) voteOnHeld() {
 }
 
 // judge is the ballot.Judge: it accepts a child only if attestations account
-// for every changed subtree and every new leaf, and each shard has asked for its cut.
+// for every changed subtree and every new leaf, each shard has asked for its cut, and none holds the round.
 func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	h := p.Block.Header
 	if h.Time > max(c.env.Now().Add(ballot.MaxClockLead).UnixMilli(), parent.Header.Time) {
@@ -141,6 +141,9 @@ func (c *Certifier) judge(parent chain.Block, p *ballot.Proposal) error {
 	}
 	if err := attest.CheckMoves(c.env.Roster(), parent, p.Block, p.Moves, p.Evidence); err != nil {
 		return fmt.Errorf("round %d has a wrong cut: %w", h.Round, err)
+	}
+	if err := c.hold(h.Round, p.Block.Cut); err != nil {
+		return err
 	}
 	return attest.CheckChild(c.voter.Epoch.Committee, parent, p.Block, p.Evidence)
 }

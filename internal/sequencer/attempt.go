@@ -41,6 +41,7 @@ type attempt struct {
 	approve [proof.CommitteeSize]proof.Hash
 	kept    [proof.CommitteeSize]uint64 // see ballot.CommitVote
 	honours [proof.CommitteeSize][]roster.Restart
+	holds   [proof.CommitteeSize][]fence.Hold
 }
 
 // after runs f once d has passed, unless the present attempt has ended by then.
@@ -110,6 +111,7 @@ func (s *Sequencer) onReply(from roster.Node, r ballot.Reply, handle func()) {
 	a.heard.Add(from.Index)
 	a.clocks[from.Index] = min(max(r.Clock, 0), farFuture) - s.env.Elapsed().Milliseconds()
 	a.approve[from.Index], a.honours[from.Index] = r.Approves, r.Honours
+	a.holds[from.Index] = r.Holds[:min(len(r.Holds), roster.MaxShards*fence.MaxDues)]
 	handle()
 }
 

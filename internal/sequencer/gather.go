@@ -16,9 +16,9 @@ import (
 	"keelstone.example/keelstone/proof"
 )
 
-// A round waits for no shard in particular. Each shard has offered its slice
-// step by step, so one that is late loses only its last steps, whose spends stay
-// in its log. A shard that has offered nothing is left unchanged.
+// A round waits for no shard in particular, unless it is the last for some of that shard's
+// spends: see hold.go. Each shard has offered its slice step by step, so one that is late loses
+// only its last steps, whose spends stay in its log. A shard that has offered nothing is left unchanged.
 //
 // maxPatience is how long a round waits when most shards are late, for then none is to blame.
 const maxPatience = 5 * wire.MinPatience
@@ -31,6 +31,15 @@ const agendasPerSigner = 16
 type gather struct {
 	closed time.Duration
 	halfIn time.Duration // when half of the shards had made their final offers; 0 until then
+	wait   *ballot.Wait  // nil unless it has been held
+}
+
+// failure is why the attempt ends, if the round is not sealed in time.
+func (g *gather) failure() string {
+	if g.wait != nil {
+		return "held"
+	}
+	return "no_slices"
 }
 
 // top returns the newest block, certified or not.
@@ -59,7 +68,7 @@ func (s *Sequencer) closeIfDue() {
 	s.sendAgendas()
 	s.after(max(s.timeout(), 2*maxPatience), func() { // waiting for a missing shard is no failure
 		if a.gather == g {
-			s.fail("no_slices")
+			s.fail(g.failure())
 		}
 	})
 	s.after(s.patience(), s.sealIfDone)
@@ -149,7 +158,7 @@ func (s *Sequencer) sealIfDone() {
 	}
 }
 
-// seal makes the round's header from each shard's best offer, and proposes it.
+// seal makes the round's header from each shard's best offer, and proposes it, unless the round is held.
 func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	a := s.attempt
 	roots, leaves := *parent.Roots, parent.Header.Leaves
@@ -157,11 +166,11 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 	var cut proof.Cut
 	var evidence []attest.Evidence
 	var moves []wire.MoveSignature
+	var left []uint16
 	for _, span := range parent.Cut {
 		o := s.offerOn(parent, span)
 		if o == nil || splitsInto(o, parent.Cut) || splitsInto(o, cut) || !s.allowed(span.Shard, o, date) {
-			leftOut.WithLabelValues(strconv.Itoa(int(span.Shard))).Inc()
-			cut = append(cut, span)
+			cut, left = append(cut, span), append(left, span.Shard)
 			continue
 		}
 		if attest.OfferedMove(span.Shard, o).NeedsSignature(nodes) {
@@ -178,7 +187,17 @@ func (s *Sequencer) seal(parent chain.Block, g *gather) {
 			cut = append(cut, proof.ShardCut{Shard: o.Split.Shard, First: o.Split.First, Last: span.Last})
 		}
 	}
+	if s.held(parent.Header.Round+1, cut) {
+		s.wait(g, parent.Header.Round+1, cut)
+		return
+	}
+	for _, shard := range left {
+		leftOut.WithLabelValues(strconv.Itoa(int(shard))).Inc()
+	}
 	s.observe("gather", g.closed)
+	if g.wait != nil { // the hold takes none of the committee's time
+		g.closed = s.env.Elapsed()
+	}
 	next := s.successor()
 	a.gather, a.sealedAny = nil, true
 	a.offers.forget(parent.Header.Round + 1)

@@ -22,6 +22,9 @@ var (
 	leftOut = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "keelstone_sequencer_shards_left_out_total", Help: "Rounds sealed without a shard's slice.",
 	}, []string{"shard"})
+	heldRounds = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "keelstone_sequencer_held_rounds_total", Help: "Times that a round waited for a shard whose spends it would have expired.",
+	})
 	badReplies = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "keelstone_sequencer_bad_replies_total", Help: "Replies that did not verify, by sender.",
 	}, []string{"sender"})
@@ -29,7 +32,7 @@ var (
 
 // A series that first appears at 1 shows no increase, so alerts would miss it.
 func init() {
-	for _, reason := range []string{"no_base", "no_quorum", "no_slices", "outbid", "refused", "timeout"} {
+	for _, reason := range []string{"held", "no_base", "no_quorum", "no_slices", "outbid", "refused", "timeout"} {
 		failures.WithLabelValues(reason)
 	}
 	for seat := range roster.Seats {

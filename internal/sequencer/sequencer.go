@@ -163,6 +163,8 @@ func (s *Sequencer) Handle(from roster.Node, m any) bool {
 		s.onReply(from, m.Reply, func() { count(from, m) })
 	case *ballot.Refusal:
 		s.onReply(from, m.Reply, func() { s.onRefusal(from, m) })
+	case *ballot.Waited:
+		s.onReply(from, m.Reply, s.sealIfDone)
 	case *attest.Cosigned:
 		s.onCosigned(from, m)
 	case *wire.Offer:

@@ -48,6 +48,7 @@ func (r *Replica) beginTerm() {
 		Sealed: r.calendar.Sealed, Paused: r.paused, SeatsFull: r.routes.Full, Strained: r.strained, Marked: t.proposer.SendAhead,
 	})
 	r.term = t
+	r.log.SetDues(t.proposer.Dues)
 	r.env.Log.Info("leading", "term", r.elected, "round", r.ledger.Round(), "pending", t.admitter.Pending())
 	if r.shard == 0 && r.cfg.StartGuest != nil {
 		t.guestLog = &GuestLog{loop: r.env, claim: r.log.Claim(), ledger: r.ledger, rounds: r.rounds}
@@ -62,6 +63,7 @@ func (r *Replica) endTerm() {
 		return
 	}
 	r.term = nil
+	r.log.SetDues(nil)
 	if t.guest != nil {
 		t.guestLog.closed = true
 		t.guest.Stop()

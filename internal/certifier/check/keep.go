@@ -55,3 +55,6 @@ func (c *Checker) attestSaved(b *build, count int) {
 
 // Short reports whether a shard should take no new spends, as this checker has little room to keep them.
 func (c *Checker) Short(shard uint16) bool { return c.kept.Short(shard) }
+
+// Stalled reports whether a shard's attestations wait for a sync that has taken too long.
+func (c *Checker) Stalled(shard uint16) bool { return c.kept.Stalled(shard) }

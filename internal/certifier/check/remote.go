@@ -28,8 +28,9 @@ const (
 
 // Report tells a voter that one of its checkers is alive, and which key it attests with.
 type Report struct {
-	Key   proof.PublicKey
-	Short []uint16 // those of its shards that it has little room for
+	Key     proof.PublicKey
+	Short   []uint16 // those of its shards that it has little room for
+	Stalled []uint16 // those whose spends wait for its disk
 }
 
 // Remote is a checker in a process of its own. Its methods are called on the loop.
@@ -113,7 +114,8 @@ func publicOf(key ed25519.PrivateKey) proof.PublicKey {
 func (r *Remote) report() {
 	if key := r.key(); key != nil {
 		short := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Short(shard) })
-		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: short})
+		stalled := slices.DeleteFunc(slices.Clone(r.brief.Shards), func(shard uint16) bool { return !r.Stalled(shard) })
+		r.env.Send(r.voter, &Report{Key: publicOf(key), Short: short, Stalled: stalled})
 	}
 }
 

@@ -91,7 +91,7 @@ func (p *post) choices(fit []*member, now time.Duration) []*member {
 // the seat's limit they all are, and moves would only unbalance it. So the shards that
 // shun a checker come to at most a quarter of one's even share, unless some stand by.
 func (c *Crew) hasSlack(shard uint16) bool {
-	now, cut, away := c.env.Elapsed(), c.cut(), 0
+	now, cut, away := c.env.Elapsed(), c.Cut(), 0
 	for _, span := range cut {
 		if c.postOf(span.Shard).shunsAny(now) || span.Shard == shard {
 			away += width(span)

@@ -76,7 +76,7 @@ func (c *Crew) Handle(from roster.Node, message any) {
 	case *check.Report:
 		if message.Key == m.key {
 			m.noteReport(c.env.Elapsed())
-			m.short = message.Short
+			m.short, m.stalled = message.Short, message.Stalled
 		}
 	case *wire.Disconnected:
 		m.noteBreak()
@@ -98,6 +98,12 @@ func (c *Crew) Answer(replica roster.Node, m *wire.Echo) *wire.Echo {
 		answer.Checker, answer.Full = p.checker.name, slices.Contains(p.checker.short, replica.Shard)
 	}
 	return answer
+}
+
+// Works is false while the seat relies on checkers, and has none at work on a shard.
+func (c *Crew) Works(shard uint16) bool {
+	m := c.postOf(shard).checker
+	return len(c.members) == 0 || m != nil && !slices.Contains(m.stalled, shard)
 }
 
 func (c *Crew) member(name string) *member {
@@ -156,7 +162,7 @@ func (c *Crew) briefFor(m *member) *check.Brief {
 	}
 	rounds := check.Horizon(c.env.Network.RoundLength)
 	terms := wire.Licence{Seat: uint8(c.seat), Key: m.key, Until: brief.Certified + rounds}
-	for _, span := range c.cut() {
+	for _, span := range c.Cut() {
 		if c.postOf(span.Shard).checker == m {
 			terms.Subtrees.Add(span.First, span.Last)
 			brief.Shards = append(brief.Shards, span.Shard)

@@ -31,9 +31,10 @@ var healthNames = [...]string{steady: "steady", returned: "returned", silent: "s
 
 // member is an approved checker.
 type member struct {
-	name  string
-	key   proof.PublicKey
-	short []uint16 // see check.Report
+	name string
+	key  proof.PublicKey
+
+	short, stalled []uint16 // see check.Report
 
 	heardUntil time.Duration // when its last report stops counting; zero if its connection has broken since
 	goneAt     time.Duration

@@ -59,8 +59,8 @@ func (c *Crew) postOf(shard uint16) *post {
 	return c.posts[shard]
 }
 
-// cut returns the shards' ranges. Of the genesis a voter knows only the header, but its ranges are even.
-func (c *Crew) cut() proof.Cut {
+// Cut returns the shards' ranges. Of the genesis a voter knows only the header, but its ranges are even.
+func (c *Crew) Cut() proof.Cut {
 	if c.certified.Cut != nil {
 		return c.certified.Cut
 	}
@@ -74,7 +74,7 @@ func (c *Crew) spans() proof.Cut {
 	if len(c.members) == 0 {
 		return nil
 	}
-	spans := slices.Clone(c.cut())
+	spans := slices.Clone(c.Cut())
 	for _, split := range c.env.Roster().Splits {
 		if _, born := spans.Of(split.Shard); !born {
 			spans = append(spans, proof.ShardCut{Shard: split.Shard, First: split.First, Last: split.First})

@@ -8,7 +8,7 @@ import "keelstone.example/keelstone/internal/cluster/roster"
 //
 // Raise it in any release that changes the form or the meaning of a message. A
 // new kind that its receiver may ignore needs no new version.
-const Version = 4
+const Version = 5
 
 // listing is one kind of message.
 type listing struct {
@@ -79,6 +79,8 @@ var messages = []listing{
 	{48, "ballot.LockVote", Control, from{certifier}},
 	{46, "ballot.CommitVote", Control, from{certifier}},
 	{47, "ballot.Refusal", Control, from{certifier}},
+	{140, "ballot.Wait", Control, from{aggregator, operator}},
+	{141, "ballot.Waited", Control, from{certifier}},
 
 	// Reading certified rounds.
 	{6, "wire.Certified", Control, from{aggregator, operator}},

@@ -22,6 +22,8 @@ func init() {
 	wire.Register[LockVote]()
 	wire.Register[CommitVote]()
 	wire.Register[Refusal]()
+	wire.Register[Wait]()
+	wire.Register[Waited]()
 }
 
 // Open starts a ballot. It is signed so that certifiers can show it to others
@@ -104,6 +106,16 @@ type Commit struct {
 	Certified []chain.Round `cbor:",omitempty"`
 }
 
+// Wait says that a round would be sealed with this cut, if it were not held. The answer is Waited.
+type Wait struct {
+	Open  Open
+	Round uint64
+	Cut   proof.Cut
+}
+
+// Waited answers a Wait. Its Holds say whether the round is still held.
+type Waited struct{ Reply }
+
 // MaxClockLead is how far ahead of a certifier's clock a header may be dated,
 // unless it is dated no later than its parent.
 const MaxClockLead = 5 * time.Second
@@ -118,6 +130,8 @@ type Reply struct {
 	Approves proof.Hash
 	// Honours lists the restarts that it agrees to, of those that have yet to happen.
 	Honours []roster.Restart `cbor:",omitempty"`
+	// Holds lists the dues that the next few rounds must meet to get its vote.
+	Holds []fence.Hold `cbor:",omitempty"`
 }
 
 // Promised carries a status, and the lock and floor whose higher rank it signs.

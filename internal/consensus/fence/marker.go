@@ -38,6 +38,9 @@ type Marker struct {
 	scheduled bool
 	stopped   bool
 
+	dues     func() Dues // nil while they are not known
+	sentDues Dues
+
 	acks [roster.MaxReplicas]Ack // the highest of each follower
 
 	noted   [roster.Seats]uint64        // the highest index that each seat has noted
@@ -49,6 +52,12 @@ func NewMarker(env loop.Env, claim Claim) *Marker {
 	share := time.Duration(len(env.Roster().Shards())) * time.Second / allMarks
 	return &Marker{env: env, claim: claim, spacing: min(max(share, markSpacing), maxSpacing)}
 }
+
+// SetDues gives the source of the dues that go with each mark.
+func (m *Marker) SetDues(dues func() Dues) { m.dues = dues }
+
+// duesChanged reports whether the certifiers have yet to be sent the dues as they are now.
+func (m *Marker) duesChanged() bool { return m.dues != nil && !slices.Equal(m.dues(), m.sentDues) }
 
 // Claim is the leader's claim.
 func (m *Marker) Claim() Claim { return m.claim }
@@ -89,11 +98,12 @@ func (m *Marker) Commit(index uint64) {
 // Requested is the highest index that Commit has been given.
 func (m *Marker) Requested() uint64 { return m.committed }
 
-// Tick sends the last mark again if it is unanswered or old. Call it every 100 ms or less.
+// Tick sends the last mark again if it is unanswered or old, or a slow log has kept new dues waiting.
+// Call it every 100 ms or less.
 func (m *Marker) Tick() {
 	age := m.env.Elapsed() - m.sent
 	unanswered := age >= retryAfter && m.Marked() < m.mark.Index
-	if m.mark.Index > 0 && (unanswered || age >= renewAfter) {
+	if m.mark.Index > 0 && (unanswered || age >= renewAfter || age >= retryAfter && m.duesChanged()) {
 		m.send()
 	}
 }
@@ -101,7 +111,12 @@ func (m *Marker) Tick() {
 func (m *Marker) send() {
 	m.sent = m.env.Elapsed()
 	acks := slices.DeleteFunc(slices.Clone(m.acks[:]), func(a Ack) bool { return a.Index < m.mark.Index })
-	loop.Broadcast(m.env, m.env.Roster().Certifiers(), &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent})
+	note := &Note{Claim: m.claim, Mark: m.mark, Acks: acks, Sent: m.sent}
+	if m.dues != nil {
+		m.sentDues = m.dues()
+		note.Dues, note.KnowsDues = m.sentDues, true
+	}
+	loop.Broadcast(m.env, m.env.Roster().Certifiers(), note)
 }
 
 // Add counts a certifier's answer. An index before the first mark is a lie, and

@@ -24,6 +24,9 @@ type Note struct {
 	Mark  Mark
 	Acks  []Ack
 	Sent  time.Duration // by the leader's own clock
+	// KnowsDues is false until a new leader has read its log.
+	KnowsDues bool
+	Dues      Dues
 }
 
 // Noted answers a Note, and echoes its mark's position and its time.

@@ -47,6 +47,7 @@ type Registry struct {
 	activeAt  time.Duration
 	heardAt   map[uint16]time.Duration // when each shard's leader last sent a mark
 	pastClock map[uint16]sighting      // see ceiling
+	holders   map[uint16]*holder
 
 	dirty   bool     // records has changed since the last sync began
 	syncing bool     // a job owns the cell
@@ -66,6 +67,7 @@ func OpenRegistry(env loop.Env) (*Registry, error) {
 		return nil, fmt.Errorf("open claims and marks: %w", err)
 	}
 	r := &Registry{env: env, cell: cell, records: records, heardAt: map[uint16]time.Duration{}, pastClock: map[uint16]sighting{}}
+	r.holders = map[uint16]*holder{}
 	r.hearsay = hearsay{
 		reports:       map[uint16][roster.Seats]Record{},
 		believed:      map[uint16]Record{},
@@ -156,6 +158,7 @@ func (r *Registry) grant(c Claim) any {
 		return &Refused{rec.Claim}
 	}
 	r.put(Record{Claim: c, Mark: r.record(c.Shard).Mark})
+	r.noteUp(c.Shard)
 	self, _ := r.env.Roster().Node(r.env.Name)
 	g := Grant{Seat: uint8(self.Index), Mark: rec.Mark.Position()}
 	g.Signature = sign(r.env.Key, g.message(r.env.Network.ID, c))
@@ -181,6 +184,7 @@ func (r *Registry) note(n *Note) any {
 	if suspended {
 		return nil
 	}
+	r.noteDues(n)
 	// If this certifier granted the term to a rival, the mark shows that the rival lost.
 	r.put(Record{Claim: n.Claim, Mark: n.Mark}.raisedTo(r.record(n.Claim.Shard)))
 	return &Noted{Term: n.Mark.Term, Index: n.Mark.Index, Sent: n.Sent}

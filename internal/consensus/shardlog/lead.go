@@ -102,6 +102,13 @@ func (l *Log) requestMark() {
 	}
 }
 
+// SetDues gives the source of the dues that go with this term's marks, or nil if the host does not know them.
+func (l *Log) SetDues(dues func() fence.Dues) {
+	if l.leading != nil {
+		l.leading.marker.SetDues(dues)
+	}
+}
+
 func (l *Log) onNoted(from roster.Node, m *fence.Noted) {
 	s := l.leading
 	if s == nil {

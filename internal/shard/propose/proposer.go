@@ -23,6 +23,7 @@ import (
 	"keelstone.example/keelstone/internal/cluster/roster"
 	"keelstone.example/keelstone/internal/cluster/wire"
 	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
 	"keelstone.example/keelstone/internal/consensus/rounds"
 	"keelstone.example/keelstone/internal/consensus/shardlog"
 	"keelstone.example/keelstone/internal/shard/cosign"
@@ -61,9 +62,10 @@ type Proposer struct {
 
 	questions []question // the latest that were put to the followers, oldest first
 
-	sealedCut uint64 // the log index of the newest sealed round
-	missed    int    // slices lost since that last rose
-	rebuilt   int    // slices that new ballots have given up on since then
+	sealedCut uint64    // the log index of the newest sealed round
+	missed    int       // slices lost since that last rose
+	rebuilt   int       // slices that new ballots have given up on since then
+	redone    fence.Due // the last that a slice was built again for
 
 	// missedBy is since when each seat has owed steps that rounds then went without; zero if it owes none.
 	missedBy [proof.CommitteeSize]time.Duration
@@ -157,6 +159,7 @@ func (p *Proposer) Speculate() {
 		p.sealedCut, p.missed, p.rebuilt = max(cut, l.Span().Index), 0, 0
 	}
 	if standing {
+		p.redoShortSlice(len(sealed))
 		p.work(l.Round() + uint64(len(sealed)) + 1)
 	}
 }

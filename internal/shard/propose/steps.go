@@ -18,6 +18,7 @@ type stretch struct {
 	weight   int
 	full     bool   // more was waiting than its limit allowed
 	splits   bool   // it ends in a split
+	due      bool   // the round must go further than where it starts
 	deadline uint64 // of its first spend
 }
 
@@ -34,7 +35,7 @@ func (p *Proposer) work(unsealed uint64) {
 	}
 	next := p.nextStretch(s, round, p.flow.StepLimit())
 	laterWillDo := round+p.splitWait() < next.deadline || next.splits && next.weight == 0
-	maySkip := s == nil && round < unsealed+wire.MaxAhead && laterWillDo
+	maySkip := s == nil && !next.due && round < unsealed+wire.MaxAhead && laterWillDo
 	waiting := flow.Waiting{Weight: next.weight, Full: next.full, Splits: next.splits, MaySkip: maySkip}
 	slot := p.cfg.Calendar.slot(round, len(l.Applied().Cut) == 1, p.env.Network.RoundLength, now)
 	move, lastBy := p.flow.Next(slot, waiting, now)
@@ -92,7 +93,7 @@ func (p *Proposer) topSplits() bool {
 }
 
 // nextStretch takes all that is marked, up to a limit of weight, a split, or the most
-// that a slice or memory may hold. Spends in their last round ignore the limit and
+// that a slice or memory may hold. Spends that are due in the round ignore the limit and
 // memory, since a later step might miss it. s is nil for a slice's first step.
 func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	l := p.ledger
@@ -104,16 +105,17 @@ func (p *Proposer) nextStretch(s *slice, round uint64, limit int) stretch {
 	if s != nil {
 		parent, room = s.parent, p.flow.SliceLimit()-s.weight
 	}
-	leafRoom := l.OverlayRoom()
+	leafRoom, due := l.OverlayRoom(), p.Dues().Of(round)
+	next.due = due > next.cut.Index
 	for _, e := range l.Between(next.cut.Index, min(l.End(), parent.Index+wire.MaxSliceEntries-1)) {
 		if e.Deadline >= round {
 			weight, first := next.weight+e.Weight(), next.weight == 0
 			leafRoom -= len(e.Leaves)
-			if weight > room || leafRoom < 0 && e.Deadline > round {
+			if weight > room || leafRoom < 0 && e.At.Index > due {
 				p.flow.NoteHeldUp() // only a certificate makes more room
 				break
 			}
-			if weight > limit && !first && e.Deadline > round {
+			if weight > limit && !first && e.At.Index > due {
 				next.full = true
 				break
 			}

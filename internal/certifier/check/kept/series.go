@@ -34,10 +34,11 @@ type series struct {
 	bytes int64
 	made  uint64 // the highest number of a file
 
-	rooted   bool // Dir is known to be durable
-	writing  *file
-	fullTill time.Duration
-	removing bool
+	rooted       bool // Dir is known to be durable
+	writing      *file
+	writingSince time.Duration
+	fullTill     time.Duration
+	removing     bool
 }
 
 type file struct {
@@ -121,7 +122,7 @@ func (s *series) append(round uint64, records func() []byte, done func(synced bo
 	name, offset, rooted := f.name, f.size, s.rooted
 	var size int64
 	var err error
-	s.writing = f
+	s.writing, s.writingSince = f, s.env.Elapsed()
 	s.env.Go(func() {
 		data := records()
 		size = int64(len(data))

@@ -14,6 +14,7 @@ package kept
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"keelstone.example/keelstone/internal/cluster/loop"
 	"keelstone.example/keelstone/internal/cluster/roster"
@@ -31,6 +32,8 @@ const (
 	// half of the disk, and one whose leader floods or lies leaves room for the others. Under
 	// shortRoom its leader is to refuse new spends. Those that it has accepted may use all but leastRoom.
 	shortRoom, leastRoom = 256 << 20, 16 << 20
+
+	stallAfter = time.Second
 )
 
 // Slices is one checker's attested slices. It lives on the loop.
@@ -93,6 +96,12 @@ func (k *Slices) room(shard uint16) int64 { return k.free - k.shard(shard).bytes
 // Short reports whether a shard has so little room that it should take no new spends.
 func (k *Slices) Short(shard uint16) bool {
 	return k.env.Roster().Archive != "" && (k.room(shard) < shortRoom || k.env.Elapsed() < k.shard(shard).fullTill)
+}
+
+// Stalled reports whether a write of a shard's spends has been under way for stallAfter.
+func (k *Slices) Stalled(shard uint16) bool {
+	s := k.shards[shard]
+	return s != nil && s.writing != nil && k.env.Elapsed()-s.writingSince >= stallAfter
 }
 
 // Takes reports whether Save may be called for a shard: it has room, and no write is under way.

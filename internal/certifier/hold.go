@@ -1,0 +1,45 @@
+package certifier
+
+import (
+	"fmt"
+
+	"keelstone.example/keelstone/internal/cluster/roster"
+	"keelstone.example/keelstone/internal/consensus/ballot"
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/proof"
+)
+
+// holdsAhead is how far past the newest certified round a sequencer is told of holds: all that
+// it may seal before it hears from this certifier again.
+const holdsAhead = 2 * (ballot.MaxAncestors + 1)
+
+// holds lists the dues that the next few rounds must meet to get this certifier's vote.
+func (c *Certifier) holds() []fence.Hold {
+	latest := c.latestRound()
+	return c.registry.Holds(c.crew.Cut(), latest.Header.Round+1, latest.Header.Round+holdsAhead)
+}
+
+// hold returns an error if a round with this cut would expire the spends of a shard that is up.
+//
+// The wait costs the shard nothing while this seat cannot attest for it. So three such seats
+// pause the rounds for as long as they are away, as three certifiers that are down do.
+func (c *Certifier) hold(round uint64, cut proof.Cut) (err error) {
+	for _, h := range c.registry.Holds(cut, round, round) {
+		if c.crew.Works(h.Shard) && !c.checker.Stalled(h.Shard) {
+			c.registry.Charge(h)
+		}
+		err = fmt.Errorf("round %d would expire spends of shard %d, which is up", round, h.Shard)
+	}
+	return err
+}
+
+func (c *Certifier) onWait(from roster.Node, m *ballot.Wait) {
+	heeded := c.heed(from, &m.Open)
+	if !heeded {
+		return
+	}
+	if m.Round <= c.latestRound().Header.Round+holdsAhead && len(m.Cut) <= roster.MaxShards {
+		_ = c.hold(m.Round, m.Cut) // the reply says so
+	}
+	c.env.Send(from.Name, &ballot.Waited{Reply: c.reply(c.open)})
+}

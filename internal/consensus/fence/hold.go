@@ -1,0 +1,128 @@
+package fence
+
+import (
+	"slices"
+	"time"
+
+	"keelstone.example/keelstone/proof"
+)
+
+// A deadline is a round, so rounds that went on without a shard would expire its spends.
+// A leader therefore sends its dues with each mark, and a certifier votes for no round that
+// falls short of one. Three honest certifiers are enough to hold the round, whatever the sequencer does.
+//
+// A certifier sees no log, and cannot tell a slow shard from one that is stuck or lies. So the
+// hold ends when the shard falls silent, or has used up its allowance of the others' time.
+//
+// None of this is stored: the next mark brings it back, and safety does not rest on it.
+const (
+	// DownAfter is how long a shard must have sent no mark or claim to count as down.
+	DownAfter = 5 * time.Second
+	// MaxDues bounds the dues of one shard. It is more than there are open deadlines.
+	MaxDues = 16
+	// longestCharge is the most that one request costs an allowance. A sequencer that waits asks more
+	// often than this, so a longer gap means that it, or this certifier, was away.
+	longestCharge = 500 * time.Millisecond
+)
+
+// Allowance is the longest that a shard may hold the rounds at a stretch, and what each
+// round gives back of that. By the end of it, the clients that wait have been told "unknown".
+func Allowance(roundLength time.Duration) (most, perRound time.Duration) {
+	length := max(roundLength, time.Second)
+	return 20 * length, length / 3
+}
+
+// Due says that a round's cut must reach an index of a shard's log, or a spend there expires.
+type Due struct {
+	_     struct{} `cbor:",toarray"`
+	Round uint64
+	Index uint64
+}
+
+// Dues are all of a shard's, by round.
+type Dues []Due
+
+// Of returns the index that a round must reach, or zero.
+func (dues Dues) Of(round uint64) uint64 {
+	if i := slices.IndexFunc(dues, func(d Due) bool { return d.Round == round }); i >= 0 {
+		return dues[i].Index
+	}
+	return 0
+}
+
+// Hold is a due that a certifier would hold its round for.
+type Hold struct {
+	_     struct{} `cbor:",toarray"`
+	Shard uint16
+	Due   Due
+}
+
+// Bars reports whether a round with this cut falls short.
+func (h Hold) Bars(round uint64, cut proof.Cut) bool {
+	if h.Due.Round != round {
+		return false
+	}
+	span, born := cut.Of(h.Shard)
+	return born && span.Index < h.Due.Index
+}
+
+// holder is what a registry knows of one shard's dues.
+type holder struct {
+	dues    Dues
+	term    uint64        // of the Note that they came with
+	sent    time.Duration // the same
+	upUntil time.Duration
+
+	// spent is on the scale of all that rounds have given back since the genesis. It is
+	// ahead of that by the part of the allowance which is in use.
+	spent   time.Duration
+	round   uint64        // the last that it held
+	askedAt time.Duration // when it last held that
+}
+
+// noteUp takes a sign that a shard has a leader, or is electing one.
+func (r *Registry) noteUp(shard uint16) *holder {
+	if r.holders[shard] == nil {
+		r.holders[shard] = &holder{}
+	}
+	h := r.holders[shard]
+	h.upUntil = r.env.Elapsed() + DownAfter
+	return h
+}
+
+// noteDues keeps the newest dues. The last leader's stand until the next knows its own.
+func (r *Registry) noteDues(n *Note) {
+	h := r.noteUp(n.Claim.Shard)
+	if n.KnowsDues && (n.Mark.Term > h.term || n.Sent >= h.sent) {
+		h.dues, h.term, h.sent = slices.Clone(n.Dues[:min(len(n.Dues), MaxDues)]), n.Mark.Term, n.Sent
+	}
+}
+
+// Holds lists the dues of the rounds from first to last that a cut has not met, and that still bind.
+func (r *Registry) Holds(cut proof.Cut, first, last uint64) (holds []Hold) {
+	most, perRound := Allowance(r.env.Network.RoundLength)
+	for _, span := range cut {
+		h := r.holders[span.Shard]
+		if h == nil || r.env.Elapsed() >= h.upUntil {
+			continue
+		}
+		for _, due := range h.dues {
+			open := first <= due.Round && due.Round <= last && span.Index < due.Index
+			if open && h.spent < time.Duration(due.Round)*perRound+most {
+				holds = append(holds, Hold{Shard: span.Shard, Due: due})
+			}
+		}
+	}
+	return holds
+}
+
+// Charge takes a sequencer's request for a round that is held, and counts the time since its last against the shard.
+func (r *Registry) Charge(held Hold) {
+	h, now := r.holders[held.Shard], r.env.Elapsed()
+	_, perRound := Allowance(r.env.Network.RoundLength)
+	h.spent = max(h.spent, time.Duration(held.Due.Round)*perRound)
+	if h.round == held.Due.Round {
+		h.spent += min(now-h.askedAt, longestCharge)
+	}
+	h.round, h.askedAt = held.Due.Round, now
+}

@@ -1,0 +1,66 @@
+package propose
+
+import (
+	"math"
+	"slices"
+
+	"keelstone.example/keelstone/internal/consensus/fence"
+	"keelstone.example/keelstone/internal/shard/ledger"
+)
+
+// Dues says how far each round must go in the log for no spend to expire. The certifiers hold
+// a round until it does. Entries count from when they are proposed, so that
+// the five who note an entry's mark know its deadline before it is called accepted.
+func (p *Proposer) Dues() fence.Dues {
+	l := p.ledger
+	sealed, cut := p.cfg.Calendar.Sealed()
+	return duesOf(max(sealed, l.Round()), max(cut, l.Span().Index), p.flow.SliceLimit(), l.Tail(), l.Proposed())
+}
+
+// duesOf works back from the end of the log, which is given in parts, to the newest sealed round's cut.
+// A slice ends at a split and at a limit of weight, so what lies before either is due a round
+// earlier. Nothing is asked of a round that no slice could bring it.
+func duesOf(sealed, cut uint64, limit int, log ...[]*ledger.Entry) (dues fence.Dues) {
+	round, weight := uint64(math.MaxUint64), 0
+	for _, part := range slices.Backward(log) {
+		for _, e := range slices.Backward(part) {
+			if e.At.Index <= cut {
+				break
+			}
+			if !e.Offers(sealed+1) && e.Split == nil {
+				continue
+			}
+			by := round
+			if len(dues) > 0 && (e.Split != nil || weight+e.Weight() > limit) {
+				by--
+			}
+			if by <= sealed { // it is too late for what lies behind this entry
+				dues, by, round = nil, math.MaxUint64, math.MaxUint64
+			}
+			if e.Split == nil {
+				by = min(by, e.Deadline)
+			}
+			if by < round {
+				dues, round, weight = append(dues, fence.Due{Round: by, Index: e.At.Index}), by, 0
+			}
+			weight += e.Weight()
+		}
+	}
+	slices.Reverse(dues)
+	return dues[:min(len(dues), fence.MaxDues)]
+}
+
+// redoShortSlice drops the slice of the oldest unsealed round, if it was finished before
+// an entry that is due in that round was marked. The round would wait for it in vain.
+func (p *Proposer) redoShortSlice(depth int) {
+	l := p.ledger
+	if depth >= len(l.Overlays()) || l.Overlays()[depth].Open() {
+		return
+	}
+	round := l.Round() + uint64(depth) + 1
+	due := fence.Due{Round: round, Index: p.Dues().Of(round)}
+	if l.Overlays()[depth].Cut.Index < due.Index && due.Index <= l.End() && due != p.redone {
+		p.redone = due
+		l.KeepOverlays(depth)
+	}
+}
